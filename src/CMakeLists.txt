@@ -1,0 +1,12 @@
+# From the bottom up. A folder includes only folders that come before it.
+
+shardkeep_layer(base fmt::fmt spdlog::spdlog Boost::headers)
+
+shardkeep_layer(coding sk_base ${ISAL_LIBRARY})
+
+file(GLOB protos CONFIGURE_DEPENDS wire/*.proto)
+shardkeep_layer(wire sk_base protobuf::libprotobuf)
+protobuf_generate(TARGET sk_wire PROTOS ${protos})
+target_include_directories(sk_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
+
+shardkeep_layer(mark sk_wire)

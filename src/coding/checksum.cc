@@ -1,0 +1,22 @@
+#include "coding/checksum.h"
+
+#include <isa-l/crc64.h>
+
+#include <array>
+#include <bit>
+
+namespace shardkeep {
+
+uint64_t checksum(ByteView bytes, uint64_t seed) {
+  if (bytes.empty()) return seed;
+  return crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
+uint64_t fragment_checksum(ExtentId extent, int slot, RecordId record, ByteView fragment) {
+  static_assert(std::endian::native == std::endian::little);
+  const std::array<uint64_t, 4> name = {raw(extent), raw(record.ballot), record.number,
+                                        static_cast<uint64_t>(slot)};
+  return checksum(fragment, checksum(std::as_bytes(std::span(name))));
+}
+
+}  // namespace shardkeep

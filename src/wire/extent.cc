@@ -1,0 +1,90 @@
+#include "wire/extent.h"
+
+#include <algorithm>
+#include <set>
+#include <string_view>
+
+#include "shardkeep/types.h"
+
+namespace shardkeep {
+namespace {
+
+bool is_well_formed(const wire::Code& code) {
+  return code.k() >= 1 && code.k() <= kMaxSlots && code.tolerance() <= kMaxSlots &&
+         width_of(code) <= kMaxSlots && code.bulk_parity() <= code.tolerance() &&
+         code.tolerance() <= code.critical_parity() &&
+         code.critical_parity() <= 2 * code.tolerance();
+}
+
+// An incoming holder may share a rack only with the holder that it replaces.
+bool has_distinct_racks(const wire::Extent& extent) {
+  std::set<std::string_view> racks;
+  return std::ranges::all_of(extent.slots(), [&](const wire::Slot& slot) {
+    const bool moves_rack = slot.has_incoming() && slot.incoming().rack() != slot.holder().rack();
+    return racks.insert(slot.holder().rack()).second &&
+           (!moves_rack || racks.insert(slot.incoming().rack()).second);
+  });
+}
+
+}  // namespace
+
+const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id) {
+  const auto found = std::ranges::find(manifest.extents(), raw(id), &wire::Extent::id);
+  return found == manifest.extents().end() ? nullptr : &*found;
+}
+
+const Address& address_of(const wire::SessionView& view, NodeId node) {
+  const auto found = std::ranges::find(view.contacts(), raw(node), &wire::Contact::node);
+  return (found == view.contacts().end() ? wire::Contact::default_instance() : *found).address();
+}
+
+wire::SlotRef slot_ref(const wire::Extent& extent, int slot) {
+  wire::SlotRef ref;
+  ref.set_extent(extent.id());
+  ref.set_slot(slot);
+  ref.set_incarnation(extent.slots(slot).holder().incarnation());
+  return ref;
+}
+
+wire::RecordRef record_ref(RecordId id) {
+  wire::RecordRef ref;
+  ref.set_number(id.number);
+  ref.set_ballot(raw(id.ballot));
+  return ref;
+}
+
+bool is_well_formed(const wire::Mark& mark) {
+  uint32_t end = 0;
+  for (const auto& run : mark.runs()) {
+    if (run.end() <= end || run.ballot() > mark.ballot()) return false;
+    end = run.end();
+  }
+  return mark.blocks() <= kMaxBlocks;
+}
+
+bool is_well_formed(const wire::RecordHeader& header) {
+  const auto& block = header.block();
+  return block.index() < kMaxBlocks && block.size() <= kMaxBlockBytes &&
+         block.name().size() <= kMaxNameBytes && wire::RecordHeader::Class_IsValid(block.tier());
+}
+
+bool is_well_formed(const wire::Extent& extent) {
+  return extent.id() != 0 && is_well_formed(extent.code()) &&
+         extent.slots_size() == width_of(extent.code()) && has_distinct_racks(extent) &&
+         is_well_formed(extent.mark());
+}
+
+bool is_well_formed(const wire::Manifest& manifest) {
+  if (manifest.name().empty() || manifest.name().size() > kMaxNameBytes) return false;
+  const wire::Extent* previous = nullptr;
+  for (const auto& extent : manifest.extents()) {
+    if (!is_well_formed(extent)) return false;
+    if (previous && (!previous->mark().closed() || previous->position() >= extent.position())) {
+      return false;
+    }
+    previous = &extent;
+  }
+  return previous && !previous->mark().closed();
+}
+
+}  // namespace shardkeep

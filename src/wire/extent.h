@@ -1,0 +1,41 @@
+// Small facts about extents and records that every role needs.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+#include "wire/message.pb.h"
+
+namespace shardkeep {
+
+inline constexpr int kMaxSlots = 32;
+
+inline int width_of(const wire::Code& code) {
+  return static_cast<int>(code.k() + 2 * code.tolerance());
+}
+inline int majority_of(const wire::Extent& extent) { return extent.slots_size() / 2 + 1; }
+
+inline RecordId id_of(const wire::RecordHeader& header) {
+  return {header.number(), Ballot{header.ballot()}};
+}
+
+inline const wire::Extent& open_extent(const wire::Manifest& manifest) {
+  return *manifest.extents().rbegin();
+}
+
+// Null if the manifest does not name it.
+const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id);
+
+// Empty if the view has no contact for the node. Calls to an empty address are UNREACHABLE.
+const Address& address_of(const wire::SessionView& view, NodeId node);
+
+wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
+wire::RecordRef record_ref(RecordId id);
+
+// Whether it has the shape that the rest of the code relies on. For whatever comes from outside.
+bool is_well_formed(const wire::Mark& mark);
+bool is_well_formed(const wire::RecordHeader& header);
+bool is_well_formed(const wire::Extent& extent);
+bool is_well_formed(const wire::Manifest& manifest);
+
+}  // namespace shardkeep

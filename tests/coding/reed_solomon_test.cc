@@ -1,0 +1,80 @@
+#include "coding/reed_solomon.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/runtime.h"
+#include "coding/checksum.h"
+
+namespace shardkeep {
+namespace {
+
+std::vector<std::byte> random_block(size_t size) {
+  Random random(size);
+  std::vector<std::byte> block(size);
+  std::ranges::generate(block, [&] { return static_cast<std::byte>(random.next()); });
+  return block;
+}
+
+// Rebuilds every slot outside `survivors` from those inside, and compares.
+void expect_rebuilds(Fragments& fragments, int width, unsigned survivors) {
+  BufferPool buffers;
+  std::vector<KnownPiece> known;
+  std::vector<WantedPiece> wanted;
+  std::vector<Bytes> rebuilt;
+  for (int slot = 0; slot < width; ++slot) {
+    if (survivors >> slot & 1) {
+      known.push_back({slot, fragments.of(slot)});
+    } else {
+      rebuilt.push_back(buffers.take(fragments.of(slot).size()));
+      wanted.push_back({slot, rebuilt.back().span});
+    }
+  }
+  reconstruct(known, wanted);
+  for (const auto& piece : wanted) {
+    ASSERT_TRUE(std::ranges::equal(piece.bytes, fragments.of(piece.slot)))
+        << "slot " << piece.slot << " from " << survivors;
+  }
+}
+
+TEST(ReedSolomon, AnyKSlotsRebuildAllOthersInEveryCode) {
+  BufferPool buffers;
+  const auto block = random_block(1001);
+  for (int k = 1; k <= 8; ++k) {
+    const int width = k + 6;
+    Fragments fragments(block, k, buffers);
+    for (unsigned survivors = 0; survivors < 1U << width; ++survivors) {
+      if (std::popcount(survivors) == k) expect_rebuilds(fragments, width, survivors);
+    }
+  }
+}
+
+TEST(ReedSolomon, DataSlotsAreTheBlockPaddedWithZeros) {
+  BufferPool buffers;
+  for (const size_t size : {0UL, 1UL, 7UL, 9UL, 4096UL, 2 * kMiB - 1, 16 * kMiB}) {
+    auto block = random_block(size);
+    Fragments fragments(block, 8, buffers);
+    std::vector<std::byte> joined;
+    for (int slot = 0; slot < 8; ++slot) {
+      joined.insert(joined.end(), fragments.of(slot).begin(), fragments.of(slot).end());
+    }
+    expect_rebuilds(fragments, 14, 0b11111111'000000);
+    EXPECT_LT(joined.size(), size + 8);
+    block.resize(joined.size());
+    EXPECT_TRUE(joined == block) << size;
+  }
+}
+
+TEST(Checksum, AFragmentDoesNotPassUnderAnotherName) {
+  const auto bytes = random_block(100);
+  const uint64_t sum = fragment_checksum(ExtentId{1}, 2, {3, Ballot{4}}, bytes);
+  EXPECT_NE(sum, fragment_checksum(ExtentId{9}, 2, {3, Ballot{4}}, bytes));
+  EXPECT_NE(sum, fragment_checksum(ExtentId{1}, 9, {3, Ballot{4}}, bytes));
+  EXPECT_NE(sum, fragment_checksum(ExtentId{1}, 2, {9, Ballot{4}}, bytes));
+  EXPECT_NE(sum, fragment_checksum(ExtentId{1}, 2, {3, Ballot{9}}, bytes));
+}
+
+}  // namespace
+}  // namespace shardkeep
