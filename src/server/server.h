@@ -1,0 +1,61 @@
+// A whole node without its IO: the same object runs in `shardkeep node` and in the simulator.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/runtime.h"
+#include "shardkeep/result.h"
+#include "wire/transport.h"
+
+namespace shardkeep {
+
+class KeyValueStore;
+
+struct NodeIdentity {
+  NodeId node{};
+  std::string cluster = "shardkeep";  // The cluster's name. An arena belongs to one.
+  std::string name;
+  Address address;  // Where others reach this node.
+  std::string rack;
+  std::string zone;
+};
+
+struct ServerSettings {
+  // The share of the arena that only repair may fill (R12).
+  double repair_reserve = 0.05;
+};
+
+class Server : public Service {
+ public:
+  // Opens the arena, which is all zeros or what an earlier life of this node left, and begins to
+  // start. Fails, with the arena untouched, if it is too small or belongs to something else. The
+  // arena is aligned to 8 bytes and outlives the server and every payload that the server lent.
+  static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
+                                              KeyValueStore& kv, const ServerSettings& settings,
+                                              const NodeIdentity& identity, ByteSpan arena);
+
+  // Without `stop`, as good as a crash: it writes nothing and sends nothing.
+  ~Server() override;
+
+  // Until then, and after `stop`, everything but NodeStatus is answered UNAVAILABLE.
+  bool serving() const;
+
+  // Stops answering, then leaves the token that lets the next start keep its incarnation (R4).
+  // Gives up on the token after a few seconds without the catalog.
+  [[nodiscard]] Pending stop(std::function<void()> done);
+
+  wire::NodeReport report() const;
+
+  Bytes landing_for(const wire::Request& request, size_t size) override;
+  void handle(const wire::Request& request, Bytes payload, Responder respond) override;
+
+ private:
+  class Parts;
+  explicit Server(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace shardkeep
