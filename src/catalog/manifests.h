@@ -1,0 +1,59 @@
+// The sessions' manifests in the catalog. Every change is checked for its shape before it is
+// written, and announced to the old and the new holders afterwards.
+#pragma once
+
+#include "catalog/announcer.h"
+#include "catalog/catalog.h"
+#include "catalog/membership.h"
+
+namespace shardkeep {
+
+struct ManifestRead {
+  std::optional<wire::Manifest> manifest;  // None if there is no such session.
+  Revision changed_at = 0;
+  Revision as_of = 0;  // Of the whole catalog.
+};
+
+struct ManifestOutcome {
+  bool applied = false;
+  ManifestRead now;  // Linearizable, and no older than the change.
+};
+
+// Errors are as in Catalog, and kInvalid for a manifest that is malformed or too large.
+class Manifests {
+ public:
+  enum class Verdict : uint8_t { kLeave, kSwap, kDelete };
+
+  // Runs on the latest manifest, once for each try. It may meet its own change, made by another
+  // node or by an earlier call: then it should leave the manifest alone.
+  using Edit = std::function<Verdict(wire::Manifest&)>;
+
+  Manifests(Runtime runtime, Transport& transport, Catalog& catalog, const Membership& membership);
+
+  [[nodiscard]] Pending get(std::string_view name, Consistency consistency,
+                            Callback<ManifestRead> done);
+  // At most Catalog::kMaxKeysPerGet, in one transaction. The answers are in the same order.
+  [[nodiscard]] Pending get_many(const std::vector<std::string>& names, Consistency consistency,
+                                 Callback<std::vector<ManifestRead>> done);
+
+  // Not applied if the name is taken, or may have been deleted since `prepared_at`.
+  [[nodiscard]] Pending create(wire::Manifest manifest, Revision prepared_at,
+                               Callback<ManifestOutcome> done);
+
+  // The edit runs only while the name belongs to this very session.
+  [[nodiscard]] Pending update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
+                               Callback<ManifestOutcome> done);
+
+  [[nodiscard]] Pending list(std::string_view prefix, std::string_view after,
+                             Callback<wire::Names> done);
+
+ private:
+  struct Attempt;
+  [[nodiscard]] Pending swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,
+                             Urgency urgency, Callback<ManifestOutcome> done);
+
+  Catalog& catalog_;
+  Announcer announcer_;
+};
+
+}  // namespace shardkeep

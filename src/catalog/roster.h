@@ -1,0 +1,68 @@
+// One node's copy of the member list. Copies that have heard the same rumours, in any order, agree.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <unordered_map>
+
+#include "base/ids.h"
+#include "base/runtime.h"
+#include "wire/cluster.pb.h"
+
+namespace shardkeep {
+
+struct Peer {
+  wire::Rumour rumour;
+  bool up = true;         // A hint. Confirm it with a probe before acting on it.
+  bool replaced = false;  // A later registration has its address, its id or its name.
+  uint64_t sequence = 0;  // When this copy last changed it.
+
+  const wire::Member& member() const { return rumour.member(); }
+  NodeId id() const { return NodeId{member().node()}; }
+};
+
+bool is_well_formed(const wire::Member& member);
+bool supersedes(const wire::Rumour& a, const wire::Rumour& b);
+
+class Roster {
+ public:
+  static constexpr size_t kMaxMembers = 65536;
+  // How long an accused member has to answer before it counts as down.
+  static constexpr Duration kTimeToAnswer = 1250ms;
+
+  // `on_change` runs when a member joins, changes, goes down, comes up or is replaced.
+  Roster(Clock& clock, std::function<void(const Peer&)> on_change)
+      : clock_(clock), on_change_(std::move(on_change)) {}
+
+  bool merge(const wire::Rumour& rumour);  // Whether it was news.
+
+  // Pointers stay valid, but a name may pass to another node.
+  const Peer* find(NodeId node) const;  // Null if unknown or replaced.
+  const Peer* find_name(const std::string& name) const;
+  const std::map<std::string, Peer>& by_name() const { return peers_; }  // The replaced too.
+
+  uint64_t sequence() const { return sequence_; }
+  uint64_t members_version() const { return members_version_; }  // Ignores up and down.
+
+  // Adds what changed after `sequence`, oldest first, and returns the sequence that it got to.
+  uint64_t collect(uint64_t sequence, int limit, wire::News& news) const;
+
+ private:
+  void take_over(Peer& peer, const wire::Rumour& rumour);
+  void retire(Peer& peer);
+  void unindex(const Peer& peer);
+  void suspect(Peer& peer);
+
+  Clock& clock_;
+  std::function<void(const Peer&)> on_change_;
+  std::map<std::string, Peer> peers_;
+  std::unordered_map<NodeId, Peer*> by_id_;
+  std::unordered_map<std::string_view, Peer*> by_address_;
+  std::map<uint64_t, const Peer*> by_sequence_;
+  std::unordered_map<const Peer*, Pending> verdicts_;
+  uint64_t sequence_ = 0;
+  uint64_t members_version_ = 0;
+};
+
+}  // namespace shardkeep

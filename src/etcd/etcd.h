@@ -1,0 +1,19 @@
+// A real etcd member, reached through its JSON gateway.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "catalog/kv.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace shardkeep {
+
+// `endpoint` is "host:port" or "http://host:port"; anything else is kInvalid. Connects on first
+// use. Use it on the thread that runs `io`, and destroy it before `io`.
+Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string_view endpoint);
+
+}  // namespace shardkeep

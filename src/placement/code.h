@@ -1,0 +1,22 @@
+// Which code a new extent gets. With fewer racks it is fatter, never weaker.
+#pragma once
+
+#include <optional>
+
+#include "shardkeep/result.h"
+#include "wire/cluster.pb.h"
+
+namespace shardkeep {
+
+inline constexpr uint32_t kDefaultTolerance = 3;
+inline constexpr uint32_t kDefaultMaxK = 8;
+
+// For settings that an operator gave. The error says what is allowed.
+Status validate(const wire::ClusterSettings& settings);
+
+int fewest_racks(const wire::ClusterSettings& settings);
+
+// None below `fewest_racks`, or if the settings are not valid.
+std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int racks);
+
+}  // namespace shardkeep
