@@ -20,5 +20,6 @@ add_subdirectory(src)
 
 if(SHARDKEEP_TESTS)
   enable_testing()
+  add_subdirectory(sim)
   add_subdirectory(tests)
 endif()

@@ -1,0 +1,9 @@
+# Makes the library `sim_<folder>` from sim/<folder>, which may use the libraries listed after it.
+function(simulator_layer folder)
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cc)
+  add_library(sim_${folder} STATIC ${sources})
+  target_include_directories(sim_${folder} PUBLIC ${PROJECT_SOURCE_DIR})
+  target_link_libraries(sim_${folder} PUBLIC ${ARGN})
+endfunction()
+
+simulator_layer(world sk_wire)

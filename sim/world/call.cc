@@ -1,0 +1,177 @@
+#include "sim/world/call.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sim/world/dice.h"
+#include "sim/world/world.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr size_t kFramingBytes = 80;
+constexpr std::byte kRubbish{0xa5};
+
+wire::Reply reply_of(wire::Reply::Status status) {
+  wire::Reply reply;
+  reply.set_status(status);
+  return reply;
+}
+
+}  // namespace
+
+class Call::Ticket final : public Operation {
+ public:
+  explicit Ticket(std::shared_ptr<Call> call) : call_(std::move(call)) {}
+  ~Ticket() override { call_->on_reply_ = nullptr; }
+
+ private:
+  std::shared_ptr<Call> call_;
+};
+
+Pending Call::start(Process& caller, const Address& to, const wire::Request& request,
+                    CallBuffers buffers, ReplyHandler on_reply) {
+  auto call = std::make_shared<Call>(caller, request, buffers, std::move(on_reply));
+  World& world = caller.world();
+  call->from = &caller.host();
+  call->to = world.network().find(to);
+  if (call->to == nullptr) {
+    call->break_off();
+  } else if (chance(world.random(), 0.5)) {
+    world.network().send(call);
+  } else {
+    // It waits for its connection or its turn, and a cancellation meanwhile withdraws it.
+    world.scheduler().post(world.network().draw_delay() / 4,
+                           [call] { call->network().send(call); });
+  }
+  return std::make_unique<Ticket>(std::move(call));
+}
+
+Call::Call(Process& caller, wire::Request request, CallBuffers buffers, ReplyHandler on_reply)
+    : caller_(caller),
+      request_(std::move(request)),
+      buffers_(buffers),
+      on_reply_(std::move(on_reply)) {
+  this->request = &request_;
+}
+
+Network& Call::network() const { return caller_.world().network(); }
+
+bool Call::depart() {
+  if (reply == nullptr) {
+    if (!is_awaited()) return false;
+    in_flight_.assign(buffers_.payload.begin(), buffers_.payload.end());
+    return true;
+  }
+  if (server_ == nullptr) return reply_.status() == wire::Reply::UNREACHABLE;
+  in_flight_.assign(server_memory_.span.begin(), server_memory_.span.end());
+  leave_server();
+  // From here on the caller's memory may hold any part of the payload.
+  if (is_awaited() && !in_flight_.empty()) std::ranges::fill(buffers_.landing, kRubbish);
+  return true;
+}
+
+void Call::arrive() {
+  if (reply == nullptr) return reach_server();
+  if (caller_.is_running()) return hand_over();
+  caller_.when_running([self = shared_from_this()] { self->hand_over(); });
+}
+
+void Call::break_off() {
+  caller_.world().scheduler().post(network().draw_delay(), [self = shared_from_this()] {
+    self->reply_ = reply_of(wire::Reply::UNREACHABLE);
+    self->reply = &self->reply_;
+    self->arrive();
+  });
+}
+
+size_t Call::size_bytes() const {
+  return kFramingBytes + in_flight_.size() +
+         (reply != nullptr ? reply_.ByteSizeLong() : request_.ByteSizeLong());
+}
+
+std::string Call::describe() const {
+  const std::string payload = in_flight_.empty() ? "" : fmt::format(" +{}B", in_flight_.size());
+  if (reply == nullptr) return request_.ShortDebugString() + payload;
+  const auto* body = wire::Request::descriptor()->FindFieldByNumber(request_.body_case());
+  wire::Reply rest = reply_;
+  rest.clear_status();
+  return fmt::format("{} to {} {}{}{}", wire::Reply::Status_Name(reply_.status()),
+                     body != nullptr ? body->name() : "nothing", rest.ShortDebugString(), payload,
+                     is_awaited() ? "" : " (cancelled)");
+}
+
+void Call::lose_server() {
+  server_ = nullptr;
+  if (responded_) {
+    break_off();  // The reply still waits for the link, and will be withdrawn.
+  } else {
+    turn_round(reply_of(wire::Reply::UNREACHABLE));
+  }
+  server_memory_ = {};
+}
+
+void Call::reach_server() {
+  server_ = to->listener;
+  if (server_ == nullptr) return turn_round(reply_of(wire::Reply::UNREACHABLE));
+  number_at_server_ = server_->calls_served_++;
+  server_->serving_[number_at_server_] = shared_from_this();
+  if (server_->is_running()) return receive_payload();
+  server_->when_running([self = shared_from_this()] { self->receive_payload(); });
+}
+
+void Call::receive_payload() {
+  if (in_flight_.empty()) return serve();
+  server_memory_ = server_->service_->landing_for(request_, in_flight_.size());
+  check(server_memory_.size() == 0 || server_memory_.size() == in_flight_.size(),
+        "a landing has the size of the payload");
+  World& world = caller_.world();
+  if (chance(world.random(), 0.75)) return serve();
+  // Anything may happen at the server between a payload's first byte and its last.
+  world.scheduler().post(network().draw_delay(), [self = shared_from_this()] {
+    if (self->server_ != nullptr) self->server_->when_running([self] { self->serve(); });
+  });
+}
+
+void Call::serve() {
+  if (server_memory_.size() != 0) std::ranges::copy(in_flight_, server_memory_.span.begin());
+  in_flight_.clear();
+  server_->service_->handle(request_, std::exchange(server_memory_, {}),
+                            [self = shared_from_this()](const wire::Reply& answer, Bytes payload) {
+                              self->respond(answer, std::move(payload));
+                            });
+}
+
+void Call::respond(const wire::Reply& answer, Bytes payload) {
+  check(!std::exchange(responded_, true), "a request is answered once");
+  if (server_ == nullptr) return;
+  server_memory_ = std::move(payload);
+  turn_round(answer);
+}
+
+void Call::leave_server() {
+  std::exchange(server_, nullptr)->serving_.erase(number_at_server_);
+  server_memory_ = {};
+}
+
+void Call::turn_round(const wire::Reply& answer) {
+  if (server_ == nullptr) in_flight_.clear();
+  reply_ = answer;
+  reply = &reply_;
+  std::swap(from, to);
+  network().send(shared_from_this());
+}
+
+void Call::hand_over() {
+  if (!is_awaited()) return;
+  if (reply_.status() == wire::Reply::OK) {
+    if (in_flight_.size() == buffers_.landing.size()) {
+      std::ranges::copy(in_flight_, buffers_.landing.begin());
+    } else {
+      reply_ = reply_of(wire::Reply::INVALID);
+    }
+  }
+  finish(on_reply_, reply_);
+}
+
+}  // namespace shardkeep::sim

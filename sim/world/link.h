@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "sim/world/packet.h"
+#include "sim/world/scheduler.h"
+
+namespace shardkeep::sim {
+
+// One direction of a cable. It carries one packet at a time, first come first served.
+class Link {
+ public:
+  struct Turn {
+    PacketPtr packet;
+    bool first_hop = false;
+    std::function<void()> carried;
+  };
+
+  // Zero, the default, is a link without a limit.
+  void set_rate(uint64_t bytes_per_s) { bytes_per_s_ = bytes_per_s; }
+  bool is_limited() const { return bytes_per_s_ != 0; }
+  uint64_t carried_bytes() const { return carried_bytes_; }
+
+  void carry(Scheduler& scheduler, Turn turn);
+
+ private:
+  void start_next(Scheduler& scheduler);
+
+  uint64_t bytes_per_s_ = 0;
+  uint64_t carried_bytes_ = 0;
+  std::deque<Turn> waiting_;
+  Pending busy_;
+};
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,74 @@
+#include "sim/world/process.h"
+
+#include "base/check.h"
+#include "sim/world/call.h"
+#include "sim/world/world.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr int64_t kMillion = 1'000'000;
+__extension__ using Wide = __int128;
+
+}  // namespace
+
+Process::Process(World& world, Host& host, int64_t skew_ppm)
+    : world_(world),
+      host_(host),
+      random_(world.random().next()),
+      runtime_{*this, random_, world.counters(), world.buffers()},
+      epoch_(1s * (1 + random_.below(kMillion))),
+      ticks_per_million_(kMillion + skew_ppm) {}
+
+void Process::listen(Service& service) {
+  check(host_.listener == nullptr, "one process listens on a host");
+  host_.listener = this;
+  service_ = &service;
+}
+
+void Process::pause() {
+  ++pauses_;
+  world_.scheduler().stop(timers_);
+}
+
+void Process::resume() {
+  check(pauses_ > 0, "only a paused process is resumed");
+  if (--pauses_ > 0 || !alive_) return;
+  // The hard case: timeouts fire first, although the answers have long been waiting.
+  world_.scheduler().restart(timers_);
+  for (auto& work : std::exchange(after_pause_, {})) {
+    world_.scheduler().post(world_.network().draw_delay(),
+                            [this, work = std::move(work)] { when_running(work); });
+  }
+}
+
+void Process::kill() {
+  alive_ = false;
+  world_.scheduler().stop(timers_);
+  if (host_.listener == this) host_.listener = nullptr;
+  after_pause_.clear();
+  for (const auto& [number, call] : std::exchange(serving_, {})) call->lose_server();
+}
+
+void Process::when_running(std::function<void()> work) {
+  if (is_running()) return work();
+  if (alive_) after_pause_.push_back(std::move(work));
+}
+
+Time Process::now() const {
+  return epoch_ + Duration(Wide{world_.now().count()} * ticks_per_million_ / kMillion);
+}
+
+Pending Process::after(Duration delay, std::function<void()> fire) {
+  constexpr Duration kNever = 24h * 365 * 50;
+  const Wide ticks = (now() - epoch_ + std::clamp(delay, Duration(0), kNever)).count();
+  const Duration due((ticks * kMillion + ticks_per_million_ - 1) / ticks_per_million_);
+  return world_.scheduler().at(due, std::move(fire), &timers_);
+}
+
+Pending Process::call(const Address& to, const wire::Request& request, CallBuffers buffers,
+                      ReplyHandler on_reply) {
+  return Call::start(*this, to, request, buffers, std::move(on_reply));
+}
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,67 @@
+// One life of one process: its clock, its randomness and its end of the network.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "sim/world/network.h"
+#include "wire/transport.h"
+
+namespace shardkeep::sim {
+
+class Call;
+class World;
+
+class Process final : public Clock, public Transport {
+ public:
+  // Its clock starts anywhere, and gains `skew_ppm` millionths on the true time.
+  Process(World& world, Host& host, int64_t skew_ppm);
+
+  World& world() { return world_; }
+  Host& host() const { return host_; }
+  const Address& address() const { return host_.address; }
+  Runtime& runtime() { return runtime_; }
+  Transport& transport() { return *this; }
+
+  // Serves requests at the host's address until the process is killed.
+  void listen(Service& service);
+
+  // Like SIGSTOP and SIGCONT. Pauses nest.
+  void pause();
+  void resume();
+  // Like SIGKILL: nothing more leaves it or reaches it, and its callers are told. Destroy the
+  // objects that ran in it afterwards, so that their destructors cannot tidy up.
+  void kill();
+  bool is_alive() const { return alive_; }
+  bool is_running() const { return alive_ && pauses_ == 0; }
+
+  // Runs `work` now, or after the pause, or never if the process is dead by then.
+  void when_running(std::function<void()> work);
+
+  Time now() const override;
+  Pending after(Duration delay, std::function<void()> fire) override;
+  Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
+               ReplyHandler on_reply) override;
+
+ private:
+  friend Call;
+
+  World& world_;
+  Host& host_;
+  Random random_;
+  Runtime runtime_;
+  const Time epoch_;
+  const int64_t ticks_per_million_;
+  Scheduler::Lane timers_;
+  bool alive_ = true;
+  int pauses_ = 0;
+  std::vector<std::function<void()>> after_pause_;
+  Service* service_ = nullptr;
+  // Calls that have reached this process, and whose reply has not left it.
+  std::map<uint64_t, std::shared_ptr<Call>> serving_;
+  uint64_t calls_served_ = 0;
+};
+
+}  // namespace shardkeep::sim

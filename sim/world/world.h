@@ -1,0 +1,50 @@
+// Everything outside the processes: time, the network and chance. The same seed and the same script
+// give the same run. Declare the world first, so that it is destroyed after all that runs in it.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+
+#include "sim/world/network.h"
+#include "sim/world/process.h"
+#include "sim/world/scheduler.h"
+#include "sim/world/trace.h"
+
+namespace shardkeep::sim {
+
+class World {
+ public:
+  explicit World(uint64_t seed = 1);
+  ~World();
+
+  // A new process on the host of that name. It belongs to the world, dead or alive.
+  Process& spawn(const std::string& host, int64_t skew_ppm = 0);
+
+  Duration now() const { return scheduler_.now(); }
+  void run_for(Duration span) { scheduler_.run_for(span); }
+  // False if `limit` passes first.
+  bool run_until(const std::function<bool()>& done, Duration limit = 60s) {
+    return scheduler_.run_until(done, limit);
+  }
+
+  Scheduler& scheduler() { return scheduler_; }
+  Network& network() { return network_; }
+  Trace& trace() { return trace_; }
+  Random& random() { return random_; }
+  BufferPool& buffers() { return buffers_; }
+  // Of all processes together.
+  Counters& counters() { return counters_; }
+  uint64_t count(std::string_view counter) const;
+
+ private:
+  Random random_;
+  Counters counters_;
+  BufferPool buffers_;
+  Scheduler scheduler_;
+  Trace trace_{scheduler_};
+  Network network_{scheduler_, trace_, random_.next()};
+  std::deque<Process> processes_;
+};
+
+}  // namespace shardkeep::sim
