@@ -7,3 +7,4 @@ function(simulator_layer folder)
 endfunction()
 
 simulator_layer(world sk_wire)
+simulator_layer(etcd sim_world)

@@ -2,4 +2,4 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 shardkeep_test(coding sk_coding)
-shardkeep_test(world sim_world)
+shardkeep_test(world sim_etcd)

@@ -27,6 +27,13 @@ class HostSet {
   std::vector<bool> members_;
 };
 
+struct Blank final : Packet {
+  void arrive() override {}
+  void break_off() override {}
+  size_t size_bytes() const override { return 0; }
+  std::string describe() const override { return ""; }
+};
+
 // Null where the packet needs no such link.
 std::array<Link*, 4> route_of(const Packet& packet) {
   Host& from = *packet.from;
@@ -117,6 +124,13 @@ GatePtr Network::isolate(const std::vector<Host*>& hosts) {
   return hold([inside = HostSet(hosts)](const Packet& packet) {
     return inside.has(packet.from) != inside.has(packet.to);
   });
+}
+
+bool Network::is_cut(Host& from, Host& to) const {
+  Blank blank;
+  blank.from = &from;
+  blank.to = &to;
+  return std::ranges::any_of(gates_, [&](const Gate* gate) { return gate->match_(blank); });
 }
 
 void Network::forward(const PacketPtr& packet, size_t hop) {

@@ -94,6 +94,9 @@ class Network {
   // From all other hosts, both ways.
   [[nodiscard]] GatePtr isolate(const std::vector<Host*>& hosts);
 
+  // Whether a gate would hold any packet at all between the two.
+  bool is_cut(Host& from, Host& to) const;
+
   // Shows every packet as it arrives, until the run ends.
   void tap(std::function<void(const Packet&)> see) { taps_.push_back(std::move(see)); }
 

@@ -1,0 +1,67 @@
+#include "sim/etcd/key_space.h"
+
+#include <algorithm>
+
+namespace shardkeep::sim {
+
+KvReply KeySpace::commit(const KvTxn& txn) {
+  const Revision before = revision_;
+  const bool succeeded = conditions_hold(txn, before);
+  if (succeeded) {
+    for (const KvWrite& write : txn.writes) {
+      if (!write.value && revision_of(write.key, before) == 0) continue;
+      revision_ = before + 1;
+      keys_[write.key].push_back({revision_, write.value});
+    }
+  }
+  KvReply reply = read_at(txn, revision_);
+  reply.succeeded = succeeded;
+  return reply;
+}
+
+KvReply KeySpace::read_at(const KvTxn& txn, Revision revision) const {
+  KvReply reply{.revision = revision, .succeeded = conditions_hold(txn, revision)};
+  for (const KvRange& read : txn.reads) reply.pages.push_back(range(read, revision));
+  return reply;
+}
+
+KvPage KeySpace::range(const KvRange& range, Revision revision) const {
+  const std::string end = range.end.empty() ? range.key + '\0' : range.end;
+  KvPage page;
+  for (auto at = keys_.lower_bound(range.key); at != keys_.end() && at->first < end; ++at) {
+    const Version* version = version_at(at->second, revision);
+    if (version == nullptr) continue;
+    ++page.count;
+    if (range.limit != 0 && page.count > range.limit) continue;
+    page.entries.push_back({at->first, range.keys_only ? "" : *version->value, version->revision});
+  }
+  return page;
+}
+
+void KeySpace::rewind(Revision revision) {
+  revision_ = revision;
+  for (auto& [key, history] : keys_) {
+    std::erase_if(history, [&](const Version& version) { return version.revision > revision; });
+  }
+}
+
+const KeySpace::Version* KeySpace::version_at(const History& history, Revision revision) {
+  const auto later = std::ranges::upper_bound(history, revision, {}, &Version::revision);
+  return later == history.begin() || !std::prev(later)->value ? nullptr : &*std::prev(later);
+}
+
+Revision KeySpace::revision_of(const std::string& key, Revision revision) const {
+  const auto found = keys_.find(key);
+  const Version* version = found == keys_.end() ? nullptr : version_at(found->second, revision);
+  return version == nullptr ? 0 : version->revision;
+}
+
+bool KeySpace::conditions_hold(const KvTxn& txn, Revision revision) const {
+  return std::ranges::all_of(txn.conditions, [&](const KvCondition& condition) {
+    const Revision actual = revision_of(condition.key, revision);
+    return condition.is == KvCondition::Is::kAt ? actual == condition.revision
+                                                : actual < condition.revision;
+  });
+}
+
+}  // namespace shardkeep::sim
