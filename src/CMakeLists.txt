@@ -10,3 +10,5 @@ protobuf_generate(TARGET sk_wire PROTOS ${protos})
 target_include_directories(sk_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 
 shardkeep_layer(mark sk_wire)
+
+shardkeep_layer(net sk_wire Threads::Threads)

@@ -3,3 +3,4 @@ include(GoogleTest)
 
 shardkeep_test(coding sk_coding)
 shardkeep_test(world sim_etcd)
+shardkeep_test(net sk_net)

@@ -14,6 +14,11 @@ class io_context;
 
 namespace shardkeep {
 
+class Listening : public Operation {
+ public:
+  virtual uint16_t port() const = 0;
+};
+
 // Only `post` and `stop` may be called from another thread. Every Pending that came from the loop
 // must be destroyed before it.
 class EventLoop {
@@ -25,10 +30,10 @@ class EventLoop {
   Transport& transport();
   boost::asio::io_context& io();
 
-  // Serves requests at `address` until the Pending is destroyed.
-  Result<Pending> listen(const Address& address, Service& service);
+  // Serves requests at `address` until the result is destroyed. Port 0 takes any free port.
+  Result<std::unique_ptr<Listening>> listen(const Address& address, Service& service);
 
-  void run();  // Until `stop`.
+  void run();  // Until `stop`, which may come first. It can be run again.
   void stop();
   void post(std::function<void()> work);  // Runs on the loop's thread, in the order of posting.
 

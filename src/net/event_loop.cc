@@ -1,0 +1,55 @@
+#include "net/event_loop.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <random>
+
+#include "net/caller.h"
+#include "net/listener.h"
+#include "net/timers.h"
+
+namespace shardkeep {
+namespace {
+
+uint64_t fresh_seed() {
+  std::random_device device;
+  return uint64_t{device()} << 32 | device();
+}
+
+}  // namespace
+
+struct EventLoop::Impl {
+  // No concurrency hint: with one, posts from the loop itself could be overtaken by later ones.
+  boost::asio::io_context io;
+  net::Timers timers{io};
+  Random random{fresh_seed()};
+  Counters counters;
+  BufferPool buffers;
+  Runtime runtime{timers, random, counters, buffers};
+  net::Caller caller{io, runtime};
+};
+
+EventLoop::EventLoop() : impl_(std::make_unique<Impl>()) {}
+EventLoop::~EventLoop() = default;
+
+Runtime& EventLoop::runtime() { return impl_->runtime; }
+Transport& EventLoop::transport() { return impl_->caller; }
+boost::asio::io_context& EventLoop::io() { return impl_->io; }
+
+Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service) {
+  return net::listen(impl_->io, impl_->runtime, address, service);
+}
+
+void EventLoop::run() {
+  {
+    const auto even_when_idle = boost::asio::make_work_guard(impl_->io);
+    impl_->io.run();
+  }
+  impl_->io.restart();
+}
+
+void EventLoop::stop() { impl_->io.stop(); }
+
+void EventLoop::post(std::function<void()> work) { boost::asio::post(impl_->io, std::move(work)); }
+
+}  // namespace shardkeep

@@ -1,0 +1,44 @@
+// The unit on a connection. Numbers are little-endian.
+//
+//   'S' 'K' version kind | header size: 4 | payload size: 4 | call id: 8 | header | payload
+//
+// The header is a wire::Request or a wire::Reply. A reply repeats the call id of its request.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+
+namespace shardkeep::net {
+
+inline constexpr size_t kPrefixBytes = 20;
+
+enum class FrameKind : uint8_t { kRequest = 1, kReply = 2 };
+
+struct FramePrefix {
+  uint32_t header_bytes = 0;
+  uint32_t payload_bytes = 0;
+  uint64_t call_id = 0;
+};
+
+struct Frame {
+  std::string head;  // The prefix and the header.
+  ByteView payload;
+  std::shared_ptr<void> payload_owner;  // Empty while the payload is the caller's own memory.
+
+  size_t size() const { return head.size() + payload.size(); }
+};
+
+// Nothing if the header or the payload is too large.
+std::optional<Frame> make_frame(FrameKind kind, uint64_t call_id,
+                                const google::protobuf::MessageLite& header, ByteView payload);
+
+// Nothing if the bytes are not the start of a frame of this kind, version and a permitted size.
+std::optional<FramePrefix> parse_prefix(FrameKind kind,
+                                        std::span<const std::byte, kPrefixBytes> bytes);
+
+}  // namespace shardkeep::net

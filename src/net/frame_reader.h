@@ -1,0 +1,56 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <boost/container/static_vector.hpp>
+#include <memory>
+
+#include "net/frame.h"
+
+namespace shardkeep::net {
+
+// Cuts a stream of bytes into frames. Headers pass through a small buffer, and payloads go from the
+// socket straight to wherever they belong.
+class FrameReader {
+ public:
+  enum class Event : uint8_t {
+    kNeedsBytes,  // Read into `room`, and report with `received`.
+    kHeader,      // `prefix` and `header` are there. Unless `land_in` is called, the payload is
+                  // skipped.
+    kFrameEnd,
+    kMalformed,
+  };
+  using Room = boost::container::static_vector<iovec, 2>;
+
+  explicit FrameReader(FrameKind kind);
+
+  Event next();
+
+  Room room();
+  void received(size_t bytes);
+
+  const FramePrefix& prefix() const { return prefix_; }
+  ByteView header() const { return header_; }           // Until the next call of `next`.
+  void land_in(ByteSpan memory) { landing_ = memory; }  // Exactly the size of the payload.
+  void skip_rest_of_payload() { landing_ = {}; }
+
+ private:
+  Event next_header();
+  Event continue_payload();
+  Event wait_for(size_t bytes);
+  ByteView unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
+
+  FrameKind kind_;
+  std::unique_ptr<std::byte[]> buffer_;
+  size_t capacity_ = 0;
+  size_t begin_ = 0;
+  size_t end_ = 0;
+
+  FramePrefix prefix_;
+  ByteView header_;
+  bool in_payload_ = false;
+  size_t payload_left_bytes_ = 0;
+  ByteSpan landing_;  // For what is left of the payload.
+};
+
+}  // namespace shardkeep::net

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <list>
+#include <map>
+
+#include "net/frame.h"
+#include "net/limits.h"
+#include "wire/message.pb.h"
+
+namespace shardkeep::net {
+
+// The frames that wait for one connection. They leave in the order of their priority, except that
+// every class gets a small share of the bytes, so that none starves.
+class SendQueue {
+ public:
+  struct Ticket {
+    size_t lane = 0;
+    uint64_t number = 0;
+  };
+  using Pieces = boost::container::static_vector<iovec, 2 * kBatchFrames>;
+
+  Ticket push(wire::Priority priority, Frame frame);
+
+  // Lets go of the frame's payload. A frame that has begun to leave must go on, so the rest of it
+  // is copied; any other is dropped.
+  void withdraw(Ticket ticket, BufferPool& buffers);
+
+  // What to write next, and how much of that was written.
+  Pieces next_batch();
+  void advance(size_t bytes);
+
+  bool empty() const { return frames_ == 0; }
+  size_t frames() const { return frames_; }
+  size_t bytes() const { return bytes_; }
+
+ private:
+  struct Lane {
+    std::map<uint64_t, Frame> frames;
+    size_t overtaken_bytes = 0;
+  };
+  using Batch = std::list<std::pair<uint64_t, Frame>>;
+
+  Lane* next_lane();
+  void move_to_batch(Lane& lane);
+  void forget(const Frame& frame);
+
+  std::array<Lane, wire::Priority_ARRAYSIZE> lanes_;
+  Batch batch_;            // Frames whose order is settled.
+  size_t sent_bytes_ = 0;  // Of the first frame in the batch.
+  uint64_t last_number_ = 0;
+  size_t frames_ = 0;
+  size_t bytes_ = 0;
+};
+
+}  // namespace shardkeep::net

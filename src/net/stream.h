@@ -1,0 +1,37 @@
+// The bytes under a connection. This is all that framing knows of TCP, and where TLS would go.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstddef>
+#include <functional>
+#include <span>
+
+namespace shardkeep::net {
+
+struct Transfer {
+  size_t bytes = 0;  // Fewer than offered: wait before trying again.
+  int error = 0;     // An errno. The end of the stream is one too.
+};
+
+// Never blocks, and keeps no hold on the memory that it is given. Destroying it closes it.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  virtual Transfer read(std::span<iovec> into) = 0;
+  virtual Transfer write(std::span<iovec> from) = 0;
+
+  // Calls back once, in a later turn of the loop, also if the stream is ready already. It may do so
+  // after the stream is gone.
+  virtual void when_readable(std::function<void()> ready) = 0;
+  virtual void when_writable(std::function<void()> ready) = 0;
+};
+
+inline size_t size_of(std::span<const iovec> pieces) {
+  size_t bytes = 0;
+  for (const iovec& piece : pieces) bytes += piece.iov_len;
+  return bytes;
+}
+
+}  // namespace shardkeep::net

@@ -1,0 +1,32 @@
+// Non-blocking TCP sockets. Asio only tells us when they are ready: its own reads and writes keep
+// hold of the memory until a cancellation has gone round the loop, and its sockets survive exec.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <memory>
+
+#include "net/stream.h"
+#include "shardkeep/result.h"
+
+namespace shardkeep::net {
+
+using Endpoint = boost::asio::ip::tcp::endpoint;
+using Socket = boost::asio::posix::stream_descriptor;
+
+enum class SocketRole : uint8_t { kForeground, kBackground, kServing };
+
+// The socket becomes writable when the attempt has ended; `connect_error` then gives 0 or an errno.
+Result<Socket> start_connecting(boost::asio::io_context& io, const Endpoint& to, SocketRole role);
+int connect_error(Socket& socket);
+
+Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at);
+uint16_t local_port(Socket& socket);
+
+// Takes over a connected, non-blocking descriptor.
+std::unique_ptr<Stream> make_tcp_stream(boost::asio::io_context& io, int descriptor);
+
+std::string describe_errno(int error);
+
+}  // namespace shardkeep::net
