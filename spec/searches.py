@@ -1,0 +1,126 @@
+"""What is searched: who takes part, within which bounds, and with which bug planted."""
+
+from dataclasses import dataclass, replace
+
+
+@dataclass(frozen=True)
+class Search:
+    name: str
+    model: str
+    settings: dict
+    bug: str = ""
+
+    def planted(self, bug: str, name: str) -> "Search":
+        """The same search, which now has to fail. So the bug alone makes the difference."""
+        return replace(self, name=f"bug: {name}", settings={**self.settings, bug: 1}, bug=bug)
+
+
+def owner(handle: int, writes: tuple = (), reads: int = 0, rolls: bool = False) -> str:
+    """Handle 1 has created the session, and the others resume it. Writes are numbered 1 to 3."""
+    return f"Owner({handle}, {sum(1 << write for write in writes)}, {reads}, {int(rolls)})"
+
+
+def reader(reads: int) -> str:
+    return f"Reader({reads})"
+
+
+STEWARD = "Closer(false)"
+DELETER = "Closer(true)"
+
+
+def session(name: str, *cast: str, **bounds: int) -> Search:
+    return Search(name, "session.pml", {"CAST": "; ".join(f"run {p}" for p in cast), **bounds})
+
+
+ROLL = session("an owner rolls during a resume", owner(1, (1,), 1, rolls=True), owner(2, (2,)))
+STEWARDED = session(
+    "a steward rolls during a resume", owner(1, (1,)), owner(2, (2,)), STEWARD, TAKEOVERS=3
+)
+CLOSED_ONCE = session(
+    "a closed mark may reach one slot only", owner(1, rolls=True), owner(2, (2,)), STEWARD
+)
+RACE = session("two resumers race", owner(1, (1,)), owner(2, (2,)), owner(3, (3,)), EXTENTS=1)
+HIGH_BALLOT = session(
+    "an owner that was refused rolls",
+    owner(1, (1,), rolls=True),
+    owner(2, (2,)),
+    TAKEOVERS=3,
+)
+LATE = session(
+    "marks arrive late", owner(1, (1, 2)), owner(2), reader(1), EXTENTS=1, TAKEOVERS=1, LATE=1
+)
+READERS = session(
+    "a read-only handle and an owner read", owner(1, (1,), 1), reader(2), EXTENTS=1
+)
+READER_ROLL = session("a read-only handle follows a roll", owner(1, (1,), rolls=True), reader(1))
+DELETE = session("a session is deleted", owner(1, (1,), 1, rolls=True), DELETER)
+SWEEP = session("a deleted extent is freed", owner(1, (1,)), owner(2), DELETER, SWEEPS=1)
+DROP = session("an empty extent is dropped", owner(1, (1,)), owner(2), STEWARD, SWEEPS=1)
+RESTART = session("a node restarts", owner(1, (1,), 1), owner(2, (2,)), EXTENTS=1, RESTARTS=1)
+EVEN = session("an even number of slots", owner(1, (1,)), owner(2, (2,)), STEWARD, W=4)
+
+QUICK = [
+    ROLL,
+    STEWARDED,
+    CLOSED_ONCE,
+    RACE,
+    HIGH_BALLOT,
+    LATE,
+    READERS,
+    READER_ROLL,
+    DELETE,
+    SWEEP,
+    DROP,
+    RESTART,
+    EVEN,
+]
+
+PLANTED = [
+    CLOSED_ONCE.planted("BUG_SEALS_CLOSED_MINORITY", "a closed mark on one slot is sealed"),
+    ROLL.planted("BUG_RESUMER_REOPENS", "a resumer makes itself owner of a closed extent"),
+    STEWARDED.planted("BUG_OWNER_IGNORES_NAME", "a refused owner ignores whom the mark names"),
+    HIGH_BALLOT.planted("BUG_BALLOT_CARRIED_OVER", "a ballot is carried into the next extent"),
+    ROLL.planted("BUG_CLOSED_MARK_CONFIRMS", "a closed mark confirms an owner's read"),
+    LATE.planted("BUG_LATE_MARK_REPLACES", "a late mark replaces a longer one"),
+    SWEEP.planted("BUG_FREED_SLOT_LOOKS_FRESH", "a deleted extent's slot answers as a fresh one"),
+    DROP.planted("BUG_FREED_SLOT_LOOKS_FRESH", "a dropped extent's slot answers as a fresh one"),
+    RESTART.planted("BUG_NEW_INCARNATION_COUNTS", "a new incarnation counts in a majority"),
+    RACE.planted("BUG_PROMISED_TWICE", "a ballot is promised twice"),
+    RACE.planted("BUG_RESUMER_SKIPS_WRITE_BACK", "a resumer skips the write-back"),
+    ROLL.planted("BUG_RESUMER_USES_BALLOT_0", "a resumer uses ballot 0 in the extent it published"),
+    STEWARDED.planted("BUG_ONE_VOTE_DECIDES_WRITES", "one slot's vote fails writes definitely"),
+    READERS.planted("BUG_READ_PICKS_FIRST", "an owner picks the version before it confirms"),
+    READERS.planted("BUG_READER_SKIPS_WRITE_BACK", "a read-only handle skips the write-back"),
+    READER_ROLL.planted("BUG_READER_TRUSTS_CLOSED", "a read-only handle trusts a closed mark"),
+    DELETE.planted("BUG_DELETE_WITHOUT_CLOSING", "a session is deleted without closing"),
+    DELETE.planted("BUG_DELETE_IGNORES_ROLL", "a deletion ignores a roll since it closed"),
+]
+
+LARGE = [
+    session(
+        "five slots", owner(1, (1,), 1, rolls=True), owner(2, (2,)), STEWARD, W=5, TAKEOVERS=2
+    ),
+    session(
+        "three extents",
+        owner(1, (1,), rolls=True),
+        owner(2, (2,), rolls=True),
+        STEWARD,
+        EXTENTS=3,
+        TAKEOVERS=3,
+    ),
+    session(
+        "three ballots, and a late mark",
+        owner(1, (1,)),
+        owner(2, (2,)),
+        STEWARD,
+        BALLOTS=3,
+        TAKEOVERS=3,
+        LATE=1,
+    ),
+    session(
+        "two resumers and a steward", owner(1, (1,)), owner(2, (2,)), owner(3), STEWARD, TAKEOVERS=3
+    ),
+    session(
+        "a reader, a resumer and a roll", owner(1, (1,), rolls=True), owner(2, (2,)), reader(1)
+    ),
+]

@@ -1,0 +1,285 @@
+/* One session: the mark, the takeover, the roll and deletion. README.md says what is left out.
+   check.py sets the cast and the bounds below, and plants the bugs. */
+
+#ifndef W
+#define W 3        /* Slots of an extent. */
+#endif
+#ifndef EXTENTS
+#define EXTENTS 2
+#endif
+#ifndef BALLOTS
+#define BALLOTS 2  /* Above 0, in each extent. */
+#endif
+#ifndef TAKEOVERS
+#define TAKEOVERS 2  /* Runs of R5 that get their promises, by anyone, in all. */
+#endif
+#ifndef LATE
+#define LATE 0     /* Accepts that arrive after their round has ended. */
+#endif
+#ifndef RESTARTS
+#define RESTARTS false
+#endif
+#ifndef SWEEPS
+#define SWEEPS false
+#endif
+
+#include "promises.pml"
+#include "register.pml"
+
+inline read_stale_manifest() {
+  if
+  :: true
+  :: extent < 1 && open >= 1 -> extent = 1; leave_first_extent()
+  :: extent < 2 && open >= 2 -> extent = 2; leave_first_extent()
+  fi
+}
+
+#define with_ballot(m, c, o) make_mark(ballot, log_of(m), c, o)
+#define unsent (writes & ~writes_in(log_of(mark)))
+#define first_of(set) ((set) & 2 -> 1 : ((set) & 4 -> 2 : 3))
+#define shows_rival(s) (ballot_of(held[here(s)]) > ballot && owner_of(held[here(s)]) != me)
+
+/* A handle that creates the session (me == 1) or resumes it, and then makes `writes` (a set) and
+   `reads` (a count), and rolls if it likes and `rolls` allows. */
+proctype Owner(byte me; byte writes; byte reads; bool rolls) {
+  ROUND_STATE;
+  CALL_STATE;
+  byte called;    /* Writes that the caller has asked for. */
+  byte replaces;  /* Owners at the time of the call to resume. */
+  bool resuming, reading, published;
+#ifdef BUG_READ_PICKS_FIRST
+  byte acknowledged;
+#endif
+
+  atomic {
+    if
+    :: me == 1 -> mark = start[0]; goto working
+    :: else ->
+         resuming = true; replaces = owners; rivals = rivals | bit_of(me);
+         begin_call(deleted);
+         read_stale_manifest()
+    fi
+  }
+
+take_over:  /* R5, for a resumer, and for an owner that was refused (R7). */
+  if
+  :: promise_round()
+  :: atomic { deleted || open > extent -> goto moved }
+  fi;
+  atomic {
+#if defined(BUG_RESUMER_REOPENS)
+    mark = with_ballot(mark, (resuming -> 0 : closed(mark)), (resuming -> me : owner_of(mark)))
+#elif defined(BUG_OWNER_IGNORES_NAME)
+    mark = with_ballot(mark, closed(mark), (closed(mark) -> owner_of(mark) : me))
+#else
+    mark = with_ballot(mark, closed(mark), (resuming && !closed(mark) -> me : owner_of(mark)))
+#endif
+#ifdef BUG_RESUMER_SKIPS_WRITE_BACK
+    ; if :: resuming && !closed(mark) -> goto chosen :: else fi
+#endif
+  }
+
+send:
+  accept_round();
+  atomic {
+    if
+    :: ok -> ok = false
+    :: !ok -> goto refused
+    :: !ok && !resuming && owner_of(mark) == me && !closed(mark) -> goto working  /* Pipelining. */
+    fi;
+chosen:  /* A majority hold `mark`. The writes in it are acknowledged (R2). */
+    observe(log_of(mark));
+    if
+    :: !resuming && owner_of(mark) != me ->
+         fail_definitely(called & ~writes_in(log_of(mark)));
+         goto fenced
+    :: else
+    fi;
+    if
+    :: closed(mark) -> goto roll
+    :: else
+    fi;
+    if
+    :: resuming ->
+         answer_call(log_of(mark));
+         deposed = deposed | replaces; owners = owners | bit_of(me); replaces = 0; resuming = false
+#ifdef BUG_READ_PICKS_FIRST
+    :: reading -> answer_call(acknowledged); reading = false
+#else
+    :: reading -> answer_call(log_of(mark)); reading = false  /* R10 */
+#endif
+    :: else
+    fi;
+#ifdef BUG_READ_PICKS_FIRST
+    acknowledged = log_of(mark);
+#endif
+    goto working
+  }
+
+working:  /* `mark` is open, and the latest that this owner has sent. */
+  atomic {
+    if
+    :: unsent ->
+         if
+         :: !(called & bit_of(first_of(unsent))) && is_deposed(me) ->
+              fail_definitely(bit_of(first_of(unsent)))
+         :: else
+         fi;
+         called = called | bit_of(first_of(unsent));
+         mark = make_mark(ballot, plus(log_of(mark), first_of(unsent)), 0, me)
+    :: reads && !reading -> reads--; reading = true; begin_call(is_deposed(me))
+    :: reading
+    :: rolls && extent + 1 < EXTENTS -> rolls = false; mark = with_ballot(mark, 1, me)
+    fi;
+    goto send
+  }
+
+roll:  /* R6. The reply may be lost, and the view in it may be of a later time. */
+  atomic {
+    if
+    :: can_seal -> seal(); if :: published = true :: true fi
+    :: !can_seal
+    fi
+  }
+#ifdef BUG_CLOSED_MARK_CONFIRMS
+  if
+  :: atomic { reads -> begin_call(is_deposed(me)) };
+     accept_round();
+     atomic { ok -> answer_call(log_of(mark)); goto done }
+  :: true
+  fi;
+#endif
+  atomic { deleted || open > extent -> mark = 0; goto moved };
+
+refused:
+  atomic {
+    mark = 0;
+    if
+    :: goto take_over
+    :: deleted || open > extent -> goto moved  /* R8: a linearizable read of the manifest. */
+    :: !resuming && (shows_rival(0) || shows_rival(1) || shows_rival(W / 2) || shows_rival(W - 2) ||
+                     shows_rival(W - 1)) ->
+         /* That mark may never be chosen, so the writes already sent stay in doubt. */
+#ifdef BUG_ONE_VOTE_DECIDES_WRITES
+         fail_definitely(called & ~writes_in(log_of(held[here(W - 1)])));
+#endif
+         goto fenced
+    fi;
+moved:
+    if
+    :: deleted && resuming -> goto done
+    :: deleted && !resuming -> goto fenced
+    :: !deleted && !resuming && owner_of(start[open]) != me ->
+         fail_definitely(called & ~writes_in(log_of(start[open])));
+         goto fenced
+    :: else
+    fi;
+    published = published && open == extent + 1;
+    extent = open; leave_first_extent();
+#ifndef BUG_BALLOT_CARRIED_OVER
+    ballot = 0;
+#endif
+    if
+#ifdef BUG_RESUMER_USES_BALLOT_0
+    :: published -> published = false; mark = with_ballot(start[extent], 0, me); goto send
+#else
+    :: published && !resuming -> published = false; mark = with_ballot(start[extent], 0, me); goto working
+#endif
+    :: else -> published = false; goto take_over
+    fi
+  }
+
+fenced:
+  atomic {
+    answer_fenced(me);
+done:  /* Forgetting everything makes equal states of all the ways to end. */
+    leave_first_extent();
+    extent = 0; ballot = 0; mark = 0; called = 0; floor = 0; writes = 0; reads = 0; rolls = false;
+    replaces = 0; resuming = false; reading = false; published = false; must_fail = false
+  }
+}
+
+/* Rolls the session, or deletes it. Either closes in R5's second round, and keeps the owner. */
+proctype Closer(bool deletes) {
+  ROUND_STATE;
+  atomic { read_stale_manifest(); rivals = rivals | deletes }
+#ifdef BUG_DELETE_WITHOUT_CLOSING
+  if :: deletes -> goto commit :: else fi;
+#endif
+again:
+  promise_round();
+  atomic {
+#ifdef BUG_SEALS_CLOSED_MINORITY
+    if :: closed(mark) -> goto commit :: else fi;
+#endif
+    mark = with_ballot(mark, 1, owner_of(mark))
+  }
+  accept_round();
+  atomic {
+    if
+    :: !ok -> mark = 0; goto again
+    :: else -> ok = false
+    fi
+  }
+commit:
+  atomic {
+    if
+#ifdef BUG_DELETE_IGNORES_ROLL
+    :: deletes -> deleted = true
+#else
+    :: deletes && open == extent -> deleted = true
+#endif
+    :: !deletes && can_seal -> seal()
+    fi;
+    leave_first_extent(); extent = 0; ballot = 0; mark = 0
+  }
+}
+
+/* A read-only handle (R10). */
+proctype Reader(byte reads) {
+  ROUND_STATE;
+  CALL_STATE;
+next_read:
+  atomic { reads--; begin_call(deleted); read_stale_manifest(); mark = start[extent] }
+look:
+  peek_round();
+#ifdef BUG_READER_SKIPS_WRITE_BACK
+  goto chosen;
+#endif
+write_back:
+  accept_round();
+  if
+  :: atomic { ok -> ok = false; goto chosen }
+  :: !ok
+  fi;
+take_over:
+  promise_round();
+  atomic { mark = with_ballot(mark, closed(mark), owner_of(mark)); goto write_back }
+chosen:
+  atomic {
+    if
+#ifndef BUG_READER_TRUSTS_CLOSED
+    :: closed(mark) && deleted -> false
+    :: closed(mark) && !deleted && open > extent ->
+         extent = open; leave_first_extent(); ballot = 0; mark = start[extent]; goto look
+#endif
+    :: else -> answer_call(log_of(mark)); ballot = 0; mark = 0
+    fi;
+    if
+    :: reads -> goto next_read
+    :: else -> leave_first_extent(); extent = 0
+    fi
+  }
+}
+
+init {
+  atomic {
+    start[0] = make_mark(0, 0, 0, 1);
+    owners = bit_of(1);
+    CAST;
+    in_first_extent = bit_of(_nr_pr) - 2;
+    if :: LATE -> run Network() :: else fi;
+    if :: RESTARTS -> run Restart() :: else fi;
+    if :: SWEEPS -> run Sweep() :: else fi
+  }
+}
