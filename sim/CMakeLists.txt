@@ -8,3 +8,4 @@ endfunction()
 
 simulator_layer(world sk_wire)
 simulator_layer(etcd sim_world)
+simulator_layer(model fmt::fmt)

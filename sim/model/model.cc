@@ -1,0 +1,181 @@
+#include "sim/model/model.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace shardkeep::sim {
+
+size_t Model::Story::step_at_start_of(CallNumber call) const {
+  size_t step = steps.size() - 1;
+  while (step > 0 && steps[step].latest_call >= call) --step;
+  return step;
+}
+
+bool Model::Story::shows(CallNumber call, const Test& test) const {
+  return std::any_of(steps.begin() + static_cast<ptrdiff_t>(step_at_start_of(call)), steps.end(),
+                     [&](const Step& step) { return test(*step.state); });
+}
+
+Model::Model() : stories_{with_state({}, State{})} {}
+
+CallNumber Model::begin(Change change) {
+  const CallNumber call = begin_look();
+  changes_[call] = {std::move(change)};
+  return call;
+}
+
+CallNumber Model::begin_look() {
+  in_progress_.insert(++latest_call_);
+  return latest_call_;
+}
+
+void Model::end(CallNumber call) {
+  in_progress_.erase(call);
+  if (const auto found = changes_.find(call); found != changes_.end()) {
+    found->second.latest_call_at_end = latest_call_;
+  }
+  forget_the_past();
+}
+
+bool Model::acknowledged(CallNumber call, std::optional<size_t> length) {
+  Stories next;
+  for (const Story& start : stories_) {
+    explore(start, [&](const Story& story) {
+      const auto found = story.includes.find(call);
+      if (found == story.includes.end()) return false;
+      if (found->second == length.value_or(found->second)) next.push_back(story);
+      return true;
+    });
+  }
+  if (!keep(std::move(next))) return false;
+  settle(call);
+  return true;
+}
+
+bool Model::refused(CallNumber call) {
+  Stories next = stories_;
+  std::erase_if(next, [&](const Story& story) { return story.includes.contains(call); });
+  if (!keep(std::move(next))) return false;
+  settle(call);
+  return true;
+}
+
+bool Model::saw(CallNumber call, const Test& test) {
+  Stories next;
+  for (const Story& start : stories_) {
+    explore(start, [&](const Story& story) {
+      if (!story.shows(call, test)) return false;
+      next.push_back(story);
+      return true;
+    });
+  }
+  return keep(std::move(next));
+}
+
+bool Model::resumed(CallNumber call, const Test& test) {
+  // The handle may have been deposed already, by a call that was answered sooner.
+  const auto was_overtaken = [&](const Story& story) {
+    for (size_t step = story.step_at_start_of(call); step + 1 < story.steps.size(); ++step) {
+      const State& state = *story.steps[step].state;
+      if (state.exists() && state.owner != story.steps[step + 1].state->owner && test(state)) {
+        return true;
+      }
+    }
+    return false;
+  };
+  Stories next;
+  for (const Story& start : stories_) {
+    if (was_overtaken(start)) next.push_back(start);
+    explore(start, [&](const Story& story) {
+      if (!story.now().exists() || !test(story.now())) return false;
+      State state = story.now();
+      state.owner = call;
+      state.last_write = 0;
+      next.push_back(with_state(story, std::move(state)));
+      return false;
+    });
+  }
+  return keep(std::move(next));
+}
+
+bool Model::could_see(CallNumber call, const Test& test) const {
+  bool found = false;
+  for (const Story& start : stories_) {
+    explore(start, [&](const Story& story) { return found = found || story.shows(call, test); });
+  }
+  return found;
+}
+
+std::string Model::describe() const {
+  std::string text;
+  for (const Story& story : stories_) text += "\n  may be " + sim::describe(story.now());
+  for (const auto& [call, unsettled] : changes_) {
+    text += fmt::format("\n  call {} is {}: {}", call,
+                        in_progress_.contains(call) ? "in progress" : "in doubt",
+                        sim::describe(unsettled.change));
+  }
+  return text;
+}
+
+void Model::explore(const Story& story, const Visit& visit) const {
+  if (visit(story)) return;
+  for (const auto& [call, unsettled] : changes_) {
+    if (const auto next = follow(story, call, unsettled)) explore(*next, visit);
+  }
+}
+
+std::optional<Model::Story> Model::follow(const Story& story, CallNumber call,
+                                          const Unsettled& unsettled) const {
+  if (story.includes.contains(call)) return std::nullopt;
+  // However late it is, a removal never hits a session that was created after its answer.
+  if (story.now().created_by > unsettled.latest_call_at_end) return std::nullopt;
+  std::optional<State> state = apply(story.now(), unsettled.change, call);
+  if (!state) return std::nullopt;
+  Story next = with_state(story, *std::move(state));
+  next.includes[call] = next.now().blocks.size();
+  return next;
+}
+
+Model::Story Model::with_state(Story story, State state) const {
+  story.steps.push_back({std::make_shared<const State>(std::move(state)), latest_call_});
+  return story;
+}
+
+bool Model::keep(Stories stories) {
+  if (stories.empty()) return false;
+  stories_.clear();
+  for (Story& story : stories) {
+    if (std::ranges::find(stories_, story) == stories_.end()) stories_.push_back(std::move(story));
+  }
+  return true;
+}
+
+void Model::settle(CallNumber call) {
+  changes_.erase(call);
+  for (Story& story : stories_) story.includes.erase(call);
+}
+
+void Model::forget_the_past() {
+  std::vector<CallNumber> moot;
+  for (const auto& [call, unsettled] : changes_) {
+    const auto is_moot = [&, call = call, &change = unsettled.change](const Story& story) {
+      const State& now = story.now();
+      return story.includes.contains(call) ||
+             (change.is_write() && (now.owner != change.handle || now.last_write > call));
+    };
+    if (!in_progress_.contains(call) && std::ranges::all_of(stories_, is_moot))
+      moot.push_back(call);
+  }
+  for (const CallNumber call : moot) settle(call);
+
+  const CallNumber oldest = in_progress_.empty() ? latest_call_ + 1 : *in_progress_.begin();
+  for (Story& story : stories_) {
+    const auto past = static_cast<ptrdiff_t>(story.step_at_start_of(oldest));
+    story.steps.erase(story.steps.begin(), story.steps.begin() + past);
+    story.steps.front().latest_call = 0;
+  }
+  keep(std::move(stories_));
+}
+
+}  // namespace shardkeep::sim

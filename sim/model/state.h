@@ -1,0 +1,64 @@
+// What a session would be on one machine that never fails. It shares no code with the system.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace shardkeep::sim {
+
+// Calls on one session are numbered from 1 as they begin. A handle goes by the number of the call
+// that made it, and a block's bytes by the number of the call that wrote them.
+using CallNumber = uint32_t;
+
+struct BlockState {
+  CallNumber bytes = 0;
+  uint32_t size = 0;
+  std::string name;
+  bool pinned = false;
+  // Only what is promised for sure: not while a block is on its way back into the window.
+  bool critical = false;
+
+  bool operator==(const BlockState&) const = default;
+};
+
+struct Window {
+  uint32_t first = 0;
+  uint32_t last = 0;
+
+  bool operator==(const Window&) const = default;
+};
+
+struct State {
+  CallNumber created_by = 0;  // Zero while there is no such session.
+  CallNumber owner = 0;
+  CallNumber last_write = 0;  // By this owner.
+  Window window;
+  std::vector<BlockState> blocks;
+
+  bool exists() const { return created_by != 0; }
+  bool operator==(const State&) const = default;
+};
+
+struct Change {
+  enum class Kind : uint8_t { kCreate, kRemove, kAppend, kOverwrite, kTruncate, kDemote };
+
+  Kind kind = Kind::kAppend;
+  CallNumber handle = 0;
+  uint32_t index = 0;  // The new length, for a truncation.
+  uint32_t size = 0;
+  std::string name;
+  std::optional<bool> critical;
+  Window window;  // For a creation.
+
+  bool is_write() const { return kind != Kind::kCreate && kind != Kind::kRemove; }
+};
+
+// Nothing if the change cannot happen in that state.
+std::optional<State> apply(const State& state, const Change& change, CallNumber call);
+
+std::string describe(const State& state);
+std::string describe(const Change& change);
+
+}  // namespace shardkeep::sim
