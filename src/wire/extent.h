@@ -19,6 +19,10 @@ inline RecordId id_of(const wire::RecordHeader& header) {
   return {header.number(), Ballot{header.ballot()}};
 }
 
+inline RecordId id_of(const wire::RecordRef& record) {
+  return {record.number(), Ballot{record.ballot()}};
+}
+
 inline const wire::Extent& open_extent(const wire::Manifest& manifest) {
   return *manifest.extents().rbegin();
 }
