@@ -1,0 +1,213 @@
+#include "holder/holder.h"
+
+#include "coding/checksum.h"
+#include "mark/mark.h"
+#include "shardkeep/types.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+using wire::Reply;
+
+// A page of a listing ends at the first new number beyond this.
+constexpr size_t kListingPageBytes = 128 * kKiB;
+// Room for the longest name, and for fields that a later version may add.
+constexpr size_t kMaxHeaderBytes = kKiB;
+
+HoldingKey key_of(const wire::SlotRef& slot) { return {ExtentId{slot.extent()}, slot.slot()}; }
+
+Answer plain(Reply::Status status, const char* detail = nullptr) {
+  Answer answer;
+  answer.reply.set_status(status);
+  if (detail) answer.reply.set_detail(detail);
+  return answer;
+}
+
+}  // namespace
+
+Holder::Holder(Runtime runtime, Store& store, wire::Holder self)
+    : runtime_(runtime), store_(store), self_(std::move(self)) {}
+
+Bytes Holder::landing_for(const wire::Request& request, size_t size) {
+  if (!request.has_put() || !store_.find(key_of(request.put().slot()))) return {};
+  return store_.landing(size, Purpose::kNewData);
+}
+
+std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& payload) {
+  switch (request.body_case()) {
+    case wire::Request::kAgree:
+      return agree(request.agree());
+    case wire::Request::kPromise:
+      return promise(request.promise());
+    case wire::Request::kAccept:
+      return accept(request.accept());
+    case wire::Request::kPeek:
+      return peek(request.peek());
+    case wire::Request::kPut:
+      return put(request.put(), payload);
+    case wire::Request::kGet:
+      return get(request.get());
+    case wire::Request::kList:
+      return list(request.list());
+    case wire::Request::kRelease:
+      return release(request.release());
+    default:
+      return std::nullopt;
+  }
+}
+
+// A node with no room for data agrees too, and says so: its vote may be what a roll needs.
+Answer Holder::agree(const wire::Agree& request) {
+  if (request.extent() == 0 || request.slot() >= kMaxSlots || request.session_id() == 0 ||
+      request.session().empty() || request.session().size() > kMaxNameBytes) {
+    return plain(Reply::INVALID, "an agreement needs an extent, a slot and a session");
+  }
+  const HoldingKey key{ExtentId{request.extent()}, request.slot()};
+  if (store_.find(key)) return plain(Reply::EXISTS, "this node has agreed to that slot before");
+
+  wire::StoredHolding state;
+  state.set_session(request.session());
+  state.set_session_id(request.session_id());
+  state.set_position(request.position());
+  state.set_incarnation(self_.incarnation());
+  if (!store_.adopt(key, state)) return full();
+
+  Answer answer;
+  *answer.reply.mutable_agreed() = self_;
+  answer.reply.set_free_bytes(store_.free_bytes());
+  return answer;
+}
+
+Answer Holder::promise(const wire::Promise& request) {
+  if (auto away = turn_away(request.slot())) return std::move(*away);
+  wire::Vote vote = vote_of(request.slot());
+  if (!try_promise(vote, Ballot{request.ballot()}))
+    return with_vote(Reply::REFUSED, request.slot());
+  if (!store_.set_vote(key_of(request.slot()), vote)) return full();
+  return with_vote(Reply::OK, request.slot());
+}
+
+Answer Holder::accept(const wire::Accept& request) {
+  if (!request.has_mark() || !is_well_formed(request.mark())) {
+    return plain(Reply::INVALID, "the mark is malformed");
+  }
+  if (auto away = turn_away(request.slot())) return std::move(*away);
+  wire::Vote vote = vote_of(request.slot());
+  if (!try_accept(vote, request.mark())) return with_vote(Reply::REFUSED, request.slot());
+  return store_.set_vote(key_of(request.slot()), vote) ? plain(Reply::OK) : full();
+}
+
+Answer Holder::peek(const wire::Peek& request) {
+  if (auto away = turn_away(request.slot())) return std::move(*away);
+  return with_vote(Reply::OK, request.slot());
+}
+
+Answer Holder::put(const wire::Put& request, const Bytes& payload) {
+  const auto& header = request.header();
+  if (!request.has_header() || !is_well_formed(header) || header.ByteSizeLong() > kMaxHeaderBytes ||
+      payload.size() > kMaxBlockBytes) {
+    return plain(Reply::INVALID, "the record is malformed");
+  }
+  if (auto away = turn_away(request.slot())) return std::move(*away);
+  const HoldingKey key = key_of(request.slot());
+  const RecordId id = id_of(header);
+  if (!takes_records(vote_of(request.slot()), id.ballot)) {
+    return with_vote(Reply::REFUSED, request.slot());
+  }
+  if (const auto known = store_.header(key, id)) {
+    if (known->SerializeAsString() != header.SerializeAsString()) {
+      return plain(Reply::INVALID, "another record has this number and ballot");
+    }
+    if (store_.verify(key, id)) return plain(Reply::OK);
+  }
+  const int slot = static_cast<int>(key.slot);
+  if (request.checksum() != fragment_checksum(key.extent, slot, id, payload.span)) {
+    // The transport skips a payload for which landing_for() found no room.
+    if (payload.size() == 0 && header.block().size() > 0) return full();
+    runtime_.counters.add("holder.corrupt_puts");
+    return plain(Reply::CORRUPT);
+  }
+  const Purpose purpose = payload.size() == 0 ? Purpose::kControl : Purpose::kNewData;
+  if (!store_.put(key, header, payload, request.checksum(), purpose)) return full();
+  runtime_.counters.add("holder.stored_bytes", payload.size());
+  return plain(Reply::OK);
+}
+
+Answer Holder::get(const wire::Get& request) {
+  const HoldingKey key = key_of(request.slot());
+  const RecordId id{request.number(), Ballot{request.ballot()}};
+  if (!store_.find(key)) return plain(Reply::NO_SLOT);
+  if (request.verify() && !store_.verify(key, id)) return plain(Reply::NO_FRAGMENT);
+  const auto fragment = store_.fragment(key, id);
+  if (!fragment) return plain(Reply::NO_FRAGMENT);
+  if (uint64_t{request.offset()} + request.length() > fragment->size()) {
+    return plain(Reply::INVALID, "the range lies beyond the fragment");
+  }
+  runtime_.counters.add("holder.served_bytes", request.length());
+  return {{}, fragment->slice(request.offset(), request.length())};
+}
+
+Answer Holder::list(const wire::List& request) {
+  const HoldingKey key = key_of(request.slot());
+  const Holding* holding = store_.find(key);
+  if (!holding) return plain(Reply::NO_SLOT);
+
+  Answer answer;
+  wire::Listing& listing = *answer.reply.mutable_listing();
+  const auto& records = holding->records;
+  size_t page_bytes = 0;
+  RecordId id{request.from()};
+  // Looked up afresh each time, because reading a damaged header erases it.
+  for (auto at = records.lower_bound(id); at != records.end(); at = records.upper_bound(id)) {
+    if (page_bytes >= kListingPageBytes && at->first.number != id.number) {
+      listing.set_next(at->first.number);
+      break;
+    }
+    id = at->first;
+    const bool held = at->second.has_fragment();
+    if (auto header = store_.header(key, id)) {
+      auto& entry = *listing.add_entries();
+      *entry.mutable_header() = std::move(*header);
+      entry.set_held(held);
+      page_bytes += entry.ByteSizeLong();
+    }
+  }
+  return answer;
+}
+
+Answer Holder::release(const wire::Release& request) {
+  const HoldingKey key = key_of(request.slot());
+  if (!store_.find(key)) return plain(Reply::NO_SLOT);
+  for (const auto& record : request.superseded()) store_.drop_fragment(key, id_of(record));
+  for (const auto& record : request.abandoned()) store_.erase_record(key, id_of(record));
+  return plain(Reply::OK);
+}
+
+std::optional<Answer> Holder::turn_away(const wire::SlotRef& slot) {
+  const Holding* holding = store_.find(key_of(slot));
+  if (!holding) return plain(Reply::NO_SLOT);
+  if (holding->state.incarnation() != self_.incarnation() ||
+      slot.incarnation() != self_.incarnation()) {
+    runtime_.counters.add("holder.wrong_incarnation");
+    return with_vote(Reply::WRONG_INCARNATION, slot);
+  }
+  return std::nullopt;
+}
+
+const wire::Vote& Holder::vote_of(const wire::SlotRef& slot) const {
+  return store_.find(key_of(slot))->state.vote();
+}
+
+Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const {
+  Answer answer = plain(status);
+  *answer.reply.mutable_vote() = vote_of(slot);
+  return answer;
+}
+
+Answer Holder::full() {
+  runtime_.counters.add("holder.full");
+  return plain(Reply::FULL);
+}
+
+}  // namespace shardkeep
