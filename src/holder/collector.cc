@@ -1,0 +1,146 @@
+#include "holder/collector.h"
+
+#include <algorithm>
+
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+// Nobody votes or writes in an extent before it is in the manifest.
+bool has_been_used(const Holding& holding) {
+  return holding.state.has_vote() || !holding.records.empty();
+}
+
+bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
+  if (slot >= static_cast<uint32_t>(extent.slots_size())) return false;
+  const wire::Slot& named = extent.slots(static_cast<int>(slot));
+  return named.holder().node() == raw(node) || named.incoming().node() == raw(node);
+}
+
+}  // namespace
+
+Collector::Collector(Runtime runtime, NodeId self, Store& store, ManifestCache& cache,
+                     Manifests& manifests, const Membership& membership)
+    : runtime_(runtime),
+      self_(self),
+      store_(store),
+      cache_(cache),
+      manifests_(manifests),
+      membership_(membership),
+      subscription_(cache.on_change([this](const std::string& session) {
+        if (seems_to_have_garbage(session)) look_soon();
+      })) {
+  look_after(kIdlePause);
+}
+
+void Collector::suspect(const std::string& session) {
+  if (!store_.sessions().contains(session)) return;
+  suspects_.insert(session);
+  look_soon();
+}
+
+// Not at once: one change reaches hundreds of nodes at the same instant.
+void Collector::look_soon() {
+  if (std::exchange(idle_, false)) look_after(usual_pause());
+}
+
+void Collector::look_after(Duration pause) {
+  step_ = runtime_.clock.after(runtime_.random.around(std::max(pause, usual_pause())),
+                               [this] { look(); });
+}
+
+Duration Collector::usual_pause() const {
+  return kPausePerMember * std::max<int64_t>(std::ssize(membership_.roster().by_name()), 20);
+}
+
+void Collector::look() {
+  std::erase_if(suspects_, [&](const auto& name) { return !store_.sessions().contains(name); });
+  std::vector<std::string> sessions;
+  for (const auto& [session, holdings] : store_.sessions()) {
+    if (suspects_.contains(session) || seems_to_have_garbage(session)) sessions.push_back(session);
+  }
+  idle_ = sessions.empty() || !store_.anchor().alarm().empty();
+  if (idle_) return look_after(kIdlePause);
+
+  // Drawn at random, so that none waits for ever behind others.
+  const size_t count = std::min(sessions.size(), kSessionsPerProof);
+  const auto first = static_cast<std::ptrdiff_t>(runtime_.random.below(sessions.size()));
+  std::rotate(sessions.begin(), sessions.begin() + first, sessions.end());
+  sessions.resize(count);
+  prove(sessions);
+}
+
+bool Collector::seems_to_have_garbage(const std::string& session) const {
+  const ManifestRead* known = cache_.find(session);
+  return known && std::ranges::any_of(claims_of(session), [&](const Claim& claim) {
+           return is_garbage(claim, *known);
+         });
+}
+
+void Collector::prove(const std::vector<std::string>& sessions) {
+  std::vector<std::vector<Claim>> claims;
+  for (const auto& session : sessions) {
+    claims.push_back(claims_of(session));
+    suspects_.erase(session);
+  }
+  runtime_.counters.add("collector.proofs");
+  step_ = manifests_.get_many(sessions, Consistency::kProven, [=, this](auto proofs) {
+    if (!proofs) {
+      suspects_.insert(sessions.begin(), sessions.end());
+      return look_after(kIdlePause);
+    }
+    for (size_t i = 0; i < sessions.size(); ++i) collect(sessions[i], claims[i], (*proofs)[i]);
+    look_after(usual_pause());
+  });
+}
+
+void Collector::collect(const std::string& session, const std::vector<Claim>& claims,
+                        const ManifestRead& proof) {
+  cache_.learn(session, proof);
+  // The manifest has changed since, or else the catalog has lost a change that we heard of.
+  const ManifestRead* known = cache_.find(session);
+  if (known && known->changed_at > proof.as_of) {
+    runtime_.counters.add("collector.outdated_proofs");
+    return;
+  }
+  for (const Claim& claim : claims) {
+    const Holding* holding = store_.find(claim.key);
+    if (!holding || !is_garbage(claim, proof)) continue;
+    if (holding->tenure != claim.tenure || has_been_used(*holding) != claim.used) {
+      runtime_.counters.add("collector.outdated_proofs");
+      continue;
+    }
+    store_.erase(claim.key);
+    runtime_.counters.add("collector.holdings_freed");
+  }
+  cache_.forget_unless_held(session);
+}
+
+std::vector<Collector::Claim> Collector::claims_of(const std::string& session) const {
+  std::vector<Claim> claims;
+  const auto held = store_.sessions().find(session);
+  if (held == store_.sessions().end()) return claims;
+  for (const HoldingKey key : held->second) {
+    const Holding& holding = *store_.find(key);
+    const bool overdue = runtime_.clock.now() - holding.adopted_at > kPatienceForCreation;
+    claims.push_back({key, holding.tenure, has_been_used(holding), overdue});
+  }
+  return claims;
+}
+
+bool Collector::is_garbage(const Claim& claim, const ManifestRead& read) const {
+  const wire::StoredHolding& state = store_.find(claim.key)->state;
+  // Deleted, unless this is a first extent whose session is yet to be created.
+  if (!read.manifest) return state.position() > 0 || claim.used || claim.overdue;
+  // Deleted, or it lost the name. Once the winner is deleted, a late Create is refused.
+  if (read.manifest->id() != state.session_id()) return true;
+  if (const wire::Extent* extent = find_extent(*read.manifest, claim.key.extent)) {
+    return !names(*extent, claim.key.slot, self_);
+  }
+  // Dropped, or it lost its position. While that is free the extent may yet be published, however
+  // late, and without its slots nobody could tell where the log ends.
+  return state.position() <= open_extent(*read.manifest).position();
+}
+
+}  // namespace shardkeep
