@@ -9,6 +9,12 @@ shardkeep_layer(wire sk_base protobuf::libprotobuf)
 protobuf_generate(TARGET sk_wire PROTOS ${protos})
 target_include_directories(sk_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 
+shardkeep_layer(store sk_wire sk_coding)
+
 shardkeep_layer(mark sk_wire)
+
+shardkeep_layer(holder sk_store sk_mark sk_catalog)
+
+shardkeep_layer(server sk_holder sk_gateway)
 
 shardkeep_layer(net sk_wire Threads::Threads)

@@ -4,14 +4,14 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/runtime.h"
+#include "catalog/kv.h"
 #include "shardkeep/result.h"
 #include "wire/transport.h"
 
 namespace shardkeep {
-
-class KeyValueStore;
 
 struct NodeIdentity {
   NodeId node{};
@@ -25,6 +25,12 @@ struct NodeIdentity {
 struct ServerSettings {
   // The share of the arena that only repair may fill (R12).
   double repair_reserve = 0.05;
+  // The cluster's settings, if this node is the one that founds it.
+  wire::ClusterSettings founding;
+  // How long a start tries to spend its clean-stop token before it settles for a new incarnation.
+  Duration token_patience = 10s;
+  // Ends an alarm about the catalog: takes etcd as it is now, and frees what it does not name.
+  bool trust_catalog = false;
 };
 
 class Server : public Service {
@@ -33,7 +39,7 @@ class Server : public Service {
   // start. Fails, with the arena untouched, if it is too small or belongs to something else. The
   // arena is aligned to 8 bytes and outlives the server and every payload that the server lent.
   static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
-                                              KeyValueStore& kv, const ServerSettings& settings,
+                                              std::vector<Kv*> etcd, const ServerSettings& settings,
                                               const NodeIdentity& identity, ByteSpan arena);
 
   // Without `stop`, as good as a crash: it writes nothing and sends nothing.
@@ -41,6 +47,8 @@ class Server : public Service {
 
   // Until then, and after `stop`, everything but NodeStatus is answered UNAVAILABLE.
   bool serving() const;
+  // Whether it also knows the members, and so can answer for the catalog.
+  bool ready() const;
 
   // Stops answering, then leaves the token that lets the next start keep its incarnation (R4).
   // Gives up on the token after a few seconds without the catalog.

@@ -1,0 +1,58 @@
+#include "server/roles.h"
+
+namespace shardkeep {
+namespace {
+
+wire::Holder as_holder(const wire::Member& member) {
+  wire::Holder holder;
+  holder.set_node(member.node());
+  holder.set_incarnation(member.incarnation());
+  holder.set_rack(member.rack());
+  return holder;
+}
+
+}  // namespace
+
+Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Store& store,
+             const wire::Member& self)
+    : store_(store),
+      membership_(runtime, transport, catalog),
+      manifests_(runtime, transport, catalog, membership_),
+      gateway_(runtime, transport, manifests_, membership_),
+      compactor_(runtime, catalog, membership_),
+      holder_(runtime, store, as_holder(self)),
+      cache_(runtime, store, manifests_, membership_),
+      collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_) {
+  membership_.join(self);
+}
+
+void Roles::add_to(wire::NodeReport& report) const {
+  report.mutable_memory()->set_index_bytes(report.memory().index_bytes() + cache_.index_bytes());
+  if (std::string alarm = membership_.alarm(); !alarm.empty()) report.add_alarms(std::move(alarm));
+}
+
+Bytes Roles::landing_for(const wire::Request& request, size_t size) {
+  return holder_.landing_for(request, size);
+}
+
+void Roles::handle(const wire::Request& request, const Bytes& payload, Responder respond) {
+  if (auto answer = holder_.answer(request, payload)) {
+    return respond(answer->reply, std::move(answer->payload));
+  }
+  if (request.has_gossip()) return membership_.handle(request.gossip(), std::move(respond));
+  if (Gateway::serves(request)) return gateway_.handle(request, std::move(respond));
+
+  wire::Reply reply;
+  if (request.has_ping()) {
+    reply.set_free_bytes(store_.free_bytes());
+  } else if (request.has_manifest_changed()) {
+    const auto& hint = request.manifest_changed();
+    if (!cache_.hear(hint)) collector_.suspect(hint.session());
+  } else {
+    reply.set_status(wire::Reply::INVALID);
+    reply.set_detail("this node does not know the request; is it older than the sender?");
+  }
+  respond(reply, {});
+}
+
+}  // namespace shardkeep

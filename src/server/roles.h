@@ -1,0 +1,37 @@
+// What runs in a node while it serves: one incarnation's roles, and the routing between them.
+#pragma once
+
+#include "catalog/compactor.h"
+#include "catalog/manifests.h"
+#include "catalog/membership.h"
+#include "gateway/gateway.h"
+#include "holder/collector.h"
+#include "holder/holder.h"
+#include "holder/manifest_cache.h"
+
+namespace shardkeep {
+
+class Roles {
+ public:
+  // The catalog is open, and `self` carries the incarnation.
+  Roles(Runtime runtime, Transport& transport, Catalog& catalog, Store& store,
+        const wire::Member& self);
+
+  bool ready() const { return membership_.ready(); }
+  void add_to(wire::NodeReport& report) const;
+
+  Bytes landing_for(const wire::Request& request, size_t size);
+  void handle(const wire::Request& request, const Bytes& payload, Responder respond);
+
+ private:
+  Store& store_;
+  Membership membership_;
+  Manifests manifests_;
+  Gateway gateway_;
+  Compactor compactor_;
+  Holder holder_;
+  ManifestCache cache_;
+  Collector collector_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,183 @@
+#include "server/server.h"
+
+#include <optional>
+
+#include "catalog/stop_token.h"
+#include "placement/code.h"
+#include "server/roles.h"
+#include "store/store.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kTokenRetryPause = 250ms;
+constexpr Duration kAnchorPeriod = 1s;
+
+wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
+  wire::Member member;
+  member.set_node(raw(identity.node));
+  member.set_name(identity.name);
+  member.set_address(identity.address);
+  member.set_rack(identity.rack);
+  member.set_zone(identity.zone);
+  member.set_capacity_bytes(capacity_bytes);
+  return member;
+}
+
+Status check_input(const ServerSettings& settings, const NodeIdentity& identity) {
+  if (!(settings.repair_reserve >= 0 && settings.repair_reserve <= 0.5)) {
+    return Error{ErrorCode::kInvalid, "the reserve for repair is a share between 0 and 0.5"};
+  }
+  wire::Member member = member_of(identity, 0);
+  member.set_incarnation(1);
+  if (!is_well_formed(member)) {
+    return Error{ErrorCode::kInvalid,
+                 "a node needs an id, a name, an address and a rack, of at most 255 bytes each"};
+  }
+  return validate(settings.founding);
+}
+
+}  // namespace
+
+// A node's life: open the catalog, settle the incarnation, serve, stop.
+class Server::Parts {
+ public:
+  Parts(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
+        const ServerSettings& settings, const NodeIdentity& identity, std::unique_ptr<Store> store)
+      : runtime_(runtime),
+        transport_(transport),
+        self_(member_of(identity, store->memory_use().capacity_bytes())),
+        store_(std::move(store)),
+        catalog_(runtime, std::move(etcd), identity.cluster,
+                 {ClusterId{store_->anchor().cluster()}, store_->anchor().revision()}) {
+    step_ = catalog_.open(settings.founding, [this, patience = settings.token_patience] {
+      settle_incarnation(runtime_.clock.now() + patience);
+    });
+  }
+
+  Roles* roles() { return roles_ ? &*roles_ : nullptr; }
+
+  Pending stop(std::function<void()> done) {
+    const bool served = roles_.has_value();
+    step_.reset();
+    roles_.reset();
+    save_anchor();
+    const auto token = runtime_.random.id<StopToken>();
+    // A node that never served leaves the arena as it found it, with any token still in it.
+    if (!served || !store_->leave_clean_stop(Incarnation{self_.incarnation()}, raw(token))) {
+      return runtime_.clock.after(0s, std::move(done));
+    }
+    return leave_stop_token(catalog_, NodeId{self_.node()}, token,
+                            [done = std::move(done), &counters = runtime_.counters](Status left) {
+                              counters.add(left ? "server.clean_stops" : "server.doubtful_stops");
+                              done();
+                            });
+  }
+
+  wire::NodeReport report() const {
+    wire::NodeReport report;
+    *report.mutable_member() = self_;
+    report.set_serving(roles_.has_value());
+    *report.mutable_memory() = store_->memory_use();
+    for (const auto& [name, value] : runtime_.counters.values()) {
+      auto& counter = *report.add_counters();
+      counter.set_name(std::string(name));
+      counter.set_value(value);
+    }
+    if (!alarm().empty()) report.add_alarms(alarm());
+    if (roles_) roles_->add_to(report);
+    return report;
+  }
+
+ private:
+  // R4. A new incarnation loses its say in the open extents, so the token is worth some waiting.
+  void settle_incarnation(Time give_up_at) {
+    const auto& stop = store_->clean_stop();
+    if (!stop || runtime_.clock.now() >= give_up_at) return serve(std::nullopt);
+    step_ = spend_stop_token(
+        catalog_, NodeId{self_.node()}, StopToken{stop->token()},
+        [this, give_up_at, last = Incarnation{stop->incarnation()}](Result<bool> spent) {
+          if (spent) return serve(*spent ? std::optional(last) : std::nullopt);
+          step_ = runtime_.clock.after(runtime_.random.around(kTokenRetryPause),
+                                       [this, give_up_at] { settle_incarnation(give_up_at); });
+        });
+  }
+
+  void serve(std::optional<Incarnation> kept) {
+    runtime_.counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
+    self_.set_incarnation(raw(kept ? *kept : runtime_.random.id<Incarnation>()));
+    store_->erase_clean_stop();
+    keep_saving_anchor();
+    roles_.emplace(runtime_, transport_, catalog_, *store_, self_);
+  }
+
+  void keep_saving_anchor() {
+    save_anchor();
+    step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
+  }
+
+  void save_anchor() {
+    wire::CatalogAnchor anchor;
+    anchor.set_cluster(raw(catalog_.stamp().cluster));
+    anchor.set_revision(catalog_.stamp().revision);
+    anchor.set_alarm(alarm());
+    if (anchor.SerializeAsString() != store_->anchor().SerializeAsString()) {
+      store_->set_anchor(anchor);
+    }
+  }
+
+  const std::string& alarm() const {
+    return catalog_.alarm().empty() ? store_->anchor().alarm() : catalog_.alarm();
+  }
+
+  Runtime runtime_;
+  Transport& transport_;
+  wire::Member self_;
+  std::unique_ptr<Store> store_;
+  Catalog catalog_;
+  std::optional<Roles> roles_;
+  Pending step_;
+};
+
+Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
+                                             std::vector<Kv*> etcd, const ServerSettings& settings,
+                                             const NodeIdentity& identity, ByteSpan arena) {
+  if (Status valid = check_input(settings, identity); !valid) return valid.error();
+  auto store =
+      Store::open(runtime, arena, {identity.node, identity.cluster}, settings.repair_reserve);
+  if (!store) return store.error();
+  if (settings.trust_catalog) (*store)->set_anchor({});
+  return std::unique_ptr<Server>(new Server(std::make_unique<Parts>(
+      runtime, transport, std::move(etcd), settings, identity, std::move(*store))));
+}
+
+Server::Server(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+Server::~Server() = default;
+
+bool Server::serving() const { return parts_->roles() != nullptr; }
+
+bool Server::ready() const { return serving() && parts_->roles()->ready(); }
+
+Pending Server::stop(std::function<void()> done) { return parts_->stop(std::move(done)); }
+
+wire::NodeReport Server::report() const { return parts_->report(); }
+
+Bytes Server::landing_for(const wire::Request& request, size_t size) {
+  return serving() ? parts_->roles()->landing_for(request, size) : Bytes{};
+}
+
+void Server::handle(const wire::Request& request, Bytes payload, Responder respond) {
+  wire::Reply reply;
+  if (request.has_node_status()) {
+    *reply.mutable_report() = report();
+  } else if (serving()) {
+    return parts_->roles()->handle(request, payload, std::move(respond));
+  } else {
+    reply.set_status(wire::Reply::UNAVAILABLE);
+    reply.set_detail("the node is starting or stopping");
+  }
+  respond(reply, {});
+}
+
+}  // namespace shardkeep
