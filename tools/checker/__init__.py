@@ -1,0 +1,60 @@
+"""Tests the record of a run against each promise. docs/history.md describes the record."""
+
+from dataclasses import asdict
+from pathlib import Path
+
+from . import history, linearizable
+from .faults import Faults
+from .handles import check_existence, check_fencing
+from .history import BadHistory, Violation
+from .holders import check_placement, condition_of, load_sightings
+from .log import Log
+from .losses import check_lost_blocks, check_lost_sessions
+from .reads import check_reads, check_sizes, check_streams
+
+__all__ = ["BadHistory", "check"]
+
+MAX_DETAILS = 200
+LOG_CHECKS = (check_reads, check_sizes, check_streams, check_fencing, check_existence)
+
+
+def check(run_dir: str | Path, porcupine: bool = True) -> dict:
+    """The verdict on a run. Raises BadHistory if its files are malformed."""
+    run = Path(run_dir)
+    sessions = history.load(run)
+    faults = Faults(run)
+    sightings, last_looks = load_sightings(run)
+    violations: list[Violation] = []
+    lost = {}
+    for name, calls in sorted(sessions.items()):
+        log = Log(name, calls)
+        violations += log.violations
+        for check_log in LOG_CHECKS:
+            violations += check_log(log)
+        violations += check_placement(name, sightings[name], faults)
+        violations += check_lost_sessions(log, sightings[name], faults)
+        if blocks := check_lost_blocks(log, sightings[name], faults):
+            lost[name] = len(blocks)
+            violations += blocks
+
+    second_opinion, illegal = linearizable.check(sessions) if porcupine else ("skipped", [])
+    violations += illegal
+    degraded = _degraded_by_session(last_looks or [])
+    return {
+        "violations": len(violations),
+        "details": [asdict(violation) for violation in violations[:MAX_DETAILS]],
+        "blocks_lost_within_tolerance": sum(lost.values()),
+        "lost_within_tolerance_by_session": lost,
+        "blocks_degraded_at_end": None if last_looks is None else sum(degraded.values()),
+        "degraded_by_session": degraded,
+        "operations": sum(map(len, sessions.values())),
+        "porcupine": second_opinion,
+    }
+
+
+def _degraded_by_session(looks: list[dict]) -> dict[str, int]:
+    counts = {
+        look["session"]: sum(condition_of(block, look) == "degraded" for block in look["blocks"])
+        for look in looks
+    }
+    return {name: count for name, count in counts.items() if count}

@@ -1,0 +1,97 @@
+"""What the inspector saw, and whether blocks sat in distinct racks in the promised number."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .faults import Faults
+from .history import NEVER, Lines, Violation
+
+
+def full_count(extent: dict, critical: bool) -> int:
+    return extent["k"] + extent["critical_parity" if critical else "bulk_parity"]
+
+
+def tolerance_of(extent: dict, critical: bool) -> int:
+    return extent["tolerance" if critical else "bulk_parity"]
+
+
+def racks_holding(block: dict, extent: dict) -> int:
+    return len({extent["racks"][slot] for slot in block["held"]})
+
+
+def condition_of(block: dict, look: dict) -> str:
+    """ "full", "degraded" or "lost"."""
+    extent = look["extents"].get(block["extent"])
+    if extent is None or len(block["held"]) < extent["k"]:
+        return "lost"
+    is_full = racks_holding(block, extent) >= full_count(extent, block["critical"])
+    return "full" if is_full else "degraded"
+
+
+@dataclass
+class Sightings:
+    """All the inspector's lines about one session name, in the order of their times."""
+
+    layouts: list[dict] = field(default_factory=list)  # Every line: each has the manifest.
+    looks: list[dict] = field(default_factory=list)  # Those that have the blocks too.
+
+    def excused_slots(self, extent: str, faults: Faults, whole_at, start, end) -> set[int]:
+        """The slots to which a fault has happened, on any node that held them since `whole_at`."""
+        lines = [line for line in self.layouts if extent in line["extents"]]
+        first = max((i for i, line in enumerate(lines) if line["t"] <= whole_at), default=0)
+        return {
+            slot
+            for line in lines[first:]
+            for slot, node in enumerate(line["extents"][extent]["nodes"])
+            if faults.excuses(node, whole_at, start, end)
+        }
+
+
+def load_sightings(run: Path) -> tuple[dict[str, Sightings], list[dict] | None]:
+    """By session name; and the looks of the last complete inspection at the end, if any."""
+    sightings = defaultdict(Sightings)
+    lines = list(Lines(run / "holders.jsonl"))
+    for line in sorted((line for line in lines if "session" in line), key=lambda line: line["t"]):
+        sightings[line["session"]].layouts.append(line)
+        if "blocks" in line:
+            sightings[line["session"]].looks.append(line)
+    ends = [line["inspected"] for line in lines if "inspected" in line and line["when"] == "end"]
+    if not ends:
+        return sightings, None
+    return sightings, [line for line in lines if line.get("inspection") == ends[-1]]
+
+
+def check_placement(session: str, seen: Sightings, faults: Faults) -> Iterator[Violation]:
+    crowded = {
+        name: extent["racks"]
+        for line in seen.layouts
+        for name, extent in line["extents"].items()
+        if len(set(extent["racks"])) < len(extent["racks"])
+    }
+    for name, racks in crowded.items():
+        yield Violation("placement", session, f"extent {name} has two slots in a rack: {racks}")
+    short = {}
+    for look in seen.looks:
+        if look["steady"]:  # Otherwise a write may have freed fragments while they were counted.
+            short.update(_short_blocks(look, seen, faults))
+    for message in short.values():
+        yield Violation("placement", session, message)
+
+
+def _short_blocks(look: dict, seen: Sightings, faults: Faults) -> Iterator[tuple[int, str]]:
+    excused = {
+        name: seen.excused_slots(name, faults, -NEVER, -NEVER, look["until"]) | set(extent["silent"])
+        for name, extent in look["extents"].items()
+    }
+    for index, block in enumerate(look["blocks"]):
+        extent = look["extents"].get(block["extent"])
+        if extent is None:
+            if not any(excused.values()):
+                yield index, f"no node has a header for block {index}"
+            continue
+        racks = racks_holding(block, extent)
+        promised = extent["k"] + tolerance_of(extent, block["critical"])
+        if racks + len(excused[block["extent"]] - set(block["held"])) < promised:
+            yield index, f"block {index} sits in {racks} racks, not {promised}, and no fault explains it"

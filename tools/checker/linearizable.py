@@ -1,0 +1,86 @@
+"""A second opinion, by search: hands each session's calls to Porcupine (porcupine/main.go)."""
+
+import json
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from .history import NEVER, OPENERS, WRITES, Call, Violation
+
+MODULE = Path(__file__).resolve().parent / "porcupine"
+BUILD_TIMEOUT_S = 120
+
+
+def check(sessions: dict[str, list[Call]]) -> tuple[str, list[Violation]]:
+    """Says "ok", "illegal", "unknown: ..." if the search ran out of time, or "skipped: ..."."""
+    if not shutil.which("go"):
+        return "skipped: Go is not installed", []
+    with tempfile.TemporaryDirectory(prefix="shardkeep-porcupine-") as folder:
+        program, questions = Path(folder) / "porcupine", Path(folder) / "sessions.jsonl"
+        if problem := _build(program):
+            return f"skipped: {problem}", []
+        with questions.open("w") as file:
+            for name, calls in sessions.items():
+                print(json.dumps({"session": name, "calls": list(_operations(calls))}), file=file)
+        verdicts = json.loads(subprocess.check_output([program, questions]))
+    illegal = [
+        Violation("linearizable", name, "Porcupine finds no order that explains these calls")
+        for name, verdict in verdicts.items()
+        if verdict == "Illegal"
+    ]
+    unknown = sum(verdict == "Unknown" for verdict in verdicts.values())
+    if unknown and not illegal:
+        return f"unknown: gave up on {unknown} of {len(verdicts)} sessions", []
+    return "illegal" if illegal else "ok", illegal
+
+
+def _build(program: Path) -> str:
+    command = ["go", "build", "-buildvcs=false", "-o", program, "."]
+    try:
+        subprocess.run(command, cwd=MODULE, capture_output=True, timeout=BUILD_TIMEOUT_S, check=True)
+    except subprocess.TimeoutExpired:
+        return "go build took too long"
+    except subprocess.CalledProcessError as error:
+        return f"go build failed: {error.stderr.decode().strip()}"
+    return ""
+
+
+def _operations(calls: list[Call]) -> Iterator[dict]:
+    handles = {call: number for number, call in enumerate(calls, 1) if call.kind in OPENERS}
+    last_write: dict[Call, tuple[int, Call]] = {}
+    last_needed: dict[Call, int] = {}
+    for number, call in enumerate(calls, 1):
+        if not _matters(call):
+            continue
+        operation = {
+            "kind": call.kind,
+            "start": call.start - call.source.skew_ns,
+            "end": None if call.end == NEVER else call.end + call.source.skew_ns,
+            # A delete that answers not_found may have lost to its own first copy.
+            "in_doubt": not call.ok,
+            "handle": handles[call.handle or call] if call.kind != "delete" else 0,
+            "read_only": (call.handle or call).kind == "open",
+            "index": call.index,
+            "content": call.content,
+            "blocks": call.blocks,
+        }
+        if call.kind in WRITES:
+            previous_number, previous = last_write.get(call.handle, (0, None))
+            queued_behind = previous is not None and call.start <= previous.end
+            after = previous_number if queued_behind else last_needed.get(call.handle, 0)
+            operation |= {"number": number, "after": after}
+            last_write[call.handle] = number, call
+            if call.ok:
+                last_needed[call.handle] = number
+        yield operation
+
+
+def _matters(call: Call) -> bool:
+    """A resume that failed changes no block, and can only make others fail."""
+    if call.kind == "delete":
+        return call.ok or call.in_doubt or call.error == "not_found"
+    if call.kind in WRITES or call.kind == "create":
+        return call.ok or call.in_doubt
+    return call.ok and call.kind != "stream"
