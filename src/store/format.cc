@@ -25,7 +25,7 @@ struct Label {
   uint64_t cluster;  // The checksum of its name.
   uint64_t salt;
   uint64_t checksum;  // Of the fields above, without the magic.
-  uint64_t table_bytes;
+  uint64_t table;     // See table_word().
 };
 static_assert(sizeof(Label) == kTableStart);
 
@@ -60,6 +60,17 @@ uint64_t checksum_of(const Label& label) {
 
 uint64_t checksum_of(const std::string& name) { return checksum(std::as_bytes(std::span(name))); }
 
+// The table's length changes with one store, so it shares a word with its own check.
+constexpr int kTableLengthBits = 44;
+
+uint64_t table_word(uint64_t table_bytes) {
+  return table_bytes | checksum(bytes_of(table_bytes)) << kTableLengthBits;
+}
+
+uint64_t table_bytes_of(const Label& label) {
+  return label.table & ((uint64_t{1} << kTableLengthBits) - 1);
+}
+
 // The salt and the offset keep a user's bytes, or a moved entry, from passing for an entry.
 uint64_t entry_checksum(ByteView arena, uint64_t offset, ByteView entry) {
   const uint64_t salt = load<uint64_t>(arena, offsetof(Label, salt));
@@ -84,7 +95,8 @@ void write_label(ByteSpan arena, const ArenaOwner& owner, uint64_t salt) {
               .arena_bytes = arena.size(),
               .node = raw(owner.node),
               .cluster = checksum_of(owner.cluster),
-              .salt = salt};
+              .salt = salt,
+              .table = table_word(0)};
   label.checksum = checksum_of(label);
   publish(arena, 0, kLabellingMagic);
   std::memcpy(arena.data(), &label, sizeof label);
@@ -122,7 +134,8 @@ Status check_label(ByteView arena) {
     return unusable(fmt::format("has format version {}, and this program reads version {}",
                                 label.version, kArenaFormatVersion));
   }
-  if (label.checksum != checksum_of(label) || label.table_bytes > label.arena_bytes - kTableStart) {
+  if (label.checksum != checksum_of(label) || label.table != table_word(table_bytes_of(label)) ||
+      table_bytes_of(label) > label.arena_bytes - kTableStart) {
     return unusable("has a damaged label");
   }
   if (label.arena_bytes != arena.size()) {
@@ -133,7 +146,7 @@ Status check_label(ByteView arena) {
 }
 
 void set_table_bytes(ByteSpan arena, uint64_t bytes) {
-  publish(arena, offsetof(Label, table_bytes), bytes);
+  publish(arena, offsetof(Label, table), table_word(bytes));
 }
 
 size_t bytes_for(const wire::StoredEntry& entry) {
@@ -168,7 +181,7 @@ std::optional<wire::StoredEntry> read_entry(ByteView arena, Place place) {
 }
 
 void scan_entries(ByteView arena, const std::function<void(Place, wire::StoredEntry&)>& visit) {
-  const uint64_t end = kTableStart + load<Label>(arena, 0).table_bytes;
+  const uint64_t end = kTableStart + table_bytes_of(load<Label>(arena, 0));
   uint64_t offset = kTableStart;
   while (offset + sizeof(EntryHead) <= end) {
     const auto head = load<EntryHead>(arena, offset);
