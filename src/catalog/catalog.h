@@ -91,7 +91,7 @@ class Catalog {
   std::string key_prefix(ClusterId cluster) const;
   KvTxn reading(Consistency consistency);
   [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done);
-  Status vet(const KvReply& reply, bool serializable, bool wrote, Revision floor);
+  Status vet(const KvReply& reply, bool wrote, Revision floor);
   Error raise_alarm(std::string what);
 
   Runtime runtime_;

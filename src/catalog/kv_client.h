@@ -38,9 +38,9 @@ class KvClient {
 
   Runtime runtime_;
   std::vector<Kv*> members_;
-  size_t favourite_;  // The last to answer first: alive, and with a warm connection.
+  size_t favourite_ = 0;  // Won the latest race, so it is alive and its connection is warm.
   uint64_t term_ = 0;
-  Duration usual_read_time_{};
+  Duration usual_read_time_ = 25ms;
 
   std::map<Ticket, LeaderCall*> waiting_;
   uint64_t tickets_ = 0;

@@ -1,0 +1,23 @@
+// Hashes that every node computes alike, whatever its build. Not for checksums.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace shardkeep {
+
+// The finaliser of SplitMix64, over two numbers.
+constexpr uint64_t mix(uint64_t a, uint64_t b) {
+  uint64_t x = a + (b + 1) * 0x9e3779b97f4a7c15;
+  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
+  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
+  return x ^ (x >> 31);
+}
+
+constexpr uint64_t hash_of(std::string_view text) {
+  uint64_t hash = 0;
+  for (const char c : text) hash = mix(hash, static_cast<unsigned char>(c));
+  return hash;
+}
+
+}  // namespace shardkeep

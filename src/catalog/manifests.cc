@@ -1,0 +1,149 @@
+#include "catalog/manifests.h"
+
+#include <fmt/format.h>
+
+#include "base/hash.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr std::string_view kPrefix = "sessions/";
+constexpr uint32_t kNamesPerPage = 1000;
+constexpr size_t kMaxManifestBytes = 768 * kKiB;  // etcd takes 1.5 MiB.
+constexpr uint64_t kGraves = 65536;
+
+std::string key_of(std::string_view name) { return std::string(kPrefix).append(name); }
+
+// A deletion touches the grave of its name, so a late creation can tell that it is late. Names
+// share graves, which bounds the keys, and now and then turns an innocent creation away.
+std::string grave_of(std::string_view name) {
+  return fmt::format("graves/{:04x}", hash_of(name) % kGraves);
+}
+
+Result<ManifestRead> parse(const Catalog::Item& item) {
+  ManifestRead read{.changed_at = item.changed_at, .as_of = item.as_of};
+  if (item.value &&
+      !(read.manifest.emplace().ParseFromString(*item.value) && is_well_formed(*read.manifest))) {
+    return Error{ErrorCode::kUnavailable, fmt::format("{} is damaged in etcd", item.key)};
+  }
+  return read;
+}
+
+wire::Request hint_of(const std::string& name, const ManifestRead& read) {
+  wire::Request request;
+  wire::ManifestChanged& hint = *request.mutable_manifest_changed();
+  hint.set_session(name);
+  hint.set_revision(read.manifest ? read.changed_at : read.as_of);
+  if (read.manifest) *hint.mutable_manifest() = *read.manifest;
+  return request;
+}
+
+}  // namespace
+
+// What the latest run of an edit found out.
+struct Manifests::Attempt {
+  std::set<NodeId> old_holders;
+  std::optional<Error> error;
+
+  std::optional<Catalog::Change> change_to(const wire::Manifest& manifest) {
+    if (!is_well_formed(manifest)) {
+      error = {ErrorCode::kInvalid, "the change would leave the manifest malformed"};
+    } else if (manifest.ByteSizeLong() > kMaxManifestBytes) {
+      error = {ErrorCode::kInvalid,
+               "the session has too many extents; truncate it or start another"};
+    } else {
+      return Catalog::Change{manifest.SerializeAsString()};
+    }
+    return std::nullopt;
+  }
+};
+
+Manifests::Manifests(Runtime runtime, Transport& transport, Catalog& catalog,
+                     const Membership& membership)
+    : catalog_(catalog), announcer_(runtime, transport, membership) {}
+
+Pending Manifests::get(std::string_view name, Consistency consistency,
+                       Callback<ManifestRead> done) {
+  return catalog_.get({key_of(name)}, consistency, [done](const auto& items) {
+    done(items ? parse(items->front()) : items.error());
+  });
+}
+
+Pending Manifests::get_many(const std::vector<std::string>& names, Consistency consistency,
+                            Callback<std::vector<ManifestRead>> done) {
+  std::vector<std::string> keys;
+  keys.reserve(names.size());
+  for (const std::string& name : names) keys.push_back(key_of(name));
+  return catalog_.get(std::move(keys), consistency, [done](const auto& items) {
+    if (!items) return done(items.error());
+    std::vector<ManifestRead> reads;
+    for (const Catalog::Item& item : *items) {
+      auto read = parse(item);
+      if (!read) return done(read.error());
+      reads.push_back(*std::move(read));
+    }
+    done(std::move(reads));
+  });
+}
+
+Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
+                          Callback<ManifestOutcome> done) {
+  const auto attempt = std::make_shared<Attempt>();
+  auto edit = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    if (item.value || prepared_at < 0 || prepared_at > item.as_of) return std::nullopt;
+    auto change = attempt->change_to(manifest);
+    if (change) {
+      change->also_if = {{grave_of(manifest.name()), KvCondition::Is::kBelow, prepared_at + 1}};
+    }
+    return change;
+  };
+  return swap(manifest.name(), attempt, std::move(edit), Urgency::kForeground, std::move(done));
+}
+
+Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
+                          Callback<ManifestOutcome> done) {
+  const auto attempt = std::make_shared<Attempt>();
+  auto edit_item = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    auto read = parse(item);
+    if (!read || !read->manifest || SessionId{read->manifest->id()} != id) return std::nullopt;
+    wire::Manifest& manifest = *read->manifest;
+    attempt->old_holders = nodes_of(manifest);
+    const Verdict verdict = edit(manifest);
+    if (verdict == Verdict::kLeave) return std::nullopt;
+    if (verdict == Verdict::kSwap) return attempt->change_to(manifest);
+    return Catalog::Change{.also_write = {{grave_of(manifest.name()), "1"}}};
+  };
+  return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
+}
+
+Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,
+                        Urgency urgency, Callback<ManifestOutcome> done) {
+  auto on_outcome = [this, name, attempt, done](const Result<Catalog::Outcome>& outcome) {
+    if (!outcome) return done(outcome.error());
+    if (attempt->error) return done(*attempt->error);
+    auto now = parse(outcome->item);
+    if (!now) return done(now.error());
+    if (outcome->applied) {
+      std::set<NodeId>& nodes = attempt->old_holders;
+      if (now->manifest) nodes.merge(nodes_of(*now->manifest));
+      announcer_.announce(hint_of(name, *now), nodes);
+    }
+    done(ManifestOutcome{outcome->applied, *std::move(now)});
+  };
+  return catalog_.update(key_of(name), std::move(edit), urgency, std::move(on_outcome));
+}
+
+Pending Manifests::list(std::string_view prefix, std::string_view after,
+                        Callback<wire::Names> done) {
+  const Catalog::Scan scan{key_of(prefix), key_of(after), kNamesPerPage, /*keys_only=*/true};
+  return catalog_.scan(scan, Consistency::kLinearizable, [done](const auto& page) {
+    if (!page) return done(page.error());
+    wire::Names names;
+    for (const Catalog::Item& item : page->items) names.add_names(item.key.substr(kPrefix.size()));
+    names.set_more(page->count > page->items.size());
+    done(std::move(names));
+  });
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,42 @@
+// A node's dealings with etcd's register of members: it signs in once, and reads a page now and
+// then. Pages give a new node its first sources, and in time mend whatever gossip has missed.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "catalog/roster.h"
+
+namespace shardkeep {
+
+class Registrar {
+ public:
+  struct Listener {
+    std::function<void(Revision)> registered;
+    std::function<void(const wire::Rumour&)> member;
+    std::function<void(const wire::ClusterSettings&, Revision)> settings;
+  };
+
+  Registrar(Runtime runtime, Catalog& catalog, const Roster& roster, const wire::Member& self,
+            Listener listener);
+
+  // Whether the roster is as long as the register was just after signing in.
+  bool caught_up() const { return expected_ && roster_.by_name().size() >= *expected_; }
+
+ private:
+  void sign_in();
+  void count(Consistency consistency);
+  void read_settings(Consistency consistency);
+  void read_page(Consistency consistency);
+  void read_again_later();
+
+  Runtime runtime_;
+  Catalog& catalog_;
+  const Roster& roster_;
+  wire::Member self_;
+  Listener listener_;
+  std::optional<uint64_t> expected_;
+  std::string after_;
+  Pending signing_in_;
+  Pending reading_;
+};
+
+}  // namespace shardkeep

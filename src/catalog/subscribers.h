@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/runtime.h"
+
+namespace shardkeep {
+
+// Callbacks that run many times, in the order of subscribing. They may subscribe and unsubscribe.
+template <typename... Args>
+class Subscribers {
+ public:
+  using Function = std::function<void(Args...)>;
+
+  [[nodiscard]] Pending add(Function function) {
+    auto subscription = std::make_unique<Subscription>();
+    subscription->functions = functions_;
+    subscription->number = ++added_;
+    functions_->emplace(added_, std::move(function));
+    return subscription;
+  }
+
+  void notify(Args... args) const {
+    for (auto it = functions_->begin(); it != functions_->end();) {
+      const auto [number, function] = *it;
+      function(args...);
+      it = functions_->upper_bound(number);
+    }
+  }
+
+ private:
+  using Functions = std::map<uint64_t, Function>;
+  struct Subscription : Operation {
+    ~Subscription() override { functions->erase(number); }
+    std::shared_ptr<Functions> functions;
+    uint64_t number = 0;
+  };
+
+  std::shared_ptr<Functions> functions_ = std::make_shared<Functions>();
+  uint64_t added_ = 0;
+};
+
+}  // namespace shardkeep
