@@ -1,0 +1,60 @@
+#include "placement/code.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+uint32_t tolerance_of(const wire::ClusterSettings& settings) {
+  return settings.tolerance() == 0 ? kDefaultTolerance : settings.tolerance();
+}
+
+uint32_t max_k_of(const wire::ClusterSettings& settings) {
+  return settings.max_k() == 0 ? kDefaultMaxK : settings.max_k();
+}
+
+uint32_t critical_parity_of(const wire::ClusterSettings& settings) {
+  return settings.critical_parity() == 0 ? tolerance_of(settings) + 1 : settings.critical_parity();
+}
+
+// An operator who lowers the tolerance has few machines, and accepts plain copies.
+uint32_t min_k_of(const wire::ClusterSettings& settings) {
+  return std::min(max_k_of(settings), tolerance_of(settings) < kDefaultTolerance ? 1U : 3U);
+}
+
+}  // namespace
+
+Status validate(const wire::ClusterSettings& settings) {
+  const uint64_t tolerance = tolerance_of(settings);
+  if (max_k_of(settings) + 2 * tolerance > kMaxSlots) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("max_k plus twice the tolerance must be at most {}", kMaxSlots)};
+  }
+  if (critical_parity_of(settings) < tolerance || critical_parity_of(settings) > 2 * tolerance) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("with a tolerance of {0}, critical_parity must be from {0} to {1}",
+                             tolerance, 2 * tolerance)};
+  }
+  return Ok{};
+}
+
+int fewest_racks(const wire::ClusterSettings& settings) {
+  return static_cast<int>(min_k_of(settings) + 2 * tolerance_of(settings));
+}
+
+std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int racks) {
+  if (!validate(settings) || racks < fewest_racks(settings)) return std::nullopt;
+  const uint32_t tolerance = tolerance_of(settings);
+  wire::Code code;
+  code.set_k(std::min(max_k_of(settings), racks - 2 * tolerance));
+  code.set_tolerance(tolerance);
+  code.set_critical_parity(critical_parity_of(settings));
+  code.set_bulk_parity(std::max(1U, tolerance - 1));
+  return code;
+}
+
+}  // namespace shardkeep
