@@ -1,0 +1,207 @@
+#include "gateway/survey.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "placement/code.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr size_t kSpareRacks = 3;
+constexpr int kChoices = 2;
+constexpr Duration kWaitForSecondChoice = 5ms;
+// Only a silence this long makes the code narrower.
+constexpr Duration kGiveUp = 500ms;
+
+bool has_room(uint64_t free_bytes, uint64_t capacity_bytes) {
+  return free_bytes > std::min<uint64_t>(capacity_bytes / 64, 16 * kMiB);
+}
+
+}  // namespace
+
+Survey::Survey(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
+               std::function<void(Findings)> done)
+    : placer_(placer),
+      manifest_(manifest),
+      wishes_(std::move(wishes)),
+      done_(std::move(done)),
+      salt_(placer.runtime.random.next()),
+      probes_(racks().size()) {
+  for (const NodeId node : wishes_.avoid) {
+    const Peer* peer = placer_.membership.find(node);
+    const auto rack = peer ? placer_.topology->index_of(peer->member().rack()) : std::nullopt;
+    if (rack) probes_[*rack].suspect = true;
+  }
+  step_after(0s);
+}
+
+void Survey::step_after(Duration delay) {
+  timer_ = placer_.runtime.clock.after(delay, [this] { step(); });
+}
+
+// Plans afresh from all that is known by now, and asks whomever the plan needs.
+void Survey::step() {
+  std::vector<Standing> standings(racks().size());
+  for (size_t rack = 0; rack < standings.size(); ++rack) standings[rack] = standing_of(rack);
+  const auto usable =
+      static_cast<int>(std::ssize(standings) - std::ranges::count(standings, Standing::kOut));
+  const auto code = code_for(placer_.membership.settings(), usable);
+  if (!code) {
+    if (std::exchange(last_resort_, true)) return end({.refusal = refusal(usable)});
+    return step();
+  }
+
+  const auto plan = choose_racks(*placer_.topology, standings, manifest_, *code, kSpareRacks);
+  for (const size_t rack : plan) probe_rack(rack);
+  for (size_t rack = 0; rack < probes_.size(); ++rack) {
+    if (probes_[rack].suspect && standings[rack] != Standing::kOut) probe_rack(rack);
+  }
+
+  Findings findings{.code = *code};
+  for (int slot = 0; slot < width_of(*code); ++slot) {
+    const auto node = choice_in(plan[slot]);
+    if (!node) return step_after(kWaitForSecondChoice);
+    findings.nodes.push_back(*node);
+  }
+  end(std::move(findings));
+}
+
+// As far as is known without this survey's probes.
+Standing Survey::standing_of(const Rack& rack, NodeId node) const {
+  const Peer* peer = placer_.membership.find(node);
+  if (!peer || wishes_.full.contains(node) || wishes_.failed.contains(node)) return Standing::kOut;
+
+  Standing standing = placer_.standing_of ? placer_.standing_of(rack, node) : Standing::kGood;
+  if (!peer->up || wishes_.avoid.contains(node)) standing = Standing::kOut;
+  if (placer_.silences.silent_since(node)) standing = std::max(standing, Standing::kPoor);
+  return last_resort_ ? std::min(standing, Standing::kPoor) : standing;
+}
+
+Standing Survey::standing_of(size_t rack) const {
+  const RackProbes& probes = probes_[rack];
+  // One late node may be paused. With a second sign, the whole rack has probably gone.
+  const auto late = std::ranges::count_if(probes.nodes, [&](auto& p) { return is_late(p.second); });
+  const bool seems_gone = late + (probes.suspect ? 1 : 0) >= 2;
+
+  return best_standing(racks()[rack], [&](const Rack& r, NodeId node) {
+    const Standing known = standing_of(r, node);
+    const auto found = probes.nodes.find(node);
+    if (found == probes.nodes.end()) return seems_gone ? std::max(known, Standing::kPoor) : known;
+    const Probe& probe = found->second;
+    if (probe.state == Probe::State::kHasRoom) return known;
+    if (probe.state != Probe::State::kWaiting || now() - probe.silent_since >= kGiveUp) {
+      return Standing::kOut;
+    }
+    return is_late(probe) ? std::max(known, Standing::kPoor) : known;
+  });
+}
+
+bool Survey::is_late(const Probe& probe) const {
+  return probe.state == Probe::State::kWaiting && now() - probe.asked >= wishes_.patience;
+}
+
+// Keeps two probes going until one has found room.
+void Survey::probe_rack(size_t rack) {
+  auto& probes = probes_[rack].nodes;
+  int hopeful = 0;
+  for (const auto& [node, probe] : probes) {
+    if (probe.state == Probe::State::kHasRoom &&
+        standing_of(racks()[rack], node) != Standing::kOut) {
+      return;
+    }
+    if (probe.state == Probe::State::kWaiting && !is_late(probe)) ++hopeful;
+  }
+  if (hopeful >= kChoices) return;
+  const auto known = [this](const Rack& r, NodeId node) { return standing_of(r, node); };
+  for (const NodeId node : candidates_in(racks()[rack], known, salt_)) {
+    if (probes.contains(node)) continue;
+    probe(rack, node);
+    if (++hopeful == kChoices) return;
+  }
+}
+
+void Survey::probe(size_t rack, NodeId node) {
+  const wire::Member& member = placer_.membership.find(node)->member();
+  Probe& probe = probes_[rack].nodes[node];
+  probe.asked = now();
+  probe.silent_since = placer_.silences.silent_since(node).value_or(now());
+  wire::Request ping;
+  ping.mutable_ping();
+  probe.call =
+      placer_.transport.call(member.address(), ping, {},
+                             [this, &probe, capacity_bytes = member.capacity_bytes()](
+                                 wire::Reply& reply) { on_reply(probe, capacity_bytes, reply); });
+}
+
+void Survey::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply) {
+  if (reply.status() != wire::Reply::OK) {
+    probe.state = Probe::State::kFailed;
+  } else if (!has_room(reply.free_bytes(), capacity_bytes)) {
+    probe.state = Probe::State::kFull;
+  } else {
+    probe.state = Probe::State::kHasRoom;
+    probe.appeal = appeal(reply.free_bytes(), capacity_bytes, placer_.runtime.random);
+  }
+  step_after(0s);  // Once for all the replies that have arrived together.
+}
+
+std::optional<NodeId> Survey::choice_in(size_t rack) const {
+  std::optional<std::tuple<Standing, double, NodeId>> best;
+  for (const auto& [node, probe] : probes_[rack].nodes) {
+    if (probe.state == Probe::State::kWaiting && now() - probe.asked < kWaitForSecondChoice) {
+      return std::nullopt;
+    }
+    const std::tuple candidate(standing_of(racks()[rack], node), -probe.appeal, node);
+    if (probe.state != Probe::State::kHasRoom || std::get<0>(candidate) == Standing::kOut) continue;
+    if (!best || candidate < *best) best = candidate;
+  }
+  return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;
+}
+
+wire::Reply Survey::refusal(int usable_racks) const {
+  int full_racks = 0;
+  for (size_t rack = 0; rack < racks().size(); ++rack) {
+    const auto is_full = [&](const Rack::Node& node) {
+      const auto probe = probes_[rack].nodes.find(node.id);
+      return wishes_.full.contains(node.id) ||
+             (probe != probes_[rack].nodes.end() && probe->second.state == Probe::State::kFull);
+    };
+    if (standing_of(rack) == Standing::kOut && std::ranges::any_of(racks()[rack].nodes, is_full)) {
+      ++full_racks;
+    }
+  }
+  const int needed = fewest_racks(placer_.membership.settings());
+  wire::Reply reply;
+  if (usable_racks + full_racks >= needed) {
+    reply.set_status(wire::Reply::FULL);
+    reply.set_detail(fmt::format(
+        "the cluster is full: new data needs room in {} racks, and {} have none; delete or "
+        "truncate sessions, or add nodes",
+        needed, full_racks));
+  } else {
+    reply.set_status(wire::Reply::TOO_FEW_RACKS);
+    reply.set_detail(fmt::format(
+        "new data needs {} racks, and at most {} of the cluster's {} are up; bring racks back or "
+        "add some, or found a small cluster with a lower tolerance (1 needs 3 racks, 2 needs 5)",
+        needed, usable_racks + full_racks, racks().size()));
+  }
+  return reply;
+}
+
+void Survey::end(Findings findings) {
+  for (RackProbes& rack : probes_) {
+    for (auto& [node, probe] : rack.nodes) {
+      probe.call = nullptr;
+      const Peer* peer = placer_.membership.find(node);
+      if (peer && is_late(probe))
+        placer_.silences.note(node, peer->member().address(), probe.asked);
+    }
+  }
+  timer_ = nullptr;
+  finish(done_, std::move(findings));
+}
+
+}  // namespace shardkeep
