@@ -11,10 +11,18 @@ target_include_directories(sk_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRE
 
 shardkeep_layer(store sk_wire sk_coding)
 
+shardkeep_layer(catalog sk_wire)
+
 shardkeep_layer(mark sk_wire)
+
+shardkeep_layer(placement sk_catalog)
+
+shardkeep_layer(gateway sk_placement sk_mark)
 
 shardkeep_layer(holder sk_store sk_mark sk_catalog)
 
 shardkeep_layer(server sk_holder sk_gateway)
 
 shardkeep_layer(net sk_wire Threads::Threads)
+
+shardkeep_layer(etcd sk_base Threads::Threads)

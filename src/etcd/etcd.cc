@@ -1,0 +1,71 @@
+#include "etcd/etcd.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "etcd/http_client.h"
+#include "etcd/json.h"
+
+namespace shardkeep {
+namespace {
+
+class EtcdMember : public Kv {
+ public:
+  EtcdMember(boost::asio::io_context& io, std::string_view host, uint16_t port)
+      : name_(fmt::format("etcd at {}:{}", host, port)),
+        http_(io, std::string(host), std::to_string(port)) {}
+
+  Pending txn(const KvTxn& txn, Callback<KvReply> done) override {
+    auto on_response = [this, done,
+                        reads = txn.reads.size()](const Result<HttpResponse>& response) {
+      if (!response || response->status != 200) return done(error_in(response));
+      auto reply = reply_from_json(response->body, reads);
+      done(reply ? std::move(reply) : error_in(reply.error()));
+    };
+    return http_.post("/v3/kv/txn", txn_to_json(txn), std::move(on_response));
+  }
+
+  Pending compact(Revision before, Callback<Ok> done) override {
+    auto on_response = [this, done](const Result<HttpResponse>& response) {
+      const bool gone = response && (response->status == 200 ||
+                                     complaint_in(response->body).ends_with("has been compacted"));
+      done(gone ? Status(Ok{}) : error_in(response));
+    };
+    return http_.post("/v3/kv/compaction", compaction_to_json(before), std::move(on_response));
+  }
+
+ private:
+  Error error_in(const Result<HttpResponse>& response) const {
+    return {ErrorCode::kUnavailable,
+            fmt::format("{}: {}", name_,
+                        response ? complaint_in(response->body) : response.error().message)};
+  }
+
+  std::string name_;
+  HttpClient http_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string_view endpoint) {
+  std::string_view rest = endpoint;
+  if (rest.starts_with("http://")) rest.remove_prefix(7);
+  if (rest.ends_with('/')) rest.remove_suffix(1);
+
+  const size_t colon = rest.rfind(':');
+  std::string_view host = rest.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  const std::string_view digits = colon == std::string_view::npos ? "" : rest.substr(colon + 1);
+  uint16_t port = 0;
+  const char* end = std::from_chars(digits.data(), digits.data() + digits.size(), port).ptr;
+  if (host.empty() || host.find('/') != std::string_view::npos || port == 0 ||
+      end != digits.data() + digits.size()) {
+    return Error{
+        ErrorCode::kInvalid,
+        fmt::format("'{}' is no etcd endpoint; write host:port or http://host:port", endpoint)};
+  }
+  return std::unique_ptr<Kv>(std::make_unique<EtcdMember>(io, host, port));
+}
+
+}  // namespace shardkeep
