@@ -25,7 +25,8 @@ class Caller::Line final : public Connection {
       : Connection(caller.io_, caller.runtime_, FrameKind::kReply),
         caller_(caller),
         route_(std::move(route)) {
-    const auto role = route_.second ? SocketRole::kBackground : SocketRole::kForeground;
+    const auto role =
+        route_.second == Traffic::kBackground ? SocketRole::kBackground : SocketRole::kForeground;
     dial_ = dial(caller.io_, runtime(), route_.first, role, [this](auto stream) {
       dial_.reset();
       stream ? attach(std::move(*stream)) : fail(stream.error().message);
@@ -131,8 +132,9 @@ class Caller::Line final : public Connection {
 
 Pending Caller::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                      ReplyHandler on_reply) {
-  return line_for({to, is_background(request.priority())})
-      .start(request, buffers, std::move(on_reply));
+  Traffic traffic = buffers.payload.empty() ? Traffic::kSmall : Traffic::kPayload;
+  if (is_background(request.priority())) traffic = Traffic::kBackground;
+  return line_for({to, traffic}).start(request, buffers, std::move(on_reply));
 }
 
 Caller::Line& Caller::line_for(const Route& route) {

@@ -8,8 +8,9 @@
 
 namespace shardkeep::net {
 
-// The calling end. A peer gets one connection for the foreground and one for the background, each
-// dialled by the first call that needs it.
+// The calling end. A peer gets up to three connections, each dialled by the first call that needs
+// it: for the background, for requests with a payload, and for the small requests that must not
+// wait behind those.
 class Caller final : public Transport {
  public:
   Caller(boost::asio::io_context& io, Runtime& runtime) : io_(io), runtime_(runtime) {}
@@ -19,7 +20,8 @@ class Caller final : public Transport {
 
  private:
   class Line;
-  using Route = std::pair<Address, bool /*background*/>;
+  enum class Traffic : uint8_t { kSmall, kPayload, kBackground };
+  using Route = std::pair<Address, Traffic>;
 
   Line& line_for(const Route& route);
   void close_idle_lines();

@@ -18,7 +18,7 @@ TEST_F(Calls, PayloadsOfEverySizeComeBackExactly) {
     EXPECT_EQ(ask(numbered(1), {sent, landing}).status(), wire::Reply::OK);
     EXPECT_TRUE(landing == sent) << size;
   }
-  EXPECT_EQ(count("net.dials"), 1);
+  EXPECT_EQ(count("net.dials"), 2);  // For requests with a payload, and without.
   EXPECT_GT(count("net.bytes_sent"), 2 * kMaxPayloadBytes);
   EXPECT_EQ(count("net.bytes_sent"), count("net.bytes_received"));
 }
@@ -53,7 +53,7 @@ TEST_F(Calls, EachGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
     ASSERT_EQ(await(calls[i]).free_bytes(), i);
     ASSERT_TRUE(landings[i] == payloads[i]);
   }
-  EXPECT_EQ(count("net.dials"), 2);  // Foreground and background.
+  EXPECT_EQ(count("net.dials"), 3);
 }
 
 TEST_F(Calls, TheMoreUrgentLeaveFirst) {
@@ -79,7 +79,8 @@ TEST_F(Calls, CancellingAHalfReceivedReplyLeavesTheLandingAlone) {
   ASSERT_FALSE(call.reply);
   call.pending.reset();
   const auto at_cancellation = landing;
-  EXPECT_EQ(ask(numbered(2)).free_bytes(), 2);
+  std::vector<std::byte> small(100);
+  EXPECT_EQ(ask(numbered(2), {pattern(100), small}).free_bytes(), 2);  // On the same connection.
   EXPECT_TRUE(landing == at_cancellation);
 }
 
@@ -88,13 +89,14 @@ TEST_F(Calls, AReplyOfTheWrongSizeIsInvalidAndLandsNowhere) {
   std::vector<std::byte> landing(99);
   EXPECT_EQ(ask(numbered(1), {sent, landing}).status(), wire::Reply::INVALID);
   EXPECT_EQ(landing, std::vector<std::byte>(99));
-  EXPECT_EQ(ask(numbered(2)).status(), wire::Reply::OK);
+  landing.resize(100);
+  EXPECT_EQ(ask(numbered(2), {sent, landing}).status(), wire::Reply::OK);
 }
 
 TEST_F(Calls, APayloadWithNowhereToLandIsSkipped) {
   echo.has_room = false;
   EXPECT_EQ(ask(numbered(1), {pattern(kMiB), {}}).status(), wire::Reply::OK);
-  EXPECT_EQ(ask(numbered(2)).free_bytes(), 2);
+  EXPECT_EQ(ask(numbered(2), {pattern(1), {}}).free_bytes(), 2);
 }
 
 TEST_F(Calls, AnOversizedRequestIsRefusedByItsSender) {
