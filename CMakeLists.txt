@@ -14,6 +14,7 @@ endif()
 option(SHARDKEEP_TESTS "Build the tests, the simulator and the lab's programs" ON)
 
 include(cmake/dependencies.cmake)
+include(cmake/flags.cmake)
 include(cmake/layers.cmake)
 
 add_subdirectory(src)

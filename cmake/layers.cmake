@@ -1,5 +1,3 @@
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
-
 # Makes the library `sk_<folder>` from src/<folder>, which may use the libraries listed after it.
 function(shardkeep_layer folder)
   file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${folder}/*.cc)

@@ -1,0 +1,19 @@
+option(SHARDKEEP_WERROR "Treat warnings as errors" ON)
+set(SHARDKEEP_SANITIZE "" CACHE STRING "What to give to -fsanitize=")
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+if(SHARDKEEP_WERROR)
+  add_compile_options(-Werror)
+endif()
+
+# Line tables are enough for stack traces and profiles, and full symbols double the time to build.
+set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O2 -g1 -DNDEBUG")
+
+if(SHARDKEEP_SANITIZE)
+  # GCC's flow warnings are mostly wrong about instrumented code, and Asio uses fences.
+  add_compile_options(-fsanitize=${SHARDKEEP_SANITIZE} -fno-sanitize-recover=all -O1
+    -fno-omit-frame-pointer
+    "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-array-bounds;-Wno-restrict;-Wno-tsan>")
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  add_link_options(-fsanitize=${SHARDKEEP_SANITIZE})
+endif()
