@@ -26,3 +26,14 @@ shardkeep_layer(server sk_holder sk_gateway)
 shardkeep_layer(net sk_wire Threads::Threads)
 
 shardkeep_layer(etcd sk_base Threads::Threads)
+
+shardkeep_layer(client sk_net)
+
+shardkeep_layer(node sk_server sk_net sk_etcd)
+
+file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cc)
+add_executable(shardkeep-program ${cli_sources})
+set_target_properties(shardkeep-program PROPERTIES OUTPUT_NAME shardkeep)
+target_compile_definitions(shardkeep-program PRIVATE SHARDKEEP_VERSION="${PROJECT_VERSION}")
+target_link_libraries(shardkeep-program PRIVATE
+  sk_client sk_node CLI11::CLI11 tomlplusplus::tomlplusplus)

@@ -1,0 +1,20 @@
+// Fits a local cluster to this machine: ports, memory, names and commands.
+#pragma once
+
+#include <vector>
+
+#include "cli/local_cluster.h"
+#include "cli/up.h"
+#include "node/file.h"
+
+namespace shardkeep::cli {
+
+struct Plan {
+  LocalCluster cluster;     // Nothing runs yet.
+  std::vector<File> ports;  // Keep other clusters off ours until its processes listen.
+};
+
+// Changes nothing. Prints a note wherever it departs from the defaults.
+Result<Plan> plan_cluster(const UpOptions& options);
+
+}  // namespace shardkeep::cli

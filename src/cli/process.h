@@ -1,0 +1,27 @@
+// The processes of a local cluster.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "shardkeep/result.h"
+
+namespace shardkeep::cli {
+
+using Command = std::vector<std::string>;
+
+// Starts it in a session of its own, with its output in `log`.
+Result<pid_t> spawn(const Command& command, const std::filesystem::path& log);
+
+// The processes that run exactly one of these commands. A remembered pid will not do: the node may
+// have been started again by hand, and the number may be somebody else's by now.
+std::vector<pid_t> running(const std::vector<Command>& commands);
+
+Status kill_and_wait(const std::vector<pid_t>& processes);
+
+Result<std::filesystem::path> find_etcd();
+
+}  // namespace shardkeep::cli

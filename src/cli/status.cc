@@ -1,0 +1,120 @@
+#include "cli/status.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/json.hpp>
+#include <thread>
+
+#include "cli/progress.h"
+#include "cli/survey.h"
+#include "client/seeds.h"
+#include "placement/code.h"
+
+namespace shardkeep::cli {
+namespace {
+
+namespace json = boost::json;
+
+// Of a larger cluster, the table shows only the nodes that are not up.
+constexpr size_t kMaxTableRows = 100;
+
+std::string hex(uint64_t id) { return fmt::format("{:016x}", id); }
+
+json::object to_json(const wire::MemoryUse& memory) {
+  return {{"capacity_bytes", memory.capacity_bytes()},
+          {"used_bytes", used_bytes(memory)},
+          {"free_bytes", memory.free_bytes()},
+          {"fragment_bytes", memory.fragment_bytes()},
+          {"header_bytes", memory.header_bytes()},
+          {"index_bytes", memory.index_bytes()},
+          {"fragments", memory.fragments()}};
+}
+
+json::object to_json(const Survey::Node& node) {
+  json::object counters;
+  for (const auto& counter : node.report.counters()) counters[counter.name()] = counter.value();
+  return {{"name", node.member.name()},    {"rack", node.member.rack()},
+          {"zone", node.member.zone()},    {"address", node.member.address()},
+          {"id", hex(node.member.node())}, {"incarnation", hex(node.member.incarnation())},
+          {"state", node.state},           {"memory", to_json(node.report.memory())},
+          {"counters", counters}};
+}
+
+json::object to_json(const Survey& survey) {
+  json::array nodes;
+  for (const auto& node : survey.nodes) nodes.push_back(to_json(node));
+  return {{"cluster", hex(survey.cluster_id)},
+          {"tolerance", tolerance_of(survey.settings)},
+          {"catalog", survey.catalog_answers ? "available" : "unavailable"},
+          {"nodes_up", survey.nodes_up},
+          {"racks", survey.racks},
+          {"racks_up", survey.racks_up},
+          {"memory", to_json(survey.memory)},
+          {"alarms", json::value_from(survey.alarms)},
+          {"nodes", nodes}};
+}
+
+std::string table_of(const std::vector<Survey::Node>& nodes) {
+  std::vector<std::vector<std::string>> rows = {
+      {"NODE", "RACK", "ADDRESS", "STATE", "USED", "FREE"}};
+  for (const auto& [member, state, report] : nodes) {
+    if (nodes.size() > kMaxTableRows && state == "up") continue;
+    const auto amount = [&](uint64_t bytes) { return state == "down" ? "-" : format_bytes(bytes); };
+    rows.push_back({member.name(), member.rack(), member.address(), std::string(state),
+                    amount(used_bytes(report.memory())), amount(report.memory().free_bytes())});
+  }
+  if (rows.size() == 1) return "";
+
+  std::vector<size_t> widths(rows[0].size());
+  for (const auto& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    for (size_t i = 0; i + 1 < row.size(); ++i) text += fmt::format("{:<{}}  ", row[i], widths[i]);
+    text += row.back() + "\n";
+  }
+  return text + "\n";
+}
+
+std::string to_text(const Survey& survey) {
+  std::string text = table_of(survey.nodes);
+  text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", survey.nodes_up,
+                      survey.nodes.size(), survey.racks_up, survey.racks);
+  text += fmt::format(
+      "memory  {} used of {}, {} free for new data\n", format_bytes(used_bytes(survey.memory)),
+      format_bytes(survey.memory.capacity_bytes()), format_bytes(survey.memory.free_bytes()));
+  if (const auto code = code_for(survey.settings, survey.racks_up)) {
+    text += fmt::format("code    critical {}+{}, bulk {}+{}, for a tolerance of {}\n", code->k(),
+                        code->critical_parity(), code->k(), code->bulk_parity(), code->tolerance());
+  }
+  for (const std::string& alarm : survey.alarms) text += "ALARM   " + alarm + "\n";
+  return text;
+}
+
+std::string render(const Result<Survey>& survey, bool as_json) {
+  if (!as_json) return survey ? to_text(*survey) : survey.error().message + "\n";
+  const auto object = survey ? to_json(*survey) : json::object{{"error", survey.error().message}};
+  return json::serialize(object) + "\n";
+}
+
+}  // namespace
+
+Status run_status(const ClientOptions& cluster, const StatusOptions& options) {
+  const auto seeds = find_seeds(cluster.seeds);
+  if (!seeds) return seeds.error();
+  const bool redraws = options.watch && !options.json && isatty(STDOUT_FILENO) == 1;
+  EventLoop loop;
+  while (true) {
+    const auto seen = survey(loop, *seeds, cluster.timeout);
+    if (!seen && !options.watch) return seen.error();
+    fmt::print("{}{}", redraws ? "\x1b[H\x1b[J" : "", render(seen, options.json));
+    std::fflush(stdout);
+    if (!options.watch) return Ok{};
+    std::this_thread::sleep_for(1s);
+  }
+}
+
+}  // namespace shardkeep::cli

@@ -1,0 +1,16 @@
+// `shardkeep status`
+#pragma once
+
+#include "shardkeep/client.h"
+
+namespace shardkeep::cli {
+
+struct StatusOptions {
+  bool json = false;
+  bool watch = false;
+};
+
+// Fails only if no seed answers.
+Status run_status(const ClientOptions& cluster, const StatusOptions& options);
+
+}  // namespace shardkeep::cli

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/ids.h"
+#include "base/runtime.h"
+#include "node/file.h"
+
+namespace shardkeep {
+
+// All that a node keeps on disk: its id, drawn at the first start. One process at a time has it.
+struct NodeDirectory {
+  static Result<NodeDirectory> open(const std::filesystem::path& path, Random& random);
+
+  File lock;
+  NodeId node{};
+};
+
+}  // namespace shardkeep

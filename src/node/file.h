@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+#include <utility>
+
+#include "shardkeep/result.h"
+
+namespace shardkeep {
+
+// Owns a file descriptor.
+class File {
+ public:
+  // With the flags of open(2). A new file is private to this user, and none survives exec.
+  static Result<File> open(const std::filesystem::path& path, int flags);
+
+  explicit File(int descriptor) : descriptor_(descriptor) {}
+  File(File&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  ~File();
+
+  int descriptor() const { return descriptor_; }
+
+  // Held until the file is closed, however the process ends. False if another holds it.
+  bool try_lock() const;
+
+ private:
+  int descriptor_;
+};
+
+// "cannot <action> <path>: <what errno says>"
+Error file_error(std::string_view action, const std::filesystem::path& path);
+
+Status make_directories(const std::filesystem::path& path);
+
+// After a power loss the file is as it was before, or has all of `text`.
+Status write_durably(const std::filesystem::path& path, std::string_view text);
+
+}  // namespace shardkeep

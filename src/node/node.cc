@@ -1,0 +1,138 @@
+#include "node/node.h"
+
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+
+#include "etcd/etcd.h"
+#include "net/event_loop.h"
+#include "node/arena_file.h"
+#include "node/directory.h"
+#include "server/server.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kStartCheckPeriod = 100ms;
+constexpr int kChecksPerComplaint = 50;
+
+// The members are in the order of their making, and each needs those above it.
+class Node {
+ public:
+  explicit Node(NodeConfig config) : config_(std::move(config)) {}
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+
+  Status open() {
+    for (const auto step : {&Node::open_etcd, &Node::open_storage, &Node::open_server}) {
+      if (auto done = (this->*step)(); !done) return done;
+    }
+    return Ok{};
+  }
+
+  void run() {
+    signals_.async_wait([this](auto cancelled, int) {
+      if (!cancelled) stop();
+    });
+    announce_when_ready(1);
+    loop_.run();
+  }
+
+ private:
+  Status open_etcd() {
+    for (const std::string& endpoint : config_.etcd) {
+      auto member = etcd_member(loop_.io(), endpoint);
+      if (!member) return Error{ErrorCode::kInvalid, "--etcd: " + member.error().message};
+      etcd_.push_back(std::move(*member));
+    }
+    return Ok{};
+  }
+
+  Status open_storage() {
+    auto directory = NodeDirectory::open(config_.dir, loop_.runtime().random);
+    if (!directory) return directory.error();
+    directory_.emplace(std::move(*directory));
+
+    if (config_.arena.empty()) {
+      config_.arena = fmt::format("/dev/shm/shardkeep-{:016x}", raw(directory_->node));
+    }
+    auto arena = ArenaFile::open(config_.arena, config_.memory_bytes);
+    if (!arena) return arena.error();
+    arena_.emplace(std::move(*arena));
+    return Ok{};
+  }
+
+  Status open_server() {
+    const NodeIdentity identity{.node = directory_->node,
+                                .cluster = config_.cluster,
+                                .name = config_.name,
+                                .address = config_.advertise,
+                                .rack = config_.rack,
+                                .zone = config_.zone};
+    std::vector<Kv*> etcd;
+    for (const auto& member : etcd_) etcd.push_back(member.get());
+
+    auto server = Server::open(loop_.runtime(), loop_.transport(), etcd, config_.server_settings(),
+                               identity, arena_->memory());
+    if (!server) {
+      return Error{server.error().code, config_.arena + ": " + server.error().message};
+    }
+    server_ = std::move(*server);
+
+    auto listening = loop_.listen(config_.listen, *server_);
+    if (!listening) return listening.error();
+    listening_ = std::move(*listening);
+    spdlog::info("{} in rack {} listens at {}, with {} MiB in {}", config_.name, config_.rack,
+                 config_.listen, config_.memory_bytes / kMiB, config_.arena);
+    return Ok{};
+  }
+
+  void announce_when_ready(int checks) {
+    if (server_->ready()) return spdlog::info("ready");
+    if (checks % kChecksPerComplaint == 0) {
+      spdlog::warn("still waiting for etcd at {}", fmt::join(config_.etcd, ","));
+    }
+    start_check_ = loop_.runtime().clock.after(kStartCheckPeriod,
+                                               [this, checks] { announce_when_ready(checks + 1); });
+  }
+
+  void stop() {
+    spdlog::info("stopping");
+    start_check_.reset();
+    stopping_ = server_->stop([this] { loop_.stop(); });
+    signals_.async_wait([this](auto cancelled, int) {
+      if (!cancelled) loop_.stop();
+    });
+  }
+
+  NodeConfig config_;
+  EventLoop loop_;
+  boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
+  std::vector<std::unique_ptr<Kv>> etcd_;
+  std::optional<NodeDirectory> directory_;
+  std::optional<ArenaFile> arena_;
+  std::unique_ptr<Server> server_;
+  Pending listening_;
+  Pending start_check_;
+  Pending stopping_;
+};
+
+}  // namespace
+
+Status run_node(const NodeConfig& given) {
+  auto config = complete(given);
+  if (!config) return config.error();
+
+  spdlog::set_default_logger(spdlog::stderr_color_mt(config->name));
+  spdlog::set_level(spdlog::level::from_str(config->log_level));
+  std::signal(SIGPIPE, SIG_IGN);  // A reader of our log that has gone is no reason to die.
+
+  Node node(std::move(*config));
+  if (auto opened = node.open(); !opened) return opened;
+  node.run();
+  return Ok{};
+}
+
+}  // namespace shardkeep
