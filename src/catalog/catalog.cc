@@ -174,7 +174,9 @@ Catalog::Catalog(Runtime runtime, std::vector<Kv*> members, std::string_view clu
     : runtime_(runtime),
       client_(runtime, std::move(members)),
       root_(fmt::format("shardkeep/{}/", cluster_name)),
-      stamp_(known) {}
+      stamp_(known) {
+  if (known.went_back) raise_alarm("etcd's revision went back before this node was restarted");
+}
 
 Pending Catalog::open(const wire::ClusterSettings& founding, std::function<void()> done) {
   if (stamp_.cluster != ClusterId{}) return runtime_.clock.after(0s, std::move(done));
@@ -273,6 +275,7 @@ Status Catalog::vet(const KvReply& reply, bool wrote, Revision floor) {
     return Ok{};
   }
   if (wrote) {
+    stamp_.went_back |= ours;
     return raise_alarm(ours
                            ? fmt::format("etcd's revision went back from {} to {}", floor, before)
                            : fmt::format("etcd does not hold cluster {}", text_of(stamp_.cluster)));
@@ -285,8 +288,8 @@ Status Catalog::vet(const KvReply& reply, bool wrote, Revision floor) {
 Error Catalog::raise_alarm(std::string what) {
   if (alarm_.empty()) {
     alarm_ = std::move(what) +
-             ". This node changes no manifest and frees nothing until it is restarted with the"
-             " right etcd, or with --trust-catalog";
+             ". This node changes no manifest and frees nothing until it is restarted with " +
+             (stamp_.went_back ? "--trust-catalog" : "the right etcd, or with --trust-catalog");
     runtime_.counters.add("catalog.alarm");
     spdlog::error("{}", alarm_);
   }

@@ -18,6 +18,9 @@ enum class ClusterId : uint64_t {};  // Drawn by the first node that finds etcd 
 struct CatalogStamp {
   ClusterId cluster{};  // Zero if the node has never seen one.
   Revision revision = 0;
+  // Outlives a restart, because a restored etcd's revision catches up and its contents do not.
+  bool went_back = false;
+  bool operator==(const CatalogStamp&) const = default;
 };
 
 enum class Consistency : uint8_t {

@@ -60,7 +60,7 @@ void Collector::look() {
   for (const auto& [session, holdings] : store_.sessions()) {
     if (suspects_.contains(session) || seems_to_have_garbage(session)) sessions.push_back(session);
   }
-  idle_ = sessions.empty() || !store_.anchor().alarm().empty();
+  idle_ = sessions.empty();
   if (idle_) return look_after(kIdlePause);
 
   // Drawn at random, so that none waits for ever behind others.

@@ -24,6 +24,10 @@ wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
   return member;
 }
 
+CatalogStamp stamp_of(const wire::CatalogAnchor& anchor) {
+  return {ClusterId{anchor.cluster()}, anchor.revision(), anchor.went_back()};
+}
+
 Status check_input(const ServerSettings& settings, const NodeIdentity& identity) {
   if (!(settings.repair_reserve >= 0 && settings.repair_reserve <= 0.5)) {
     return Error{ErrorCode::kInvalid, "the reserve for repair is a share between 0 and 0.5"};
@@ -48,8 +52,7 @@ class Server::Parts {
         transport_(transport),
         self_(member_of(identity, store->memory_use().capacity_bytes())),
         store_(std::move(store)),
-        catalog_(runtime, std::move(etcd), identity.cluster,
-                 {ClusterId{store_->anchor().cluster()}, store_->anchor().revision()}) {
+        catalog_(runtime, std::move(etcd), identity.cluster, stamp_of(store_->anchor())) {
     step_ = catalog_.open(settings.founding, [this, patience = settings.token_patience] {
       settle_incarnation(runtime_.clock.now() + patience);
     });
@@ -84,7 +87,7 @@ class Server::Parts {
       counter.set_name(std::string(name));
       counter.set_value(value);
     }
-    if (!alarm().empty()) report.add_alarms(alarm());
+    if (!catalog_.alarm().empty()) report.add_alarms(catalog_.alarm());
     if (roles_) roles_->add_to(report);
     return report;
   }
@@ -117,17 +120,13 @@ class Server::Parts {
   }
 
   void save_anchor() {
+    const CatalogStamp stamp = catalog_.stamp();
+    if (stamp == stamp_of(store_->anchor())) return;
     wire::CatalogAnchor anchor;
-    anchor.set_cluster(raw(catalog_.stamp().cluster));
-    anchor.set_revision(catalog_.stamp().revision);
-    anchor.set_alarm(alarm());
-    if (anchor.SerializeAsString() != store_->anchor().SerializeAsString()) {
-      store_->set_anchor(anchor);
-    }
-  }
-
-  const std::string& alarm() const {
-    return catalog_.alarm().empty() ? store_->anchor().alarm() : catalog_.alarm();
+    anchor.set_cluster(raw(stamp.cluster));
+    anchor.set_revision(stamp.revision);
+    anchor.set_went_back(stamp.went_back);
+    store_->set_anchor(anchor);
   }
 
   Runtime runtime_;
