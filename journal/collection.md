@@ -1,0 +1,60 @@
+# Freeing whole holdings
+
+An owner frees single fragments itself. Whole holdings become garbage through the manifest: a session is
+deleted, an extent is dropped or never published, or repair retires a holder. The node may be down at that
+moment, so it has to find out by itself, and R13 allows it to free only on proof. A full fleet has 4,000
+nodes with about 1,000 holdings each, and etcd manages about 4,000 writes a second.
+
+All figures here are reasoned from the constants, not measured.
+
+## Finding out
+
+| option | verdict |
+|---|---|
+| Whoever changes the manifest tells the holders to free | A lost message leaks for ever, and a late or wrong one loses data |
+| Every node watches etcd | Either 4 million watches, or every change sent to every node |
+| Every node polls each minute | 67,000 manifests a second |
+| **A hint, with a slow sweep behind it** | The hint carries the manifest, so the usual change costs etcd nothing |
+
+The sweep reads ten manifests, then pauses for 10 ms per member of the cluster. The fleet's load is thus
+100 reads a second at any size. A pass takes about 3 s on 20 nodes with a few sessions, and an hour at full
+size: that is how long a lost hint can leave a node's view stale. A node that has just started knows no
+manifest, and reads them faster, pausing ten times as long as each read took.
+
+## Proof
+
+The cache only raises a suspicion. The proof is a read inside a transaction that writes, for up to 32
+sessions, and a node asks at most once in 5 ms per member: 200 writes a second for the fleet.
+
+| the proof shows | garbage? |
+|---|---|
+| the extent, with this node as the slot's holder or incoming holder | no |
+| the extent, without it | yes |
+| no such extent, and its position is taken | yes |
+| no such extent, and its position is free | no, however long it waits |
+| another session under the name | yes |
+| no session; the holding is of a later extent, or has been voted or written in | yes: the session existed, so it was deleted |
+| no session; an unused first extent | after ten minutes |
+
+The first idea was to let every unused holding expire. But an owner can be paused between preparing an
+extent and publishing it. If the slots had gone meanwhile, it would publish an open extent with no majority,
+and a session full of acknowledged data would answer *lost*. Such a holding costs a few hundred bytes, and
+goes at the next roll. For a first extent the same accident hurts only a session that is still empty, and
+only if its creation takes ten minutes. That is the one place where a clock frees anything.
+
+## A proof is old when it arrives
+
+Between etcd's answer and its arrival, the session may be created and written to, or repair may name a
+retired holder as incoming again and count on what it still has. So the collector notes each holding's
+tenure, and whether it was used, *before* it asks. It judges those notes, and spares a holding that no longer
+matches them. Adopting a holding begins a new tenure; repair must do so after its swap, and before it believes
+a listing. Both races have a test in tests/holder/collector_test.cc.
+
+## An etcd that is not the same
+
+The arena remembers the cluster's id and the highest revision seen. A revision that went back is
+remembered too, over restarts: a restored etcd soon passes its old revision, and would then prove that every
+session since the backup was deleted. Only `--trust-catalog` ends that alarm.
+
+What remains: a node that does not reach etcd between the restore and the moment when the revision has caught
+up notices nothing. After restoring a backup, keep clients away until every node shows the alarm.
