@@ -52,8 +52,6 @@ bool try_accept(wire::Vote& vote, const wire::Mark& mark) {
   return true;
 }
 
-bool takes_records(const wire::Vote& vote, Ballot ballot) {
-  return raw(ballot) >= vote.promised();
-}
+bool takes_records(const wire::Vote& vote, Ballot ballot) { return raw(ballot) >= vote.promised(); }
 
 }  // namespace shardkeep

@@ -1,0 +1,118 @@
+#include "mark/rounds.h"
+
+#include <memory>
+#include <vector>
+
+#include "mark/mark.h"
+
+namespace shardkeep {
+namespace {
+
+using Outcome = Tally::Outcome;
+
+wire::SlotRef& slot_field(wire::Request& request) {
+  if (request.has_promise()) return *request.mutable_promise()->mutable_slot();
+  if (request.has_accept()) return *request.mutable_accept()->mutable_slot();
+  return *request.mutable_peek()->mutable_slot();
+}
+
+class Round : public Operation {
+ public:
+  Round(Slots& slots, wire::Request request, Duration timeout, bool hear_all, TallyHandler done)
+      : slots_(slots), hear_all_(hear_all), done_(std::move(done)) {
+    tally_.highest = tally_.remembered = slots.extent().mark();
+    for (int slot = 0; slot < slots.size(); ++slot) {
+      slot_field(request) = slot_ref(slots.extent(), slot);
+      calls_.push_back(slots.peer(slot).call(
+          request, [this, slot](const wire::Reply& reply) { on_reply(slot, reply); }));
+    }
+    timer_ = slots.peers().runtime().clock.after(timeout, [this] { end(failure()); });
+  }
+
+ private:
+  void on_reply(int slot, const wire::Reply& reply) {
+    slots_.note(slot, reply);
+    const wire::Mark& mark = reply.vote().has_mark() ? reply.vote().mark() : slots_.extent().mark();
+    const bool sound = is_well_formed(mark);
+    if (sound && precedes(tally_.remembered, mark)) tally_.remembered = mark;
+
+    if (sound && reply.status() == wire::Reply::REFUSED) {
+      count(reply.vote(), mark);
+      return end(Outcome::kRefused);
+    }
+    if (sound && reply.status() == wire::Reply::OK) {
+      count(reply.vote(), mark);
+      if (++granted_ == majority_of(slots_.extent())) return end(Outcome::kMajority);
+    } else {
+      ++failed_;
+      if (slots_.is_gone(slot)) ++gone_;
+    }
+    const bool all_in = granted_ + failed_ == slots_.size();
+    if (all_in || (!hear_all_ && blocks_majority(gone_))) end(failure());
+  }
+
+  void count(const wire::Vote& vote, const wire::Mark& mark) {
+    tally_.promised = std::max(tally_.promised, Ballot{vote.promised()});
+    if (precedes(tally_.highest, mark)) {
+      tally_.highest = mark;
+      tally_.holding_highest = 0;
+    }
+    if (!precedes(mark, tally_.highest)) ++tally_.holding_highest;
+  }
+
+  bool blocks_majority(int missing) const {
+    return slots_.size() - missing < majority_of(slots_.extent());
+  }
+
+  Outcome failure() const {
+    return blocks_majority(gone_) ? Outcome::kImpossible : Outcome::kTooFew;
+  }
+
+  void end(Outcome outcome) {
+    calls_.clear();
+    timer_ = nullptr;
+    Tally tally = std::move(tally_);
+    tally.outcome = outcome;
+    finish(done_, tally);
+  }
+
+  Slots& slots_;
+  const bool hear_all_;
+  TallyHandler done_;
+  Tally tally_;
+  int granted_ = 0;
+  int failed_ = 0;
+  int gone_ = 0;
+  std::vector<Pending> calls_;
+  Pending timer_;
+};
+
+wire::Request peek_request() {
+  wire::Request request;
+  request.mutable_peek();
+  return request;
+}
+
+}  // namespace
+
+Pending promise_round(Slots& slots, Ballot ballot, Duration timeout, TallyHandler done) {
+  wire::Request request;
+  request.mutable_promise()->set_ballot(raw(ballot));
+  return std::make_unique<Round>(slots, std::move(request), timeout, false, std::move(done));
+}
+
+Pending accept_round(Slots& slots, const wire::Mark& mark, Duration timeout, TallyHandler done) {
+  wire::Request request;
+  *request.mutable_accept()->mutable_mark() = mark;
+  return std::make_unique<Round>(slots, std::move(request), timeout, false, std::move(done));
+}
+
+Pending peek_round(Slots& slots, Duration timeout, TallyHandler done) {
+  return std::make_unique<Round>(slots, peek_request(), timeout, false, std::move(done));
+}
+
+Pending salvage_round(Slots& slots, Duration timeout, TallyHandler done) {
+  return std::make_unique<Round>(slots, peek_request(), timeout, true, std::move(done));
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,90 @@
+// What this process has learned about the nodes that it talks to, from its own traffic. It is
+// shared by all sessions, so a dead or crawling node costs a process one hedge, not one per
+// request. Everything here is a hint: it decides whom to ask first, never what to believe.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "base/runtime.h"
+#include "peers/latency.h"
+#include "wire/transport.h"
+
+namespace shardkeep {
+
+// From best to worst.
+enum class Standing : uint8_t { kGood, kUntried, kOnProbation, kSilent };
+
+class Peers;
+
+class Peer {
+ public:
+  Peer(Peers& peers, Address address) : peers_(peers), address_(std::move(address)) {}
+
+  [[nodiscard]] Pending call(const wire::Request& request, ReplyHandler on_reply,
+                             CallBuffers buffers = {});
+  // For hints: nobody waits for the answer, and it may be dropped.
+  void tell(const wire::Request& request);
+  // Makes sure that a question is out, so that silence will show.
+  void ping();
+
+  Standing standing(Time now);
+  // For how long it has owed us an answer without giving any.
+  Duration silence(Time now) const { return waiting_since_ ? now - *waiting_since_ : Duration{}; }
+  Time last_heard() const { return last_heard_; }
+
+  // It answers, but too slowly. Each offence soon after the last doubles the term.
+  void put_on_probation();
+
+  // How long a piece of a fragment would take now; empty if we have not fetched any lately.
+  std::optional<Duration> piece_latency(Time now) const;
+  void add_piece_latency(Duration latency, Time now);
+
+ private:
+  friend class Peers;
+  class Call;
+
+  void on_reply(const wire::Reply& reply);
+  void keep(Pending call);
+  void send_ping();
+  bool watch(Time now);
+
+  Peers& peers_;
+  const Address address_;
+  int prompt_calls_ = 0;
+  std::optional<Time> waiting_since_;
+  Time last_heard_ = Time::min();
+  Time last_wanted_{};
+  Time last_pinged_{};
+  bool unreachable_ = false;
+  Time probation_ends_ = Time::min();
+  Duration probation_term_{};
+  Duration piece_latency_{};
+  Time last_piece_ = Time::min();
+  std::deque<Pending> unattended_;  // Calls that nobody waits for. Their answers are signs of life.
+};
+
+class Peers {
+ public:
+  Peers(Runtime& runtime, Transport& transport) : runtime_(runtime), transport_(transport) {}
+
+  // The reference stays valid for as long as this object.
+  Peer& at(const Address& address);
+
+  Runtime& runtime() { return runtime_; }
+  // The silence after which a peer is passed over.
+  Duration patience() const { return latency_.patience(); }
+
+ private:
+  friend class Peer;
+  void watch_silent_peers();
+
+  Runtime& runtime_;
+  Transport& transport_;
+  Latency latency_{20ms};
+  std::map<Address, Peer> peers_;
+  Pending watch_;
+};
+
+}  // namespace shardkeep

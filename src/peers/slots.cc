@@ -1,0 +1,56 @@
+#include "peers/slots.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kFullFor = 500ms;
+
+}  // namespace
+
+Slots::Slots(Peers& peers, const wire::SessionView& view)
+    : peers_(peers), extent_(open_extent(view.manifest())), full_until_(size(), Time::min()) {
+  for (const auto& slot : extent_.slots()) {
+    slot_peers_.push_back(&peers.at(address_of(view, NodeId{slot.holder().node()})));
+  }
+}
+
+void Slots::note(int slot, const wire::Reply& reply) {
+  switch (reply.status()) {
+    case wire::Reply::WRONG_INCARNATION:
+    case wire::Reply::NO_SLOT:
+      gone_[slot] = true;
+      break;
+    case wire::Reply::FULL:
+      full_until_[slot] = peers_.runtime().clock.now() + kFullFor;
+      break;
+    case wire::Reply::OK:
+      gone_[slot] = false;
+      break;
+    default:
+      break;
+  }
+}
+
+SlotMask Slots::unfit(Duration silence) {
+  const Time now = peers_.runtime().clock.now();
+  SlotMask mask = gone_;
+  for (int slot = 0; slot < size(); ++slot) {
+    const bool silent =
+        peer(slot).standing(now) == Standing::kSilent && peer(slot).silence(now) >= silence;
+    if (silent || is_full(slot, now)) mask.set(slot);
+  }
+  return mask;
+}
+
+std::vector<NodeId> Slots::to_avoid() {
+  const Time now = peers_.runtime().clock.now();
+  std::vector<NodeId> nodes;
+  for (int slot = 0; slot < size(); ++slot) {
+    if (is_full(slot, now) || peer(slot).standing(now) == Standing::kSilent) {
+      nodes.push_back(NodeId{extent_.slots(slot).holder().node()});
+    }
+  }
+  return nodes;
+}
+
+}  // namespace shardkeep

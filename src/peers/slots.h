@@ -1,0 +1,43 @@
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "peers/peers.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+
+using SlotMask = std::bitset<kMaxSlots>;
+
+// The slots of an open extent, as this process finds them.
+class Slots {
+ public:
+  Slots(Peers& peers, const wire::SessionView& view);
+
+  const wire::Extent& extent() const { return extent_; }
+  int size() const { return extent_.slots_size(); }
+  Peer& peer(int slot) { return *slot_peers_[slot]; }
+  Peers& peers() { return peers_; }
+
+  // Learns from a reply to a Promise, an Accept, a Peek or a Put.
+  void note(int slot, const wire::Reply& reply);
+
+  // The incarnation that agreed to the slot is no more (R3).
+  bool is_gone(int slot) const { return gone_[slot]; }
+  bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
+
+  // The slots that are gone, full, or have been silent for at least `silence`.
+  SlotMask unfit(Duration silence = {});
+  // The nodes to keep out of the next extent. One that merely restarted is as good as any.
+  std::vector<NodeId> to_avoid();
+
+ private:
+  Peers& peers_;
+  wire::Extent extent_;
+  std::vector<Peer*> slot_peers_;
+  SlotMask gone_;
+  std::vector<Time> full_until_;
+};
+
+}  // namespace shardkeep
