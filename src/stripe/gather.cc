@@ -1,0 +1,263 @@
+#include "stripe/gather.h"
+
+#include <algorithm>
+#include <list>
+#include <memory>
+
+#include "coding/checksum.h"
+#include "coding/reed_solomon.h"
+#include "stripe/row.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kSlowestTick = 100ms;
+constexpr Duration kReportShortAfter = 100ms;
+constexpr Duration kFirstReaskAfter = 2s;
+constexpr Duration kDecodeHandicap = 1ms;
+constexpr int kMaxMismatches = 4;
+
+using Holder = Sources::Holder;
+using Piece = Row::Piece;
+using State = Row::State;
+
+wire::Request get_request(const GatherPlan& plan) {
+  wire::Request request;
+  request.set_priority(plan.priority);
+  request.mutable_get()->mutable_slot()->set_extent(raw(plan.extent));
+  request.mutable_get()->set_number(plan.header.number());
+  request.mutable_get()->set_ballot(plan.header.ballot());
+  return request;
+}
+
+class Gather : public Operation, Inflow::Consumer {
+ public:
+  Gather(Peers& peers, Inflow& inflow, GatherPlan plan, Callback<Ok> done)
+      : runtime_(peers.runtime()),
+        inflow_(inflow),
+        plan_(std::move(plan)),
+        k_(plan_.k),
+        fragment_bytes_(fragment_size(plan_.into.size(), plan_.k)),
+        ticket_(inflow.ticket(plan_.priority)),
+        sources_(peers, plan_.sources, plan_.likely, get_request(plan_), [this] { on_news(); }),
+        done_(std::move(done)) {
+    if (plan_.into.empty()) {
+      timer_ = runtime_.clock.after({}, [this] { end(Ok{}); });
+    } else {
+      inflow_.want(ticket_, *this);
+    }
+  }
+
+  ~Gather() override { stop(); }
+
+ private:
+  bool pull() override {
+    const Time now = runtime_.clock.now();
+    if (!timer_) set_timer(now);
+    const SlotMask usable = usable_slots(now);
+    for (Row& row : rows_) {
+      if (ask_for_piece(row, usable, now)) return true;
+    }
+    // Nothing is fetched for a block that cannot be completed.
+    if (next_offset_ < fragment_bytes_ && usable.count() >= k_) {
+      return ask_for_piece(add_row(), usable, now);
+    }
+    if (!short_since_ && is_short(now)) search(now);
+    return false;
+  }
+
+  SlotMask usable_slots(Time now) {
+    SlotMask mask;
+    for (Holder& holder : sources_.holders()) {
+      if (Sources::is_usable(holder, now)) mask.set(holder.slot);
+    }
+    return mask;
+  }
+
+  Row& add_row() {
+    const size_t left = fragment_bytes_ - next_offset_;
+    const size_t piece_bytes = inflow_.piece_bytes(plan_.priority);
+    // A holder checks its whole fragment for every piece that is to be verified.
+    const size_t size = mismatches_ > 0 || left < piece_bytes * 3 / 2 ? left : piece_bytes;
+    next_offset_ += size;
+    return rows_.emplace_back(plan_.into, plan_.k, next_offset_ - size, size);
+  }
+
+  bool ask_for_piece(Row& row, SlotMask usable, Time now) {
+    const SlotMask covered = row.slots_in(State::kArrived) | row.slots_in(State::kAsked);
+    if (covered.count() >= k_) return false;
+    if ((covered | usable | row.slots_in(State::kLate)).count() < k_) return false;
+    Holder* holder = quickest_holder(row, covered, now);
+    if (!holder) return false;
+
+    // The other holder of the same slot may be late with a piece that would land in the same place.
+    discard_if(row, [&](const Piece& piece) { return piece.holder->slot == holder->slot; });
+    Piece& piece = row.add(*holder, now, runtime_.buffers);
+    inflow_.on_asked(plan_.priority, row.size());
+    piece.call = sources_.get(*holder, row.offset(), piece.bytes.span,
+                              [this, &row, &piece](auto& reply) { on_piece(row, piece, reply); });
+    return true;
+  }
+
+  Holder* quickest_holder(Row& row, SlotMask covered, Time now) {
+    Holder* best = nullptr;
+    std::pair<Standing, Duration> best_cost;
+    for (Holder& holder : sources_.holders()) {
+      if (covered[holder.slot] || !Sources::is_usable(holder, now)) continue;
+      if (std::ranges::count(row.pieces(), &holder, &Piece::holder) > 0) continue;
+      const std::pair cost(holder.peer->standing(now), expected_wait(holder, now));
+      if (!best || cost < best_cost) std::tie(best, best_cost) = std::pair(&holder, cost);
+    }
+    return best;
+  }
+
+  Duration expected_wait(const Holder& holder, Time now) const {
+    const Duration usual = inflow_.latency(plan_.priority).mean();
+    const Duration wait =
+        std::max(holder.peer->piece_latency(now).value_or(usual), holder.peer->silence(now));
+    return holder.slot < plan_.k ? wait : wait + wait / 4 + kDecodeHandicap;
+  }
+
+  template <typename Predicate>
+  void discard_if(Row& row, Predicate predicate) {
+    row.pieces().remove_if([&](const Piece& piece) {
+      if (!predicate(piece)) return false;
+      if (piece.state == State::kAsked) inflow_.on_given_up(plan_.priority, row.size());
+      return true;
+    });
+  }
+
+  void on_piece(Row& row, Piece& piece, const wire::Reply& reply) {
+    sources_.note(*piece.holder, reply);
+    if (reply.status() != wire::Reply::OK) {
+      discard_if(row, [&](const Piece& other) { return &other == &piece; });
+      return on_news();
+    }
+    const Time now = runtime_.clock.now();
+    piece.holder->peer->add_piece_latency(now - piece.asked, now);
+    if (piece.state == State::kAsked) {
+      inflow_.on_arrived(plan_.priority, row.size(), now - piece.asked);
+    }
+    piece.state = State::kArrived;
+    if (row.slots_in(State::kArrived).count() == k_) complete(row);
+  }
+
+  void complete(Row& row) {
+    discard_if(row, [](const Piece& piece) { return piece.state != State::kArrived; });
+    row.decode(runtime_.buffers);
+    rows_.remove_if([&](const Row& other) { return &other == &row; });
+    if (rows_.empty() && next_offset_ == fragment_bytes_) verify();
+  }
+
+  // One checksum of the block covers everything. Only if it fails is each fragment checked.
+  void verify() {
+    if (checksum(plan_.into) == plan_.header.block().checksum()) return end(Ok{});
+    runtime_.counters.add("read.checksum_mismatches");
+    if (++mismatches_ == kMaxMismatches) {
+      return end(Error{ErrorCode::kUnavailable,
+                       "the block keeps failing its checksum although its fragments pass theirs"});
+    }
+    sources_.verify_from_now_on();
+    next_offset_ = 0;
+    inflow_.want(ticket_, *this);
+  }
+
+  void hedge_late_pieces(Row& row, Time now) {
+    const Duration patience = inflow_.latency(plan_.priority).patience();
+    for (Piece& piece : row.pieces()) {
+      const Duration waited = now - piece.asked;
+      if (piece.state != State::kAsked || waited <= patience) continue;
+      if (waited < 4 * patience && !inflow_.spend_on_hedge(row.size())) continue;
+      runtime_.counters.add("read.hedges");
+      piece.state = State::kLate;
+      piece.holder->peer->put_on_probation();
+      inflow_.on_given_up(plan_.priority, row.size());
+    }
+    // The request itself may have been lost with a connection.
+    const size_t before = row.pieces().size();
+    discard_if(row, [&](const Piece& piece) {
+      return piece.state == State::kLate && now - piece.asked > reask_after_;
+    });
+    if (row.pieces().size() < before) reask_after_ += kFirstReaskAfter / 4;
+  }
+
+  // Whether fewer than k of the holders that we count on are answering.
+  bool is_short(Time now) {
+    SlotMask answering;
+    for (Holder& holder : sources_.holders()) {
+      if (Sources::is_usable(holder, now) && holder.peer->standing(now) != Standing::kSilent) {
+        answering.set(holder.slot);
+      }
+    }
+    return answering.count() < k_;
+  }
+
+  void search(Time now) {
+    if (!short_since_) runtime_.counters.add("read.searches");
+    short_since_ = short_since_.value_or(now);
+    sources_.search(now);
+  }
+
+  void on_timer() {
+    const Time now = runtime_.clock.now();
+    set_timer(now);
+    for (Row& row : rows_) hedge_late_pieces(row, now);
+    if (!is_short(now)) {
+      short_since_.reset();
+      sources_.stop_searching();
+    } else {
+      search(now);
+      if (now - *short_since_ > kReportShortAfter && plan_.on_short) finish(plan_.on_short);
+    }
+    on_news();
+  }
+
+  void on_news() {
+    if (sources_.possible().count() >= k_) return inflow_.want(ticket_, *this);
+    end(Error{.code = ErrorCode::kLost,
+              .message = "too few fragments",
+              .may_return = sources_.not_denied().count() >= k_});
+  }
+
+  void set_timer(Time now) {
+    const Duration stalled = now - short_since_.value_or(now);
+    const Duration interval = inflow_.latency(plan_.priority).patience() / 4 + stalled / 8;
+    timer_ = runtime_.clock.after(std::min(interval, kSlowestTick), [this] { on_timer(); });
+  }
+
+  void stop() {
+    inflow_.withdraw(ticket_);
+    for (Row& row : rows_) discard_if(row, [](const Piece&) { return true; });
+    rows_.clear();
+    sources_.holders().clear();
+    timer_ = nullptr;
+  }
+
+  void end(Status status) {
+    stop();
+    finish(done_, std::move(status));
+  }
+
+  Runtime& runtime_;
+  Inflow& inflow_;
+  GatherPlan plan_;
+  const size_t k_;
+  const size_t fragment_bytes_;
+  const Inflow::Ticket ticket_;
+  Sources sources_;
+  Callback<Ok> done_;
+  std::list<Row> rows_;  // Begun and not yet whole.
+  size_t next_offset_ = 0;
+  int mismatches_ = 0;
+  Duration reask_after_ = kFirstReaskAfter;
+  std::optional<Time> short_since_;
+  Pending timer_;
+};
+
+}  // namespace
+
+Pending gather(Peers& peers, Inflow& inflow, GatherPlan plan, Callback<Ok> done) {
+  return std::make_unique<Gather>(peers, inflow, std::move(plan), std::move(done));
+}
+
+}  // namespace shardkeep

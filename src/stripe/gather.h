@@ -1,0 +1,35 @@
+// Reads one block from any k of its fragments.
+//
+// The fragments are cut into rows, and every row is fetched from whichever k holders are quickest
+// when its turn comes. So a degraded read moves the same bytes as a healthy one, and going around a
+// slow holder costs a piece, not a fragment.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "shardkeep/result.h"
+#include "stripe/inflow.h"
+#include "stripe/sources.h"
+
+namespace shardkeep {
+
+struct GatherPlan {
+  ExtentId extent{};
+  int k = 0;
+  wire::RecordHeader header;
+  std::vector<Source> sources;
+  SlotMask likely;  // These are asked first, and the others only if they do not suffice.
+  wire::Priority priority = wire::PACED;
+  ByteSpan into;  // Of exactly the block's size.
+  // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
+  // of them is out of date. It must not destroy the gather.
+  std::function<void()> on_short;
+};
+
+// Ends with the block verified against its checksum; with kLost if fewer than k of these sources
+// have good fragments and answer (the first half of R11); or with kUnavailable if fragments that
+// are sound by themselves keep making a block that is not. It has no deadline of its own.
+[[nodiscard]] Pending gather(Peers& peers, Inflow& inflow, GatherPlan plan, Callback<Ok> done);
+
+}  // namespace shardkeep

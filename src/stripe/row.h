@@ -1,0 +1,46 @@
+#pragma once
+
+#include <list>
+
+#include "stripe/sources.h"
+
+namespace shardkeep {
+
+// The same range of every fragment of a block. It is whole once k pieces of it have arrived.
+class Row {
+ public:
+  enum class State : uint8_t { kAsked, kLate, kArrived };
+
+  struct Piece {
+    Sources::Holder* holder = nullptr;
+    Bytes bytes;
+    State state = State::kAsked;
+    Time asked{};
+    Pending call;
+  };
+
+  Row(ByteSpan block, int k, size_t offset, size_t size);
+
+  size_t offset() const { return offset_; }
+  size_t size() const { return size_; }
+  std::list<Piece>& pieces() { return pieces_; }
+  SlotMask slots_in(State state) const;
+
+  // A data piece lands in the block itself; parity and padding go to a buffer.
+  Piece& add(Sources::Holder& holder, Time now, BufferPool& buffers);
+
+  // Fills in the row's part of the block. Needs k pieces that have arrived, and no others.
+  void decode(BufferPool& buffers);
+
+ private:
+  ByteSpan place_in_block(int slot) const;
+  Bytes landing_for(int slot, BufferPool& buffers) const;
+
+  ByteSpan block_;
+  int k_;
+  size_t offset_;
+  size_t size_;
+  std::list<Piece> pieces_;
+};
+
+}  // namespace shardkeep

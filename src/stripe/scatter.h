@@ -1,0 +1,30 @@
+// Writes one record to n slots, any n (the first half of R2).
+#pragma once
+
+#include <functional>
+
+#include "peers/slots.h"
+
+namespace shardkeep {
+
+// How many fragments a record aims for, and how many will do when the other slots do not answer.
+struct Spread {
+  int target = 0;
+  int least = 0;
+};
+
+Spread critical_spread(const wire::Code& code);
+Spread bulk_spread(const wire::Code& code);
+
+struct Scattered {
+  SlotMask held;
+  // If set, the record was not stored, because a slot has promised a higher ballot.
+  std::optional<wire::Vote> refusal;
+};
+
+// Sends to the first healthy slots, and gives the next slot its own fragment whenever one is late.
+// With too few slots it keeps trying until it is cancelled. `slots` and `block` must outlive it.
+[[nodiscard]] Pending scatter(Slots& slots, const wire::RecordHeader& header, ByteView block,
+                              Spread spread, std::function<void(const Scattered&)> done);
+
+}  // namespace shardkeep
