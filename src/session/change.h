@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "session/table.h"
+
+namespace shardkeep {
+
+// A write, as it was asked for. It becomes a record when its turn comes: see plan.h.
+struct Change {
+  enum class Kind : uint8_t {
+    kAppend,
+    kOverwrite,
+    kTruncate,  // To `index` blocks.
+    kDemote,
+    // The rest are the owner's own housekeeping, and do nothing unless the block is still the
+    // version at `place`.
+    kMove,     // Writes the block again as it is.
+    kPromote,  // Writes it again into the critical window.
+    kRepeatDemotion,
+  };
+
+  Kind kind = Kind::kAppend;
+  uint32_t index = 0;
+  ByteView data;
+  std::optional<bool> critical;
+  std::string name;
+  // It continues the change before it, so its time starts to run only when it is next in line.
+  bool chained = false;
+  Place place;
+  std::shared_ptr<void> keep_alive;
+};
+
+}  // namespace shardkeep

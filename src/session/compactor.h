@@ -1,0 +1,49 @@
+// Keeps the manifest short and the headers few. Fragments are freed as they are superseded; what is
+// left of an old extent is its headers, and those can go only with the whole extent (R9). So the
+// owner drops extents that nothing live refers to, and empties sparse ones by writing again.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "session/writer.h"
+
+namespace shardkeep {
+
+class Compactor {
+ public:
+  Compactor(Context& context, Log& log, Reader& reader, Writer& writer)
+      : context_(context), log_(log), reader_(reader), writer_(writer) {}
+
+  // Cheap enough to call for every acknowledgement.
+  void on_progress();
+
+ private:
+  struct Usage {
+    std::vector<uint32_t> blocks;
+    std::vector<uint32_t> demotions;
+    size_t bytes = 0;
+    size_t records() const { return blocks.size() + demotions.size(); }
+  };
+
+  std::map<uint64_t, Usage> usage_by_position() const;
+  std::optional<uint64_t> choose_victim(const std::map<uint64_t, Usage>& usage) const;
+  void look();
+  void drop(const std::vector<ExtentId>& extents);
+  void move_next();
+  void submit(Change change);
+  void rest(bool look_again);
+
+  Context& context_;
+  Log& log_;
+  Reader& reader_;
+  Writer& writer_;
+  bool busy_ = false;
+  Place last_look_;
+  uint32_t last_size_ = 0;
+  Usage to_move_;
+  Pending step_;
+  std::shared_ptr<Compactor*> self_ = std::make_shared<Compactor*>(this);
+};
+
+}  // namespace shardkeep

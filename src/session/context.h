@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "peers/peers.h"
+#include "session/directory.h"
+#include "stripe/inflow.h"
+
+namespace shardkeep {
+
+// The bounds on what a client holds, and on what it lets a session grow to.
+struct Limits {
+  // An extent is rolled once it reaches any of these.
+  size_t extent_bytes = 512 * kMiB;
+  uint32_t extent_records = 4096;
+  int extent_runs = 32;
+
+  // Records that are sent and not yet acknowledged. A session may always have one.
+  size_t pipeline_records = 64;
+  size_t pipeline_bytes = 16 * kMiB;
+  size_t client_pipeline_bytes = 128 * kMiB;
+  size_t queued_writes = size_t{1} << 20;
+
+  size_t read_ahead_blocks = 1024;
+
+  // A session is compacted when it has more sparse extents than this, or when its sealed extents
+  // have more dead records than twice the live ones plus this slack.
+  size_t sparse_extents = 8;
+  size_t dead_record_slack = 1024;
+};
+
+// What all sessions of one process share. It must outlive them.
+struct Context {
+  Context(Runtime& runtime, Transport& transport, std::vector<Address> seeds, Limits limits = {})
+      : runtime(runtime),
+        limits(limits),
+        peers(runtime, transport),
+        inflow(runtime),
+        directory(peers, std::move(seeds)) {}
+
+  Runtime& runtime;
+  const Limits limits;
+  Peers peers;
+  Inflow inflow;
+  Directory directory;
+  size_t pipeline_bytes = 0;
+};
+
+}  // namespace shardkeep

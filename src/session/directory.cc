@@ -1,0 +1,221 @@
+#include "session/directory.h"
+
+#include <algorithm>
+#include <list>
+#include <memory>
+
+#include "base/check.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr size_t kMaxLearnedGateways = 32;
+constexpr size_t kMaxAttemptsOut = 8;
+// A cold client knows nothing about its seeds, and a resume waits for its first question.
+constexpr int kColdAttempts = 3;
+constexpr Duration kFirstBackoff = 10ms;
+constexpr Duration kLongestBackoff = 500ms;
+
+bool is_definite(const wire::Reply& reply) {
+  if (reply.has_view() && !is_well_formed(reply.view().manifest())) return false;
+  if (reply.has_prepared() && !is_well_formed(reply.prepared().extent())) return false;
+  return reply.status() != wire::Reply::UNREACHABLE && reply.status() != wire::Reply::UNAVAILABLE;
+}
+
+wire::Request lookup_request(const std::string& name, Freshness freshness) {
+  wire::Request request;
+  request.mutable_lookup()->set_session(name);
+  request.mutable_lookup()->set_linearizable(freshness == Freshness::kLinearizable);
+  return request;
+}
+
+}  // namespace
+
+// Asks one gateway, and another whenever all that were asked are silent, slow or have failed.
+class Directory::Question : public Operation {
+ public:
+  Question(Directory& directory, wire::Request request, ReplyHandler done)
+      : directory_(directory),
+        clock_(directory.peers_.runtime().clock),
+        request_(std::move(request)),
+        done_(std::move(done)),
+        next_(directory.favourite_),
+        slow_after_(is_cheap() ? 100ms : 1s) {
+    ask_more();
+    set_timer();
+  }
+
+ private:
+  struct Attempt {
+    size_t gateway;
+    Time sent;
+    Pending call;
+  };
+
+  bool is_cheap() const { return request_.has_lookup() && !request_.lookup().linearizable(); }
+  Peer& peer(size_t gateway) { return directory_.peers_.at(directory_.gateways_[gateway]); }
+
+  size_t next_gateway(Time now) {
+    const size_t count = directory_.gateways_.size();
+    for (size_t skipped = 0; skipped + 1 < count; ++skipped, ++next_) {
+      if (peer(next_ % count).standing(now) != Standing::kSilent) break;
+    }
+    return next_++ % count;
+  }
+
+  void ask_more() {
+    const Time now = clock_.now();
+    const size_t most =
+        is_cheap() ? std::min<size_t>(kColdAttempts, directory_.gateways_.size()) : 1;
+    for (size_t i = 0; i < most; ++i) {
+      const size_t gateway = next_gateway(now);
+      ask(gateway, now);
+      if (peer(gateway).standing(now) == Standing::kGood) break;
+    }
+  }
+
+  void ask(size_t gateway, Time now) {
+    if (attempts_.size() == kMaxAttemptsOut) attempts_.pop_front();
+    const auto attempt = attempts_.insert(attempts_.end(), {gateway, now, nullptr});
+    peer(gateway).ping();  // Tells a dead gateway from one that waits for etcd.
+    attempt->call = peer(gateway).call(
+        request_, [this, attempt](wire::Reply& reply) { on_reply(attempt, reply); });
+  }
+
+  void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
+    if (!is_definite(reply)) {
+      attempts_.erase(attempt);
+      return;
+    }
+    directory_.favourite_ = attempt->gateway;
+    directory_.learn_gateways(reply.view());
+    attempts_.clear();
+    timer_ = nullptr;
+    finish(done_, reply);
+  }
+
+  void set_timer() {
+    timer_ = clock_.after(backoff_, [this] {
+      const Time now = clock_.now();
+      const bool hopeful = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+        return now - attempt.sent < std::max(slow_after_, 2 * backoff_) &&
+               peer(attempt.gateway).standing(now) != Standing::kSilent;
+      });
+      if (!hopeful) {
+        directory_.peers_.runtime().counters.add("directory.hedges");
+        backoff_ = std::min(kLongestBackoff, backoff_ * 3 / 2);
+        ask_more();
+      }
+      set_timer();
+    });
+  }
+
+  Directory& directory_;
+  Clock& clock_;
+  const wire::Request request_;
+  ReplyHandler done_;
+  size_t next_;
+  const Duration slow_after_;
+  Duration backoff_ = kFirstBackoff;
+  std::list<Attempt> attempts_;
+  Pending timer_;
+};
+
+Directory::Directory(Peers& peers, std::vector<Address> seeds)
+    : peers_(peers),
+      gateways_(std::move(seeds)),
+      max_gateways_(gateways_.size() + kMaxLearnedGateways) {
+  check(!gateways_.empty(), "a directory has a seed");
+  // Seeds are often listed rack by rack, and racks fail together.
+  std::ranges::shuffle(gateways_, peers.runtime().random.engine());
+}
+
+void Directory::learn_gateways(const wire::SessionView& view) {
+  for (const auto& contact : view.contacts()) {
+    if (gateways_.size() == max_gateways_) return;
+    if (!contact.address().empty() && std::ranges::count(gateways_, contact.address()) == 0) {
+      gateways_.push_back(contact.address());
+    }
+  }
+}
+
+Pending Directory::ask(wire::Request request, ReplyHandler done) {
+  return std::make_unique<Question>(*this, std::move(request), std::move(done));
+}
+
+Pending Directory::ask_for_view(wire::Request request, uint64_t session_id,
+                                Callback<wire::SessionView> done) {
+  return ask(std::move(request), [session_id, done = std::move(done)](wire::Reply& reply) {
+    if (reply.status() != wire::Reply::OK || !reply.has_view()) return done(error_of(reply));
+    if (session_id != 0 && reply.view().manifest().id() != session_id) {
+      return done(Error{ErrorCode::kNotFound, "the session was deleted"});
+    }
+    done(std::move(*reply.mutable_view()));
+  });
+}
+
+Pending Directory::lookup(const std::string& name, Freshness freshness,
+                          Callback<wire::SessionView> done) {
+  return ask_for_view(lookup_request(name, freshness), 0, std::move(done));
+}
+
+Pending Directory::reload(const wire::Manifest& known, Freshness freshness,
+                          Callback<wire::SessionView> done) {
+  return ask_for_view(lookup_request(known.name(), freshness), known.id(), std::move(done));
+}
+
+Pending Directory::prepare(const wire::Manifest& manifest, const std::vector<NodeId>& avoid,
+                           Callback<Preparation> done) {
+  wire::Request request;
+  wire::Prepare& prepare = *request.mutable_prepare();
+  prepare.set_session(manifest.name());
+  prepare.set_session_id(manifest.id());
+  prepare.set_position(manifest.extents().empty() ? 0 : open_extent(manifest).position() + 1);
+  for (const NodeId node : avoid) prepare.add_avoid(raw(node));
+  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+    if (reply.status() == wire::Reply::OK && reply.has_prepared()) {
+      return done(Preparation{.prepared = reply.prepared()});
+    }
+    if (reply.status() == wire::Reply::CONFLICT && reply.has_view()) {
+      return done(Preparation{.view = reply.view()});
+    }
+    done(error_of(reply));
+  });
+}
+
+Pending Directory::seal(const wire::Manifest& manifest, const wire::Mark& final_mark,
+                        const wire::Extent& next, Callback<wire::SessionView> done) {
+  wire::Request request;
+  wire::Seal& seal = *request.mutable_seal();
+  seal.set_session(manifest.name());
+  seal.set_session_id(manifest.id());
+  seal.set_extent(open_extent(manifest).id());
+  *seal.mutable_final_mark() = final_mark;
+  *seal.mutable_next() = next;
+  return ask_for_view(std::move(request), manifest.id(), std::move(done));
+}
+
+Error error_of(const wire::Reply& reply) {
+  const auto error = [&](ErrorCode code, const char* fallback) {
+    return Error{code, reply.detail().empty() ? fallback : reply.detail()};
+  };
+  switch (reply.status()) {
+    case wire::Reply::NOT_FOUND:
+      return error(ErrorCode::kNotFound, "there is no session of that name");
+    case wire::Reply::EXISTS:
+      return error(ErrorCode::kExists, "a session of that name exists: resume it or delete it");
+    case wire::Reply::FULL:
+      return error(ErrorCode::kFull, "the cluster is full: delete sessions or add nodes");
+    case wire::Reply::DENIED:
+      return error(ErrorCode::kDenied, "not permitted");
+    case wire::Reply::INVALID:
+      return error(ErrorCode::kInvalid, "the node rejected the request");
+    case wire::Reply::TOO_FEW_RACKS:
+      return error(ErrorCode::kUnavailable, "too few racks are up");
+    default:
+      return error(ErrorCode::kUnavailable, "the node gave an unexpected answer");
+  }
+}
+
+}  // namespace shardkeep

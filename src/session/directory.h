@@ -1,0 +1,56 @@
+// The catalog as a client sees it: through any node, hedged. Every call keeps trying until it has a
+// definite answer or is cancelled.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "peers/peers.h"
+#include "shardkeep/result.h"
+
+namespace shardkeep {
+
+enum class Freshness : uint8_t { kMaybeStale, kLinearizable };
+
+// Either the new extent, or the view in which its position is taken already.
+struct Preparation {
+  std::optional<wire::Prepared> prepared;
+  wire::SessionView view;
+};
+
+class Directory {
+ public:
+  Directory(Peers& peers, std::vector<Address> seeds);
+
+  [[nodiscard]] Pending lookup(const std::string& name, Freshness freshness,
+                               Callback<wire::SessionView> done);
+  // As lookup, but a later session of the same name is kNotFound.
+  [[nodiscard]] Pending reload(const wire::Manifest& known, Freshness freshness,
+                               Callback<wire::SessionView> done);
+
+  // For the extent after the manifest's last one, or for its first if it has none yet.
+  [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const std::vector<NodeId>& avoid,
+                                Callback<Preparation> done);
+  [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Mark& final_mark,
+                             const wire::Extent& next, Callback<wire::SessionView> done);
+
+  // Any request of wire/gateway.proto. A view in the reply is well formed.
+  [[nodiscard]] Pending ask(wire::Request request, ReplyHandler done);
+
+ private:
+  class Question;
+
+  Pending ask_for_view(wire::Request request, uint64_t session_id,
+                       Callback<wire::SessionView> done);
+  void learn_gateways(const wire::SessionView& view);
+
+  Peers& peers_;
+  std::vector<Address> gateways_;  // The seeds, then some nodes met since, in case all seeds die.
+  size_t max_gateways_;
+  size_t favourite_ = 0;  // The last one that answered.
+};
+
+// For a reply that is neither OK nor expected by its caller.
+Error error_of(const wire::Reply& reply);
+
+}  // namespace shardkeep

@@ -1,0 +1,208 @@
+#include "session/log_end.h"
+
+#include <memory>
+
+#include "mark/mark.h"
+#include "mark/rounds.h"
+#include "stripe/sources.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kFirstRoundTimeout = 250ms;
+constexpr Duration kLongestRoundTimeout = 4s;
+constexpr Duration kFirstBackoff = 4ms;
+constexpr Duration kLongestBackoff = 500ms;
+
+using Kind = Intent::Kind;
+using Outcome = Tally::Outcome;
+
+class FindLogEnd : public Operation {
+ public:
+  FindLogEnd(Context& context, wire::SessionView view, Intent intent, Callback<LogEnd> done)
+      : context_(context), intent_(intent), promised_(intent.own), done_(std::move(done)) {
+    adopt(std::move(view));
+    begin();
+  }
+
+ private:
+  bool only_reads() const {
+    return intent_.kind == Kind::kObserve || intent_.kind == Kind::kSalvage;
+  }
+
+  void adopt(wire::SessionView view) {
+    step_ = nullptr;
+    view_ = std::move(view);
+    slots_ = std::make_unique<Slots>(context_.peers, view_);
+  }
+
+  void begin() {
+    const auto on_peek = [this](const Tally& tally) { on_peeked(tally); };
+    if (intent_.kind == Kind::kSalvage) {
+      step_ = salvage_round(*slots_, kSilenceBeforeLost, on_peek);
+    } else if (intent_.kind == Kind::kObserve) {
+      step_ = peek_round(*slots_, round_timeout_, on_peek);
+    } else {
+      take_ballot();
+    }
+  }
+
+  void on_peeked(const Tally& tally) {
+    if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+    if (tally.holding_highest >= majority_of(slots_->extent())) return on_chosen(tally.highest);
+    count("mark.reader_write_backs");
+    write(tally.highest);
+  }
+
+  void take_ballot() {
+    promised_ = ballot_above(promised_, context_.runtime.random);
+    step_ = promise_round(*slots_, promised_, round_timeout_,
+                          [this, ballot = promised_](const Tally& t) { on_promised(ballot, t); });
+  }
+
+  void on_promised(Ballot ballot, const Tally& tally) {
+    if (tally.outcome == Outcome::kRefused) return on_refused(tally);
+    if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+    wire::Mark mark = tally.highest;
+    if (intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)) {
+      return end(fenced_error());
+    }
+    mark.set_ballot(raw(ballot));
+    if (intent_.kind == Kind::kClaim && !mark.closed()) mark.set_owner(raw(intent_.handle));
+    if (intent_.kind == Kind::kClose) mark.set_closed(true);
+    write(mark);
+  }
+
+  void write(const wire::Mark& mark) {
+    step_ = accept_round(*slots_, mark, round_timeout_, [this, mark](const Tally& tally) {
+      if (tally.outcome == Outcome::kRefused) return on_refused(tally);
+      if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+      on_chosen(mark);
+    });
+  }
+
+  // The first refusal usually just tells us the ballot. More of them mean a duel.
+  void on_refused(const Tally& tally) {
+    count("mark.refusals");
+    if (intent_.kind == Kind::kRetake && deposes(tally.highest, intent_.handle, intent_.own)) {
+      return end(fenced_error());
+    }
+    promised_ = std::max(promised_, tally.promised);
+    if (refusals_++ > 0) return after_backoff([this] { take_ballot(); });
+    if (only_reads()) return after_backoff([this] { begin(); });
+    take_ballot();
+  }
+
+  // The manifest may be stale (R8). The rounds go on meanwhile, as etcd may be the one that is
+  // down.
+  void on_no_majority(const Tally& tally) {
+    count("mark.no_majority");
+    round_timeout_ = std::min(2 * round_timeout_, kLongestRoundTimeout);
+    after_backoff([this] { begin(); });
+    if (reload_) return;
+    reload([this, tally] {
+      if (intent_.kind == Kind::kSalvage) return end(LogEnd{view_, tally.remembered});
+      if (tally.outcome != Outcome::kImpossible) return;
+      end(Error{ErrorCode::kLost,
+                "most nodes of the session's open extent lost their memory or restarted, so the "
+                "end of its log is unknown; open it with `salvage` to read what is left"});
+    });
+  }
+
+  void on_chosen(const wire::Mark& mark) {
+    if (!mark.closed() || intent_.kind == Kind::kClose) return end(LogEnd{view_, mark});
+    count("mark.found_closed");
+    step_ = nullptr;
+    reload([this, mark] { only_reads() ? end(LogEnd{view_, mark}) : finish_roll(mark); });
+  }
+
+  // Reads the manifest linearizably, and runs `if_same` only if it has nothing new to try.
+  void reload(std::function<void()> if_same) {
+    reload_ = context_.directory.reload(
+        view_.manifest(), Freshness::kLinearizable,
+        [this, if_same = std::move(if_same)](Result<wire::SessionView> view) {
+          const Pending finished = std::move(reload_);
+          if (!view) return end(view.error());
+          if (sources_of(*view, open_extent(view->manifest())) ==
+                  sources_of(view_, slots_->extent()) &&
+              open_extent(view->manifest()).id() == slots_->extent().id()) {
+            return if_same();
+          }
+          move_to(*std::move(view));
+        });
+  }
+
+  void finish_roll(const wire::Mark& final_mark) {
+    count("mark.rolls_finished_for_others");
+    step_ = context_.directory.prepare(
+        view_.manifest(), slots_->to_avoid(), [this, final_mark](Result<Preparation> next) {
+          if (next.is(ErrorCode::kUnavailable)) {
+            return after_backoff([this, final_mark] { finish_roll(final_mark); });
+          }
+          if (!next) return end(next.error());
+          if (!next->prepared) return move_to(std::move(next->view));
+          step_ = context_.directory.seal(view_.manifest(), final_mark, next->prepared->extent(),
+                                          [this](Result<wire::SessionView> view) {
+                                            view ? move_to(*std::move(view)) : end(view.error());
+                                          });
+        });
+  }
+
+  void move_to(wire::SessionView view) {
+    const wire::Extent& extent = open_extent(view.manifest());
+    if (extent.id() != slots_->extent().id()) {
+      if (intent_.kind == Kind::kClose) return end(LogEnd{view, extent.mark()});
+      if (intent_.kind == Kind::kRetake && extent.mark().owner() != raw(intent_.handle)) {
+        return end(fenced_error());
+      }
+      promised_ = intent_.own = {};  // Ballots belong to one extent.
+      refusals_ = 0;
+      backoff_ = kFirstBackoff;
+    }
+    reload_ = nullptr;
+    adopt(std::move(view));
+    begin();
+  }
+
+  void after_backoff(std::function<void()> then) {
+    step_ = context_.runtime.clock.after(context_.runtime.random.around(backoff_), std::move(then));
+    backoff_ = std::min(2 * backoff_, kLongestBackoff);
+  }
+
+  void count(std::string_view event) { context_.runtime.counters.add(event); }
+
+  void end(Result<LogEnd> result) {
+    step_ = nullptr;
+    reload_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Context& context_;
+  Intent intent_;
+  Ballot promised_;
+  Callback<LogEnd> done_;
+  wire::SessionView view_;
+  std::unique_ptr<Slots> slots_;
+  int refusals_ = 0;
+  Duration round_timeout_ = kFirstRoundTimeout;
+  Duration backoff_ = kFirstBackoff;
+  Pending step_;
+  Pending reload_;
+};
+
+}  // namespace
+
+Pending find_log_end(Context& context, wire::SessionView view, Intent intent,
+                     Callback<LogEnd> done) {
+  return std::make_unique<FindLogEnd>(context, std::move(view), intent, std::move(done));
+}
+
+bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
+  return seen.ballot() > raw(ballot) && seen.owner() != raw(handle);
+}
+
+Error fenced_error() {
+  return {ErrorCode::kFenced, "the session was resumed elsewhere or deleted; this handle is done"};
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,127 @@
+#include "session/owner.h"
+
+#include "mark/mark.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kRoundTimeout = 2s;
+
+}  // namespace
+
+Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
+    : context_(context),
+      log_(log),
+      handle_(handle),
+      listener_(listener),
+      slots_(std::make_unique<Slots>(context.peers, log.view())),
+      proposed_(log.mark()),
+      rounds_(context.runtime.clock, [this](auto done) { return start_round(std::move(done)); }) {
+  if (log.mark().owner() != raw(handle)) {
+    state_ = State::kFenced;
+    fenced_ = fenced_error();
+  }
+}
+
+void Owner::propose(uint32_t blocks_after) {
+  add_record(proposed_);
+  proposed_.set_blocks(blocks_after);
+  rounds_.kick();
+}
+
+Pending Owner::start_round(Callback<Ok> done) {
+  if (fenced_) return context_.runtime.clock.after({}, [done, why = *fenced_] { done(why); });
+  if (!is_open()) return std::make_unique<Operation>();  // Waits for open() to restart it.
+  return send_mark([done = std::move(done)] { done(Ok{}); });
+}
+
+Pending Owner::send_mark(std::function<void()> on_chosen) {
+  auto on_tally = [this, mark = proposed_, on_chosen = std::move(on_chosen)](const Tally& tally) {
+    if (tally.outcome == Tally::Outcome::kRefused) return on_refused(tally.highest);
+    if (tally.outcome != Tally::Outcome::kMajority) return retake();
+    std::vector<Version> truncated = log_.advance(mark);
+    on_chosen();
+    listener_.on_chosen(std::move(truncated));
+  };
+  return accept_round(*slots_, proposed_, kRoundTimeout, std::move(on_tally));
+}
+
+void Owner::roll(const wire::Extent& next) {
+  context_.runtime.counters.add("owner.rolls");
+  interrupt();
+  proposed_.set_closed(true);
+  step_ = send_mark([this, next] {
+    step_ = context_.directory.seal(
+        log_.manifest(), proposed_, next, [this, id = ExtentId{next.id()}](auto view) {
+          if (view) return on_sealed(*view, id);
+          view.is(ErrorCode::kNotFound) ? fence(fenced_error()) : retake(100ms);
+        });
+  });
+}
+
+void Owner::on_sealed(const wire::SessionView& view, ExtentId next) {
+  const wire::Extent& extent = open_extent(view.manifest());
+  if (extent.id() != raw(next)) {
+    context_.runtime.counters.add("owner.rolls_overtaken");
+    return retake_in(view, Ballot{});
+  }
+  log_.advance(LogEnd{view, extent.mark()});
+  open();
+}
+
+// Whoever holds the higher ballot gets a moment to finish, so that a resume does not have to fight
+// the handle that it replaces.
+void Owner::on_refused(const wire::Mark& seen) {
+  if (deposes(seen, handle_, Ballot{proposed_.ballot()})) return fence(fenced_error());
+  retake(context_.peers.patience());
+}
+
+void Owner::retake(Duration delay) {
+  context_.runtime.counters.add("owner.retakes");
+  interrupt();
+  step_ = context_.runtime.clock.after(
+      delay, [this] { retake_in(log_.view(), Ballot{proposed_.ballot()}); });
+}
+
+void Owner::retake_in(wire::SessionView view, Ballot own) {
+  if (open_extent(view.manifest()).id() != slots_->extent().id() &&
+      open_extent(view.manifest()).mark().owner() != raw(handle_)) {
+    return fence(fenced_error());
+  }
+  const Intent intent{Intent::Kind::kRetake, handle_, own};
+  step_ = find_log_end(context_, std::move(view), intent, [this](Result<LogEnd> end) {
+    if (end.is(ErrorCode::kFull)) return retake(1s);
+    if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
+    if (!end) return fence(end.error());
+    // Handles never return, so nobody else has written since: the table needs only our own records.
+    listener_.on_chosen(log_.advance(*end));
+    open();
+  });
+}
+
+void Owner::interrupt() {
+  state_ = State::kBusy;
+  step_ = nullptr;
+  rounds_.restart();
+  listener_.on_interrupted();
+}
+
+void Owner::open() {
+  step_ = nullptr;
+  rounds_.restart();
+  slots_ = std::make_unique<Slots>(context_.peers, log_.view());
+  proposed_ = log_.mark();
+  state_ = State::kOpen;
+  listener_.on_open();
+}
+
+void Owner::fence(Error why) {
+  if (fenced_) return;
+  context_.runtime.counters.add("owner.fenced");
+  interrupt();
+  state_ = State::kFenced;
+  fenced_ = std::move(why);
+  listener_.on_fenced();
+}
+
+}  // namespace shardkeep

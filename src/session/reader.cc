@@ -1,0 +1,204 @@
+#include "session/reader.h"
+
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "stripe/gather.h"
+
+namespace shardkeep {
+
+// The fragments are fetched while the log is being confirmed. The version that the table names at
+// that moment is the one to return; it nearly always is the one under way.
+class Reader::Read : public Operation {
+ public:
+  Read(Reader& reader, ReadRequest request, Callback<Block> done)
+      : reader_(reader), log_(reader.log_), request_(std::move(request)), done_(std::move(done)) {
+    if (const Version* version = log_.certain_version(request_.index)) fetch(*version);
+    if (request_.confirmed) {
+      step_ = reader.context_.runtime.clock.after({}, [this] { on_confirmed(); });
+    } else {
+      confirm([this] { on_confirmed(); });
+    }
+  }
+
+ private:
+  void confirm(std::function<void()> then) {
+    confirmed_ = false;
+    step_ = reader_.confirm([this, then = std::move(then)](const Status& status) {
+      status ? then() : end(status.error());
+    });
+  }
+
+  void on_confirmed() {
+    if (request_.index >= log_.table().size()) {
+      return end(no_such_block(request_.index, log_.table().size()));
+    }
+    const Version* version = log_.certain_version(request_.index);
+    if (!version) return look_into_gaps();
+    confirmed_ = true;
+    if (!is_under_way(*version)) fetch(*version);
+    if (fetched_) on_fetched();
+  }
+
+  std::vector<Source> sources_for(const Version& version) const {
+    const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
+    return extent ? sources_of(log_.view(), *extent) : std::vector<Source>{};
+  }
+
+  bool is_under_way(const Version& version) const {
+    if (!version_ || version_->place != version.place) return false;
+    return (fetched_ && fetched_->ok()) || sources_ == sources_for(version);
+  }
+
+  void fetch(const Version& version) {
+    gather_ = nullptr;
+    reload_ = nullptr;
+    fetched_.reset();
+    version_ = version;
+    sources_ = sources_for(version);
+    const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
+    if (!extent) {
+      fetched_ = Error{ErrorCode::kLost, "its extent is gone"};
+    } else if (const Status placed = place_block(); !placed) {
+      fetched_ = placed;
+    } else {
+      start_gather(*extent, version);
+    }
+  }
+
+  Status place_block() {
+    block_ = {.info = log_.table().info(request_.index)};
+    if (!request_.place) {
+      Bytes bytes = reader_.context_.runtime.buffers.take(block_.info.size);
+      block_.data = bytes.span;
+      block_.owner = std::move(bytes.owner);
+      return Ok{};
+    }
+    const ByteSpan memory = request_.place(block_.info);
+    if (memory.size() < block_.info.size) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("block {} has {} bytes, and the buffer has room for only {}",
+                               request_.index, block_.info.size, memory.size())};
+    }
+    block_.data = memory.first(block_.info.size);
+    return Ok{};
+  }
+
+  void start_gather(const wire::Extent& extent, const Version& version) {
+    GatherPlan plan{.extent = version.extent,
+                    .k = static_cast<int>(extent.code().k()),
+                    .header = version.header,
+                    .sources = sources_,
+                    .likely = log_.likely_holders(version),
+                    .priority = request_.priority,
+                    .into = block_.data,
+                    .on_short = [this] { look_for_new_holders(); }};
+    Context& context = reader_.context_;
+    gather_ = gather(context.peers, context.inflow, std::move(plan), [this](Status status) {
+      reload_ = nullptr;
+      fetched_ = std::move(status);
+      if (confirmed_) on_fetched();
+    });
+  }
+
+  // Repair may have moved the fragments. No need to wait for the old holders to be given up on.
+  void look_for_new_holders() {
+    reload_ = reader_.holders_.join([this](const Status& status) {
+      if (status && confirmed_) confirm([this] { on_confirmed(); });
+    });
+  }
+
+  void on_fetched() {
+    if (fetched_->ok()) return end(std::move(block_));
+    if (!fetched_->is(ErrorCode::kLost)) return end(fetched_->error());
+    // Lost only if the manifest and the mark, read again, name the same record and holders (R11).
+    confirmed_ = false;
+    step_ = reader_.holders_.join([this](const Status& reloaded) {
+      confirm([this, reloaded] {
+        if (!reloaded) return end(reloaded.error());
+        const Version* version = log_.certain_version(request_.index);
+        if (version && is_under_way(*version)) return end(lost(fetched_->error().may_return));
+        reader_.context_.runtime.counters.add("read.versions_moved");
+        on_confirmed();
+      });
+    });
+  }
+
+  void look_into_gaps() {
+    gather_ = nullptr;
+    reload_ = nullptr;
+    version_.reset();
+    step_ = reader_.gaps_.join([this](const Result<GapsFilled>& filled) {
+      confirm([this, filled, gap = log_.last_gap()] {
+        if (!filled) return end(filled.error());
+        const bool settled = !filled->newer_view && log_.last_gap() == gap;
+        const bool exists = request_.index < log_.table().size();
+        if (settled && exists && !log_.certain_version(request_.index)) return end(lost(true));
+        on_confirmed();
+      });
+    });
+  }
+
+  Error lost(bool may_return) {
+    reader_.context_.runtime.counters.add("read.lost");
+    const char* outlook = may_return ? "; it comes back if enough of its silent holders do" : "";
+    return {ErrorCode::kLost,
+            fmt::format("block {} is lost: more of its holders have failed than its class "
+                        "tolerates{}",
+                        request_.index, outlook),
+            {request_.index},
+            may_return};
+  }
+
+  void end(Result<Block> result) {
+    gather_ = nullptr;
+    reload_ = nullptr;
+    step_ = nullptr;
+    // Whatever arrived is unverified or unconfirmed, and must not be taken for the block.
+    if (!result && request_.place) std::ranges::fill(block_.data, std::byte{0});
+    finish(done_, std::move(result));
+  }
+
+  Reader& reader_;
+  const Log& log_;
+  const ReadRequest request_;
+  Callback<Block> done_;
+  bool confirmed_ = false;
+  std::optional<Version> version_;
+  std::vector<Source> sources_;
+  Block block_;
+  std::optional<Status> fetched_;
+  Pending gather_;
+  Pending reload_;
+  Pending step_;
+};
+
+Reader::Reader(Context& context, Log& log, Survey& survey, Confirm confirm)
+    : context_(context),
+      log_(log),
+      confirm_(std::move(confirm)),
+      holders_(context.runtime.clock, [this](auto done) { return reload_holders(done); }),
+      gaps_(context.runtime.clock, [&](Callback<GapsFilled> done) {
+        return fill_gaps(context, log, survey, std::nullopt, std::move(done));
+      }) {}
+
+Pending Reader::read(ReadRequest request, Callback<Block> done) {
+  return std::make_unique<Read>(*this, std::move(request), std::move(done));
+}
+
+Pending Reader::reload_holders(Callback<Ok> done) {
+  return context_.directory.reload(log_.manifest(), Freshness::kLinearizable,
+                                   [this, done = std::move(done)](auto view) {
+                                     if (!view) return done(view.error());
+                                     log_.update_holders(*view);
+                                     done(Ok{});
+                                   });
+}
+
+Error no_such_block(uint32_t index, uint32_t blocks) {
+  return {ErrorCode::kNotFound,
+          fmt::format("there is no block {}: the session has {} blocks", index, blocks)};
+}
+
+}  // namespace shardkeep

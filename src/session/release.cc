@@ -1,0 +1,45 @@
+#include "session/release.h"
+
+#include <map>
+
+#include "stripe/sources.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr int kMaxRecordsPerMessage = 4096;
+
+// Every slot is told, since a hedged write may have landed on one that never said so.
+void tell_all(Peers& peers, const Log& log, ExtentId id, wire::Request& request) {
+  const wire::Extent* extent = find_extent(log.manifest(), id);
+  if (!extent) return;
+  wire::SlotRef& slot = *request.mutable_release()->mutable_slot();
+  slot.set_extent(raw(id));
+  for (const Source& source : sources_of(log.view(), *extent)) {
+    slot.set_slot(source.slot);
+    peers.at(source.address).tell(request);
+  }
+}
+
+}  // namespace
+
+void release_superseded(Peers& peers, const Log& log, const std::vector<Version>& versions) {
+  std::map<ExtentId, wire::Request> requests;
+  for (const Version& version : versions) {
+    wire::Request& request = requests[version.extent];
+    *request.mutable_release()->add_superseded() = record_ref(id_of(version.header));
+    if (request.release().superseded_size() == kMaxRecordsPerMessage) {
+      tell_all(peers, log, version.extent, request);
+      requests.erase(version.extent);
+    }
+  }
+  for (auto& [extent, request] : requests) tell_all(peers, log, extent, request);
+}
+
+void release_abandoned(Peers& peers, const Log& log, ExtentId extent, RecordId record) {
+  wire::Request request;
+  *request.mutable_release()->add_abandoned() = record_ref(record);
+  tell_all(peers, log, extent, request);
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,99 @@
+#include "session/stream.h"
+
+#include <memory>
+
+namespace shardkeep {
+
+class Stream::Next : public Operation {
+ public:
+  explicit Next(Stream& stream) : stream_(stream) {}
+  ~Next() override { stream_.waiter_ = nullptr; }
+
+ private:
+  Stream& stream_;
+};
+
+Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions options,
+               bool choose_now)
+    : context_(context), reader_(reader), which_(which), options_(std::move(options)) {
+  if (choose_now) choose();
+}
+
+// A block that a gap may have overwritten may be critical, so it is reported with those.
+void Stream::choose() {
+  const Log& log = reader_.log();
+  chosen_.emplace();
+  for (uint32_t index = 0; index < log.table().size(); ++index) {
+    const bool critical =
+        !log.certain_version(index) || log.table().class_of(index) != wire::RecordHeader::BULK;
+    if (which_ == Blocks::kAll || critical == (which_ == Blocks::kCritical)) {
+      chosen_->push_back(index);
+    }
+  }
+}
+
+Pending Stream::next(Callback<std::optional<Block>> done) {
+  waiter_ = std::move(done);
+  if (!confirm_ && !error_) {
+    confirm_ = reader_.confirm([this](const Status& status) {
+      if (!status) return fail(status.error());
+      confirmed_ = true;
+      if (!chosen_) choose();
+      read_ahead();
+      deliver_soon();
+    });
+    read_ahead();
+  }
+  deliver_soon();
+  return std::make_unique<Next>(*this);
+}
+
+void Stream::read_ahead() {
+  const Table& table = reader_.log().table();
+  while (!error_ && chosen_ && !chosen_->empty()) {
+    const BlockInfo info = table.info(chosen_->front());
+    const bool full = reads_.size() >= context_.limits.read_ahead_blocks ||
+                      read_bytes_ + info.size > options_.read_ahead_bytes;
+    if (full && !reads_.empty()) return;
+    chosen_->pop_front();
+    read_bytes_ += info.size;
+    Read& read = reads_.emplace_back(Read{info.index, info.size});
+    const wire::Priority priority = info.critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK;
+    read.work = reader_.read({info.index, priority, options_.place, confirmed_},
+                             [this, &read](Result<Block> block) {
+                               read.result = std::move(block);
+                               deliver_soon();
+                             });
+  }
+}
+
+void Stream::fail(Error error) {
+  error_ = std::move(error);
+  reads_.clear();
+  deliver_soon();
+}
+
+void Stream::deliver_soon() {
+  if (waiter_) delivery_ = context_.runtime.clock.after({}, [this] { deliver(); });
+}
+
+void Stream::deliver() {
+  if (!waiter_) return;
+  if (error_) return finish(waiter_, *error_);
+  if (!confirmed_) return;
+  if (reads_.empty()) return finish(waiter_, std::optional<Block>());
+  std::optional<Result<Block>>& result = reads_.front().result;
+  if (!result) return;
+
+  const bool skipped = options_.skip_lost && result->is(ErrorCode::kLost);
+  if (!*result && !skipped) return fail(result->error());
+  Block block = skipped
+                    ? Block{.info = reader_.log().table().info(reads_.front().index), .lost = true}
+                    : **std::move(result);
+  read_bytes_ -= reads_.front().bytes;
+  reads_.pop_front();
+  read_ahead();
+  finish(waiter_, std::optional(std::move(block)));
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,64 @@
+// Which record holds each block of a session (R9).
+//
+// Every block below the session's length was written after the last truncation that reached it. So
+// the table is simply the latest record for each index, cut to the length that the mark states, and
+// records may be learned in any order and any number of times.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "peers/slots.h"
+#include "shardkeep/types.h"
+
+namespace shardkeep {
+
+// Where a record stands in the session's log.
+struct Place {
+  uint64_t position = 0;  // Of its extent.
+  uint32_t number = 0;
+  auto operator<=>(const Place&) const = default;
+};
+
+struct Version {
+  Place place;
+  ExtentId extent{};
+  wire::RecordHeader header;
+  SlotMask held;  // The slots that were seen to have a fragment.
+};
+
+class Table {
+ public:
+  using Class = wire::RecordHeader::Class;
+
+  uint32_t size() const { return entries_.size(); }
+  // Gives the versions that fall off the end.
+  std::vector<Version> resize(uint32_t blocks);
+
+  // Takes a record that is in the log, and gives the version that it supersedes.
+  std::optional<Version> learn(const wire::Extent& extent, const wire::RecordHeader& header,
+                               SlotMask held);
+
+  // The latest record known for the block; null if there is none.
+  const Version* version(uint32_t index) const;
+  // The record that made it bulk, if one did.
+  std::optional<Place> demotion(uint32_t index) const;
+  Class class_of(uint32_t index) const;
+  BlockInfo info(uint32_t index) const;
+  std::optional<uint32_t> find(const std::string& name) const;
+
+ private:
+  struct Entry {
+    std::optional<Version> version;
+    std::optional<Place> last_demotion;
+  };
+
+  std::optional<Version> replace(uint32_t index, std::optional<Version> version);
+
+  std::vector<Entry> entries_;
+  std::set<std::pair<std::string, uint32_t>> names_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,248 @@
+#include "session/writer.h"
+
+#include <algorithm>
+
+#include "mark/mark.h"
+#include "session/release.h"
+#include "stripe/scatter.h"
+
+namespace shardkeep {
+namespace {
+
+Spread spread_of(const Plan& plan, const wire::Code& code) {
+  return plan.stored_as_critical ? critical_spread(code) : bulk_spread(code);
+}
+
+Error in_doubt(const Error& cause) {
+  return {ErrorCode::kInDoubt, "the write may or may not take effect: " + cause.message};
+}
+
+}  // namespace
+
+Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, HandleId handle,
+               std::function<void()> on_progress)
+    : context_(context),
+      log_(log),
+      reader_(reader),
+      outbox_(outbox),
+      on_progress_(std::move(on_progress)),
+      owner_(context, log, handle, *this),
+      roller_(context, log, owner_, [this](const Error& full) {
+        const auto stuck = std::ranges::find(records_, false, &Record::proposed);
+        if (stuck != records_.end()) fail_from(stuck->write.id, full);
+      }) {}
+
+Writer::~Writer() { context_.pipeline_bytes -= record_bytes_; }
+
+void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done) {
+  if (owner_.fenced()) return outbox_.post(std::move(done), *owner_.fenced());
+  if (queue_.size() >= context_.limits.queued_writes && !change.chained) {
+    return outbox_.post(std::move(done), Error{ErrorCode::kUnavailable,
+                                               "too many writes are queued: wait for some"});
+  }
+  Write& write =
+      queue_.emplace_back(Write{next_id_++, std::move(change), timeout, std::move(done)});
+  if (!write.change.chained) arm(write);
+  pump_soon();
+}
+
+void Writer::arm(Write& write) {
+  if (write.deadline || !write.timeout) return;
+  write.deadline = context_.runtime.clock.after(*write.timeout, [this, id = write.id] {
+    fail_from(id, {ErrorCode::kUnavailable, "too few of the session's nodes answered in time"});
+  });
+}
+
+Outlook Writer::outlook() const {
+  std::vector<const Plan*> plans;
+  for (const Record& record : records_) plans.push_back(&record.plan);
+  return {log_, std::move(plans)};
+}
+
+void Writer::pump_soon() {
+  if (!pump_) pump_ = context_.runtime.clock.after({}, [this] { pump(); });
+}
+
+void Writer::pump() {
+  pump_ = nullptr;
+  while (!queue_.empty()) {
+    arm(queue_.front());
+    if (!owner_.is_open() || roller_.holds_writes() || !has_room_for(queue_.front())) break;
+    if (queue_.front().change.kind != Change::Kind::kTruncate || !promotes_first(queue_.front())) {
+      start_next();
+    } else {
+      break;
+    }
+  }
+  if (!owner_.is_open()) return;
+  const bool drained = records_.empty() || records_.back().proposed;
+  watch_ = drained ? nullptr
+                   : context_.runtime.clock.after(context_.peers.patience(), [this] { pump(); });
+  roller_.consider(is_stuck(), drained);
+}
+
+bool Writer::has_room_for(const Write& write) const {
+  const Limits& limits = context_.limits;
+  const size_t bytes = write.change.data.size();
+  return records_.empty() || (records_.size() < limits.pipeline_records &&
+                              record_bytes_ + bytes <= limits.pipeline_bytes &&
+                              context_.pipeline_bytes + bytes <= limits.client_pipeline_bytes);
+}
+
+// Blocks that return to the window are written again before the truncation, so that the window is
+// critical at every point of the log. Says whether the truncation has to wait.
+bool Writer::promotes_first(Write& truncation) {
+  if (log_.manifest().critical_last() == 0) return false;
+  if (!truncation.to_promote) {
+    if (!records_.empty()) return true;
+    truncation.to_promote = outlook().to_promote(truncation.change.index);
+  }
+  if (promotion_) return true;
+  if (truncation.to_promote->empty()) return false;
+  const uint32_t index = truncation.to_promote->back();
+  const Place place = log_.table().version(index)->place;
+  promotion_ = reader_.read({.index = index}, [this, index, place](Result<Block> block) {
+    const Pending finished = std::move(promotion_);
+    const auto waiting = std::ranges::find_if(queue_, [](auto& w) { return !!w.to_promote; });
+    waiting->to_promote->pop_back();
+    if (block) {  // One that is lost stays as it is.
+      context_.runtime.counters.add("write.promotions");
+      queue_.insert(waiting, {next_id_++, Change{.kind = Change::Kind::kPromote,
+                                                 .index = index,
+                                                 .data = block->data,
+                                                 .place = place,
+                                                 .keep_alive = block->owner}});
+    }
+    pump_soon();
+  });
+  return true;
+}
+
+void Writer::start_next() {
+  Result<std::optional<Plan>> plan = outlook().plan(queue_.front().change);
+  if (!plan && queue_.front().change.kind == Change::Kind::kAppend) {
+    return fail(records_.size(), 0, plan.error());
+  }
+  Write write = std::move(queue_.front());
+  queue_.pop_front();
+  if (!plan) return outbox_.post(std::move(write.done), plan.error());
+  if (!*plan) return outbox_.post(std::move(write.done), write.change.index);
+  send(std::move(write), **std::move(plan));
+}
+
+void Writer::send(Write write, Plan plan) {
+  const wire::Extent& extent = owner_.slots().extent();
+  plan.header.set_ballot(owner_.proposed().ballot());
+  plan.header.set_number(records_.empty() ? length_of(owner_.proposed())
+                                          : records_.back().plan.header.number() + 1);
+  const ByteView data = write.change.data;
+  record_bytes_ += data.size();
+  context_.pipeline_bytes += data.size();
+  roller_.on_record(data.size());
+
+  Record& record = records_.emplace_back(Record{
+      std::move(write), std::move(plan), ExtentId{extent.id()}, context_.runtime.clock.now()});
+  record.scatter =
+      scatter(owner_.slots(), record.plan.header, data, spread_of(record.plan, extent.code()),
+              [this, &record](const Scattered& result) {
+                if (result.refusal) return owner_.on_refused(result.refusal->mark());
+                record.held = result.held;
+                propose_stored();
+                record.scatter = nullptr;
+              });
+}
+
+void Writer::propose_stored() {
+  for (Record& record : records_) {
+    if (!record.held) return;
+    if (!std::exchange(record.proposed, true)) owner_.propose(record.plan.blocks_after);
+  }
+}
+
+bool Writer::is_stuck() {
+  const auto oldest = std::ranges::find(records_, false, &Record::proposed);
+  if (oldest == records_.end()) return false;
+  Slots& slots = owner_.slots();
+  const int fit = slots.size() - static_cast<int>(slots.unfit().count());
+  return fit < spread_of(oldest->plan, slots.extent().code()).least;
+}
+
+void Writer::on_interrupted() {
+  for (Record& record : records_) record.scatter = nullptr;
+  roller_.on_interrupted();
+  watch_ = nullptr;
+}
+
+void Writer::on_chosen(std::vector<Version> truncated) {
+  std::vector<Version> superseded = std::move(truncated);
+  const size_t in_flight = records_.size();
+  while (!records_.empty() &&
+         log_.includes(records_.front().extent, id_of(records_.front().plan.header))) {
+    Record& record = records_.front();
+    const wire::RecordHeader& header = record.plan.header;
+    if (auto old = log_.learn(record.extent, header, record.held.value_or(SlotMask{}))) {
+      superseded.push_back(*std::move(old));
+    } else if (header.has_block() && record.plan.index >= log_.table().size()) {
+      superseded.push_back({.extent = record.extent, .header = header});
+    }
+    outbox_.post(std::exchange(record.write.done, nullptr), record.plan.index);
+    record_bytes_ -= header.block().size();
+    context_.pipeline_bytes -= header.block().size();
+    records_.pop_front();
+  }
+  if (records_.size() == in_flight) return;
+  release_superseded(context_.peers, log_, superseded);
+  pump_soon();
+  on_progress_();
+}
+
+void Writer::on_open() {
+  while (!records_.empty()) {
+    context_.runtime.counters.add("write.sent_again");
+    if (!records_.back().given_up) queue_.push_front(std::move(records_.back().write));
+    drop_last_record();
+  }
+  roller_.on_open();
+  pump_soon();
+  on_progress_();
+}
+
+void Writer::on_fenced() { fail(0, 0, *owner_.fenced()); }
+
+// No mark may ever include it.
+void Writer::drop_last_record() {
+  const Record& record = records_.back();
+  release_abandoned(context_.peers, log_, record.extent, id_of(record.plan.header));
+  record_bytes_ -= record.plan.header.block().size();
+  context_.pipeline_bytes -= record.plan.header.block().size();
+  records_.pop_back();
+}
+
+void Writer::fail_from(uint64_t id, const Error& error) {
+  const auto record = std::ranges::find(records_, id, [](auto& r) { return r.write.id; });
+  if (record != records_.end()) return fail(record - records_.begin(), 0, error);
+  fail(records_.size(), std::ranges::find(queue_, id, &Write::id) - queue_.begin(), error);
+}
+
+// A record that no mark has named can be withdrawn, so its failure is definite. Its number must not
+// be used again under this ballot (R1).
+void Writer::fail(size_t first_record, size_t first_queued, const Error& error) {
+  for (size_t i = first_record; i < records_.size(); ++i) {
+    Record& record = records_[i];
+    outbox_.post(std::exchange(record.write.done, nullptr),
+                 record.proposed ? in_doubt(error) : error);
+    record.write.deadline = nullptr;
+    record.given_up = true;
+  }
+  for (size_t i = first_queued; i < queue_.size(); ++i) {
+    if (queue_[i].to_promote) promotion_ = nullptr;
+    outbox_.post(std::move(queue_[i].done), error);
+  }
+  queue_.resize(first_queued);
+
+  const size_t in_flight = records_.size();
+  while (records_.size() > first_record && !records_.back().proposed) drop_last_record();
+  if (records_.size() < in_flight && owner_.is_open()) owner_.retake();
+}
+
+}  // namespace shardkeep

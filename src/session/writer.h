@@ -1,0 +1,83 @@
+// The owner's pipeline. A change waits in the queue, becomes a record, is scattered over the slots,
+// enters the mark once all earlier records have, and is acknowledged when that mark is chosen (R2).
+#pragma once
+
+#include <deque>
+
+#include "session/outbox.h"
+#include "session/plan.h"
+#include "session/reader.h"
+#include "session/roller.h"
+
+namespace shardkeep {
+
+class Writer : Owner::Listener {
+ public:
+  // `on_progress` runs when records have been acknowledged or the extent has changed.
+  Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, HandleId handle,
+         std::function<void()> on_progress);
+  ~Writer() override;
+
+  // Without a timeout, the change fails only together with one that is ahead of it.
+  void submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done);
+
+  Owner& owner() { return owner_; }
+
+ private:
+  struct Write {
+    uint64_t id = 0;
+    Change change;
+    std::optional<Duration> timeout;
+    Callback<uint32_t> done;
+    Pending deadline;
+    std::optional<std::vector<uint32_t>> to_promote;  // Of a truncation, once it is next in line.
+  };
+
+  struct Record {
+    Write write;
+    Plan plan;
+    ExtentId extent{};
+    Time sent{};
+    Pending scatter;
+    std::optional<SlotMask> held;
+    bool proposed = false;
+    bool given_up = false;  // Its caller has been told that it is in doubt.
+  };
+
+  void on_interrupted() override;
+  void on_chosen(std::vector<Version> truncated) override;
+  void on_open() override;
+  void on_fenced() override;
+
+  Outlook outlook() const;
+  void arm(Write& write);
+  void pump_soon();
+  void pump();
+  bool has_room_for(const Write& write) const;
+  bool promotes_first(Write& truncation);
+  void start_next();
+  void send(Write write, Plan plan);
+  void propose_stored();
+  bool is_stuck();
+
+  void fail_from(uint64_t id, const Error& error);
+  void fail(size_t first_record, size_t first_queued, const Error& error);
+  void drop_last_record();
+
+  Context& context_;
+  Log& log_;
+  Reader& reader_;
+  Outbox& outbox_;
+  std::function<void()> on_progress_;
+  Owner owner_;
+  Roller roller_;
+  uint64_t next_id_ = 1;
+  std::deque<Write> queue_;
+  std::deque<Record> records_;
+  size_t record_bytes_ = 0;
+  Pending promotion_;
+  Pending pump_;
+  Pending watch_;
+};
+
+}  // namespace shardkeep
