@@ -13,11 +13,17 @@ shardkeep_layer(store sk_wire sk_coding)
 
 shardkeep_layer(catalog sk_wire)
 
-shardkeep_layer(mark sk_wire)
+shardkeep_layer(peers sk_wire)
+
+shardkeep_layer(mark sk_peers)
+
+shardkeep_layer(stripe sk_peers sk_coding)
 
 shardkeep_layer(placement sk_catalog)
 
 shardkeep_layer(gateway sk_placement sk_mark)
+
+shardkeep_layer(session sk_mark sk_stripe)
 
 shardkeep_layer(holder sk_store sk_mark sk_catalog)
 
@@ -27,7 +33,7 @@ shardkeep_layer(net sk_wire Threads::Threads)
 
 shardkeep_layer(etcd sk_base Threads::Threads)
 
-shardkeep_layer(client sk_net)
+shardkeep_layer(client sk_session sk_net)
 
 shardkeep_layer(node sk_server sk_net sk_etcd)
 

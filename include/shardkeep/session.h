@@ -17,8 +17,9 @@
 
 namespace shardkeep {
 
-// Yields blocks in the order of their indexes, and reads ahead. Which blocks it yields is fixed by
-// the writes acknowledged when it starts. Once it is destroyed, it touches no buffer any more.
+// Yields blocks in the order of their indexes, and reads ahead from the first `next` on. Which
+// blocks it yields is fixed when it is made (on a read-only handle: at the first `next`). Once it
+// is destroyed, it touches no buffer any more.
 class BlockStream {
  public:
   struct Impl;
@@ -39,12 +40,13 @@ class Session {
   explicit Session(std::shared_ptr<Impl> impl);
 
   // Adds a block and gives its index. To pipeline, call `append_async` again without waiting. If an
-  // append fails with anything but kInDoubt, so do the writes queued behind it: no hole can form.
+  // append fails, so do the writes queued behind it: a pipeline cannot leave a hole.
   Result<uint32_t> append(std::span<const std::byte> data, WriteOptions options = {});
   void append_async(std::span<const std::byte> data, WriteOptions options, Callback<uint32_t> done);
 
   // Appends `data` as pipelined blocks of `block_bytes`, and gives the index of the first. A name
-  // goes to the first block. After a failure, a prefix of the blocks may be there.
+  // goes to the first block. The timeout is for each block. After a failure, a prefix of the
+  // blocks may be there.
   Result<uint32_t> extend(std::span<const std::byte> data, WriteOptions options = {},
                           size_t block_bytes = kUsualBlockBytes);
   void extend_async(std::span<const std::byte> data, WriteOptions options, size_t block_bytes,

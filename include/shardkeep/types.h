@@ -72,9 +72,9 @@ enum class Blocks : uint8_t { kCritical, kBulk, kAll };
 
 struct StreamOptions {
   bool skip_lost = false;
-  // Where to put each block: at least `size` bytes, valid until the block has been handed out or the
-  // stream is destroyed. Runs on the client's thread, ahead of `next`, and again if the block is
-  // overwritten meanwhile. Left empty, the library provides memory.
+  // Where to put each block: at least `size` bytes, valid until the block has been handed out or
+  // the stream is destroyed. Runs on the client's thread, ahead of `next`, and again if the block
+  // is overwritten meanwhile. Left empty, the library provides memory.
   std::function<std::span<std::byte>(const BlockInfo&)> place;
   size_t read_ahead_bytes = size_t{64} << 20;
   Timeout timeout;  // For each block.

@@ -1,0 +1,111 @@
+#include "shardkeep/client.h"
+
+#include "client/seeds.h"
+#include "client/session_impl.h"
+#include "session/sessions.h"
+
+namespace shardkeep {
+namespace {
+
+using Engine = std::shared_ptr<Client::Impl>;
+
+// Starts `start(context, timeout, callback)` on the client's thread.
+template <typename T, typename Start>
+void launch(const Engine& client, Timeout timeout, Callback<T> done, Start start) {
+  client->post([client, timeout, done = std::move(done), start = std::move(start)] {
+    const Callback<T> keeping_client = [client, done](Result<T> result) {
+      done(std::move(result));
+    };
+    client->run(keeping_client, [&](Callback<T> end) {
+      return start(client->context(), client->timeout_or_default(timeout), std::move(end));
+    });
+  });
+}
+
+HandleCallback as_session(const Engine& client, Callback<Session> done) {
+  return [client, done = std::move(done)](Result<std::unique_ptr<Handle>> handle) {
+    if (!handle) return done(handle.error());
+    done(Session(std::make_shared<Session::Impl>(client, *std::move(handle))));
+  };
+}
+
+}  // namespace
+
+Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+Result<Client> Client::connect(const ClientOptions& options) {
+  if (options.timeout.count() <= 0) {
+    return Error{ErrorCode::kInvalid, "the timeout must be positive"};
+  }
+  Result<std::vector<Address>> seeds = find_seeds(options.seeds);
+  if (!seeds) return seeds.error();
+  return Client(std::make_shared<Impl>(*std::move(seeds), options.timeout));
+}
+
+void Client::create_async(const std::string& name, CreateOptions options, Callback<Session> done) {
+  launch(impl_, options.timeout, as_session(impl_, std::move(done)),
+         [name, options](Context& context, Duration timeout, auto end) {
+           return create_session(context, name, options, timeout, std::move(end));
+         });
+}
+
+void Client::resume_async(const std::string& name, Timeout timeout, Callback<Session> done) {
+  launch(impl_, timeout, as_session(impl_, std::move(done)),
+         [name](Context& context, Duration limit, auto end) {
+           return resume_session(context, name, limit, std::move(end));
+         });
+}
+
+void Client::open_async(const std::string& name, OpenOptions options, Callback<Session> done) {
+  launch(impl_, options.timeout, as_session(impl_, std::move(done)),
+         [name, options](Context& context, Duration timeout, auto end) {
+           return open_session(context, name, options.salvage, timeout, std::move(end));
+         });
+}
+
+void Client::sessions_async(const std::string& prefix, Timeout timeout,
+                            Callback<std::vector<std::string>> done) {
+  launch(impl_, timeout, std::move(done), [prefix](Context& context, Duration limit, auto end) {
+    return list_sessions(context, prefix, limit, std::move(end));
+  });
+}
+
+void Client::remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done) {
+  launch(impl_, options.timeout, std::move(done),
+         [name, options](Context& context, Duration timeout, auto end) {
+           return delete_session(context, name, options.force, timeout, std::move(end));
+         });
+}
+
+Result<Session> Client::create(const std::string& name, CreateOptions options) {
+  return impl_->wait<Session>([&](auto done) { create_async(name, options, done); });
+}
+
+Result<Session> Client::resume(const std::string& name, Timeout timeout) {
+  return impl_->wait<Session>([&](auto done) { resume_async(name, timeout, done); });
+}
+
+Result<Session> Client::open(const std::string& name, OpenOptions options) {
+  return impl_->wait<Session>([&](auto done) { open_async(name, options, done); });
+}
+
+Result<std::vector<std::string>> Client::sessions(const std::string& prefix, Timeout timeout) {
+  return impl_->wait<std::vector<std::string>>(
+      [&](auto done) { sessions_async(prefix, timeout, done); });
+}
+
+Status Client::remove(const std::string& name, RemoveOptions options) {
+  return impl_->wait<Ok>([&](auto done) { remove_async(name, options, done); });
+}
+
+std::map<std::string, uint64_t> Client::counters() const {
+  return impl_->call([this] {
+    std::map<std::string, uint64_t> values;
+    for (const auto& [name, value] : impl_->context().runtime.counters.values()) {
+      values.emplace(name, value);
+    }
+    return values;
+  });
+}
+
+}  // namespace shardkeep

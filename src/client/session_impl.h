@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/engine.h"
+#include "session/handle.h"
+#include "shardkeep/session.h"
+
+namespace shardkeep {
+
+// Every call in progress keeps this alive, and this keeps the client alive.
+struct Session::Impl {
+  Impl(std::shared_ptr<Client::Impl> client, std::unique_ptr<Handle> handle)
+      : client(std::move(client)),
+        name(handle->log().manifest().name()),
+        handle(std::move(handle)) {}
+  ~Impl() {
+    client->post([handle = std::move(handle)] { handle->close(); });
+  }
+
+  const std::shared_ptr<Client::Impl> client;
+  const std::string name;
+  std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.
+};
+
+}  // namespace shardkeep
