@@ -56,9 +56,6 @@ void Survey::step() {
 
   const auto plan = choose_racks(*placer_.topology, standings, manifest_, *code, kSpareRacks);
   for (const size_t rack : plan) probe_rack(rack);
-  for (size_t rack = 0; rack < probes_.size(); ++rack) {
-    if (probes_[rack].suspect && standings[rack] != Standing::kOut) probe_rack(rack);
-  }
 
   Findings findings{.code = *code};
   for (int slot = 0; slot < width_of(*code); ++slot) {
