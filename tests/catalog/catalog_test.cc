@@ -1,0 +1,163 @@
+#include "catalog/stop_token.h"
+#include "tests/catalog/rig.h"
+
+namespace shardkeep {
+namespace {
+
+struct CatalogTest : ClusterTest {
+  CatalogTest() { start(3); }
+
+  Catalog& catalog(int node = 0) { return nodes[node]->catalog; }
+
+  static std::optional<Catalog::Change> add_x(const Catalog::Item& item) {
+    return Catalog::Change{item.value.value_or("") + "x"};
+  }
+  Result<Catalog::Outcome> append(int node = 0) {
+    return await<Catalog::Outcome>(
+        [&](auto done) { return catalog(node).update("key", add_x, Urgency::kForeground, done); });
+  }
+  Result<std::vector<Catalog::Item>> get(Consistency consistency) {
+    return await<std::vector<Catalog::Item>>(
+        [&](auto done) { return catalog().get({"key"}, consistency, done); });
+  }
+  Status leave(StopToken token) {
+    return await<Ok>(
+        [&](auto done) { return leave_stop_token(catalog(), NodeId{1}, token, done); });
+  }
+  Result<bool> spend(StopToken token) {
+    return await<bool>([&](auto d) { return spend_stop_token(catalog(), NodeId{1}, token, d); });
+  }
+};
+
+TEST_F(CatalogTest, NodesThatFoundAClusterAtOnceAgreeOnItsId) {
+  EXPECT_NE(catalog(0).stamp().cluster, ClusterId{});
+  EXPECT_EQ(catalog(0).stamp().cluster, catalog(1).stamp().cluster);
+  EXPECT_EQ(catalog(0).stamp().cluster, catalog(2).stamp().cluster);
+}
+
+TEST_F(CatalogTest, AnyThreeFrozenMembersCostMilliseconds) {
+  ASSERT_TRUE(append());
+  for (int first = 0; first < 3 * etcd.size(); ++first) {
+    for (int i = 0; i < 3; ++i) etcd.freeze((first + i) % etcd.size());
+    const Duration began = world.now();
+    const bool writes = first % 2 == 0;
+    EXPECT_TRUE(writes ? append().ok() : get(Consistency::kAnyCopy).ok());
+    EXPECT_LT(world.now() - began, writes ? 50ms : 5ms);
+    for (int i = 0; i < 3; ++i) etcd.thaw((first + i) % etcd.size());
+  }
+}
+
+TEST_F(CatalogTest, WithOneMemberLeftOnlyItsOwnCopyCanBeRead) {
+  ASSERT_TRUE(append());
+  for (int member = 1; member < etcd.size(); ++member) etcd.freeze(member);
+  EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
+  EXPECT_TRUE(get(Consistency::kLinearizable).is(ErrorCode::kUnavailable));
+  EXPECT_TRUE(append().is(ErrorCode::kUnavailable));
+}
+
+TEST_F(CatalogTest, AWriteThatTheOldLeaderLostIsSentAgainRightAfterTheElection) {
+  sim::GatePtr lost = world.network().hold(sim::etcd_writes());
+  bool done = false;
+  const Pending update = catalog().update("key", add_x, Urgency::kForeground,
+                                          [&](const auto& outcome) { done = outcome.ok(); });
+  ASSERT_TRUE(world.run_until([&] { return !lost->held().empty(); }));
+  etcd.hold_election(600ms);
+  world.run_for(590ms);
+  lost->drop();
+  lost.reset();
+  EXPECT_TRUE(world.run_until([&] { return done; }, 110ms));
+}
+
+TEST_F(CatalogTest, ASwapWhoseReplyIsLostIsAppliedOnceEvenIfOthersFollow) {
+  const sim::GatePtr lost =
+      world.network().hold(sim::etcd_write_replies() & sim::to(nodes[0]->process.host()));
+  std::optional<Result<Catalog::Outcome>> outcome;
+  const Pending update =
+      catalog().update("key", add_x, Urgency::kForeground, [&](auto o) { outcome = o; });
+  ASSERT_TRUE(world.run_until([&] { return !lost->held().empty(); }));
+  lost->drop();
+  ASSERT_TRUE(append(1));
+  ASSERT_TRUE(world.run_until([&] { return !lost->held().empty(); }));
+  lost->release();
+  ASSERT_TRUE(world.run_until([&] { return outcome.has_value(); }));
+  EXPECT_TRUE((*outcome)->applied);
+  EXPECT_EQ((*outcome)->item.value, "xx");
+}
+
+TEST_F(CatalogTest, RacingUpdatesAllTakeEffect) {
+  std::vector<Pending> updates;
+  for (int i = 0; i < 12; ++i) {
+    updates.push_back(catalog(i % 3).update("key", add_x, Urgency::kForeground, [](auto) {}));
+  }
+  world.run_for(1s);
+  EXPECT_EQ(get(Consistency::kProven)->front().value, std::string(12, 'x'));
+}
+
+TEST_F(CatalogTest, WritesInFlightAreBoundedAndBackgroundOnesLeaveRoom) {
+  sim::GatePtr gate = world.network().hold(sim::etcd_writes());
+  std::vector<Pending> updates;
+  int applied = 0;
+  const auto begin_twenty = [&](Urgency urgency) {
+    for (int i = 0; i < 20; ++i) {
+      updates.push_back(catalog().update(std::to_string(updates.size()), add_x, urgency,
+                                         [&](const auto& outcome) { applied += outcome.ok(); }));
+    }
+    world.run_for(200ms);
+  };
+  begin_twenty(Urgency::kBackground);
+  EXPECT_EQ(gate->held().size(), KvClient::kMaxBackgroundWritesInFlight);
+  begin_twenty(Urgency::kForeground);
+  EXPECT_EQ(gate->held().size(), KvClient::kMaxWritesInFlight);
+  gate.reset();
+  world.run_for(1s);
+  EXPECT_EQ(applied, 40);
+}
+
+TEST_F(CatalogTest, AnotherEtcdIsAnAlarmAndNeverSaysThatAKeyIsGone) {
+  ASSERT_TRUE(append());
+  etcd.replace_with_empty_cluster();
+  EXPECT_FALSE(get(Consistency::kAnyCopy));
+  EXPECT_FALSE(get(Consistency::kLinearizable));
+  world.run_for(1s);
+  EXPECT_NE(catalog().alarm(), "");
+  EXPECT_FALSE(get(Consistency::kProven));
+}
+
+TEST_F(CatalogTest, ARevisionThatWentBackIsAnAlarmThatOutlastsCatchingUp) {
+  const Revision backup = etcd.keys().revision();
+  ASSERT_TRUE(append());
+  etcd.restore_backup(backup);
+  EXPECT_FALSE(get(Consistency::kProven));
+  EXPECT_NE(catalog().alarm(), "");
+  for (int i = 0; i < 10; ++i) etcd.commit({.writes = {{"other", "1"}}});
+  EXPECT_FALSE(get(Consistency::kProven));
+  EXPECT_FALSE(append());
+}
+
+TEST_F(CatalogTest, AStopTokenIsSpentOnlyOnce) {
+  EXPECT_FALSE(*spend(StopToken{5}));
+  ASSERT_TRUE(leave(StopToken{5}));
+  EXPECT_FALSE(*spend(StopToken{6}));
+  EXPECT_TRUE(*spend(StopToken{5}));
+  EXPECT_FALSE(*spend(StopToken{5}));
+}
+
+TEST_F(CatalogTest, ALateCopyOfTheWriteDoesNotBringASpentTokenBack) {
+  std::vector<KvTxn> writes;
+  etcd.tap([&](const KvTxn& txn) { writes.push_back(txn); });
+  ASSERT_TRUE(leave(StopToken{5}));
+  const KvTxn late_copy = writes.back();
+  ASSERT_TRUE(*spend(StopToken{5}));
+  etcd.commit(late_copy);
+  EXPECT_FALSE(*spend(StopToken{5}));
+}
+
+TEST_F(CatalogTest, HistoryIsCompactedEvenIfTheFirstNodeIsDown) {
+  nodes[0]->process.pause();
+  ASSERT_TRUE(append(1));
+  world.run_for(4 * Compactor::kPeriod);
+  EXPECT_GT(world.count("catalog.compacted"), 0);
+}
+
+}  // namespace
+}  // namespace shardkeep

@@ -1,0 +1,143 @@
+// What kv.h promises, asked of the real etcd and of the simulator's stand-in alike.
+#include <gtest/gtest.h>
+
+#include "sim/etcd/etcd.h"
+#include "tests/etcd/real_etcd.h"
+
+namespace shardkeep {
+namespace {
+
+using namespace std::string_literals;
+using Is = KvCondition::Is;
+
+struct Real {
+  template <typename T>
+  Result<T> await(const std::function<Pending(Callback<T>)>& begin) {
+    return etcd.await<T>(begin);
+  }
+
+  RealEtcd etcd{1};
+  std::unique_ptr<Kv> kv = etcd.connect(0);
+};
+
+struct StandIn {
+  template <typename T>
+  Result<T> await(const std::function<Pending(Callback<T>)>& begin) {
+    std::optional<Result<T>> result;
+    const Pending pending = begin([&](Result<T> r) { result = std::move(r); });
+    world.run_until([&] { return result.has_value(); });
+    return result.value();
+  }
+
+  sim::World world;
+  sim::Etcd etcd{world, 1};
+  std::unique_ptr<Kv> kv = etcd.connect(world.spawn("client"), 0);
+};
+
+template <typename Store>
+struct KvContract : testing::Test {
+  KvReply run(const KvTxn& txn) {
+    return *store.template await<KvReply>([&](auto done) { return store.kv->txn(txn, done); });
+  }
+  Status compact(Revision before) {
+    return store.template await<Ok>([&](auto done) { return store.kv->compact(before, done); });
+  }
+  Revision put(const std::string& key, const std::string& value = "v") {
+    return run({.writes = {{key, value}}}).revision;
+  }
+  KvPage read(const KvRange& range) { return run({.reads = {range}}).pages.at(0); }
+  bool holds(const KvCondition& condition) {
+    return run({.conditions = {condition}, .writes = {{"witness", "1"}}}).succeeded;
+  }
+
+  Store store;
+};
+
+using Stores = testing::Types<Real, StandIn>;
+TYPED_TEST_SUITE(KvContract, Stores);
+
+TYPED_TEST(KvContract, EachTransactionThatChangesSomethingIsOneRevision) {
+  const KvReply empty = this->run({.reads = {{"a"}}});
+  EXPECT_EQ(empty.revision, 1);
+  EXPECT_TRUE(empty.succeeded);
+  EXPECT_NE(empty.cluster_id, 0);
+  EXPECT_NE(empty.term, 0);
+  EXPECT_EQ(this->run({.writes = {{"a", "1"}, {"b", "2"}}}).revision, 2);
+  EXPECT_EQ(this->run({.writes = {{"absent", std::nullopt}}}).revision, 2);
+  EXPECT_EQ(this->put("a", "1"), 3);
+  EXPECT_EQ(this->read({"b"}).entries.at(0).revision, 2);
+}
+
+TYPED_TEST(KvContract, AFailedConditionWritesNothingAndStillReads) {
+  const Revision at = this->put("a", "old");
+  const KvReply reply = this->run({.conditions = {{"b", Is::kAt, 0}, {"a", Is::kAt, at - 1}},
+                                   .writes = {{"a", "new"}},
+                                   .reads = {{"b"}, {"a"}}});
+  EXPECT_FALSE(reply.succeeded);
+  EXPECT_EQ(reply.revision, at);
+  EXPECT_TRUE(reply.pages.at(0).entries.empty());
+  EXPECT_EQ(reply.pages.at(1).entries.at(0).value, "old");
+}
+
+TYPED_TEST(KvContract, ReadsSeeTheWritesOfTheirOwnTransaction) {
+  const Revision at = this->put("a");
+  const KvReply reply = this->run({.conditions = {{"a", Is::kAt, at}},
+                                   .writes = {{"a", std::nullopt}, {"b", "new"}},
+                                   .reads = {{"a"}, {"b"}}});
+  EXPECT_TRUE(reply.succeeded);
+  EXPECT_EQ(reply.pages.at(0).count, 0);
+  EXPECT_EQ(reply.pages.at(1).entries.at(0).revision, reply.revision);
+}
+
+TYPED_TEST(KvContract, AKeyThatDoesNotExistIsAtRevisionZero) {
+  EXPECT_TRUE(this->holds({"a", Is::kAt, 0}));
+  EXPECT_TRUE(this->holds({"a", Is::kBelow, 1}));
+  const Revision at = this->put("a");
+  EXPECT_FALSE(this->holds({"a", Is::kAt, 0}));
+  EXPECT_FALSE(this->holds({"a", Is::kBelow, at}));
+  EXPECT_TRUE(this->holds({"a", Is::kBelow, at + 1}));
+  this->run({.writes = {{"a", std::nullopt}}});
+  EXPECT_TRUE(this->holds({"a", Is::kAt, 0}));
+}
+
+TYPED_TEST(KvContract, RangesAreSortedLimitedAndCountedInFull) {
+  for (const auto& key : {"p\xff"s, "p\0"s, "pa"s, "q"s, "o"s}) this->put(key);
+  const KvPage page = this->read({.key = "p", .end = "q", .limit = 2, .keys_only = true});
+  EXPECT_EQ(page.count, 3);
+  ASSERT_EQ(page.entries.size(), 2);
+  EXPECT_EQ(page.entries[0].key, "p\0"s);
+  EXPECT_EQ(page.entries[1].key, "pa");
+  EXPECT_EQ(page.entries[1].value, "");
+  EXPECT_EQ(this->read({.key = "q", .end = "q"}).count, 0);
+}
+
+TYPED_TEST(KvContract, ValuesMayBeEmptyBinaryOrLarge) {
+  std::string large(768 * kKiB, '\0');
+  for (size_t i = 0; i < large.size(); ++i) large[i] = static_cast<char>(i * 7);
+  for (const std::string& value : {""s, "\0"s, "\xff\xfe"s, large}) {
+    this->put("a", value);
+    const KvReply reply = this->run({.reads = {{"a"}}, .serializable = true});
+    EXPECT_TRUE(reply.pages.at(0).entries.at(0).value == value);
+  }
+}
+
+TYPED_TEST(KvContract, CompactionKeepsThePresentAndMayBeRepeated) {
+  const Revision first = this->put("a");
+  const Revision last = this->put("b");
+  EXPECT_TRUE(this->compact(last));
+  EXPECT_TRUE(this->compact(first));
+  EXPECT_FALSE(this->compact(last + 100));
+  EXPECT_EQ(this->read({"a"}).entries.at(0).revision, first);
+}
+
+TYPED_TEST(KvContract, ACancelledCallNeverAnswersAndDisturbsNoOther) {
+  this->put("a", "1");
+  this->put("b", "2");
+  for (int i = 0; i < 200; ++i) {
+    this->store.kv->txn({.reads = {{"a"}}}, [](const auto&) { ADD_FAILURE(); }).reset();
+  }
+  EXPECT_EQ(this->read({"b"}).entries.at(0).value, "2");
+}
+
+}  // namespace
+}  // namespace shardkeep

@@ -1,0 +1,131 @@
+// The catalog on a real etcd of seven members. The times go into the test's report, and are not
+// asserted: tests/catalog does that in virtual time.
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "catalog/catalog.h"
+#include "etcd/etcd.h"
+#include "etcd/json.h"
+#include "tests/etcd/real_etcd.h"
+
+namespace shardkeep {
+namespace {
+
+struct SevenMembers : testing::Test {
+  SevenMembers() {
+    std::vector<Kv*> pointers;
+    for (int i = 0; i < 7; ++i) pointers.push_back(members.emplace_back(etcd.connect(i)).get());
+    for (auto& catalog : catalogs) {
+      catalog = std::make_unique<Catalog>(etcd.loop().runtime(), pointers, "test");
+      EXPECT_TRUE(
+          etcd.await<Ok>([&](auto done) { return catalog->open({}, [done] { done(Ok{}); }); }));
+    }
+    EXPECT_TRUE(append(*catalogs[0]));
+    // Until every member's own copy has it.
+    for (const auto& member : members) {
+      EXPECT_TRUE(
+          etcd.await<KvReply>([&](auto done) { return member->txn({.reads = {{"k"}}}, done); }));
+    }
+    slowest_read();
+  }
+
+  Time now() { return etcd.loop().runtime().clock.now(); }
+
+  static std::optional<Catalog::Change> add_x(const Catalog::Item& item) {
+    return Catalog::Change{item.value.value_or("") + "x"};
+  }
+  Result<Catalog::Outcome> append(Catalog& catalog) {
+    return etcd.await<Catalog::Outcome>(
+        [&](auto done) { return catalog.update("key", add_x, Urgency::kForeground, done); });
+  }
+
+  Duration slowest_read() {
+    Duration slowest{};
+    for (auto& catalog : catalogs) {
+      const Time began = now();
+      const auto items = etcd.await<std::vector<Catalog::Item>>(
+          [&](auto done) { return catalog->get({"key"}, Consistency::kAnyCopy, done); });
+      slowest = std::max(slowest, now() - began);
+      EXPECT_TRUE(items && items->front().value == "x");
+    }
+    return slowest;
+  }
+
+  RealEtcd etcd{7};
+  std::vector<std::unique_ptr<Kv>> members;
+  std::array<std::unique_ptr<Catalog>, 20> catalogs;
+};
+
+TEST_F(SevenMembers, ReadsOfAnyCopyGoOnAsMembersFreezeAndTheQuorumGoes) {
+  RecordProperty("healthy_us", static_cast<int>(slowest_read() / 1us));
+  const int leader = etcd.leader();
+  for (int i = 0; i < 3; ++i) etcd.signal((leader + i) % 7, SIGSTOP);
+  RecordProperty("three_frozen_us", static_cast<int>(slowest_read() / 1us));
+  for (int i = 3; i < 6; ++i) etcd.signal((leader + i) % 7, SIGKILL);
+  RecordProperty("one_left_us", static_cast<int>(slowest_read() / 1us));
+  EXPECT_TRUE(append(*catalogs[0]).is(ErrorCode::kUnavailable));
+}
+
+TEST_F(SevenMembers, ASwapCaughtByTheLeadersFreezeIsAppliedExactlyOnce) {
+  const int leader = etcd.leader();
+  bool frozen = false;
+  const auto freeze_then_edit = [&](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    if (!std::exchange(frozen, true)) {
+      for (int i = 0; i < 3; ++i) etcd.signal((leader + i) % 7, SIGSTOP);
+    }
+    return item.value == "x" ? add_x(item) : std::nullopt;
+  };
+
+  // Watches a survivor for the end of the election.
+  std::optional<uint64_t> term;
+  std::optional<Time> elected;
+  Pending watch;
+  std::function<void()> look = [&] {
+    watch =
+        members[(leader + 3) % 7]->txn({.reads = {{"k"}}, .serializable = true}, [&](auto reply) {
+          if (reply && !term) term = reply->term;
+          if (reply && reply->term > *term) return void(elected = now());
+          watch = etcd.loop().runtime().clock.after(2ms, look);
+        });
+  };
+  look();
+  etcd.run_until([&] { return term.has_value(); }, 30s);
+
+  // An election among just four members may outlast a call's deadline.
+  const Time began = now();
+  const auto swap = [&](auto done) {
+    return catalogs[0]->update("key", freeze_then_edit, Urgency::kForeground, done);
+  };
+  while (!etcd.await<Catalog::Outcome>(swap)) ASSERT_LT(now() - began, 60s);
+  RecordProperty("swap_ms", static_cast<int>((now() - began) / 1ms));
+  RecordProperty("after_election_ms", static_cast<int>((now() - elected.value_or(now())) / 1ms));
+
+  for (int i = 0; i < 3; ++i) etcd.signal((leader + i) % 7, SIGCONT);
+  etcd.run_until([] { return false; }, 1s);  // The thawed members pass on the copies they held.
+  const auto items = etcd.await<std::vector<Catalog::Item>>(
+      [&](auto done) { return catalogs[0]->get({"key"}, Consistency::kProven, done); });
+  ASSERT_TRUE(items);
+  EXPECT_EQ(items->front().value, "xx");
+}
+
+TEST(EtcdClient, AnEndpointNeedsAHostAndAPort) {
+  EventLoop loop;
+  for (const char* good : {"a:1", "http://10.0.0.1:2379/", "[::1]:2379"}) {
+    EXPECT_TRUE(etcd_member(loop.io(), good)) << good;
+  }
+  for (const char* bad : {"", "a", ":1", "a:0", "a:70000", "a:1x", "ftp://a:1"}) {
+    EXPECT_TRUE(etcd_member(loop.io(), bad).is(ErrorCode::kInvalid)) << bad;
+  }
+}
+
+TEST(EtcdClient, AnAnswerThatLacksAPageIsAnErrorNotAMissingKey) {
+  EXPECT_TRUE(
+      reply_from_json(R"({"header":{"revision":"4"},"responses":[{"response_range":{}}]})", 1));
+  for (const char* body : {R"({"header":{"revision":"4"}})", "{}", "<html>", R"({"header":7})"}) {
+    EXPECT_FALSE(reply_from_json(body, 1)) << body;
+  }
+}
+
+}  // namespace
+}  // namespace shardkeep
