@@ -1,0 +1,73 @@
+// shardkeep-arena: looks at a node's arena from outside, and damages it for the `corrupt` event.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <iostream>
+#include <random>
+
+#include "store/inspect.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr size_t kBytesFlipped = 4;
+
+// Empty if it cannot be done; errno then says why.
+ByteSpan map_file(const std::string& path) {
+  const int file = open(path.c_str(), O_RDWR);
+  struct stat status {};
+  if (file < 0 || fstat(file, &status) != 0) return {};
+  void* start = mmap(nullptr, status.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  if (start == MAP_FAILED) return {};
+  return {static_cast<ByteSpan::pointer>(start), static_cast<size_t>(status.st_size)};
+}
+
+void corrupt(ByteSpan fragment, std::mt19937_64& random) {
+  const size_t flipped = std::min(kBytesFlipped, fragment.size());
+  const size_t first = random() % (fragment.size() - flipped + 1);
+  // Not a fixed mask, which a second event on the same bytes would take back.
+  for (auto& byte : fragment.subspan(first, flipped)) byte ^= ByteSpan::value_type(random() | 1);
+}
+
+int run(const std::string& path, size_t to_corrupt, uint64_t seed) {
+  const ByteSpan arena = map_file(path);
+  if (arena.empty()) {
+    std::perror(path.c_str());
+    return EXIT_FAILURE;
+  }
+  auto fragments = list_fragments(arena);
+  if (!fragments) {
+    std::cerr << path << ": " << fragments.error().message << '\n';
+    return EXIT_FAILURE;
+  }
+  std::mt19937_64 random(seed);
+  if (to_corrupt > 0) {
+    std::ranges::shuffle(*fragments, random);
+    fragments->resize(std::min(to_corrupt, fragments->size()));
+  }
+  for (const FragmentLocation& fragment : *fragments) {
+    if (to_corrupt > 0) corrupt(arena.subspan(fragment.offset, fragment.size), random);
+    std::cout << static_cast<uint64_t>(fragment.extent) << '/' << fragment.record.number << '/'
+              << static_cast<uint64_t>(fragment.record.ballot) << ' ' << fragment.size << ' '
+              << fragment.block_size << '\n';
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace shardkeep
+
+int main(int argc, char** argv) {
+  std::string path;
+  size_t to_corrupt = 0;
+  uint64_t seed = 0;
+  CLI::App app("Lists an arena's fragments, one a line: record, its bytes, and its block's bytes.");
+  app.add_option("arena", path, "The arena's file")->required();
+  app.add_option("--corrupt", to_corrupt, "Flip bytes in so many fragments, and list only those");
+  app.add_option("--seed", seed, "Chooses them");
+  CLI11_PARSE(app, argc, argv);
+  return shardkeep::run(path, to_corrupt, seed);
+}

@@ -1,0 +1,46 @@
+// The random draws of a session's load.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+#include <random>
+#include <vector>
+
+namespace shardkeep::load {
+
+class Dice {
+ public:
+  // Each `purpose` has a sequence of its own, so that a seed gives the same arrivals every time.
+  Dice(uint64_t seed, uint64_t purpose) {
+    std::seed_seq sequence{seed, seed >> 32, purpose};
+    engine_.seed(sequence);
+  }
+
+  bool chance(double share) { return fraction() < share; }
+  uint32_t below(uint32_t bound) { return static_cast<uint32_t>(fraction() * bound); }
+  double poisson_gap_s(double per_s) { return -std::log1p(-fraction()) / per_s; }
+
+  uint32_t log_uniform(uint32_t low, uint32_t high) {
+    return static_cast<uint32_t>(low * std::pow(static_cast<double>(high) / low, fraction()));
+  }
+
+  // Below `bound`; i is drawn in proportion to 1 / (i + 1) ^ exponent. The exponent must not
+  // change.
+  uint32_t zipf(uint32_t bound, double exponent) {
+    while (zipf_sums_.size() < bound) {
+      const double before = zipf_sums_.empty() ? 0 : zipf_sums_.back();
+      zipf_sums_.push_back(before + std::pow(zipf_sums_.size() + 1.0, -exponent));
+    }
+    const auto last = zipf_sums_.begin() + bound - 1;
+    return std::upper_bound(zipf_sums_.begin(), last, fraction() * *last) - zipf_sums_.begin();
+  }
+
+ private:
+  double fraction() { return static_cast<double>(engine_() >> 11) * 0x1p-53; }
+
+  std::mt19937_64 engine_;
+  std::vector<double> zipf_sums_;
+};
+
+}  // namespace shardkeep::load

@@ -1,0 +1,187 @@
+"""The command line of tools/lab."""
+
+import argparse
+import contextlib
+import json
+import os
+import shlex
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+import checker
+
+from . import expectations, machines, soak
+from .errors import LabError
+from .linkcheck import check_links
+from .programs import find_programs
+from .records import Records
+from .report import Report
+from .run import Options, run_workload
+from .rundir import RunDir
+from .scenario import Scenario
+from .summary import summarize
+from .timeline import draw_timeline
+from .units import seconds
+from .workload import read_document
+
+MISSED, FAILED, INTERRUPTED = 1, 2, 130
+
+
+def main() -> int:
+    arguments = _parser().parse_args()
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, _interrupt)
+    try:
+        return arguments.command(arguments) or 0
+    except LabError as error:
+        print(f"lab: {error}", file=sys.stderr)
+        return FAILED
+    except KeyboardInterrupt:
+        print("lab: interrupted; nothing is left running", file=sys.stderr)
+        return INTERRUPTED
+
+
+def _interrupt(*_):
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.SIG_IGN)  # The clean-up is short, and must finish.
+    raise KeyboardInterrupt
+
+
+def _parser():
+    parser = argparse.ArgumentParser(
+        prog="tools/lab", description="The fault lab: see docs/lab.md."
+    )
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    def command(name, action, help, *option_sets):
+        options = commands.add_parser(name, help=help, description=help)
+        options.set_defaults(command=action)
+        for add_options in option_sets:
+            add_options(options.add_argument)
+        return options.add_argument
+
+    help = "run a workload on real processes"
+    command("run", _run, help, _workload_options, _run_options, _report_options)
+    add = command("soak", _soak, "run random faults under load", _run_options, _report_options)
+    add("--duration", default="3600s", help="of the timed part (default: an hour)")
+    add("--seed", type=int, help="draws the workload, and runs it")
+    add("--print", action="store_true", help="print the workload instead of running it")
+    add = command("report", _report, "report on the records of a run", _report_options)
+    add("folder", help="as left by --keep, or merged from several machines")
+    command("links", _links, "measure a workload's links with bare TCP", _workload_options)
+    help = "print the faults of a run on real machines, and begin its folder of records"
+    command("timetable", _timetable, help, _workload_options, _machine_options)
+    help = "play one host's part in a run on real machines"
+    add = command("follow", _follow, help, _workload_options, _machine_options)
+    add("--host", type=int, required=True, help="this machine's number, from 0")
+    add("--seeds", required=True, help="the nodes' addresses, as HOST:PORT,HOST:PORT")
+    add("--skew", default="5ms", help="the most by which this clock may be off (default: 5ms)")
+    add("--build", metavar="DIR", help="use the programs there as they are")
+    return parser
+
+
+def _workload_options(add):
+    add("workload", type=Path, help="a TOML file, as in workloads/FORMAT.md")
+    add("--seed", type=int, help="in place of the workload's own, or of a fresh one")
+    add("--traces", metavar="DIR", type=Path, help="where recorded sessions are")
+    help = "change a key, as in duration=30s, group.storm.sessions=8 or event.0.at=5s"
+    add("--set", metavar="KEY=VALUE", action="append", default=[], help=help)
+
+
+def _run_options(add):
+    add("--quick", action="store_true", help="neither await repair nor read everything back")
+    add("--keep", metavar="DIR", help="leave the records and logs there")
+    add("--build", metavar="DIR", help="use the programs there as they are")
+    help = "passed to every node, as in --node-flag='--log-level debug'"
+    add("--node-flag", metavar="FLAG", action="append", default=[], help=help)
+
+
+def _report_options(add):
+    add("--json", metavar="OUT", type=Path, help="write the report there, and a timeline beside it")
+
+
+def _machine_options(add):
+    add("--start", type=float, required=True, help="when the timed part begins, in Unix seconds")
+    add("--out", metavar="DIR", required=True, help="the folder of records")
+
+
+def _scenario(arguments):
+    folder = arguments.workload.resolve().parent
+    trace_dirs = (
+        [arguments.traces.resolve()] if arguments.traces else [folder, folder / "../traces"]
+    )
+    return Scenario(read_document(arguments.workload, arguments.set), arguments.seed, trace_dirs)
+
+
+def _run(arguments):
+    return _run_and_report(_scenario(arguments), arguments, arguments.set)
+
+
+def _soak(arguments):
+    text = soak.draw_workload(arguments.seed, seconds(arguments.duration))
+    if arguments.print:
+        return print(text, end="")
+    return _run_and_report(soak.scenario_of(text), arguments, [])
+
+
+def _run_and_report(scenario, arguments, overrides):
+    if arguments.json and not os.access(arguments.json.resolve().parent, os.W_OK):
+        raise LabError(f"cannot write {arguments.json}: make its folder first")
+    with contextlib.ExitStack() as stack:
+        folder = arguments.keep or stack.enter_context(
+            tempfile.TemporaryDirectory(prefix="shardkeep-lab-")
+        )
+        run_dir = RunDir(folder)
+        _check_expectations(scenario, run_dir)
+        programs = find_programs(arguments.build)
+        print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
+        run_dir.create().note("run", **scenario.facts(), quick=arguments.quick, overrides=overrides)
+        node_flags = tuple(word for flag in arguments.node_flag for word in shlex.split(flag))
+        options = Options(node_flags, arguments.quick)
+        run_workload(scenario, programs, run_dir, options)
+        return _publish(scenario, run_dir, arguments.json)
+
+
+def _check_expectations(scenario, run_dir):
+    """Against a report on nothing, so that a misspelt key does not cost a whole run."""
+    nothing = Records(scenario, RunDir(run_dir.path / "nothing"))
+    report = Report(nothing, {"violations": 0, "blocks_degraded_at_end": None})
+    expectations.judge(scenario.workload.expect, report.figures)
+
+
+def _report(arguments):
+    run_dir = RunDir(arguments.folder)
+    if "start_ns" not in run_dir.facts():
+        raise LabError(f"{arguments.folder} holds no run that reached its timed part")
+    return _publish(Scenario.from_facts(run_dir.facts()), run_dir, arguments.json)
+
+
+def _publish(scenario, run_dir, json_path):
+    report = Report(Records(scenario, run_dir), checker.check(run_dir.path))
+    results = expectations.judge(scenario.workload.expect, report.figures)
+    missed = [result.key for result in results if result.result == "MISSED"]
+    print(summarize(report.figures, results), flush=True)
+    if json_path:
+        text = json.dumps(report.figures | {"missed": missed}, indent=1, allow_nan=False)
+        json_path.write_text(text + "\n")
+        if json_path.is_file() and not draw_timeline(report, json_path.with_suffix(".png")):
+            print("lab: install matplotlib to get a timeline", file=sys.stderr)
+    return MISSED if missed else 0
+
+
+def _links(arguments):
+    check_links(_scenario(arguments))
+
+
+def _timetable(arguments):
+    plan = machines.Plan(_scenario(arguments), arguments.start)
+    print(json.dumps(plan.write(RunDir(arguments.out).create()), indent=1))
+
+
+def _follow(arguments):
+    plan = machines.Plan(_scenario(arguments), arguments.start)
+    load = find_programs(arguments.build).load
+    seeds, skew_s = arguments.seeds.split(","), seconds(arguments.skew)
+    machines.follow(plan, arguments.host, load, seeds, skew_s, RunDir(arguments.out))

@@ -1,0 +1,39 @@
+"""Runs the checker's inspector, which asks the nodes where each block's fragments are."""
+
+import json
+import os
+import signal
+import sys
+
+from .errors import LabError
+from .programs import TOOLS
+
+
+class Inspector:
+    def __init__(self, processes, programs, run_dir, addresses):
+        self._processes = processes
+        self._command = [sys.executable, "-m", "checker", "inspect", run_dir.path]
+        self._command += ["--seeds", ",".join(addresses), "--probe", programs.probe]
+        self._follower = None
+
+    def look(self, when, failed_hosts=()) -> dict:
+        """Counts of sessions, blocks, degraded blocks and lost blocks."""
+        skip = ["--skip", ",".join(host.name for host in failed_hosts)] if failed_hosts else []
+        process = self._start("--when", when, *skip)
+        output = process.popen.stdout.read()
+        process.wait()
+        if process.exit_code():
+            raise LabError(f"the inspector failed:\n{process.last_words()}")
+        return json.loads(output)
+
+    def follow(self):
+        self._follower = self._start("--follow")
+
+    def stop_following(self):
+        self._follower.killed = self._follower.exit_code() is None
+        self._follower.signal(signal.SIGTERM)
+        self._follower.wait()
+
+    def _start(self, *flags):
+        env = os.environ | {"PYTHONPATH": str(TOOLS)}
+        return self._processes.start("inspector", [*self._command, *flags], piped=True, env=env)

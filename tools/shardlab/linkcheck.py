@@ -1,0 +1,67 @@
+"""Measures a workload's links with bare TCP, to show that they carry what they are said to."""
+
+import socket
+import threading
+import time
+
+from .errors import LabError
+from .fabric import Fabric
+
+_CHUNK_BYTES = 1 << 20
+
+
+def transfer_s(fabric, pairs, size) -> float:
+    """The time in which each (sender, receiver) moves `size` bytes, all at once, from cold."""
+    threads = []
+    for sender, receiver in pairs:
+        with fabric.inside(sender):
+            listener = socket.create_server((fabric.ip(sender), 0))
+        with listener, fabric.inside(receiver):
+            incoming = socket.create_connection(listener.getsockname(), timeout=30)
+            outgoing, _ = listener.accept()
+        threads += [
+            threading.Thread(target=_send, args=(outgoing, size), daemon=True),
+            threading.Thread(target=_receive, args=(incoming,), daemon=True),
+        ]
+    start = time.monotonic()
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    return time.monotonic() - start
+
+
+def _send(connection, size):
+    chunk = memoryview(bytes(_CHUNK_BYTES))
+    with connection:
+        for sent in range(0, size, _CHUNK_BYTES):
+            connection.sendall(chunk[: size - sent])
+
+
+def _receive(connection):
+    buffer = bytearray(_CHUNK_BYTES)
+    with connection:
+        while connection.recv_into(buffer):
+            pass
+
+
+def check_links(scenario):
+    cluster, racks = scenario.workload.cluster, scenario.layout.racks
+    if not cluster.link or len(racks) < 2:
+        raise LabError("this workload has no links between racks to check")
+    fabric = Fabric(scenario.layout, cluster)
+    fabric.shape()
+    host_rate = min(cluster.link, cluster.rack_uplink or cluster.link)
+    rack_rate = min(cluster.link * len(racks[0]), cluster.rack_uplink or float("inf"))
+    host, others = racks[0][0], [rack[0] for rack in racks[1:9]]
+    into_host = [(other, host) for other in others]
+    trials = (
+        ("one host to another", into_host[:1], host_rate, 2 * host_rate),
+        (f"{len(others)} hosts into one", into_host, host_rate, 2 * host_rate),
+        (f"one host out to {len(others)}", [(host, o) for o in others], host_rate, 2 * host_rate),
+        ("into a rack", [(o, h) for o in others for h in racks[0]], rack_rate, 2 * rack_rate),
+        (f"one 2 MiB block from {len(others)}", into_host, host_rate, 2 << 20),
+    )
+    for name, pairs, rate, size in trials:
+        taken_s = transfer_s(fabric, pairs, int(size / len(pairs)))
+        print(f"{name:28} {taken_s * 1e3:8.1f} ms  {taken_s * rate / size:.3f}x of wire time")

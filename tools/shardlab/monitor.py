@@ -1,0 +1,80 @@
+"""Asks the nodes how they are doing, a few times a second, and notes the sums."""
+
+import collections
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+_GAP_S = 0.25
+_PATIENCE_S = 1
+_MEMORY_IN_USE = ("fragment_bytes", "header_bytes", "index_bytes")
+
+
+class Monitor:
+    def __init__(self, cluster, faults, programs, run_dir):
+        self._cluster, self._faults, self._run_dir = cluster, faults, run_dir
+        self._probe = programs.start_probe()
+        self._counters = {}  # Of each process that a node has been, as last seen.
+        self._stopping = threading.Event()
+        self._thread = ThreadPoolExecutor(1)
+        self._watching = None
+        self.fragment_bytes = {}
+        self.alarms = set()
+        self.repair_bytes = 0
+        self.repair_seen_s = time.monotonic()
+
+    def start(self):
+        self._sample()
+        self._watching = self._thread.submit(self._watch)
+
+    def stop(self):
+        """Raises whatever ended the watch early: the figures would be wrong."""
+        self._stopping.set()
+        self._watching.result()
+
+    def close(self):
+        self._stopping.set()
+        self._thread.shutdown()
+        self._probe.close()
+
+    def counters(self) -> dict[str, int]:
+        total = collections.Counter()
+        for counters in list(self._counters.values()):
+            total.update(counters)
+        return dict(sorted(total.items()))
+
+    def _watch(self):
+        while not self._stopping.wait(_GAP_S):
+            self._sample()
+
+    def _sample(self):
+        nodes = {h: p for h, p in list(self._cluster.nodes.items()) if self._faults.can_answer(h)}
+        asked_ns = time.monotonic_ns()
+        questions = [(self._cluster.address(host), {"node_status": {}}) for host in nodes]
+        memory_bytes = 0
+        for (host, process), reply in zip(
+            nodes.items(), self._probe.ask_all(questions, _PATIENCE_S)
+        ):
+            if report := reply.get("report"):
+                memory_bytes += self._take(host, process, report)
+        counters = self.counters()
+        rebuilt, moved = (counters.get(f"repair.bytes_{kind}") for kind in ("rebuilt", "moved"))
+        if (rebuilt or 0) + (moved or 0) > self.repair_bytes:
+            self.repair_bytes, self.repair_seen_s = (rebuilt or 0) + (moved or 0), time.monotonic()
+        overheads = [process.private_resident_bytes() for process in nodes.values()]
+        self._run_dir.note(
+            "samples",
+            t=asked_ns,
+            memory_bytes=memory_bytes,
+            overhead_bytes=max(overheads, default=0),
+            rebuilt=rebuilt,
+            moved=moved,
+        )
+
+    def _take(self, host, process, report):
+        memory = {key: int(value) for key, value in report.get("memory", {}).items()}
+        self.fragment_bytes[host.name] = memory.get("fragment_bytes", 0)
+        counters = report.get("counters", ())
+        self._counters[process] = {c["name"]: int(c.get("value", 0)) for c in counters}
+        self.alarms.update(f"{host.name}: {alarm}" for alarm in report.get("alarms", ()))
+        return sum(memory.get(key, 0) for key in _MEMORY_IN_USE)

@@ -1,0 +1,89 @@
+"""The report's figures on repair, memory, throughput and CPU."""
+
+import collections
+import itertools
+import math
+
+from .histories import live_bytes_at
+from .spread import ratio
+from .units import GiB, MiB
+
+
+def repair_figures(records, degraded_at_end) -> dict:
+    samples = records.samples
+    last = samples[-1] if samples else {}
+    totals = [(sample["rebuilt"] or 0) + (sample["moved"] or 0) for sample in samples]
+    first_fault_s = records.first_fault_s
+    busy = [  # From the sample before repair did something, to the one after.
+        [max(0, records.seconds(samples[j]["t"]) - first_fault_s) for j in (i - 1, i)]
+        for i in range(1, len(samples))
+        if totals[i] > totals[i - 1] and first_fault_s is not None
+    ]
+    # Nodes report a counter only once it has moved. Silence is 0 unless work was left undone.
+    silence = 0 if busy or degraded_at_end == 0 else None
+    return {
+        "bytes_failed": sum(
+            line["fragment_bytes"] for line in records.damage if not line["corrupt"]
+        ),
+        "bytes_rebuilt": last.get("rebuilt") or silence,
+        "bytes_moved": last.get("moved") or silence,
+        "started_s": busy[0][1] if busy else None,
+        "finished_s": busy[-1][1] if busy and degraded_at_end == 0 else None,
+        "span_s": busy[-1][1] - busy[0][0] if busy and degraded_at_end == 0 else None,
+        "wire_s": _repair_wire_s(records),
+    }
+
+
+def _repair_wire_s(records):
+    cluster = records.scenario.workload.cluster
+    damaged = {
+        record: size for line in records.damage for record, size in line["block_bytes"].items()
+    }
+    failed = {line["node"] for line in records.damage if not line["corrupt"]}
+    survivors = [sum(h.name not in failed for h in rack) for rack in records.scenario.layout.racks]
+    rate = sum(
+        min(count * (cluster.link or math.inf), cluster.rack_uplink or math.inf)
+        for count in survivors
+        if count
+    )
+    return ratio(sum(damaged.values()), rate)
+
+
+def memory_figures(records) -> dict:
+    until_s = records.first_fault_s
+    until_s = records.scenario.workload.duration_s if until_s is None else until_s
+    samples = [sample for sample in records.samples if records.seconds(sample["t"]) < until_s]
+    live = live_bytes_at(records.histories, [sample["t"] for sample in samples])
+    # A cluster that starts out nearly empty would otherwise be judged by its fixed costs.
+    least = max(1, max(live, default=0) / 2)
+    ratios = [sample["memory_bytes"] / size for sample, size in zip(samples, live) if size >= least]
+    overhead = max((sample["overhead_bytes"] for sample in records.samples), default=None)
+    return {"memory_ratio": max(ratios, default=None), "node_overhead_MiB": ratio(overhead, MiB)}
+
+
+def traffic_figures(records) -> dict:
+    duration_s = records.scenario.workload.duration_s
+    timed = [history for history in records.histories if not history.is_read_back]
+    moved = {"append": 0, "read": 0}
+    for call in itertools.chain.from_iterable(history.calls for history in timed):
+        for kind, time_ns, size in _transfers(call):
+            if 0 <= records.seconds(time_ns) <= duration_s:
+                moved[kind] += size
+    counters = sum((history.counters for history in timed), collections.Counter())
+    cpu_s = None if all(moved.values()) else records.facts.get("cpu_s")
+    return {
+        "read_amplification": ratio(counters["net.bytes_received"], counters["load.bytes_read"]),
+        "throughput_MBps": {kind: size / duration_s / 1e6 for kind, size in moved.items()},
+        "cpu_s_per_GiB": {kind: ratio(cpu_s, size / GiB) for kind, size in moved.items()},
+        "client_counters": dict(sorted(counters.items())),
+    }
+
+
+def _transfers(call):
+    if call.kind == "stream":
+        return [("read", line["t"], line["bytes"]) for line in call.blocks if "content" in line]
+    if call.error or call.kind not in ("read", "append", "write"):
+        return []
+    if call.kind == "read":
+        return [("read", call.ended_ns, call.answer["bytes"])]
+    return [("append", call.ended_ns, call.keys["bytes"])]
