@@ -21,7 +21,7 @@ std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
 
 void Announcer::announce(const wire::Request& request, const std::set<NodeId>& nodes) {
   for (const NodeId node : nodes) {
-    const Peer* peer = membership_.find(node);
+    const KnownMember* peer = membership_.find(node);
     if (!peer || !peer->up) continue;
     if (calls_.size() >= kMaxCalls) calls_.erase(calls_.begin());
     const uint64_t number = sent_++;

@@ -7,12 +7,12 @@ constexpr int kCompactors = 3;  // One of them may be unable to reach etcd.
 
 }  // namespace
 
-Compactor::Compactor(Runtime runtime, Catalog& catalog, const Membership& membership)
+HistoryCompactor::HistoryCompactor(Runtime runtime, Catalog& catalog, const Membership& membership)
     : runtime_(runtime), catalog_(catalog), membership_(membership) {
   timer_ = runtime_.clock.after(runtime_.random.around(kPeriod), [this] { tick(); });
 }
 
-void Compactor::tick() {
+void HistoryCompactor::tick() {
   timer_ = runtime_.clock.after(kPeriod, [this] { tick(); });
   if (!membership_.ready() || !is_our_job()) return;
   reading_ = catalog_.get({}, Consistency::kLinearizable, [this](const auto& read) {
@@ -20,7 +20,7 @@ void Compactor::tick() {
   });
 }
 
-bool Compactor::is_our_job() const {
+bool HistoryCompactor::is_our_job() const {
   int ahead = 0;
   for (const auto& [name, peer] : membership_.roster().by_name()) {
     if (name == membership_.self().name()) return true;
@@ -29,7 +29,7 @@ bool Compactor::is_our_job() const {
   return false;
 }
 
-void Compactor::compact() {
+void HistoryCompactor::compact() {
   const Revision before = std::exchange(seen_, catalog_.stamp().revision);
   if (before <= compacted_) return;
   compacting_ = catalog_.compact(before, [this, before](const Status& status) {

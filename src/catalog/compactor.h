@@ -7,11 +7,11 @@
 namespace shardkeep {
 
 // Every node has one. Those of the first few members that are up do the work.
-class Compactor {
+class HistoryCompactor {
  public:
   static constexpr Duration kPeriod = 30s;
 
-  Compactor(Runtime runtime, Catalog& catalog, const Membership& membership);
+  HistoryCompactor(Runtime runtime, Catalog& catalog, const Membership& membership);
 
  private:
   void tick();

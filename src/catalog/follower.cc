@@ -70,7 +70,7 @@ void Follower::choose_sources() {
 
 void Follower::watch(Source& source) {
   source.silent_ticks = ticks_since_heard_ < kTicksCutOff ? source.silent_ticks + 1 : 0;
-  const Peer* peer = roster_.find(source.node);
+  const KnownMember* peer = roster_.find(source.node);
   if (peer && !peer->rumour.accused() && source.silent_ticks >= kTicksToAccuse &&
       ticks_since_heard_ <= kTicksJustHeard) {
     runtime_.counters.add("membership.accused");
@@ -95,7 +95,7 @@ void Follower::knock_on_a_down_member() {
 void Follower::ask(Source& source) {
   source.call = nullptr;
   source.waiting_ticks = 0;
-  const Peer* peer = roster_.find(source.node);
+  const KnownMember* peer = roster_.find(source.node);
   if (!peer) return;
   wire::Request request;
   wire::Gossip& gossip = *request.mutable_gossip() = node_.greeting();
@@ -110,7 +110,7 @@ void Follower::on_reply(Source& source, const wire::Reply& reply) {
   const Pending finished = std::move(source.call);
   if (reply.status() != wire::Reply::OK) return;  // The next tick asks again.
   source.silent_ticks = 0;
-  if (const Peer* peer = roster_.find(source.node)) heard_from(peer->member());
+  if (const KnownMember* peer = roster_.find(source.node)) heard_from(peer->member());
 
   const wire::News& news = reply.news();
   source.cursor = news.cursor();

@@ -24,7 +24,7 @@ class Membership::Parts : public Follower::Node {
         transport_(transport),
         catalog_(catalog),
         process_(runtime.random.next()),
-        roster_(runtime.clock, [this](const Peer& peer) { on_change(peer); }) {}
+        roster_(runtime.clock, [this](const KnownMember& peer) { on_change(peer); }) {}
 
   void join(const wire::Member& self) {
     check(!follower_, "a node joins once");
@@ -105,7 +105,7 @@ class Membership::Parts : public Follower::Node {
     if (roster_.merge(own_)) spread_news();
   }
 
-  void on_change(const Peer& peer) {
+  void on_change(const KnownMember& peer) {
     if (!peer.up && !peer.replaced) runtime_.counters.add("membership.down");
     follower_->on_roster_change();
     member_subscribers_.notify(peer);
@@ -147,7 +147,7 @@ class Membership::Parts : public Follower::Node {
   wire::Rumour own_;  // Not registered, and so ignored by others, while `registered_at` is 0.
   wire::ClusterSettings settings_;
   Revision settings_revision_ = 0;
-  Subscribers<const Peer&> member_subscribers_;
+  Subscribers<const KnownMember&> member_subscribers_;
   Subscribers<> settings_subscribers_;
   Roster roster_;
   std::optional<Follower> follower_;
@@ -186,11 +186,11 @@ std::string Membership::alarm() const {
 }
 
 bool Membership::is_up(NodeId node) const {
-  const Peer* peer = find(node);
+  const KnownMember* peer = find(node);
   return peer != nullptr && peer->up;
 }
 
-Pending Membership::on_member_change(std::function<void(const Peer&)> changed) {
+Pending Membership::on_member_change(std::function<void(const KnownMember&)> changed) {
   return parts_->member_subscribers_.add(std::move(changed));
 }
 

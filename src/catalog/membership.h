@@ -30,12 +30,12 @@ class Membership {
   std::string alarm() const;  // Empty, or what an operator should look at.
 
   const Roster& roster() const;
-  const Peer* find(NodeId node) const { return roster().find(node); }
+  const KnownMember* find(NodeId node) const { return roster().find(node); }
   bool is_up(NodeId node) const;
 
   // Runs, until the Pending is destroyed, whenever a member joins, changes (its incarnation, say),
   // goes down, comes up or is replaced.
-  [[nodiscard]] Pending on_member_change(std::function<void(const Peer&)> changed);
+  [[nodiscard]] Pending on_member_change(std::function<void(const KnownMember&)> changed);
 
   const wire::ClusterSettings& settings() const;
   [[nodiscard]] Pending on_settings_change(std::function<void()> changed);

@@ -32,12 +32,12 @@ bool supersedes(const wire::Rumour& a, const wire::Rumour& b) { return rank_of(a
 
 bool Roster::merge(const wire::Rumour& rumour) {
   // Most rumours are old news, and this is the quick way to find that out.
-  const Peer* known = find(NodeId{rumour.member().node()});
+  const KnownMember* known = find(NodeId{rumour.member().node()});
   if (known && !supersedes(rumour, known->rumour)) return false;
 
   if (!is_well_formed(rumour.member()) || rumour.registered_at() <= 0) return false;
   if (peers_.size() >= kMaxMembers && !peers_.contains(rumour.member().name())) return false;
-  Peer& peer = peers_[rumour.member().name()];
+  KnownMember& peer = peers_[rumour.member().name()];
   if (!supersedes(rumour, peer.rumour)) return false;
 
   by_sequence_.erase(peer.sequence);
@@ -62,12 +62,12 @@ bool Roster::merge(const wire::Rumour& rumour) {
   return true;
 }
 
-const Peer* Roster::find(NodeId node) const {
+const KnownMember* Roster::find(NodeId node) const {
   const auto found = by_id_.find(node);
   return found == by_id_.end() ? nullptr : found->second;
 }
 
-const Peer* Roster::find_name(const std::string& name) const {
+const KnownMember* Roster::find_name(const std::string& name) const {
   const auto found = peers_.find(name);
   return found == peers_.end() ? nullptr : &found->second;
 }
@@ -81,7 +81,7 @@ uint64_t Roster::collect(uint64_t sequence, int limit, wire::News& news) const {
   return sequence;
 }
 
-void Roster::take_over(Peer& peer, const wire::Rumour& rumour) {
+void Roster::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   if (find(peer.id()) == &peer) {
     peer.id() == NodeId{rumour.member().node()} ? unindex(peer) : retire(peer);
   }
@@ -107,7 +107,7 @@ void Roster::take_over(Peer& peer, const wire::Rumour& rumour) {
   by_address_[peer.member().address()] = &peer;
 }
 
-void Roster::retire(Peer& peer) {
+void Roster::retire(KnownMember& peer) {
   unindex(peer);
   peer.replaced = true;
   peer.up = false;
@@ -115,13 +115,13 @@ void Roster::retire(Peer& peer) {
   on_change_(peer);
 }
 
-void Roster::unindex(const Peer& peer) {
+void Roster::unindex(const KnownMember& peer) {
   by_id_.erase(peer.id());
   by_address_.erase(peer.member().address());
   verdicts_.erase(&peer);
 }
 
-void Roster::suspect(Peer& peer) {
+void Roster::suspect(KnownMember& peer) {
   if (!peer.up) return;
   verdicts_[&peer] = clock_.after(kTimeToAnswer, [this, &peer] {
     peer.up = false;

@@ -12,7 +12,7 @@
 
 namespace shardkeep {
 
-struct Peer {
+struct KnownMember {
   wire::Rumour rumour;
   bool up = true;         // A hint. Confirm it with a probe before acting on it.
   bool replaced = false;  // A later registration has its address, its id or its name.
@@ -32,15 +32,15 @@ class Roster {
   static constexpr Duration kTimeToAnswer = 1250ms;
 
   // `on_change` runs when a member joins, changes, goes down, comes up or is replaced.
-  Roster(Clock& clock, std::function<void(const Peer&)> on_change)
+  Roster(Clock& clock, std::function<void(const KnownMember&)> on_change)
       : clock_(clock), on_change_(std::move(on_change)) {}
 
   bool merge(const wire::Rumour& rumour);  // Whether it was news.
 
   // Pointers stay valid, but a name may pass to another node.
-  const Peer* find(NodeId node) const;  // Null if unknown or replaced.
-  const Peer* find_name(const std::string& name) const;
-  const std::map<std::string, Peer>& by_name() const { return peers_; }  // The replaced too.
+  const KnownMember* find(NodeId node) const;  // Null if unknown or replaced.
+  const KnownMember* find_name(const std::string& name) const;
+  const std::map<std::string, KnownMember>& by_name() const { return peers_; }  // The replaced too.
 
   uint64_t sequence() const { return sequence_; }
   uint64_t members_version() const { return members_version_; }  // Ignores up and down.
@@ -49,18 +49,18 @@ class Roster {
   uint64_t collect(uint64_t sequence, int limit, wire::News& news) const;
 
  private:
-  void take_over(Peer& peer, const wire::Rumour& rumour);
-  void retire(Peer& peer);
-  void unindex(const Peer& peer);
-  void suspect(Peer& peer);
+  void take_over(KnownMember& peer, const wire::Rumour& rumour);
+  void retire(KnownMember& peer);
+  void unindex(const KnownMember& peer);
+  void suspect(KnownMember& peer);
 
   Clock& clock_;
-  std::function<void(const Peer&)> on_change_;
-  std::map<std::string, Peer> peers_;
-  std::unordered_map<NodeId, Peer*> by_id_;
-  std::unordered_map<std::string_view, Peer*> by_address_;
-  std::map<uint64_t, const Peer*> by_sequence_;
-  std::unordered_map<const Peer*, Pending> verdicts_;
+  std::function<void(const KnownMember&)> on_change_;
+  std::map<std::string, KnownMember> peers_;
+  std::unordered_map<NodeId, KnownMember*> by_id_;
+  std::unordered_map<std::string_view, KnownMember*> by_address_;
+  std::map<uint64_t, const KnownMember*> by_sequence_;
+  std::unordered_map<const KnownMember*, Pending> verdicts_;
   uint64_t sequence_ = 0;
   uint64_t members_version_ = 0;
 };

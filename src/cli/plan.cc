@@ -176,7 +176,7 @@ void plan_nodes(const UpOptions& options, const Arenas& arenas, int first_port,
 
 }  // namespace
 
-Result<Plan> plan_cluster(const UpOptions& options) {
+Result<ClusterPlan> plan_cluster(const UpOptions& options) {
   if (auto enough = check_racks(options); !enough) return enough.error();
   const auto etcd = find_etcd();
   if (!etcd) return etcd.error();
@@ -184,7 +184,7 @@ Result<Plan> plan_cluster(const UpOptions& options) {
   const auto arenas = fit_arenas(options.memory_bytes, nodes);
   if (!arenas) return arenas.error();
 
-  Plan plan;
+  ClusterPlan plan;
   Random random(std::random_device{}());
   const int etcd_ports = 2 * options.etcd_members;
   const auto first_port = reserve_ports(etcd_ports + nodes, random, plan.ports);

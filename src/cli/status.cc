@@ -32,7 +32,7 @@ json::object to_json(const wire::MemoryUse& memory) {
           {"fragments", memory.fragments()}};
 }
 
-json::object to_json(const Survey::Node& node) {
+json::object to_json(const ClusterSurvey::Node& node) {
   json::object counters;
   for (const auto& counter : node.report.counters()) counters[counter.name()] = counter.value();
   return {{"name", node.member.name()},    {"rack", node.member.rack()},
@@ -42,7 +42,7 @@ json::object to_json(const Survey::Node& node) {
           {"counters", counters}};
 }
 
-json::object to_json(const Survey& survey) {
+json::object to_json(const ClusterSurvey& survey) {
   json::array nodes;
   for (const auto& node : survey.nodes) nodes.push_back(to_json(node));
   return {{"cluster", hex(survey.cluster_id)},
@@ -56,7 +56,7 @@ json::object to_json(const Survey& survey) {
           {"nodes", nodes}};
 }
 
-std::string table_of(const std::vector<Survey::Node>& nodes) {
+std::string table_of(const std::vector<ClusterSurvey::Node>& nodes) {
   std::vector<std::vector<std::string>> rows = {
       {"NODE", "RACK", "ADDRESS", "STATE", "USED", "FREE"}};
   for (const auto& [member, state, report] : nodes) {
@@ -79,7 +79,7 @@ std::string table_of(const std::vector<Survey::Node>& nodes) {
   return text + "\n";
 }
 
-std::string to_text(const Survey& survey) {
+std::string to_text(const ClusterSurvey& survey) {
   std::string text = table_of(survey.nodes);
   text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", survey.nodes_up,
                       survey.nodes.size(), survey.racks_up, survey.racks);
@@ -94,7 +94,7 @@ std::string to_text(const Survey& survey) {
   return text;
 }
 
-std::string render(const Result<Survey>& survey, bool as_json) {
+std::string render(const Result<ClusterSurvey>& survey, bool as_json) {
   if (!as_json) return survey ? to_text(*survey) : survey.error().message + "\n";
   const auto object = survey ? to_json(*survey) : json::object{{"error", survey.error().message}};
   return json::serialize(object) + "\n";

@@ -23,14 +23,14 @@ void add(wire::MemoryUse& sum, const wire::MemoryUse& part) {
   sum.set_fragments(sum.fragments() + part.fragments());
 }
 
-std::vector<Survey::Node> visit(EventLoop& loop, const wire::Members& members) {
+std::vector<ClusterSurvey::Node> visit(EventLoop& loop, const wire::Members& members) {
   std::vector<Address> addresses;
   for (const auto& entry : members.entries()) addresses.push_back(entry.member().address());
   wire::Request request;
   request.mutable_node_status();
   const auto replies = ask_all(loop, addresses, request, kPatience);
 
-  std::vector<Survey::Node> nodes;
+  std::vector<ClusterSurvey::Node> nodes;
   for (const auto& entry : members.entries()) {
     const wire::NodeReport& report = replies[nodes.size()].report();
     if (report.member().node() == entry.member().node()) {
@@ -42,7 +42,7 @@ std::vector<Survey::Node> visit(EventLoop& loop, const wire::Members& members) {
   return nodes;
 }
 
-bool catalog_answers(EventLoop& loop, const std::vector<Survey::Node>& nodes) {
+bool catalog_answers(EventLoop& loop, const std::vector<ClusterSurvey::Node>& nodes) {
   std::vector<Address> asked;
   for (const auto& node : nodes) {
     if (node.state == "up") asked.push_back(node.member.address());
@@ -54,7 +54,7 @@ bool catalog_answers(EventLoop& loop, const std::vector<Survey::Node>& nodes) {
   return ask_any(loop, asked, request, kPatience).ok();
 }
 
-void sum_up(Survey& survey) {
+void sum_up(ClusterSurvey& survey) {
   std::set<std::string> racks;
   std::set<std::string> racks_up;
   for (const auto& [member, state, report] : survey.nodes) {
@@ -80,14 +80,14 @@ void sum_up(Survey& survey) {
 
 }  // namespace
 
-Result<Survey> survey(EventLoop& loop, const std::vector<Address>& seeds, Duration timeout) {
+Result<ClusterSurvey> survey(EventLoop& loop, const std::vector<Address>& seeds, Duration timeout) {
   wire::Request request;
   request.mutable_list_members();
   const auto reply = ask_any(loop, seeds, request, timeout);
   if (!reply) return reply.error();
 
   const wire::Members& members = reply->members();
-  Survey survey{.cluster_id = members.cluster(), .settings = members.settings()};
+  ClusterSurvey survey{.cluster_id = members.cluster(), .settings = members.settings()};
   survey.nodes = visit(loop, members);
   survey.catalog_answers = catalog_answers(loop, survey.nodes);
   sum_up(survey);

@@ -8,7 +8,7 @@
 
 namespace shardkeep::cli {
 
-struct Survey {
+struct ClusterSurvey {
   struct Node {
     wire::Member member;
     std::string_view state;   // "up", "starting" or "down".
@@ -26,7 +26,7 @@ struct Survey {
   std::vector<std::string> alarms;
 };
 
-Result<Survey> survey(EventLoop& loop, const std::vector<Address>& seeds, Duration timeout);
+Result<ClusterSurvey> survey(EventLoop& loop, const std::vector<Address>& seeds, Duration timeout);
 
 uint32_t tolerance_of(const wire::ClusterSettings& settings);
 uint64_t used_bytes(const wire::MemoryUse& memory);

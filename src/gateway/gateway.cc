@@ -263,7 +263,7 @@ Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
   *view.mutable_manifest() = *read.manifest;
   view.set_revision(read.changed_at);
   for (const NodeId node : nodes_of(*read.manifest)) {
-    const Peer* peer = membership_.find(node);
+    const KnownMember* peer = membership_.find(node);
     if (!peer) continue;
     wire::Contact& contact = *view.add_contacts();
     contact.set_node(raw(node));

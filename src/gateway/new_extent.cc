@@ -37,12 +37,13 @@ class NewExtent : public Operation {
       reply.set_detail("nodes keep failing while an extent is placed on them; try again");
       return end(std::move(reply));
     }
-    step_ = std::make_unique<Survey>(placer_, manifest_, wishes_, [this](Survey::Findings found) {
-      found.nodes.empty() ? end(std::move(found.refusal)) : ask_to_agree(found);
-    });
+    step_ = std::make_unique<NodeSurvey>(
+        placer_, manifest_, wishes_, [this](NodeSurvey::Findings found) {
+          found.nodes.empty() ? end(std::move(found.refusal)) : ask_to_agree(found);
+        });
   }
 
-  void ask_to_agree(const Survey::Findings& found) {
+  void ask_to_agree(const NodeSurvey::Findings& found) {
     extent_.Clear();
     extent_.set_id(raw(placer_.runtime.random.id<ExtentId>()));
     extent_.set_position(request_.agree().position());
@@ -84,7 +85,8 @@ class NewExtent : public Operation {
 
   void on_silence() {
     for (const auto& [slot, call] : calls_) {
-      const Peer* peer = placer_.membership.find(NodeId{extent_.slots(slot).holder().node()});
+      const KnownMember* peer =
+          placer_.membership.find(NodeId{extent_.slots(slot).holder().node()});
       if (peer) placer_.silences.note(peer->id(), peer->member().address(), asked_);
     }
     start_round();
@@ -99,7 +101,7 @@ class NewExtent : public Operation {
   wire::Manifest manifest_;
   std::function<void(wire::Reply)> done_;
   wire::Request request_;
-  Survey::Wishes wishes_;
+  NodeSurvey::Wishes wishes_;
   int rounds_ = 0;
   wire::Extent extent_;
   Time asked_;

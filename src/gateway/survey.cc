@@ -22,8 +22,8 @@ bool has_room(uint64_t free_bytes, uint64_t capacity_bytes) {
 
 }  // namespace
 
-Survey::Survey(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
-               std::function<void(Findings)> done)
+NodeSurvey::NodeSurvey(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
+                       std::function<void(Findings)> done)
     : placer_(placer),
       manifest_(manifest),
       wishes_(std::move(wishes)),
@@ -31,23 +31,23 @@ Survey::Survey(const Placer& placer, const wire::Manifest& manifest, Wishes wish
       salt_(placer.runtime.random.next()),
       probes_(racks().size()) {
   for (const NodeId node : wishes_.avoid) {
-    const Peer* peer = placer_.membership.find(node);
+    const KnownMember* peer = placer_.membership.find(node);
     const auto rack = peer ? placer_.topology->index_of(peer->member().rack()) : std::nullopt;
     if (rack) probes_[*rack].suspect = true;
   }
   step_after(0s);
 }
 
-void Survey::step_after(Duration delay) {
+void NodeSurvey::step_after(Duration delay) {
   timer_ = placer_.runtime.clock.after(delay, [this] { step(); });
 }
 
 // Plans afresh from all that is known by now, and asks whomever the plan needs.
-void Survey::step() {
-  std::vector<Standing> standings(racks().size());
+void NodeSurvey::step() {
+  std::vector<Fitness> standings(racks().size());
   for (size_t rack = 0; rack < standings.size(); ++rack) standings[rack] = standing_of(rack);
   const auto usable =
-      static_cast<int>(std::ssize(standings) - std::ranges::count(standings, Standing::kOut));
+      static_cast<int>(std::ssize(standings) - std::ranges::count(standings, Fitness::kOut));
   const auto code = code_for(placer_.membership.settings(), usable);
   if (!code) {
     if (std::exchange(last_resort_, true)) return end({.refusal = refusal(usable)});
@@ -67,46 +67,46 @@ void Survey::step() {
 }
 
 // As far as is known without this survey's probes.
-Standing Survey::standing_of(const Rack& rack, NodeId node) const {
-  const Peer* peer = placer_.membership.find(node);
-  if (!peer || wishes_.full.contains(node) || wishes_.failed.contains(node)) return Standing::kOut;
+Fitness NodeSurvey::standing_of(const Rack& rack, NodeId node) const {
+  const KnownMember* peer = placer_.membership.find(node);
+  if (!peer || wishes_.full.contains(node) || wishes_.failed.contains(node)) return Fitness::kOut;
 
-  Standing standing = placer_.standing_of ? placer_.standing_of(rack, node) : Standing::kGood;
-  if (!peer->up || wishes_.avoid.contains(node)) standing = Standing::kOut;
-  if (placer_.silences.silent_since(node)) standing = std::max(standing, Standing::kPoor);
-  return last_resort_ ? std::min(standing, Standing::kPoor) : standing;
+  Fitness standing = placer_.standing_of ? placer_.standing_of(rack, node) : Fitness::kGood;
+  if (!peer->up || wishes_.avoid.contains(node)) standing = Fitness::kOut;
+  if (placer_.silences.silent_since(node)) standing = std::max(standing, Fitness::kPoor);
+  return last_resort_ ? std::min(standing, Fitness::kPoor) : standing;
 }
 
-Standing Survey::standing_of(size_t rack) const {
+Fitness NodeSurvey::standing_of(size_t rack) const {
   const RackProbes& probes = probes_[rack];
   // One late node may be paused. With a second sign, the whole rack has probably gone.
   const auto late = std::ranges::count_if(probes.nodes, [&](auto& p) { return is_late(p.second); });
   const bool seems_gone = late + (probes.suspect ? 1 : 0) >= 2;
 
   return best_standing(racks()[rack], [&](const Rack& r, NodeId node) {
-    const Standing known = standing_of(r, node);
+    const Fitness known = standing_of(r, node);
     const auto found = probes.nodes.find(node);
-    if (found == probes.nodes.end()) return seems_gone ? std::max(known, Standing::kPoor) : known;
+    if (found == probes.nodes.end()) return seems_gone ? std::max(known, Fitness::kPoor) : known;
     const Probe& probe = found->second;
     if (probe.state == Probe::State::kHasRoom) return known;
     if (probe.state != Probe::State::kWaiting || now() - probe.silent_since >= kGiveUp) {
-      return Standing::kOut;
+      return Fitness::kOut;
     }
-    return is_late(probe) ? std::max(known, Standing::kPoor) : known;
+    return is_late(probe) ? std::max(known, Fitness::kPoor) : known;
   });
 }
 
-bool Survey::is_late(const Probe& probe) const {
+bool NodeSurvey::is_late(const Probe& probe) const {
   return probe.state == Probe::State::kWaiting && now() - probe.asked >= wishes_.patience;
 }
 
 // Keeps two probes going until one has found room.
-void Survey::probe_rack(size_t rack) {
+void NodeSurvey::probe_rack(size_t rack) {
   auto& probes = probes_[rack].nodes;
   int hopeful = 0;
   for (const auto& [node, probe] : probes) {
     if (probe.state == Probe::State::kHasRoom &&
-        standing_of(racks()[rack], node) != Standing::kOut) {
+        standing_of(racks()[rack], node) != Fitness::kOut) {
       return;
     }
     if (probe.state == Probe::State::kWaiting && !is_late(probe)) ++hopeful;
@@ -120,7 +120,7 @@ void Survey::probe_rack(size_t rack) {
   }
 }
 
-void Survey::probe(size_t rack, NodeId node) {
+void NodeSurvey::probe(size_t rack, NodeId node) {
   const wire::Member& member = placer_.membership.find(node)->member();
   Probe& probe = probes_[rack].nodes[node];
   probe.asked = now();
@@ -133,7 +133,7 @@ void Survey::probe(size_t rack, NodeId node) {
                                  wire::Reply& reply) { on_reply(probe, capacity_bytes, reply); });
 }
 
-void Survey::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply) {
+void NodeSurvey::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply) {
   if (reply.status() != wire::Reply::OK) {
     probe.state = Probe::State::kFailed;
   } else if (!has_room(reply.free_bytes(), capacity_bytes)) {
@@ -145,20 +145,20 @@ void Survey::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& 
   step_after(0s);  // Once for all the replies that have arrived together.
 }
 
-std::optional<NodeId> Survey::choice_in(size_t rack) const {
-  std::optional<std::tuple<Standing, double, NodeId>> best;
+std::optional<NodeId> NodeSurvey::choice_in(size_t rack) const {
+  std::optional<std::tuple<Fitness, double, NodeId>> best;
   for (const auto& [node, probe] : probes_[rack].nodes) {
     if (probe.state == Probe::State::kWaiting && now() - probe.asked < kWaitForSecondChoice) {
       return std::nullopt;
     }
     const std::tuple candidate(standing_of(racks()[rack], node), -probe.appeal, node);
-    if (probe.state != Probe::State::kHasRoom || std::get<0>(candidate) == Standing::kOut) continue;
+    if (probe.state != Probe::State::kHasRoom || std::get<0>(candidate) == Fitness::kOut) continue;
     if (!best || candidate < *best) best = candidate;
   }
   return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;
 }
 
-wire::Reply Survey::refusal(int usable_racks) const {
+wire::Reply NodeSurvey::refusal(int usable_racks) const {
   int full_racks = 0;
   for (size_t rack = 0; rack < racks().size(); ++rack) {
     const auto is_full = [&](const Rack::Node& node) {
@@ -166,7 +166,7 @@ wire::Reply Survey::refusal(int usable_racks) const {
       return wishes_.full.contains(node.id) ||
              (probe != probes_[rack].nodes.end() && probe->second.state == Probe::State::kFull);
     };
-    if (standing_of(rack) == Standing::kOut && std::ranges::any_of(racks()[rack].nodes, is_full)) {
+    if (standing_of(rack) == Fitness::kOut && std::ranges::any_of(racks()[rack].nodes, is_full)) {
       ++full_racks;
     }
   }
@@ -188,11 +188,11 @@ wire::Reply Survey::refusal(int usable_racks) const {
   return reply;
 }
 
-void Survey::end(Findings findings) {
+void NodeSurvey::end(Findings findings) {
   for (RackProbes& rack : probes_) {
     for (auto& [node, probe] : rack.nodes) {
       probe.call = nullptr;
-      const Peer* peer = placer_.membership.find(node);
+      const KnownMember* peer = placer_.membership.find(node);
       if (peer && is_late(probe))
         placer_.silences.note(node, peer->member().address(), probe.asked);
     }

@@ -22,7 +22,7 @@ struct Placer {
   std::shared_ptr<const Topology> topology;
 };
 
-class Survey : public Operation {
+class NodeSurvey : public Operation {
  public:
   struct Wishes {
     Duration patience{};     // How long a node may take before others are preferred.
@@ -37,8 +37,8 @@ class Survey : public Operation {
   };
 
   // The placer and the manifest outlive it.
-  Survey(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
-         std::function<void(Findings)> done);
+  NodeSurvey(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
+             std::function<void(Findings)> done);
 
  private:
   struct Probe {
@@ -56,8 +56,8 @@ class Survey : public Operation {
 
   void step();
   void step_after(Duration delay);
-  Standing standing_of(const Rack& rack, NodeId node) const;
-  Standing standing_of(size_t rack) const;
+  Fitness standing_of(const Rack& rack, NodeId node) const;
+  Fitness standing_of(size_t rack) const;
   bool is_late(const Probe& probe) const;
   void probe_rack(size_t rack);
   void probe(size_t rack, NodeId node);

@@ -9,7 +9,7 @@ namespace shardkeep::net {
 Connection::Connection(boost::asio::io_context& io, Runtime& runtime, FrameKind incoming)
     : io_(io), runtime_(runtime), reader_(incoming) {}
 
-void Connection::attach(std::unique_ptr<Stream> stream) {
+void Connection::attach(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
   stream_->when_readable(later(&Connection::on_readable));
   schedule_write();

@@ -19,7 +19,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual ~Connection() = default;
 
   // Frames that were sent before this have waited in the queue.
-  void attach(std::unique_ptr<Stream> stream);
+  void attach(std::unique_ptr<ByteStream> stream);
   // Closes the stream and drops the queue. No hook runs afterwards.
   void close();
 
@@ -52,7 +52,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
-  std::unique_ptr<Stream> stream_;
+  std::unique_ptr<ByteStream> stream_;
   FrameReader reader_;
   SendQueue queue_;
   bool closed_ = false;

@@ -16,7 +16,7 @@ using Resolver = boost::asio::ip::tcp::resolver;
 class Dial final : public Operation {
  public:
   Dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketRole role,
-       Callback<std::unique_ptr<Stream>> done)
+       Callback<std::unique_ptr<ByteStream>> done)
       : io_(io), runtime_(runtime), role_(role), done_(std::move(done)) {
     fail_after(kDialTimeout, "no answer");
     const auto address = parse_address(to);
@@ -73,7 +73,7 @@ class Dial final : public Operation {
     });
   }
 
-  void end(Result<std::unique_ptr<Stream>> result) {
+  void end(Result<std::unique_ptr<ByteStream>> result) {
     alive_.reset();
     redial_.reset();
     deadline_.reset();
@@ -84,7 +84,7 @@ class Dial final : public Operation {
   boost::asio::io_context& io_;
   Runtime& runtime_;
   SocketRole role_;
-  Callback<std::unique_ptr<Stream>> done_;
+  Callback<std::unique_ptr<ByteStream>> done_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
   std::optional<Resolver> resolver_;
   std::vector<Endpoint> endpoints_;
@@ -99,7 +99,7 @@ class Dial final : public Operation {
 }  // namespace
 
 Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketRole role,
-             Callback<std::unique_ptr<Stream>> done) {
+             Callback<std::unique_ptr<ByteStream>> done) {
   runtime.counters.add("net.dials");
   return std::make_unique<Dial>(io, runtime, to, role, std::move(done));
 }

@@ -10,6 +10,6 @@ namespace shardkeep::net {
 // fresh attempts start much sooner, and the first to succeed wins. Names are looked up off the
 // loop.
 [[nodiscard]] Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
-                           SocketRole role, Callback<std::unique_ptr<Stream>> done);
+                           SocketRole role, Callback<std::unique_ptr<ByteStream>> done);
 
 }  // namespace shardkeep::net

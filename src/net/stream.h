@@ -15,9 +15,9 @@ struct Transfer {
 };
 
 // Never blocks, and keeps no hold on the memory that it is given. Destroying it closes it.
-class Stream {
+class ByteStream {
  public:
-  virtual ~Stream() = default;
+  virtual ~ByteStream() = default;
 
   virtual Transfer read(std::span<iovec> into) = 0;
   virtual Transfer write(std::span<iovec> from) = 0;

@@ -56,7 +56,7 @@ Result<Socket> open_socket(boost::asio::io_context& io, const Endpoint& endpoint
   return error;
 }
 
-class TcpStream final : public Stream {
+class TcpStream final : public ByteStream {
  public:
   TcpStream(boost::asio::io_context& io, int descriptor) : socket_(io, descriptor) {}
 
@@ -116,7 +116,7 @@ uint16_t local_port(Socket& socket) {
   return endpoint.port();
 }
 
-std::unique_ptr<Stream> make_tcp_stream(boost::asio::io_context& io, int descriptor) {
+std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor) {
   return std::make_unique<TcpStream>(io, descriptor);
 }
 

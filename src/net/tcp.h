@@ -25,7 +25,7 @@ Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at);
 uint16_t local_port(Socket& socket);
 
 // Takes over a connected, non-blocking descriptor.
-std::unique_ptr<Stream> make_tcp_stream(boost::asio::io_context& io, int descriptor);
+std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor);
 
 std::string describe_errno(int error);
 

@@ -25,7 +25,7 @@ const std::string& rack_of(const wire::Slot& slot) {
 // Fills the slots of one extent with distinct racks.
 class RackPicker {
  public:
-  RackPicker(const Topology& topology, std::span<const Standing> standings,
+  RackPicker(const Topology& topology, std::span<const Fitness> standings,
              const wire::Manifest& manifest, const wire::Code& code)
       : racks_(topology.racks()),
         standings_(standings),
@@ -44,7 +44,7 @@ class RackPicker {
   }
 
   bool is_flawless(size_t rack) const {
-    return !states_[rack].taken && standings_[rack] == Standing::kGood && crowding(rack) == 0;
+    return !states_[rack].taken && standings_[rack] == Fitness::kGood && crowding(rack) == 0;
   }
 
   void take(size_t rack) {
@@ -58,7 +58,7 @@ class RackPicker {
   std::optional<size_t> best_for(size_t slot) const {
     std::optional<size_t> best;
     for (size_t rack = 0; rack < racks_.size(); ++rack) {
-      if (states_[rack].taken || standings_[rack] == Standing::kOut) continue;
+      if (states_[rack].taken || standings_[rack] == Fitness::kOut) continue;
       if (!best || cost(rack, slot) < cost(*best, slot)) best = rack;
     }
     return best;
@@ -85,12 +85,12 @@ class RackPicker {
     return state.slots_held != 0 ? Bond::kThisSession : Bond::kNone;
   }
 
-  std::tuple<Standing, uint32_t, Bond, double> cost(size_t rack, size_t slot) const {
+  std::tuple<Fitness, uint32_t, Bond, double> cost(size_t rack, size_t slot) const {
     return {standings_[rack], crowding(rack), bond(rack, slot), states_[rack].draw};
   }
 
   const std::vector<Rack>& racks_;
-  std::span<const Standing> standings_;
+  std::span<const Fitness> standings_;
   uint32_t zone_limit_;
   std::vector<State> states_;
   std::vector<uint32_t> in_zone_;
@@ -98,16 +98,16 @@ class RackPicker {
 
 }  // namespace
 
-Standing best_standing(const Rack& rack, const StandingOf& standing_of) {
-  Standing best = Standing::kOut;
+Fitness best_standing(const Rack& rack, const StandingOf& standing_of) {
+  Fitness best = Fitness::kOut;
   for (const Rack::Node& node : rack.nodes) {
     best = std::min(best, standing_of(rack, node.id));
-    if (best == Standing::kGood) break;
+    if (best == Fitness::kGood) break;
   }
   return best;
 }
 
-std::vector<size_t> choose_racks(const Topology& topology, std::span<const Standing> standings,
+std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitness> standings,
                                  const wire::Manifest& manifest, const wire::Code& code,
                                  size_t spares) {
   const size_t width = width_of(code);
@@ -138,10 +138,10 @@ std::vector<size_t> choose_racks(const Topology& topology, std::span<const Stand
 }
 
 std::vector<NodeId> candidates_in(const Rack& rack, const StandingOf& standing_of, uint64_t salt) {
-  std::vector<std::tuple<Standing, double, NodeId>> ranked;
+  std::vector<std::tuple<Fitness, double, NodeId>> ranked;
   for (const Rack::Node& node : rack.nodes) {
-    const Standing standing = standing_of(rack, node.id);
-    if (standing == Standing::kOut) continue;
+    const Fitness standing = standing_of(rack, node.id);
+    if (standing == Fitness::kOut) continue;
     const auto weight = static_cast<double>(node.capacity_bytes);
     ranked.emplace_back(standing, draw(salt, raw(node.id), weight), node.id);
   }
@@ -162,9 +162,9 @@ std::vector<NodeId> choose_replacement(const Topology& topology, const StandingO
                                        int slot, uint64_t salt) {
   const wire::Holder& holder = extent.slots(slot).holder();
   const StandingOf but_the_holder = [&](const Rack& rack, NodeId node) {
-    return raw(node) == holder.node() ? Standing::kOut : standing_of(rack, node);
+    return raw(node) == holder.node() ? Fitness::kOut : standing_of(rack, node);
   };
-  std::vector<Standing> standings;
+  std::vector<Fitness> standings;
   for (const Rack& rack : topology.racks())
     standings.push_back(best_standing(rack, but_the_holder));
 

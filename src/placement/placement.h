@@ -11,19 +11,19 @@
 
 namespace shardkeep {
 
-enum class Standing : uint8_t {
+enum class Fitness : uint8_t {
   kGood,
   kPoor,  // Taken only when nothing good is left: flapping, say, or slow to answer.
   kOut,   // Never taken: down, draining or full.
 };
-using StandingOf = std::function<Standing(const Rack&, NodeId)>;
+using StandingOf = std::function<Fitness(const Rack&, NodeId)>;
 
-Standing best_standing(const Rack& rack, const StandingOf& standing_of);
+Fitness best_standing(const Rack& rack, const StandingOf& standing_of);
 
 // The racks of the slots of the session's next extent, then up to `spares` more that would be next
 // in line. `standings` has one entry for each rack, and enough of them are not kOut. The manifest
 // of a new session has only its id.
-std::vector<size_t> choose_racks(const Topology& topology, std::span<const Standing> standings,
+std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitness> standings,
                                  const wire::Manifest& manifest, const wire::Code& code,
                                  size_t spares = 0);
 

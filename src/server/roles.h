@@ -28,7 +28,7 @@ class Roles {
   Membership membership_;
   Manifests manifests_;
   Gateway gateway_;
-  Compactor compactor_;
+  HistoryCompactor compactor_;
   Holder holder_;
   ManifestCache cache_;
   Collector collector_;

@@ -11,7 +11,7 @@ constexpr Duration kSuspectManifestAfter = 50ms;
 
 class FillGaps : public Operation {
  public:
-  FillGaps(Context& context, Log& log, Survey& survey, std::optional<Place> tolerated,
+  FillGaps(Context& context, Log& log, Survey& survey, std::optional<LogPlace> tolerated,
            Callback<GapsFilled> done)
       : context_(context),
         log_(log),
@@ -78,7 +78,7 @@ class FillGaps : public Operation {
   Context& context_;
   Log& log_;
   Survey& survey_;
-  const std::optional<Place> tolerated_;
+  const std::optional<LogPlace> tolerated_;
   Callback<GapsFilled> done_;
   Duration waited_{};
   bool looked_ = false;
@@ -121,14 +121,14 @@ class CatchUp : public Operation {
   Log& log_;
   Survey& survey_;
   const Intent intent_;
-  const std::optional<Place> tolerated_;
+  const std::optional<LogPlace> tolerated_;
   Callback<Ok> done_;
   Pending step_;
 };
 
 }  // namespace
 
-Pending fill_gaps(Context& context, Log& log, Survey& survey, std::optional<Place> tolerated,
+Pending fill_gaps(Context& context, Log& log, Survey& survey, std::optional<LogPlace> tolerated,
                   Callback<GapsFilled> done) {
   return std::make_unique<FillGaps>(context, log, survey, tolerated, std::move(done));
 }

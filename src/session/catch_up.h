@@ -13,7 +13,7 @@ struct GapsFilled {
   std::optional<wire::SessionView> newer_view;
 };
 [[nodiscard]] Pending fill_gaps(Context& context, Log& log, Survey& survey,
-                                std::optional<Place> tolerated, Callback<GapsFilled> done);
+                                std::optional<LogPlace> tolerated, Callback<GapsFilled> done);
 
 // Finds the end of the log, starting from `view`, and fills the gaps that are new. It succeeds even
 // if some remain: the blocks that they concern then read lost.

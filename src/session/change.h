@@ -29,7 +29,7 @@ struct Change {
   std::string name;
   // It continues the change before it, so its time starts to run only when it is next in line.
   bool chained = false;
-  Place place;
+  LogPlace place;
   std::shared_ptr<void> keep_alive;
 };
 

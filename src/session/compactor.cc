@@ -11,7 +11,7 @@ constexpr size_t kSparseBelowOneIn = 4;
 }  // namespace
 
 void Compactor::on_progress() {
-  const Place end{open_extent(log_.manifest()).position(), length_of(log_.mark())};
+  const LogPlace end{open_extent(log_.manifest()).position(), length_of(log_.mark())};
   const bool truncated = log_.table().size() < last_size_;
   last_size_ = log_.table().size();
   const bool due =
@@ -35,7 +35,7 @@ std::map<uint64_t, Compactor::Usage> Compactor::usage_by_position() const {
     if (!version) continue;
     usage[version->place.position].blocks.push_back(index);
     usage[version->place.position].bytes += version->header.block().size();
-    const std::optional<Place> demotion = log_.table().demotion(index);
+    const std::optional<LogPlace> demotion = log_.table().demotion(index);
     if (demotion && demotion->position != version->place.position) {
       usage[demotion->position].demotions.push_back(index);
     }
@@ -103,7 +103,7 @@ void Compactor::move_next() {
   if (indexes.empty()) return rest(true);
   const uint32_t index = indexes.back();
   indexes.pop_back();
-  const Place place = log_.table().version(index)->place;
+  const LogPlace place = log_.table().version(index)->place;
   if (!is_block) {
     if (!log_.table().demotion(index)) return rest(true);  // It has been written again since.
     return submit({.kind = Change::Kind::kRepeatDemotion, .index = index, .place = place});

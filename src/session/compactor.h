@@ -39,7 +39,7 @@ class Compactor {
   Reader& reader_;
   Writer& writer_;
   bool busy_ = false;
-  Place last_look_;
+  LogPlace last_look_;
   uint32_t last_size_ = 0;
   Usage to_move_;
   Pending step_;

@@ -84,7 +84,7 @@ uint32_t Log::first_unseen(ExtentId extent) const {
   return found == seen_.end() ? 0 : found->second.first_unseen;
 }
 
-std::optional<Place> Log::last_gap() const {
+std::optional<LogPlace> Log::last_gap() const {
   for (int i = manifest().extents_size() - 1; i >= 0; --i) {
     const wire::Extent& extent = manifest().extents(i);
     const uint32_t length = length_of(mark_of(extent));
@@ -94,7 +94,7 @@ std::optional<Place> Log::last_gap() const {
       const std::vector<bool>& records = found->second.records;
       while (number < records.size() && records[number]) --number;
     }
-    return Place{extent.position(), number};
+    return LogPlace{extent.position(), number};
   }
   return std::nullopt;
 }

@@ -37,7 +37,7 @@ class Log {
   // The number of the extent's first record that is not accounted for.
   uint32_t first_unseen(ExtentId extent) const;
   // The last record of the log whose header is missing.
-  std::optional<Place> last_gap() const;
+  std::optional<LogPlace> last_gap() const;
   // The block's version, unless a gap could have overwritten it.
   const Version* certain_version(uint32_t index) const;
 

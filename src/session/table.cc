@@ -15,7 +15,7 @@ std::vector<Version> Table::resize(uint32_t blocks) {
 
 std::optional<Version> Table::learn(const wire::Extent& extent, const wire::RecordHeader& header,
                                     SlotMask held) {
-  const Place place{extent.position(), header.number()};
+  const LogPlace place{extent.position(), header.number()};
   if (header.has_demotes() && header.demotes() < size()) {
     auto& last = entries_[header.demotes()].last_demotion;
     last = std::max(last.value_or(place), place);
@@ -44,7 +44,7 @@ const Version* Table::version(uint32_t index) const {
   return version ? &*version : nullptr;
 }
 
-std::optional<Place> Table::demotion(uint32_t index) const {
+std::optional<LogPlace> Table::demotion(uint32_t index) const {
   const Version* current = version(index);
   if (!current || entries_[index].last_demotion < current->place) return std::nullopt;
   return entries_[index].last_demotion;

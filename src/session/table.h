@@ -16,14 +16,14 @@
 namespace shardkeep {
 
 // Where a record stands in the session's log.
-struct Place {
+struct LogPlace {
   uint64_t position = 0;  // Of its extent.
   uint32_t number = 0;
-  auto operator<=>(const Place&) const = default;
+  auto operator<=>(const LogPlace&) const = default;
 };
 
 struct Version {
-  Place place;
+  LogPlace place;
   ExtentId extent{};
   wire::RecordHeader header;
   SlotMask held;  // The slots that were seen to have a fragment.
@@ -44,7 +44,7 @@ class Table {
   // The latest record known for the block; null if there is none.
   const Version* version(uint32_t index) const;
   // The record that made it bulk, if one did.
-  std::optional<Place> demotion(uint32_t index) const;
+  std::optional<LogPlace> demotion(uint32_t index) const;
   Class class_of(uint32_t index) const;
   BlockInfo info(uint32_t index) const;
   std::optional<uint32_t> find(const std::string& name) const;
@@ -52,7 +52,7 @@ class Table {
  private:
   struct Entry {
     std::optional<Version> version;
-    std::optional<Place> last_demotion;
+    std::optional<LogPlace> last_demotion;
   };
 
   std::optional<Version> replace(uint32_t index, std::optional<Version> version);

@@ -100,7 +100,7 @@ bool Writer::promotes_first(Write& truncation) {
   if (promotion_) return true;
   if (truncation.to_promote->empty()) return false;
   const uint32_t index = truncation.to_promote->back();
-  const Place place = log_.table().version(index)->place;
+  const LogPlace place = log_.table().version(index)->place;
   promotion_ = reader_.read({.index = index}, [this, index, place](Result<Block> block) {
     const Pending finished = std::move(promotion_);
     const auto waiting = std::ranges::find_if(queue_, [](auto& w) { return !!w.to_promote; });

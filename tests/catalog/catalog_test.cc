@@ -155,7 +155,7 @@ TEST_F(CatalogTest, ALateCopyOfTheWriteDoesNotBringASpentTokenBack) {
 TEST_F(CatalogTest, HistoryIsCompactedEvenIfTheFirstNodeIsDown) {
   nodes[0]->process.pause();
   ASSERT_TRUE(append(1));
-  world.run_for(4 * Compactor::kPeriod);
+  world.run_for(4 * HistoryCompactor::kPeriod);
   EXPECT_GT(world.count("catalog.compacted"), 0);
 }
 

@@ -110,10 +110,10 @@ TEST_F(MembershipTest, ARestartedNodeAnnouncesItsNewIncarnationEvenWithoutAQuoru
   nodes[5] = make_node(old.name(), old);
   std::vector<uint64_t> seen;
   const Pending subscription = nodes[0]->membership.on_member_change(
-      [&](const Peer& peer) { seen.push_back(peer.member().incarnation()); });
+      [&](const KnownMember& peer) { seen.push_back(peer.member().incarnation()); });
 
   EXPECT_TRUE(eventually([&](TestNode& node) {
-    const Peer* peer = node.membership.find(nodes[5]->id());
+    const KnownMember* peer = node.membership.find(nodes[5]->id());
     return node.membership.ready() && peer->up && peer->member().incarnation() != old.incarnation();
   }));
   ASSERT_FALSE(seen.empty());
@@ -129,7 +129,7 @@ TEST_F(MembershipTest, ANewIdAtTheSameNameOrAddressReplacesTheOldEntry) {
   same_address.set_node(102);
   same_address.set_name("renamed");
   std::vector<NodeId> gone;
-  const Pending subscription = nodes[0]->membership.on_member_change([&](const Peer& peer) {
+  const Pending subscription = nodes[0]->membership.on_member_change([&](const KnownMember& peer) {
     if (peer.replaced && !peer.up) gone.push_back(peer.id());
   });
   const auto ousted = std::exchange(nodes[1], make_node("elsewhere", same_name));

@@ -57,7 +57,7 @@ struct TestNode : Service {
   Membership membership{process.runtime(), process, catalog};
   Manifests manifests{process.runtime(), process, catalog, membership};
   Gateway gateway{process.runtime(), process, manifests, membership};
-  Compactor compactor{process.runtime(), catalog, membership};
+  HistoryCompactor compactor{process.runtime(), catalog, membership};
   Pending opening;
 };
 

@@ -62,7 +62,7 @@ struct Placement : testing::Test {
       }
     }
     topology.emplace(pointers);
-    standings.assign(racks, Standing::kGood);
+    standings.assign(racks, Fitness::kGood);
   }
 
   wire::Manifest new_session() {
@@ -108,7 +108,7 @@ struct Placement : testing::Test {
   Random random{1};
   wire::Code code = *code_for({}, 200);
   std::optional<Topology> topology;
-  std::vector<Standing> standings;
+  std::vector<Fitness> standings;
 };
 
 TEST_F(Placement, ASlotKeepsItsRackAndALostRackIsReplacedForGood) {
@@ -119,12 +119,12 @@ TEST_F(Placement, ASlotKeepsItsRackAndALostRackIsReplacedForGood) {
   EXPECT_EQ(roll(manifest), racks);
 
   const size_t lost = racks[4];
-  standings[lost] = Standing::kOut;
+  standings[lost] = Fitness::kOut;
   const std::vector<size_t> after = roll(manifest);
   EXPECT_NE(after[4], lost);
   racks[4] = after[4];
   EXPECT_EQ(after, racks);
-  standings[lost] = Standing::kGood;
+  standings[lost] = Fitness::kGood;
   EXPECT_EQ(roll(manifest), racks);
 }
 
@@ -132,7 +132,7 @@ TEST_F(Placement, RepairAndARollChooseTheSameReplacementWithoutTalking) {
   build(200);
   for (int slot = 0; slot < 14; ++slot) {
     wire::Manifest manifest = new_session();
-    standings[roll(manifest)[slot]] = Standing::kOut;
+    standings[roll(manifest)[slot]] = Fitness::kOut;
     const auto repaired = repair(manifest, slot);
     EXPECT_EQ(repaired, roll(manifest)[slot]);
   }
@@ -142,11 +142,11 @@ TEST_F(Placement, RepairFollowsWhatARollChoseUnderOtherCircumstances) {
   build(200);
   wire::Manifest manifest = new_session();
   const auto racks = roll(manifest);
-  standings[racks[2]] = standings[racks[9]] = Standing::kOut;
+  standings[racks[2]] = standings[racks[9]] = Fitness::kOut;
   const size_t first_choice = *repair(manifest, 2);
-  standings[first_choice] = Standing::kPoor;
+  standings[first_choice] = Fitness::kPoor;
   const auto rolled = roll(manifest);
-  standings[first_choice] = Standing::kGood;
+  standings[first_choice] = Fitness::kGood;
   EXPECT_EQ(repair(manifest, 9), rolled[9]);
   EXPECT_EQ(repair(manifest, 2), rolled[2]);
 }
@@ -156,11 +156,11 @@ TEST_F(Placement, RepairStaysInTheRackIfItCanAndNeverSharesOne) {
   wire::Manifest manifest = new_session();
   const auto racks = roll(manifest);
   EXPECT_EQ(repair(manifest, 0), racks[0]);
-  standings[racks[0]] = standings[racks[1]] = Standing::kOut;
+  standings[racks[0]] = standings[racks[1]] = Fitness::kOut;
   const size_t spare = *repair(manifest, 0);
   manifest.mutable_extents(0)->mutable_slots(0)->mutable_incoming()->set_rack(
       topology->racks()[spare].name);
-  standings[racks[0]] = Standing::kGood;  // Back, but its slot is still there.
+  standings[racks[0]] = Fitness::kGood;  // Back, but its slot is still there.
   EXPECT_EQ(repair(manifest, 1), std::nullopt);
 }
 
@@ -168,10 +168,10 @@ TEST_F(Placement, APoorRackIsUsedOnlyWhenNeededAndThenKeepsItsSlot) {
   build(15);
   wire::Manifest manifest = new_session();
   const auto racks = roll(manifest);
-  standings[racks[1]] = Standing::kOut;
-  standings[racks[8]] = Standing::kPoor;
+  standings[racks[1]] = Fitness::kOut;
+  standings[racks[8]] = Fitness::kPoor;
   EXPECT_EQ(roll(manifest)[8], racks[8]);
-  standings[racks[1]] = Standing::kGood;
+  standings[racks[1]] = Fitness::kGood;
   EXPECT_EQ(std::ranges::count(roll(manifest), racks[8]), 0);
 }
 
@@ -181,9 +181,9 @@ TEST_F(Placement, NoZoneHoldsMoreThanBulkParityWherePossible) {
     wire::Manifest manifest = new_session();
     const auto racks = roll(manifest);
     EXPECT_EQ(most_in_one_zone(racks), 2);
-    standings[racks[i % 14]] = Standing::kOut;
+    standings[racks[i % 14]] = Fitness::kOut;
     EXPECT_EQ(most_in_one_zone(roll(manifest)), 2);
-    standings[racks[i % 14]] = Standing::kGood;
+    standings[racks[i % 14]] = Fitness::kGood;
   }
 }
 
