@@ -19,7 +19,7 @@ bool Model::Story::shows(CallNumber call, const Test& test) const {
 
 Model::Model() : stories_{with_state({}, State{})} {}
 
-CallNumber Model::begin(Change change) {
+CallNumber Model::begin(Edit change) {
   const CallNumber call = begin_look();
   changes_[call] = {std::move(change)};
   return call;

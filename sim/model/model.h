@@ -20,7 +20,7 @@ class Model {
 
   Model();
 
-  CallNumber begin(Change change);
+  CallNumber begin(Edit change);
   // For a call that changes no block: a read, an open or a resume.
   CallNumber begin_look();
   // Every call must be ended, after its answer has been given to one of the methods below. A change
@@ -61,7 +61,7 @@ class Model {
     bool operator==(const Story&) const = default;
   };
   struct Unsettled {
-    Change change;
+    Edit change;
     CallNumber latest_call_at_end = UINT32_MAX;
   };
   using Stories = std::vector<Story>;

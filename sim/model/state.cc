@@ -7,13 +7,13 @@
 namespace shardkeep::sim {
 namespace {
 
-using Kind = Change::Kind;
+using Kind = Edit::Kind;
 
 bool in_window(const State& state, size_t index) {
   return index < state.window.first || index + state.window.last >= state.blocks.size();
 }
 
-void put(State& state, size_t index, const Change& change, CallNumber call) {
+void put(State& state, size_t index, const Edit& change, CallNumber call) {
   BlockState& block = state.blocks[index];
   block.bytes = call;
   block.size = change.size;
@@ -22,7 +22,7 @@ void put(State& state, size_t index, const Change& change, CallNumber call) {
   block.critical = block.pinned || in_window(state, index);
 }
 
-bool write(State& state, const Change& change, CallNumber call) {
+bool write(State& state, const Edit& change, CallNumber call) {
   if (change.kind == Kind::kAppend) {
     state.blocks.emplace_back();
     put(state, state.blocks.size() - 1, change, call);
@@ -44,7 +44,7 @@ bool write(State& state, const Change& change, CallNumber call) {
 
 }  // namespace
 
-std::optional<State> apply(const State& state, const Change& change, CallNumber call) {
+std::optional<State> apply(const State& state, const Edit& change, CallNumber call) {
   if (state.exists() == (change.kind == Kind::kCreate)) return std::nullopt;
   if (change.kind == Kind::kCreate) return State{call, call, 0, change.window};
   if (change.kind == Kind::kRemove) return State{};
@@ -64,7 +64,7 @@ std::string describe(const State& state) {
   return text;
 }
 
-std::string describe(const Change& change) {
+std::string describe(const Edit& change) {
   constexpr std::array kNames{"create", "remove", "append", "overwrite", "truncate", "demote"};
   std::string text = kNames[static_cast<size_t>(change.kind)];
   if (!change.is_write()) return text;

@@ -41,7 +41,7 @@ struct State {
   bool operator==(const State&) const = default;
 };
 
-struct Change {
+struct Edit {
   enum class Kind : uint8_t { kCreate, kRemove, kAppend, kOverwrite, kTruncate, kDemote };
 
   Kind kind = Kind::kAppend;
@@ -56,9 +56,9 @@ struct Change {
 };
 
 // Nothing if the change cannot happen in that state.
-std::optional<State> apply(const State& state, const Change& change, CallNumber call);
+std::optional<State> apply(const State& state, const Edit& change, CallNumber call);
 
 std::string describe(const State& state);
-std::string describe(const Change& change);
+std::string describe(const Edit& change);
 
 }  // namespace shardkeep::sim

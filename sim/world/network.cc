@@ -64,12 +64,12 @@ void Gate::release(const Match& which) {
 }
 
 void Gate::drop(const Match& which) {
-  for (const PacketPtr& packet : take(which)) network_.note(*packet, "LOST ");
+  for (const PacketPtr& packet : take(which)) network_.mishap(*packet, "LOST ");
 }
 
 void Gate::break_off(const Match& which) {
   for (const PacketPtr& packet : take(which)) {
-    network_.note(*packet, "BROKEN ");
+    network_.mishap(*packet, "BROKEN ");
     packet->break_off();
   }
 }
@@ -143,9 +143,9 @@ void Network::forward(const PacketPtr& packet, size_t hop) {
 }
 
 void Network::fly(PacketPtr packet) {
-  if (chance(random_, weather_.loss_chance)) return note(*packet, "LOST ");
+  if (chance(random_, weather_.loss_chance)) return mishap(*packet, "LOST ");
   if (chance(random_, weather_.break_chance)) {
-    note(*packet, "BROKEN ");
+    mishap(*packet, "BROKEN ");
     return packet->break_off();
   }
   Duration delay = draw_delay();
@@ -153,6 +153,7 @@ void Network::fly(PacketPtr packet) {
     delay += Duration(random_.below(extra.count()));
   }
   if (chance(random_, weather_.straggle_chance)) {
+    mishap(*packet, "STRAGGLING ");
     delay += spread(random_, 1ms, weather_.longest_straggle);
   }
   scheduler_.post(delay, [this, packet = std::move(packet)] { land(packet, nullptr); });
@@ -161,13 +162,18 @@ void Network::fly(PacketPtr packet) {
 void Network::land(const PacketPtr& packet, const Gate* passed) {
   for (Gate* gate : gates_) {
     if (gate == passed || !gate->match_(*packet)) continue;
-    note(*packet, "HELD ");
+    mishap(*packet, "HELD ");
     gate->held_.push_back(packet);
     return;
   }
   note(*packet, "");
   for (const auto& see : taps_) see(*packet);
   packet->arrive();
+}
+
+void Network::mishap(const Packet& packet, std::string_view fate) {
+  note(packet, fate);
+  for (const auto& see : mishap_taps_) see(packet);
 }
 
 void Network::note(const Packet& packet, std::string_view fate) {

@@ -76,6 +76,8 @@ using GatePtr = std::unique_ptr<Gate>;
 
 class Network {
  public:
+  using Tap = std::function<void(const Packet&)>;
+
   Network(Scheduler& scheduler, Trace& trace, uint64_t seed);
 
   // Made on first use. Without a rack's name, a host has a rack to itself.
@@ -98,7 +100,10 @@ class Network {
   bool is_cut(Host& from, Host& to) const;
 
   // Shows every packet as it arrives, until the run ends.
-  void tap(std::function<void(const Packet&)> see) { taps_.push_back(std::move(see)); }
+  void tap(Tap see) { taps_.push_back(std::move(see)); }
+
+  // Shows every packet that is held, lost, broken off or left straggling.
+  void tap_mishaps(Tap see) { mishap_taps_.push_back(std::move(see)); }
 
  private:
   friend Gate;
@@ -106,6 +111,7 @@ class Network {
   void forward(const PacketPtr& packet, size_t hop);
   void fly(PacketPtr packet);
   void land(const PacketPtr& packet, const Gate* passed);
+  void mishap(const Packet& packet, std::string_view fate);
   void note(const Packet& packet, std::string_view fate);
 
   Scheduler& scheduler_;
@@ -116,7 +122,8 @@ class Network {
   std::deque<Host> hosts_;
   std::unordered_map<Address, Host*> by_address_;
   std::vector<Gate*> gates_;
-  std::vector<std::function<void(const Packet&)>> taps_;
+  std::vector<Tap> taps_;
+  std::vector<Tap> mishap_taps_;
 };
 
 }  // namespace shardkeep::sim

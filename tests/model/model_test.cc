@@ -6,7 +6,7 @@
 namespace shardkeep::sim {
 namespace {
 
-using Kind = Change::Kind;
+using Kind = Edit::Kind;
 using Contents = std::vector<CallNumber>;
 
 Model::Test holds(const Contents& expected) {
@@ -18,13 +18,13 @@ Model::Test holds(const Contents& expected) {
 }
 
 struct SessionModel : testing::Test {
-  CallNumber done(const Change& change) {
+  CallNumber done(const Edit& change) {
     const CallNumber call = model.begin(change);
     EXPECT_TRUE(model.acknowledged(call));
     model.end(call);
     return call;
   }
-  CallNumber in_doubt(const Change& change) {
+  CallNumber in_doubt(const Edit& change) {
     const CallNumber call = model.begin(change);
     model.end(call);
     return call;
@@ -36,8 +36,8 @@ struct SessionModel : testing::Test {
 
   Model model;
   const CallNumber owner = done({.kind = Kind::kCreate, .window = {.last = 1}});
-  const Change append{.kind = Kind::kAppend, .handle = owner};
-  const Change overwrite{.kind = Kind::kOverwrite, .handle = owner};
+  const Edit append{.kind = Kind::kAppend, .handle = owner};
+  const Edit overwrite{.kind = Kind::kOverwrite, .handle = owner};
   const CallNumber first = done(append);
 };
 

@@ -1,0 +1,209 @@
+#include "sim/campaign/audit.h"
+
+#include <algorithm>
+
+#include "sim/cluster/census.h"
+#include "sim/world/dice.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr Duration kCallTimeout = 20s;
+constexpr int kTries = 3;
+constexpr Duration kTimeToEndCalls = 10min;  // A stream has a deadline for each block.
+constexpr Duration kTimeToRepair = 10min;
+constexpr Duration kTimeToFree = 30min;
+// Far beyond any sound run. It ends those that spin without letting time pass.
+constexpr uint64_t kMaxEvents = 20'000'000;
+
+}  // namespace
+
+Audit::Audit(Court& court, const Mix& mix, Workload& workload)
+    : court_(court), cluster_(court.cluster), mix_(mix), workload_(workload) {}
+
+bool Audit::run_until(const std::function<bool()>& done, Duration limit) {
+  World& world = cluster_.world();
+  const auto is_over = [&] {
+    if (world.scheduler().events_run() > kMaxEvents) court_.verdict.violation("the run spins");
+    return court_.verdict.failed() || done();
+  };
+  return world.run_until(is_over, limit) && !court_.verdict.failed();
+}
+
+void Audit::after_round() {
+  await(kTimeToEndCalls,
+        [&] { return workload_.is_quiet() ? "" : "a call outlives its deadline"; });
+  await(1min, [&] { return cluster_.is_ready() ? "" : "a node does not get ready"; });
+  cluster_.client("auditor").restart();
+  for (Session& session : workload_.sessions()) look_after(session);
+}
+
+void Audit::look_after(Session& session) {
+  // A read-only handle changes nothing, so that repair must manage without any client's help.
+  const Result<TenurePtr> observer = get_handle(session, false);
+  if (observer.is(ErrorCode::kLost)) return salvage(session);
+  if (!observer) return;
+  await_redundancy(session, *observer);
+  for (const TenurePtr& tenure : session.tenures) {
+    if (tenure->owns && !tenure->handle.expired()) try_owner(session, tenure);
+  }
+  if (has_lost_blocks(session, *observer)) remove(session, false);
+}
+
+void Audit::await_redundancy(Session&, const TenurePtr&) {}
+
+void Audit::try_owner(Session& session, const TenurePtr& owner) {
+  const Status appended = insist("an append", [&](Referee::Then then) {
+    session.referee.write(owner, {.size = 50, .critical = true}, kCallTimeout, std::move(then));
+  });
+  if (appended || appended.is(ErrorCode::kFenced) || appended.is(ErrorCode::kLost)) return;
+  if (appended.is(ErrorCode::kFull) && is_short_of_memory()) return;
+  court_.verdict.violation("an append fails on a healed cluster: " + appended.error().message);
+}
+
+bool Audit::has_lost_blocks(Session& session, const TenurePtr& handle) {
+  return insist("a stream",
+                [&](Referee::Then then) {
+                  session.referee.stream(handle, Blocks::kAll, false, kCallTimeout,
+                                         std::move(then));
+                })
+      .is(ErrorCode::kLost);
+}
+
+// Acknowledged writes may be missing, but whatever is there was written.
+void Audit::salvage(Session& session) {
+  cluster_.world().counters().add("audit.salvages");
+  Client& client = cluster_.client("auditor");
+  Handle* handle = nullptr;
+  const Status opened = insist("a salvage", [&](const Referee::Then& then) {
+    client.open(session.referee.name(), {.salvage = true}, kCallTimeout,
+                [&, then](Result<HandlePtr> result) {
+                  if (result) handle = result->get();
+                  then(result ? Status(Ok{}) : result.error());
+                });
+  });
+  for (uint32_t index = 0; opened && index < handle->log().table().size(); ++index) {
+    (void)insist("a salvaged read", [&](const Referee::Then& then) {
+      handle->read(index, {}, kCallTimeout, [&, then](const Result<Block>& block) {
+        if (block && !session.referee.was_ever_written(block->data)) {
+          court_.verdict.violation("a salvaged block has bytes that nobody wrote");
+        }
+        then(block ? Status(Ok{}) : block.error());
+      });
+    });
+  }
+  remove(session, true);
+}
+
+void Audit::remove(Session& session, bool force) {
+  // A forced removal fences nobody, so its user must have stopped them.
+  for (const TenurePtr& tenure : session.tenures) {
+    if (force && !tenure->handle.expired()) tenure->client->close(tenure->handle.lock());
+  }
+  const Status removed = insist("a removal", [&](Referee::Then then) {
+    session.referee.remove(cluster_.client("auditor"), force, kCallTimeout, std::move(then));
+  });
+  if (removed.is(ErrorCode::kLost) && !force) remove(session, true);
+}
+
+void Audit::at_end() {
+  std::vector<TenurePtr> owners;
+  for (Session& session : workload_.sessions()) {
+    const Result<TenurePtr> owner = get_handle(session, true);
+    if (owner.is(ErrorCode::kLost)) salvage(session);
+    if (!owner) continue;
+    try_owner(session, *owner);
+    has_lost_blocks(session, *owner);
+    owners.push_back(*owner);
+  }
+  await(kTimeToFree, [&] { return garbage(owners); });
+  await(kTimeToFree, [&] {
+    // A creation that was in doubt may still come true.
+    for (Session& session : workload_.sessions()) {
+      if (cluster_.manifest(session.referee.name())) remove(session, false);
+    }
+    return remains();
+  });
+}
+
+std::string Audit::garbage(const std::vector<TenurePtr>& owners) {
+  std::set<std::pair<ExtentId, RecordId>> live;
+  for (const TenurePtr& owner : owners) {
+    const Table& table = owner->handle.lock()->log().table();
+    for (uint32_t index = 0; index < table.size(); ++index) {
+      if (const Version* version = table.version(index)) {
+        live.emplace(version->extent, id_of(version->header));
+      }
+    }
+  }
+  const Census census(cluster_);
+  for (const Census::Fragment& fragment : census.fragments()) {
+    if (fragment.size == 0 || live.contains({fragment.extent, fragment.record})) continue;
+    return fmt::format("{} keeps the dead record {} at ballot {} of extent {}",
+                       fragment.node->name(), fragment.record.number, raw(fragment.record.ballot),
+                       raw(fragment.extent));
+  }
+  return "";
+}
+
+std::string Audit::remains() {
+  for (Node& node : cluster_.nodes()) {
+    if (!node.is_up()) continue;
+    const wire::MemoryUse use = node.server().report().memory();
+    if (use.holdings() + use.headers() + use.fragments() + use.fragment_bytes() == 0) continue;
+    return fmt::format("all is removed, and {} has {}", node.name(), use.ShortDebugString());
+  }
+  for (Client& client : cluster_.clients()) {
+    if (client.context().pipeline_bytes != 0) return client.host().name + " leaks pipeline bytes";
+  }
+  return "";
+}
+
+Status Audit::insist(const std::string& what, const std::function<void(Referee::Then)>& call) {
+  std::string last_error = "no answer";
+  for (int i = 0; i < kTries && !court_.verdict.failed(); ++i) {
+    const auto answer = std::make_shared<std::optional<Status>>();
+    call([answer](const Status& status) { *answer = status; });
+    if (!run_until([&] { return answer->has_value(); }, kTimeToEndCalls)) break;
+    const Status& status = **answer;
+    if (!status.is(ErrorCode::kUnavailable) && !status.is(ErrorCode::kInDoubt)) return status;
+    last_error = status.error().message;
+  }
+  court_.verdict.violation(fmt::format("{} hangs on a healed cluster: {}", what, last_error));
+  return Error{ErrorCode::kUnavailable, last_error};
+}
+
+Result<TenurePtr> Audit::get_handle(Session& session, bool as_owner) {
+  TenurePtr tenure;
+  const Status status = insist(as_owner ? "a resume" : "an open", [&](const Referee::Then& then) {
+    const auto keep = [&, then](Result<TenurePtr> result) {
+      if (result) tenure = *result;
+      then(result ? Status(Ok{}) : result.error());
+    };
+    Client& client = cluster_.client("auditor");
+    as_owner ? session.referee.resume(client, kCallTimeout, keep)
+             : session.referee.open(client, kCallTimeout, keep);
+  });
+  if (!status) return status.error();
+  return tenure;
+}
+
+void Audit::await(Duration limit, const std::function<std::string()>& problem) {
+  const Duration start = cluster_.world().now();
+  while (!court_.verdict.failed()) {
+    const std::string what = problem();
+    if (what.empty()) return;
+    const Duration waited = cluster_.world().now() - start;
+    if (waited > limit) return court_.verdict.violation("long after the faults, " + what);
+    run_until([] { return false; }, 200ms + waited / 8);
+  }
+}
+
+bool Audit::is_short_of_memory() {
+  return std::ranges::any_of(cluster_.nodes(), [&](Node& node) {
+    return node.is_up() &&
+           node.server().report().memory().free_bytes() < mix_.shape.arena_bytes / 2;
+  });
+}
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,46 @@
+// What must become true, by itself, once the faults have healed.
+#pragma once
+
+#include "sim/campaign/workload.h"
+
+namespace shardkeep::sim {
+
+class Audit {
+ public:
+  Audit(Court& court, const Mix& mix, Workload& workload);
+
+  // Calls end, redundancy returns, owners work again, and a resume finds every block.
+  void after_round();
+  // Memory holds only what is live, and nothing at all once the sessions are removed.
+  void at_end();
+
+  // False if there is a violation, or the time is up.
+  bool run_until(const std::function<bool()>& done, Duration limit);
+
+ private:
+  using Session = Workload::Session;
+
+  void look_after(Session& session);
+  void await_redundancy(Session& session, const TenurePtr& observer);
+  std::string shortfall(Session& session, const TenurePtr& observer);
+  void try_owner(Session& session, const TenurePtr& owner);
+  bool has_lost_blocks(Session& session, const TenurePtr& handle);
+  void salvage(Session& session);
+  void remove(Session& session, bool force);
+  std::string garbage(const std::vector<TenurePtr>& owners);
+  std::string remains();
+
+  // Each tries again after an answer that leaves the matter open, and does not accept one for ever.
+  Status insist(const std::string& what, const std::function<void(Referee::Then)>& call);
+  Result<TenurePtr> get_handle(Session& session, bool as_owner);
+  // `problem` is empty once all is well.
+  void await(Duration limit, const std::function<std::string()>& problem);
+  bool is_short_of_memory();
+
+  Court& court_;
+  Cluster& cluster_;
+  const Mix& mix_;
+  Workload& workload_;
+};
+
+}  // namespace shardkeep::sim

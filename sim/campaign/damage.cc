@@ -1,0 +1,57 @@
+#include "sim/campaign/damage.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr Duration kWatchInterval = 250ms;
+// A call may share a round of questions that began before it did.
+constexpr Duration kSlack = 4s;
+
+template <typename Key>
+bool happened(const std::map<Key, Duration>& times, const Key& key, Duration since) {
+  const auto found = times.find(key);
+  return found != times.end() && found->second >= since - kSlack;
+}
+
+}  // namespace
+
+Damage::Damage(Cluster& cluster) : cluster_(cluster) {
+  cluster.network().tap_mishaps([this](const Packet& packet) {
+    mishap_at_[std::minmax(packet.from->index, packet.to->index)] = cluster_.world().now();
+  });
+  watch();
+}
+
+void Damage::forgive() {
+  destroyed_.clear();
+  restarted_.clear();
+}
+
+Racks Damage::without_fragments(const Host& client, Duration since) const {
+  return with_silent(destroyed_, client, since);
+}
+
+Racks Damage::without_votes(const Host& client, Duration since) const {
+  return with_silent(restarted_, client, since);
+}
+
+// A node that has been started may take a while to answer.
+void Damage::watch() {
+  for (const Node& node : cluster_.nodes()) {
+    if (!node.is_answering()) note_silent(node);
+  }
+  watch_ = cluster_.world().scheduler().after(kWatchInterval, [this] { watch(); });
+}
+
+Racks Damage::with_silent(Racks racks, const Host& client, Duration since) const {
+  for (const Node& node : cluster_.nodes()) {
+    const size_t index = node.host().index;
+    if (!node.is_answering() || happened(silent_at_, index, since) ||
+        happened<std::pair<size_t, size_t>>(mishap_at_, std::minmax(index, client.index), since)) {
+      racks.insert(node.rack());
+    }
+  }
+  return racks;
+}
+
+}  // namespace shardkeep::sim

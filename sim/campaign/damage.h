@@ -1,0 +1,46 @@
+// A ledger of what was done to the cluster, to tell whether *lost* was a fair answer.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "sim/cluster/cluster.h"
+
+namespace shardkeep::sim {
+
+using Racks = std::set<std::string>;
+
+class Damage {
+ public:
+  explicit Damage(Cluster& cluster);
+
+  // Some of the node's fragments are gone for good.
+  void note_destroyed(const Node& node) { destroyed_.insert(node.rack()); }
+  // It may have a new incarnation, and so its votes may not count.
+  void note_restarted(const Node& node) { restarted_.insert(node.rack()); }
+  // It has been paused or down until now.
+  void note_silent(const Node& node) { silent_at_[node.host().index] = cluster_.world().now(); }
+  // Redundancy has been seen to be whole again.
+  void forgive();
+
+  const Racks& destroyed() const { return destroyed_; }
+  const Racks& restarted() const { return restarted_; }
+  // Those that `client` may have had to do without, at some moment from `since` until now.
+  Racks without_fragments(const Host& client, Duration since) const;
+  Racks without_votes(const Host& client, Duration since) const;
+
+ private:
+  void watch();
+  Racks with_silent(Racks racks, const Host& client, Duration since) const;
+
+  Cluster& cluster_;
+  Racks destroyed_;
+  Racks restarted_;
+  // By the hosts' indexes.
+  std::map<size_t, Duration> silent_at_;
+  std::map<std::pair<size_t, size_t>, Duration> mishap_at_;
+  Pending watch_;
+};
+
+}  // namespace shardkeep::sim

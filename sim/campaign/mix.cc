@@ -1,0 +1,110 @@
+#include "sim/campaign/mix.h"
+
+#include <fmt/chrono.h>
+
+#include "sim/world/dice.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// Narrow codes are drawn most: they are cheap, and their majorities are the easiest to split.
+void draw_cluster(Random& random, Shape& shape) {
+  const int tolerance = one_of(random, {1, 1, 2, 2, 3, 3});
+  const int k = tolerance == 3 ? one_of(random, {3, 3, 4, 8}) : between(random, 1, 3);
+  shape.server.founding.set_tolerance(tolerance);
+  shape.server.founding.set_max_k(chance(random, 0.8) ? k : 8);
+  shape.racks = k + 2 * tolerance + one_of(random, {0, 1, 2, 3});
+  shape.nodes_per_rack = shape.racks < 8 && chance(random, 0.3) ? 2 : 1;
+  shape.zones = chance(random, 0.15) ? between(random, 2, shape.racks) : 0;
+  shape.etcd_members = one_of(random, {1, 3, 3, 5});
+}
+
+void draw_limits(Random& random, Limits& limits) {
+  limits.extent_records = one_of(random, {3, 8, 20, 4096});
+  limits.extent_bytes = one_of(random, {8 * kKiB, 64 * kKiB, kMiB});
+  limits.extent_runs = one_of(random, {2, 32});
+  limits.pipeline_records = one_of(random, {1, 3, 64});
+  limits.client_pipeline_bytes = one_of(random, {4 * kKiB, kMiB});
+  limits.read_ahead_blocks = one_of(random, {1, 4, 1024});
+  limits.sparse_extents = one_of(random, {1, 2, 8});
+  limits.dead_record_slack = one_of(random, {2, 16, 1024});
+}
+
+void draw_surroundings(Random& random, Mix& mix) {
+  mix.weather.delay = spread(random, 50us, 5ms);
+  mix.etcd.commit_time = spread(random, 1ms, 30ms);
+  mix.etcd.lag_chance = one_of(random, {0.0, 0.1, 0.6});
+  mix.etcd.late_chance = one_of(random, {0.0, 0.0, 0.1});
+  mix.etcd.error_chance = one_of(random, {0.0, 0.0, 0.05});
+  mix.link_bytes_per_s = one_of<uint64_t>(random, {0, 0, 0, 0, 0, 4 * kMiB});
+  mix.max_skew_ppm = one_of(random, {0, 1000, 200'000});
+}
+
+void draw_faults(Random& random, Mix& mix) {
+  for (int fault = 0; fault <= static_cast<int>(Fault::kClientPause); ++fault) {
+    mix.faults.insert(mix.faults.end(), one_of(random, {0, 0, 0, 1, 1, 3}),
+                      static_cast<Fault>(fault));
+  }
+  mix.rounds = one_of(random, {1, 1, 2});
+  mix.round_length = spread(random, 2s, 40s);
+  mix.fault_gap = mix.round_length / between(random, 2, 25);
+  mix.longest_fault = one_of<Duration>(random, {500ms, 5s, 30s});
+  mix.ambush_chance = one_of(random, {0.0, 0.02, 0.1});
+  const size_t tolerance = mix.shape.server.founding.tolerance();
+  const bool beyond_tolerance = chance(random, 0.15);
+  mix.racks_to_restart = beyond_tolerance ? mix.shape.racks : tolerance;
+  mix.racks_to_destroy = beyond_tolerance ? tolerance + 2 : tolerance - random.below(2);
+}
+
+void draw_workload(Random& random, Mix& mix) {
+  const auto add = [&](Deed deed, std::initializer_list<int> weights) {
+    mix.deeds.insert(mix.deeds.end(), one_of(random, weights), deed);
+  };
+  add(Deed::kAppend, {6, 20});
+  add(Deed::kOverwrite, {0, 6, 30});
+  add(Deed::kTruncate, {0, 1, 4});
+  add(Deed::kDemote, {0, 3});
+  add(Deed::kRead, {4, 20});
+  add(Deed::kStream, {0, 2});
+  add(Deed::kRefresh, {0, 1});
+  add(Deed::kResume, {1, 3, 10});
+  add(Deed::kOpen, {0, 2});
+  add(Deed::kClose, {0, 1});
+  add(Deed::kRemove, {0, 0, 1});
+  mix.clients = between(random, 1, 4);
+  mix.sessions = one_of(random, {1, 1, 2, 3});
+  mix.deeds_per_round = between(random, 40, 200);
+  mix.max_blocks = one_of(random, {2, 6, 24});
+  mix.max_block_bytes = one_of(random, {100, 3000, 3000, 20'000});
+  mix.impatience = one_of(random, {0.0, 0.0, 0.2});
+  mix.shape.arena_bytes =
+      mix.max_block_bytes > 3000 ? one_of(random, {64 * kKiB, kMiB}) : 256 * kKiB;
+}
+
+}  // namespace
+
+Mix draw_mix(uint64_t seed) {
+  Random random(~seed);
+  Mix mix;
+  draw_cluster(random, mix.shape);
+  draw_limits(random, mix.shape.limits);
+  draw_surroundings(random, mix);
+  draw_faults(random, mix);
+  draw_workload(random, mix);
+  return mix;
+}
+
+std::string describe(const Mix& mix) {
+  const Shape& shape = mix.shape;
+  return fmt::format(
+      "{} racks of {} with {} KiB each, {}, {} etcd members; {} clients, {} sessions, extents of "
+      "{} "
+      "records; {} rounds of {}, in which {} racks may restart and {} lose memory",
+      shape.racks, shape.nodes_per_rack, shape.arena_bytes / kKiB,
+      shape.server.founding.ShortDebugString(), shape.etcd_members, mix.clients, mix.sessions,
+      shape.limits.extent_records, mix.rounds,
+      std::chrono::duration_cast<std::chrono::seconds>(mix.round_length), mix.racks_to_restart,
+      mix.racks_to_destroy);
+}
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,77 @@
+// What one seed is made of. Each seed switches off about half of everything, because a run in which
+// all things happen a little seldom goes deep into any of them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/cluster/cluster.h"
+
+namespace shardkeep::sim {
+
+enum class Fault : uint8_t {
+  kCrash,         // The memory stays intact.
+  kCrashToEmpty,  // Sometimes another machine takes the node's name.
+  kCrashToOld,    // The memory goes back to what it was earlier.
+  kCleanRestart,
+  kPowerLoss,
+  kRackFlap,
+  kPause,
+  kSlowHost,
+  kIsolation,
+  kPartition,  // Between random sets of hosts, often one way only.
+  kFilter,     // Of one kind of request or reply.
+  kBadWeather,
+  kCorruption,
+  kEtcdOutage,
+  kEtcdElection,
+  kEtcdStaleCopy,
+  kClientCrash,
+  kClientPause,
+};
+
+enum class Deed : uint8_t {
+  kAppend,
+  kOverwrite,
+  kTruncate,
+  kDemote,
+  kRead,
+  kStream,
+  kRefresh,
+  kResume,
+  kOpen,
+  kClose,
+  kRemove,
+};
+
+struct Mix {
+  Shape shape;
+  Weather weather;
+  EtcdHabits etcd;
+  uint64_t link_bytes_per_s = 0;
+  int64_t max_skew_ppm = 0;
+
+  int rounds = 1;  // Each is a time of faults, then healing and an audit.
+  Duration round_length{};
+
+  std::vector<Fault> faults;  // One is listed several times to make it more likely.
+  Duration fault_gap{};
+  Duration longest_fault{};
+  double ambush_chance = 0;  // Of a fault at a delicate step of the protocol.
+  // How many racks may lose memory, and how many may restart, in one round.
+  size_t racks_to_destroy = 0;
+  size_t racks_to_restart = 0;
+
+  int clients = 1;
+  int sessions = 1;
+  std::vector<Deed> deeds;
+  int deeds_per_round = 0;
+  uint32_t max_blocks = 0;
+  uint32_t max_block_bytes = 0;
+  double impatience = 0;  // The share of calls with a deadline that is too short.
+};
+
+Mix draw_mix(uint64_t seed);
+std::string describe(const Mix& mix);
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,319 @@
+#include "sim/campaign/nemesis.h"
+
+#include <fmt/format.h>
+
+#include "sim/world/dice.h"
+#include "sim/world/match.h"
+#include "store/inspect.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using wire::Request;
+
+constexpr std::array kFilteredKinds{Request::kAccept,  Request::kAccept, Request::kAccept,
+                                    Request::kPromise, Request::kPut,    Request::kPut,
+                                    Request::kPeek,    Request::kGet,    Request::kList,
+                                    Request::kRelease, Request::kAgree,  Request::kSeal,
+                                    Request::kPrepare, Request::kLookup, Request::kManifestChanged};
+
+// The steps between which the protocol must not be left hanging.
+bool is_delicate(const Packet& packet) {
+  if (packet.request == nullptr) return false;
+  const Request& request = *packet.request;
+  return request.has_promise() || request.has_seal() || request.has_drop() ||
+         request.has_remove() || request.has_create() ||
+         (request.has_accept() && request.accept().mark().closed());
+}
+
+bool fits(Racks racks, const Node& node, size_t allowance) {
+  racks.insert(node.rack());
+  return racks.size() <= allowance;
+}
+
+std::string names_of(const std::vector<Host*>& hosts) {
+  std::string names;
+  for (const Host* host : hosts) names += " " + host->name;
+  return names;
+}
+
+}  // namespace
+
+Nemesis::Nemesis(Cluster& cluster, const Mix& mix, Damage& damage)
+    : cluster_(cluster),
+      mix_(mix),
+      damage_(damage),
+      trace_(cluster.world().trace()),
+      random_(cluster.world().random().next()) {
+  cluster.network().tap([this](const Packet& packet) { ambush(packet); });
+}
+
+void Nemesis::start() {
+  cluster_.etcd().habits() = mix_.etcd;
+  if (!mix_.faults.empty()) strike_later();
+}
+
+void Nemesis::stop() {
+  next_strike_.reset();
+  ambush_.reset();
+  while (!wounds_.empty()) heal(wounds_.begin()->first);
+  cluster_.etcd().habits() = {.commit_time = mix_.etcd.commit_time};
+}
+
+void Nemesis::strike_later() {
+  // Faults come in bursts as well as alone.
+  const Duration gap =
+      chance(random_, 0.3) ? spread(random_, 100us, 100ms) : random_.around(mix_.fault_gap);
+  next_strike_ = cluster_.world().scheduler().after(gap, [this] {
+    strike_later();
+    strike(one_of(random_, mix_.faults), nullptr);
+  });
+}
+
+void Nemesis::ambush(const Packet& packet) {
+  if (!next_strike_ || ambush_ || !is_delicate(packet)) return;
+  if (!chance(random_, mix_.ambush_chance)) return;
+  Host* target = one_of(random_, {packet.from, packet.to});
+  Scheduler& scheduler = cluster_.world().scheduler();
+  ambush_ = scheduler.after(0s, [this, target, &scheduler] {
+    ambush_ = scheduler.after(mix_.fault_gap / 2, [this] { ambush_.reset(); });
+    strike(one_of(random_, mix_.faults), target);
+  });
+}
+
+void Nemesis::strike(Fault fault, Host* target) {
+  Node* node = &one_of(random_, cluster_.nodes());
+  Client* client = &one_of(random_, cluster_.clients());
+  for (Node& other : cluster_.nodes()) node = &other.host() == target ? &other : node;
+  for (Client& other : cluster_.clients()) client = &other.host() == target ? &other : client;
+  Host& host = target != nullptr ? *target : chance(random_, 0.3) ? client->host() : node->host();
+  Etcd& etcd = cluster_.etcd();
+
+  switch (fault) {
+    case Fault::kCrash:
+    case Fault::kCrashToEmpty:
+    case Fault::kCrashToOld:
+      return crash(*node, fault);
+    case Fault::kCleanRestart:
+      return restart_cleanly(*node);
+    case Fault::kPowerLoss:
+      return cut_power(node->rack());
+    case Fault::kRackFlap:
+      return flap(node->rack(), between(random_, 2, 5));
+    case Fault::kPause:
+      return pause(node->process());
+    case Fault::kSlowHost:
+      return slow_down(host);
+    case Fault::kIsolation:
+      trace_.say("FAULT {} is isolated", host.name);
+      return wound(cluster_.network().isolate({&host}));
+    case Fault::kPartition:
+      return partition();
+    case Fault::kFilter:
+      return filter(target != nullptr ? host : client->host());
+    case Fault::kBadWeather:
+      return spoil_weather();
+    case Fault::kCorruption:
+      return corrupt(*node);
+    case Fault::kEtcdOutage:
+      return take_out_etcd_members();
+    case Fault::kEtcdElection:
+      trace_.say("FAULT etcd holds an election");
+      return etcd.hold_election(spread(random_, 100ms, 3s));
+    case Fault::kEtcdStaleCopy: {
+      const int member = between(random_, 0, etcd.size() - 1);
+      trace_.say("FAULT the copy of etcd-{} falls behind", member);
+      return wound([hold = std::shared_ptr<Operation>(etcd.hold_back_copy(member))] {});
+    }
+    case Fault::kClientCrash:
+      return client->restart(draw_skew());
+    case Fault::kClientPause:
+      return pause(client->process());
+  }
+}
+
+void Nemesis::crash(Node& node, Fault how) {
+  if (!is_free(node)) return;
+  const auto old = old_memories_.find(node.host().index);
+  if (how == Fault::kCrashToOld && (old == old_memories_.end() || old->second.first != node.id())) {
+    old_memories_[node.host().index] = {node.id(), node.copy_memory()};
+    return wound([this, &node] { next_strike_ ? crash(node, Fault::kCrashToOld) : void(); });
+  }
+  if (!(how == Fault::kCrash ? may_restart(node) : may_destroy(node))) return;
+  trace_.say("FAULT {} crashes, and its memory is {}", node.name(),
+             how == Fault::kCrash        ? "intact"
+             : how == Fault::kCrashToOld ? "old"
+                                         : "empty");
+  node.crash();
+  if (how == Fault::kCrashToOld) node.set_memory(old->second.second);
+  if (how == Fault::kCrashToEmpty) chance(random_, 0.2) ? node.replace_identity() : node.wipe();
+  keep_down(node, [this, &node] { node.start(draw_skew()); });
+}
+
+void Nemesis::restart_cleanly(Node& node) {
+  if (!is_free(node) || !may_restart(node)) return;
+  node.stop_cleanly();
+  keep_down(node, [this, &node] {
+    node.crash();  // If it has not finished by now.
+    old_memories_[node.host().index] = {node.id(), node.copy_memory()};
+    node.start(draw_skew());
+  });
+}
+
+void Nemesis::cut_power(const std::string& rack) {
+  for (Node& node : cluster_.nodes()) {
+    if (node.rack() != rack || !is_free(node) || !may_destroy(node)) continue;
+    trace_.say("FAULT {} loses power", node.name());
+    node.power_off();
+    keep_down(node, [&node] { node.power_on(); });
+  }
+}
+
+void Nemesis::flap(const std::string& rack, int times) {
+  if (times == 0 || !next_strike_) return;
+  trace_.say("FAULT {} flaps", rack);
+  const Duration length = draw_length();
+  wound(length, [gate = std::shared_ptr(cluster_.network().isolate(hosts_in(rack)))] {});
+  wound(2 * length, [=, this] { flap(rack, times - 1); });
+}
+
+void Nemesis::pause(Process& process) {
+  trace_.say("FAULT {} is paused", process.host().name);
+  process.pause();
+  wound([this, &process] {
+    trace_.say("{} goes on", process.host().name);
+    process.resume();
+  });
+}
+
+void Nemesis::slow_down(Host& host) {
+  if (host.extra_delay > 0s) return;
+  host.extra_delay = spread(random_, 2ms, 200ms);
+  trace_.say("FAULT {} is slow", host.name);
+  wound([&host] { host.extra_delay = 0s; });
+}
+
+void Nemesis::partition() {
+  const std::vector<Host*> from = some_hosts();
+  const std::vector<Host*> to = some_hosts();
+  if (chance(random_, 0.3)) {
+    trace_.say("FAULT{} are cut off from the rest", names_of(from));
+    return wound(cluster_.network().isolate(from));
+  }
+  trace_.say("FAULT nothing goes from{} to{}", names_of(from), names_of(to));
+  wound(cluster_.network().cut(from, to));
+}
+
+// This is what leaves a mark or a record on a minority of slots.
+void Nemesis::filter(Host& host) {
+  const Request::BodyCase kind = one_of(random_, kFilteredKinds);
+  const bool of_replies = chance(random_, 0.3);
+  const std::vector<Host*> spared = some_hosts();
+  trace_.say("FAULT the {} {} of {} are held, except with{}",
+             Request::descriptor()->FindFieldByNumber(kind)->name(),
+             of_replies ? "replies" : "requests", host.name, names_of(spared));
+  wound(cluster_.network().hold(of_replies ? replies(kind) & to(host) & ~from(spared)
+                                           : requests(kind) & from(host) & ~to(spared)));
+}
+
+void Nemesis::spoil_weather() {
+  trace_.say("FAULT the weather turns bad");
+  Weather& weather = cluster_.network().weather();
+  weather.straggle_chance = one_of(random_, {0.0, 0.02, 0.3});
+  weather.longest_straggle = one_of<Duration>(random_, {50ms, 10s});
+  weather.break_chance = one_of(random_, {0.0, 0.02, 0.2});
+  weather.loss_chance = one_of(random_, {0.0, 0.0, 0.05});
+  wound([this, &weather] { weather = mix_.weather; });
+}
+
+void Nemesis::corrupt(Node& node) {
+  const auto fragments = list_fragments(node.memory());
+  if (!fragments || fragments->empty() || !fits(damage_.destroyed(), node, mix_.racks_to_destroy)) {
+    return;
+  }
+  damage_.note_destroyed(node);
+  for (const FragmentLocation& fragment :
+       some_of(random_, *fragments, one_of(random_, {1, 1000}))) {
+    trace_.say("FAULT {} has a bit flipped in record {} of extent {}", node.name(),
+               fragment.record.number, raw(fragment.extent));
+    node.memory()[fragment.offset + random_.below(fragment.size)] ^=
+        std::byte(1 << random_.below(8));
+  }
+}
+
+void Nemesis::take_out_etcd_members() {
+  Etcd& etcd = cluster_.etcd();
+  for (int member = 0; member < etcd.size(); ++member) {
+    if (chance(random_, 0.4)) continue;
+    const bool frozen = chance(random_, 0.5);
+    trace_.say("FAULT etcd-{} is {}", member, frozen ? "frozen" : "stopped");
+    frozen ? etcd.freeze(member) : etcd.stop(member);
+    wound([=, &etcd] { frozen ? etcd.thaw(member) : etcd.start(member); });
+  }
+}
+
+bool Nemesis::may_restart(const Node& node) {
+  if (!fits(damage_.restarted(), node, mix_.racks_to_restart)) return false;
+  damage_.note_restarted(node);
+  return true;
+}
+
+bool Nemesis::may_destroy(const Node& node) {
+  if (!fits(damage_.destroyed(), node, mix_.racks_to_destroy) || !may_restart(node)) return false;
+  damage_.note_destroyed(node);
+  return true;
+}
+
+void Nemesis::keep_down(Node& node, std::function<void()> bring_back) {
+  taken_down_.insert(node.host().index);
+  wound([this, &node, bring_back = std::move(bring_back)] {
+    taken_down_.erase(node.host().index);
+    damage_.note_silent(node);
+    bring_back();
+  });
+}
+
+void Nemesis::wound(Duration length, std::function<void()> cure) {
+  const uint64_t number = wounds_made_++;
+  wounds_[number] = {std::move(cure),
+                     cluster_.world().scheduler().after(length, [=, this] { heal(number); })};
+}
+
+// What a cut has held may arrive very late, or never, with or without a word to the sender.
+void Nemesis::wound(GatePtr gate) {
+  wound([this, gate = std::shared_ptr(std::move(gate))] {
+    trace_.say("a cut heals");
+    const double share = one_of(random_, {0.0, 0.5, 1.0});
+    const Match some = [&](const Packet&) { return chance(random_, share); };
+    chance(random_, 0.7) ? gate->break_off(some) : gate->drop(some);
+  });
+}
+
+void Nemesis::heal(uint64_t number) { wounds_.extract(number).mapped().heal(); }
+
+Duration Nemesis::draw_length() {
+  return spread(random_, mix_.longest_fault / 64, mix_.longest_fault);
+}
+
+int64_t Nemesis::draw_skew() {
+  return static_cast<int64_t>(random_.below(2 * mix_.max_skew_ppm + 1)) - mix_.max_skew_ppm;
+}
+
+std::vector<Host*> Nemesis::some_hosts() {
+  const double share = one_of(random_, {0.15, 0.5});
+  std::vector<Host*> hosts;
+  for (Host& host : cluster_.network().hosts()) {
+    if (chance(random_, share)) hosts.push_back(&host);
+  }
+  return hosts;
+}
+
+std::vector<Host*> Nemesis::hosts_in(const std::string& rack) {
+  std::vector<Host*> hosts;
+  for (Node& node : cluster_.nodes()) {
+    if (node.rack() == rack) hosts.push_back(&node.host());
+  }
+  return hosts;
+}
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,72 @@
+// Inflicts a seed's faults, and heals each after a while.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "sim/campaign/damage.h"
+#include "sim/campaign/mix.h"
+
+namespace shardkeep::sim {
+
+class Nemesis {
+ public:
+  Nemesis(Cluster& cluster, const Mix& mix, Damage& damage);
+
+  void start();
+  // Heals everything at once.
+  void stop();
+
+ private:
+  struct Wound {
+    std::function<void()> heal;
+    Pending timer;
+  };
+
+  void strike_later();
+  void ambush(const Packet& packet);
+  // At `target` if the fault suits that host, else at any.
+  void strike(Fault fault, Host* target);
+
+  void crash(Node& node, Fault how);
+  void restart_cleanly(Node& node);
+  void cut_power(const std::string& rack);
+  void flap(const std::string& rack, int times);
+  void pause(Process& process);
+  void slow_down(Host& host);
+  void partition();
+  void filter(Host& host);
+  void spoil_weather();
+  void corrupt(Node& node);
+  void take_out_etcd_members();
+
+  // These say whether the round's allowance covers it, and if so enter it in the ledger.
+  bool may_restart(const Node& node);
+  bool may_destroy(const Node& node);
+  bool is_free(const Node& node) const { return !taken_down_.contains(node.host().index); }
+  void keep_down(Node& node, std::function<void()> bring_back);
+
+  void wound(std::function<void()> heal) { wound(draw_length(), std::move(heal)); }
+  void wound(Duration length, std::function<void()> heal);
+  void wound(GatePtr gate);
+  void heal(uint64_t number);
+  Duration draw_length();
+  int64_t draw_skew();
+  std::vector<Host*> some_hosts();
+  std::vector<Host*> hosts_in(const std::string& rack);
+
+  Cluster& cluster_;
+  const Mix& mix_;
+  Damage& damage_;
+  Trace& trace_;
+  Random random_;
+  Pending next_strike_;  // Null while stopped.
+  Pending ambush_;
+  std::map<uint64_t, Wound> wounds_;
+  uint64_t wounds_made_ = 0;
+  std::set<size_t> taken_down_;  // Nodes, by their hosts' indexes.
+  std::map<size_t, std::pair<NodeId, Memory>> old_memories_;
+};
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,33 @@
+// Overhears which racks have said that they hold a fragment, to check placement at the moment of
+// acknowledgement.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sim/cluster/cluster.h"
+
+namespace shardkeep::sim {
+
+class Receipts {
+ public:
+  explicit Receipts(Cluster& cluster);
+
+  // How many racks the best-placed record with these bytes could do without. Negative if it has
+  // fewer than k fragments in distinct racks.
+  int margin_of(ByteView block) const;
+
+ private:
+  struct Spread {
+    std::set<uint32_t> slots;
+    std::set<const Rack*> racks;
+  };
+  using Records = std::map<std::pair<ExtentId, RecordId>, Spread>;
+
+  void overhear(const Packet& packet);
+
+  std::map<ExtentId, int> k_;
+  std::map<uint64_t, Records> by_checksum_;
+};
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,32 @@
+// What is really in the nodes' memory at one moment, read from the arenas behind the nodes' backs.
+#pragma once
+
+#include <vector>
+
+#include "sim/cluster/cluster.h"
+
+namespace shardkeep::sim {
+
+class Census {
+ public:
+  struct Fragment {
+    ExtentId extent{};
+    RecordId record;
+    uint32_t slot = 0;
+    const Node* node = nullptr;
+    uint32_t size = 0;
+    bool intact = false;
+  };
+
+  // Leaves out the nodes that are down.
+  explicit Census(Cluster& cluster);
+
+  // In how many distinct racks the holders that the extent names have an intact fragment.
+  int racks_with(const wire::Extent& extent, RecordId record) const;
+  const std::vector<Fragment>& fragments() const { return fragments_; }
+
+ private:
+  std::vector<Fragment> fragments_;
+};
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,74 @@
+#include "sim/cluster/client.h"
+
+#include "session/sessions.h"
+
+namespace shardkeep::sim {
+
+Client::Client(World& world, const std::string& name, std::vector<Address> seeds, Limits limits)
+    : world_(world), host_(world.network().host(name)), seeds_(std::move(seeds)), limits_(limits) {
+  restart();
+}
+
+Client::~Client() { crash(); }
+
+// Keeps a call until it has ended.
+template <typename T, typename Start>
+void Client::run(Callback<T> done, Start start) {
+  const uint64_t number = calls_made_++;
+  calls_[number] = start([this, number, done = std::move(done)](Result<T> result) {
+    calls_.erase(number);
+    done(std::move(result));
+  });
+}
+
+Callback<std::unique_ptr<Handle>> Client::keeping(Callback<HandlePtr> done) {
+  return [this, done = std::move(done)](Result<std::unique_ptr<Handle>> handle) {
+    if (!handle) return done(handle.error());
+    done(handles_.emplace_back(*std::move(handle)));
+  };
+}
+
+void Client::create(const std::string& name, const CreateOptions& options, Duration timeout,
+                    Callback<HandlePtr> done) {
+  run(keeping(std::move(done)),
+      [&](auto end) { return create_session(*context_, name, options, timeout, end); });
+}
+
+void Client::resume(const std::string& name, Duration timeout, Callback<HandlePtr> done) {
+  run(keeping(std::move(done)),
+      [&](auto end) { return resume_session(*context_, name, timeout, end); });
+}
+
+void Client::open(const std::string& name, const OpenOptions& options, Duration timeout,
+                  Callback<HandlePtr> done) {
+  run(keeping(std::move(done)),
+      [&](auto end) { return open_session(*context_, name, options.salvage, timeout, end); });
+}
+
+void Client::remove(const std::string& name, const RemoveOptions& options, Duration timeout,
+                    Callback<Ok> done) {
+  run(std::move(done),
+      [&](auto end) { return delete_session(*context_, name, options.force, timeout, end); });
+}
+
+void Client::close(const HandlePtr& handle) {
+  handle->close();
+  std::erase(handles_, handle);
+}
+
+void Client::crash() {
+  if (!context_) return;
+  world_.trace().say("{} ends", host_.name);
+  process_->kill();
+  calls_.clear();
+  handles_.clear();
+  context_.reset();
+}
+
+void Client::restart(int64_t skew_ppm) {
+  crash();
+  process_ = &world_.spawn(host_.name, skew_ppm);
+  context_ = std::make_unique<Context>(process_->runtime(), process_->transport(), seeds_, limits_);
+}
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,81 @@
+#include "sim/cluster/cluster.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "wire/cluster.pb.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr std::string_view kSessionsInKey = "/sessions/";
+// Long enough for word of the last member to have reached all others.
+constexpr Duration kSettling = 2s;
+
+wire::Manifest manifest_in(const std::string& value) {
+  wire::Stored stored;
+  wire::Manifest manifest;
+  check(stored.ParseFromString(value) && manifest.ParseFromString(stored.value()),
+        "a manifest in etcd can be parsed");
+  return manifest;
+}
+
+}  // namespace
+
+Cluster::Cluster(Shape shape, uint64_t seed)
+    : shape_(std::move(shape)), world_(seed), etcd_(world_, shape_.etcd_members) {
+  for (int rack = 0; rack < shape_.racks; ++rack) {
+    const std::string zone = shape_.zones == 0 ? "" : fmt::format("zone-{}", rack % shape_.zones);
+    for (int i = 0; i < shape_.nodes_per_rack; ++i) add_node(fmt::format("rack-{}", rack), zone);
+  }
+  check(world_.run_until([this] { return is_ready(); }), "a healthy cluster starts");
+  world_.run_for(kSettling);
+}
+
+Node& Cluster::add_node(const std::string& rack, const std::string& zone) {
+  const NodeIdentity identity{
+      .name = fmt::format("node-{}", nodes_.size()), .rack = rack, .zone = zone};
+  Node& node = nodes_.emplace_back(world_, etcd_, identity, shape_.server, shape_.arena_bytes);
+  node.start();
+  return node;
+}
+
+Client& Cluster::client(const std::string& name) {
+  for (Client& client : clients_) {
+    if (client.host().name == name) return client;
+  }
+  std::vector<Address> seeds;
+  for (const Node& node : nodes_) seeds.push_back(node.host().address);
+  return clients_.emplace_back(world_, name, std::move(seeds), shape_.limits);
+}
+
+Node* Cluster::find_node(NodeId id) {
+  const auto found = std::ranges::find(nodes_, id, &Node::id);
+  return found == nodes_.end() ? nullptr : &*found;
+}
+
+std::optional<wire::Manifest> Cluster::manifest(const std::string& session) const {
+  const KeySpace& keys = etcd_.keys();
+  const std::string suffix = std::string(kSessionsInKey) + session;
+  for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
+    if (entry.key.ends_with(suffix)) return manifest_in(entry.value);
+  }
+  return std::nullopt;
+}
+
+void Cluster::tap_manifests(std::function<void(const wire::Manifest&)> see) {
+  etcd_.tap([see = std::move(see)](const KvTxn& txn) {
+    for (const KvWrite& write : txn.writes) {
+      if (write.value && write.key.find(kSessionsInKey) != std::string::npos) {
+        see(manifest_in(*write.value));
+      }
+    }
+  });
+}
+
+bool Cluster::is_ready() {
+  return std::ranges::all_of(nodes_,
+                             [](Node& node) { return !node.is_up() || node.server().ready(); });
+}
+
+}  // namespace shardkeep::sim

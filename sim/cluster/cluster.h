@@ -1,0 +1,57 @@
+// etcd, nodes and clients in one world.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "sim/cluster/client.h"
+#include "sim/cluster/node.h"
+
+namespace shardkeep::sim {
+
+struct Shape {
+  int racks = 18;
+  int nodes_per_rack = 1;
+  int zones = 0;
+  int etcd_members = 3;
+  size_t arena_bytes = 256 * kKiB;
+  ServerSettings server;
+  Limits limits;
+};
+
+class Cluster {
+ public:
+  // Returns once every node is ready and knows all the others.
+  explicit Cluster(Shape shape = {}, uint64_t seed = 1);
+
+  // It has been started, but is not ready yet.
+  Node& add_node(const std::string& rack, const std::string& zone = "");
+  // Made on first use.
+  Client& client(const std::string& name);
+
+  const Shape& shape() const { return shape_; }
+  World& world() { return world_; }
+  Network& network() { return world_.network(); }
+  Etcd& etcd() { return etcd_; }
+  std::deque<Node>& nodes() { return nodes_; }
+  std::deque<Client>& clients() { return clients_; }
+  Node* find_node(NodeId id);
+
+  // As it truly is in etcd.
+  std::optional<wire::Manifest> manifest(const std::string& session) const;
+  // Shows every manifest as it is committed, until the run ends.
+  void tap_manifests(std::function<void(const wire::Manifest&)> see);
+
+  // Whether all nodes that are up are ready.
+  bool is_ready();
+
+ private:
+  const Shape shape_;
+  World world_;
+  Etcd etcd_;
+  std::deque<Node> nodes_;
+  std::deque<Client> clients_;
+};
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,75 @@
+#include "sim/cluster/node.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace shardkeep::sim {
+
+Node::Node(World& world, Etcd& etcd, NodeIdentity identity, ServerSettings settings,
+           size_t arena_bytes)
+    : world_(world),
+      etcd_(etcd),
+      host_(world.network().host(identity.name, identity.rack)),
+      identity_(std::move(identity)),
+      settings_(std::move(settings)),
+      memory_(arena_bytes) {
+  identity_.address = host_.address;
+  identity_.node = world_.random().id<NodeId>();
+}
+
+Node::~Node() { crash(); }
+
+void Node::start(int64_t skew_ppm) {
+  check(!is_up(), "a node that starts is down");
+  world_.trace().say("{} starts as {}", name(), raw(id()));
+  process_ = &world_.spawn(name(), skew_ppm);
+  etcd_members_ = etcd_.connect_to_all(*process_);
+  std::vector<Kv*> members;
+  for (const auto& member : etcd_members_) members.push_back(member.get());
+  auto server = Server::open(process_->runtime(), process_->transport(), members, settings_,
+                             identity_, memory_);
+  check(server.ok(), server ? "" : server.error().message);
+  server_ = *std::move(server);
+  process_->listen(*server_);
+}
+
+void Node::crash() {
+  if (!is_up()) return;
+  world_.trace().say("{} ends", name());
+  process_->kill();
+  stopping_.reset();
+  server_.reset();
+}
+
+void Node::stop_cleanly() {
+  if (!is_up() || stopping_) return;
+  world_.trace().say("{} stops cleanly", name());
+  stopping_ = server_->stop([this] { stopping_ = process_->after(0s, [this] { crash(); }); });
+}
+
+void Node::power_off() {
+  darkness_ = world_.network().isolate({&host_});
+  crash();
+  wipe();
+}
+
+void Node::power_on() {
+  if (darkness_) darkness_->break_off();
+  darkness_.reset();
+  start();
+}
+
+void Node::wipe() { set_memory(Memory(memory_.size())); }
+
+void Node::set_memory(Memory memory) {
+  check(!is_up(), "memory is exchanged while the node is down");
+  memory_ = std::move(memory);
+}
+
+void Node::replace_identity() {
+  wipe();
+  identity_.node = world_.random().id<NodeId>();
+}
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,63 @@
+// A machine that runs a node: its memory, and one life of the process after another.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "server/server.h"
+#include "sim/etcd/etcd.h"
+#include "sim/world/world.h"
+
+namespace shardkeep::sim {
+
+using Memory = std::vector<std::byte>;
+
+class Node {
+ public:
+  Node(World& world, Etcd& etcd, NodeIdentity identity, ServerSettings settings,
+       size_t arena_bytes);
+  ~Node();
+
+  // With whatever is in its memory.
+  void start(int64_t skew_ppm = 0);
+  // The process dies; the memory stays.
+  void crash();
+  // The process ends once it has left its token, or has given up on that (R4).
+  void stop_cleanly();
+  // Silently: callers wait, where after a crash they are refused. The memory is gone.
+  void power_off();
+  void power_on();
+
+  // These need a node that is down.
+  void wipe();
+  void set_memory(Memory memory);
+  void replace_identity();  // Another machine takes its name and its address.
+
+  ByteSpan memory() { return memory_; }
+  Memory copy_memory() const { return memory_; }
+
+  bool is_up() const { return server_ != nullptr; }
+  bool is_answering() const { return is_up() && process_->is_running() && server_->serving(); }
+  Server& server() { return *server_; }
+  Process& process() { return *process_; }  // Of its latest life.
+  Host& host() const { return host_; }
+  NodeId id() const { return identity_.node; }
+  const std::string& name() const { return identity_.name; }
+  const std::string& rack() const { return identity_.rack; }
+  ServerSettings& settings() { return settings_; }  // For its next life.
+
+ private:
+  World& world_;
+  Etcd& etcd_;
+  Host& host_;
+  NodeIdentity identity_;
+  ServerSettings settings_;
+  Memory memory_;
+  Process* process_ = nullptr;
+  std::vector<std::unique_ptr<Kv>> etcd_members_;
+  std::unique_ptr<Server> server_;
+  Pending stopping_;
+  GatePtr darkness_;
+};
+
+}  // namespace shardkeep::sim

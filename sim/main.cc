@@ -1,0 +1,87 @@
+// shardkeep-sim: runs the random campaign, or replays one seed. See docs/simulator.md.
+#include <fmt/core.h>
+#include <malloc.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+#include <iostream>
+
+#include "sim/campaign/campaign.h"
+#include "sim/campaign/rare_branches.h"
+
+namespace shardkeep::sim {
+namespace {
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+// Every seed allocates its arenas afresh, and the first touch of a page costs more than using it.
+void keep_freed_memory() {
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+}
+
+void print(const Totals& counters) {
+  for (const auto& [name, value] : counters) fmt::print("{:>14} {}\n", value, name);
+}
+
+int replay(uint64_t seed, bool trace, bool show_counters) {
+  const RunResult result = run_seed(seed, trace ? &std::cout : nullptr);
+  if (show_counters) print(result.counters);
+  fmt::print("seed {} {}\n", seed,
+             result.violation.empty() ? "passes" : "fails: " + result.violation);
+  return result.violation.empty() ? 0 : 1;
+}
+
+int sweep(const Campaign& campaign, bool show_counters, bool require_rare_branches) {
+  const auto start = std::chrono::steady_clock::now();
+  CampaignResult result = run_campaign(campaign);
+  if (show_counters) print(result.counters);
+  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
+  fmt::print("{} seeds from {}: {} failed. {} simulated hours in {:.1f} s on {} cores.\n",
+             result.seeds_run, campaign.first_seed, result.failures,
+             result.counters["sim.seconds"] / 3600, elapsed.count(), campaign.jobs);
+  if (result.failures > 0) {
+    fmt::print("Replay one with: shardkeep-sim --seed N --trace\n");
+    return 1;
+  }
+  int status = 0;
+  for (const char* branch : kRareBranches) {
+    if (!require_rare_branches || result.counters[branch] > 0) continue;
+    fmt::print("No seed reached {}.\n", branch);
+    status = 1;
+  }
+  return status;
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
+
+int main(int argc, char** argv) {
+  using namespace shardkeep::sim;
+  Campaign campaign{.seeds = 2000, .jobs = usable_cores()};
+  uint64_t seed = 0;
+  bool trace = false;
+  bool counters = false;
+  bool rare_branches = false;
+
+  CLI::App app("Runs shardkeep through random faults in virtual time, and checks its promises.");
+  auto* one = app.add_option("--seed", seed, "Replay this one seed");
+  app.add_flag("--trace", trace, "Print all that happens")->needs(one);
+  app.add_option("--seeds", campaign.seeds, "How many seeds")->capture_default_str()->excludes(one);
+  app.add_option("--first", campaign.first_seed, "The first of them")->capture_default_str();
+  app.add_option("--jobs", campaign.jobs, "How many at once")->check(CLI::PositiveNumber);
+  app.add_option("--max-failures", campaign.max_failures, "Stop after so many")
+      ->capture_default_str();
+  app.add_flag("--counters", counters, "Print how often each counted branch was taken");
+  app.add_flag("--require-rare-branches", rare_branches, "Fail unless all of them were reached");
+  CLI11_PARSE(app, argc, argv);
+
+  keep_freed_memory();
+  spdlog::set_level(spdlog::level::off);
+  return *one ? replay(seed, trace, counters) : sweep(campaign, counters, rare_branches);
+}
