@@ -1,0 +1,51 @@
+"""Works out a session's blocks from its manifest, marks and listings, as R9 describes it."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+
+def mark_rank(mark: dict) -> tuple:
+    return int(mark["ballot"]), mark["runs"][-1]["end"] if mark["runs"] else 0, mark["closed"]
+
+
+def _records_of(mark: dict) -> Iterator[tuple[int, str]]:
+    first = 0
+    for run in mark["runs"]:
+        yield from ((number, run["ballot"]) for number in range(first, run["end"]))
+        first = run["end"]
+
+
+def blocks_of(manifest: dict, open_mark: dict, listings: dict) -> tuple[list[dict], list[str]]:
+    """Each block with its holders, and the extents in which some record has no header anywhere.
+
+    `listings` has the entries of each (extent id, slot) that answered.
+    """
+    headers = {}
+    slots = defaultdict(lambda: {"held": [], "freed": []})
+    for (extent, slot), entries in sorted(listings.items()):
+        for entry in entries:
+            record = extent, entry["header"]["number"], entry["header"]["ballot"]
+            headers[record] = entry["header"]
+            slots[record]["held" if entry["held"] else "freed"].append(slot)
+
+    latest, tiers, gaps = {}, {}, []
+    for extent in manifest["extents"]:
+        mark = open_mark if extent is manifest["extents"][-1] else extent["mark"]
+        for number, ballot in _records_of(mark):
+            header = headers.get((extent["id"], number, ballot))
+            if header is None:
+                gaps.append(extent["id"])
+            elif "block" in header:
+                latest[header["block"]["index"]] = extent["id"], number, ballot
+                tiers[header["block"]["index"]] = header["block"]["tier"]
+            elif tiers.get(header.get("demotes")) == "PINNED":
+                tiers[header["demotes"]] = "WINDOW"
+
+    length = open_mark["blocks"]
+    blocks = []
+    for index in range(length):
+        extent, number, _ = record = latest.get(index, (None, None, None))
+        in_window = not manifest["critical_first"] <= index < length - manifest["critical_last"]
+        critical = tiers.get(index) == "PINNED" or (tiers.get(index) == "WINDOW" and in_window)
+        blocks.append({"extent": extent, "record": number, "critical": critical, **slots[record]})
+    return blocks, sorted(set(gaps))

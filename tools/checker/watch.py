@@ -1,0 +1,93 @@
+"""Puts what the inspector sees into holders.jsonl: of all sessions at once, or all through a run."""
+
+import json
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+
+from .faults import SILENCES
+from .history import Lines, Recording
+from .holders import condition_of
+from .inspector import Inspector, Unreachable
+
+POLL_S = 0.25
+LAYOUT_PERIOD_S = 10
+
+
+def _record(run: Path, line: dict) -> None:
+    # One write for each line, because a follower and an inspection may share the file.
+    with (run / "holders.jsonl").open("ab", buffering=0) as file:
+        file.write(json.dumps(line, separators=(",", ":")).encode() + b"\n")
+
+
+def inspect_all(run: Path, inspector: Inspector, when: str) -> dict:
+    inspection = time.monotonic_ns()
+    inspector.find_nodes()
+    counts = Counter()
+    for look in inspector.looks(inspector.session_names(), linearizable=True):
+        _record(run, look | {"inspection": inspection})
+        counts.update(condition_of(block, look) for block in look["blocks"])
+        counts.update(sessions=1, blocks=len(look["blocks"]))
+    _record(run, {"inspected": inspection, "when": when})
+    return {key: counts[key] for key in ("sessions", "blocks", "degraded", "lost")}
+
+
+class Follower:
+    """Gathers the evidence on a *lost* verdict before repair or a deletion removes it: the manifests
+    whenever a fault begins, and a session's listings as soon as a history has such a verdict."""
+
+    def __init__(self, run: Path, inspector: Inspector):
+        self._run = run
+        self._inspector = inspector
+        self._skipped_for_good = set(inspector.skip)
+        self._fault_log = Lines(run / "faults.jsonl")
+        self._faults: set[tuple[str, str]] = set()
+        self._recordings: dict[Path, Recording] = {}
+        self._unanswered = []
+        self._revisions: dict[str, str] = {}
+        self._verdicts: set[tuple] = set()  # Since the last change in the faults.
+        self._suspects: set[str] = set()
+        self._layouts_due = 0.0
+
+    def run_for_ever(self) -> None:
+        while True:
+            try:
+                self.step()
+            except Unreachable as error:
+                print(f"inspector: {error}; trying again", file=sys.stderr)
+            time.sleep(POLL_S)
+
+    def step(self) -> None:
+        self._read_faults()
+        self._read_histories()
+        if time.monotonic() >= self._layouts_due:
+            self._inspector.find_nodes()
+            for layout in self._inspector.layouts(self._inspector.session_names()):
+                if self._revisions.get(layout["session"]) != layout["revision"]:
+                    self._revisions[layout["session"]] = layout["revision"]
+                    _record(self._run, layout)
+            self._layouts_due = time.monotonic() + LAYOUT_PERIOD_S
+        for look in self._inspector.looks(sorted(self._suspects), linearizable=False):
+            _record(self._run, look)
+        self._suspects.clear()
+
+    def _read_faults(self) -> None:
+        for line in self._fault_log:
+            self._faults |= {(line.get("fault"), node) for node in line.get("nodes", [])}
+            self._faults -= {(line.get("undone"), node) for node in line.get("nodes", [])}
+            self._layouts_due = 0
+            self._verdicts.clear()
+        silent = {node for kind, node in self._faults if kind in (*SILENCES, "power_off", "rollback")}
+        self._inspector.skip = self._skipped_for_good | silent
+
+    def _read_histories(self) -> None:
+        for path in (self._run / "history").glob("*.jsonl"):
+            if path not in self._recordings:
+                self._recordings[path] = Recording(path)
+            self._unanswered += self._recordings[path].new_calls()
+        for call in self._unanswered:
+            if call.error == "lost" and (call.session, call.index) not in self._verdicts:
+                self._verdicts.add((call.session, call.index))
+                self._suspects.add(call.session)
+        self._unanswered = [call for call in self._unanswered if not call.ok and not call.error]
