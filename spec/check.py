@@ -23,7 +23,16 @@ def build_verifier(search: Search, folder: Path, memory_mib: int) -> None:
     optimise = "-O0" if search.bug else "-O1"  # A bug is found in less time than -O1 takes.
     for command in (
         ["spin", "-a", "model.pml"],
-        ["cc", optimise, "-w", "-DSAFETY", "-DCOLLAPSE", f"-DMEMLIM={memory_mib}", "-opan", "pan.c"],
+        [
+            "cc",
+            optimise,
+            "-w",
+            "-DSAFETY",
+            "-DCOLLAPSE",
+            f"-DMEMLIM={memory_mib}",
+            "-opan",
+            "pan.c",
+        ],
     ):
         done = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
         if done.returncode != 0:
@@ -67,7 +76,9 @@ def run(search: Search, options: argparse.Namespace) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("words", nargs="?", default="", help="only searches with this in their name")
+    parser.add_argument(
+        "words", nargs="?", default="", help="only searches with this in their name"
+    )
     parser.add_argument("--large", action="store_true", help="the long searches; up to 16 GB each")
     parser.add_argument("--trail", action="store_true", help="print the steps that lead to a bug")
     parser.add_argument("--jobs", type=int, default=min(8, len(os.sched_getaffinity(0))))

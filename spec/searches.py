@@ -49,9 +49,7 @@ HIGH_BALLOT = session(
 LATE = session(
     "marks arrive late", owner(1, (1, 2)), owner(2), reader(1), EXTENTS=1, TAKEOVERS=1, LATE=1
 )
-READERS = session(
-    "a read-only handle and an owner read", owner(1, (1,), 1), reader(2), EXTENTS=1
-)
+READERS = session("a read-only handle and an owner read", owner(1, (1,), 1), reader(2), EXTENTS=1)
 READER_ROLL = session("a read-only handle follows a roll", owner(1, (1,), rolls=True), reader(1))
 DELETE = session("a session is deleted", owner(1, (1,), 1, rolls=True), DELETER)
 SWEEP = session("a deleted extent is freed", owner(1, (1,)), owner(2), DELETER, SWEEPS=1)
@@ -97,9 +95,7 @@ PLANTED = [
 ]
 
 LARGE = [
-    session(
-        "five slots", owner(1, (1,), 1, rolls=True), owner(2, (2,)), STEWARD, W=5, TAKEOVERS=2
-    ),
+    session("five slots", owner(1, (1,), 1, rolls=True), owner(2, (2,)), STEWARD, W=5, TAKEOVERS=2),
     session(
         "three extents",
         owner(1, (1,), rolls=True),
