@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from .history import WRITES, Call, Violation, before
+from .history import WRITES, Call, Violation, before, between
 from .log import Log
 
 
@@ -41,16 +41,13 @@ def _check_verdict(handle: Call, calls: list, rivals: list, session: str) -> Ite
     if verdict is None:
         return
     causes = ("delete",) if handle.kind == "open" else ("delete", "resume")
-    if not any(r.kind in causes and r is not handle and _between(handle, r, verdict) for r in rivals):
+    if not any(
+        r.kind in causes and r is not handle and between(handle, r, verdict) for r in rivals
+    ):
         yield Violation("fenced", session, f"{verdict} was fenced, though nobody took over")
     for call in calls:
         if call.ok and call.kind != "stream" and before(verdict, call):
             yield Violation("fenced", session, f"{call} succeeded after {verdict} was fenced")
-
-
-def _between(first: Call, call: Call, last: Call) -> bool:
-    """Whether `call` can have taken effect after `first` did and before `last` did."""
-    return not before(last, call) and (call.in_doubt or not before(call, first))
 
 
 def check_existence(log: Log) -> Iterator[Violation]:
@@ -64,12 +61,12 @@ def check_existence(log: Log) -> Iterator[Violation]:
         saw_one = call.error == "exists" if call.kind == "create" else call.ok
         if saw_none and call.kind != "delete":  # A hedged delete may lose to its own first copy.
             proof = _latest_before(call, there)
-            if proof and not any(_between(proof, delete, call) for delete in deletes):
+            if proof and not any(between(proof, delete, call) for delete in deletes):
                 yield Violation("existence", log.session, f"{call} found no session after {proof}")
         elif saw_one:
             proof = _latest_before(call, gone)
             causes = [c for c in creates if (c.ok or c.in_doubt) and not before(call, c)]
-            if not any(proof is None or _between(proof, create, call) for create in causes):
+            if not any(proof is None or between(proof, create, call) for create in causes):
                 since = f"after {proof}" if proof else "that nobody created"
                 yield Violation("existence", log.session, f"{call} found a session {since}")
 

@@ -76,6 +76,11 @@ def before(a: Call, b: Call) -> bool:
     return a.end + skew_between(a.source, b.source) < b.start
 
 
+def between(first: Call, call: Call, last: Call) -> bool:
+    """Whether `call` can have taken effect after `first` did and before `last` did."""
+    return not before(last, call) and (call.in_doubt or not before(call, first))
+
+
 class Lines:
     """A file of JSON lines that may still be growing. Each iteration goes on after the last."""
 

@@ -82,7 +82,8 @@ def check_placement(session: str, seen: Sightings, faults: Faults) -> Iterator[V
 
 def _short_blocks(look: dict, seen: Sightings, faults: Faults) -> Iterator[tuple[int, str]]:
     excused = {
-        name: seen.excused_slots(name, faults, -NEVER, -NEVER, look["until"]) | set(extent["silent"])
+        name: seen.excused_slots(name, faults, -NEVER, -NEVER, look["until"])
+        | set(extent["silent"])
         for name, extent in look["extents"].items()
     }
     for index, block in enumerate(look["blocks"]):
@@ -94,4 +95,7 @@ def _short_blocks(look: dict, seen: Sightings, faults: Faults) -> Iterator[tuple
         racks = racks_holding(block, extent)
         promised = extent["k"] + tolerance_of(extent, block["critical"])
         if racks + len(excused[block["extent"]] - set(block["held"])) < promised:
-            yield index, f"block {index} sits in {racks} racks, not {promised}, and no fault explains it"
+            yield (
+                index,
+                f"block {index} sits in {racks} racks, not {promised}, and no fault explains it",
+            )

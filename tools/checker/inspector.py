@@ -28,7 +28,9 @@ class Inspector:
         for address in [*self._addresses(), *(s for s in self._seeds if s not in skipped)]:
             (reply,) = self._probe.ask_all([(address, {"list_members": {}})], patience_s=1)
             if reply["status"] == "OK":
-                self._members |= {e["member"]["node"]: e["member"] for e in reply["members"]["entries"]}
+                self._members |= {
+                    e["member"]["node"]: e["member"] for e in reply["members"]["entries"]
+                }
                 break
         else:
             raise Unreachable(f"none of the seeds {','.join(self._seeds)} lists the members")
@@ -36,7 +38,9 @@ class Inspector:
         pings = [(member["address"], {"ping": {}}) for member in wanted]
         self._probe.ask_all(pings, patience_s=0.1)  # Finds connections that broke while idle.
         replies = self._probe.ask_all(pings)
-        self._answering = {m["node"]: m["address"] for m, r in zip(wanted, replies) if r["status"] == "OK"}
+        self._answering = {
+            m["node"]: m["address"] for m, r in zip(wanted, replies) if r["status"] == "OK"
+        }
 
     def session_names(self) -> list[str]:
         names, after = [], ""
@@ -78,7 +82,9 @@ class Inspector:
 
     def _addresses(self) -> list[str]:
         answering = self._answering.items()
-        return [address for node, address in answering if self._members[node]["name"] not in self.skip]
+        return [
+            address for node, address in answering if self._members[node]["name"] not in self.skip
+        ]
 
     def _ask_gateways(self, requests: list[dict]) -> list[dict]:
         replies = [None] * len(requests)
@@ -88,11 +94,15 @@ class Inspector:
             if not waiting or not addresses:
                 break
             time.sleep(0.25 * attempt)
-            questions = [(addresses[(i + 7 * attempt) % len(addresses)], requests[i]) for i in waiting]
+            questions = [
+                (addresses[(i + 7 * attempt) % len(addresses)], requests[i]) for i in waiting
+            ]
             for i, reply in zip(waiting, self._probe.ask_all(questions)):
                 replies[i] = reply if reply["status"] in ("OK", "NOT_FOUND") else None
         if None in replies:
-            raise Unreachable(f"no node answers {requests[replies.index(None)]}; has etcd a quorum?")
+            raise Unreachable(
+                f"no node answers {requests[replies.index(None)]}; has etcd a quorum?"
+            )
         return replies
 
     def _views(self, names: list[str], linearizable: bool) -> dict[str, dict]:
@@ -128,7 +138,9 @@ class Inspector:
             for address, ref in self._slots(view["manifest"]["extents"][-1])
             if address
         ]
-        replies = self._probe.ask_all([(address, {"peek": {"slot": ref}}) for _, address, ref in asked])
+        replies = self._probe.ask_all(
+            [(address, {"peek": {"slot": ref}}) for _, address, ref in asked]
+        )
         marks = {name: [] for name in views}
         for (name, _, _), reply in zip(asked, replies):
             if "vote" in reply:

@@ -39,7 +39,9 @@ def check(sessions: dict[str, list[Call]]) -> tuple[str, list[Violation]]:
 def _build(program: Path) -> str:
     command = ["go", "build", "-buildvcs=false", "-o", program, "."]
     try:
-        subprocess.run(command, cwd=MODULE, capture_output=True, timeout=BUILD_TIMEOUT_S, check=True)
+        subprocess.run(
+            command, cwd=MODULE, capture_output=True, timeout=BUILD_TIMEOUT_S, check=True
+        )
     except subprocess.TimeoutExpired:
         return "go build took too long"
     except subprocess.CalledProcessError as error:

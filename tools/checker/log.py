@@ -9,9 +9,9 @@ lives of one name form a single log.
 from bisect import bisect_left
 from collections import defaultdict
 from dataclasses import dataclass
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
-from .history import NEVER, WRITES, Call, Source, Violation, before, skew_between
+from .history import NEVER, WRITES, Call, Source, Violation, before, between, skew_between
 
 
 @dataclass(eq=False, slots=True)
@@ -56,7 +56,13 @@ class Log:
         self.reads = [call for call in calls if call.kind == "read" and call.ok]
         self._read_at = {read.content: read.index for read in self.reads}
         self.owners = self._owners_in_order()
+        self._unplaced_creates = [
+            call
+            for call in calls
+            if call.kind == "create" and (call.ok or call.in_doubt) and call not in self.owners
+        ]
         self.entries = self._entries()
+        self._overtaken = self._writes_overtaken()
         self.lengths: list[tuple[int, int]] = []  # Least and greatest, after each position.
         self.versions: dict[int, Version] = {}  # By content.
         self.versions_of: dict[int, list[Version]] = defaultdict(list)  # By index; sure ones only.
@@ -73,6 +79,8 @@ class Log:
         """Bounds on the lengths that the session can have had while the call was under way."""
         first = self.frontier.at_call_of(call)
         bounds = [self.lengths[first] if first >= 0 else (0, 0)]
+        if first >= 0 and self._may_be_created_again(self.entries[first], call):
+            bounds.append((0, 0))
         for position in range(first + 1, len(self.entries)):
             entry = self.entries[position]
             if not before(call, entry):
@@ -84,7 +92,9 @@ class Log:
     def version_at(self, index: int, position: int) -> Version | None:
         versions = self.versions_of.get(index, [])
         earlier = bisect_left(versions, position + 1, key=lambda version: version.position)
-        return versions[earlier - 1] if earlier and versions[earlier - 1].gone_at > position else None
+        return (
+            versions[earlier - 1] if earlier and versions[earlier - 1].gone_at > position else None
+        )
 
     def _owners_in_order(self) -> list[Call]:
         """An owner that did anything had its answer before its successor did. One that did nothing
@@ -104,10 +114,21 @@ class Log:
                 writes[call.handle].append(call)
         placed = set(self.owners)
         entries = []
-        for handle in sorted([*self.owners, *(h for h in writes if h not in placed)], key=lambda h: h.end):
+        for handle in sorted(
+            [*self.owners, *(h for h in writes if h not in placed)], key=lambda h: h.end
+        ):
             entries += [handle] if handle in placed else []
             entries += writes.get(handle, [])
         return entries
+
+    def _writes_overtaken(self) -> set[Call]:
+        """Writes in doubt behind which one was queued that took effect. If valid, so did they."""
+        overtaken = set()
+        for write, following in reversed(list(pairwise(self.entries))):
+            is_queued = following.handle is write.handle and following.start <= write.end
+            if not write.ok and is_queued and (self.happened(following) or following in overtaken):
+                overtaken.add(write)
+        return overtaken
 
     def _replay(self) -> None:
         # Each possibility is a length, and the time until which calls queued behind a write that
@@ -117,6 +138,8 @@ class Log:
         first = last = 0
         for position, entry in enumerate(self.entries):
             if entry.kind in WRITES:
+                if entry.handle is not owner:  # Left out of the log, so it brings its own length.
+                    possible.add((entry.handle.blocks or 0, -NEVER))
                 possible = self._after_write(entry, possible)
             else:
                 possible = self._after_takeover(entry, owner, possible)
@@ -139,24 +162,22 @@ class Log:
             self._report(f"{takeover} found {takeover.blocks} blocks, not {_either(lengths)}")
         return {(takeover.blocks, -NEVER)}
 
-    def _may_be_created_again(self, previous: Call, resume: Call) -> bool:
-        def may_fall_between(call: Call) -> bool:
-            return not before(resume, call) and (call.in_doubt or not before(call, previous))
-
-        between = [c for c in self.calls if c.kind in ("create", "delete") and may_fall_between(c)]
-        return any(call.kind == "delete" for call in between) and any(
-            call.kind == "create" and (call.ok or call.in_doubt) and call not in self.owners
-            for call in between
+    def _may_be_created_again(self, entry: Call, call: Call) -> bool:
+        """Whether a create that has no place in the log can have come between the two."""
+        owner = entry.handle or entry
+        return any(between(owner, create, call) for create in self._unplaced_creates) and any(
+            between(owner, delete, call) for delete in self.calls if delete.kind == "delete"
         )
 
     def _after_write(self, write: Call, possible: set) -> set:
         index = self._index_of(write)
         after = set()
         for length, hole_until in possible:
+            lengths = _lengths_after(write, index, length)
             if write.start > hole_until:
-                after.update((new, -NEVER) for new in _lengths_after(write, index, length))
+                after.update((new, -NEVER) for new in lengths)
             if not self.happened(write):
-                after.add((length, max(hole_until, write.end)))
+                after.add((length, max(hole_until, write.end) if lengths else hole_until))
         if after:
             return after
         lengths = {length for length, _ in possible}
@@ -171,7 +192,7 @@ class Log:
         return self._read_at.get(write.content) if write.index is None else write.index
 
     def _track_versions(self, entry: Call, position: int, first: int, last: int) -> None:
-        longest = self.lengths[position][1]
+        shortest, longest = self.lengths[position]
         index = self._index_of(entry)
         for cut in range(longest, self._top):
             if cut in self._live:
@@ -179,7 +200,8 @@ class Log:
         self._top = longest
         if entry.content is not None:
             self.versions[entry.content] = version = Version(entry, position, index)
-            if self.happened(entry):
+            is_valid = index is not None and index < shortest
+            if self.happened(entry) or (entry in self._overtaken and is_valid):
                 self._put(version, in_window=index < first or index >= longest - last)
         if entry.kind == "append":
             self._unless_pinned(longest - last - 1, first, entry)

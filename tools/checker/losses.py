@@ -15,10 +15,11 @@ def check_lost_blocks(log: Log, seen: Sightings, faults: Faults) -> list[Violati
         if read.kind != "read":
             continue
         version = log.version_at(read.index, log.frontier.at_call_of(read))
-        if (read.index, version) not in found:
-            if reason := _why_not_excused(read, version, log, seen, faults):
-                message = f"{read} was answered lost, but {reason}"
-                found[read.index, version] = Violation("lost", log.session, message)
+        if (read.index, version) in found:
+            continue
+        if reason := _why_not_excused(read, version, log, seen, faults):
+            message = f"{read} was answered lost, but {reason}"
+            found[read.index, version] = Violation("lost", log.session, message)
     return list(found.values())
 
 
@@ -26,7 +27,8 @@ def check_lost_sessions(log: Log, seen: Sightings, faults: Faults) -> Iterator[V
     """The end of the log is lost only with more of an extent's slots than a critical block bears."""
     for call in _verdicts(log, faults):
         if call.kind in ("resume", "open", "refresh") and not any(
-            len(seen.excused_slots(name, faults, -NEVER, call.start, call.end)) > extent["tolerance"]
+            len(seen.excused_slots(name, faults, -NEVER, call.start, call.end))
+            > extent["tolerance"]
             for name, extent in _nearest(seen.layouts, call).get("extents", {}).items()
         ):
             yield Violation("lost", log.session, f"{call} was answered lost within the tolerance")

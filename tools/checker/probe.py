@@ -7,6 +7,7 @@ Requests and replies are src/wire/message.proto in protobuf's JSON form, with th
 import json
 import subprocess
 from pathlib import Path
+from typing import Self
 
 BATCH = 1024  # Well within what the transport queues for one peer.
 
@@ -17,7 +18,7 @@ class Probe:
         pipe = subprocess.PIPE
         self._process = subprocess.Popen([*prefix, program], stdin=pipe, stdout=pipe, text=True)
 
-    def __enter__(self) -> "Probe":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_) -> None:

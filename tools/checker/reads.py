@@ -25,6 +25,8 @@ def _problem_with(read: Call, log: Log, failed: dict) -> tuple[str, str] | None:
         return "exact", f"gave the bytes of {version.write}, which are at index {version.index}"
     if before(read, version.write):
         return "exact", f"gave the bytes of {version.write} before that was called"
+    if read.handle.kind != "open" and version.write.handle.end > read.handle.end:
+        return "fenced", f"gave the bytes of {version.write}, by a later owner"
     if version.gone_at <= log.frontier.at_call_of(read):
         newer = log.entries[version.gone_at]
         return "latest", f"gave the bytes of {version.write}, gone since {newer}"
@@ -44,8 +46,9 @@ def check_sizes(log: Log) -> Iterator[Violation]:
                 message = f"{call} found {call.blocks} blocks, not {least} to {most}"
                 yield Violation("order", log.session, message)
         elif call.kind == "read" and call.error == "invalid" and call.handle not in closed:
-            if call.index < log.lengths_during(call)[0] and not _is_replaced(call, log):
-                yield Violation("order", log.session, f"{call} was told that there is no such block")
+            is_there = call.index < log.lengths_during(call)[0]
+            if is_there and not _is_replaced(call, log):
+                yield Violation("order", log.session, f"{call} was told there is no such block")
 
 
 def _is_replaced(call: Call, log: Log) -> bool:

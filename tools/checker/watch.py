@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 from .faults import SILENCES
-from .history import Lines, Recording
+from .history import Call, Lines, Recording
 from .holders import condition_of
 from .inspector import Inspector, Unreachable
 
@@ -45,6 +45,7 @@ class Follower:
         self._faults: set[tuple[str, str]] = set()
         self._recordings: dict[Path, Recording] = {}
         self._unanswered = []
+        self._last_about: dict[str, Call] = {}  # The latest create, resume or delete of a name.
         self._revisions: dict[str, str] = {}
         self._verdicts: set[tuple] = set()  # Since the last change in the faults.
         self._suspects: set[str] = set()
@@ -63,7 +64,7 @@ class Follower:
         self._read_histories()
         if time.monotonic() >= self._layouts_due:
             self._inspector.find_nodes()
-            for layout in self._inspector.layouts(self._inspector.session_names()):
+            for layout in self._inspector.layouts(self._live_names()):
                 if self._revisions.get(layout["session"]) != layout["revision"]:
                     self._revisions[layout["session"]] = layout["revision"]
                     _record(self._run, layout)
@@ -72,13 +73,19 @@ class Follower:
             _record(self._run, look)
         self._suspects.clear()
 
+    def _live_names(self) -> list[str]:
+        """From the histories, because to list sessions takes an etcd leader, which may just have died."""
+        return sorted(name for name, call in self._last_about.items() if call.kind != "delete")
+
     def _read_faults(self) -> None:
         for line in self._fault_log:
             self._faults |= {(line.get("fault"), node) for node in line.get("nodes", [])}
             self._faults -= {(line.get("undone"), node) for node in line.get("nodes", [])}
             self._layouts_due = 0
             self._verdicts.clear()
-        silent = {node for kind, node in self._faults if kind in (*SILENCES, "power_off", "rollback")}
+        silent = {
+            node for kind, node in self._faults if kind in (*SILENCES, "power_off", "rollback")
+        }
         self._inspector.skip = self._skipped_for_good | silent
 
     def _read_histories(self) -> None:
@@ -87,7 +94,10 @@ class Follower:
                 self._recordings[path] = Recording(path)
             self._unanswered += self._recordings[path].new_calls()
         for call in self._unanswered:
-            if call.error == "lost" and (call.session, call.index) not in self._verdicts:
+            if call.handle is None and call.ok:
+                last = self._last_about.get(call.session, call)
+                self._last_about[call.session] = max(last, call, key=lambda c: c.start)
+            elif call.error == "lost" and (call.session, call.index) not in self._verdicts:
                 self._verdicts.add((call.session, call.index))
                 self._suspects.add(call.session)
         self._unanswered = [call for call in self._unanswered if not call.ok and not call.error]

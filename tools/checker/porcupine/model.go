@@ -83,5 +83,5 @@ func (s session) write(c *call) (bool, session) {
 			s.blocks[*c.Index] = c.Content
 		}
 	}
-	return *c.Index < length, s
+	return *c.Index < length || c.InDoubt, s // Refused as invalid, it holds up no later write.
 }
