@@ -41,6 +41,8 @@ class Cluster:
     def start(self):
         for member in range(len(self._layout.member_hosts)):
             self.start_member(member)
+            # A new member waits a second for each peer that listens, but does not answer yet.
+            wait_until(lambda: self._answers_peers(member), timeout_s=2, gap_s=0.01)
         for host in self._layout.hosts:
             self.start_node(host)
         waiting = list(self._layout.hosts)
@@ -130,6 +132,12 @@ class Cluster:
     def close(self):
         with self._probe_lock:
             self._probe.close()
+
+    def _answers_peers(self, member):
+        connection = http.client.HTTPConnection(self._member_address(member, True), timeout=1)
+        with contextlib.closing(connection), contextlib.suppress(*_NO_STATUS):
+            connection.request("GET", "/version")
+            return connection.getresponse().status == http.client.OK
 
     def _knows_everyone(self, host):
         entries = self._ask(host, "list_members").get("members", {}).get("entries", ())

@@ -55,12 +55,20 @@ def check_links(scenario):
     rack_rate = min(cluster.link * len(racks[0]), cluster.rack_uplink or float("inf"))
     host, others = racks[0][0], [rack[0] for rack in racks[1:9]]
     into_host = [(other, host) for other in others]
+    storm = [
+        (racks[(r + step) % len(racks)][i], receiver)
+        for r, rack in enumerate(racks)
+        for i, receiver in enumerate(rack)
+        for step in range(1, len(others) + 1)
+    ]
+    all_racks_rate = rack_rate * len(racks)
     trials = (
         ("one host to another", into_host[:1], host_rate, 2 * host_rate),
         (f"{len(others)} hosts into one", into_host, host_rate, 2 * host_rate),
         (f"one host out to {len(others)}", [(host, o) for o in others], host_rate, 2 * host_rate),
         ("into a rack", [(o, h) for o in others for h in racks[0]], rack_rate, 2 * rack_rate),
         (f"one 2 MiB block from {len(others)}", into_host, host_rate, 2 << 20),
+        (f"every host from {len(others)}", storm, all_racks_rate, all_racks_rate),
     )
     for name, pairs, rate, size in trials:
         taken_s = transfer_s(fabric, pairs, int(size / len(pairs)))
