@@ -37,9 +37,9 @@ shardkeep_layer(client sk_session sk_net)
 
 shardkeep_layer(node sk_server sk_net sk_etcd)
 
-file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cc)
-add_executable(shardkeep-program ${cli_sources})
+shardkeep_layer(cli sk_client sk_node CLI11::CLI11 tomlplusplus::tomlplusplus)
+
+add_executable(shardkeep-program cli/main.cc)
 set_target_properties(shardkeep-program PROPERTIES OUTPUT_NAME shardkeep)
 target_compile_definitions(shardkeep-program PRIVATE SHARDKEEP_VERSION="${PROJECT_VERSION}")
-target_link_libraries(shardkeep-program PRIVATE
-  sk_client sk_node CLI11::CLI11 tomlplusplus::tomlplusplus)
+target_link_libraries(shardkeep-program PRIVATE sk_cli)

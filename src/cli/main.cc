@@ -158,6 +158,39 @@ void add_status(CLI::App& app, Invocation& in) {
   status.callback([&in] { in.outcome = run_status(in.client, in.status); });
 }
 
+void add_put_and_get(CLI::App& app, Invocation& in) {
+  CLI::App& put = add_client_command(
+      app, in, "put", "Append a file to a session, which is created, or taken from its owner");
+  put.add_option("SESSION", in.session)->required();
+  put.add_option("FILE", in.put.file, "- is the standard input")->required();
+  put.add_flag("--critical", in.put.critical, "With more parity, and read first on a resume");
+  put.add_option("--name", in.put.name, "A name for its first block");
+  add_size(put, "--block-size", in.put.block_bytes, "At most 16MiB (default: 2MiB)");
+  add_seconds(put, "--ttl", in.put.ttl, "Delete a new session once it has been idle this long");
+  put.callback([&in] { in.outcome = run_put(in.client, in.session, in.put); });
+
+  CLI::App& get =
+      add_client_command(app, in, "get", "Write a session's blocks to a file; fences nobody");
+  get.add_option("SESSION", in.session)->required();
+  get.add_option("FILE", in.get.file, "Replaced only on success (default: the standard output)");
+  get.add_flag("--critical", in.get.critical, "Only the critical blocks");
+  get.add_flag("--salvage", in.get.salvage,
+               "Even if the end of the log is lost; acknowledged writes may be missing then");
+  get.callback([&in] { in.outcome = run_get(in.client, in.session, in.get); });
+}
+
+void add_ls_and_rm(CLI::App& app, Invocation& in) {
+  CLI::App& ls = add_client_command(app, in, "ls", "List the sessions, or the blocks of one");
+  auto* session = ls.add_option("SESSION", in.session);
+  ls.add_option("--prefix", in.list.prefix, "Only sessions that start with it")->excludes(session);
+  ls.callback([&in] { in.outcome = run_ls(in.client, in.session, in.list); });
+
+  CLI::App& rm = add_client_command(app, in, "rm", "Fence a session's owner, and delete it");
+  rm.add_option("SESSION", in.session)->required();
+  rm.add_flag("--force", in.remove.force, "Without fencing, for a session whose nodes are gone");
+  rm.callback([&in] { in.outcome = run_rm(in.client, in.session, in.remove); });
+}
+
 // A node has a connection from every client, and `status` one to every node.
 void allow_many_connections() {
   rlimit files{};
@@ -176,6 +209,8 @@ int run(int argc, char** argv) {
   add_up_and_down(app, in);
   add_node(app, in);
   add_status(app, in);
+  add_put_and_get(app, in);
+  add_ls_and_rm(app, in);
 
   allow_many_connections();
   try {

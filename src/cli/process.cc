@@ -26,13 +26,6 @@ Command command_of(const std::filesystem::path& process) {
   return command;
 }
 
-// A zombie has let go of everything; only its parent can do more.
-bool has_exited(pid_t process) {
-  std::ifstream file(fmt::format("/proc/{}/stat", process));
-  std::string stat;
-  return !std::getline(file, stat) || stat.find(") Z ") != std::string::npos;
-}
-
 }  // namespace
 
 Result<pid_t> spawn(const Command& command, const std::filesystem::path& log) {
@@ -73,6 +66,17 @@ std::vector<pid_t> running(const std::vector<Command>& commands) {
     if (!command.empty() && std::ranges::count(commands, command) > 0) found.push_back(process);
   }
   return found;
+}
+
+// A zombie holds nothing, once its other threads have gone too.
+bool has_exited(pid_t process) {
+  std::ifstream file(fmt::format("/proc/{}/status", process));
+  bool is_zombie = false;
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("State:\tZ")) is_zombie = true;
+    if (line.starts_with("Threads:")) return is_zombie && line == "Threads:\t1";
+  }
+  return true;
 }
 
 Status kill_and_wait(const std::vector<pid_t>& processes) {

@@ -20,6 +20,7 @@ Result<pid_t> spawn(const Command& command, const std::filesystem::path& log);
 // have been started again by hand, and the number may be somebody else's by now.
 std::vector<pid_t> running(const std::vector<Command>& commands);
 
+bool has_exited(pid_t process);
 Status kill_and_wait(const std::vector<pid_t>& processes);
 
 Result<std::filesystem::path> find_etcd();
