@@ -80,7 +80,15 @@ void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
 void Handle::read(uint32_t index, std::optional<ByteSpan> into, Duration timeout,
                   Callback<Block> done) {
   ReadRequest request{.index = index};
-  if (into) request.place = [memory = *into](const BlockInfo&) { return memory; };
+  if (into) {
+    request.place = [memory = *into](const BlockInfo&) { return memory; };
+    // A read that is cut short leaves bytes that are unverified or unconfirmed.
+    done = [memory = into->first(std::min(into->size(), kMaxBlockBytes)),
+            done = std::move(done)](Result<Block> block) {
+      if (!block) std::ranges::fill(memory, std::byte{0});
+      done(std::move(block));
+    };
+  }
   run(timeout, std::move(done), [&](auto end) { return reader_.read(std::move(request), end); });
 }
 

@@ -207,7 +207,12 @@ void Writer::on_open() {
   on_progress_();
 }
 
-void Writer::on_fenced() { fail(0, 0, *owner_.fenced()); }
+// Records in doubt are the next owner's business, and must not use up the client's pipeline.
+void Writer::on_fenced() {
+  fail(0, 0, *owner_.fenced());
+  records_.clear();
+  context_.pipeline_bytes -= std::exchange(record_bytes_, 0);
+}
 
 // No mark may ever include it.
 void Writer::drop_last_record() {
