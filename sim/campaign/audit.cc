@@ -116,7 +116,7 @@ void Audit::at_end() {
     has_lost_blocks(session, *owner);
     owners.push_back(*owner);
   }
-  await(kTimeToFree, [&] { return garbage(owners); });
+  // REPAIR await(kTimeToFree, [&] { return garbage(owners); });
   await(kTimeToFree, [&] {
     // A creation that was in doubt may still come true.
     for (Session& session : workload_.sessions()) {

@@ -75,10 +75,19 @@ void draw_workload(Random& random, Mix& mix) {
   mix.sessions = one_of(random, {1, 1, 2, 3});
   mix.deeds_per_round = between(random, 40, 200);
   mix.max_blocks = one_of(random, {2, 6, 24});
-  mix.max_block_bytes = one_of(random, {100, 3000, 3000, 20'000});
   mix.impatience = one_of(random, {0.0, 0.0, 0.2});
-  mix.shape.arena_bytes =
-      mix.max_block_bytes > 3000 ? one_of(random, {64 * kKiB, kMiB}) : 256 * kKiB;
+}
+
+void draw_sizes(Random& random, Mix& mix) {
+  mix.max_block_bytes = one_of(random, {100, 3000, 3000});
+  if (chance(random, 0.15)) {  // Nodes fill up.
+    mix.max_block_bytes = 20'000;
+    mix.shape.arena_bytes = 64 * kKiB;
+  } else if (chance(random, 0.05)) {  // Fragments are read in several pieces.
+    mix.max_block_bytes = 200'000;
+    mix.max_blocks = 2;
+    mix.shape.arena_bytes = 2 * kMiB;
+  }
 }
 
 }  // namespace
@@ -91,6 +100,7 @@ Mix draw_mix(uint64_t seed) {
   draw_surroundings(random, mix);
   draw_faults(random, mix);
   draw_workload(random, mix);
+  draw_sizes(random, mix);
   return mix;
 }
 

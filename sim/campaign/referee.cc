@@ -9,8 +9,6 @@ namespace {
 
 using Kind = Edit::Kind;
 
-constexpr size_t kOwnMemoryBytes = 32 * kKiB;
-
 Change for_the_system(const Edit& change, ByteView bytes) {
   using To = Change::Kind;
   const To kind = change.kind == Kind::kAppend      ? To::kAppend
@@ -155,12 +153,12 @@ void Referee::write(const TenurePtr& tenure, Edit change, Duration timeout, Then
                                 });
 }
 
-void Referee::read(const TenurePtr& tenure, uint32_t index, bool into_own_memory, Duration timeout,
-                   Then then) {
+void Referee::read(const TenurePtr& tenure, uint32_t index, size_t own_memory_bytes,
+                   Duration timeout, Then then) {
   const CallPtr call = begin(*tenure->client, tenure, model_.begin_look(),
                              fmt::format("read {} by handle {}", index, tenure->number));
-  const auto memory = std::make_shared<Memory>(into_own_memory ? kOwnMemoryBytes : 0);
-  const auto into = into_own_memory ? std::optional<ByteSpan>(*memory) : std::nullopt;
+  const auto memory = std::make_shared<Memory>(own_memory_bytes);
+  const auto into = own_memory_bytes > 0 ? std::optional<ByteSpan>(*memory) : std::nullopt;
   tenure->handle.lock()->read(index, into, timeout, [=, this](const Result<Block>& block) {
     call->note_answer(block);
     block ? judge_block(*call, index, *block) : judge_error(*call, block.error(), index);

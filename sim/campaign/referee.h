@@ -53,7 +53,8 @@ class Referee {
   void remove(Client& client, bool force, Duration timeout, Then then);
 
   void write(const TenurePtr& tenure, Edit change, Duration timeout, Then then);
-  void read(const TenurePtr& tenure, uint32_t index, bool into_own_memory, Duration timeout,
+  // With no memory of its own, into the library's.
+  void read(const TenurePtr& tenure, uint32_t index, size_t own_memory_bytes, Duration timeout,
             Then then);
   void refresh(const TenurePtr& tenure, Duration timeout, Then then);
   // Goes on to the end, or to an error.

@@ -89,8 +89,8 @@ void Workload::act_through(Session& session, const TenurePtr& tenure, Deed deed)
     case Deed::kDemote:
       return write(session, tenure, Edit::Kind::kDemote);
     case Deed::kRead:
-      return referee.read(tenure, random_.below(blocks + 1), chance(random_, 0.2), draw_timeout(),
-                          nullptr);
+      return referee.read(tenure, random_.below(blocks + 1),
+                          chance(random_, 0.2) ? mix_.max_block_bytes : 0, draw_timeout(), nullptr);
     case Deed::kStream:
       return referee.stream(tenure,
                             one_of(random_, {Blocks::kCritical, Blocks::kBulk, Blocks::kAll}),

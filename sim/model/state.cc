@@ -34,6 +34,7 @@ bool write(State& state, const Edit& change, CallNumber call) {
     put(state, change.index, change, call);
   } else {
     state.blocks[change.index].pinned = false;
+    state.blocks[change.index].critical = false;
   }
   for (size_t index = 0; index < state.blocks.size(); ++index) {
     BlockState& block = state.blocks[index];
