@@ -4,7 +4,6 @@
 #include <list>
 #include <memory>
 
-#include "coding/checksum.h"
 #include "coding/reed_solomon.h"
 #include "stripe/row.h"
 
@@ -138,20 +137,20 @@ class Gather : public Operation, Inflow::Consumer {
     if (piece.state == State::kAsked) {
       inflow_.on_arrived(plan_.priority, row.size(), now - piece.asked);
     }
-    piece.state = State::kArrived;
+    row.on_arrived(piece);
     if (row.slots_in(State::kArrived).count() == k_) complete(row);
   }
 
   void complete(Row& row) {
     discard_if(row, [](const Piece& piece) { return piece.state != State::kArrived; });
-    row.decode(runtime_.buffers);
+    checksum_ ^= row.decode(runtime_.buffers);
     rows_.remove_if([&](const Row& other) { return &other == &row; });
     if (rows_.empty() && next_offset_ == fragment_bytes_) verify();
   }
 
   // One checksum of the block covers everything. Only if it fails is each fragment checked.
   void verify() {
-    if (checksum(plan_.into) == plan_.header.block().checksum()) return end(Ok{});
+    if (checksum_ == plan_.header.block().checksum()) return end(Ok{});
     runtime_.counters.add("read.checksum_mismatches");
     if (++mismatches_ == kMaxMismatches) {
       return end(Error{ErrorCode::kUnavailable,
@@ -159,6 +158,7 @@ class Gather : public Operation, Inflow::Consumer {
     }
     sources_.verify_from_now_on();
     next_offset_ = 0;
+    checksum_ = 0;
     inflow_.want(ticket_, *this);
   }
 
@@ -248,6 +248,7 @@ class Gather : public Operation, Inflow::Consumer {
   Callback<Ok> done_;
   std::list<Row> rows_;  // Begun and not yet whole.
   size_t next_offset_ = 0;
+  uint64_t checksum_ = 0;  // Of the rows that are whole.
   int mismatches_ = 0;
   Duration reask_after_ = kFirstReaskAfter;
   std::optional<Time> short_since_;

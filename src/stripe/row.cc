@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "coding/checksum.h"
 #include "coding/reed_solomon.h"
 
 namespace shardkeep {
@@ -35,7 +36,21 @@ Row::Piece& Row::add(Sources::Holder& holder, Time now, BufferPool& buffers) {
       Piece{.holder = &holder, .bytes = landing_for(holder.slot, buffers), .asked = now});
 }
 
-void Row::decode(BufferPool& buffers) {
+void Row::on_arrived(Piece& piece) {
+  piece.state = State::kArrived;
+  settle(piece.holder->slot, piece.bytes.span);
+}
+
+// Sums the bytes now, as they are in the cache only for a moment.
+void Row::settle(int slot, ByteView bytes) {
+  const ByteSpan place = place_in_block(slot);
+  if (place.empty()) return;
+  if (place.size() < size_) std::ranges::copy(bytes.first(place.size()), place.begin());
+  checksum_share_ ^= share_of_whole(checksum(place),
+                                    block_.data() + block_.size() - (place.data() + place.size()));
+}
+
+uint64_t Row::decode(BufferPool& buffers) {
   const SlotMask arrived = slots_in(State::kArrived);
   check(std::ssize(pieces_) == k_ && arrived.count() == pieces_.size(), "k distinct pieces");
   std::vector<KnownPiece> known;
@@ -49,13 +64,8 @@ void Row::decode(BufferPool& buffers) {
     wanted.push_back({slot, landings.back().span});
   }
   reconstruct(known, wanted);
-
-  const auto copy_if_padded = [this](int slot, ByteView bytes) {
-    const ByteSpan place = place_in_block(slot);
-    if (place.size() < size_) std::ranges::copy(bytes.first(place.size()), place.begin());
-  };
-  for (const auto& piece : known) copy_if_padded(piece.slot, piece.bytes);
-  for (const auto& piece : wanted) copy_if_padded(piece.slot, piece.bytes);
+  for (const auto& piece : wanted) settle(piece.slot, piece.bytes);
+  return checksum_share_;
 }
 
 }  // namespace shardkeep

@@ -29,18 +29,23 @@ class Row {
   // A data piece lands in the block itself; parity and padding go to a buffer.
   Piece& add(Sources::Holder& holder, Time now, BufferPool& buffers);
 
-  // Fills in the row's part of the block. Needs k pieces that have arrived, and no others.
-  void decode(BufferPool& buffers);
+  void on_arrived(Piece& piece);
+
+  // Fills in the row's part of the block, and gives its share of the block's checksum. Needs k
+  // pieces that have arrived, and no others.
+  uint64_t decode(BufferPool& buffers);
 
  private:
   ByteSpan place_in_block(int slot) const;
   Bytes landing_for(int slot, BufferPool& buffers) const;
+  void settle(int slot, ByteView bytes);
 
   ByteSpan block_;
   int k_;
   size_t offset_;
   size_t size_;
   std::list<Piece> pieces_;
+  uint64_t checksum_share_ = 0;
 };
 
 }  // namespace shardkeep

@@ -67,6 +67,19 @@ TEST(ReedSolomon, DataSlotsAreTheBlockPaddedWithZeros) {
   }
 }
 
+TEST(Checksum, TheSharesOfItsPartsMakeTheWhole) {
+  const auto bytes = random_block(100'003);
+  for (const size_t part : {1UL, 777UL, 65'536UL}) {
+    uint64_t sum = 0;
+    for (ByteView rest = bytes; !rest.empty();) {
+      const ByteView first = rest.first(std::min(part, rest.size()));
+      rest = rest.subspan(first.size());
+      sum ^= share_of_whole(checksum(first), rest.size());
+    }
+    EXPECT_EQ(sum, checksum(bytes)) << part;
+  }
+}
+
 TEST(Checksum, AFragmentDoesNotPassUnderAnotherName) {
   const auto bytes = random_block(100);
   const uint64_t sum = fragment_checksum(ExtentId{1}, 2, {3, Ballot{4}}, bytes);
