@@ -87,8 +87,12 @@ RealEtcd::~RealEtcd() {
   std::filesystem::remove_all(folder_);
 }
 
+std::string RealEtcd::endpoint(int member) const {
+  return fmt::format("{}:{}", own_host(), client_ports_[member]);
+}
+
 std::unique_ptr<Kv> RealEtcd::connect(int member) {
-  return *etcd_member(loop_.io(), fmt::format("{}:{}", own_host(), client_ports_[member]));
+  return *etcd_member(loop_.io(), endpoint(member));
 }
 
 int RealEtcd::leader() {

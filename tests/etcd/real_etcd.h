@@ -19,6 +19,7 @@ class RealEtcd {
   ~RealEtcd();
 
   EventLoop& loop() { return loop_; }
+  std::string endpoint(int member) const;
   std::unique_ptr<Kv> connect(int member);
   int leader();
   void signal(int member, int number);
