@@ -82,6 +82,12 @@ void Owner::read(uint32_t index, Reason reason, Done done) {
   handle_.session.read_into_async(index, *buffer, {}, context_.on_answer<Block>(answered));
 }
 
+void Owner::close() {
+  const CallId call = context_.history.call("close", {{"handle", handle_.id}});
+  handle_.session.close();
+  context_.history.answer(call, Clock::now(), {});
+}
+
 uint32_t Owner::settled_blocks() const {
   uint32_t blocks = std::min<size_t>(handle_.session.size(), planned_sizes_.size());
   if (!truncations_in_flight_.empty()) blocks = std::min(blocks, *truncations_in_flight_.begin());

@@ -40,7 +40,7 @@ class Owner {
   const Handle& handle() const { return handle_; }
   bool idle() const { return writes_in_flight_ == 0 && reads_in_flight_ == 0; }
   bool fenced() const { return fenced_; }
-  void close() { handle_.session.close(); }
+  void close();
 
  private:
   CallId begin(const char* call, Reason reason, boost::json::object keys);

@@ -7,42 +7,42 @@ import time
 from .errors import LabError
 from .fabric import Fabric
 
-_CHUNK_BYTES = 1 << 20
-
 
 def transfer_s(fabric, pairs, size) -> float:
-    """The time in which each (sender, receiver) moves `size` bytes, all at once, from cold."""
+    """The time in which each (sender, receiver) moves `size` bytes, all at once, from cold.
+
+    Each thread makes one blocking call, so that the kernel does the work and not the interpreter.
+    """
+    data, sink = bytes(size), bytearray(size)
+    gate = threading.Barrier(2 * len(pairs) + 1)
+
+    def send(connection):
+        with connection:
+            gate.wait()
+            connection.sendall(data)
+
+    def receive(connection):
+        with connection:
+            gate.wait()
+            connection.recv_into(sink, size, socket.MSG_WAITALL)
+
     threads = []
     for sender, receiver in pairs:
         with fabric.inside(sender):
             listener = socket.create_server((fabric.ip(sender), 0))
         with listener, fabric.inside(receiver):
-            incoming = socket.create_connection(listener.getsockname(), timeout=30)
-            outgoing, _ = listener.accept()
+            ends = {receive: socket.create_connection(listener.getsockname())}
+            ends[send], _ = listener.accept()
         threads += [
-            threading.Thread(target=_send, args=(outgoing, size), daemon=True),
-            threading.Thread(target=_receive, args=(incoming,), daemon=True),
+            threading.Thread(target=job, args=[end], daemon=True) for job, end in ends.items()
         ]
-    start = time.monotonic()
     for thread in threads:
         thread.start()
+    start = time.monotonic()
+    gate.wait()
     for thread in threads:
         thread.join()
     return time.monotonic() - start
-
-
-def _send(connection, size):
-    chunk = memoryview(bytes(_CHUNK_BYTES))
-    with connection:
-        for sent in range(0, size, _CHUNK_BYTES):
-            connection.sendall(chunk[: size - sent])
-
-
-def _receive(connection):
-    buffer = bytearray(_CHUNK_BYTES)
-    with connection:
-        while connection.recv_into(buffer):
-            pass
 
 
 def check_links(scenario):
@@ -68,7 +68,7 @@ def check_links(scenario):
         (f"one host out to {len(others)}", [(host, o) for o in others], host_rate, 2 * host_rate),
         ("into a rack", [(o, h) for o in others for h in racks[0]], rack_rate, 2 * rack_rate),
         (f"one 2 MiB block from {len(others)}", into_host, host_rate, 2 << 20),
-        (f"every host from {len(others)}", storm, all_racks_rate, all_racks_rate),
+        (f"every host from {len(others)}", storm, all_racks_rate, 2 * all_racks_rate),
     )
     for name, pairs, rate, size in trials:
         taken_s = transfer_s(fabric, pairs, int(size / len(pairs)))
