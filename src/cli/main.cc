@@ -62,7 +62,10 @@ struct Invocation {
 template <typename Bytes>
 CLI::Option* add_size(CLI::App& command, const char* flag, Bytes& bytes, const char* help) {
   const auto with_unit = CLI::AsSizeValue(/*kb_is_1000=*/true).description("");
-  return command.add_option(flag, bytes, help)->transform(with_unit)->type_name("SIZE");
+  return command.add_option(flag, bytes, help)
+      ->transform(with_unit)
+      ->check(CLI::Range(1.0, 1e18).description(""))
+      ->type_name("SIZE");
 }
 
 void add_seconds(CLI::App& command, const char* flag, std::chrono::milliseconds& time,
