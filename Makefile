@@ -1,0 +1,67 @@
+# Each target first installs the Debian packages that it needs, if any are missing.
+#
+#   make             build/shardkeep and the client library, optimised
+#   make demo        a local cluster loses three racks, and its sessions go on
+#   make test        everything below
+#   make test-unit   the C++ tests, the simulator, the model, and real clusters
+#   make test-python the program, the tools, the installed library and the style
+#   make test-asan   the C++ tests again, under AddressSanitizer and UBSan
+#   make test-tsan   those with threads again, under ThreadSanitizer
+#   make lint        clang-format and clang-tidy; `make format` applies the first
+#   make install     into PREFIX
+
+PREFIX ?= /usr/local
+JOBS ?= $(shell tools/jobs)
+# A test may start a cluster of its own.
+TEST_JOBS ?= $(shell tools/jobs 2000)
+PYTHON ?= /usr/bin/python3
+
+.NOTPARALLEL:
+.PHONY: all demo test test-unit test-python test-asan test-tsan lint format install clean
+.PHONY: configured everything packages test-packages
+
+all: configured
+	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-library
+
+demo: configured
+	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-demo
+	tools/demo build
+
+test: test-unit test-python test-asan test-tsan lint
+
+test-unit: everything
+	ctest --preset release -j $(TEST_JOBS)
+
+test-python: everything
+	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests
+
+test-asan test-tsan: test-%: test-packages
+	cmake --preset $* --log-level=WARNING
+	cmake --build --preset $* -j $(JOBS)
+	ctest --preset $* -j $(TEST_JOBS)
+
+lint: everything
+	tools/lint --jobs $(JOBS) build
+
+format: test-packages
+	tools/lint --fix-format build
+
+install: all
+	cmake --install build --prefix $(PREFIX)
+
+clean:
+	rm -rf build build-asan build-tsan
+
+# A build without the tests needs none of their packages. One that has them keeps them.
+configured: packages
+	test -f build/build.ninja || cmake --preset release -DSHARDKEEP_TESTS=OFF
+
+everything: test-packages
+	cmake --preset release --log-level=WARNING
+	cmake --build --preset release -j $(JOBS)
+
+packages:
+	@tools/setup
+
+test-packages:
+	@tools/setup --all

@@ -1,0 +1,78 @@
+"""The rules of the code's shape that no compiler checks."""
+
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+
+# From the bottom up. A folder includes only itself and folders on earlier lines.
+CORE = [
+    {"base"},
+    {"coding", "wire"},
+    {"peers", "catalog", "store"},
+    {"mark", "stripe", "placement"},
+    {"session", "holder", "gateway"},
+    {"repair"},
+    {"server"},
+]
+OUTSIDE = [{"net", "etcd"}, {"client", "node"}, {"cli"}]
+LEVEL = {folder: level for level, line in enumerate(CORE + OUTSIDE) for folder in line}
+
+IO_OR_CHANCE = re.compile(
+    r"#include <(boost/(asio|beast)|sys/|netinet/|unistd|fcntl|fstream|filesystem|thread|future)"
+    r"|_clock::now|::clock::now|clock_gettime|random_device|\brand\(|\bgetenv\(|std::j?thread"
+)
+MAX_FILE_LINES = 600
+
+
+def sources(*folders):
+    files = [p for f in folders for p in (ROOT / f).rglob("*") if p.suffix in {".cc", ".h"}]
+    assert files
+    return files
+
+
+def folder_of(path):
+    return path.relative_to(ROOT / "src").parts[0]
+
+
+def includes(path):
+    return re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE)
+
+
+def test_every_folder_has_its_place_in_the_layers():
+    assert {folder_of(path) for path in sources("src")} <= LEVEL.keys()
+
+
+def test_includes_point_only_downwards():
+    upwards = [
+        f"{path} includes {other}/"
+        for path in sources("src")
+        for other in includes(path)
+        if other not in {folder_of(path), "shardkeep"}
+        and LEVEL.get(other, len(LEVEL)) >= LEVEL[folder_of(path)]
+    ]
+    assert upwards == []
+
+
+def test_the_public_headers_stand_alone():
+    assert {other for path in sources("include") for other in includes(path)} == {"shardkeep"}
+
+
+def test_the_core_has_no_socket_no_clock_no_thread_and_no_dice_of_its_own():
+    found = [
+        f"{path}: {match.group()}"
+        for path in sources("src")
+        if LEVEL[folder_of(path)] < len(CORE)
+        for match in IO_OR_CHANCE.finditer(path.read_text())
+    ]
+    assert found == []
+
+
+def test_there_are_no_coroutines_because_gcc_12_miscompiles_them():
+    pattern = re.compile(r"\bco_(await|return|yield)\b")
+    assert [path for path in sources("src", "sim") if pattern.search(path.read_text())] == []
+
+
+def test_files_stay_short():
+    files = sources("include", "sim", "src", "tests", "tools")
+    assert [path for path in files if path.read_text().count("\n") > MAX_FILE_LINES] == []
