@@ -1,0 +1,28 @@
+# What is installed: the program, and the client as one shared library, so that its users need
+# none of our dependencies' headers. They write:
+#
+#   find_package(shardkeep REQUIRED)
+#   target_link_libraries(app PRIVATE shardkeep::shardkeep)
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+add_library(shardkeep-library SHARED $<TARGET_OBJECTS:sk_client> $<TARGET_OBJECTS:sk_base>)
+add_library(shardkeep::shardkeep ALIAS shardkeep-library)
+target_link_libraries(shardkeep-library PRIVATE sk_client)
+target_link_options(shardkeep-library PRIVATE LINKER:--exclude-libs,ALL)
+target_compile_features(shardkeep-library PUBLIC cxx_std_20)
+target_include_directories(shardkeep-library PUBLIC
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+  $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+set_target_properties(shardkeep-library PROPERTIES
+  OUTPUT_NAME shardkeep EXPORT_NAME shardkeep
+  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+
+set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/shardkeep)
+write_basic_package_version_file(shardkeep-config-version.cmake COMPATIBILITY SameMinorVersion)
+
+install(TARGETS shardkeep-program)
+install(TARGETS shardkeep-library EXPORT shardkeep-config)
+install(DIRECTORY include/shardkeep TYPE INCLUDE)
+install(EXPORT shardkeep-config NAMESPACE shardkeep:: DESTINATION ${package_dir})
+install(FILES ${PROJECT_BINARY_DIR}/shardkeep-config-version.cmake DESTINATION ${package_dir})
