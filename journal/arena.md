@@ -35,6 +35,9 @@ run for every ballot. The price is that every vote writes its holding's entry ag
 | the same for 8 KiB fragments | 1.022 |
 | the least use at which a fragment was refused, in 64 MiB under random frees, with half the fragments 256 KiB and half of any size below | 87%, where the reserves alone allow 93% |
 
+Once, with a throwaway loop over `Store` on a lazily mapped 96 GiB arena, holding 358,400 fragments of 256 KiB
+in 1,400 holdings: a record and a vote took 1.1 µs without the payload, and a restart 0.4 s.
+
 The heap's share is computed from the containers' sizes, not taken from the allocator. To keep it at 40
 bytes a record, a holding's records are a sorted vector and a place is packed into one word.
 

@@ -56,5 +56,12 @@ The arena remembers the cluster's id and the highest revision seen. A revision t
 remembered too, over restarts: a restored etcd soon passes its old revision, and would then prove that every
 session since the backup was deleted. Only `--trust-catalog` ends that alarm.
 
-What remains: a node that does not reach etcd between the restore and the moment when the revision has caught
-up notices nothing. After restoring a backup, keep clients away until every node shows the alarm.
+That was not enough. In a test that restored etcd to just before a session was created, one node raised the
+alarm, but its own audit was a write, which brought the revision back up; the next node saw nothing wrong
+and freed its slot. Counting the revisions in hints as seen did not help, for the same reason. Now a proof
+must also explain the latest change that the node has heard of: by a manifest at least as new, or by a
+deletion after it, which shows in the name's grave. The price is that a false hint with a held session's id
+can raise the alarm: a peer that lies can stop a node's work on manifests, though not take its data.
+
+What remains: a node that is down from the restore until the revision has caught up has forgotten those
+changes, and notices nothing. After restoring a backup, start every node before letting clients in.

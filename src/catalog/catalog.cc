@@ -275,14 +275,18 @@ Status Catalog::vet(const KvReply& reply, bool wrote, Revision floor) {
     return Ok{};
   }
   if (wrote) {
-    stamp_.went_back |= ours;
-    return raise_alarm(ours
-                           ? fmt::format("etcd's revision went back from {} to {}", floor, before)
-                           : fmt::format("etcd does not hold cluster {}", text_of(stamp_.cluster)));
+    return ours
+               ? went_back(fmt::format("etcd's revision went back from {} to {}", floor, before))
+               : raise_alarm(fmt::format("etcd does not hold cluster {}", text_of(stamp_.cluster)));
   }
   // A read may merely be stale. A write will tell.
   if (!audit_) audit_ = get({}, Consistency::kProven, [this](const auto&) { audit_ = nullptr; });
   return unavailable("etcd answered from a state older than this node has seen");
+}
+
+Error Catalog::went_back(std::string what) {
+  stamp_.went_back = true;
+  return raise_alarm(std::move(what));
 }
 
 Error Catalog::raise_alarm(std::string what) {

@@ -75,6 +75,8 @@ class Catalog {
 
   // Empty, or why this etcd is not trusted. From then on only kAnyCopy reads can succeed.
   const std::string& alarm() const { return alarm_; }
+  // Raises the alarm, for a caller that finds a committed change undone.
+  Error went_back(std::string what);
 
   [[nodiscard]] Pending get(std::vector<std::string> keys, Consistency consistency,
                             Callback<std::vector<Item>> done);

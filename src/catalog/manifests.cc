@@ -21,6 +21,13 @@ std::string grave_of(std::string_view name) {
   return fmt::format("graves/{:04x}", hash_of(name) % kGraves);
 }
 
+// Only its revision matters, but the catalog reads nothing that is not in an envelope.
+std::string grave_value() {
+  wire::Stored stored;
+  stored.set_value("1");
+  return stored.SerializeAsString();
+}
+
 Result<ManifestRead> parse(const Catalog::Item& item) {
   ManifestRead read{.changed_at = item.changed_at, .as_of = item.as_of};
   if (item.value &&
@@ -87,6 +94,28 @@ Pending Manifests::get_many(const std::vector<std::string>& names, Consistency c
   });
 }
 
+Pending Manifests::prove(const std::vector<std::string>& names, std::vector<Revision> seen,
+                         Callback<std::vector<ManifestRead>> done) {
+  std::vector<std::string> keys;
+  for (const std::string& name : names) keys.insert(keys.end(), {key_of(name), grave_of(name)});
+  return catalog_.get(std::move(keys), Consistency::kProven, [this, seen, done](const auto& items) {
+    if (!items) return done(items.error());
+    std::vector<ManifestRead> reads;
+    for (size_t i = 0; i < seen.size(); ++i) {
+      const Catalog::Item& manifest = (*items)[2 * i];
+      const Catalog::Item& grave = (*items)[2 * i + 1];
+      if ((manifest.value ? manifest : grave).changed_at < seen[i]) {
+        return done(catalog_.went_back(
+            fmt::format("etcd went back: it has lost the change at revision {}", seen[i])));
+      }
+      auto read = parse(manifest);
+      if (!read) return done(read.error());
+      reads.push_back(*std::move(read));
+    }
+    done(std::move(reads));
+  });
+}
+
 Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
                           Callback<ManifestOutcome> done) {
   const auto attempt = std::make_shared<Attempt>();
@@ -112,7 +141,7 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
     const Verdict verdict = edit(manifest);
     if (verdict == Verdict::kLeave) return std::nullopt;
     if (verdict == Verdict::kSwap) return attempt->change_to(manifest);
-    return Catalog::Change{.also_write = {{grave_of(manifest.name()), "1"}}};
+    return Catalog::Change{.also_write = {{grave_of(manifest.name()), grave_value()}}};
   };
   return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
 }

@@ -36,6 +36,11 @@ class Manifests {
   [[nodiscard]] Pending get_many(const std::vector<std::string>& names, Consistency consistency,
                                  Callback<std::vector<ManifestRead>> done);
 
+  // Like a proven get_many, of half as many. `seen` has for each name the latest change that the
+  // caller knows of. If etcd has none as late, it went back, whatever its revision says by now.
+  [[nodiscard]] Pending prove(const std::vector<std::string>& names, std::vector<Revision> seen,
+                              Callback<std::vector<ManifestRead>> done);
+
   // Not applied if the name is taken, or may have been deleted since `prepared_at`.
   [[nodiscard]] Pending create(wire::Manifest manifest, Revision prepared_at,
                                Callback<ManifestOutcome> done);

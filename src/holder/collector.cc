@@ -80,12 +80,14 @@ bool Collector::seems_to_have_garbage(const std::string& session) const {
 
 void Collector::prove(const std::vector<std::string>& sessions) {
   std::vector<std::vector<Claim>> claims;
+  std::vector<Revision> seen;
   for (const auto& session : sessions) {
+    seen.push_back(cache_.latest_change(session));
     claims.push_back(claims_of(session));
     suspects_.erase(session);
   }
   runtime_.counters.add("collector.proofs");
-  step_ = manifests_.get_many(sessions, Consistency::kProven, [=, this](auto proofs) {
+  step_ = manifests_.prove(sessions, std::move(seen), [=, this](auto proofs) {
     if (!proofs) {
       suspects_.insert(sessions.begin(), sessions.end());
       return look_after(kIdlePause);
@@ -98,9 +100,7 @@ void Collector::prove(const std::vector<std::string>& sessions) {
 void Collector::collect(const std::string& session, const std::vector<Claim>& claims,
                         const ManifestRead& proof) {
   cache_.learn(session, proof);
-  // The manifest has changed since, or else the catalog has lost a change that we heard of.
-  const ManifestRead* known = cache_.find(session);
-  if (known && known->changed_at > proof.as_of) {
+  if (cache_.latest_change(session) > proof.as_of) {
     runtime_.counters.add("collector.outdated_proofs");
     return;
   }

@@ -27,6 +27,11 @@ const ManifestRead* ManifestCache::find(const std::string& session) const {
   return found == known_.end() ? nullptr : &found->second;
 }
 
+Revision ManifestCache::latest_change(const std::string& session) const {
+  const auto found = latest_changes_.find(session);
+  return found == latest_changes_.end() ? 0 : found->second;
+}
+
 Pending ManifestCache::on_change(std::function<void(const std::string&)> changed) {
   subscribers_.emplace(++subscriptions_, std::move(changed));
   return std::make_unique<Subscription>(*this, subscriptions_);
@@ -34,6 +39,7 @@ Pending ManifestCache::on_change(std::function<void(const std::string&)> changed
 
 void ManifestCache::learn(const std::string& session, const ManifestRead& read) {
   if (!store_.sessions().contains(session)) return;
+  latest_changes_[session] = std::max(latest_change(session), read.changed_at);
   const auto [entry, first] = known_.try_emplace(session);
   ManifestRead& known = entry->second;
   if (read.as_of < known.as_of) return;
@@ -57,7 +63,9 @@ bool ManifestCache::hear(const wire::ManifestChanged& hint) {
 }
 
 void ManifestCache::forget_unless_held(const std::string& session) {
-  if (!store_.sessions().contains(session) && known_.erase(session) > 0) tell(session);
+  if (store_.sessions().contains(session)) return;
+  latest_changes_.erase(session);
+  if (known_.erase(session) > 0) tell(session);
 }
 
 size_t ManifestCache::index_bytes() const {

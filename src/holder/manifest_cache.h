@@ -26,6 +26,8 @@ class ManifestCache {
   // Null until the first news of the session. Without a manifest, it did not exist then.
   const ManifestRead* find(const std::string& session) const;
   const std::map<std::string, ManifestRead>& by_session() const { return known_; }
+  // The latest revision at which the session's manifest is known to have changed, or 0.
+  Revision latest_change(const std::string& session) const;
 
   // Runs, until the Pending is destroyed, whenever find() has a new answer for a session, null
   // included. It runs in the midst of other work: take a note, and act from a timer.
@@ -56,6 +58,7 @@ class ManifestCache {
   Manifests& manifests_;
   const Membership& membership_;
   std::map<std::string, ManifestRead> known_;
+  std::map<std::string, Revision> latest_changes_;
   std::map<uint64_t, std::function<void(const std::string&)>> subscribers_;
   uint64_t subscriptions_ = 0;
   std::string swept_up_to_;  // Empty between sweeps.

@@ -203,6 +203,19 @@ TEST_F(CollectorTest, AProofFromBeforeARetiredHolderWasAdoptedAgainFreesNothing)
   EXPECT_EQ(world_.count("collector.outdated_proofs"), 1);
 }
 
+TEST_F(CollectorTest, AProofThatIsOlderThanAHintFreesNothing) {
+  hold(100, 0);
+  auto manifest = manifest_of("s", {100, 101});
+  first_slot(manifest).mutable_holder()->set_node(kOther);
+  create(manifest);
+  auto gate = catch_a_proof();
+  const ManifestRead read =
+      change([](auto& manifest) { first_slot(manifest).mutable_incoming()->set_node(kSelf); });
+  cache_.hear(hint_of(*read.manifest, read.changed_at));
+  gate.reset();
+  EXPECT_FALSE(soon_frees(100));
+}
+
 TEST_F(CollectorTest, AFalseHintFreesNothing) {
   hold(100, 0);
   use(100);

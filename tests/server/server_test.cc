@@ -255,6 +255,21 @@ TEST_F(ServerTest, RemembersThatEtcdWentBackUntilToldToTrustIt) {
   EXPECT_THAT(first().server->report().alarms(), testing::IsEmpty());
 }
 
+TEST_F(ServerTest, FreesNothingWhenEtcdLosesAChangeThatTheNodeOnlyHeardOf) {
+  const Revision backup = etcd_.commit({}).revision;
+  create_session();
+  world_.run_for(1ms);
+  etcd_.restore_backup(backup);
+  Request request;
+  request.mutable_manifest_changed()->set_session("s");
+  for (Machine& machine : machines_) machine.server->handle(request, {}, [](auto&&...) {});
+  world_.run_for(1min);
+  for (const Machine& machine : machines_) {
+    EXPECT_EQ(machine.server->report().memory().holdings(), 1);
+    EXPECT_THAT(machine.server->report().alarms(), testing::Not(testing::IsEmpty()));
+  }
+}
+
 TEST_F(ServerTest, RestartedAgainstAnotherEtcdItRaisesAnAlarmAndKeepsServing) {
   create_session();
   crash();
