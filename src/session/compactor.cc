@@ -10,21 +10,32 @@ constexpr size_t kSparseBelowOneIn = 4;
 
 }  // namespace
 
+LogPlace Compactor::log_end() const {
+  return {open_extent(log_.manifest()).position(), length_of(log_.mark())};
+}
+
 void Compactor::on_progress() {
-  const LogPlace end{open_extent(log_.manifest()).position(), length_of(log_.mark())};
+  const LogPlace end = log_end();
   const bool truncated = log_.table().size() < last_size_;
   last_size_ = log_.table().size();
   const bool due =
-      truncated || end.position != last_look_.position ||
+      truncated || stalled_ || end.position != last_look_.position ||
       end.number > last_look_.number + context_.limits.extent_records / kLooksPerExtent;
   if (busy_ || !due) return;
   last_look_ = end;
+  stalled_ = false;
   rest(true);
 }
 
 void Compactor::rest(bool look_again) {
   busy_ = look_again;
   step_ = look_again ? context_.runtime.clock.after({}, [this] { look(); }) : nullptr;
+}
+
+// A pass does nothing while other writes to its blocks are in flight. The next must wait for them.
+void Compactor::end_pass() {
+  stalled_ = log_end() == pass_began_at_;
+  rest(!stalled_);
 }
 
 std::map<uint64_t, Compactor::Usage> Compactor::usage_by_position() const {
@@ -58,6 +69,7 @@ void Compactor::look() {
   if (!victim) return rest(false);
   context_.runtime.counters.add("compaction.extents_emptied");
   to_move_ = usage.at(*victim);
+  pass_began_at_ = log_end();
   move_next();
 }
 
@@ -100,17 +112,18 @@ void Compactor::move_next() {
   const bool is_block = !to_move_.blocks.empty();
   std::vector<uint32_t>& indexes = is_block ? to_move_.blocks : to_move_.demotions;
   while (!indexes.empty() && !log_.table().version(indexes.back())) indexes.pop_back();
-  if (indexes.empty()) return rest(true);
+  if (indexes.empty()) return end_pass();
   const uint32_t index = indexes.back();
   indexes.pop_back();
   const LogPlace place = log_.table().version(index)->place;
   if (!is_block) {
-    if (!log_.table().demotion(index)) return rest(true);  // It has been written again since.
+    if (!log_.table().demotion(index)) return end_pass();  // It has been written again since.
     return submit({.kind = Change::Kind::kRepeatDemotion, .index = index, .place = place});
   }
   step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK},
                        [this, index, place](Result<Block> block) {
-                         if (!block) return rest(block.is(ErrorCode::kNotFound));
+                         if (!block)
+                           return block.is(ErrorCode::kNotFound) ? end_pass() : rest(false);
                          submit({.kind = Change::Kind::kMove,
                                  .index = index,
                                  .data = block->data,

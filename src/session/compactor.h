@@ -26,12 +26,14 @@ class Compactor {
     size_t records() const { return blocks.size() + demotions.size(); }
   };
 
+  LogPlace log_end() const;
   std::map<uint64_t, Usage> usage_by_position() const;
   std::optional<uint64_t> choose_victim(const std::map<uint64_t, Usage>& usage) const;
   void look();
   void drop(const std::vector<ExtentId>& extents);
   void move_next();
   void submit(Change change);
+  void end_pass();
   void rest(bool look_again);
 
   Context& context_;
@@ -39,7 +41,9 @@ class Compactor {
   Reader& reader_;
   Writer& writer_;
   bool busy_ = false;
+  bool stalled_ = false;
   LogPlace last_look_;
+  LogPlace pass_began_at_;
   uint32_t last_size_ = 0;
   Usage to_move_;
   Pending step_;
