@@ -1,5 +1,7 @@
 #include "session/log_end.h"
 
+#include <fmt/core.h>
+
 #include <memory>
 
 #include "mark/mark.h"
@@ -11,11 +13,22 @@ namespace {
 
 constexpr Duration kFirstRoundTimeout = 250ms;
 constexpr Duration kLongestRoundTimeout = 4s;
+// So that one pause of this process does not pass for the slots' silence.
+constexpr Duration kMostCountedPerRound = 2s;
 constexpr Duration kFirstBackoff = 4ms;
 constexpr Duration kLongestBackoff = 500ms;
 
 using Kind = Intent::Kind;
 using Outcome = Tally::Outcome;
+
+Error lost_end(bool may_return) {
+  return {
+      .code = ErrorCode::kLost,
+      .message = fmt::format("most nodes of the session's open extent {}, so the end of its log "
+                             "is unknown; open it with `salvage` to read what is left",
+                             may_return ? "are silent or gone" : "lost their memory or restarted"),
+      .may_return = may_return};
+}
 
 class FindLogEnd : public Operation {
  public:
@@ -32,6 +45,7 @@ class FindLogEnd : public Operation {
 
   void adopt(wire::SessionView view) {
     step_ = nullptr;
+    note_round(true);
     view_ = std::move(view);
     slots_ = std::make_unique<Slots>(context_.peers, view_);
   }
@@ -74,6 +88,7 @@ class FindLogEnd : public Operation {
   }
 
   void write(const wire::Mark& mark) {
+    note_round(true);
     step_ = accept_round(*slots_, mark, round_timeout_, [this, mark](const Tally& tally) {
       if (tally.outcome == Outcome::kRefused) return on_refused(tally);
       if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
@@ -84,6 +99,7 @@ class FindLogEnd : public Operation {
   // The first refusal usually just tells us the ballot. More of them mean a duel.
   void on_refused(const Tally& tally) {
     count("mark.refusals");
+    note_round(true);
     if (intent_.kind == Kind::kRetake && deposes(tally.highest, intent_.handle, intent_.own)) {
       return end(fenced_error());
     }
@@ -97,16 +113,24 @@ class FindLogEnd : public Operation {
   // down.
   void on_no_majority(const Tally& tally) {
     count("mark.no_majority");
+    note_round(false);
     round_timeout_ = std::min(2 * round_timeout_, kLongestRoundTimeout);
     after_backoff([this] { begin(); });
     if (reload_) return;
-    reload([this, tally] {
+    reload([this, tally, long_silent = silent_for_ >= kSilenceBeforeLost] {
       if (intent_.kind == Kind::kSalvage) return end(LogEnd{view_, tally.remembered});
-      if (tally.outcome != Outcome::kImpossible) return;
-      end(Error{ErrorCode::kLost,
-                "most nodes of the session's open extent lost their memory or restarted, so the "
-                "end of its log is unknown; open it with `salvage` to read what is left"});
+      if (tally.outcome == Outcome::kImpossible) return end(lost_end(false));
+      // An owner has nowhere else to go, so it waits for the silent slots for as long as it takes.
+      if (long_silent && silent_for_ >= kSilenceBeforeLost && intent_.kind != Kind::kRetake) {
+        end(lost_end(true));
+      }
     });
+  }
+
+  void note_round(bool answered) {
+    const Time now = context_.runtime.clock.now();
+    const Duration took = now - std::exchange(last_round_ended_, now);
+    silent_for_ = answered ? Duration{} : silent_for_ + std::min(took, kMostCountedPerRound);
   }
 
   void on_chosen(const wire::Mark& mark) {
@@ -184,6 +208,8 @@ class FindLogEnd : public Operation {
   wire::SessionView view_;
   std::unique_ptr<Slots> slots_;
   int refusals_ = 0;
+  Time last_round_ended_{};
+  Duration silent_for_{};  // Since a majority last answered.
   Duration round_timeout_ = kFirstRoundTimeout;
   Duration backoff_ = kFirstBackoff;
   Pending step_;

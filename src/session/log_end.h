@@ -34,7 +34,8 @@ struct Intent {
 };
 
 // Keeps trying until it is cancelled, or ends with kNotFound if the session was deleted, kLost if
-// the open extent can never have a majority again, kFenced, or kFull if a roll cannot be finished.
+// the open extent can never have a majority again or (but for kRetake) has had none for a few
+// seconds while the catalog answers, kFenced, or kFull if a roll cannot be finished.
 [[nodiscard]] Pending find_log_end(Context& context, wire::SessionView view, Intent intent,
                                    Callback<LogEnd> done);
 
