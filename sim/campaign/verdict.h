@@ -14,6 +14,7 @@ class Verdict {
   void violation(std::string what) {
     if (!violation_.empty()) return;
     trace_.say("VIOLATION {}", what);
+    trace_.write_to(nullptr);
     violation_ = std::move(what);
   }
 

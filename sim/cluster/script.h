@@ -1,0 +1,86 @@
+// For scenario tests. A call returns at once with a Later; looking at that runs the world until the
+// answer is there. So `a.append("x").ok()` blocks, and an answer that is kept can be left hanging.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+#include "sim/cluster/cluster.h"
+#include "sim/world/match.h"
+
+namespace shardkeep::sim {
+
+inline constexpr Duration kScriptTimeout = 30s;
+
+template <typename T>
+class Later {
+ public:
+  explicit Later(World& world) : world_(&world) {}
+
+  Callback<T> callback() const {
+    return [result = result_](Result<T> answer) { *result = std::move(answer); };
+  }
+
+  bool is_ready() const { return result_->has_value(); }
+  Result<T> wait() const {
+    check(world_->run_until([&] { return is_ready(); }, 1h), "a call that is waited for ends");
+    return **result_;
+  }
+  bool ok() const { return wait().ok(); }
+  // "ok", or the error's name: "lost", "fenced"...
+  std::string outcome() const { return ok() ? "ok" : std::string(name_of(wait().error().code)); }
+  T operator*() const {
+    const Result<T> result = wait();
+    check(result.ok(), result ? "" : result.error().message);
+    return *result;
+  }
+
+ private:
+  World* world_;
+  std::shared_ptr<std::optional<Result<T>>> result_ = std::make_shared<std::optional<Result<T>>>();
+};
+
+// A handle on a session whose blocks are text.
+class Player {
+ public:
+  static Later<Player> create(Client& client, const std::string& session,
+                              CreateOptions options = {});
+  static Later<Player> resume(Client& client, const std::string& session);
+  static Later<Player> open(Client& client, const std::string& session, OpenOptions options = {});
+  static Later<Ok> remove(Client& client, const std::string& session, RemoveOptions options = {});
+
+  Later<uint32_t> append(std::string text, WriteOptions options = {});
+  Later<uint32_t> write(uint32_t index, std::string text, WriteOptions options = {});
+  Later<uint32_t> truncate(uint32_t blocks);
+  Later<uint32_t> demote(uint32_t index);
+  Later<std::string> read(uint32_t index);
+
+  // Reads every block. One that cannot be read is its error's name in brackets: "<lost>". If the
+  // handle cannot be refreshed, that error is all there is.
+  std::vector<std::string> blocks();
+
+  Handle& handle() const;
+  Client& client() const { return *client_; }
+  Host& host() const { return client_->host(); }
+
+ private:
+  Player(Client& client, const HandlePtr& handle) : client_(&client), handle_(handle) {}
+  static Callback<HandlePtr> adopting(Client& client, const Later<Player>& later);
+  Later<uint32_t> change(Change::Kind kind, uint32_t index, std::string text, WriteOptions options);
+
+  Client* client_;
+  std::weak_ptr<Handle> handle_;
+};
+
+// The nodes that hold an extent's slots, in the order of the slots.
+std::vector<Node*> holders_of(Cluster& cluster, const wire::Extent& extent);
+// Those of the session's open extent.
+std::vector<Node*> holders_of(Cluster& cluster, const std::string& session);
+// The hosts of `count` of them, from `first` on.
+std::vector<Host*> hosts_of(const std::vector<Node*>& nodes, size_t first = 0,
+                            size_t count = SIZE_MAX);
+
+}  // namespace shardkeep::sim
