@@ -53,7 +53,9 @@ std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int ra
   code.set_k(std::min(max_k_of(settings), racks - 2 * tolerance));
   code.set_tolerance(tolerance);
   code.set_critical_parity(critical_parity_of(settings));
-  code.set_bulk_parity(std::max(1U, tolerance - 1));
+  // A bulk record's header must outlive the tolerance even if its bytes do not, or the gap that it
+  // leaves makes the critical blocks before it read lost (R9). With k = 1 that takes one more copy.
+  code.set_bulk_parity(code.k() == 1 ? tolerance : std::max(1U, tolerance - 1));
   return code;
 }
 

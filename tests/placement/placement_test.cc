@@ -28,7 +28,7 @@ TEST(Code, FewerRacksMakeItFatterNeverWeaker) {
 }
 
 TEST(Code, ALowerToleranceFitsThreeOrFiveMachines) {
-  EXPECT_EQ(describe(2, 5), "1+3/1");
+  EXPECT_EQ(describe(2, 5), "1+3/2");  // Three headers of a bulk record outlive two racks.
   EXPECT_EQ(describe(2, 4), "none");
   EXPECT_EQ(describe(1, 3), "1+2/1");
 }
