@@ -33,6 +33,8 @@ class Chain : public Operation {
     on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; the change may yet take effect"};
   }
 
+  void blame_timeout_on(std::string cause) { on_timeout_.message = std::move(cause); }
+
   void end(Result<T> result) {
     step_ = nullptr;
     deadline_ = nullptr;
@@ -115,6 +117,7 @@ class Open : public Chain<std::unique_ptr<Handle>> {
   void look_up(Freshness freshness) {
     step_ = context_.directory.lookup(name_, freshness, [this](Result<wire::SessionView> view) {
       if (!view) return end(view.error());
+      blame_timeout_on("too few of the session's nodes answered in time: see `shardkeep status`");
       handle_ = std::make_unique<Handle>(context_);
       step_ = handle_->start(*std::move(view), intent_, [this](const Status& status) {
         if (status) return end(std::move(handle_));
