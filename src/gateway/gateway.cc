@@ -39,7 +39,8 @@ bool is_well_formed(const Request& request) {
       return is_name(request.lookup().session());
     case Request::kPrepare:
       return is_name(request.prepare().session()) && request.prepare().session_id() != 0 &&
-             request.prepare().avoid_size() <= kMaxIdsInRequest;
+             request.prepare().avoid_size() <= kMaxIdsInRequest &&
+             request.prepare().full_size() <= kMaxIdsInRequest;
     case Request::kCreate:
       return shardkeep::is_well_formed(request.create().manifest()) &&
              request.create().manifest().id() != 0;

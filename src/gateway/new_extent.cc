@@ -24,6 +24,7 @@ class NewExtent : public Operation {
     agree.set_position(prepare.position());
     wishes_.patience = prepare.avoid().empty() ? kPatience : kPatienceInAHurry;
     for (const uint64_t node : prepare.avoid()) wishes_.avoid.insert(NodeId{node});
+    for (const uint64_t node : prepare.full()) wishes_.full.insert(NodeId{node});
     start_round();
   }
 

@@ -31,13 +31,21 @@ void Slots::note(int slot, const wire::Reply& reply) {
   }
 }
 
-SlotMask Slots::unfit(Duration silence) {
+SlotMask Slots::failed(Duration silence) {
   const Time now = peers_.runtime().clock.now();
   SlotMask mask = gone_;
   for (int slot = 0; slot < size(); ++slot) {
     const bool silent =
         peer(slot).standing(now) == Standing::kSilent && peer(slot).silence(now) >= silence;
-    if (silent || is_full(slot, now)) mask.set(slot);
+    if (silent) mask.set(slot);
+  }
+  return mask;
+}
+
+SlotMask Slots::unfit(Duration silence) {
+  SlotMask mask = failed(silence);
+  for (int slot = 0; slot < size(); ++slot) {
+    if (is_full(slot, peers_.runtime().clock.now())) mask.set(slot);
   }
   return mask;
 }

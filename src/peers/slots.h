@@ -27,7 +27,9 @@ class Slots {
   bool is_gone(int slot) const { return gone_[slot]; }
   bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
 
-  // The slots that are gone, full, or have been silent for at least `silence`.
+  // The slots that are gone, or have been silent for at least `silence`.
+  SlotMask failed(Duration silence = {});
+  // Those, and the ones that are full.
   SlotMask unfit(Duration silence = {});
   // The nodes to keep out of the next extent. One that merely restarted is as good as any.
   std::vector<NodeId> to_avoid();

@@ -165,14 +165,15 @@ Pending Directory::reload(const wire::Manifest& known, Freshness freshness,
   return ask_for_view(lookup_request(known.name(), freshness), known.id(), std::move(done));
 }
 
-Pending Directory::prepare(const wire::Manifest& manifest, const std::vector<NodeId>& avoid,
+Pending Directory::prepare(const wire::Manifest& manifest, const Shunned& shunned,
                            Callback<Preparation> done) {
   wire::Request request;
   wire::Prepare& prepare = *request.mutable_prepare();
   prepare.set_session(manifest.name());
   prepare.set_session_id(manifest.id());
   prepare.set_position(manifest.extents().empty() ? 0 : open_extent(manifest).position() + 1);
-  for (const NodeId node : avoid) prepare.add_avoid(raw(node));
+  for (const NodeId node : shunned.avoid) prepare.add_avoid(raw(node));
+  for (const NodeId node : shunned.full) prepare.add_full(raw(node));
   return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
     if (reply.status() == wire::Reply::OK && reply.has_prepared()) {
       return done(Preparation{.prepared = reply.prepared()});

@@ -2,6 +2,7 @@
 // definite answer or is cancelled.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,12 @@ struct Preparation {
   wire::SessionView view;
 };
 
+// Nodes to keep out of a new extent: `avoid` if others will do, and `full` in any case.
+struct Shunned {
+  std::vector<NodeId> avoid;
+  std::set<NodeId> full;
+};
+
 class Directory {
  public:
   Directory(Peers& peers, std::vector<Address> seeds);
@@ -29,7 +36,7 @@ class Directory {
                                Callback<wire::SessionView> done);
 
   // For the extent after the manifest's last one, or for its first if it has none yet.
-  [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const std::vector<NodeId>& avoid,
+  [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const Shunned& shunned,
                                 Callback<Preparation> done);
   [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Mark& final_mark,
                              const wire::Extent& next, Callback<wire::SessionView> done);

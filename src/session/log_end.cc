@@ -159,7 +159,8 @@ class FindLogEnd : public Operation {
   void finish_roll(const wire::Mark& final_mark) {
     count("mark.rolls_finished_for_others");
     step_ = context_.directory.prepare(
-        view_.manifest(), slots_->to_avoid(), [this, final_mark](Result<Preparation> next) {
+        view_.manifest(), {.avoid = slots_->to_avoid()},
+        [this, final_mark](Result<Preparation> next) {
           if (next.is(ErrorCode::kUnavailable)) {
             return after_backoff([this, final_mark] { finish_roll(final_mark); });
           }

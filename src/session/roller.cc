@@ -68,9 +68,23 @@ std::vector<NodeId> Roller::nodes_to_avoid() {
   return nodes;
 }
 
+// A node may have room in the gateway's eyes, and still none for this block. Unless we say so, the
+// session rolls from such nodes to such nodes until the write times out.
+void Roller::note_full_slots() {
+  const Slots& slots = owner_.slots();
+  for (int slot = 0; slot < slots.size(); ++slot) {
+    if (slots.is_full(slot, context_.runtime.clock.now())) {
+      found_full_.insert(NodeId{slots.extent().slots(slot).holder().node()});
+    }
+  }
+}
+
 void Roller::prepare() {
-  if (stuck_) context_.runtime.counters.add("owner.stuck");
-  step_ = context_.directory.prepare(log_.manifest(), nodes_to_avoid(),
+  if (stuck_) {
+    context_.runtime.counters.add("owner.stuck");
+    note_full_slots();
+  }
+  step_ = context_.directory.prepare(log_.manifest(), {nodes_to_avoid(), found_full_},
                                      [this](auto result) { on_prepared(std::move(result)); });
 }
 
@@ -78,6 +92,7 @@ void Roller::on_prepared(Result<Preparation> result) {
   const Pending finished = std::move(step_);
   // Only a roll that was forced by failures, or that failed, makes the next one wait.
   if (!result || owner_.slots().unfit().any()) last_prepared_ = context_.runtime.clock.now();
+  if (!result) found_full_.clear();
   if (result.is(ErrorCode::kNotFound)) return owner_.fence(fenced_error());
   if (result.is(ErrorCode::kFull) && stuck_) return on_full_(result.error());
   if (!result) return;

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "session/owner.h"
 
@@ -15,6 +16,7 @@ class Roller {
   Roller(Context& context, const Log& log, Owner& owner, std::function<void(Error)> on_full);
 
   void on_record(size_t bytes) { extent_bytes_ += bytes; }
+  void on_acknowledged() { found_full_.clear(); }
   void on_interrupted();
   void on_open();
 
@@ -30,6 +32,7 @@ class Roller {
   void prepare();
   void on_prepared(Result<Preparation> result);
   std::vector<NodeId> nodes_to_avoid();
+  void note_full_slots();
   void roll();
 
   Context& context_;
@@ -42,6 +45,7 @@ class Roller {
   bool drained_ = true;
   Time last_prepared_ = Time::min();
   std::map<NodeId, Peer*> left_behind_;
+  std::set<NodeId> found_full_;  // Since the last write that got through.
   std::optional<wire::Extent> next_;
   Pending step_;
 };

@@ -163,7 +163,9 @@ bool Writer::is_stuck() {
   const auto oldest = std::ranges::find(records_, false, &Record::proposed);
   if (oldest == records_.end()) return false;
   Slots& slots = owner_.slots();
-  const int fit = slots.size() - static_cast<int>(slots.unfit().count());
+  // Even a full node takes a record without a payload: that is how a full cluster is emptied.
+  const SlotMask unfit = oldest->write.change.data.empty() ? slots.failed() : slots.unfit();
+  const int fit = slots.size() - static_cast<int>(unfit.count());
   return fit < spread_of(oldest->plan, slots.extent().code()).least;
 }
 
@@ -191,6 +193,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     records_.pop_front();
   }
   if (records_.size() == in_flight) return;
+  roller_.on_acknowledged();
   release_superseded(context_.peers, log_, superseded);
   pump_soon();
   on_progress_();
