@@ -18,6 +18,8 @@ include(cmake/flags.cmake)
 include(cmake/layers.cmake)
 
 add_subdirectory(src)
+add_subdirectory(tools/rig EXCLUDE_FROM_ALL)
+include(cmake/package.cmake)
 
 if(SHARDKEEP_TESTS)
   enable_testing()

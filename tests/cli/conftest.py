@@ -1,0 +1,75 @@
+"""The `shardkeep` program, run as a person would, with a home folder of its own."""
+
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("SHARDKEEP_BUILD", ROOT / "build")).resolve()
+
+
+class Shell:
+    root = ROOT
+    build = BUILD
+
+    def __init__(self, home):
+        self.home = home
+        self.state = home / ".local/state/shardkeep"
+        self.env = {"PATH": os.environ["PATH"], "HOME": str(home)}
+        self.children = []
+
+    def start(self, *words, **options):
+        options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, **options}
+        command = [str(word) for word in (BUILD / "shardkeep", *words)]
+        self.children.append(subprocess.Popen(command, env=self.env, cwd=self.home, **options))
+        return self.children[-1]
+
+    def run(self, *words, code=0, stdin=b""):
+        """Returns the standard output as bytes if it should succeed, and else the error's text."""
+        child = self.start(*words, stdin=subprocess.PIPE)
+        output, errors = child.communicate(stdin, timeout=200)
+        assert child.returncode == code, errors.decode()
+        return output if code == 0 else errors.decode()
+
+    def up(self, *flags):
+        self.run("up", "--detach", "--memory", "16MiB", *flags)
+        return self.record()
+
+    def record(self, folder=None):
+        return json.loads(((folder or self.state) / "cluster.json").read_text())
+
+    def status(self, *flags):
+        return json.loads(self.run("status", "--json", *flags))
+
+    @staticmethod
+    def until(holds):
+        deadline = time.monotonic() + 90
+        while not holds():
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+
+    @staticmethod
+    def runs(process):
+        try:
+            return Path(f"/proc/{process['pid']}/cmdline").read_bytes() != b""
+        except OSError:
+            return False
+
+    def close(self):
+        for child in self.children:
+            child.kill()
+            child.communicate()
+        for name in ("cluster.json", "starting.json"):
+            for record in list(self.home.rglob(name)):
+                self.run("down", "--dir", record.parent)
+
+
+@pytest.fixture
+def shell(tmp_path):
+    shell = Shell(tmp_path)
+    yield shell
+    shell.close()

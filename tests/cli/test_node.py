@@ -1,0 +1,106 @@
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+SMALL = ("--racks", 3, "--tolerance", 1)
+GOOD = 'rack = "r"\ndir = "d"\narena = "a"\n'
+
+
+def changed(node, **flags):
+    """The node's own flags, with some replaced or added."""
+    words = node["command"][2:]
+    merged = dict(zip(words[::2], words[1::2])) | {f"--{k}": v for k, v in flags.items()}
+    return ["node", *(word for pair in merged.items() for word in pair)]
+
+
+def stop(shell, node):
+    os.kill(node["pid"], signal.SIGTERM)
+    shell.until(lambda: not Path(f"/proc/{node['pid']}/fd/0").exists())
+
+
+def test_a_second_process_on_the_same_folder_arena_or_port_is_turned_away(shell):
+    node = shell.up(*SMALL)["nodes"][0]
+    before = shell.status()["nodes"][0]
+    assert "--dir of its own" in shell.run(*changed(node, arena="a"), code=4)
+    assert "--arena of its own" in shell.run(*changed(node, dir="d"), code=4)
+    assert "in use" in shell.run(*changed(node, dir="d", arena="a"), code=6)
+    after = shell.status()["nodes"][0]
+    assert (after["state"], after["incarnation"]) == ("up", before["incarnation"])
+
+
+def test_an_arena_that_does_not_fit_the_node_is_refused_and_left_untouched(shell):
+    node = shell.up(*SMALL)["nodes"][0]
+    stop(shell, node)
+    arena = Path(node["arena"])
+    assert arena.stat().st_mode & 0o777 == 0o600
+    intact = arena.read_bytes()
+
+    assert "--memory 16777216" in shell.run(*changed(node, memory="8MiB"), code=2)
+    assert "cluster" in shell.run(*changed(node, cluster="another"), code=2)
+    assert "node" in shell.run(*changed(node, dir="another"), code=2)
+    arena.chmod(0o644)
+    assert "mode 600" in shell.run(*changed(node), code=10)
+    arena.chmod(0o600)
+    assert arena.read_bytes() == intact
+
+    foreign = b"something else" + intact[14:]
+    arena.write_bytes(foreign)
+    assert str(arena) in shell.run(*changed(node), code=2)
+    assert arena.read_bytes() == foreign
+
+
+def test_a_node_from_a_config_file_joins_and_keeps_its_incarnation_over_a_clean_stop(shell):
+    cluster = shell.up(*SMALL)
+    old = cluster["nodes"][0]
+    stop(shell, old)
+    (shell.home / "node.toml").write_text(
+        f"""{GOOD}name = "{old['name']}"
+            zone = "from-the-file"
+            listen = "{old['address']}"
+            memory = "2MiB"
+            repair_reserve = 0.1
+            etcd = ["{cluster['etcd'][0]['address']}"]"""
+    )
+    lives = []
+    for _ in range(2):
+        node = shell.start("node", "--config", "node.toml", "--rack", "from-the-flag")
+        shell.until(lambda: shell.status()["nodes_up"] == 3)
+        lives.append(shell.status()["nodes"][0])
+        node.terminate()
+        assert node.wait(60) == 0
+    assert (lives[0]["rack"], lives[0]["zone"]) == ("from-the-flag", "from-the-file")
+    assert lives[0]["memory"]["capacity_bytes"] == 2 << 20
+    assert lives[0]["incarnation"] == lives[1]["incarnation"]
+
+
+@pytest.mark.parametrize(
+    "text, complaint",
+    [
+        ('dir = "d"', "--rack"),
+        ('rack = "r"', "--dir"),
+        ("rack = ", "node.toml:1"),
+        (GOOD + "memroy = 1", "node.toml:4: memroy"),
+        (GOOD + 'memory = "lots"', "--memory"),
+        (GOOD + "memory = 100", "--memory"),
+        (GOOD + "memory = -1", "--memory"),
+        (GOOD + 'listen = "7700"', "host:port"),
+        (GOOD + 'listen = "0.0.0.0:7700"', "--advertise"),
+        (GOOD + 'name = "two words"', "--name"),
+        (GOOD + 'etcd = "https://"', "--etcd"),
+        (GOOD + "tolerance = 50", "tolerance"),
+        (GOOD + "critical_parity = 1", "critical_parity"),
+        (GOOD + "[zone]", "--zone"),
+    ],
+)
+def test_a_bad_configuration_is_named_and_creates_nothing(shell, text, complaint):
+    (shell.home / "node.toml").write_text(text)
+    assert complaint in shell.run("node", "--config", "node.toml", code=2)
+    assert [path.name for path in shell.home.iterdir()] == ["node.toml"]
+
+
+def test_a_damaged_id_is_not_replaced_silently(shell):
+    (shell.home / "d").mkdir()
+    (shell.home / "d/node-id").write_text("12ab")
+    assert "damaged" in shell.run("node", "--rack", "r", "--dir", "d", "--arena", "a", code=2)

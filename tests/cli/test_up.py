@@ -1,0 +1,101 @@
+import json
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+SMALL = ("--racks", 3, "--tolerance", 1)
+
+
+def assert_gone(shell, cluster):
+    assert not any(shell.runs(process) for process in cluster["nodes"] + cluster["etcd"])
+    assert not any(Path(node["arena"]).exists() for node in cluster["nodes"])
+    assert not Path(cluster["data"]).exists()
+
+
+def test_up_starts_twenty_racks_that_clients_find_by_themselves_and_down_leaves_nothing(shell):
+    cluster = shell.up()
+    assert len({node["rack"] for node in cluster["nodes"]}) == 20
+    assert cluster["seeds"].split(",") == [node["address"] for node in cluster["nodes"]]
+    status = shell.status()
+    assert (status["nodes_up"], status["catalog"], status["alarms"]) == (20, "available", [])
+    assert b"20 of 20 up" in shell.run("status")
+
+    shell.run("down")
+    assert_gone(shell, cluster)
+    assert "shardkeep up" in shell.run("status", code=2)
+    shell.run("down")
+
+
+@pytest.mark.parametrize("ending", ["ctrl-c", "down"])
+def test_up_in_the_foreground_cleans_up_when_it_ends(shell, ending):
+    up = shell.start("up", "--memory", "4MiB", *SMALL)
+    assert b"ready" in up.stdout.readline()
+    cluster = shell.record()
+    up.send_signal(signal.SIGINT) if ending == "ctrl-c" else shell.run("down")
+    assert up.wait(60) == 0
+    assert_gone(shell, cluster)
+
+
+def test_a_node_can_be_started_again_by_its_command_and_down_still_finds_it(shell):
+    cluster = shell.up(*SMALL)
+    node = cluster["nodes"][0]
+    before = shell.status()["nodes"][0]
+    os.kill(node["pid"], signal.SIGKILL)
+    shell.until(lambda: shell.status()["nodes"][0]["state"] == "down")
+    assert b"2 of 3 up" in shell.run("status")
+
+    again = shell.start(*node["command"][1:])
+    shell.until(lambda: shell.status()["nodes_up"] == 3)
+    after = shell.status()["nodes"][0]
+    assert after["id"] == before["id"] and after["incarnation"] != before["incarnation"]
+    again.send_signal(signal.SIGSTOP)
+    shell.run("down")
+    assert again.wait(60) == -signal.SIGKILL
+
+
+def test_clusters_run_side_by_side_but_not_in_one_folder(shell):
+    first = shell.up(*SMALL)
+    assert "shardkeep down" in shell.run("up", "--detach", code=4)
+    shell.run("up", "--detach", "--dir", "other", "--memory", "4MiB", "--racks", 9)
+    shell.env["SHARDKEEP_SEEDS"] = shell.record(shell.home / "other")["seeds"]
+    assert shell.status()["nodes_up"] == 9
+    assert shell.status("--seeds", first["seeds"])["nodes_up"] == 3
+    shell.run("down", "--dir", "other")
+    assert "refused" in shell.run("status", code=6)
+    assert shell.status("--seeds", first["seeds"])["nodes_up"] == 3
+
+
+def test_up_says_what_to_do_about_too_few_racks_too_little_memory_and_no_etcd(shell):
+    assert "--tolerance 1" in shell.run("up", "--racks", 3, code=2)
+    assert "--tolerance 2" in shell.run("up", "--racks", 5, code=2)
+    assert "lower --memory" in shell.run("up", "--memory", "100TiB", code=9)
+    shell.env["PATH"] = "/nowhere"
+    assert "etcd-server" in shell.run("up", code=3)
+    assert list(shell.state.iterdir()) == []
+
+
+def test_a_start_that_fails_leaves_only_its_logs(shell):
+    etcd = shell.home / "etcd"
+    etcd.write_text("#!/bin/sh\necho out of order\n")
+    etcd.chmod(0o755)
+    shell.env["PATH"] = str(shell.home)
+    assert "out of order" in shell.run("up", "--memory", "4MiB", *SMALL, code=6)
+    assert [path.name for path in shell.state.iterdir()] == ["logs"]
+
+
+def test_status_can_be_watched(shell):
+    cluster = shell.up(*SMALL)
+    watch = shell.start("status", "--json", "--watch")
+    assert json.loads(watch.stdout.readline())["nodes_up"] == 3
+    os.kill(cluster["etcd"][0]["pid"], signal.SIGKILL)
+    shell.until(lambda: json.loads(watch.stdout.readline())["catalog"] == "unavailable")
+
+
+def test_every_command_has_help_and_misuse_is_exit_code_2(shell):
+    for command in ("up", "down", "node", "status", "put", "get", "ls", "rm"):
+        assert command.encode() in shell.run("--help")
+        assert b"Usage: shardkeep " + command.encode() in shell.run(command, "--help")
+        assert "--nonsense" in shell.run(command, *["x"] * 2, "--nonsense", code=2)
+    assert "Usage" in shell.run(code=2)

@@ -1,0 +1,113 @@
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+
+#include "net/address.h"
+#include "net/frame.h"
+#include "tests/cluster/fixture.h"
+
+namespace shardkeep::rig {
+namespace {
+
+using BadInput = ClusterTest;
+using enum ErrorCode;
+
+// Sends the bytes, and waits until the node has dealt with them and hung up.
+void send_raw(const Address& address, const std::string& bytes) {
+  using boost::asio::ip::tcp;
+  boost::asio::io_context io;
+  tcp::socket socket(io);
+  socket.connect({boost::asio::ip::address_v4::loopback(), must(parse_address(address)).port});
+  boost::system::error_code ended;
+  boost::asio::write(socket, boost::asio::buffer(bytes), ended);
+  socket.shutdown(tcp::socket::shutdown_send, ended);
+  std::array<char, 4096> reply{};
+  while (!ended) socket.read_some(boost::asio::buffer(reply), ended);
+}
+
+TEST_F(BadInput, EachWrongCallGetsItsOwnErrorAndChangesNothing) {
+  Session session = start();
+  append_mixed(session, 3);
+  must(session.write(0, content(written[0].seed, written[0].size), {.name = "taken"}));
+  const std::string long_name(kMaxNameBytes + 1, 'n');
+  Content small(10);
+
+  EXPECT_THAT(session.append(Content(kMaxBlockBytes + 1)), FailsWith(kInvalid));
+  EXPECT_THAT(session.write(0, Content(kMaxBlockBytes + 1)), FailsWith(kInvalid));
+  EXPECT_THAT(session.append(small, {.name = long_name}), FailsWith(kInvalid));
+  EXPECT_THAT(session.append(small, {.name = "taken"}), FailsWith(kExists));
+  EXPECT_THAT(session.extend(small, {}, 0), FailsWith(kInvalid));
+  EXPECT_THAT(session.read(3), FailsWith(kNotFound));
+  EXPECT_THAT(session.write(3, small), FailsWith(kNotFound));
+  EXPECT_THAT(session.demote(3), FailsWith(kNotFound));
+  EXPECT_THAT(session.truncate(4), FailsWith(kInvalid));
+  EXPECT_THAT(session.read_into(0, small), FailsWith(kInvalid));
+
+  Client client = cluster->connect();
+  EXPECT_THAT(client.create("s"), FailsWith(kExists));
+  EXPECT_THAT(client.create(""), FailsWith(kInvalid));
+  EXPECT_THAT(client.create(long_name), FailsWith(kInvalid));
+  EXPECT_THAT(client.resume("unknown"), FailsWith(kNotFound));
+  EXPECT_THAT(client.open("unknown"), FailsWith(kNotFound));
+  EXPECT_THAT(client.remove("unknown"), FailsWith(kNotFound));
+  EXPECT_THAT(Client::connect({.seeds = "no port"}), FailsWith(kInvalid));
+
+  append(session, 10);
+  session.close();
+  EXPECT_THAT(session.read(0), FailsWith(kInvalid));
+  expect_whole(resume());
+}
+
+TEST_F(BadInput, MalformedOversizedAndEmptyRequestsHarmNoNode) {
+  Session session = start();
+  append_mixed(session, 3);
+
+  const Content payload = content(0, 100);
+  const std::string ping = net::make_frame(net::FrameKind::kRequest, 1, wire::Request(), {})->head;
+  std::vector<std::string> attacks = {"GET / HTTP/1.1\r\nHost: shardkeep\r\n\r\n",
+                                      ping.substr(0, 9),
+                                      ping.substr(0, 4) + std::string(100, '\xff')};
+  const auto* kinds = wire::Request::descriptor()->FindOneofByName("body");
+  for (int i = 0; i < kinds->field_count(); ++i) {
+    wire::Request request;
+    wire::Request::GetReflection()->MutableMessage(&request, kinds->field(i));
+    const std::string head = net::make_frame(net::FrameKind::kRequest, 1, request, payload)->head;
+    attacks.push_back(head + std::string(payload.size(), 'x'));
+    attacks.push_back(head + "cut short");
+  }
+  for (const auto& node : cluster->nodes()) {
+    for (const std::string& attack : attacks) send_raw(node.address, attack);
+  }
+  append_mixed(session, 3);
+  expect_whole(resume());
+}
+
+TEST_F(BadInput, AFullClusterRefusesAppendsKeepsItsDataAndCanBeEmptied) {
+  Session session = start({.racks = 14, .memory_mib = 4});
+  Result<uint32_t> appended = 0;
+  while (appended && written.size() < 100) appended = try_append(session, kMiB, /*critical=*/true);
+  EXPECT_THAT(appended, FailsWith(kFull));
+  EXPECT_GT(written.size(), 20);  // Of the 37 that would fit with nothing to spare.
+
+  Session resumed = resume();
+  expect_whole(resumed);
+  must(resumed.truncate(2));
+  written.resize(2);
+  EXPECT_TRUE(eventually([&] { return try_append(resumed, kMiB).ok(); }));
+  expect_whole(resume());
+}
+
+TEST_F(BadInput, TooFewRacksRefuseANewSessionAndSayWhy) {
+  Session session = start({.racks = 9});
+  append_mixed(session, 3);
+  cluster->inflict(Fault::kKill, {"rack-00"});
+  const auto refused = cluster->connect(5s).create("new");
+  ASSERT_THAT(refused, FailsWith(kUnavailable));
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("racks"));
+  expect_whole(resume());
+
+  cluster->revive({"rack-00"});
+  must(cluster->connect().create("new"));
+}
+
+}  // namespace
+}  // namespace shardkeep::rig

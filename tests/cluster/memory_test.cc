@@ -1,0 +1,120 @@
+#include <fmt/core.h>
+
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "tests/cluster/fixture.h"
+#include "tests/cluster/writer.h"
+
+namespace shardkeep::rig {
+namespace {
+
+class Memory : public ClusterTest {
+ protected:
+  wire::MemoryUse use() {
+    cli::ClusterSurvey survey;
+    EXPECT_TRUE(eventually([&] {
+      survey = cluster->survey();
+      return survey.nodes_up == std::ssize(cluster->nodes());
+    }));
+    return survey.memory;
+  }
+  // A hedged write may leave a fragment or two more than its class needs, at first.
+  void expect_fragments_fall_to(uint64_t count) {
+    EXPECT_TRUE(eventually([&] { return use().fragments() <= count; }))
+        << use().fragments() << " fragments instead of " << count;
+  }
+  void expect_all_comes_back(uint64_t empty_bytes) {
+    EXPECT_TRUE(eventually([&] { return cli::used_bytes(use()) <= empty_bytes; }))
+        << use().DebugString();
+  }
+  uint64_t start_empty() {
+    cluster.emplace();
+    return cli::used_bytes(use());
+  }
+};
+
+constexpr int kBulkFragments = 10;
+constexpr int kCriticalFragments = 12;
+
+TEST_F(Memory, HoldsBlocksOfAnySizeWithLittleWaste) {
+  Session session = start();
+  size_t bytes = 0;
+  for (size_t size = 5000; size <= kMaxBlockBytes; size = size * 3 / 2 + 1) {
+    append(session, size);
+    bytes += size;
+  }
+  EXPECT_TRUE(eventually([&] { return cli::used_bytes(use()) < 1.02 * 1.25 * bytes; }))
+      << bytes << " bytes take " << use().DebugString();
+}
+
+TEST_F(Memory, ComesBackAfterOverwrites) {
+  Session session = start();
+  for (int i = 0; i < 4; ++i) append(session, kMiB);
+  for (int i = 0; i < 600; ++i) overwrite(session, i % 4);  // More than the cluster holds.
+  expect_fragments_fall_to(4 * kBulkFragments);
+  expect_whole(resume());
+}
+
+TEST_F(Memory, ComesBackAfterATruncation) {
+  Session session = start();
+  for (int i = 0; i < 20; ++i) append(session, kMiB);
+  must(session.truncate(3));
+  written.resize(3);
+  EXPECT_TRUE(eventually([&] { return use().fragment_bytes() < 1.02 * 1.25 * 3 * kMiB; }))
+      << use().DebugString();
+  expect_whole(resume());
+}
+
+TEST_F(Memory, ComesBackAfterADeletionAlsoOnANodeThatMissedIt) {
+  const uint64_t empty_bytes = start_empty();
+  Session session = must(cluster->connect().create("s"));
+  append_mixed(session, 12);
+  const Names absent = cluster->first_racks("s", 1);
+  cluster->inflict(Fault::kKill, absent);
+  must(cluster->connect().remove("s"));
+  cluster->revive(absent);
+  expect_all_comes_back(empty_bytes);
+}
+
+using LongMemory = Memory;
+
+TEST_F(LongMemory, StaysNearThatOfAFreshCopyThrough200000Overwrites) {
+  constexpr uint32_t kBlocks = 4096;
+  constexpr size_t kBlockBytes = 64 * kKiB;
+  constexpr uint64_t kOverwrites = 200'000;
+  constexpr size_t kPipelineDepth = 64;
+
+  Session session = start({.memory_mib = 64});
+  for (uint32_t i = 0; i < kBlocks; ++i) append(session, kBlockBytes);
+  expect_fragments_fall_to(kBlocks * kBulkFragments);
+  const uint64_t fresh_bytes = cli::used_bytes(use());
+
+  Random random(2);
+  std::deque<std::future<Status>> writes;
+  for (uint64_t i = 0; i < kOverwrites || !writes.empty(); ++i) {
+    if (i < kOverwrites) {
+      const auto index = static_cast<uint32_t>(random.below(kBlocks));
+      written[index].seed = kBlocks + 1 + i;
+      const auto data = std::make_shared<Content>(content(written[index].seed, kBlockBytes));
+      const auto done = std::make_shared<std::promise<Status>>();
+      writes.push_back(done->get_future());
+      session.write_async(index, *data, {},
+                          [data, done](Status status) { done->set_value(status); });
+    }
+    if (i < kPipelineDepth) continue;
+    must(writes.front().get());
+    writes.pop_front();
+  }
+
+  EXPECT_TRUE(eventually([&] { return cli::used_bytes(use()) <= 1.1 * fresh_bytes; }));
+  const size_t manifest_bytes = cluster->manifest("s").ByteSizeLong();
+  EXPECT_LT(manifest_bytes, 16'000);
+  fmt::print("memory: {:.3f} times a fresh copy's; manifest: {} bytes\n",
+             1.0 * cli::used_bytes(use()) / fresh_bytes, manifest_bytes);
+  expect_whole(resume());
+}
+
+}  // namespace
+}  // namespace shardkeep::rig

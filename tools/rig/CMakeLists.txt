@@ -1,0 +1,5 @@
+add_library(rig STATIC cluster.cc)
+target_include_directories(rig PUBLIC ${PROJECT_SOURCE_DIR})
+target_compile_definitions(rig PRIVATE SHARDKEEP_PROGRAM="$<TARGET_FILE:shardkeep-program>")
+target_link_libraries(rig PUBLIC sk_cli)
+add_dependencies(rig shardkeep-program)

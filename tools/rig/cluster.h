@@ -1,0 +1,78 @@
+// A real cluster from `shardkeep up`, to be broken on purpose: for the tests and the demo. It goes
+// when this object or its process does. Whatever goes wrong with the rig itself is thrown.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <stdexcept>
+
+#include "cli/local_cluster.h"
+#include "cli/survey.h"
+#include "shardkeep/client.h"
+
+namespace shardkeep::rig {
+
+template <typename T>
+T must(Result<T> result, const char* file = __builtin_FILE(), int line = __builtin_LINE()) {
+  if (result) return *std::move(result);
+  throw std::runtime_error(std::string(file) + ":" + std::to_string(line) + ": " +
+                           std::string(name_of(result.error().code)) + ": " +
+                           result.error().message);
+}
+
+// Asks again and again, and says whether it became true in time.
+bool eventually(const std::function<bool()>& holds, Duration patience = 90s);
+
+enum class Fault : uint8_t {
+  kKill,      // SIGKILL. The arena stays.
+  kFreeze,    // SIGSTOP. Connections stay open, and are silent.
+  kPowerOff,  // SIGKILL, and the arena is gone.
+  kStop,      // SIGTERM.
+};
+
+struct Shape {
+  int racks = 16;
+  int nodes_per_rack = 1;
+  int memory_mib = 32;
+  int tolerance = 3;
+  int etcd_members = 1;
+};
+
+using Names = std::vector<std::string>;
+
+class Cluster {
+ public:
+  explicit Cluster(const Shape& shape = {});
+  Cluster(const Cluster&) = delete;
+  Cluster& operator=(const Cluster&) = delete;
+  ~Cluster();
+
+  std::string seeds() const;
+  const std::vector<cli::LocalProcess>& nodes() const { return record_.nodes; }
+  Client connect(std::chrono::milliseconds timeout = 60s) const;  // With no connection yet.
+
+  // The names are of racks, nodes or members of etcd. All of them fail in the same instant.
+  void inflict(Fault fault, const Names& names);
+  // Thaws them or starts them again, and waits until the nodes among them serve.
+  void revive(const Names& names);
+
+  cli::ClusterSurvey survey();
+  wire::Manifest manifest(const std::string& session);
+  // The racks of the first slots of the session's open extent: data first, so these hurt most.
+  Names first_racks(const std::string& session, int count);
+
+  // The end of the log of each process that has died without being told to.
+  std::string casualties() const;
+
+ private:
+  std::vector<cli::LocalProcess*> find(const Names& names);
+  void shut_down();
+
+  std::filesystem::path dir_;
+  pid_t keeper_ = 0;  // The `shardkeep up`.
+  cli::LocalCluster record_;
+  std::set<std::string> ended_;
+  EventLoop loop_;
+};
+
+}  // namespace shardkeep::rig
