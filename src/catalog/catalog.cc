@@ -203,7 +203,7 @@ Pending Catalog::get(std::vector<std::string> keys, Consistency consistency,
 
 Pending Catalog::scan(const Scan& scan, Consistency consistency, Callback<Page> done) {
   KvTxn txn = reading(consistency);
-  const std::string end = end_of(scan.prefix);
+  const std::string end = scan.before.empty() ? end_of(scan.prefix) : scan.before;
   const std::string first = std::clamp(scan.after + '\0', scan.prefix, end);
   txn.reads.push_back({first, end, scan.limit, scan.keys_only});
   return run(std::move(txn), Urgency::kBackground, [done](const Result<KvReply>& reply) {

@@ -52,6 +52,8 @@ class Catalog {
     std::string after;  // A whole key, or empty.
     uint32_t limit = 0;
     bool keys_only = false;
+    // A whole key, or empty. etcd walks the whole range, whatever the limit.
+    std::string before = {};
   };
   struct Change {
     std::optional<std::string> value;  // None deletes the key.

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kSecondWave = 3;
 constexpr Duration kFirstScout = 20ms;
 constexpr Duration kScoutPeriod = 50ms;
+// Scouts rest this many times as long as a read takes, or they would keep a busy etcd busy.
+constexpr int kScoutRest = 24;
 constexpr Duration kResendPeriod = 1s;
 constexpr int kMaxMovesPerResend = 2;
 
@@ -31,7 +33,7 @@ class KvClient::LocalRead : public Operation {
       : client_(client), txn_(std::move(txn)), next_(first), done_(std::move(done)) {
     deadline_ = clock().after(kDeadline, [this] { end(no_answer("")); });
     ask(1);
-    const Duration patience = 2ms + 2 * std::min<Duration>(client_.usual_read_time_, 100ms);
+    const Duration patience = client_.patience();
     hedge_ = clock().after(patience, [this, patience] {
       client_.runtime_.counters.add("catalog.read_hedged");
       ask(kSecondWave);
@@ -58,7 +60,7 @@ class KvClient::LocalRead : public Operation {
       client_.favourite_ = member;
       client_.term_ = std::max(client_.term_, reply->term);
       Duration& usual = client_.usual_read_time_;
-      usual = std::min(took, usual + (took - usual) / 4);  // Quick to fall, slow to rise.
+      usual = std::min(took, (usual + took) / 2);
     }
     end(std::move(reply));
   }
@@ -123,9 +125,8 @@ class KvClient::LeaderCall : public Operation {
   }
 
   void start() {
-    started_ = clock().now();
     send(client_.favourite_);
-    scout_after(kFirstScout);
+    scout_after(kFirstScout + kScoutRest * client_.usual_read_time_ / 4);
   }
 
   void send(size_t member) {
@@ -134,7 +135,7 @@ class KvClient::LeaderCall : public Operation {
     calls_[member] = client_.members_[member]->txn(
         txn_, [this, member](Result<KvReply> reply) { on_reply(member, std::move(reply)); });
     // A member that is cut off from the rest still answers scouts.
-    move_on_after(kResendPeriod);
+    move_on_after(kResendPeriod + 4 * client_.usual_read_time_);
   }
 
   void move_on_after(Duration delay) {
@@ -162,7 +163,7 @@ class KvClient::LeaderCall : public Operation {
       ++moves_;
       send(quickest);
     }
-    scout_after(std::max(kScoutPeriod, (clock().now() - started_) / 16));
+    scout_after(std::max(kScoutPeriod, kScoutRest * client_.usual_read_time_));
   }
 
   void on_reply(size_t member, Result<KvReply> reply) {
@@ -189,7 +190,6 @@ class KvClient::LeaderCall : public Operation {
   Ticket ticket_;
   Callback<KvReply> done_;
   bool has_turn_ = false;
-  Time started_;
   size_t member_ = 0;  // That got the latest copy.
   uint64_t sent_in_term_ = 0;
   int moves_ = 0;
@@ -223,6 +223,8 @@ Pending KvClient::txn(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
 Pending KvClient::compact(Revision before, Callback<Ok> done) {
   return members_[favourite_]->compact(before, std::move(done));
 }
+
+Duration KvClient::patience() const { return std::min<Duration>(2ms + 3 * usual_read_time_, 1s); }
 
 void KvClient::admit_writes() {
   while (!waiting_.empty() && writing_ < kMaxWritesInFlight) {

@@ -34,6 +34,7 @@ class KvClient {
   using Ticket = std::pair<Urgency, uint64_t>;
 
   size_t after(size_t member) const { return (member + 1) % members_.size(); }
+  Duration patience() const;
   void admit_writes();
 
   Runtime runtime_;

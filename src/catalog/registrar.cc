@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <limits>
+
 #include "base/hash.h"
 
 namespace shardkeep {
@@ -21,7 +23,8 @@ Registrar::Registrar(Runtime runtime, Catalog& catalog, const Roster& roster,
       catalog_(catalog),
       roster_(roster),
       self_(self),
-      listener_(std::move(listener)) {
+      listener_(std::move(listener)),
+      next_page_(runtime.random.next()) {
   sign_in();
 }
 
@@ -34,28 +37,29 @@ void Registrar::sign_in() {
       // Someone of the same name may have signed in over us already.
       const bool ours = outcome->item.value == self_.SerializeAsString();
       listener_.registered(outcome->item.changed_at - (ours ? 0 : 1));
-      return count(Consistency::kLinearizable);
+      return expected_ ? read_settings(Consistency::kLinearizable)
+                       : count(Consistency::kLinearizable);
     }
     if (!reading_) count(Consistency::kAnyCopy);
-    signing_in_ = runtime_.clock.after(runtime_.random.around(1s), [this] { sign_in(); });
+    signing_in_ = runtime_.clock.after(runtime_.random.around(back_off()), [this] { sign_in(); });
   };
   signing_in_ = catalog_.update(key_at(hash_of(self_.name())) + self_.name(), edit,
                                 Urgency::kForeground, on_outcome);
 }
 
+// The one read whose cost to etcd grows with the fleet.
 void Registrar::count(Consistency consistency) {
   const Catalog::Scan scan{.prefix = kPrefix, .limit = 1, .keys_only = true};
   reading_ = catalog_.scan(scan, consistency, [this, consistency](const auto& page) {
-    if (!page) return read_again_later();
-    if (!expected_) expected_ = page->count;
-    after_ = page->count > kPageSize ? key_at(runtime_.random.next()) : "";
+    if (!page) return read_again_after(back_off());
+    expected_ = page->count;
     read_settings(consistency);
   });
 }
 
 void Registrar::read_settings(Consistency consistency) {
   reading_ = catalog_.get({std::string(kSettingsKey)}, consistency, [=, this](const auto& items) {
-    if (!items) return read_again_later();
+    if (!items) return read_again_after(back_off());
     const Catalog::Item& item = items->front();
     wire::ClusterSettings settings;
     if (item.value && settings.ParseFromString(*item.value)) {
@@ -65,30 +69,41 @@ void Registrar::read_settings(Consistency consistency) {
   });
 }
 
+// A page is the share of the hashes that holds about kPageSize members.
 void Registrar::read_page(Consistency consistency) {
-  const Catalog::Scan scan{.prefix = kPrefix, .after = after_, .limit = kPageSize};
-  reading_ = catalog_.scan(scan, consistency, [this, consistency](const auto& page) {
-    if (!page) return read_again_later();
-    for (const Catalog::Item& item : page->items) {
+  const uint64_t pages = 1 + members() / kPageSize;
+  const uint64_t page = next_page_++ % pages;
+  const uint64_t span = std::numeric_limits<uint64_t>::max() / pages;
+  const Catalog::Scan scan{.prefix = kPrefix,
+                           .after = key_at(page * span),
+                           .limit = 4 * kPageSize,
+                           .before = page + 1 < pages ? key_at((page + 1) * span) : ""};
+  reading_ = catalog_.scan(scan, consistency, [this](const auto& read) {
+    if (!read) return read_again_after(back_off());
+    for (const Catalog::Item& item : read->items) {
       wire::Rumour rumour;
       rumour.set_registered_at(item.changed_at);
       if (rumour.mutable_member()->ParseFromString(*item.value)) listener_.member(rumour);
     }
-    const bool fell_short = !after_.empty() && page->items.size() < kPageSize;
-    after_ = page->count > page->items.size() ? page->items.back().key : "";
-    fell_short ? read_page(consistency) : read_again_later();
+    // The larger the fleet, the longer each node waits: together they read at most 500 pages a
+    // second while they start, and 40 once they have caught up.
+    const auto count = static_cast<int64_t>(members());
+    read_again_after(caught_up() ? 5s + 25ms * count : 250ms + 2ms * count);
   });
 }
 
-// The larger the fleet, the longer each node waits: once it has settled, etcd serves about 40 pages
-// a second at most.
-void Registrar::read_again_later() {
-  const auto members =
-      static_cast<int64_t>(std::max(roster_.by_name().size(), expected_.value_or(0)));
-  const Duration mean = caught_up() ? 5s + 25ms * members : 250ms + 1ms * members;
+void Registrar::read_again_after(Duration mean) {
   reading_ = runtime_.clock.after(runtime_.random.around(mean), [this] {
     expected_ ? read_settings(Consistency::kAnyCopy) : count(Consistency::kAnyCopy);
   });
+}
+
+uint64_t Registrar::members() const {
+  return std::max<uint64_t>(roster_.by_name().size(), expected_.value_or(0));
+}
+
+Duration Registrar::back_off() {
+  return std::exchange(backoff_, std::min<Duration>(2 * backoff_, 8s));
 }
 
 }  // namespace shardkeep

@@ -26,7 +26,9 @@ class Registrar {
   void count(Consistency consistency);
   void read_settings(Consistency consistency);
   void read_page(Consistency consistency);
-  void read_again_later();
+  void read_again_after(Duration mean);
+  uint64_t members() const;
+  Duration back_off();
 
   Runtime runtime_;
   Catalog& catalog_;
@@ -34,7 +36,8 @@ class Registrar {
   wire::Member self_;
   Listener listener_;
   std::optional<uint64_t> expected_;
-  std::string after_;
+  uint64_t next_page_;
+  Duration backoff_ = 1s;
   Pending signing_in_;
   Pending reading_;
 };

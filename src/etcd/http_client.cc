@@ -18,7 +18,7 @@ using boost::system::error_code;
 
 constexpr uint64_t kMaxBodyBytes = 128 * kMiB;
 // The loser of a race is given this long to finish, so that its connection stays warm.
-constexpr Duration kDrainTime = 250ms;
+constexpr Duration kDrainTime = 2s;
 
 }  // namespace
 

@@ -61,7 +61,10 @@ class Share {
         clock.after(start - clock.now(), [&] { std::ranges::for_each(nodes_, begin); });
     const Pending last = clock.after(start + kPhase - 1s - clock.now(), [&] { loop_.stop(); });
     loop_.run();
-    if (times_.size() < nodes_.size()) return false;
+    if (times_.size() < nodes_.size()) {
+      fmt::print("{}: only {} got through\n", name, times_.size());
+      return false;
+    }
     fmt::print("{}: median {} ms, slowest {} ms\n", name, times_[times_.size() / 2] / 1ms,
                times_.back() / 1ms);
     return true;
