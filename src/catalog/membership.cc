@@ -44,6 +44,7 @@ class Membership::Parts : public Follower::Node {
     wire::Gossip gossip;
     gossip.set_cluster(raw(catalog_.stamp().cluster));
     gossip.set_settings_revision(settings_revision_);
+    gossip.set_digest(roster_.digest());
     *gossip.mutable_sender() = own_;
     return gossip;
   }
@@ -82,6 +83,7 @@ class Membership::Parts : public Follower::Node {
     const uint64_t number = ++requests_;
     Waiting& waiting = waiting_[number];
     waiting.sequence = gossip.cursor().process() == process_ ? gossip.cursor().sequence() : 0;
+    if (gossip.digest() == roster_.digest()) waiting.sequence = roster_.sequence();
     waiting.settings_revision = gossip.settings_revision();
     waiting.respond = std::move(respond);
     waiting.timer = runtime_.clock.after(has_news_for(waiting) ? kGatherNews : kHeartbeat,
@@ -137,6 +139,7 @@ class Membership::Parts : public Follower::Node {
       *news.mutable_settings() = settings_;
       news.set_settings_revision(settings_revision_);
     }
+    runtime_.counters.add("membership.rumours_sent", news.rumours_size());
     waiting.respond(reply, {});
   }
 

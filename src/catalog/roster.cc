@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "base/hash.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {
@@ -13,6 +14,12 @@ bool fits(const std::string& label) { return !label.empty() && label.size() <= k
 auto rank_of(const wire::Rumour& r) {
   return std::tuple(r.registered_at(), r.epoch(), r.accused(), r.member().incarnation(),
                     std::string_view(r.member().address()));
+}
+
+uint64_t digest_of(const wire::Rumour& r) {
+  if (r.registered_at() == 0) return 0;
+  const uint64_t life = mix(mix(r.member().node(), r.member().incarnation()), r.registered_at());
+  return mix(life, 2 * r.epoch() + (r.accused() ? 1 : 0));
 }
 
 bool is_same_life(const wire::Rumour& a, const wire::Rumour& b) {
@@ -40,6 +47,7 @@ bool Roster::merge(const wire::Rumour& rumour) {
   KnownMember& peer = peers_[rumour.member().name()];
   if (!supersedes(rumour, peer.rumour)) return false;
 
+  digest_ ^= digest_of(peer.rumour) ^ digest_of(rumour);
   by_sequence_.erase(peer.sequence);
   peer.sequence = ++sequence_;
   by_sequence_.emplace_hint(by_sequence_.end(), peer.sequence, &peer);

@@ -43,6 +43,7 @@ class Roster {
   const std::map<std::string, KnownMember>& by_name() const { return peers_; }  // The replaced too.
 
   uint64_t sequence() const { return sequence_; }
+  uint64_t digest() const { return digest_; }                    // Equal in copies that agree.
   uint64_t members_version() const { return members_version_; }  // Ignores up and down.
 
   // Adds what changed after `sequence`, oldest first, and returns the sequence that it got to.
@@ -62,6 +63,7 @@ class Roster {
   std::map<uint64_t, const KnownMember*> by_sequence_;
   std::unordered_map<const KnownMember*, Pending> verdicts_;
   uint64_t sequence_ = 0;
+  uint64_t digest_ = 0;
   uint64_t members_version_ = 0;
 };
 

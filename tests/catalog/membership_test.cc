@@ -25,6 +25,8 @@ struct MembershipTest : ClusterTest {
     RecordProperty("settled_ms", static_cast<int>(world.now() / 1ms));
     world.run_for(5s);
     EXPECT_EQ(world.count("membership.accused"), 0);
+    RecordProperty("rumours_per_node",
+                   std::to_string(world.count("membership.rumours_sent") / nodes.size()));
 
     const int dead = 3 * per_rack;
     const int alive = racks * per_rack - dead;
