@@ -83,9 +83,8 @@ void Owner::read(uint32_t index, Reason reason, Done done) {
 }
 
 void Owner::close() {
-  const CallId call = context_.history.call("close", {{"handle", handle_.id}});
+  context_.history.call("close", {{"handle", handle_.id}});
   handle_.session.close();
-  context_.history.answer(call, Clock::now(), {});
 }
 
 uint32_t Owner::settled_blocks() const {

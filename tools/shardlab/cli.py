@@ -35,7 +35,7 @@ def main() -> int:
         signal.signal(number, _interrupt)
     try:
         return arguments.command(arguments) or 0
-    except LabError as error:
+    except (LabError, checker.BadHistory) as error:
         print(f"lab: {error}", file=sys.stderr)
         return FAILED
     except KeyboardInterrupt:
@@ -92,6 +92,8 @@ def _workload_options(add):
 
 def _run_options(add):
     add("--quick", action="store_true", help="neither await repair nor read everything back")
+    help = "with a repair that makes no progress (default: 75s, more than its longest grace)"
+    add("--patience", metavar="TIME", default="75s", help=help)
     add("--keep", metavar="DIR", help="leave the records and logs there")
     add("--build", metavar="DIR", help="use the programs there as they are")
     help = "passed to every node, as in --node-flag='--log-level debug'"
@@ -139,7 +141,7 @@ def _run_and_report(scenario, arguments, overrides):
         print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
         run_dir.create().note("run", **scenario.facts(), quick=arguments.quick, overrides=overrides)
         node_flags = tuple(word for flag in arguments.node_flag for word in shlex.split(flag))
-        options = Options(node_flags, arguments.quick)
+        options = Options(node_flags, arguments.quick, seconds(arguments.patience))
         run_workload(scenario, programs, run_dir, options)
         return _publish(scenario, run_dir, arguments.json)
 

@@ -197,7 +197,7 @@ def _replace_rules(table, hook, rules):
     if rules:
         script += [
             f"add table {table}",
-            f"add chain {table} all {{ type filter {hook} priority 0; }}",
+            f"add chain {table} drops {{ type filter {hook} priority 0; }}",
         ]
-        script += [f"add rule {table} all {rule}" for rule in rules]
+        script += [f"add rule {table} drops {rule}" for rule in rules]
     run_tool("nft", "-f", "-", script="\n".join(script) + "\n")

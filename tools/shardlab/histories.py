@@ -66,7 +66,7 @@ def _read(path):
             first_counters = last_counters if first_counters is None else first_counters
         elif "host" in line:
             history.host = line["host"]
-    history.calls = list(by_id.values())
+    history.calls = [call for call in by_id.values() if call.kind != "close"]  # It has no answer.
     history.counters.update(last_counters)
     history.counters.subtract(first_counters or {})
     return history

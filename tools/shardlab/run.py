@@ -25,9 +25,6 @@ _CALM_S = 1  # Between the preload and the timed part.
 _LEAD_S = 0.3  # A step's targets are drawn this long ahead of it.
 _STANDBY_HORIZON_S = 120
 _DRAIN_S = 120
-_REPAIR_PATIENCE_S = (
-    75  # Without progress. Longer than the grace that repair gives a flapping rack.
-)
 _REPAIR_LIMIT_S = 900
 _READ_BACK_LIMIT_S = 900
 _PROGRESS_GAP_S = 10
@@ -35,8 +32,9 @@ _PROGRESS_GAP_S = 10
 
 @dataclass(frozen=True)
 class Options:
-    node_flags: tuple[str, ...] = ()
-    quick: bool = False
+    node_flags: tuple[str, ...]
+    quick: bool
+    patience_s: float  # How long to await a repair that makes no progress.
 
 
 def run_workload(scenario, programs, run_dir, options):
@@ -179,7 +177,7 @@ class _Run:
             quiet_s = time.monotonic() - self._monitor.repair_seen_s
             if degraded:
                 self._say(f"awaiting repair: {degraded} blocks are degraded")
-                return min(quiet_s, time.monotonic() - began_s) > _REPAIR_PATIENCE_S
+                return min(quiet_s, time.monotonic() - began_s) > self._options.patience_s
             return quiet_s > 1
 
         wait_until(is_over, _REPAIR_LIMIT_S, gap_s=2)
