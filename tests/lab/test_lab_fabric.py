@@ -1,0 +1,92 @@
+"""What the network's faults do to packets. Each check runs in a child, which it takes elsewhere."""
+
+import contextlib
+import multiprocessing
+import os
+import socket
+
+import pytest
+from drafts import scenario
+from shardlab.fabric import Fabric
+from shardlab.linkcheck import transfer_s
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+
+
+def in_a_fabric(check):
+    def build_and_check():
+        cluster = {"racks": 2, "link": "80Mbit", "rack_uplink": "120Mbit"}
+        drawn = scenario(cluster=cluster)
+        fabric = Fabric(drawn.layout, drawn.workload.cluster)
+        fabric.shape()
+        check(fabric, *drawn.layout.hosts)
+
+    def test():
+        child = multiprocessing.get_context("fork").Process(target=build_and_check)
+        child.start()
+        child.join()
+        assert child.exitcode == 0
+
+    return test
+
+
+def arrivals(fabric, sender, receiver, datagrams=1):
+    with fabric.inside(receiver):
+        inbox = socket.socket(type=socket.SOCK_DGRAM)
+    with inbox, fabric.inside(sender), socket.socket(type=socket.SOCK_DGRAM) as outbox:
+        inbox.bind((fabric.ip(receiver), 0))
+        inbox.settimeout(0.5)
+        for _ in range(datagrams):
+            outbox.sendto(b"x", inbox.getsockname())
+        arrived = 0
+        with contextlib.suppress(TimeoutError):
+            while arrived < datagrams:
+                arrived += len(inbox.recv(1))
+        return arrived
+
+
+@in_a_fabric
+def test_links_and_uplinks_carry_no_more_than_their_rate_each_way(fabric, a, b, c, d):
+    size = 2_000_000
+    assert transfer_s(fabric, [(b, a), (c, a)], size) > 2 * size / 10e6
+    assert transfer_s(fabric, [(a, b), (a, c)], size) > 2 * size / 10e6
+    assert transfer_s(fabric, [(a, c), (b, d)], size) > 2 * size / 15e6
+    fabric.slow_down(a, rate=1e6)
+    assert transfer_s(fabric, [(b, a)], size // 10) > size / 10 / 1e6
+
+
+@in_a_fabric
+def test_a_cut_drops_only_what_it_names_until_it_heals(fabric, a, b, c, _):
+    fabric.set_cuts([([a], [c])])
+    assert [arrivals(fabric, *pair) for pair in ((a, c), (c, a), (a, b))] == [0, 1, 1]
+    fabric.set_cuts([])
+    assert arrivals(fabric, a, c) == 1
+
+
+@in_a_fabric
+def test_a_lossy_link_loses_packets_both_ways_until_it_is_restored(fabric, a, _, c, __):
+    fabric.slow_down(a, loss=0.5)
+    assert 20 < arrivals(fabric, a, c, 100) < 80 and 20 < arrivals(fabric, c, a, 100) < 80
+    fabric.slow_down(a)
+    assert arrivals(fabric, a, c, 100) == 100
+
+
+@in_a_fabric
+def test_a_host_without_power_says_nothing_and_has_forgotten_all_when_back(fabric, a, _, c, __):
+    with fabric.inside(a):
+        listener = socket.create_server((fabric.ip(a), 9))
+    with fabric.inside(c):
+        near = socket.create_connection((fabric.ip(a), 9), timeout=1)
+    far, _ = listener.accept()
+    fabric.unplug([a])
+    far.close()
+    listener.close()
+    with fabric.inside(c), pytest.raises(TimeoutError):
+        socket.create_connection((fabric.ip(a), 9), timeout=4)  # Longer than ARP would try.
+    fabric.reboot(a)
+    with pytest.raises(TimeoutError):
+        near.recv(1)
+    near.settimeout(30)
+    with pytest.raises(ConnectionResetError):
+        near.send(b"x")
+        near.recv(1)
