@@ -16,8 +16,8 @@ writing the reader.
 **Chosen: 3.** There is one kind of round instead of two, and concurrent reads and writes share it
 (`session/coalescer.h`). Fragments are fetched meanwhile, so it adds no latency unless the version changes.
 
-**Also decided here: which failures are definite.** A first draft copied the payload of a write that timed
-out and kept pushing it, which makes every timeout *in doubt*. But nobody except the owner can put a record
+**Also decided here: which failures are definite.** The first idea was to copy the payload of a write that timed
+out and keep pushing it, which makes every timeout *in doubt*. But nobody except the owner can put a record
 into a mark. Until it has, the record can be withdrawn and the caller told that nothing happened; the owner
 takes a new ballot so that the number is not reused. No payload is ever copied, and *in doubt* is left for
 the one round trip in which it is true.
