@@ -49,8 +49,9 @@ def test_a_truncated_block_that_comes_back_is_caught(run):
     assert run.broken() == ["latest"]
 
 
-def test_a_block_that_is_said_not_to_exist_is_caught(run):
-    run.read(run.create(1), 0, error="invalid")
+@pytest.mark.parametrize("error", ["not_found", "invalid"])
+def test_a_block_that_is_said_not_to_exist_is_caught(run, error):
+    run.read(run.create(1), 0, error=error)
     assert run.broken() == ["order"]
 
 

@@ -205,7 +205,10 @@ class Log:
                 self._put(version, in_window=index < first or index >= longest - last)
         if entry.kind == "append":
             self._unless_pinned(longest - last - 1, first, entry)
-        elif index in self._live and (entry.kind == "demote" or not self.happened(entry)):
+        elif index in self._live and entry.kind == "demote":
+            self._live[index].pinned = False
+            self._unless_pinned(index, 0, entry)
+        elif index in self._live and not self.happened(entry):
             self._live[index].pinned = False
             if index < longest - last:
                 self._unless_pinned(index, first, entry)

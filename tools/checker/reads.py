@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator
 
-from .history import WRITES, Call, Violation, before
+from .history import WRITES, Call, Violation, before, between
 from .log import Log
+
+NO_SUCH_BLOCK = ("not_found", "invalid")
 
 
 def check_reads(log: Log) -> Iterator[Violation]:
@@ -45,19 +47,17 @@ def check_sizes(log: Log) -> Iterator[Violation]:
             if not least <= call.blocks <= most:
                 message = f"{call} found {call.blocks} blocks, not {least} to {most}"
                 yield Violation("order", log.session, message)
-        elif call.kind == "read" and call.error == "invalid" and call.handle not in closed:
+        elif call.kind == "read" and call.error in NO_SUCH_BLOCK and call.handle not in closed:
             is_there = call.index < log.lengths_during(call)[0]
             if is_there and not _is_replaced(call, log):
                 yield Violation("order", log.session, f"{call} was told there is no such block")
 
 
 def _is_replaced(call: Call, log: Log) -> bool:
-    """A deposed owner may refuse an index from its own old table: that hands out nothing."""
-    return call.handle.kind != "open" and any(
-        other.kind == "resume"
-        and other is not call.handle
-        and not before(other, call.handle)
-        and not before(call, other)
+    """A handle that is done may refuse an index for any reason: that hands out nothing."""
+    causes = ("delete",) if call.handle.kind == "open" else ("delete", "resume")
+    return any(
+        other.kind in causes and other is not call.handle and between(call.handle, other, call)
         for other in log.calls
     )
 

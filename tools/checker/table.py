@@ -35,11 +35,12 @@ def blocks_of(manifest: dict, open_mark: dict, listings: dict) -> tuple[list[dic
             header = headers.get((extent["id"], number, ballot))
             if header is None:
                 gaps.append(extent["id"])
-            elif "block" in header:
+                continue
+            if "demotes" in header:
+                tiers[header["demotes"]] = "BULK"
+            if "block" in header:
                 latest[header["block"]["index"]] = extent["id"], number, ballot
                 tiers[header["block"]["index"]] = header["block"]["tier"]
-            elif tiers.get(header.get("demotes")) == "PINNED":
-                tiers[header["demotes"]] = "WINDOW"
 
     length = open_mark["blocks"]
     blocks = []

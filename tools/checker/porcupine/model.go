@@ -46,7 +46,7 @@ func (s session) step(c *call) (bool, session) {
 	case c.Kind == "create":
 		return !s.exists, session{exists: true, owner: c.Handle}
 	case c.Kind == "delete":
-		return s.exists, session{}
+		return true, session{} // Of two that race, both are told that the session is gone.
 	case c.Kind == "resume":
 		s.owner, s.lastWrite = c.Handle, 0
 	}
