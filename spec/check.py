@@ -45,9 +45,9 @@ def judge(search: Search, output: str) -> tuple[bool, str]:
         # Spin reports an index out of range as an assertion too, and that would be the model's bug.
         found = bool(violated) and "invalid array index" not in output
         return found, "caught" if found else "NOT CAUGHT"
-    if "errors: 0" not in output:
+    if violated:
         return False, "VIOLATED"
-    if re.search("Search not completed|search depth too small|out of memory", output):
+    if "errors: 0" not in output or re.search("not completed|too small|out of memory", output):
         return False, "INCOMPLETE"
     return True, "holds"
 

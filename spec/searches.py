@@ -57,6 +57,17 @@ DROP = session("an empty extent is dropped", owner(1, (1,)), owner(2), STEWARD, 
 RESTART = session("a node restarts", owner(1, (1,), 1), owner(2, (2,)), EXTENTS=1, RESTARTS=1)
 EVEN = session("an even number of slots", owner(1, (1,)), owner(2, (2,)), STEWARD, W=4)
 
+
+def freeing(name: str, *cast: str, **bounds: int) -> Search:
+    return Search(name, "freeing.pml", {"CAST": "; ".join(f"run {p}()" for p in cast), **bounds})
+
+
+TRIM = freeing("stewards trim while a holder fails", "Trim", "Trim", "Inspect", "Fail")
+TRIM_MOVE = freeing("a slot moves while another is trimmed", "Trim", "Replace", "Inspect", "Fail")
+MOVES = freeing("a move is given up and begun again", "Replace", "Replace", "Abandon", "Collect")
+COLLECT = freeing("a node collects during a move", "Trim", "Replace", "Collect")
+TOKEN = Search("a node stops cleanly and is rolled back", "stop_token.pml", {"STARTS": 4})
+
 QUICK = [
     ROLL,
     STEWARDED,
@@ -71,6 +82,11 @@ QUICK = [
     DROP,
     RESTART,
     EVEN,
+    TRIM,
+    TRIM_MOVE,
+    MOVES,
+    COLLECT,
+    TOKEN,
 ]
 
 PLANTED = [
@@ -92,17 +108,28 @@ PLANTED = [
     READER_ROLL.planted("BUG_READER_TRUSTS_CLOSED", "a read-only handle trusts a closed mark"),
     DELETE.planted("BUG_DELETE_WITHOUT_CLOSING", "a session is deleted without closing"),
     DELETE.planted("BUG_DELETE_IGNORES_ROLL", "a deletion ignores a roll since it closed"),
+    TRIM.planted("BUG_TRIM_LISTS_AT_ONCE", "a trim lists its own slot after the lower ones"),
+    TRIM.planted("BUG_TRIM_IGNORES_LISTINGS", "a trim lands after another steward's listing"),
+    TRIM_MOVE.planted("BUG_TRIM_COUNTS_HIGHER_SLOTS", "a trim counts higher slots"),
+    TRIM_MOVE.planted("BUG_TRIM_ON_STALE_MANIFEST", "a trim counts a retired holder"),
+    TRIM_MOVE.planted("BUG_COPY_SKIPPED_FOR_HIGHER_SLOTS", "a move counts higher slots"),
+    COLLECT.planted("BUG_COPY_BEFORE_NAMING", "a fragment is rebuilt before it is named"),
+    COLLECT.planted("BUG_PROOF_OUTLIVES_ADOPTION", "an old proof frees a slot that has come since"),
+    MOVES.planted("BUG_RETIRE_COMPARES_NODE_ONLY", "the second swap checks only who is incoming"),
+    TOKEN.planted("BUG_ARENA_TOKEN_SUFFICES", "the token in the arena suffices"),
+    TOKEN.planted("BUG_SERVES_BEFORE_SPENDING", "a node serves before it has spent the token"),
+    TOKEN.planted("BUG_SPENT_TAKEN_FOR_OWN", "a spent token is taken for one's own doing"),
+    TOKEN.planted("BUG_SWAP_WITHOUT_COMPARE", "the token is left without a compare"),
 ]
 
 LARGE = [
-    session("five slots", owner(1, (1,), 1, rolls=True), owner(2, (2,)), STEWARD, W=5, TAKEOVERS=2),
+    session("five slots", owner(1, (1,), 1), owner(2, (2,)), STEWARD, W=5),
     session(
         "three extents",
         owner(1, (1,), rolls=True),
-        owner(2, (2,), rolls=True),
+        owner(2, (2,)),
         STEWARD,
         EXTENTS=3,
-        TAKEOVERS=3,
     ),
     session(
         "three ballots, and a late mark",
@@ -119,4 +146,5 @@ LARGE = [
     session(
         "a reader, a resumer and a roll", owner(1, (1,), rolls=True), owner(2, (2,)), reader(1)
     ),
+    freeing("two trims and a move", "Trim", "Trim", "Replace", "Fail"),
 ]
