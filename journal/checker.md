@@ -1,0 +1,39 @@
+# Checking histories without a search
+
+**The problem.** An hour under load is millions of calls. Porcupine searches for a legal order, which
+can take exponential time and needs memory quadratic in a session's calls, and all that it says on
+failure is "illegal". It also knows nothing of *lost*, racks or streams.
+
+**The choice.** The order is nearly known: one owner at a time, each with its writes in call order, and
+unique content in every block. So `tools/checker/log.py` builds that order directly, keeps the few
+lengths that writes in doubt allow, and tests each read against how far the log was known to have come
+when the read was called. It names the call that is wrong. Porcupine stays as a second opinion, with a
+model of its own.
+
+A synthetic history of 1,000,000 calls in 100 sessions took 18 s and 450 MB, and 27 s with Porcupine
+(one run, on a busy machine).
+
+**Each tests the other.** `tests/checker/test_random_histories.py` runs a flawless one-machine store
+with random delays, races and unknown outcomes, and then swaps the result of one read. That found, in
+the first draft:
+
+- False alarms: a create in doubt, followed only by idle or read-only handles; and a write in doubt that
+  had really been invalid, taken for a hole (Porcupine's model had this one too).
+- Misses: an owner that read its successor's write; and an overwrite in doubt that must have happened,
+  because one queued behind it was acknowledged.
+
+With `SESSIONS = 6000` there is now no false alarm. Of 1,647 doctored histories that Porcupine rejects,
+the checker alone misses one, which was not looked into. So without Go a run is checked a little less well.
+
+**Whose failure excuses a loss.** Only the block's own holders count, but a dead node cannot be asked
+what it held, and repair soon takes it out of the manifest. Having clients record the holders would
+mean trusting the system under test. Listing everything every few seconds would disturb the latencies
+being measured. So the inspector lists everything before and after the timed part, and in between reads
+manifests at each fault and lists a session only when a history says *lost*.
+
+On a real run of `storm.toml --quick` (3 racks off, one node paused) all 480 *lost* answers were excused.
+With one of the three racks and the pause struck from the fault log, all 480 were reported.
+
+The inspector speaks through a small C++ relay, `tools/probe`, and not through Python's protobuf: that
+would have been one more dependency and a second copy of the framing. It shares the transport and the
+message definitions with the system, and none of its reasoning.

@@ -1,0 +1,44 @@
+"""The inspector's own reading of marks and listings."""
+
+from checker.table import blocks_of
+
+
+def mark(blocks: int, *runs: tuple[int, int]) -> dict:
+    return {"blocks": blocks, "runs": [{"ballot": str(b), "end": end} for b, end in runs]}
+
+
+def entry(number: int, index: int, tier="BULK", ballot=0, held=True, **header) -> dict:
+    block = {"index": index, "tier": tier}
+    return {
+        "header": {"number": number, "ballot": str(ballot), "block": block, **header},
+        "held": held,
+    }
+
+
+def manifest(*sealed: dict, last=0) -> dict:
+    extents = [{"id": f"e{i}", "mark": m} for i, m in enumerate([*sealed, mark(0)])]
+    return {"extents": extents, "critical_first": 0, "critical_last": last}
+
+
+def test_a_block_is_its_latest_record_within_the_marks():
+    listings = {
+        ("e0", 0): [entry(0, 0)],
+        ("e1", 1): [entry(0, 0, ballot=0), entry(1, 0, ballot=5)],
+        ("e1", 2): [entry(0, 0, ballot=5)],
+        ("e1", 3): [entry(0, 0, ballot=5, held=False)],
+    }
+    blocks, gaps = blocks_of(manifest(mark(1, (0, 1))), mark(1, (5, 1)), listings)
+    assert blocks == [{"extent": "e1", "record": 0, "critical": False, "held": [2], "freed": [3]}]
+    assert gaps == []
+
+
+def test_a_block_is_critical_until_it_is_demoted():
+    entries = [entry(0, 0, "PINNED"), entry(1, 1, "WINDOW"), entry(2, 2, "WINDOW", demotes=1)]
+    blocks, _ = blocks_of(manifest(last=1), mark(3, (0, 3)), {("e0", 0): entries})
+    assert [block["critical"] for block in blocks] == [True, False, True]
+
+
+def test_a_record_that_nobody_lists_is_a_gap():
+    blocks, gaps = blocks_of(manifest(), mark(2, (0, 2)), {("e0", 0): [entry(0, 0)]})
+    assert [block["extent"] for block in blocks] == ["e0", None]
+    assert gaps == ["e0"]
