@@ -21,9 +21,14 @@ class Latency {
   Duration mean() const { return mean_; }
 
   // An answer that takes longer than this is probably not coming soon.
-  Duration patience() const { return std::max(least_patience_, 2 * mean_ + 4 * deviation_); }
+  Duration patience() const {
+    return std::clamp(2 * mean_ + 4 * deviation_, least_patience_, kMostPatience);
+  }
 
  private:
+  // After a pause or a partition, a whole batch of answers is as late as that was long.
+  static constexpr Duration kMostPatience = 1s;
+
   Duration least_patience_;
   Duration mean_{};
   Duration deviation_{};
