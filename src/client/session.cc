@@ -15,11 +15,15 @@ template <typename T, typename Start>
 void launch(const Shared& session, Timeout timeout, Callback<T> done, Start start) {
   session->client->post([session, timeout, done = std::move(done), start = std::move(start)] {
     start(*session->handle, session->client->timeout_or_default(timeout),
-          Callback<T>([session, done](Result<T> result) { done(std::move(result)); }));
+          Callback<T>([session, done](Result<T> result) {
+            session->failures_told = session->handle->failures_told();
+            done(std::move(result));
+          }));
   });
 }
 
 void submit(const Shared& session, Change change, Timeout timeout, Callback<uint32_t> done) {
+  change.failures_known = session->failures_told;
   launch(session, timeout, std::move(done),
          [change = std::move(change)](Handle& handle, Duration limit, auto end) {
            handle.change(change, limit, std::move(end));
@@ -46,7 +50,7 @@ struct Extension {
 };
 
 void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, size_t block_bytes,
-                   Duration timeout, Callback<uint32_t> done) {
+                   uint64_t failures_known, Duration timeout, Callback<uint32_t> done) {
   const size_t blocks = block_bytes == 0 ? 0 : (data.size() + block_bytes - 1) / block_bytes;
   if (block_bytes == 0 || block_bytes > kMaxBlockBytes || blocks > kMaxBlocks) {
     return done(Error{ErrorCode::kInvalid,
@@ -59,7 +63,8 @@ void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, s
     handle.change({.data = rest.first(std::min(block_bytes, rest.size())),
                    .critical = options.critical,
                    .name = number == 0 ? options.name : "",
-                   .chained = number > 0},
+                   .chained = number > 0,
+                   .failures_known = failures_known},
                   timeout, [extension, number](auto index) { extension->on_block(number, index); });
   }
 }
@@ -99,8 +104,9 @@ void Session::append_async(ByteView data, WriteOptions options, Callback<uint32_
 
 void Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
                            Callback<uint32_t> done) {
+  const uint64_t failures_known = impl_->failures_told;
   launch(impl_, options.timeout, std::move(done), [=](Handle& handle, Duration limit, auto end) {
-    submit_blocks(handle, data, options, block_bytes, limit, std::move(end));
+    submit_blocks(handle, data, options, block_bytes, failures_known, limit, std::move(end));
   });
 }
 

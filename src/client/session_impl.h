@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -21,7 +22,8 @@ struct Session::Impl {
 
   const std::shared_ptr<Client::Impl> client;
   const std::string name;
-  std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.
+  std::atomic<uint64_t> failures_told = 0;  // The handle's, for callers on other threads.
+  std::shared_ptr<Handle> handle;           // Used, and destroyed, only on the client's thread.
 };
 
 }  // namespace shardkeep

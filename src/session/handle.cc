@@ -77,6 +77,8 @@ void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
   writer_->submit(std::move(change), timeout, std::move(done));
 }
 
+uint64_t Handle::failures_told() const { return writer_ ? writer_->failures_told() : 0; }
+
 void Handle::read(uint32_t index, std::optional<ByteSpan> into, Duration timeout,
                   Callback<Block> done) {
   ReadRequest request{.index = index};
@@ -112,6 +114,7 @@ void Handle::next(StreamId stream, Duration timeout, Callback<std::optional<Bloc
     return outbox_.post(std::move(done), Error{ErrorCode::kInvalid,
                                                "wait for one block before asking for the next"});
   }
+  if (writer_ && writer_->owner().fenced()) found->second->fail(*writer_->owner().fenced());
   awaiting_[stream] = next_id_;
   run(timeout, std::move(done), [&](auto end) { return found->second->next(end); });
 }

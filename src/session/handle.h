@@ -37,6 +37,9 @@ class Handle {
   void next(StreamId stream, Duration timeout, Callback<std::optional<Block>> done);
   void close_stream(StreamId stream);
 
+  // Rises just before the callback of a write that takes those behind it down with it.
+  uint64_t failures_told() const;
+
   const Log& log() const { return log_; }
 
   // Ends every call in progress, and runs their callbacks before it returns.

@@ -27,18 +27,20 @@ Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, Handl
       outbox_(outbox),
       on_progress_(std::move(on_progress)),
       owner_(context, log, handle, *this),
-      roller_(context, log, owner_, [this](const Error& full) {
-        const auto stuck = std::ranges::find(records_, false, &Record::proposed);
-        if (stuck != records_.end()) fail_from(stuck->write.id, full);
-      }) {}
+      roller_(context, log, owner_, [this](const Error& full) { on_full(full); }) {}
 
 Writer::~Writer() { context_.pipeline_bytes -= record_bytes_; }
 
 void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done) {
   if (owner_.fenced()) return outbox_.post(std::move(done), *owner_.fenced());
+  if (timeout && change.failures_known.value_or(*failures_told_) < failures_) {
+    context_.runtime.counters.add("write.behind_a_failure");
+    return outbox_.post(std::move(done), last_failure_);
+  }
   if (queue_.size() >= context_.limits.queued_writes && !change.chained) {
-    return outbox_.post(std::move(done), Error{ErrorCode::kUnavailable,
-                                               "too many writes are queued: wait for some"});
+    const Error crowded{ErrorCode::kUnavailable, "too many writes are queued: wait for some"};
+    if (timeout) note_failure(crowded);
+    return outbox_.post(std::move(done), crowded);
   }
   Write& write =
       queue_.emplace_back(Write{next_id_++, std::move(change), timeout, std::move(done)});
@@ -226,6 +228,23 @@ void Writer::drop_last_record() {
   records_.pop_back();
 }
 
+// Housekeeping must not stand in the way of a truncation, which is how a full cluster gets room.
+void Writer::on_full(const Error& full) {
+  const auto stuck = std::ranges::find(records_, false, &Record::proposed);
+  if (stuck == records_.end()) return;
+  if (stuck->write.timeout) return fail_from(stuck->write.id, full);
+  context_.runtime.counters.add("write.housekeeping_given_up");
+  outbox_.post(std::exchange(stuck->write.done, nullptr), full);
+  stuck->given_up = true;
+  owner_.retake();
+}
+
+// Until its caller has been told, later writes count as queued behind the one that failed.
+void Writer::note_failure(const Error& error) {
+  last_failure_ = error;
+  outbox_.post<Ok>([told = failures_told_, count = ++failures_](auto) { *told = count; }, Ok{});
+}
+
 void Writer::fail_from(uint64_t id, const Error& error) {
   const auto record = std::ranges::find(records_, id, [](auto& r) { return r.write.id; });
   if (record != records_.end()) return fail(record - records_.begin(), 0, error);
@@ -235,6 +254,7 @@ void Writer::fail_from(uint64_t id, const Error& error) {
 // A record that no mark has named can be withdrawn, so its failure is definite. Its number must not
 // be used again under this ballot (R1).
 void Writer::fail(size_t first_record, size_t first_queued, const Error& error) {
+  note_failure(error);
   for (size_t i = first_record; i < records_.size(); ++i) {
     Record& record = records_[i];
     outbox_.post(std::exchange(record.write.done, nullptr),

@@ -18,10 +18,11 @@ class Writer : Owner::Listener {
          std::function<void()> on_progress);
   ~Writer() override;
 
-  // Without a timeout, the change fails only together with one that is ahead of it.
+  // Without a timeout, the change is housekeeping: nothing fails for being queued behind it.
   void submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done);
 
   Owner& owner() { return owner_; }
+  uint64_t failures_told() const { return *failures_told_; }
 
  private:
   struct Write {
@@ -60,6 +61,8 @@ class Writer : Owner::Listener {
   void propose_stored();
   bool is_stuck();
 
+  void on_full(const Error& full);
+  void note_failure(const Error& error);
   void fail_from(uint64_t id, const Error& error);
   void fail(size_t first_record, size_t first_queued, const Error& error);
   void drop_last_record();
@@ -75,6 +78,10 @@ class Writer : Owner::Listener {
   std::deque<Write> queue_;
   std::deque<Record> records_;
   size_t record_bytes_ = 0;
+  uint64_t failures_ = 0;
+  Error last_failure_;
+  // Shared with the outbox, whose callbacks may destroy this.
+  std::shared_ptr<uint64_t> failures_told_ = std::make_shared<uint64_t>(0);
   Pending promotion_;
   Pending pump_;
   Pending watch_;
