@@ -20,6 +20,9 @@ namespace shardkeep {
 // Yields blocks in the order of their indexes, and reads ahead from the first `next` on. Which
 // blocks it yields is fixed when it is made (on a read-only handle: at the first `next`). Once it
 // is destroyed, it touches no buffer any more.
+//
+// A stream is one long read: each block is the latest as of the first `next`, or newer. If its
+// owner is deposed meanwhile, it ends with kFenced within about a second.
 class BlockStream {
  public:
   struct Impl;
@@ -57,11 +60,12 @@ class Session {
   void write_async(uint32_t index, std::span<const std::byte> data, WriteOptions options,
                    Callback<Ok> done);
 
-  // Keeps the first `blocks` blocks.
+  // Keeps the first `blocks` blocks. It works on a full cluster too, where blocks that it brings
+  // back into the critical window stay bulk.
   Status truncate(uint32_t blocks, Timeout timeout = {});
   void truncate_async(uint32_t blocks, Timeout timeout, Callback<Ok> done);
 
-  // Makes a block bulk. To make it critical again, write it again.
+  // Makes a block bulk, even inside the window. To make it critical again, write it again.
   Status demote(uint32_t index, Timeout timeout = {});
   void demote_async(uint32_t index, Timeout timeout, Callback<Ok> done);
 

@@ -46,7 +46,7 @@ struct RemoveOptions {
 
 struct WriteOptions {
   // True keeps the block critical until it is demoted. Left empty, an append is bulk and an
-  // overwrite keeps the block's class. Inside the window a block is critical in any case.
+  // overwrite keeps the block's class. Inside the window a write is critical in any case.
   std::optional<bool> critical;
   // Unique within the session. Left empty, an overwrite keeps the block's name.
   std::string name;

@@ -4,6 +4,13 @@
 
 namespace shardkeep {
 
+namespace {
+
+// Confirming for every block would add a round trip to each.
+constexpr Duration kConfirmEvery = 1s;
+
+}  // namespace
+
 class Stream::Next : public Operation {
  public:
   explicit Next(Stream& stream) : stream_(stream) {}
@@ -34,10 +41,13 @@ void Stream::choose() {
 
 Pending Stream::next(Callback<std::optional<Block>> done) {
   waiter_ = std::move(done);
-  if (!confirm_ && !error_) {
+  const Time now = context_.runtime.clock.now();
+  if (!error_ && (!confirm_ || (confirmed_ && now - confirmed_at_ > kConfirmEvery))) {
+    confirmed_ = false;
     confirm_ = reader_.confirm([this](const Status& status) {
       if (!status) return fail(status.error());
       confirmed_ = true;
+      confirmed_at_ = context_.runtime.clock.now();
       if (!chosen_) choose();
       read_ahead();
       deliver_soon();

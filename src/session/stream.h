@@ -40,6 +40,7 @@ class Stream {
   const StreamOptions options_;
   std::optional<std::deque<uint32_t>> chosen_;
   bool confirmed_ = false;
+  Time confirmed_at_{};
   std::optional<Error> error_;
   std::deque<Read> reads_;
   size_t read_bytes_ = 0;
