@@ -15,6 +15,16 @@ constexpr auto kBulk = wire::RecordHeader::BULK;
 constexpr auto kWindow = wire::RecordHeader::WINDOW;
 constexpr auto kPinned = wire::RecordHeader::PINNED;
 
+Error nothing_to_inherit(uint32_t index) {
+  return {
+      ErrorCode::kLost,
+      fmt::format("block {} is lost together with its class and its name: to write it anew, say "
+                  "whether it is critical",
+                  index),
+      {index},
+      true};
+}
+
 }  // namespace
 
 uint32_t Outlook::size() const {
@@ -46,6 +56,10 @@ Outlook::Class Outlook::class_of(uint32_t index) const {
 bool Outlook::in_window(uint32_t index, uint32_t blocks) const {
   return index < log_.manifest().critical_first() ||
          blocks - index <= log_.manifest().critical_last();
+}
+
+bool Outlook::is_certain(uint32_t index) const {
+  return written_in_flight(index) || log_.certain_version(index);
 }
 
 bool Outlook::is_still(const Change& change) const {
@@ -87,6 +101,7 @@ Result<std::optional<Plan>> Outlook::plan(const Change& change) const {
     case Kind::kOverwrite:
       if (index >= size()) return no_such_block(index, size());
       if (const Status valid = check(change, index); !valid) return valid.error();
+      if (!is_certain(index) && !change.critical) return nothing_to_inherit(index);
       return {plan_overwrite(change)};
     case Kind::kTruncate:
       if (index > size()) {
@@ -114,7 +129,7 @@ Plan Outlook::plan_append(const Change& change) const {
   plan.blocks_after = index + 1;
   if (const uint32_t last = log_.manifest().critical_last(); last > 0 && index >= last) {
     const uint32_t leaving = index - last;
-    if (!in_window(leaving, index + 1) && class_of(leaving) == kWindow) {
+    if (!in_window(leaving, index + 1) && is_certain(leaving) && class_of(leaving) == kWindow) {
       plan.header.set_demotes(leaving);
     }
   }
@@ -135,7 +150,8 @@ Plan Outlook::plan_block(const Change& change, uint32_t index, Class tier) const
   block.set_size(change.data.size());
   block.set_checksum(checksum(change.data));
   block.set_tier(tier);
-  block.set_name(replaces && change.name.empty() ? name_of(index) : change.name);
+  block.set_name(replaces && change.name.empty() && is_certain(index) ? name_of(index)
+                                                                      : change.name);
   // A resumer may adopt this record before it is acknowledged, in place of a critical block (R2).
   const bool may_replace_critical =
       replaces && (class_of(index) != kBulk || !log_.certain_version(index));

@@ -36,6 +36,7 @@ class Outlook {
   const std::string& name_of(uint32_t index) const;
   Class class_of(uint32_t index) const;
   bool in_window(uint32_t index, uint32_t blocks) const;
+  bool is_certain(uint32_t index) const;  // No gap in the log could have overwritten it.
   bool is_still(const Change& change) const;
   Status check(const Change& change, uint32_t index) const;
 
