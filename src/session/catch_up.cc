@@ -36,7 +36,8 @@ class FillGaps : public Operation {
     survey_.ask_for_gaps();
     const Duration tick = std::min(kFirstTick + waited_, kSlowestTick);
     timer_ = context_.runtime.clock.after(tick, [this, tick] {
-      waited_ += tick;
+      // While the catalog does not answer either, it may be we who are cut off.
+      if (!reload_) waited_ += tick;
       const bool first_look = !looked_ && waited_ >= kSuspectManifestAfter;
       if (!reload_ && (first_look || waited_ >= kSilenceBeforeLost)) reload();
       ask();

@@ -42,6 +42,17 @@ void Log::forget_extents(const std::vector<ExtentId>& dropped) {
   for (const ExtentId extent : dropped) seen_.erase(extent);
 }
 
+void Log::forget_dropped(const wire::SessionView& newer) {
+  std::vector<ExtentId> dropped;
+  for (const wire::Extent& extent : manifest().extents()) {
+    const bool passed = extent.position() < open_extent(newer.manifest()).position();
+    const ExtentId id{extent.id()};
+    if (extent.mark().closed() && passed && !find_extent(newer.manifest(), id))
+      dropped.push_back(id);
+  }
+  forget_extents(dropped);
+}
+
 const wire::Mark& Log::mark_of(const wire::Extent& extent) const {
   return extent.mark().closed() ? extent.mark() : mark_;
 }

@@ -27,6 +27,9 @@ class Log {
   // Takes from a newer view only where things are, not what is in the log.
   void update_holders(const wire::SessionView& newer);
   void forget_extents(const std::vector<ExtentId>& dropped);
+  // The mark must have been confirmed since that view was read, for the same reason as in
+  // `advance`.
+  void forget_dropped(const wire::SessionView& newer);
 
   bool includes(ExtentId extent, RecordId record) const;
 

@@ -98,12 +98,15 @@ class Reader::Read : public Operation {
     gather_ = gather(context.peers, context.inflow, std::move(plan), [this](Status status) {
       reload_ = nullptr;
       fetched_ = std::move(status);
+      if (!*fetched_) silent_at_failure_ = silent_holders();
       if (confirmed_) on_fetched();
     });
   }
 
-  // Repair may have moved the fragments. No need to wait for the old holders to be given up on.
+  // The version may have been superseded and freed, or repair may have moved its fragments. No need
+  // to wait for the old holders to be given up on.
   void look_for_new_holders() {
+    if (confirmed_) confirm([this] { on_confirmed(); });
     reload_ = reader_.holders_.join([this](const Status& status) {
       if (status && confirmed_) confirm([this] { on_confirmed(); });
     });
@@ -112,17 +115,41 @@ class Reader::Read : public Operation {
   void on_fetched() {
     if (fetched_->ok()) return end(std::move(block_));
     if (!fetched_->is(ErrorCode::kLost)) return end(fetched_->error());
-    // Lost only if the manifest and the mark, read again, name the same record and holders (R11).
-    confirmed_ = false;
+    // The mark comes first, as it needs no catalog and usually has the explanation.
+    confirm([this] { is_still_wanted() ? make_sure_it_is_lost() : try_again(); });
+  }
+
+  // Lost only if the manifest and the mark, read again, name the same record and holders (R11).
+  void make_sure_it_is_lost() {
     step_ = reader_.holders_.join([this](const Status& reloaded) {
       confirm([this, reloaded] {
         if (!reloaded) return end(reloaded.error());
-        const Version* version = log_.certain_version(request_.index);
-        if (version && is_under_way(*version)) return end(lost(fetched_->error().may_return));
-        reader_.context_.runtime.counters.add("read.versions_moved");
-        on_confirmed();
+        if (!is_still_wanted()) return try_again();
+        const bool may_return = fetched_->error().may_return;
+        if (!may_return || silent_holders() >= silent_at_failure_) return end(lost(may_return));
+        // Holders have come back since. Often it was this process that had been cut off.
+        version_.reset();
+        try_again();
       });
     });
+  }
+
+  size_t silent_holders() const {
+    Context& context = reader_.context_;
+    return std::ranges::count_if(sources_, [&](const Source& source) {
+      return context.peers.at(source.address).standing(context.runtime.clock.now()) ==
+             Standing::kSilent;
+    });
+  }
+
+  bool is_still_wanted() const {
+    const Version* version = log_.certain_version(request_.index);
+    return version && is_under_way(*version);
+  }
+
+  void try_again() {
+    reader_.context_.runtime.counters.add("read.versions_moved");
+    on_confirmed();
   }
 
   void look_into_gaps() {
@@ -132,6 +159,7 @@ class Reader::Read : public Operation {
     step_ = reader_.gaps_.join([this](const Result<GapsFilled>& filled) {
       confirm([this, filled, gap = log_.last_gap()] {
         if (!filled) return end(filled.error());
+        if (filled->newer_view) reader_.log_.forget_dropped(*filled->newer_view);
         const bool settled = !filled->newer_view && log_.last_gap() == gap;
         const bool exists = request_.index < log_.table().size();
         if (settled && exists && !log_.certain_version(request_.index)) return end(lost(true));
@@ -169,6 +197,7 @@ class Reader::Read : public Operation {
   std::vector<Source> sources_;
   Block block_;
   std::optional<Status> fetched_;
+  size_t silent_at_failure_ = 0;
   Pending gather_;
   Pending reload_;
   Pending step_;
