@@ -62,12 +62,14 @@ void Audit::try_owner(Session& session, const TenurePtr& owner) {
 }
 
 bool Audit::has_lost_blocks(Session& session, const TenurePtr& handle) {
-  return insist("a stream",
-                [&](Referee::Then then) {
-                  session.referee.stream(handle, Blocks::kAll, false, kCallTimeout,
-                                         std::move(then));
-                })
-      .is(ErrorCode::kLost);
+  const auto read_all = [&](bool skip_lost) {
+    return insist("a stream", [&](Referee::Then then) {
+      session.referee.stream(handle, Blocks::kAll, skip_lost, kCallTimeout, std::move(then));
+    });
+  };
+  if (!read_all(false).is(ErrorCode::kLost)) return false;
+  (void)read_all(true);  // For the referee to see the rest.
+  return true;
 }
 
 // Acknowledged writes may be missing, but whatever is there was written.

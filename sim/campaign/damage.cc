@@ -22,6 +22,18 @@ Damage::Damage(Cluster& cluster) : cluster_(cluster) {
   watch();
 }
 
+std::shared_ptr<void> Damage::upset() {
+  ++upsets_;
+  return {nullptr, [this](void*) {
+            --upsets_;
+            upset_until_ = cluster_.world().now();
+          }};
+}
+
+bool Damage::was_upset(Duration since) const {
+  return upsets_ > 0 || upset_until_ >= since - kSlack;
+}
+
 void Damage::forgive() {
   destroyed_.clear();
   restarted_.clear();

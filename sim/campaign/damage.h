@@ -21,6 +21,8 @@ class Damage {
   void note_restarted(const Node& node) { restarted_.insert(node.rack()); }
   // It has been paused or down until now.
   void note_silent(const Node& node) { silent_at_[node.host().index] = cluster_.world().now(); }
+  // Trouble that is no one rack's: with etcd, with a client, or with the network at large.
+  [[nodiscard]] std::shared_ptr<void> upset();
   // Redundancy has been seen to be whole again.
   void forgive();
 
@@ -29,6 +31,7 @@ class Damage {
   // Those that `client` may have had to do without, at some moment from `since` until now.
   Racks without_fragments(const Host& client, Duration since) const;
   Racks without_votes(const Host& client, Duration since) const;
+  bool was_upset(Duration since) const;
 
  private:
   void watch();
@@ -40,6 +43,8 @@ class Damage {
   // By the hosts' indexes.
   std::map<size_t, Duration> silent_at_;
   std::map<std::pair<size_t, size_t>, Duration> mishap_at_;
+  int upsets_ = 0;
+  Duration upset_until_ = -1h;
   Pending watch_;
 };
 

@@ -41,14 +41,15 @@ void draw_surroundings(Random& random, Mix& mix) {
 }
 
 void draw_faults(Random& random, Mix& mix) {
+  const double density = one_of(random, {0.15, 0.3, 0.6});
   for (int fault = 0; fault <= static_cast<int>(Fault::kClientPause); ++fault) {
-    mix.faults.insert(mix.faults.end(), one_of(random, {0, 0, 0, 1, 1, 3}),
+    mix.faults.insert(mix.faults.end(), chance(random, density) ? one_of(random, {1, 1, 3}) : 0,
                       static_cast<Fault>(fault));
   }
   mix.rounds = one_of(random, {1, 1, 2});
   mix.round_length = spread(random, 2s, 40s);
   mix.fault_gap = mix.round_length / between(random, 2, 25);
-  mix.longest_fault = one_of<Duration>(random, {500ms, 5s, 30s});
+  mix.longest_fault = one_of<Duration>(random, {500ms, 5s, 15s, 30s});
   mix.ambush_chance = one_of(random, {0.0, 0.02, 0.1});
   const size_t tolerance = mix.shape.server.founding.tolerance();
   const bool beyond_tolerance = chance(random, 0.15);
@@ -67,7 +68,7 @@ void draw_workload(Random& random, Mix& mix) {
   add(Deed::kRead, {4, 20});
   add(Deed::kStream, {0, 2});
   add(Deed::kRefresh, {0, 1});
-  add(Deed::kResume, {1, 3, 10});
+  add(Deed::kResume, {0, 1, 1, 6});
   add(Deed::kOpen, {0, 2});
   add(Deed::kClose, {0, 1});
   add(Deed::kRemove, {0, 0, 1});

@@ -17,16 +17,18 @@ enum class Fault : uint8_t {
   kPowerLoss,
   kRackFlap,
   kPause,
-  kSlowHost,
   kIsolation,
+  kDisaster,
+  kCorruption,
+  kClientCrash,
+  // From here on they excuse a call that times out, however few racks are affected.
+  kSlowHost,
   kPartition,  // Between random sets of hosts, often one way only.
   kFilter,     // Of one kind of request or reply.
   kBadWeather,
-  kCorruption,
   kEtcdOutage,
   kEtcdElection,
   kEtcdStaleCopy,
-  kClientCrash,
   kClientPause,
 };
 

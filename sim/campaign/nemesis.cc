@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sim/cluster/script.h"
 #include "sim/world/dice.h"
 #include "sim/world/match.h"
 #include "store/inspect.h"
@@ -25,6 +26,8 @@ bool is_delicate(const Packet& packet) {
          request.has_remove() || request.has_create() ||
          (request.has_accept() && request.accept().mark().closed());
 }
+
+bool is_upsetting(Fault fault) { return fault >= Fault::kSlowHost; }
 
 bool fits(Racks racks, const Node& node, size_t allowance) {
   racks.insert(node.rack());
@@ -50,6 +53,7 @@ Nemesis::Nemesis(Cluster& cluster, const Mix& mix, Damage& damage)
 
 void Nemesis::start() {
   cluster_.etcd().habits() = mix_.etcd;
+  if (mix_.etcd.late_chance > 0) wound(mix_.round_length, [upset = damage_.upset()] {});
   if (!mix_.faults.empty()) strike_later();
 }
 
@@ -88,8 +92,12 @@ void Nemesis::strike(Fault fault, Host* target) {
   for (Client& other : cluster_.clients()) client = &other.host() == target ? &other : client;
   Host& host = target != nullptr ? *target : chance(random_, 0.3) ? client->host() : node->host();
   Etcd& etcd = cluster_.etcd();
+  // No wound lasts longer.
+  if (is_upsetting(fault)) wound(mix_.longest_fault + 3s, [upset = damage_.upset()] {});
 
   switch (fault) {
+    case Fault::kDisaster:
+      return cause_disaster();
     case Fault::kCrash:
     case Fault::kCrashToEmpty:
     case Fault::kCrashToOld:
@@ -97,7 +105,7 @@ void Nemesis::strike(Fault fault, Host* target) {
     case Fault::kCleanRestart:
       return restart_cleanly(*node);
     case Fault::kPowerLoss:
-      return cut_power(node->rack());
+      return cut_power(node->rack(), draw_length());
     case Fault::kRackFlap:
       return flap(node->rack(), between(random_, 2, 5));
     case Fault::kPause:
@@ -147,33 +155,52 @@ void Nemesis::crash(Node& node, Fault how) {
   node.crash();
   if (how == Fault::kCrashToOld) node.set_memory(old->second.second);
   if (how == Fault::kCrashToEmpty) chance(random_, 0.2) ? node.replace_identity() : node.wipe();
-  keep_down(node, [this, &node] { node.start(draw_skew()); });
+  keep_down(node, draw_length(), [this, &node] { node.start(draw_skew()); });
 }
 
 void Nemesis::restart_cleanly(Node& node) {
   if (!is_free(node) || !may_restart(node)) return;
   node.stop_cleanly();
-  keep_down(node, [this, &node] {
+  keep_down(node, draw_length(), [this, &node] {
     node.crash();  // If it has not finished by now.
     old_memories_[node.host().index] = {node.id(), node.copy_memory()};
     node.start(draw_skew());
   });
 }
 
-void Nemesis::cut_power(const std::string& rack) {
+void Nemesis::cut_power(const std::string& rack, Duration length) {
   for (Node& node : cluster_.nodes()) {
     if (node.rack() != rack || !is_free(node) || !may_destroy(node)) continue;
     trace_.say("FAULT {} loses power", node.name());
     node.power_off();
-    keep_down(node, [&node] { node.power_on(); });
+    keep_down(node, length, [&node] { node.power_on(); });
   }
+}
+
+// As many racks as the promise allows, at one instant, and among a session's own.
+void Nemesis::cause_disaster() {
+  std::vector<Node*> nodes;
+  const auto manifest = cluster_.manifest(fmt::format("s{}", random_.below(mix_.sessions)));
+  if (manifest) nodes = holders_of(cluster_, one_of(random_, manifest->extents()));
+  std::erase(nodes, nullptr);
+  // The first slots are those that have fragments.
+  nodes.resize(std::min(nodes.size(), nodes.size() / 2 + 1 + random_.below(3)));
+  const bool for_good = chance(random_, 0.5);
+  for (Node* node : some_of(random_, nodes, mix_.shape.server.founding.tolerance())) {
+    if (for_good) cut_power(node->rack(), mix_.longest_fault);
+    if (!for_good) cut_off(node->rack(), mix_.longest_fault);
+  }
+}
+
+void Nemesis::cut_off(const std::string& rack, Duration length) {
+  trace_.say("FAULT {} is cut off", rack);
+  wound(length, [gate = std::shared_ptr(cluster_.network().isolate(hosts_in(rack)))] {});
 }
 
 void Nemesis::flap(const std::string& rack, int times) {
   if (times == 0 || !next_strike_) return;
-  trace_.say("FAULT {} flaps", rack);
   const Duration length = draw_length();
-  wound(length, [gate = std::shared_ptr(cluster_.network().isolate(hosts_in(rack)))] {});
+  cut_off(rack, length);
   wound(2 * length, [=, this] { flap(rack, times - 1); });
 }
 
@@ -264,9 +291,9 @@ bool Nemesis::may_destroy(const Node& node) {
   return true;
 }
 
-void Nemesis::keep_down(Node& node, std::function<void()> bring_back) {
+void Nemesis::keep_down(Node& node, Duration length, std::function<void()> bring_back) {
   taken_down_.insert(node.host().index);
-  wound([this, &node, bring_back = std::move(bring_back)] {
+  wound(length, [this, &node, bring_back = std::move(bring_back)] {
     taken_down_.erase(node.host().index);
     damage_.note_silent(node);
     bring_back();

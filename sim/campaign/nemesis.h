@@ -31,7 +31,9 @@ class Nemesis {
 
   void crash(Node& node, Fault how);
   void restart_cleanly(Node& node);
-  void cut_power(const std::string& rack);
+  void cause_disaster();
+  void cut_power(const std::string& rack, Duration length);
+  void cut_off(const std::string& rack, Duration length);
   void flap(const std::string& rack, int times);
   void pause(Process& process);
   void slow_down(Host& host);
@@ -45,7 +47,7 @@ class Nemesis {
   bool may_restart(const Node& node);
   bool may_destroy(const Node& node);
   bool is_free(const Node& node) const { return !taken_down_.contains(node.host().index); }
-  void keep_down(Node& node, std::function<void()> bring_back);
+  void keep_down(Node& node, Duration length, std::function<void()> bring_back);
 
   void wound(std::function<void()> heal) { wound(draw_length(), std::move(heal)); }
   void wound(Duration length, std::function<void()> heal);

@@ -48,6 +48,10 @@ std::string Referee::Call::describe() const {
   return fmt::format("{} call {} ({} on {})", referee_.name_, number, what_, client.host().name);
 }
 
+void Referee::Call::count(std::string_view outcome) {
+  referee_.court_.cluster.world().counters().add(outcome);
+}
+
 void Referee::Call::say(std::string_view event) {
   Trace& trace = referee_.court_.cluster.world().trace();
   if (trace.is_on()) trace.say("CALL {} {}", describe(), event);

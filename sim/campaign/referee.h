@@ -85,6 +85,7 @@ class Referee {
   void judge_placement(const Call& call, uint32_t index, ByteView bytes);
   void judge_block(const Call& call, uint32_t index, const Block& block);
   void judge_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
+  void judge_timeout(const Call& call);
   void judge_lost_block(const Call& call, uint32_t index);
   void judge_fenced(const Call& call);
   void judge_stream_error(const Call& call, const Error& error);

@@ -14,6 +14,7 @@ class Referee::Call {
 
   template <typename T>
   void note_answer(const Result<T>& result) {
+    count(result ? "ok" : name_of(result.error().code));
     say(result ? "OK"
                : fmt::format("{}: {}", name_of(result.error().code), result.error().message));
   }
@@ -31,6 +32,7 @@ class Referee::Call {
   const Duration since;
 
  private:
+  void count(std::string_view outcome);
   void say(std::string_view event);
 
   Referee& referee_;

@@ -9,6 +9,7 @@ namespace {
 
 // Shorter blocks may have the same bytes by chance.
 constexpr size_t kTellingBytes = 8;
+constexpr Duration kAmpleTime = 8s;
 
 bool is_lost_end(const Error& error) {
   return error.code == ErrorCode::kLost && error.lost_blocks.empty();
@@ -64,6 +65,7 @@ void Referee::judge_view(const Call& call, const Handle& handle) {
 
 void Referee::judge_write(const Call& call, const Edit& change, ByteView bytes,
                           const Result<uint32_t>& index) {
+  if (index.is(ErrorCode::kInDoubt) || index.is(ErrorCode::kUnavailable)) judge_timeout(call);
   if (index.is(ErrorCode::kInDoubt)) return;
   Tenure& tenure = *call.tenure;
   const bool is_append = change.kind == Edit::Kind::kAppend;
@@ -110,8 +112,8 @@ void Referee::judge_block(const Call& call, uint32_t index, const Block& block) 
 }
 
 void Referee::judge_error(const Call& call, const Error& error, std::optional<uint32_t> index) {
-  court_.cluster.world().counters().add(name_of(error.code));
   if (error.code == ErrorCode::kFenced) return judge_fenced(call);
+  if (error.code == ErrorCode::kUnavailable) return judge_timeout(call);
   if (error.code == ErrorCode::kNotFound) {
     const auto lacks_it = [&](const State& state) {
       return !state.exists() || (index && *index >= state.blocks.size()) ||
@@ -126,6 +128,17 @@ void Referee::judge_error(const Call& call, const Error& error, std::optional<ui
   } else if (error.code == ErrorCode::kLost) {
     for (const uint32_t lost : error.lost_blocks) judge_lost_block(call, lost);
   }
+}
+
+// Failures within the tolerance cost a moment, not the call.
+void Referee::judge_timeout(const Call& call) {
+  const Damage& damage = court_.damage;
+  if (court_.cluster.world().now() - call.since < kAmpleTime || damage.was_upset(call.since))
+    return;
+  Racks racks = damage.without_votes(call.client.host(), call.since);
+  racks.insert(damage.destroyed().begin(), damage.destroyed().end());
+  require(std::ssize(racks) > court_.tolerance(false), call,
+          fmt::format("it timed out, with only {} racks out", racks.size()));
 }
 
 void Referee::judge_lost_block(const Call& call, uint32_t index) {

@@ -109,7 +109,9 @@ void Workload::write(Session& session, const TenurePtr& tenure, Edit::Kind kind)
   if (kind == Edit::Kind::kAppend || kind == Edit::Kind::kOverwrite) {
     edit.size = random_.below(chance(random_, 0.05) ? 3 : mix_.max_block_bytes);
     if (chance(random_, 0.4)) edit.critical = chance(random_, 0.6);
-    if (chance(random_, 0.2)) edit.name = fmt::format("n{}", ++names_given_);
+    // A block behind a gap has no name to keep.
+    const bool has_gap = tenure->handle.lock()->log().last_gap().has_value();
+    if (has_gap || chance(random_, 0.2)) edit.name = fmt::format("n{}", ++names_given_);
   }
   session.referee.write(tenure, edit, draw_timeout(), nullptr);
 }
