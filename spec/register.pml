@@ -82,7 +82,8 @@ inline accept(x, m) {
 #define ANY_SLOT(step) :: step(0) :: step(1) :: step(2) :: step(3) :: step(4)
 #endif
 
-/* A round reaches its slots one at a time, in any order, until it has a majority. */
+/* A round reaches its slots one at a time, in any order, until it has a majority. More slots would
+   add nothing: the highest mark of a larger set is the highest of some majority within it. */
 #define ROUND_STATE byte extent; byte ballot; short mark; byte heard; bool ok
 #define here(s)    at(extent, s)
 #define unheard(s) (heard < MAJORITY && !gone[here(s)] && !(heard_by[here(s)] & bit_of(_pid)))

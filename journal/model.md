@@ -1,0 +1,54 @@
+# Model checking the protocol
+
+**The problem.** The implementation takes shortcuts that the rules, as first written, did not allow: a
+read is confirmed by sending the mark again, one slot's vote can fence an owner, a steward closes in its
+write-back round, an empty extent is dropped as it is sealed. And the clean-stop token and the freeing of
+fragments had only been argued by hand. `spec/README.md` says what is modelled.
+
+## What it found
+
+The takeover and the roll hold with all those shortcuts, on the conditions listed in `spec/README.md`. So
+does the token.
+
+The trimming rule did not. It said: free slot j's fragment if n lower slots were just confirmed to hold
+the record and nobody has listed slot j since. Spin's counterexample: slot 0 is moved to a new node, which
+then fails. One steward counts slots 1 and 2, finds the record whole, and rests. Another, on the old
+manifest, counts the retired holder of slot 0, which has not been collected yet, and frees slot 2. The
+record is now short, and nobody knows. The cure is a linearizable read of the manifest between confirming
+and freeing. Three more gaps were suspected while writing the model, and Spin confirmed them as planted
+bugs: listing slot j in the same round as the lower slots; skipping a copy because *any* n slots hold the
+record; and a second swap that compares only the incoming node.
+
+## Making it small enough
+
+The first model, with every round able to fail and to go on past its majority, finished none of four
+casts of two or three processes in 60 s. In the order tried:
+
+| change | owner and resumer, both writing, one roll |
+|---|---|
+| keep slots sorted; stop a round at its majority; leave out rounds of promises that fail | over 15 million states, unfinished after 25 s |
+| forget the first extent once everyone has left it; bound the takeovers in all to 2 | 3.5 million, 6 s |
+
+Only the bound on takeovers gives up behaviour. The others rest on arguments, given beside them in
+`register.pml`: slots are interchangeable, and a promise that leads nowhere only causes refusals, which
+a round may meet anyway. Many small casts, each aimed at one race, proved far cheaper than one large one.
+
+A wrong guess: the planted bug "a closed mark confirms a read" was first not caught, because it read
+before the seal, where it is harmless. It has to read after its swap has landed.
+
+## Figures
+
+`spec/check.py`, 8 at a time on a busy 32-core machine: 18 searches with 27.7 million states in all, and 30
+planted bugs, all caught, in 35 s (3 CPU-minutes). `spec/check.py --large`:
+
+| search | states | seconds |
+|---|---|---|
+| five slots | 23,180,661 | 140 |
+| three extents | 4,532,524 | 35 |
+| three ballots, and a late mark | 53,844,586 | 203 |
+| two resumers and a steward | 20,429,266 | 75 |
+| a reader, a resumer and a roll | 69,525,578 | 313 |
+| two trims and a move | 3,025,176 | 32 |
+
+Two wider searches were stopped after 20 minutes, at 8 and 11 GB, with no verdict: five slots with an
+owner that also rolls, and three extents with three takeovers and a resumer that also rolls.
