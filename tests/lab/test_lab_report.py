@@ -95,13 +95,13 @@ def test_a_spread_rounds_ranks_up_and_is_all_zero_when_empty():
 def test_reads_are_sorted_into_phases_by_when_they_were_due_and_a_storm_is_in_none(script):
     script.fault("pause", "r7n0", 10, 30)
     script.resume(3, 12, 100, 100, all_ms=3000)
-    for due_s, ms in ((9.9, 200), (11, 300), (14, 900), (20, 100), (31, 50)):
+    for due_s, ms in ((9, 200), (9.9, 250), (11, 300), (14, 900), (20, 100), (31, 50)):
         script.read(due_s, ms)
     script.read(1, 5000, session=3)
     figures = script.figures()
     worst = {phase: (s["n"], s["max"]) for phase, s in figures["read_ms"].items()}
     assert worst.pop("worst_5s")[1] == 900
-    assert worst == {"before": (1, 200), "during": (2, 300), "after": (1, 50)}
+    assert worst == {"before": (1, 200), "during": (3, 300), "after": (1, 50)}
     ratios = figures["ratios"]
     assert (ratios["read_during"], ratios["read_worst_5s"], ratios["read_over_wire"]) == (
         1.5,

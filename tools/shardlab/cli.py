@@ -92,12 +92,14 @@ def _workload_options(add):
 
 def _run_options(add):
     add("--quick", action="store_true", help="neither await repair nor read everything back")
-    help = "with a repair that makes no progress (default: 75s, more than its longest grace)"
-    add("--patience", metavar="TIME", default="75s", help=help)
+    help = "with a repair that makes no progress (default: 120s, more than its longest grace)"
+    add("--patience", metavar="TIME", default="120s", help=help)
     add("--keep", metavar="DIR", help="leave the records and logs there")
     add("--build", metavar="DIR", help="use the programs there as they are")
     help = "passed to every node, as in --node-flag='--log-level debug'"
     add("--node-flag", metavar="FLAG", action="append", default=[], help=help)
+    help = "a shardkeep command to run after the preload, as in --before='drain rack3'"
+    add("--before", metavar="WORDS", action="append", default=[], help=help)
 
 
 def _report_options(add):
@@ -131,6 +133,7 @@ def _soak(arguments):
 def _run_and_report(scenario, arguments, overrides):
     if arguments.json and not os.access(arguments.json.resolve().parent, os.W_OK):
         raise LabError(f"cannot write {arguments.json}: make its folder first")
+    overrides = [*overrides, *arguments.node_flag, *arguments.before]
     with contextlib.ExitStack() as stack:
         folder = arguments.keep or stack.enter_context(
             tempfile.TemporaryDirectory(prefix="shardkeep-lab-")
@@ -141,7 +144,8 @@ def _run_and_report(scenario, arguments, overrides):
         print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
         run_dir.create().note("run", **scenario.facts(), quick=arguments.quick, overrides=overrides)
         node_flags = tuple(word for flag in arguments.node_flag for word in shlex.split(flag))
-        options = Options(node_flags, arguments.quick, seconds(arguments.patience))
+        commands = tuple(map(shlex.split, arguments.before))
+        options = Options(node_flags, commands, arguments.quick, seconds(arguments.patience))
         run_workload(scenario, programs, run_dir, options)
         return _publish(scenario, run_dir, arguments.json)
 

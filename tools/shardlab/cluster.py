@@ -25,7 +25,7 @@ def check_room(workload, arena_dir):
     if needed > room:
         raise LabError(
             f"the nodes need {needed >> 20} MiB of shared memory, and {room >> 20} MiB are free: "
-            "scale the workload down with --set, or run it with --sim"
+            "scale the workload down with --set"
         )
 
 
@@ -106,6 +106,11 @@ class Cluster:
         with self._network.inside(self._layout.member_hosts[member]):
             command = ["etcd", *_as_flags(flags)]
             self.members[member] = self._processes.start(f"etcd-{member}", command, env=env)
+
+    def operate(self, words) -> str:
+        """Runs `shardkeep WORDS` against this cluster."""
+        seeds = f"SHARDKEEP_SEEDS={','.join(self.addresses())}"
+        return run_tool("env", seeds, self._programs.node, *words)
 
     def leader(self, members) -> int | None:
         """The one among `members` that says that it leads, in the highest term."""

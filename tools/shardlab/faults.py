@@ -7,6 +7,7 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+from .errors import LabError
 from .processes import run_tool, wait_until
 
 _STOPPING = {"power_off", "pause"}
@@ -174,7 +175,12 @@ class Faults:
             self._network.slow_down(host, rate, max((event.loss for event in events), default=0))
 
     def _note_damage(self, host, flags):
-        listing = run_tool(self._programs.arena, self._cluster.arena(host), *flags)
+        try:
+            listing = run_tool(self._programs.arena, self._cluster.arena(host), *flags)
+        except LabError:
+            if not flags or self._cluster.serves(host):
+                raise
+            listing = ""  # It has just come back, and has no arena to corrupt yet.
         fragments = [line.split() for line in listing.splitlines()]
         self._run_dir.note(
             "damage",
@@ -193,7 +199,7 @@ def _revive(process, kinds_left) -> bool:
     """Wakes the process if no fault holds it. Says whether a new one must be started instead."""
     if kinds_left & (_STOPPING | _ENDING):
         return False
-    if not process.killed:
+    if not process.killed and process.exit_code() is None:
         process.signal(signal.SIGCONT)
         return False
     process.wait()

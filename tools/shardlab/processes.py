@@ -37,6 +37,8 @@ class Process:
         self.signal(signal.SIGKILL)
 
     def wait(self):
+        if self.popen.returncode is not None:
+            return
         with contextlib.suppress(ChildProcessError):
             os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOWAIT)
         self.cpu_s()

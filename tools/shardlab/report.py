@@ -40,7 +40,10 @@ class Phases:
         deposed_s = (records.seconds(m["t"]) for m in later if m["t"] > resume.move["t"])
         return resume.ended_s if resume.ended_s != NEVER else next(deposed_s, NEVER)
 
-    def of(self, time_s) -> str:
+    def of(self, due_s, taken_ms) -> str:
+        # A call that the first fault catches under way must not worsen the yardstick.
+        is_caught = due_s < self.during.start_s <= due_s + taken_ms / 1e3 < NEVER
+        time_s = self.during.start_s if is_caught else due_s
         if any(storm.holds(time_s) for storm in self.storms):
             return "storm"
         if time_s < self.during.start_s:
@@ -129,7 +132,7 @@ class Report:
     def _by_phase(self, timed):
         phases = collections.defaultdict(list)
         for due_s, milliseconds, _ in timed:
-            phases[self.phases.of(due_s)].append(milliseconds)
+            phases[self.phases.of(due_s, milliseconds)].append(milliseconds)
         return {
             "before": spread(phases["before"]),
             "during": spread(phases["during"]),
@@ -160,6 +163,6 @@ class Report:
 
     def _block_wire_ms(self):
         reads = self.outcomes.reads
-        sizes = [size for due_s, _, size in reads if size and self.phases.of(due_s) == "before"]
+        sizes = [size for *timing, size in reads if size and self.phases.of(*timing) == "before"]
         link = self._workload.cluster.link
         return ratio(statistics.median_low(sizes) * 1e3, link) if sizes else None

@@ -33,6 +33,7 @@ _PROGRESS_GAP_S = 10
 @dataclass(frozen=True)
 class Options:
     node_flags: tuple[str, ...]
+    commands_before: tuple[list[str], ...]
     quick: bool
     patience_s: float  # How long to await a repair that makes no progress.
 
@@ -100,6 +101,8 @@ class _Run:
         mebibytes = sum(plan.preload_bytes for plan in scenario.sessions) >> 20
         self._say(f"preloading {len(scenario.sessions)} sessions, {mebibytes} MiB")
         self._clients.preload()
+        for words in self._options.commands_before:
+            self._say(self._cluster.operate(words).strip())
         self._say("inspecting, and starting the processes that will resume")
         self._inspector.look("before")
         self._monitor.start()
