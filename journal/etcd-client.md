@@ -1,0 +1,55 @@
+# The etcd client: hedge what is cheap, and scout for the rest
+
+A resume waits for one look-up, and sometimes for one swap, at the moment when up to three of etcd's
+seven members have died without a word. A frozen member returns no error, so only time can tell it
+from a busy one, and the two call for opposite cures: ask others, or ask less.
+
+## What it does
+
+The interface to a member (`catalog/kv.h`) is one transaction and compaction. Everything else is in
+`KvClient`, which does no IO, so the simulator runs it too.
+
+- **A read of any copy** goes to the member that won the last race. After 2 ms plus three usual read
+  times it goes to three more, one of which must be alive, and later to the rest.
+- **Whatever needs the leader** is sent once. While it waits, cheap reads scout for a reason to send
+  it again: its member is silent, or the Raft term has risen, so that what was passed to the old
+  leader is lost. A fixed resend timer would have to be both shorter than 100 ms, to follow an
+  election closely, and longer than a busy etcd's seconds. (Reasoned; it was not built.)
+- A swap can therefore race with its own copy. Values carry the tokens of their last eight swaps.
+- All keys lie under a random cluster id, which every transaction reads back. etcd's own cluster id
+  is derived from its configuration, so it cannot be relied on to change when etcd is wiped.
+- A node has at most 8 writes in flight, 2 of them for background work. There is no bound for the
+  fleet as a whole.
+
+## One client, seven real members
+
+`etcd_test --gtest_filter='Seven*' --gtest_output=xml`, five runs, on a 32-core machine that was
+busy with other work (load average about 70). Heartbeat 50 ms, election 500 ms, data in memory.
+
+| | range over the runs |
+|---|---|
+| slowest of 20 reads, all healthy | 3.7 to 12.7 ms |
+| the same, the leader and two others just frozen | 10 to 20 ms |
+| the same, one member left | 12 to 17 ms |
+| a swap, with the leader and two others frozen between its read and its write | 0.5 to 1.3 s |
+| of which after a survivor showed the new term | 0 to 42 ms |
+
+## 4,000 clients: the first version collapsed
+
+`etcd_test --gtest_also_run_disabled_tests --gtest_filter='Fleet*'` runs 4,000 catalogs against
+seven members, three of them frozen. All sign in at one instant; 20 s later all swap 4 KiB; 20 s
+later all look up. One run of each version, on the same busy machine. The time is the slowest node's.
+
+| version | sign in | swap | look up |
+|---|---|---|---|
+| scouts every 50 ms; hedge delay at most 0.2 s; losers' connections closed after 0.25 s | not done in 19 s | not done in 19 s | 12.1 s |
+| scouts rest 24 read times; hedge delay up to 1 s; losers get 2 s | 96% done in 19 s | 2.8 s | 1.4 s |
+| and pages of the member register are bounded by key, and failed reads back off | 2.5 s | 2.5 s | 0.33 s |
+
+The wrong guess was that a serializable read is too cheap to matter. Each scout is hedged, so 4,000
+waiting writes made enough of them to keep etcd slow, which kept the writes waiting. The second was
+that a `limit` makes a range cheap: etcd counts the whole range, so a page of 32 members cost a walk
+over thousands. Each step changed several things at once, and their shares were not measured.
+
+Still open: in a burst, nearly every look-up is hedged, since a node that has been idle remembers a
+quick etcd. And these members kept their data in memory; a disk will make swaps slower.

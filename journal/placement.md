@@ -1,0 +1,49 @@
+# Placement: one set of racks for a session
+
+Three racks failing together is one more than a bulk block survives. Some blocks will be lost, and
+placement decides only whose. A session that loses one block is about as hurt as one that loses
+all, so losses should fall together.
+
+Simulated with the real `choose_racks`: 60,000 sessions of 2,250 blocks in 9 extents on 200 racks,
+the mean of 60 events of three racks. A session is damaged if all three are among the ten bulk slots
+of any of its sets. The last two rows are scaled up from samples of 6,666 and 27 sessions.
+`placement_test --gtest_filter='*OneRackSet*' --gtest_output=xml`
+
+| racks are drawn | sessions damaged by one event |
+|---|---|
+| once for the session | 5.6 |
+| for each extent | 48 |
+| for each block | about 10,000 |
+
+The expected number of lost bytes is the same in all three. The price of one set is that a session
+reads from 14 racks, not from 200; that has not been measured here.
+
+## Keeping the set together
+
+Rolls and repairs run on different nodes, and do not talk. Both rank the racks alike:
+
+1. Good before poor (late to answer, or flapping).
+2. The least excess over a zone's limit, which is the bulk parity.
+3. A rack that this slot has in another of the session's extents; then one that any slot has.
+4. A hash of session and rack, divided by the rack's memory.
+
+The weight counts nodes that are down, or two nodes with different hints would rank differently.
+Dividing by the weight, where rendezvous hashing usually takes a logarithm, suits drawing 14 at once:
+racks of twice the size got twice the slots, to within the test's 3%. If several racks go at once,
+a repair and a roll that race may put the same replacements in different slots.
+
+## Nodes: ask, rather than remember
+
+Free memory was to be learned from earlier replies. Among 4,000 nodes a gateway has seldom heard
+from a candidate lately, and a roll in a storm must find out who is alive anyway. So it pings two
+nodes in each wanted rack and in three spare ones, and only then sends `Agree`. That costs one more
+round trip. Sending `Agree` to all candidates would save it, but leave some twenty slots to be
+collected after every roll. (Reasoned, not measured.)
+
+A late rack gives way to a spare after 15 ms if the caller has named nodes to avoid, and after
+100 ms otherwise, because a rack that is replaced by mistake stays replaced. The code narrows only
+for racks that are full, down, avoided by the caller, or silent for 500 ms.
+
+The two candidates' free shares are each blurred by up to a tenth. Free memory does not show what
+open extents are about to take, so without the blur all the sessions that start together would pick
+the same node. (Reasoned; the balance of memory in a large fleet has not been measured.)
