@@ -61,7 +61,8 @@ std::string table_of(const std::vector<ClusterSurvey::Node>& nodes) {
       {"NODE", "RACK", "ADDRESS", "STATE", "USED", "FREE"}};
   for (const auto& [member, state, report] : nodes) {
     if (nodes.size() > kMaxTableRows && state == "up") continue;
-    const auto amount = [&](uint64_t bytes) { return state == "down" ? "-" : format_bytes(bytes); };
+    const bool down = state == "down";
+    const auto amount = [down](uint64_t bytes) { return down ? "-" : format_bytes(bytes); };
     rows.push_back({member.name(), member.rack(), member.address(), std::string(state),
                     amount(used_bytes(report.memory())), amount(report.memory().free_bytes())});
   }
