@@ -65,6 +65,20 @@ TEST_F(BadPeer, UnansweredRequestsAreBoundedAndReadingGoesOnWhenTheyAreDropped) 
   EXPECT_EQ(await(calls.back()).status(), wire::Reply::OK);
 }
 
+TEST_F(BadPeer, AHostThatAcknowledgesNothingIsGivenUpAndDialledAfresh) {
+  PlainSocket server;
+  const Address silent = at_port(server.listen_anywhere(8));
+  start(silent, numbered(1));
+  run_until([&] { return count("net.bytes_sent") > 0; });
+  const PlainSocket peer(server.take_caller());
+  peer.fall_silent();
+
+  EXPECT_EQ(await(start(silent, numbered(2))).status(), wire::Reply::UNREACHABLE);
+  EXPECT_EQ(await(calls.front()).status(), wire::Reply::UNREACHABLE);
+  start(silent, numbered(3));
+  run_until([&] { return server.readable(); });
+}
+
 TEST_F(BadPeer, AServerOfAnotherProtocolIsUnreachable) {
   PlainSocket server;
   Call& call = start(at_port(server.listen_anywhere(8)), numbered(1));

@@ -3,6 +3,7 @@
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
+#include <linux/filter.h>
 #include <poll.h>
 
 #include <boost/asio/io_context.hpp>
@@ -76,6 +77,12 @@ class PlainSocket {
   // How much of it the kernel took without blocking.
   size_t offer(std::string_view bytes) const {
     return std::max<ssize_t>(0, send(fd_, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT));
+  }
+  // From now on the kernel drops every packet for this socket, as if its host had no power.
+  void fall_silent() const {
+    sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+    const sock_fprog program{1, &drop};
+    ASSERT_EQ(setsockopt(fd_, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
   }
   bool was_closed() const {
     char byte = 0;
