@@ -25,13 +25,18 @@ class Memory : public ClusterTest {
     EXPECT_TRUE(eventually([&] { return use().fragments() <= count; }))
         << use().fragments() << " fragments instead of " << count;
   }
-  void expect_all_comes_back(uint64_t empty_bytes) {
-    EXPECT_TRUE(eventually([&] { return cli::used_bytes(use()) <= empty_bytes; }))
+  // An empty node has one entry, for what it knows of the catalog. That entry moves when it
+  // changes, and may leave a hole in the index of free space.
+  void expect_all_comes_back() {
+    constexpr uint64_t kEntryBytes = 32;
+    constexpr uint64_t kHoleBytes = 144;
+    const auto is_empty = [&](const cli::ClusterSurvey::Node& node) {
+      const wire::MemoryUse& memory = node.report.memory();
+      return node.state == "up" && memory.holdings() == 0 && memory.fragment_bytes() == 0 &&
+             memory.header_bytes() <= kEntryBytes && memory.index_bytes() <= kHoleBytes;
+    };
+    EXPECT_TRUE(eventually([&] { return std::ranges::all_of(cluster->survey().nodes, is_empty); }))
         << use().DebugString();
-  }
-  uint64_t start_empty() {
-    cluster.emplace();
-    return cli::used_bytes(use());
   }
 };
 
@@ -68,14 +73,13 @@ TEST_F(Memory, ComesBackAfterATruncation) {
 }
 
 TEST_F(Memory, ComesBackAfterADeletionAlsoOnANodeThatMissedIt) {
-  const uint64_t empty_bytes = start_empty();
-  Session session = must(cluster->connect().create("s"));
+  Session session = start();
   append_mixed(session, 12);
   const Names absent = cluster->first_racks("s", 1);
   cluster->inflict(Fault::kKill, absent);
   must(cluster->connect().remove("s"));
   cluster->revive(absent);
-  expect_all_comes_back(empty_bytes);
+  expect_all_comes_back();
 }
 
 using LongMemory = Memory;
