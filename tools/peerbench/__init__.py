@@ -1,0 +1,1 @@
+"""Measures shardkeep beside its peers. See docs/peers.md."""
