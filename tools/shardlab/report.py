@@ -87,11 +87,17 @@ class Report:
             "violation_details": verdict.get("details", [])[:100],
             "porcupine": verdict.get("porcupine"),
             "resumes": [resume.row() for resume in self.resumes],
+            "lab_lag_ms": spread(self._lags_ms()),
             "cold_starts": sum(move.get("cold", False) for move in self.records.moves),
             "node_counters": facts.get("node_counters", {}),
             "alarms": facts.get("alarms", []),
             "crashes": facts.get("crashes", {}),
         }
+
+    def _lags_ms(self):
+        """How late the generators made their calls. It is part of every latency."""
+        calls = (call for history in self.records.histories for call in history.calls)
+        return [(call.begun_ns - call.due_ns) / 1e6 for call in calls if call.is_load]
 
     def _of_groups(self, names, outcomes):
         resumes = [resume for resume in self.resumes if resume.group in names]

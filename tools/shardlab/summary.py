@@ -63,7 +63,7 @@ def _counters(title, counters):
 
 
 def _spreads(figures):
-    names = ("resume", "resume_wire", "resume_all", "resume_all_wire", "lost_verdict")
+    names = ("resume", "resume_wire", "resume_all", "resume_all_wire", "lost_verdict", "lab_lag")
     spreads = {name: figures[f"{name}_ms"] for name in names}
     for name in ("read", "append"):
         spreads |= {f"{name} {phase}": spread for phase, spread in figures[f"{name}_ms"].items()}
