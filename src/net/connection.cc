@@ -89,6 +89,7 @@ bool Connection::deliver_buffered(size_t& frames_left) {
         fail("it sent a malformed frame, or speaks another protocol or version");
         return false;
       case FrameReader::Event::kFrameEnd:
+        runtime_.counters.add("net.frames_received");
         on_frame_end(reader_.prefix());
         if (--frames_left > 0 && wants_frames()) break;
         read_paused_ = true;
