@@ -16,16 +16,27 @@ from shardlab.processes import wait_until
 RUNS = Path(__file__).parent / "runs"
 BUILD = Path(os.environ.get("SHARDKEEP_BUILD", PROJECT / "build"))
 LAB = [sys.executable, PROJECT / "tools" / "lab"]
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
+needs_root = pytest.mark.skipif(
+    os.geteuid() != 0, reason="network namespaces need root"
+)
 
 
 def command(workload, folder, *flags):
-    places = ["--build", BUILD, "--keep", folder / "run", "--json", folder / "report.json"]
+    places = [
+        "--build",
+        BUILD,
+        "--keep",
+        folder / "run",
+        "--json",
+        folder / "report.json",
+    ]
     return [*LAB, "run", RUNS / workload, *places, *flags]
 
 
 def run(workload, folder, *flags, exit_code=0):
-    result = subprocess.run(command(workload, folder, *flags), capture_output=True, text=True)
+    result = subprocess.run(
+        command(workload, folder, *flags), capture_output=True, text=True
+    )
     assert result.returncode == exit_code, result.stderr + result.stdout
     return json.loads((folder / "report.json").read_text())
 
@@ -46,16 +57,25 @@ def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):
 @needs_root
 def test_nothing_is_lost_to_faults_of_the_network(tmp_path):
     report = run("network.toml", tmp_path, "--patience=5s")
-    assert report["ratios"]["resume_all_over_wire"] > 0.9  # Or the links are not what they seem.
+    assert (
+        report["ratios"]["resume_all_over_wire"] > 0.9
+    )  # Or the links are not what they seem.
 
 
-def test_a_missed_bound_fails_the_run_and_its_records_give_the_same_report_again(tmp_path):
+def test_a_missed_bound_fails_the_run_and_its_records_give_the_same_report_again(
+    tmp_path,
+):
     changes = ["duration=1s", "event=", "expect.memory_ratio={max=1}"]
     flags = [f"--set={change}" for change in changes]
     report = run("storm.toml", tmp_path, "--quick", *flags, exit_code=1)
     assert report["missed"] == ["memory_ratio"] and report["quick"]
-    again = subprocess.run([*LAB, "report", tmp_path / "run", "--json", tmp_path / "again.json"])
-    assert again.returncode == 1 and json.loads((tmp_path / "again.json").read_text()) == report
+    again = subprocess.run(
+        [*LAB, "report", tmp_path / "run", "--json", tmp_path / "again.json"]
+    )
+    assert (
+        again.returncode == 1
+        and json.loads((tmp_path / "again.json").read_text()) == report
+    )
 
 
 def processes_marked(mark):
@@ -70,7 +90,10 @@ def processes_marked(mark):
 
 @pytest.mark.parametrize(
     "workload, number",
-    [("storm.toml", signal.SIGKILL), pytest.param("network.toml", signal.SIGINT, marks=needs_root)],
+    [
+        ("storm.toml", signal.SIGKILL),
+        pytest.param("network.toml", signal.SIGINT, marks=needs_root),
+    ],
 )
 def test_an_interrupted_run_leaves_nothing_behind(tmp_path, workload, number):
     mark = f"marked by {tmp_path}"
@@ -82,28 +105,11 @@ def test_an_interrupted_run_leaves_nothing_behind(tmp_path, workload, number):
     ) as lab:
         assert any("power_off" in line for line in lab.stderr)
         words = [word for words in processes_marked(mark) for word in words]
-        paths = [word.split("=")[1] for word in words if word.startswith(("--arena=", "--dir="))]
+        paths = [
+            word.split("=")[1]
+            for word in words
+            if word.startswith(("--arena=", "--dir="))
+        ]
         lab.send_signal(number)
     assert paths and wait_until(lambda: not processes_marked(mark), timeout_s=60)
     assert not any(Path(path).parent.exists() for path in paths)
-
-
-def test_hosts_follow_the_timetable_with_no_coordinator(tmp_path):
-    cluster = ["--dir", tmp_path / "cluster"]
-    up = [BUILD / "shardkeep", "up", *cluster, "--racks=14", "--memory=32MiB", "--detach"]
-    subprocess.run(up, check=True)
-    try:
-        seeds = json.loads((tmp_path / "cluster" / "cluster.json").read_text())["seeds"]
-        plan = [RUNS / "storm.toml", "--out", tmp_path / "run", f"--start={time.time() + 15}"]
-        plan += ["--set=cluster.racks=3", "--set=event.0=", "--set=event.0=", "--set=duration=4s"]
-        subprocess.run([*LAB, "timetable", *plan], check=True)
-        follow = [*LAB, "follow", *plan, "--build", BUILD, "--seeds", seeds]
-        hosts = [subprocess.Popen([*follow, f"--host={host}"]) for host in range(3)]
-        assert [host.wait() for host in hosts] == [0, 0, 0]
-    finally:
-        subprocess.run([BUILD / "shardkeep", "down", *cluster], check=True)
-    subprocess.run([*LAB, "report", tmp_path / "run", "--json", tmp_path / "report.json"])
-    report = json.loads((tmp_path / "report.json").read_text())
-    assert (report["violations"], report["errors"]["total"]) == (0, 0)
-    assert report["resume_all_ms"]["n"] == 6 and report["resume_all_ms"]["max"] > 0
-    assert report["read_ms"]["before"]["n"] > 0

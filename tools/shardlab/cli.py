@@ -14,7 +14,9 @@ import checker
 
 from . import expectations, machines, soak
 from .errors import LabError
+from .follower import Machine, follow
 from .linkcheck import check_links
+from .merge import merge
 from .programs import find_programs
 from .records import Records
 from .report import Report
@@ -64,21 +66,33 @@ def _parser():
 
     help = "run a workload on real processes"
     command("run", _run, help, _workload_options, _run_options, _report_options)
-    add = command("soak", _soak, "run random faults under load", _run_options, _report_options)
+    add = command(
+        "soak", _soak, "run random faults under load", _run_options, _report_options
+    )
     add("--duration", default="3600s", help="of the timed part (default: an hour)")
     add("--seed", type=int, help="draws the workload, and runs it")
     add("--print", action="store_true", help="print the workload instead of running it")
     add = command("report", _report, "report on the records of a run", _report_options)
     add("folder", help="as left by --keep, or merged from several machines")
-    command("links", _links, "measure a workload's links with bare TCP", _workload_options)
-    help = "print the faults of a run on real machines, and begin its folder of records"
-    command("timetable", _timetable, help, _workload_options, _machine_options)
-    help = "play one host's part in a run on real machines"
-    add = command("follow", _follow, help, _workload_options, _machine_options)
-    add("--host", type=int, required=True, help="this machine's number, from 0")
-    add("--seeds", required=True, help="the nodes' addresses, as HOST:PORT,HOST:PORT")
-    add("--skew", default="5ms", help="the most by which this clock may be off (default: 5ms)")
-    add("--build", metavar="DIR", help="use the programs there as they are")
+    command(
+        "links", _links, "measure a workload's links with bare TCP", _workload_options
+    )
+    help = "print the faults that a run on real machines calls for"
+    command("timetable", _timetable, help, _workload_options, _machines_option)
+    help = "play one machine's part in a run on real machines"
+    command(
+        "follow", _follow, help, _workload_options, _machines_option, _follow_options
+    )
+    add = command(
+        "merge",
+        _merge,
+        "join the records of real machines, and report",
+        _report_options,
+    )
+    add("folders", nargs="+", metavar="FOLDER", help="one from each machine")
+    add("--out", metavar="DIR", required=True, help="for the joined records")
+    help = "how long before their planned times the faults may have begun"
+    add("--faults-early", metavar="TIME", default="0s", help=help)
     return parser
 
 
@@ -91,32 +105,93 @@ def _workload_options(add):
 
 
 def _run_options(add):
-    add("--quick", action="store_true", help="neither await repair nor read everything back")
+    add(
+        "--quick",
+        action="store_true",
+        help="neither await repair nor read everything back",
+    )
     help = "with a repair that makes no progress (default: 120s, more than its longest grace)"
     add("--patience", metavar="TIME", default="120s", help=help)
     add("--keep", metavar="DIR", help="leave the records and logs there")
-    add("--build", metavar="DIR", help="use the programs there as they are")
-    help = "passed to every node, as in --node-flag='--log-level debug'"
-    add("--node-flag", metavar="FLAG", action="append", default=[], help=help)
+    _program_options(add)
     help = "a shardkeep command to run after the preload, as in --before='drain rack3'"
     add("--before", metavar="WORDS", action="append", default=[], help=help)
 
 
+def _program_options(add):
+    add("--build", metavar="DIR", help="use the programs there as they are")
+    help = "passed to every node, as in --node-flag='--log-level debug'"
+    add("--node-flag", metavar="FLAG", action="append", default=[], help=help)
+
+
 def _report_options(add):
-    add("--json", metavar="OUT", type=Path, help="write the report there, and a timeline beside it")
+    add(
+        "--json",
+        metavar="OUT",
+        type=Path,
+        help="write the report there, and a timeline beside it",
+    )
 
 
-def _machine_options(add):
-    add("--start", type=float, required=True, help="when the timed part begins, in Unix seconds")
-    add("--out", metavar="DIR", required=True, help="the folder of records")
+def _machines_option(add):
+    help = (
+        "the names or IPs of all machines, as A,B,C. The load grows with their number"
+    )
+    add("--machines", type=lambda text: text.split(","), required=True, help=help)
 
 
-def _scenario(arguments):
+def _follow_options(add):
+    add(
+        "--index",
+        type=int,
+        required=True,
+        help="this machine's place in that list, from 0",
+    )
+    add(
+        "--start",
+        type=float,
+        required=True,
+        help="when the timed part begins, in Unix seconds",
+    )
+    add("--out", metavar="DIR", required=True, help="for this machine's records")
+    add(
+        "--disk",
+        metavar="DIR",
+        type=Path,
+        required=True,
+        help="for the node's and etcd's files",
+    )
+    help = "before the start, for bare TCP, starting up and the preload (default: 40s)"
+    add("--lead", metavar="TIME", default="40s", help=help)
+    add(
+        "--settle",
+        metavar="TIME",
+        default="30s",
+        help="for repair at the end (default: 30s)",
+    )
+    add(
+        "--skew",
+        default="5ms",
+        help="the most by which this clock may be off (default: 5ms)",
+    )
+    _program_options(add)
+
+
+def _scenario(arguments, machine_count=None):
     folder = arguments.workload.resolve().parent
     trace_dirs = (
-        [arguments.traces.resolve()] if arguments.traces else [folder, folder / "../traces"]
+        [arguments.traces.resolve()]
+        if arguments.traces
+        else [folder, folder / "../traces"]
     )
-    return Scenario(read_document(arguments.workload, arguments.set), arguments.seed, trace_dirs)
+    document = read_document(arguments.workload, arguments.set)
+    if machine_count:
+        document = machines.scaled_to(document, machine_count)
+    return Scenario(document, arguments.seed, trace_dirs)
+
+
+def _node_flags(arguments):
+    return tuple(word for flag in arguments.node_flag for word in shlex.split(flag))
 
 
 def _run(arguments):
@@ -142,10 +217,14 @@ def _run_and_report(scenario, arguments, overrides):
         _check_expectations(scenario, run_dir)
         programs = find_programs(arguments.build)
         print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
-        run_dir.create().note("run", **scenario.facts(), quick=arguments.quick, overrides=overrides)
-        node_flags = tuple(word for flag in arguments.node_flag for word in shlex.split(flag))
+        run_dir.create().note(
+            "run", **scenario.facts(), quick=arguments.quick, overrides=overrides
+        )
+        node_flags = _node_flags(arguments)
         commands = tuple(map(shlex.split, arguments.before))
-        options = Options(node_flags, commands, arguments.quick, seconds(arguments.patience))
+        options = Options(
+            node_flags, commands, arguments.quick, seconds(arguments.patience)
+        )
         run_workload(scenario, programs, run_dir, options)
         return _publish(scenario, run_dir, arguments.json)
 
@@ -170,9 +249,13 @@ def _publish(scenario, run_dir, json_path):
     missed = [result.key for result in results if result.result == "MISSED"]
     print(summarize(report.figures, results), flush=True)
     if json_path:
-        text = json.dumps(report.figures | {"missed": missed}, indent=1, allow_nan=False)
+        text = json.dumps(
+            report.figures | {"missed": missed}, indent=1, allow_nan=False
+        )
         json_path.write_text(text + "\n")
-        if json_path.is_file() and not draw_timeline(report, json_path.with_suffix(".png")):
+        if json_path.is_file() and not draw_timeline(
+            report, json_path.with_suffix(".png")
+        ):
             print("lab: install matplotlib to get a timeline", file=sys.stderr)
     return MISSED if missed else 0
 
@@ -182,12 +265,31 @@ def _links(arguments):
 
 
 def _timetable(arguments):
-    plan = machines.Plan(_scenario(arguments), arguments.start)
-    print(json.dumps(plan.write(RunDir(arguments.out).create()), indent=1))
+    plan = machines.Plan(_scenario(arguments, len(arguments.machines)), start_unix_s=0)
+    for fault in plan.faults():
+        print(
+            json.dumps(
+                fault | {"machines": [arguments.machines[i] for i in fault["hosts"]]}
+            )
+        )
 
 
 def _follow(arguments):
-    plan = machines.Plan(_scenario(arguments), arguments.start)
-    load = find_programs(arguments.build).load
-    seeds, skew_s = arguments.seeds.split(","), seconds(arguments.skew)
-    machines.follow(plan, arguments.host, load, seeds, skew_s, RunDir(arguments.out))
+    if not 0 <= arguments.index < len(arguments.machines):
+        raise LabError(f"--index should be from 0 to {len(arguments.machines) - 1}")
+    plan = machines.Plan(_scenario(arguments, len(arguments.machines)), arguments.start)
+    times_s = map(seconds, (arguments.skew, arguments.lead, arguments.settle))
+    machine = Machine(
+        arguments.index,
+        arguments.machines,
+        arguments.disk,
+        *times_s,
+        _node_flags(arguments),
+    )
+    follow(plan, machine, find_programs(arguments.build), arguments.out)
+
+
+def _merge(arguments):
+    run_dir = RunDir(arguments.out)
+    scenario = merge(arguments.folders, run_dir, seconds(arguments.faults_early))
+    return _publish(scenario, run_dir, arguments.json)

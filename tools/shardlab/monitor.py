@@ -4,6 +4,9 @@ import collections
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from operator import sub
+
+from .units import MiB
 
 _GAP_S = 0.25
 _PATIENCE_S = 1
@@ -11,10 +14,11 @@ _MEMORY_IN_USE = ("fragment_bytes", "header_bytes", "index_bytes")
 
 
 class Monitor:
-    def __init__(self, cluster, faults, programs, run_dir):
-        self._cluster, self._faults, self._run_dir = cluster, faults, run_dir
+    def __init__(self, cluster, can_answer, programs, run_dir):
+        self._cluster, self._can_answer, self._run_dir = cluster, can_answer, run_dir
         self._probe = programs.start_probe()
         self._counters = {}  # Of each process that a node has been, as last seen.
+        self._used_before = {}
         self._stopping = threading.Event()
         self._thread = ThreadPoolExecutor(1)
         self._watching = None
@@ -43,14 +47,51 @@ class Monitor:
             total.update(counters)
         return dict(sorted(total.items()))
 
+    def facts(self) -> dict:
+        return {"node_counters": self.counters(), "alarms": sorted(self.alarms)}
+
+    def begin_footprints(self):
+        self._used_before = {
+            node: self._used(node) for node in self._answering_nodes().values()
+        }
+
+    def note_footprints(self):
+        """What each node holds now, and has used since they began. New processes are left out."""
+        for host, node in self._answering_nodes().items():
+            if node in self._used_before:
+                taken_s, cpu_s, messages = map(
+                    sub, self._used(node), self._used_before[node]
+                )
+                self._run_dir.note(
+                    "footprints",
+                    connections=node.sockets(),
+                    overhead_MiB=node.private_resident_bytes() / MiB,
+                    fragment_MiB=self.fragment_bytes.get(host.name, 0) / MiB,
+                    messages_per_s=messages / taken_s,
+                    cores=cpu_s / taken_s,
+                )
+
+    def _used(self, node):
+        messages = self._counters.get(node, {}).get("net.frames_received", 0)
+        return time.monotonic(), node.cpu_s(), messages
+
+    def _answering_nodes(self):
+        return {
+            h: node
+            for h, node in list(self._cluster.nodes.items())
+            if self._can_answer(h)
+        }
+
     def _watch(self):
         while not self._stopping.wait(_GAP_S):
             self._sample()
 
     def _sample(self):
-        nodes = {h: p for h, p in list(self._cluster.nodes.items()) if self._faults.can_answer(h)}
+        nodes = self._answering_nodes()
         asked_ns = time.monotonic_ns()
-        questions = [(self._cluster.address(host), {"node_status": {}}) for host in nodes]
+        questions = [
+            (self._cluster.address(host), {"node_status": {}}) for host in nodes
+        ]
         memory_bytes = 0
         for (host, process), reply in zip(
             nodes.items(), self._probe.ask_all(questions, _PATIENCE_S)
@@ -58,9 +99,14 @@ class Monitor:
             if report := reply.get("report"):
                 memory_bytes += self._take(host, process, report)
         counters = self.counters()
-        rebuilt, moved = (counters.get(f"repair.bytes_{kind}") for kind in ("rebuilt", "moved"))
+        rebuilt, moved = (
+            counters.get(f"repair.bytes_{kind}") for kind in ("rebuilt", "moved")
+        )
         if (rebuilt or 0) + (moved or 0) > self.repair_bytes:
-            self.repair_bytes, self.repair_seen_s = (rebuilt or 0) + (moved or 0), time.monotonic()
+            self.repair_bytes, self.repair_seen_s = (
+                (rebuilt or 0) + (moved or 0),
+                time.monotonic(),
+            )
         overheads = [process.private_resident_bytes() for process in nodes.values()]
         self._run_dir.note(
             "samples",
@@ -76,5 +122,7 @@ class Monitor:
         self.fragment_bytes[host.name] = memory.get("fragment_bytes", 0)
         counters = report.get("counters", ())
         self._counters[process] = {c["name"]: int(c.get("value", 0)) for c in counters}
-        self.alarms.update(f"{host.name}: {alarm}" for alarm in report.get("alarms", ()))
+        self.alarms.update(
+            f"{host.name}: {alarm}" for alarm in report.get("alarms", ())
+        )
         return sum(memory.get(key, 0) for key in _MEMORY_IN_USE)

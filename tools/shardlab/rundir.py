@@ -9,7 +9,9 @@ from .errors import LabError
 
 
 class RunDir:
-    def __init__(self, path):
+    def __init__(self, path, offset_ns=0):
+        """`offset_ns` turns this machine's monotonic time into the run's common time."""
+        self.offset_ns = offset_ns
         self.path = Path(path).resolve()
         self.history = self.path / "history"
         self.logs = self.path / "logs"
@@ -17,7 +19,9 @@ class RunDir:
 
     def create(self):
         if self.history.exists():
-            raise LabError(f"{self.path} holds a run already: remove it, or name another folder")
+            raise LabError(
+                f"{self.path} holds a run already: remove it, or name another folder"
+            )
         self.history.mkdir(parents=True)
         self.logs.mkdir(exist_ok=True)
         (self.path / "faults.jsonl").touch()
@@ -25,8 +29,9 @@ class RunDir:
 
     def note(self, kind, **keys):
         """Adds a line to `<kind>.jsonl`, at the present time unless `t` is given."""
+        time_ns = keys.pop("t", time.monotonic_ns()) + self.offset_ns
         with self._lock, open(self.path / f"{kind}.jsonl", "a") as file:
-            file.write(json.dumps({"t": time.monotonic_ns()} | keys) + "\n")
+            file.write(json.dumps({"t": time_ns} | keys) + "\n")
 
     def notes(self, kind) -> list[dict]:
         path = self.path / f"{kind}.jsonl"
@@ -40,5 +45,7 @@ class RunDir:
 def read_lines(path):
     with open(path) as file:
         for line in file:
-            if line.endswith("\n"):  # Anything else is still being written, or was torn.
+            if line.endswith(
+                "\n"
+            ):  # Anything else is still being written, or was torn.
                 yield json.loads(line)

@@ -1,0 +1,87 @@
+"""Runs with no coordinator. Addresses on the loopback device stand in for the machines."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from drafts import PROJECT
+from shardlab.layout import Host
+from shardlab.loopback import Loopback
+from shardlab.machines import scaled_to
+from shardlab.workload import parse, read_document
+
+WORKLOAD = Path(__file__).parent / "runs" / "machines.toml"
+BUILD = Path(os.environ.get("SHARDKEEP_BUILD", PROJECT / "build"))
+LAB = [sys.executable, PROJECT / "tools" / "lab"]
+MACHINES = 12
+LEAD_S = 22
+
+
+def lab(*words):
+    return subprocess.run([*LAB, *words], capture_output=True, text=True)
+
+
+@pytest.fixture(scope="module")
+def folders(tmp_path_factory):
+    """Of a run in which this test, from outside, pauses the node that the timetable names."""
+    root, network = tmp_path_factory.mktemp("machines"), Loopback()
+    ips = [network.ip(Host(i, i, "", None)) for i in range(MACHINES)]
+    plan = [WORKLOAD, "--machines", ",".join(ips)]
+    start = time.time() + LEAD_S + 8
+    common = [
+        *plan,
+        f"--start={start}",
+        f"--lead={LEAD_S}s",
+        "--settle=2s",
+        "--build",
+        BUILD,
+    ]
+    outs = [root / f"out{i}" for i in range(MACHINES)]
+    machines = [
+        subprocess.Popen(
+            [*LAB, "follow", *common, f"--index={i}", "--out", out, "--disk", out]
+        )
+        for i, out in enumerate(outs)
+    ]
+    try:
+        for fault in map(json.loads, lab("timetable", *plan).stdout.splitlines()):
+            time.sleep(max(0, start + fault["at_s"] - time.time()))
+            pid = int((outs[ips.index(fault["machines"][0])] / "node.pid").read_text())
+            os.kill(pid, signal.SIGSTOP if "fault" in fault else signal.SIGCONT)
+        assert [machine.wait() for machine in machines] == [0] * MACHINES
+    finally:
+        for machine in machines:
+            machine.terminate()
+    return outs
+
+
+def test_merged_records_give_the_whole_report(folders, tmp_path):
+    result = lab(
+        "merge", *folders, "--out", tmp_path / "run", "--json", tmp_path / "report.json"
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["resume_all_ms"]["n"] == 6 and report["resume_all_ms"]["max"] > 0
+    assert report["resume_wire_ms"]["p50"] > 0 and report["bare_tcp_MBps"]["min"] > 0
+    assert report["read_ms"]["before"]["n"] > 0
+    assert report["repair"]["bytes_failed"] > 0
+    assert report["blocks_degraded_at_end"] is not None
+    assert 1.2 < report["memory_ratio"] < 3
+    assert report["per_node"]["messages_per_s_mean"] > 0
+
+
+def test_a_merge_without_some_machine_is_refused(folders, tmp_path):
+    result = lab("merge", *folders[1:], "--out", tmp_path / "run")
+    assert result.returncode == 2 and "every machine" in result.stderr
+
+
+def test_the_load_grows_with_the_machines_and_the_faults_do_not():
+    workload = parse(scaled_to(read_document(PROJECT / "workloads" / "storm.toml"), 96))
+    assert (workload.cluster.racks, workload.cluster.nodes_per_rack) == (96, 1)
+    assert [group.sessions for group in workload.groups] == [84, 192]
+    assert workload.events[0].targets == 3
