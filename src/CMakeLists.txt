@@ -27,7 +27,9 @@ shardkeep_layer(session sk_mark sk_stripe)
 
 shardkeep_layer(holder sk_store sk_mark sk_catalog)
 
-shardkeep_layer(server sk_holder sk_gateway)
+shardkeep_layer(repair sk_holder sk_session sk_placement)
+
+shardkeep_layer(server sk_repair sk_gateway)
 
 shardkeep_layer(net sk_wire Threads::Threads)
 

@@ -33,4 +33,17 @@ Pending spend_stop_token(Catalog& catalog, NodeId node, StopToken token, Callbac
   });
 }
 
+Pending find_stop_tokens(Catalog& catalog, const std::vector<NodeId>& nodes,
+                         Callback<std::vector<bool>> done) {
+  std::vector<std::string> keys;
+  keys.reserve(nodes.size());
+  for (const NodeId node : nodes) keys.push_back(key_of(node));
+  return catalog.get(std::move(keys), Consistency::kAnyCopy, [done](const auto& items) {
+    if (!items) return done(items.error());
+    std::vector<bool> found;
+    for (const auto& item : *items) found.push_back(item.value.value_or("").starts_with("left"));
+    done(std::move(found));
+  });
+}
+
 }  // namespace shardkeep

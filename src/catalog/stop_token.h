@@ -17,4 +17,9 @@ enum class StopToken : uint64_t {};  // Fresh and random for every stop.
 [[nodiscard]] Pending spend_stop_token(Catalog& catalog, NodeId node, StopToken token,
                                        Callback<bool> done);
 
+// For each of at most Catalog::kMaxKeysPerGet nodes, whether it has left a token and not spent it.
+// Only a hint: such a node was stopped on purpose, and is expected back with its memory.
+[[nodiscard]] Pending find_stop_tokens(Catalog& catalog, const std::vector<NodeId>& nodes,
+                                       Callback<std::vector<bool>> done);
+
 }  // namespace shardkeep

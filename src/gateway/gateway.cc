@@ -68,10 +68,12 @@ Verdict seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
   if (open.id() != seal.extent() || seal.next().position() != open.position() + 1) {
     return Verdict::kLeave;
   }
+  const bool resumed = open.mark().owner() != seal.final_mark().owner();
   *open.mutable_mark() = seal.final_mark();
   if (length_of(seal.final_mark()) == 0) manifest.mutable_extents()->RemoveLast();
   wire::Extent& next = *manifest.add_extents() = seal.next();
   *next.mutable_mark() = first_mark_after(seal.final_mark());
+  next.set_after_resume(resumed);
   return Verdict::kSwap;
 }
 

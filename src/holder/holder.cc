@@ -1,5 +1,7 @@
 #include "holder/holder.h"
 
+#include <algorithm>
+
 #include "coding/checksum.h"
 #include "mark/mark.h"
 #include "shardkeep/types.h"
@@ -17,6 +19,19 @@ constexpr size_t kMaxHeaderBytes = kKiB;
 
 HoldingKey key_of(const wire::SlotRef& slot) { return {ExtentId{slot.extent()}, slot.slot()}; }
 
+bool is_sound(const wire::Agree& slot) {
+  return slot.extent() != 0 && slot.slot() < kMaxSlots && slot.session_id() != 0 &&
+         !slot.session().empty() && slot.session().size() <= kMaxNameBytes;
+}
+
+wire::StoredHolding state_of(const wire::Agree& slot) {
+  wire::StoredHolding state;
+  state.set_session(slot.session());
+  state.set_session_id(slot.session_id());
+  state.set_position(slot.position());
+  return state;
+}
+
 Answer plain(Reply::Status status, const char* detail = nullptr) {
   Answer answer;
   answer.reply.set_status(status);
@@ -25,6 +40,19 @@ Answer plain(Reply::Status status, const char* detail = nullptr) {
 }
 
 }  // namespace
+
+bool is_storable(const wire::RecordHeader& header) {
+  return is_well_formed(header) && header.ByteSizeLong() <= kMaxHeaderBytes;
+}
+
+Answer piece_of(const Bytes& fragment, const wire::Get& request) {
+  if (uint64_t{request.offset()} + request.length() > fragment.size()) {
+    return plain(Reply::INVALID, "the range lies beyond the fragment");
+  }
+  Answer answer{{}, fragment.slice(request.offset(), request.length())};
+  if (request.verify() && request.length() == 0) answer.reply.set_checksum(checksum(fragment.span));
+  return answer;
+}
 
 Holder::Holder(Runtime runtime, Store& store, wire::Holder self)
     : runtime_(runtime), store_(store), self_(std::move(self)) {}
@@ -52,6 +80,8 @@ std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& 
       return list(request.list());
     case wire::Request::kRelease:
       return release(request.release());
+    case wire::Request::kAdopt:
+      return adopt(request.adopt());
     default:
       return std::nullopt;
   }
@@ -59,17 +89,13 @@ std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& 
 
 // A node with no room for data agrees too, and says so: its vote may be what a roll needs.
 Answer Holder::agree(const wire::Agree& request) {
-  if (request.extent() == 0 || request.slot() >= kMaxSlots || request.session_id() == 0 ||
-      request.session().empty() || request.session().size() > kMaxNameBytes) {
+  if (!is_sound(request)) {
     return plain(Reply::INVALID, "an agreement needs an extent, a slot and a session");
   }
   const HoldingKey key{ExtentId{request.extent()}, request.slot()};
   if (store_.find(key)) return plain(Reply::EXISTS, "this node has agreed to that slot before");
 
-  wire::StoredHolding state;
-  state.set_session(request.session());
-  state.set_session_id(request.session_id());
-  state.set_position(request.position());
+  wire::StoredHolding state = state_of(request);
   state.set_incarnation(self_.incarnation());
   if (!store_.adopt(key, state)) return full();
 
@@ -77,6 +103,19 @@ Answer Holder::agree(const wire::Agree& request) {
   *answer.reply.mutable_agreed() = self_;
   answer.reply.set_free_bytes(store_.free_bytes());
   return answer;
+}
+
+// Without an incarnation, a holding that begins here never votes (R3).
+Answer Holder::adopt(const wire::Adopt& request) {
+  if (!is_sound(request.slot()) || !std::ranges::all_of(request.headers(), is_storable)) {
+    return plain(Reply::INVALID, "the slot or one of its headers is malformed");
+  }
+  const HoldingKey key{ExtentId{request.slot().extent()}, request.slot().slot()};
+  if (!store_.adopt(key, state_of(request.slot()))) return full();
+  for (const auto& header : request.headers()) {
+    if (!store_.put_header(key, header, Purpose::kControl)) return full();
+  }
+  return plain(Reply::OK);
 }
 
 Answer Holder::promise(const wire::Promise& request) {
@@ -105,8 +144,7 @@ Answer Holder::peek(const wire::Peek& request) {
 
 Answer Holder::put(const wire::Put& request, const Bytes& payload) {
   const auto& header = request.header();
-  if (!request.has_header() || !is_well_formed(header) || header.ByteSizeLong() > kMaxHeaderBytes ||
-      payload.size() > kMaxBlockBytes) {
+  if (!request.has_header() || !is_storable(header) || payload.size() > kMaxBlockBytes) {
     return plain(Reply::INVALID, "the record is malformed");
   }
   if (auto away = turn_away(request.slot())) return std::move(*away);
@@ -141,11 +179,9 @@ Answer Holder::get(const wire::Get& request) {
   if (request.verify() && !store_.verify(key, id)) return plain(Reply::NO_FRAGMENT);
   const auto fragment = store_.fragment(key, id);
   if (!fragment) return plain(Reply::NO_FRAGMENT);
-  if (uint64_t{request.offset()} + request.length() > fragment->size()) {
-    return plain(Reply::INVALID, "the range lies beyond the fragment");
-  }
-  runtime_.counters.add("holder.served_bytes", request.length());
-  return {{}, fragment->slice(request.offset(), request.length())};
+  Answer answer = piece_of(*fragment, request);
+  runtime_.counters.add("holder.served_bytes", answer.payload.size());
+  return answer;
 }
 
 Answer Holder::list(const wire::List& request) {
@@ -155,6 +191,8 @@ Answer Holder::list(const wire::List& request) {
 
   Answer answer;
   wire::Listing& listing = *answer.reply.mutable_listing();
+  listing.set_incarnation(self_.incarnation());
+  if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
   const auto& records = holding->records;
   size_t page_bytes = 0;
   RecordId id{request.from()};
@@ -181,6 +219,12 @@ Answer Holder::release(const wire::Release& request) {
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
   for (const auto& record : request.superseded()) store_.drop_fragment(key, id_of(record));
   for (const auto& record : request.abandoned()) store_.erase_record(key, id_of(record));
+  if (request.surplus().empty()) return plain(Reply::OK);
+  if (request.stamp() == 0 || request.stamp() != store_.find(key)->stamp) {
+    runtime_.counters.add("holder.trims_refused");
+    return plain(Reply::CONFLICT);
+  }
+  for (const auto& record : request.surplus()) store_.drop_fragment(key, id_of(record));
   return plain(Reply::OK);
 }
 

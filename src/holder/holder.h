@@ -15,6 +15,10 @@ struct Answer {
   Bytes payload;
 };
 
+bool is_storable(const wire::RecordHeader& header);
+// The answer to a Get, given the fragment that it names.
+Answer piece_of(const Bytes& fragment, const wire::Get& request);
+
 class Holder {
  public:
   // `self` names this node and its present incarnation.
@@ -27,6 +31,7 @@ class Holder {
 
  private:
   Answer agree(const wire::Agree& request);
+  Answer adopt(const wire::Adopt& request);
   Answer promise(const wire::Promise& request);
   Answer accept(const wire::Accept& request);
   Answer peek(const wire::Peek& request);

@@ -18,16 +18,19 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Store& sto
     : store_(store),
       membership_(runtime, transport, catalog),
       manifests_(runtime, transport, catalog, membership_),
-      gateway_(runtime, transport, manifests_, membership_),
+      gateway_(runtime, transport, manifests_, membership_,
+               [this](const Rack&, NodeId node) { return repair_.fitness(node); }),
       compactor_(runtime, catalog, membership_),
       holder_(runtime, store, as_holder(self)),
       cache_(runtime, store, manifests_, membership_),
-      collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_) {
+      collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_),
+      repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address()) {
   membership_.join(self);
 }
 
 void Roles::add_to(wire::NodeReport& report) const {
   report.mutable_memory()->set_index_bytes(report.memory().index_bytes() + cache_.index_bytes());
+  *report.mutable_repair() = repair_.report();
   if (std::string alarm = membership_.alarm(); !alarm.empty()) report.add_alarms(std::move(alarm));
 }
 
@@ -36,7 +39,9 @@ Bytes Roles::landing_for(const wire::Request& request, size_t size) {
 }
 
 void Roles::handle(const wire::Request& request, const Bytes& payload, Responder respond) {
+  if (repair_.handle(request, respond)) return;
   if (auto answer = holder_.answer(request, payload)) {
+    repair_.overhear(request, *answer);
     return respond(answer->reply, std::move(answer->payload));
   }
   if (request.has_gossip()) return membership_.handle(request.gossip(), std::move(respond));

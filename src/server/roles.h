@@ -8,6 +8,7 @@
 #include "holder/collector.h"
 #include "holder/holder.h"
 #include "holder/manifest_cache.h"
+#include "repair/repair.h"
 
 namespace shardkeep {
 
@@ -32,6 +33,7 @@ class Roles {
   Holder holder_;
   ManifestCache cache_;
   Collector collector_;
+  repair::Repair repair_;
 };
 
 }  // namespace shardkeep

@@ -113,6 +113,7 @@ std::optional<wire::RecordHeader> Store::header(HoldingKey key, RecordId id) {
     return std::move(*entry->mutable_header());
   }
   runtime_.counters.add("store.corrupt_headers");
+  damaged_.insert(holdings_.at(key).state.session());
   erase_record(key, id);
   return std::nullopt;
 }
@@ -137,6 +138,7 @@ bool Store::verify(HoldingKey key, RecordId id) {
     return true;
   }
   runtime_.counters.add("store.corrupt_fragments");
+  damaged_.insert(holdings_.at(key).state.session());
   drop_fragment(key, id);
   return false;
 }

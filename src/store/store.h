@@ -36,7 +36,8 @@ struct Holding {
   boost::container::flat_map<RecordId, HeldRecord> records;
   // Changes whenever the holding is adopted, which voids every earlier proof that it is garbage.
   uint64_t tenure = 0;
-  Time adopted_at;  // Or when this process started.
+  Time adopted_at;     // Or when this process started.
+  uint64_t stamp = 0;  // Of the last steward that listed it. Not kept in the arena.
   Place entry;
   uint64_t version = 0;
 };
@@ -60,6 +61,7 @@ class Store {
   // The calls that follow need a holding that exists. They ignore records that do not.
   void erase(HoldingKey key);
   [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote);
+  void set_stamp(HoldingKey key, uint64_t stamp) { holdings_.at(key).stamp = stamp; }
 
   // Memory that put() takes without a copy, or none.
   Bytes landing(size_t size, Purpose purpose) { return arena_.landing(size, purpose); }
@@ -75,6 +77,8 @@ class Store {
   std::optional<Bytes> fragment(HoldingKey key, RecordId id);
   // Whether the fragment is there and intact. A damaged one is dropped.
   bool verify(HoldingKey key, RecordId id);
+  // The sessions of which something was dropped as damaged since the last call.
+  std::set<std::string> take_damaged() { return std::exchange(damaged_, {}); }
 
   void drop_fragment(HoldingKey key, RecordId id);
   void erase_record(HoldingKey key, RecordId id);
@@ -108,6 +112,7 @@ class Store {
   Arena arena_;
   std::map<HoldingKey, Holding> holdings_;
   std::map<std::string, std::set<HoldingKey>> sessions_;
+  std::set<std::string> damaged_;
   uint64_t tenures_ = 0;
   uint64_t fragment_count_ = 0;
   std::optional<wire::CleanStop> clean_stop_;

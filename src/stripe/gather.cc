@@ -24,6 +24,7 @@ wire::Request get_request(const GatherPlan& plan) {
   wire::Request request;
   request.set_priority(plan.priority);
   request.mutable_get()->mutable_slot()->set_extent(raw(plan.extent));
+  request.mutable_get()->mutable_slot()->set_slot(plan.first_slot);
   request.mutable_get()->set_number(plan.header.number());
   request.mutable_get()->set_ballot(plan.header.ballot());
   return request;

@@ -22,6 +22,8 @@ struct GatherPlan {
   SlotMask likely;  // These are asked first, and the others only if they do not suffice.
   wire::Priority priority = wire::PACED;
   ByteSpan into;  // Of exactly the block's size.
+  // Added to every source's slot. With it, one fragment can be read as a block whose k is 1.
+  int first_slot = 0;
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
   // of them is out of date. It must not destroy the gather.
   std::function<void()> on_short;

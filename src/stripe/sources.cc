@@ -25,7 +25,10 @@ std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent
 
 Sources::Sources(Peers& peers, const std::vector<Source>& sources, SlotMask likely,
                  wire::Request get, std::function<void()> on_news)
-    : clock_(peers.runtime().clock), get_(std::move(get)), on_news_(std::move(on_news)) {
+    : clock_(peers.runtime().clock),
+      first_slot_(get.get().slot().slot()),
+      get_(std::move(get)),
+      on_news_(std::move(on_news)) {
   for (const Source& source : sources) {
     const Has has = likely[source.slot] ? Has::kProbably : Has::kProbablyNot;
     holders_.push_back({.slot = source.slot, .peer = &peers.at(source.address), .has = has});
@@ -35,7 +38,7 @@ Sources::Sources(Peers& peers, const std::vector<Source>& sources, SlotMask like
 
 Pending Sources::get(Holder& holder, size_t offset, ByteSpan into, ReplyHandler on_reply) {
   wire::Get& get = *get_.mutable_get();
-  get.mutable_slot()->set_slot(holder.slot);
+  get.mutable_slot()->set_slot(first_slot_ + holder.slot);
   get.set_offset(offset);
   get.set_length(into.size());
   return holder.peer->call(get_, std::move(on_reply), {.landing = into});

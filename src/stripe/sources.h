@@ -59,6 +59,7 @@ class Sources {
   void probe(Holder& holder, Time now);
 
   Clock& clock_;
+  const uint32_t first_slot_;
   wire::Request get_;
   std::function<void()> on_news_;
   std::vector<Holder> holders_;

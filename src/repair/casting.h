@@ -1,0 +1,26 @@
+// Decides, for each slot of an extent, which node is to have its fragments: whom to wait for, whom
+// to replace, and which moves to end.
+#pragma once
+
+#include "repair/extent_state.h"
+
+namespace shardkeep::repair {
+
+struct Cast {
+  // By slot: the node that takes what the slot lacks. Null if there is none just now.
+  std::vector<const Stock*> keepers;
+  // It is likely to count again soon, or to be replaced: nothing is rebuilt elsewhere for it.
+  SlotMask awaited;
+  // Its holder has answered, and is not on its way out.
+  SlotMask staying;
+};
+
+// Adds the roll and the changes of slots to the agenda.
+Cast cast_slots(Workshop& shop, const Findings& findings, const ExtentState& state, Agenda& agenda);
+
+// Candidates to take over a slot that are no worse than `worst`, best first.
+std::vector<NodeId> replacements_for(Workshop& shop, const wire::Manifest& manifest,
+                                     const wire::Extent& extent, int slot, Fitness worst,
+                                     uint64_t salt);
+
+}  // namespace shardkeep::repair

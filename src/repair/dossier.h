@@ -1,0 +1,46 @@
+// What a steward remembers of a session from one visit to the next. Nothing here is needed for
+// safety: a new steward starts with an empty one, and finds everything out from the holders.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "repair/agenda.h"
+
+namespace shardkeep::repair {
+
+struct Dossier {
+  SessionId session{};
+
+  // A full visit lists everything. A short one lists only `scope`, and keeps up with a writer.
+  Time full_visit_at = Time::max();
+  Time short_visit_at = Time::max();
+  Time quiet_at = Time::max();  // A last full visit, once the writes have stopped.
+  int fruitless_visits = 0;
+
+  // Kept only while the session is being written.
+  std::optional<Log> log;
+  Scope scope;
+
+  // The latest chosen mark, and when it was first seen to have this owner and this length.
+  ExtentId open{};
+  wire::Mark mark;
+  Time used_at{};
+  std::optional<Time> strays_since;
+  std::optional<Time> closed_since;
+  Time contested_at = Time::min();  // Somebody asked our own slot for a promise.
+  bool gave_way = false;
+
+  std::vector<BlockState> blocks;  // By index.
+  uint64_t bytes_left = 0;
+  bool busy = true;
+  bool waiting = false;
+  std::string obstacle;
+
+  Time next_visit_at() const { return std::min({full_visit_at, short_visit_at, quiet_at}); }
+  void visit_fully_by(Time time) { full_visit_at = std::min(full_visit_at, time); }
+  bool knows(ExtentId extent, const wire::Mark& other) const;
+};
+
+}  // namespace shardkeep::repair

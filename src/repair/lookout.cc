@@ -1,0 +1,73 @@
+#include "repair/lookout.h"
+
+#include "mark/mark.h"
+#include "repair/steward.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr Duration kTick = 1s;
+constexpr Duration kMarkExpectedWithin = 5s;
+constexpr int kMaxDoublings = 6;
+
+wire::Request hint_of(const ManifestRead& read) {
+  wire::Request request;
+  wire::ManifestChanged& hint = *request.mutable_manifest_changed();
+  hint.set_session(read.manifest->name());
+  hint.set_revision(read.changed_at);
+  *hint.mutable_manifest() = *read.manifest;
+  return request;
+}
+
+}  // namespace
+
+Lookout::Lookout(Workshop& shop) : shop_(shop) {
+  timer_ = shop.runtime.clock.after(shop.runtime.random.around(kTick), [this] { tick(); });
+}
+
+void Lookout::tick() {
+  timer_ = shop_.runtime.clock.after(kTick, [this] { tick(); });
+  for (const std::string& session : shop_.store.take_damaged()) raise(session);
+  find_strays();
+  for (auto at = alerts_.begin(); at != alerts_.end();) {
+    at = send(at->first, at->second) ? std::next(at) : alerts_.erase(at);
+  }
+}
+
+void Lookout::raise(const std::string& session) {
+  shop_.runtime.counters.add("repair.alerts");
+  alerts_[session] = {.look = true};
+}
+
+void Lookout::find_strays() {
+  std::erase_if(last_put_, [&](const auto& entry) {
+    if (shop_.now() - entry.second < kMarkExpectedWithin) return false;
+    const Holding* holding = shop_.store.find(entry.first);
+    if (holding && !holding->records.empty() &&
+        !includes(holding->state.vote().mark(), holding->records.rbegin()->first)) {
+      raise(holding->state.session());
+    }
+    return true;
+  });
+}
+
+// Says whether the alert is still wanted.
+bool Lookout::send(const std::string& session, Alert& alert) {
+  const ManifestRead* read = shop_.cache.find(session);
+  if (!shop_.store.sessions().contains(session)) return false;
+  if (!read || !read->manifest || shop_.now() < alert.next_try) return true;
+  const std::optional<NodeId> steward = steward_of(*read->manifest, shop_.membership);
+  if (!steward) return true;
+  Peer& peer = shop_.peer(*steward);
+  if (alert.tries > 0) peer.tell(hint_of(*read));
+  alert.next_try = shop_.now() + kTick * (1 << std::min(alert.tries++, kMaxDoublings));
+  wire::Request request;
+  request.mutable_alert()->set_session(session);
+  request.mutable_alert()->set_look(alert.look);
+  alert.call = peer.call(request, [this, session](const wire::Reply& reply) {
+    if (reply.status() == wire::Reply::OK) alerts_.erase(std::string(session));
+  });
+  return true;
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,76 @@
+// Does the work that stewards hand to this node: it fetches fragments, or reads blocks and rebuilds
+// them. The most urgent goes first, whichever steward it is from. Every byte is pulled by the node
+// that receives it, so all of repair is paced by the receivers' windows (stripe/inflow.h).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "holder/holder.h"
+#include "repair/workshop.h"
+#include "stripe/gather.h"
+
+namespace shardkeep::repair {
+
+class Rebuilder {
+ public:
+  static constexpr size_t kMaxJobs = 4096;
+  static constexpr Duration kLongestJob = 60s;  // Its time in the queue included.
+
+  explicit Rebuilder(Workshop& shop);
+
+  void handle(const wire::Request& request, Responder respond);
+  // For a fragment that was rebuilt here and waits to be fetched by its holder.
+  std::optional<Answer> answer(const wire::Get& get) const;
+
+  uint64_t bytes_per_s() const;
+
+ private:
+  using FragmentName = std::pair<HoldingKey, RecordId>;
+  // Copies go before rebuilds, since a node that has rebuilt the fragment may be waiting.
+  using Turn = std::tuple<wire::Priority, bool, uint64_t>;
+  enum class Stage : uint8_t { kQueued, kFetching, kHandingOn };
+
+  struct Job {
+    Turn turn;
+    wire::Restore order;
+    Responder respond;
+    Stage stage = Stage::kQueued;
+    Bytes fragment;
+    Bytes block;
+    std::map<uint32_t, Bytes> offers;  // By slot.
+    wire::Restored result;
+    std::unique_ptr<Inflow> own_inflow;
+    std::map<uint32_t, Pending> steps;  // By slot.
+    Pending deadline;
+
+    wire::Priority priority() const { return std::get<0>(turn); }
+    bool decodes() const { return std::get<1>(turn); }
+    FragmentName name() const;
+  };
+
+  void on_settings();
+  void pump_after(Duration delay);
+  void pump();
+  void start(Job& job);
+  void copy(Job& job);
+  void rebuild(Job& job);
+  void fetch(Job& job, GatherPlan plan, std::function<void()> then);
+  void encode(Job& job);
+  wire::Reply::Status keep(Job& job);
+  void hand_on(Job& job, const wire::Restore::Site& site);
+  void end(Job& job, wire::Reply::Status status);
+
+  Workshop& shop_;
+  std::map<Turn, Job> jobs_;
+  std::map<FragmentName, Job*> by_name_;
+  uint64_t jobs_taken_ = 0;
+  Time next_start_ = Time::min();  // Under the operator's cap.
+  double recent_bytes_ = 0;
+  Time recent_as_of_{};
+  Pending pump_;
+  Pending subscription_;
+};
+
+}  // namespace shardkeep::repair

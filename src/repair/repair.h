@@ -1,0 +1,40 @@
+// All of repair in one node. docs/repair.md is the guide to this folder.
+#pragma once
+
+#include "repair/lookout.h"
+#include "repair/rebuilder.h"
+#include "repair/scrubber.h"
+#include "repair/steering.h"
+#include "repair/steward.h"
+
+namespace shardkeep::repair {
+
+class Repair {
+ public:
+  // Make it before the node joins, so that it misses no news of members.
+  Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membership& membership,
+         Manifests& manifests, ManifestCache& cache, Store& store, const Address& own_address);
+
+  // For placing new extents: drains, and penalties for flapping.
+  Fitness fitness(NodeId node) const { return health_.fitness(node); }
+
+  // Takes the request if it is for repair, and says whether it did.
+  bool handle(const wire::Request& request, Responder& respond);
+  // Learns from a request that this node has answered as a holder.
+  void overhear(const wire::Request& request, const Answer& answer);
+
+  wire::RepairReport report() const;
+
+ private:
+  Runtime runtime_;
+  Context context_;
+  Health health_;
+  Workshop shop_;
+  Lookout lookout_;
+  Steward steward_;
+  Rebuilder rebuilder_;
+  Scrubber scrubber_;
+  Steering steering_;
+};
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "repair/workshop.h"
+
+namespace shardkeep::repair {
+
+using FreeBytes = std::map<NodeId, uint64_t>;
+
+// Pings the nodes for their free memory. Those that do not answer soon are left out.
+[[nodiscard]] Pending ask_for_room(Workshop& shop, const std::set<NodeId>& nodes,
+                                   std::function<void(const FreeBytes&)> done);
+
+}  // namespace shardkeep::repair

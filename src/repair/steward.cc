@@ -1,0 +1,210 @@
+#include "repair/steward.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace shardkeep::repair {
+namespace {
+
+// Visits that only wait for errands do not count.
+constexpr size_t kVisitsAtOnce = 16;
+constexpr Duration kLookAfterWrite = 1500ms;
+constexpr Duration kQuietAfter = 30s;
+constexpr Duration kUntilReady = 250ms;
+constexpr int kMaxTroubles = 100;
+
+template <typename Predicate>
+bool names_any(const wire::Manifest& manifest, Predicate matches) {
+  return std::ranges::any_of(manifest.extents(), [&](const wire::Extent& extent) {
+    return std::ranges::any_of(extent.slots(), [&](const wire::Slot& slot) {
+      return matches(NodeId{slot.holder().node()}) ||
+             (slot.has_incoming() && matches(NodeId{slot.incoming().node()}));
+    });
+  });
+}
+
+}  // namespace
+
+std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership) {
+  std::optional<NodeId> best;
+  std::pair<bool, uint64_t> best_rank;
+  for (const wire::Slot& slot : open_extent(manifest).slots()) {
+    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    if (!known || !known->up) continue;
+    const std::pair rank(known->member().incarnation() == slot.holder().incarnation(),
+                         mix(manifest.id(), raw(known->id())));
+    if (!best || rank > best_rank) std::tie(best, best_rank) = std::pair(known->id(), rank);
+  }
+  return best;
+}
+
+Steward::Steward(Workshop& shop, std::function<void(const std::string&)> on_handover)
+    : shop_(shop),
+      on_handover_(std::move(on_handover)),
+      manifest_subscription_(shop.cache.on_change([this](const std::string& session) {
+        to_reconsider_.insert(session);
+        wake_by(shop_.now());
+      })),
+      settings_subscription_(shop.membership.on_settings_change([this] { on_settings(); })) {}
+
+void Steward::on_health(const std::set<NodeId>& nodes) {
+  for (const auto& [session, read] : shop_.cache.by_session()) {
+    if (!read.manifest) continue;
+    if (!names_any(*read.manifest, [&](NodeId node) { return nodes.contains(node); })) continue;
+    to_reconsider_.insert(session);
+    if (const auto ours = charges_.find(session); ours != charges_.end()) visit_now(ours->second);
+  }
+  // A node that has come may be what a stuck session lacked.
+  for (auto& [session, charge] : charges_) {
+    if (!charge.dossier.obstacle.empty()) charge.dossier.visit_fully_by(shop_.now() + 2s);
+  }
+  wake_by(shop_.now());
+}
+
+void Steward::on_settings() {
+  for (auto& [session, charge] : charges_) {
+    const ManifestRead* read = shop_.cache.find(session);
+    const auto is_drained = [&](NodeId node) { return shop_.health.is_drained(node); };
+    const Dossier& dossier = charge.dossier;
+    if (dossier.busy || dossier.waiting || !dossier.obstacle.empty() ||
+        (read && read->manifest && names_any(*read->manifest, is_drained))) {
+      visit_now(charge);
+    }
+  }
+  wake_by(shop_.now());
+}
+
+void Steward::overhear(const std::string& session, const wire::Request& request) {
+  const auto ours = charges_.find(session);
+  if (ours == charges_.end()) return;
+  Dossier& dossier = ours->second.dossier;
+  const Time now = shop_.now();
+  if (request.has_promise()) {
+    dossier.contested_at = now;
+    return;
+  }
+  // An owner's reads send its mark again, unchanged.
+  const wire::Accept& accept = request.accept();
+  if (request.has_accept() && dossier.knows(ExtentId{accept.slot().extent()}, accept.mark()) &&
+      (!accept.mark().closed() || dossier.closed_since)) {
+    return;
+  }
+  dossier.quiet_at = now + kQuietAfter;
+  dossier.short_visit_at = std::min(dossier.short_visit_at, now + kLookAfterWrite);
+  wake_by(dossier.short_visit_at);
+}
+
+bool Steward::alert(const wire::Alert& alert) {
+  const auto ours = charges_.find(alert.session());
+  if (ours == charges_.end() || ours->second.released) return false;
+  if (alert.look()) {
+    ours->second.dossier.visit_fully_by(shop_.now());
+    wake_by(shop_.now());
+  }
+  return true;
+}
+
+void Steward::visit_now(Charge& charge) {
+  if (charge.visit && charge.visit->runs_errands()) charge.visit = nullptr;
+  charge.dossier.busy = true;
+  charge.dossier.fruitless_visits = 0;
+  charge.dossier.visit_fully_by(shop_.now());
+}
+
+void Steward::reconsider(const std::string& session) {
+  const ManifestRead* read = shop_.cache.find(session);
+  const bool exists = read && read->manifest;
+  const bool ours = exists && steward_of(*read->manifest, shop_.membership) == shop_.self();
+  auto found = charges_.find(session);
+  if (found != charges_.end()) {
+    Charge& charge = found->second;
+    const bool same = exists && read->manifest->id() == raw(charge.dossier.session);
+    // A roll is better finished than left to the next steward.
+    charge.released = same && !ours && charge.visit && !charge.visit->runs_errands();
+    if (charge.released) return;
+    if (!same || !ours) charges_.erase(found);
+    if (same && !ours) on_handover_(session);
+  }
+  if (!ours) return;
+  Charge& charge = charges_[session];
+  charge.dossier.session = SessionId{read->manifest->id()};
+  if (std::exchange(charge.revision, read->changed_at) != read->changed_at) {
+    charge.dossier.visit_fully_by(shop_.now());
+  }
+}
+
+void Steward::wake_by(Time time) {
+  if (time >= wake_at_) return;
+  wake_at_ = time;
+  timer_ = shop_.runtime.clock.after(std::max(time - shop_.now(), Duration{}), [this] { wake(); });
+}
+
+void Steward::wake() {
+  wake_at_ = Time::max();
+  if (!shop_.membership.ready()) return wake_by(shop_.now() + kUntilReady);
+  for (const std::string& session : std::exchange(to_reconsider_, {})) reconsider(session);
+  start_visits();
+}
+
+void Steward::start_visits() {
+  size_t looking = 0;
+  std::vector<std::pair<Time, const std::string*>> due;
+  for (const auto& [session, charge] : charges_) {
+    const Time at = charge.dossier.next_visit_at();
+    if (charge.visit) {
+      looking += charge.visit->runs_errands() ? 0 : 1;
+    } else if (at <= shop_.now()) {
+      due.emplace_back(at, &session);
+    } else {
+      wake_by(at);
+    }
+  }
+  std::ranges::stable_sort(due, {}, [](const auto& entry) { return entry.first; });
+  due.resize(std::min(due.size(), kVisitsAtOnce - std::min(looking, kVisitsAtOnce)));
+  for (const auto& [at, session] : due) {
+    Charge& charge = charges_.at(*session);
+    const auto on_step = [this, &charge, session = *session] {
+      if (charge.released) to_reconsider_.insert(session);
+      wake_by(shop_.now());
+    };
+    charge.visit = std::make_unique<Visit>(shop_, charge.dossier, *shop_.cache.find(*session),
+                                           on_step, [&charge, on_step] {
+                                             charge.visit = nullptr;
+                                             on_step();
+                                           });
+  }
+}
+
+void Steward::report(wire::RepairReport& report) const {
+  std::map<int, uint64_t> by_margin;
+  for (const auto& [session, charge] : charges_) {
+    if (charge.released) continue;
+    const Dossier& dossier = charge.dossier;
+    uint64_t lost = 0;
+    for (const BlockState& block : dossier.blocks) {
+      if (!block.seen) continue;
+      ++(block.margin < 0 ? lost : by_margin[block.margin]);
+      if (block.degraded) report.set_degraded_blocks(report.degraded_blocks() + 1);
+    }
+    report.set_sessions(report.sessions() + 1);
+    report.set_busy_sessions(report.busy_sessions() + (dossier.busy ? 1 : 0));
+    report.set_waiting_sessions(report.waiting_sessions() + (dossier.waiting ? 1 : 0));
+    report.set_lost_blocks(report.lost_blocks() + lost);
+    report.set_bytes_left(report.bytes_left() + dossier.bytes_left);
+    if (lost == 0 && dossier.obstacle.empty()) continue;
+    report.set_troubled_sessions(report.troubled_sessions() + 1);
+    if (report.troubles_size() == kMaxTroubles) continue;
+    auto& trouble = *report.add_troubles();
+    trouble.set_session(session);
+    trouble.set_lost_blocks(lost);
+    trouble.set_why(dossier.obstacle);
+  }
+  for (const auto& [margin, blocks] : by_margin) {
+    auto& entry = *report.add_margins();
+    entry.set_margin(margin);
+    entry.set_blocks(blocks);
+  }
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,55 @@
+// Looks after the sessions that fall to this node: decides which those are, and when each is
+// visited. A session that nobody writes and whose holders are well costs a visit every few minutes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "repair/visit.h"
+
+namespace shardkeep::repair {
+
+// By rendezvous hash among the open extent's holders that are up and still have their vote: those
+// know the manifest, and see every mark. Nodes that disagree waste some work, and harm nothing.
+std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership);
+
+class Steward {
+ public:
+  // `on_handover` runs for a session that has passed to another node.
+  Steward(Workshop& shop, std::function<void(const std::string& session)> on_handover);
+
+  void on_health(const std::set<NodeId>& nodes);
+  // A Promise, an Accept or a Put for one of the session's slots on this node.
+  void overhear(const std::string& session, const wire::Request& request);
+  // Says whether the session is ours.
+  bool alert(const wire::Alert& alert);
+
+  void report(wire::RepairReport& report) const;
+
+ private:
+  struct Charge {
+    Dossier dossier;
+    Revision revision = 0;
+    std::unique_ptr<Visit> visit;
+    bool released = false;  // It is another's now, and goes when the visit ends.
+  };
+
+  void on_settings();
+  void reconsider(const std::string& session);
+  void visit_now(Charge& charge);
+  void wake_by(Time time);
+  void wake();
+  void start_visits();
+
+  Workshop& shop_;
+  std::function<void(const std::string&)> on_handover_;
+  std::map<std::string, Charge> charges_;
+  std::set<std::string> to_reconsider_;
+  Time wake_at_ = Time::max();
+  Pending timer_;
+  Pending manifest_subscription_;
+  Pending settings_subscription_;
+};
+
+}  // namespace shardkeep::repair

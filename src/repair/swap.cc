@@ -1,0 +1,242 @@
+#include "repair/swap.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+
+#include "mark/mark.h"
+#include "repair/casting.h"
+#include "repair/room.h"
+
+namespace shardkeep::repair {
+namespace {
+
+using Kind = SlotChange::Kind;
+using Verdict = Manifests::Verdict;
+
+constexpr size_t kChoices = 2;
+
+wire::Extent* extent_in(wire::Manifest& manifest, uint64_t id) {
+  auto& extents = *manifest.mutable_extents();
+  const auto found = std::ranges::find(extents, id, &wire::Extent::id);
+  return found == extents.end() ? nullptr : &*found;
+}
+
+bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {
+  return std::ranges::equal(a.slots(), b.slots(), [](const wire::Slot& x, const wire::Slot& y) {
+    return google::protobuf::util::MessageDifferencer::Equals(x, y);
+  });
+}
+
+void end_move(wire::Slot& slot, const SlotChange& change) {
+  wire::Holder holder = slot.holder();
+  if (change.kind == Kind::kRetire) {
+    holder = slot.incoming();
+    holder.set_incarnation(raw(change.incarnation));
+  }
+  slot.Clear();
+  *slot.mutable_holder() = std::move(holder);
+}
+
+class ChangeSlots : public Operation {
+ public:
+  ChangeSlots(Workshop& shop, wire::Manifest manifest, std::vector<SlotChange> changes,
+              Callback<Ok> done)
+      : shop_(shop),
+        before_(std::move(manifest)),
+        after_(before_),
+        changes_(std::move(changes)),
+        done_(std::move(done)) {
+    std::set<NodeId> nodes;
+    for (const SlotChange& change : changes_) {
+      if (change.kind != Kind::kBegin) end_move(slot_of(change), change);
+    }
+    for (const SlotChange& change : changes_) {
+      const auto& candidates = candidates_.emplace_back(nominate(change));
+      nodes.insert(candidates.begin(), candidates.end());
+    }
+    step_ = ask_for_room(shop, nodes, [this](const FreeBytes& room) { on_room(room); });
+  }
+
+ private:
+  wire::Slot& slot_of(const SlotChange& change) {
+    return *extent_in(after_, raw(change.extent))->mutable_slots(change.slot);
+  }
+
+  // The first is named at once, so that the next slot's candidates are of another rack.
+  std::vector<NodeId> nominate(const SlotChange& change) {
+    if (change.kind != Kind::kBegin) return {};
+    std::vector<NodeId> nodes =
+        replacements_for(shop_, after_, *find_extent(after_, change.extent), change.slot,
+                         change.worst, shop_.runtime.random.next());
+    nodes.resize(std::min(nodes.size(), kChoices));
+    if (!nodes.empty()) {
+      name_incoming(slot_of(change), shop_.membership.find(nodes[0])->member(),
+                    shop_.runtime.random);
+    }
+    return nodes;
+  }
+
+  void on_room(const FreeBytes& room) {
+    for (size_t i = 0; i < changes_.size(); ++i) {
+      if (candidates_[i].empty()) continue;
+      wire::Slot& slot = slot_of(changes_[i]);
+      if (const wire::Member* best = best_of(candidates_[i], room)) {
+        name_incoming(slot, *best, shop_.runtime.random);
+      } else {
+        end_move(slot, {.kind = Kind::kCancel});
+      }
+    }
+    step_ = swap_slots(shop_, before_, after_, std::move(done_));
+  }
+
+  // One with no room for new data may still have its reserve for repair (R12).
+  const wire::Member* best_of(const std::vector<NodeId>& nodes, const FreeBytes& room) {
+    const wire::Member* best = nullptr;
+    std::pair<Fitness, double> best_cost;
+    for (const NodeId node : nodes) {
+      const KnownMember* known = shop_.membership.find(node);
+      if (!known || !room.contains(node)) {
+        shop_.health.shun(node);
+        continue;
+      }
+      const std::pair cost(
+          shop_.health.fitness(node),
+          -appeal(room.at(node), known->member().capacity_bytes(), shop_.runtime.random));
+      if (!best || cost < best_cost) std::tie(best, best_cost) = std::pair(&known->member(), cost);
+    }
+    return best;
+  }
+
+  Workshop& shop_;
+  const wire::Manifest before_;
+  wire::Manifest after_;
+  const std::vector<SlotChange> changes_;
+  Callback<Ok> done_;
+  std::vector<std::vector<NodeId>> candidates_;  // By change.
+  Pending step_;
+};
+
+class Roll : public Operation {
+ public:
+  Roll(Workshop& shop, wire::SessionView view, Callback<Ok> done)
+      : shop_(shop), view_(std::move(view)), done_(std::move(done)) {
+    step_ = shop.context.directory.prepare(view_.manifest(), {}, [this](Result<Preparation> next) {
+      if (!next) return finish(done_, next.error());
+      next->prepared ? close(next->prepared->extent()) : end(next->view);
+    });
+  }
+
+ private:
+  void close(const wire::Extent& next) {
+    const Intent intent{Intent::Kind::kClose};
+    step_ = find_log_end(shop_.context, view_, intent, [this, next](Result<LogEnd> found) {
+      if (!found) return finish(done_, found.error());
+      if (!found->mark.closed()) return end(found->view);
+      shop_.runtime.counters.add("repair.rolls");
+      step_ = shop_.context.directory.seal(view_.manifest(), found->mark, next,
+                                           [this](Result<wire::SessionView> view) {
+                                             view ? end(*view) : finish(done_, view.error());
+                                           });
+    });
+  }
+
+  void end(const wire::SessionView& view) {
+    learn(shop_, view);
+    finish(done_, Ok{});
+  }
+
+  Workshop& shop_;
+  const wire::SessionView view_;
+  Callback<Ok> done_;
+  Pending step_;
+};
+
+class Expire : public Operation {
+ public:
+  Expire(Workshop& shop, wire::SessionView view, wire::Mark idle, Callback<Ok> done)
+      : shop_(shop), view_(std::move(view)), idle_(std::move(idle)), done_(std::move(done)) {
+    step_ = find_log_end(shop.context, view_, {Intent::Kind::kClose},
+                         [this](const Result<LogEnd>& found) {
+                           found ? on_closed(found->mark) : finish(done_, found.error());
+                         });
+  }
+
+ private:
+  void on_closed(const wire::Mark& last) {
+    if (!last.closed() || last.owner() != idle_.owner() || length_of(last) != length_of(idle_)) {
+      shop_.runtime.counters.add("repair.expiries_called_off");
+      step_ = roll(shop_, view_, std::move(done_));
+      return;
+    }
+    const wire::Manifest& manifest = view_.manifest();
+    const auto edit = [closed = open_extent(manifest).id()](const wire::Manifest& latest) {
+      return open_extent(latest).id() == closed ? Verdict::kDelete : Verdict::kLeave;
+    };
+    step_ = shop_.manifests.update(manifest.name(), SessionId{manifest.id()}, edit,
+                                   Urgency::kBackground, [this](const auto& outcome) {
+                                     if (!outcome) return finish(done_, outcome.error());
+                                     if (outcome->applied)
+                                       shop_.runtime.counters.add("repair.expiries");
+                                     shop_.cache.learn(view_.manifest().name(), outcome->now);
+                                     finish(done_, Ok{});
+                                   });
+  }
+
+  Workshop& shop_;
+  const wire::SessionView view_;
+  const wire::Mark idle_;
+  Callback<Ok> done_;
+  Pending step_;
+};
+
+}  // namespace
+
+Pending change_slots(Workshop& shop, wire::Manifest manifest, std::vector<SlotChange> changes,
+                     Callback<Ok> done) {
+  return std::make_unique<ChangeSlots>(shop, std::move(manifest), std::move(changes),
+                                       std::move(done));
+}
+
+Pending swap_slots(Workshop& shop, const wire::Manifest& before, const wire::Manifest& after,
+                   Callback<Ok> done) {
+  const auto edit = [before, after](wire::Manifest& latest) {
+    Verdict verdict = Verdict::kLeave;
+    for (int i = 0; i < before.extents_size(); ++i) {
+      wire::Extent* extent = extent_in(latest, before.extents(i).id());
+      if (extent && have_same_slots(*extent, before.extents(i)) &&
+          !have_same_slots(*extent, after.extents(i))) {
+        *extent->mutable_slots() = after.extents(i).slots();
+        verdict = Verdict::kSwap;
+      }
+    }
+    return verdict;
+  };
+  return shop.manifests.update(before.name(), SessionId{before.id()}, edit, Urgency::kBackground,
+                               [&shop, name = before.name(), done](const auto& outcome) {
+                                 if (!outcome) return done(outcome.error());
+                                 if (outcome->applied) shop.runtime.counters.add("repair.swaps");
+                                 shop.cache.learn(name, outcome->now);
+                                 done(Ok{});
+                               });
+}
+
+void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random) {
+  slot.mutable_incoming()->set_node(member.node());
+  slot.mutable_incoming()->set_rack(member.rack());
+  slot.set_move(random.next());
+}
+
+Pending roll(Workshop& shop, wire::SessionView view, Callback<Ok> done) {
+  return std::make_unique<Roll>(shop, std::move(view), std::move(done));
+}
+
+Pending expire(Workshop& shop, wire::SessionView view, wire::Mark idle, Callback<Ok> done) {
+  return std::make_unique<Expire>(shop, std::move(view), std::move(idle), std::move(done));
+}
+
+void learn(Workshop& shop, const wire::SessionView& view) {
+  shop.cache.learn(view.manifest().name(), {view.manifest(), view.revision(), view.revision()});
+}
+
+}  // namespace shardkeep::repair

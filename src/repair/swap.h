@@ -1,0 +1,28 @@
+// A steward's changes to a manifest. Each ends with kUnavailable if it is worth trying again, and
+// teaches the cache what it has read.
+#pragma once
+
+#include "repair/agenda.h"
+
+namespace shardkeep::repair {
+
+// Picks the incoming holders, and makes all the changes in one swap (R13).
+[[nodiscard]] Pending change_slots(Workshop& shop, wire::Manifest manifest,
+                                   std::vector<SlotChange> changes, Callback<Ok> done);
+
+// Gives each extent of `before` its slots from `after`, unless somebody has changed them since.
+[[nodiscard]] Pending swap_slots(Workshop& shop, const wire::Manifest& before,
+                                 const wire::Manifest& after, Callback<Ok> done);
+
+void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random);
+
+// Seals the view's open extent, closed already or not, and publishes the next (R6).
+[[nodiscard]] Pending roll(Workshop& shop, wire::SessionView view, Callback<Ok> done);
+
+// Closes the open extent, and deletes the session unless it has been used since the mark `idle`.
+[[nodiscard]] Pending expire(Workshop& shop, wire::SessionView view, wire::Mark idle,
+                             Callback<Ok> done);
+
+void learn(Workshop& shop, const wire::SessionView& view);
+
+}  // namespace shardkeep::repair

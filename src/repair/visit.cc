@@ -1,0 +1,213 @@
+#include "repair/visit.h"
+
+#include <algorithm>
+
+#include "mark/mark.h"
+#include "repair/swap.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr Duration kPatienceWithCatalog = 15s;
+constexpr Duration kPatienceWithClosed = 1s;
+constexpr Duration kGiveWayToResume = 1s;
+constexpr Duration kFirstBackoff = 5ms;
+constexpr Duration kLongestBackoff = 30s;
+constexpr int kFruitlessAfterSetback = 7;
+constexpr uint64_t kLongestTtlMs = uint64_t{1} << 41;  // 70 years. A Time holds no more than 290.
+
+constexpr const char* kEndLost =
+    "most nodes of its open extent lost their memory or restarted, so the end of its log is "
+    "unknown: open it with `salvage`, or delete it with `force`";
+constexpr const char* kEndUnreachable =
+    "most nodes of its open extent do not answer: bring them back";
+constexpr const char* kNoRoom = "nodes are too full to take its fragments: free or add memory";
+constexpr const char* kNoProgress =
+    "nodes keep failing to rebuild its fragments: check the network between them";
+
+}  // namespace
+
+bool Dossier::knows(ExtentId extent, const wire::Mark& other) const {
+  return extent == open && other.owner() == mark.owner() && length_of(other) == length_of(mark);
+}
+
+Visit::Visit(Workshop& shop, Dossier& dossier, const ManifestRead& read,
+             std::function<void()> on_errands, std::function<void()> done)
+    : shop_(shop),
+      dossier_(dossier),
+      began_(shop.now()),
+      on_errands_(std::move(on_errands)),
+      done_(std::move(done)) {
+  const Time now = began_;
+  const bool full = std::min(dossier.full_visit_at, dossier.quiet_at) <= now;
+  const bool settle = dossier.strays_since && now - *dossier.strays_since >= kPatienceWithStrays;
+  if (settle) shop.runtime.counters.add("repair.settles");
+  if (full) dossier.full_visit_at = Time::max();
+  if (dossier.quiet_at <= now) dossier.quiet_at = Time::max();
+  dossier.short_visit_at = Time::max();
+  look_.emplace(shop, dossier, read, full, settle,
+                [this](const Status& status) { status ? on_looked() : come_back_soon(); });
+}
+
+void Visit::on_looked() {
+  shop_.runtime.counters.add(look_->is_full() ? "repair.full_visits" : "repair.short_visits");
+  agenda_ = draw_up_agenda(shop_, look_->findings());
+  note_mark();
+  note_agenda();
+  if (look_->end() == Look::End::kKnown) {  // Otherwise nothing is freed (R8).
+    for (const auto& [node, request] : agenda_.releases) shop_.peer(node).tell(request);
+    shop_.runtime.counters.add("repair.releases", agenda_.releases.size());
+  }
+  if (expiry() && *expiry() <= shop_.now()) {
+    return change_manifest(expire(shop_, look_->view(), look_->mark(),
+                                  [this](const Status& status) { on_changed(status); }));
+  }
+  if (look_->is_full()) return act();
+  if (agenda_.has_work() && dossier_.fruitless_visits == 0) dossier_.visit_fully_by(shop_.now());
+  end();
+}
+
+void Visit::note_mark() {
+  const Time now = shop_.now();
+  const auto since = [now](bool holds, std::optional<Time> before) {
+    return holds ? std::optional(before.value_or(now)) : std::nullopt;
+  };
+  const ExtentId open{open_extent(look_->view().manifest()).id()};
+  if (look_->end() == Look::End::kKnown && !dossier_.knows(open, look_->mark())) {
+    dossier_.open = open;
+    dossier_.mark = look_->mark();
+    dossier_.used_at = now;
+    dossier_.strays_since = dossier_.closed_since = std::nullopt;
+  }
+  dossier_.strays_since = since(agenda_.has_strays, dossier_.strays_since);
+  dossier_.closed_since = since(look_->mark().closed(), dossier_.closed_since);
+  // Whoever closed it gets a moment to finish the roll.
+  if (dossier_.closed_since && now - *dossier_.closed_since >= kPatienceWithClosed) {
+    agenda_.roll = true;
+  }
+}
+
+void Visit::note_agenda() {
+  const Log& log = look_->findings().log;
+  if (look_->is_full()) {
+    dossier_.blocks.clear();
+    dossier_.bytes_left = agenda_.bytes_left;
+    dossier_.busy = agenda_.has_work() || agenda_.unsure;
+    dossier_.waiting = agenda_.grace_ends.has_value();
+    if (!agenda_.has_work() || !agenda_.obstacle.empty()) dossier_.obstacle = agenda_.obstacle;
+  }
+  if (look_->end() != Look::End::kKnown) {
+    const bool lost = look_->end() == Look::End::kLost;
+    dossier_.obstacle = lost ? kEndLost : kEndUnreachable;
+    if (lost) dossier_.blocks.assign(std::max(log.table().size(), dossier_.mark.blocks()), {-1});
+    return;
+  }
+  dossier_.blocks.resize(log.table().size(), {.seen = false});
+  for (const auto& [index, state] : agenda_.blocks) dossier_.blocks[index] = state;
+  if (!log.last_gap()) return;
+  for (uint32_t index = 0; index < log.table().size(); ++index) {
+    if (!log.certain_version(index)) dossier_.blocks[index] = {-1};
+  }
+}
+
+// With a little to spare, for clocks that run at different rates.
+std::optional<Time> Visit::expiry() const {
+  const uint64_t ttl_ms = std::min(look_->view().manifest().ttl_ms(), kLongestTtlMs);
+  if (ttl_ms == 0 || look_->end() != Look::End::kKnown) return std::nullopt;
+  return dossier_.used_at + std::chrono::milliseconds(ttl_ms + ttl_ms / 64 + 100);
+}
+
+void Visit::act() {
+  const auto on_changed = [this](const Status& status) { this->on_changed(status); };
+  if (agenda_.roll) {
+    const Time calm_at = dossier_.contested_at + kGiveWayToResume;
+    if (calm_at > shop_.now() && !std::exchange(dossier_.gave_way, true)) {
+      dossier_.visit_fully_by(calm_at);
+      return end();
+    }
+    dossier_.gave_way = false;
+    return change_manifest(roll(shop_, look_->view(), on_changed));
+  }
+  if (shop_.settings().paused()) {
+    std::erase_if(agenda_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
+  }
+  if (agenda_.changes.empty()) return send_errands();
+  change_manifest(change_slots(shop_, look_->view().manifest(), agenda_.changes, on_changed));
+}
+
+void Visit::change_manifest(Pending change) {
+  step_ = std::move(change);
+  deadline_ = shop_.runtime.clock.after(kPatienceWithCatalog, [this] {
+    on_changed(Error{ErrorCode::kUnavailable, "etcd does not answer"});
+  });
+}
+
+void Visit::on_changed(const Status& status) {
+  step_ = nullptr;
+  deadline_ = nullptr;
+  if (status || status.is(ErrorCode::kNotFound) || !look_->is_full()) return come_back_soon();
+  shop_.runtime.counters.add("repair.failed_changes");
+  dossier_.obstacle = "its manifest cannot be changed: " + status.error().message;
+  dossier_.fruitless_visits = std::max(dossier_.fruitless_visits, kFruitlessAfterSetback);
+  Findings findings = look_->findings();
+  findings.may_swap = false;
+  agenda_ = draw_up_agenda(shop_, findings);
+  agenda_.unsure = true;
+  send_errands();
+}
+
+void Visit::send_errands() {
+  if (shop_.settings().paused()) agenda_.restores.clear();
+  if (agenda_.adoptions.empty() && agenda_.restores.empty()) return end_at_rest();
+  runs_errands_ = true;
+  on_errands_();
+  step_ = run_errands(shop_, std::move(agenda_.adoptions), [this](ErrandResults) {
+    step_ = run_errands(shop_, std::move(agenda_.restores),
+                        [this](ErrandResults results) { end_after_errands(results); });
+  });
+}
+
+void Visit::end_after_errands(ErrandResults results) {
+  if (results.done > 0) {
+    dossier_.fruitless_visits = 0;
+    dossier_.obstacle = agenda_.obstacle;
+  } else if (results.failed > 0 && dossier_.fruitless_visits >= kFruitlessAfterSetback) {
+    dossier_.obstacle = results.met_full_node ? kNoRoom : kNoProgress;
+  }
+  come_back_soon();
+}
+
+void Visit::end_at_rest() {
+  if (agenda_.grace_ends) dossier_.visit_fully_by(*agenda_.grace_ends);
+  if (agenda_.unsure || !agenda_.obstacle.empty() || look_->end() == Look::End::kUnreachable) {
+    dossier_.fruitless_visits = std::max(dossier_.fruitless_visits, kFruitlessAfterSetback);
+    return come_back_soon();
+  }
+  dossier_.fruitless_visits = 0;
+  end();
+}
+
+void Visit::come_back_soon() {
+  const int doublings = std::min(dossier_.fruitless_visits++, 20);
+  const Duration backoff = std::min(kFirstBackoff * (1 << doublings), kLongestBackoff);
+  dossier_.visit_fully_by(shop_.now() + shop_.runtime.random.around(backoff));
+  end();
+}
+
+void Visit::end() {
+  const Time now = shop_.now();
+  if (look_->is_full())
+    dossier_.visit_fully_by(now + shop_.runtime.random.around(kRoutineInterval));
+  // What was due when this visit began has been tried, and waits for the backoff.
+  const auto remind = [&](std::optional<Time> since, Duration after) {
+    if (!since || *since + after <= began_) return;
+    dossier_.short_visit_at = std::min(dossier_.short_visit_at, *since + after);
+  };
+  remind(dossier_.strays_since, kPatienceWithStrays);
+  remind(dossier_.closed_since, kPatienceWithClosed);
+  remind(expiry(), {});
+  if (dossier_.quiet_at == Time::max() || look_->end() != Look::End::kKnown) dossier_.log.reset();
+  finish(done_);
+}
+
+}  // namespace shardkeep::repair

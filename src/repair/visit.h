@@ -1,0 +1,52 @@
+// One round of a steward's care for one session: look, free what may go, and take the next step, be
+// it a roll, a swap or some rebuilding. A repair is a series of visits, each of which starts from
+// what the holders and the manifest say. So any of them may be cut short, or be another steward's.
+#pragma once
+
+#include "repair/errands.h"
+#include "repair/look.h"
+
+namespace shardkeep::repair {
+
+class Visit : public Operation {
+ public:
+  // How long records may lie outside the log, with nothing else happening, before their writer is
+  // taken for dead. If it is not, it has to send them again.
+  static constexpr Duration kPatienceWithStrays = 30s;
+  // For whatever no hint has told of.
+  static constexpr Duration kRoutineInterval = 10min;
+
+  // It leaves in the dossier when the next visit is due. `on_errands` runs if it settles down to
+  // wait for other nodes, from when on it may be cancelled at no cost.
+  Visit(Workshop& shop, Dossier& dossier, const ManifestRead& read,
+        std::function<void()> on_errands, std::function<void()> done);
+
+  bool runs_errands() const { return runs_errands_; }
+
+ private:
+  void on_looked();
+  void note_mark();
+  void note_agenda();
+  std::optional<Time> expiry() const;
+  void act();
+  void change_manifest(Pending change);
+  void on_changed(const Status& status);
+  void send_errands();
+  void end_after_errands(ErrandResults results);
+  void end_at_rest();
+  void come_back_soon();
+  void end();
+
+  Workshop& shop_;
+  Dossier& dossier_;
+  const Time began_;
+  std::function<void()> on_errands_;
+  std::function<void()> done_;
+  std::optional<Look> look_;
+  Agenda agenda_;
+  bool runs_errands_ = false;
+  Pending step_;
+  Pending deadline_;
+};
+
+}  // namespace shardkeep::repair
