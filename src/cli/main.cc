@@ -7,6 +7,7 @@
 #include "cli/config_file.h"
 #include "cli/sessions.h"
 #include "cli/status.h"
+#include "cli/steer.h"
 #include "cli/up.h"
 #include "client/seeds.h"
 #include "node/node.h"
@@ -56,6 +57,7 @@ struct Invocation {
   GetOptions get;
   ListOptions list;
   RemoveOptions remove;
+  wire::Steer steer;
   Status outcome = Ok{};
 };
 
@@ -155,7 +157,8 @@ void add_node(CLI::App& app, Invocation& in) {
 }
 
 void add_status(CLI::App& app, Invocation& in) {
-  CLI::App& status = add_client_command(app, in, "status", "Show the nodes, memory and alarms");
+  CLI::App& status =
+      add_client_command(app, in, "status", "Show the nodes, memory, repair and alarms");
   status.add_flag("--json", in.status.json, "As one line of JSON, with every node's counters");
   status.add_flag("--watch", in.status.watch, "Again every second, until Ctrl-C");
   status.callback([&in] { in.outcome = run_status(in.client, in.status); });
@@ -194,6 +197,57 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
   rm.callback([&in] { in.outcome = run_rm(in.client, in.session, in.remove); });
 }
 
+void add_drain_and_undrain(CLI::App& app, Invocation& in) {
+  const auto steer = [&in] { in.outcome = run_steer(in.client, in.steer); };
+  CLI::App& drain = add_client_command(
+      app, in, "drain", "Copy all data off a node or a rack, and keep new data away");
+  drain
+      .add_option_function<std::string>("NODE|RACK",
+                                        [&in](const auto& name) { in.steer.set_drain(name); })
+      ->required();
+  drain.callback(steer);
+
+  CLI::App& undrain =
+      add_client_command(app, in, "undrain", "Let a node or a rack hold data again");
+  undrain
+      .add_option_function<std::string>("NODE|RACK",
+                                        [&in](const auto& name) { in.steer.set_undrain(name); })
+      ->required();
+  undrain.callback(steer);
+}
+
+void add_repair(CLI::App& app, Invocation& in) {
+  CLI::App& repair =
+      add_client_command(app, in, "repair", "Pause or cap repair, on all nodes and at once");
+  wire::Steer& steer = in.steer;
+  auto* pause = repair.add_flag_callback(
+      "--pause", [&steer] { steer.set_paused(true); }, "Move no data until --resume");
+  repair.add_flag_callback("--resume", [&steer] { steer.set_paused(false); })->excludes(pause);
+  repair
+      .add_option_function<uint64_t>(
+          "--cap", [&steer](uint64_t cap) { steer.set_cap_bytes_per_s(cap); },
+          "The most that each node fetches in a second, such as 50MB; 0 lifts the cap")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->type_name("SIZE");
+
+  const auto add_switch = [&](const char* flag, std::function<void(bool)> set_off,
+                              const char* help) {
+    repair
+        .add_option_function<std::string>(
+            flag, [set_off](const auto& word) { set_off(word == "off"); }, help)
+        ->check(CLI::IsMember({"on", "off"}))
+        ->group("For experiments");
+  };
+  add_switch(
+      "--pacing", [&steer](bool off) { steer.set_unpaced(off); },
+      "Off: repair has no priorities, and does not yield to sessions");
+  add_switch(
+      "--grace", [&steer](bool off) { steer.set_eager(off); },
+      "Off: repair waits for no node, and forgets that it has flapped");
+  repair.require_option();
+  repair.callback([&in] { in.outcome = run_steer(in.client, in.steer); });
+}
+
 // A node has a connection from every client, and `status` one to every node.
 void allow_many_connections() {
   rlimit files{};
@@ -214,6 +268,8 @@ int run(int argc, char** argv) {
   add_status(app, in);
   add_put_and_get(app, in);
   add_ls_and_rm(app, in);
+  add_drain_and_undrain(app, in);
+  add_repair(app, in);
 
   allow_many_connections();
   try {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/progress.h"
+#include "cli/repair_status.h"
 #include "cli/survey.h"
 #include "client/seeds.h"
 #include "placement/code.h"
@@ -52,6 +53,7 @@ json::object to_json(const ClusterSurvey& survey) {
           {"racks", survey.racks},
           {"racks_up", survey.racks_up},
           {"memory", to_json(survey.memory)},
+          {"repair", repair_as_json(survey)},
           {"alarms", json::value_from(survey.alarms)},
           {"nodes", nodes}};
 }
@@ -91,6 +93,7 @@ std::string to_text(const ClusterSurvey& survey) {
     text += fmt::format("code    critical {}+{}, bulk {}+{}, for a tolerance of {}\n", code->k(),
                         code->critical_parity(), code->k(), code->bulk_parity(), code->tolerance());
   }
+  text += repair_as_text(survey);
   for (const std::string& alarm : survey.alarms) text += "ALARM   " + alarm + "\n";
   return text;
 }

@@ -5,6 +5,7 @@
 #include "coding/reed_solomon.h"
 #include "repair/casting.h"
 #include "repair/tidy.h"
+#include "repair/trim.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -77,7 +78,7 @@ class Stocking {
     for (int slot = 0; slot < state_.width(); ++slot) {
       const Stock* keeper = cast_.keepers[slot];
       if (!keeper || !record.held[slot] || keeper->has_fragment(record.id)) continue;
-      if (surplus_of(record, cast_.staying)[slot] && !findings_.log.last_gap()) continue;
+      if (surplus_of(record.held, record.wanted, cast_.staying)[slot]) continue;
       agenda_.bytes_left += size_of(record);
       wire::Restore& restore = add_restore(record, slot, wire::MAINTENANCE);
       add_site(*restore.add_sources(), slot, state_.stock.slots[slot].holder);

@@ -32,6 +32,15 @@ struct SlotChange {
   Incarnation incarnation{};       // With kRetire: the one that has the copy.
 };
 
+// A live record that seems to have fragments beyond its n.
+struct Surplus {
+  ExtentId extent{};
+  RecordId record;
+  int wanted = 0;
+  SlotMask slots;    // These have one to spare,
+  SlotMask staying;  // if n lower ones of these have theirs.
+};
+
 struct BlockState {
   int8_t margin = 0;  // Fragments beyond k on nodes that answer. Below 0 the block is lost.
   bool degraded = false;
@@ -40,6 +49,7 @@ struct BlockState {
 
 struct Agenda {
   std::vector<Errand> releases;
+  std::vector<Surplus> surpluses;
   bool roll = false;
   std::vector<SlotChange> changes;
   std::vector<Errand> adoptions;

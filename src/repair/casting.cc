@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "repair/trim.h"
+
 namespace shardkeep::repair {
 namespace {
 
@@ -22,6 +24,7 @@ class Casting {
   }
 
   Cast cast() && {
+    // In this order, because a move looks at which lower slots are staying.
     for (int slot = 0; slot < state_.width(); ++slot) {
       const auto& [holder, incoming] = state_.stock.slots[slot];
       if (incoming) {
@@ -107,27 +110,28 @@ class Casting {
       const bool may_go = !incoming.is_silent() || !state_.needs_the_silent();
       if (may_go && end_move(slot, Kind::kCancel)) cast_.awaited.set(slot);
     } else if (holder.is_listed() && (!goes_on || health_.is_shunned(incoming.node)) &&
-               has_the_fragments_of(holder, incoming)) {
+               has_the_fragments_of(slot, holder, incoming)) {
       cast_.keepers[slot] = &holder;
       if (has_all_headers(holder)) end_move(slot, Kind::kCancel);
     } else {
       cast_.keepers[slot] = &incoming;
-      if (can_do_without(holder, incoming)) end_move(slot, Kind::kRetire);
+      if (can_do_without(slot, holder, incoming)) end_move(slot, Kind::kRetire);
     }
   }
 
-  bool can_do_without(const Stock& holder, const Stock& incoming) const {
+  bool can_do_without(int slot, const Stock& holder, const Stock& incoming) const {
     if (!has_all_headers(incoming)) return false;
-    if (!holder.is_silent()) return has_the_fragments_of(incoming, holder);
+    if (!holder.is_silent()) return has_the_fragments_of(slot, incoming, holder);
     return !state_.needs_the_silent() && std::ranges::all_of(state_.live, [&](const auto& record) {
       return record.margin < 0 || incoming.has_fragment(record.id) ||
              static_cast<int>(record.held.count()) >= record.wanted;
     });
   }
 
-  bool has_the_fragments_of(const Stock& stock, const Stock& other) const {
+  bool has_the_fragments_of(int slot, const Stock& stock, const Stock& other) const {
     return std::ranges::all_of(state_.live, [&](const LiveRecord& record) {
-      return stock.has_fragment(record.id) || !other.has_fragment(record.id);
+      return stock.has_fragment(record.id) || !other.has_fragment(record.id) ||
+             surplus_of(record.held, record.wanted, cast_.staying)[slot];
     });
   }
 

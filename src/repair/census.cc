@@ -14,10 +14,10 @@ constexpr Duration kPatience = 2s;
 
 class TakeCensus : public Operation {
  public:
-  TakeCensus(Workshop& shop, const wire::Manifest& manifest, const Scope& scope,
+  TakeCensus(Workshop& shop, const wire::Manifest& manifest, const Scope& scope, uint64_t stamp,
              std::function<void(Census)> done)
       : shop_(shop), done_(std::move(done)) {
-    census_.stamp = shop.runtime.random.next() | 1;
+    census_.stamp = stamp;
     for (const wire::Extent& extent : manifest.extents()) {
       const auto from = scope.find(ExtentId{extent.id()});
       if (from != scope.end()) ask_about(manifest, extent, from->second);
@@ -131,8 +131,8 @@ class TakeCensus : public Operation {
 }  // namespace
 
 Pending take_census(Workshop& shop, const wire::Manifest& manifest, const Scope& scope,
-                    std::function<void(Census)> done) {
-  return std::make_unique<TakeCensus>(shop, manifest, scope, std::move(done));
+                    uint64_t stamp, std::function<void(Census)> done) {
+  return std::make_unique<TakeCensus>(shop, manifest, scope, stamp, std::move(done));
 }
 
 wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot) {

@@ -48,8 +48,10 @@ struct Census {
 // The first record to ask about, in each extent that is to be asked about at all.
 using Scope = std::map<ExtentId, uint32_t>;
 
+// The slots remember the stamp, unless it is 0: see trim.h.
 [[nodiscard]] Pending take_census(Workshop& shop, const wire::Manifest& manifest,
-                                  const Scope& scope, std::function<void(Census)> done);
+                                  const Scope& scope, uint64_t stamp,
+                                  std::function<void(Census)> done);
 
 // Without headers.
 wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot);

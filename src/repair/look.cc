@@ -40,7 +40,10 @@ Look::Look(Workshop& shop, Dossier& dossier, const ManifestRead& read, bool full
   const auto without = [this](End end) { on_end(open_extent(view_.manifest()).mark(), end); };
   step_ = find_log_end(shop.context, view_, intent, [this, without](Result<LogEnd> found) {
     if (found.is(ErrorCode::kNotFound)) return conclude(found.error());
-    if (!found) return without(found.is(ErrorCode::kLost) ? End::kLost : End::kUnreachable);
+    if (!found) {
+      const bool for_good = found.is(ErrorCode::kLost) && !found.error().may_return;
+      return without(for_good ? End::kLost : End::kUnreachable);
+    }
     view_ = std::move(found->view);
     learn(shop_, view_);
     on_end(std::move(found->mark), End::kKnown);
@@ -62,10 +65,11 @@ void Look::on_end(wire::Mark mark, End end) {
   }
   records_seen_before_ = length_of(log().mark());
   dossier_.log->advance(LogEnd{view_, mark_});
-  step_ = take_census(shop_, view_.manifest(), dossier_.scope, [this](Census census) {
-    census_ = std::move(census);
-    on_census();
-  });
+  step_ = take_census(shop_, view_.manifest(), dossier_.scope, shop_.runtime.random.next() | 1,
+                      [this](Census census) {
+                        census_ = std::move(census);
+                        on_census();
+                      });
 }
 
 void Look::on_census() {

@@ -1,13 +1,16 @@
 #include "repair/tidy.h"
 
 #include "mark/mark.h"
+#include "repair/trim.h"
 
 namespace shardkeep::repair {
 namespace {
 
-void add_dead(const Findings& findings, const ExtentState& state, const Stock& stock,
-              wire::Release& release, Agenda& agenda) {
+void plan_release(const Findings& findings, const ExtentState& state, int slot, const Stock& stock,
+                  Agenda& agenda) {
   const bool table_is_complete = !findings.log.last_gap();
+  Errand errand{stock.node};
+  wire::Release& release = *errand.request.mutable_release();
   for (const auto& [id, has_fragment] : stock.records) {
     if (excludes_for_good(state.mark, id)) {
       *release.add_abandoned() = record_ref(id);
@@ -20,48 +23,28 @@ void add_dead(const Findings& findings, const ExtentState& state, const Stock& s
       }
     }
   }
-}
-
-void plan_release(const Findings& findings, const ExtentState& state, int slot, const Stock& stock,
-                  const std::vector<SlotMask>& surplus, Agenda& agenda) {
-  Errand errand{stock.node};
-  wire::Release& release = *errand.request.mutable_release();
-  add_dead(findings, state, stock, release, agenda);
-  for (size_t i = 0; i < surplus.size(); ++i) {
-    const RecordId id = state.live[i].id;
-    if (surplus[i][slot] && stock.has_fragment(id)) *release.add_surplus() = record_ref(id);
-  }
-  if (release.ByteSizeLong() == 0) return;
+  if (release.abandoned().empty() && release.superseded().empty()) return;
   release.mutable_slot()->set_extent(raw(state.id));
   release.mutable_slot()->set_slot(slot);
-  release.set_stamp(findings.census.stamp);
   agenda.releases.push_back(std::move(errand));
 }
 
 }  // namespace
 
-SlotMask surplus_of(const LiveRecord& record, SlotMask staying) {
-  SlotMask surplus;
-  int lower = 0;
-  for (int slot = 0; slot < kMaxSlots; ++slot) {
-    if (!record.held[slot]) continue;
-    surplus[slot] = lower >= record.wanted;
-    if (staying[slot]) ++lower;
-  }
-  return surplus;
-}
-
 void plan_releases(const Findings& findings, const ExtentState& state, SlotMask staying,
                    Agenda& agenda) {
-  std::vector<SlotMask> surplus;
-  // A record whose header is missing may have made a block critical again.
-  if (!findings.log.last_gap()) {
-    for (const LiveRecord& record : state.live) surplus.push_back(surplus_of(record, staying));
-  }
+  SlotMask settled;
   for (int slot = 0; slot < state.width(); ++slot) {
     const auto& [holder, incoming] = state.stock.slots[slot];
-    plan_release(findings, state, slot, holder, surplus, agenda);
-    if (incoming) plan_release(findings, state, slot, *incoming, surplus, agenda);
+    plan_release(findings, state, slot, holder, agenda);
+    if (incoming) plan_release(findings, state, slot, *incoming, agenda);
+    settled[slot] = !incoming;
+  }
+  if (findings.log.last_gap()) return;
+  for (const LiveRecord& record : state.live) {
+    const SlotMask slots = surplus_of(record.held, record.wanted, staying) & settled;
+    if (slots.any())
+      agenda.surpluses.push_back({state.id, record.id, record.wanted, slots, staying});
   }
 }
 

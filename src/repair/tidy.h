@@ -6,11 +6,7 @@
 
 namespace shardkeep::repair {
 
-// The slots whose fragment of the record is surplus: n lower slots have just shown theirs, on nodes
-// that are staying. Going by the slots' order, two stewards never free each other's n.
-SlotMask surplus_of(const LiveRecord& record, SlotMask staying);
-
-// Adds the releases to the agenda, and notes strays.
+// Adds releases and surpluses to the agenda, and notes strays.
 void plan_releases(const Findings& findings, const ExtentState& state, SlotMask staying,
                    Agenda& agenda);
 

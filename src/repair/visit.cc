@@ -4,6 +4,7 @@
 
 #include "mark/mark.h"
 #include "repair/swap.h"
+#include "repair/trim.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kPatienceWithCatalog = 15s;
 constexpr Duration kPatienceWithClosed = 1s;
 constexpr Duration kGiveWayToResume = 1s;
+constexpr Duration kRetryTrimAfter = 10s;
 constexpr Duration kFirstBackoff = 5ms;
 constexpr Duration kLongestBackoff = 30s;
 constexpr int kFruitlessAfterSetback = 7;
@@ -62,9 +64,14 @@ void Visit::on_looked() {
     return change_manifest(expire(shop_, look_->view(), look_->mark(),
                                   [this](const Status& status) { on_changed(status); }));
   }
-  if (look_->is_full()) return act();
-  if (agenda_.has_work() && dossier_.fruitless_visits == 0) dossier_.visit_fully_by(shop_.now());
-  end();
+  if (agenda_.surpluses.empty() || agenda_.has_work() || look_->end() != Look::End::kKnown)
+    return act();
+  step_ = trim(shop_, look_->view(), look_->findings().census.stamp, std::move(agenda_.surpluses),
+               [this](const Status& status) {
+                 // Not worth an alarm, but worth coming back for.
+                 if (!status) dossier_.visit_fully_by(shop_.now() + kRetryTrimAfter);
+                 act();
+               });
 }
 
 void Visit::note_mark() {
@@ -118,6 +125,10 @@ std::optional<Time> Visit::expiry() const {
 }
 
 void Visit::act() {
+  if (!look_->is_full()) {
+    if (agenda_.has_work() && dossier_.fruitless_visits == 0) dossier_.visit_fully_by(shop_.now());
+    return end();
+  }
   const auto on_changed = [this](const Status& status) { this->on_changed(status); };
   if (agenda_.roll) {
     const Time calm_at = dossier_.contested_at + kGiveWayToResume;
