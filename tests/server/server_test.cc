@@ -71,9 +71,9 @@ class ServerTest : public testing::Test {
     etcd_.freeze(1);
   }
 
-  Reply ask(const Request& request, CallBuffers buffers = {}) {
+  Reply ask(const Request& request, CallBuffers buffers = {}, size_t machine = 0) {
     std::optional<Reply> reply;
-    const Pending call = client_.call(first().identity.address, request, buffers,
+    const Pending call = client_.call(machines_[machine].identity.address, request, buffers,
                                       [&](Reply& answer) { reply = answer; });
     world_.run_until([&] { return reply.has_value(); });
     return reply.value();
@@ -93,11 +93,12 @@ class ServerTest : public testing::Test {
     ASSERT_EQ(prepared.status(), Reply::OK) << prepared.detail();
     const wire::Extent& extent = prepared.prepared().extent();
     request.mutable_create()->set_prepared_at(prepared.prepared().revision());
-    wire::Manifest& manifest = *request.mutable_create()->mutable_manifest();
+    wire::Manifest manifest;
     manifest.set_name("s");
     manifest.set_id(1);
     *manifest.add_extents() = extent;
     manifest.mutable_extents(0)->mutable_mark()->set_owner(1);
+    *request.mutable_create()->mutable_manifest() = manifest;
     ASSERT_EQ(ask(request).status(), Reply::OK);
 
     int slot = 0;
@@ -108,6 +109,18 @@ class ServerTest : public testing::Test {
     request.mutable_put()->set_checksum(
         fragment_checksum(ExtentId{extent.id()}, slot, {}, fragment_));
     ASSERT_EQ(ask(request, {.payload = fragment_}).status(), Reply::OK);
+    acknowledge(manifest.extents(0));
+  }
+  // Or else the steward would free the fragment, as that of a writer that died.
+  void acknowledge(const wire::Extent& extent) {
+    Request request;
+    wire::Mark& mark = *request.mutable_accept()->mutable_mark() = extent.mark();
+    mark.add_runs()->set_end(1);
+    mark.set_blocks(1);
+    for (int slot = 0; slot < extent.slots_size(); ++slot) {
+      *request.mutable_accept()->mutable_slot() = slot_ref(extent, slot);
+      ASSERT_EQ(ask(request, {}, extent.slots(slot).holder().node() - 1).status(), Reply::OK);
+    }
   }
   bool serves_the_fragment() {
     Request request;
