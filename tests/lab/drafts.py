@@ -11,8 +11,7 @@ def document(*events, cluster=None, **group):
     return {
         "name": "draft",
         "duration": "60s",
-        "cluster": {"racks": 12, "nodes_per_rack": 2, "node_memory": "64MiB"}
-        | (cluster or {}),
+        "cluster": {"racks": 12, "nodes_per_rack": 2, "node_memory": "64MiB"} | (cluster or {}),
         "group": [{"name": "g", "sessions": 48, "size": "4MiB"} | group],
         "event": list(events),
     }

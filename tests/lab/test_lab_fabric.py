@@ -10,9 +10,7 @@ from drafts import scenario
 from shardlab.fabric import Fabric
 from shardlab.linkcheck import transfer_s
 
-pytestmark = pytest.mark.skipif(
-    os.geteuid() != 0, reason="network namespaces need root"
-)
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
 
 def in_a_fabric(check):
@@ -68,17 +66,13 @@ def test_a_cut_drops_only_what_it_names_until_it_heals(fabric, a, b, c, _):
 @in_a_fabric
 def test_a_lossy_link_loses_packets_both_ways_until_it_is_restored(fabric, a, _, c, __):
     fabric.slow_down(a, loss=0.5)
-    assert (
-        20 < arrivals(fabric, a, c, 100) < 80 and 20 < arrivals(fabric, c, a, 100) < 80
-    )
+    assert 20 < arrivals(fabric, a, c, 100) < 80 and 20 < arrivals(fabric, c, a, 100) < 80
     fabric.slow_down(a)
     assert arrivals(fabric, a, c, 100) == 100
 
 
 @in_a_fabric
-def test_a_host_without_power_says_nothing_and_has_forgotten_all_when_back(
-    fabric, a, _, c, __
-):
+def test_a_host_without_power_says_nothing_and_has_forgotten_all_when_back(fabric, a, _, c, __):
     with fabric.inside(a):
         listener = socket.create_server((fabric.ip(a), 9))
     with fabric.inside(c):
@@ -88,9 +82,7 @@ def test_a_host_without_power_says_nothing_and_has_forgotten_all_when_back(
     far.close()
     listener.close()
     with fabric.inside(c), pytest.raises(TimeoutError):
-        socket.create_connection(
-            (fabric.ip(a), 9), timeout=4
-        )  # Longer than ARP would try.
+        socket.create_connection((fabric.ip(a), 9), timeout=4)  # Longer than ARP would try.
     fabric.reboot(a)
     with pytest.raises(TimeoutError):
         near.recv(1)

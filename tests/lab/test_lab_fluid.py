@@ -23,17 +23,11 @@ def test_a_share_is_released_when_its_flow_ends():
 
 
 def test_critical_bytes_go_before_anyones_bulk():
-    assert times(flow("a", 10, 10, uplink=10), flow("b", 30, uplink=10)) == [
-        (2, 5),
-        (4, 4),
-    ]
+    assert times(flow("a", 10, 10, uplink=10), flow("b", 30, uplink=10)) == [(2, 5), (4, 4)]
 
 
 def test_bulk_takes_what_critical_flows_cannot_use():
-    assert times(flow("a", 0, 10, uplink=15), flow("b", 40, uplink=15)) == [
-        (0, 2),
-        (4, 4),
-    ]
+    assert times(flow("a", 0, 10, uplink=15), flow("b", 40, uplink=15)) == [(0, 2), (4, 4)]
 
 
 def test_what_a_crowded_host_cannot_take_of_the_uplink_goes_to_its_neighbour():
@@ -50,7 +44,4 @@ def test_each_flow_counts_from_its_own_start():
 
 
 def test_racks_do_not_share_an_uplink():
-    assert times(flow("a", 10, uplink=10), flow("b", 10, rack=1, uplink=10)) == [
-        (1, 1),
-        (1, 1),
-    ]
+    assert times(flow("a", 10, uplink=10), flow("b", 10, rack=1, uplink=10)) == [(1, 1), (1, 1)]

@@ -33,19 +33,10 @@ def folders(tmp_path_factory):
     ips = [network.ip(Host(i, i, "", None)) for i in range(MACHINES)]
     plan = [WORKLOAD, "--machines", ",".join(ips)]
     start = time.time() + LEAD_S + 8
-    common = [
-        *plan,
-        f"--start={start}",
-        f"--lead={LEAD_S}s",
-        "--settle=2s",
-        "--build",
-        BUILD,
-    ]
+    common = [*plan, f"--start={start}", f"--lead={LEAD_S}s", "--settle=2s", "--build", BUILD]
     outs = [root / f"out{i}" for i in range(MACHINES)]
     machines = [
-        subprocess.Popen(
-            [*LAB, "follow", *common, f"--index={i}", "--out", out, "--disk", out]
-        )
+        subprocess.Popen([*LAB, "follow", *common, f"--index={i}", "--out", out, "--disk", out])
         for i, out in enumerate(outs)
     ]
     try:
@@ -61,9 +52,7 @@ def folders(tmp_path_factory):
 
 
 def test_merged_records_give_the_whole_report(folders, tmp_path):
-    result = lab(
-        "merge", *folders, "--out", tmp_path / "run", "--json", tmp_path / "report.json"
-    )
+    result = lab("merge", *folders, "--out", tmp_path / "run", "--json", tmp_path / "report.json")
     assert result.returncode == 0, result.stdout + result.stderr
     report = json.loads((tmp_path / "report.json").read_text())
     assert report["resume_all_ms"]["n"] == 6 and report["resume_all_ms"]["max"] > 0

@@ -55,21 +55,13 @@ class Script:
         blocks = [{"error": "lost"}] * lost
         self.call(process, "stream", due_s, ms, {"for": None, "which": which}, blocks)
 
-    def resume(
-        self, session, at_s, critical_ms, append_ms, all_ms=None, lost=0, host="r9n0"
-    ):
+    def resume(self, session, at_s, critical_ms, append_ms, all_ms=None, lost=0, host="r9n0"):
         process, name = f"resume-{session}-{at_s}", f"g-{session}"
         move = {"session": name, "host": host, "wave_s": at_s, "by_event": True}
-        self.run_dir.note(
-            "moves", t=ns(at_s), process=process, read_all=bool(all_ms), **move
-        )
-        self.open(
-            process, host, "resume", name, at_s, at_s, critical_bytes=MB, bytes=5 * MB
-        )
+        self.run_dir.note("moves", t=ns(at_s), process=process, read_all=bool(all_ms), **move)
+        self.open(process, host, "resume", name, at_s, at_s, critical_bytes=MB, bytes=5 * MB)
         self.stream(process, "critical", at_s, critical_ms)
-        self.call(
-            process, "append", at_s, append_ms, {"for": "resume", "bytes": MB}, index=5
-        )
+        self.call(process, "append", at_s, append_ms, {"for": "resume", "bytes": MB}, index=5)
         if all_ms:
             self.stream(process, "bulk", at_s, all_ms, lost)
 
@@ -80,9 +72,7 @@ class Script:
 
     def sample(self, time_s, memory=0, repaired=None):
         keys = {"memory_bytes": memory, "overhead_bytes": 0, "rebuilt": repaired}
-        self.run_dir.note(
-            "samples", t=ns(time_s), moved=repaired and 8 * repaired, **keys
-        )
+        self.run_dir.note("samples", t=ns(time_s), moved=repaired and 8 * repaired, **keys)
 
     def figures(self, degraded=0):
         verdict = {"violations": 0, "blocks_degraded_at_end": degraded}
@@ -102,9 +92,7 @@ def test_a_spread_rounds_ranks_up_and_is_all_zero_when_empty():
     assert spread([]) == {"n": 0, "p50": 0, "p99": 0, "max": 0}
 
 
-def test_reads_are_sorted_into_phases_by_when_they_were_due_and_a_storm_is_in_none(
-    script,
-):
+def test_reads_are_sorted_into_phases_by_when_they_were_due_and_a_storm_is_in_none(script):
     script.fault("pause", "r7n0", 10, 30)
     script.resume(3, 12, 100, 100, all_ms=3000)
     for due_s, ms in ((9, 200), (9.9, 250), (11, 300), (14, 900), (20, 100), (31, 50)):
@@ -115,11 +103,7 @@ def test_reads_are_sorted_into_phases_by_when_they_were_due_and_a_storm_is_in_no
     assert worst.pop("worst_5s")[1] == 900
     assert worst == {"before": (1, 200), "during": (3, 300), "after": (1, 50)}
     ratios = figures["ratios"]
-    assert (
-        ratios["read_during"],
-        ratios["read_worst_5s"],
-        ratios["read_over_wire"],
-    ) == (
+    assert (ratios["read_during"], ratios["read_worst_5s"], ratios["read_over_wire"]) == (
         1.5,
         4.5,
         2,
@@ -127,9 +111,7 @@ def test_reads_are_sorted_into_phases_by_when_they_were_due_and_a_storm_is_in_no
 
 
 @pytest.mark.parametrize("ms, kind", [(1, "unavailable"), (None, "unfinished")])
-def test_a_failed_or_unfinished_read_is_infinitely_slow_and_misses_any_bound(
-    script, ms, kind
-):
+def test_a_failed_or_unfinished_read_is_infinitely_slow_and_misses_any_bound(script, ms, kind):
     script.read(1, 10)
     script.read(2, ms, error="unavailable")
     figures = script.figures()
@@ -162,9 +144,7 @@ def test_a_resume_ends_with_the_later_of_its_reads_and_its_append(script):
     script.resume(1, 5, critical_ms=260, append_ms=10, all_ms=1100)
     figures = script.figures()
     assert figures["resume_ms"] == {"n": 2, "p50": 260, "p99": 300, "max": 300}
-    assert figures["resume_wire_ms"]["max"] == pytest.approx(
-        200
-    )  # They share one link.
+    assert figures["resume_wire_ms"]["max"] == pytest.approx(200)  # They share one link.
     assert figures["ratios"]["resume_over_wire"] == pytest.approx(1.5)
     assert figures["ratios"]["resume_all_over_wire"] == pytest.approx(1.5)
 
@@ -176,13 +156,7 @@ def test_wire_time_leaves_room_for_the_paced_load_of_the_host(tmp_path):
 
 
 def test_a_resume_that_fails_or_never_starts_is_infinitely_slow(script):
-    move = {
-        "session": "g-0",
-        "host": "r9n0",
-        "wave_s": 5,
-        "by_event": True,
-        "read_all": False,
-    }
+    move = {"session": "g-0", "host": "r9n0", "wave_s": 5, "by_event": True, "read_all": False}
     script.run_dir.note("moves", t=ns(5), process="resume-9", **move)
     assert script.figures()["resume_ms"]["p50"] is None
     script.open("resume-9", "r9n0", "resume", "g-0", 5, 6, error="unavailable")
@@ -190,9 +164,7 @@ def test_a_resume_that_fails_or_never_starts_is_infinitely_slow(script):
     assert (figures["resume_ms"]["p50"], figures["errors"]["unavailable"]) == (None, 1)
 
 
-def test_repair_counts_from_the_first_fault_and_is_unfinished_while_blocks_are_degraded(
-    script,
-):
+def test_repair_counts_from_the_first_fault_and_is_unfinished_while_blocks_are_degraded(script):
     script.fault("power_off", "r7n0", 10)
     blocks = {"a": 200 * MB, "b": 30 * MB}
     script.run_dir.note(
@@ -208,10 +180,7 @@ def test_repair_counts_from_the_first_fault_and_is_unfinished_while_blocks_are_d
     assert (ratios["repair_over_wire"], ratios["rebuilt_over_failed"]) == (4, 1.1)
     assert figures["read_ms"]["during"]["n"] == 1
     unfinished = script.figures(degraded=1)
-    assert (
-        unfinished["repair"]["finished_s"] is None
-        and unfinished["read_ms"]["during"]["n"] == 2
-    )
+    assert unfinished["repair"]["finished_s"] is None and unfinished["read_ms"]["during"]["n"] == 2
 
 
 def test_memory_is_held_against_the_bytes_that_are_live_before_the_first_fault(script):
@@ -225,15 +194,11 @@ def test_memory_is_held_against_the_bytes_that_are_live_before_the_first_fault(s
     assert script.figures()["memory_ratio"] == 1.5
 
 
-def test_cpu_is_given_only_for_a_run_of_one_kind_and_the_preload_is_in_no_figure(
-    script,
-):
+def test_cpu_is_given_only_for_a_run_of_one_kind_and_the_preload_is_in_no_figure(script):
     script.call("host-0", "append", -1, 1, {"for": "preload", "bytes": MB}, index=0)
     script.line("host-0", 0, counters={"net.bytes_received": 500})
     script.read(1, 1, bytes=1 << 29)
-    script.line(
-        "host-0", 2, counters={"net.bytes_received": 1600, "load.bytes_read": 1000}
-    )
+    script.line("host-0", 2, counters={"net.bytes_received": 1600, "load.bytes_read": 1000})
     figures = script.figures()
     assert (figures["cpu_s_per_GiB"]["read"], figures["read_amplification"]) == (6, 1.1)
     script.call("host-0", "append", 3, 1, {"bytes": 6 * MB}, index=1)
@@ -252,10 +217,7 @@ def test_losses_are_those_of_the_read_back_and_unknown_without_one(tmp_path):
         script.call("host-1", "append", 1, 1 + index, {"bytes": 100}, index=index)
     script.open("final-2", "r9n0", "open", "g-1", 70, 71, error="lost")
     figures = script.figures()
-    assert (figures["blocks_lost"], figures["sessions_whole"]) == (
-        {"critical": 1, "bulk": 5},
-        0.5,
-    )
+    assert (figures["blocks_lost"], figures["sessions_whole"]) == ({"critical": 1, "bulk": 5}, 0.5)
 
 
 def test_a_bound_on_a_figure_that_does_not_exist_is_an_error(script):

@@ -16,27 +16,16 @@ from shardlab.processes import wait_until
 RUNS = Path(__file__).parent / "runs"
 BUILD = Path(os.environ.get("SHARDKEEP_BUILD", PROJECT / "build"))
 LAB = [sys.executable, PROJECT / "tools" / "lab"]
-needs_root = pytest.mark.skipif(
-    os.geteuid() != 0, reason="network namespaces need root"
-)
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
 
 def command(workload, folder, *flags):
-    places = [
-        "--build",
-        BUILD,
-        "--keep",
-        folder / "run",
-        "--json",
-        folder / "report.json",
-    ]
+    places = ["--build", BUILD, "--keep", folder / "run", "--json", folder / "report.json"]
     return [*LAB, "run", RUNS / workload, *places, *flags]
 
 
 def run(workload, folder, *flags, exit_code=0):
-    result = subprocess.run(
-        command(workload, folder, *flags), capture_output=True, text=True
-    )
+    result = subprocess.run(command(workload, folder, *flags), capture_output=True, text=True)
     assert result.returncode == exit_code, result.stderr + result.stdout
     return json.loads((folder / "report.json").read_text())
 
@@ -57,25 +46,16 @@ def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):
 @needs_root
 def test_nothing_is_lost_to_faults_of_the_network(tmp_path):
     report = run("network.toml", tmp_path, "--patience=5s")
-    assert (
-        report["ratios"]["resume_all_over_wire"] > 0.9
-    )  # Or the links are not what they seem.
+    assert report["ratios"]["resume_all_over_wire"] > 0.9  # Or the links are not what they seem.
 
 
-def test_a_missed_bound_fails_the_run_and_its_records_give_the_same_report_again(
-    tmp_path,
-):
+def test_a_missed_bound_fails_the_run_and_its_records_give_the_same_report_again(tmp_path):
     changes = ["duration=1s", "event=", "expect.memory_ratio={max=1}"]
     flags = [f"--set={change}" for change in changes]
     report = run("storm.toml", tmp_path, "--quick", *flags, exit_code=1)
     assert report["missed"] == ["memory_ratio"] and report["quick"]
-    again = subprocess.run(
-        [*LAB, "report", tmp_path / "run", "--json", tmp_path / "again.json"]
-    )
-    assert (
-        again.returncode == 1
-        and json.loads((tmp_path / "again.json").read_text()) == report
-    )
+    again = subprocess.run([*LAB, "report", tmp_path / "run", "--json", tmp_path / "again.json"])
+    assert again.returncode == 1 and json.loads((tmp_path / "again.json").read_text()) == report
 
 
 def processes_marked(mark):
@@ -90,10 +70,7 @@ def processes_marked(mark):
 
 @pytest.mark.parametrize(
     "workload, number",
-    [
-        ("storm.toml", signal.SIGKILL),
-        pytest.param("network.toml", signal.SIGINT, marks=needs_root),
-    ],
+    [("storm.toml", signal.SIGKILL), pytest.param("network.toml", signal.SIGINT, marks=needs_root)],
 )
 def test_an_interrupted_run_leaves_nothing_behind(tmp_path, workload, number):
     mark = f"marked by {tmp_path}"
@@ -105,11 +82,7 @@ def test_an_interrupted_run_leaves_nothing_behind(tmp_path, workload, number):
     ) as lab:
         assert any("power_off" in line for line in lab.stderr)
         words = [word for words in processes_marked(mark) for word in words]
-        paths = [
-            word.split("=")[1]
-            for word in words
-            if word.startswith(("--arena=", "--dir="))
-        ]
+        paths = [word.split("=")[1] for word in words if word.startswith(("--arena=", "--dir="))]
         lab.send_signal(number)
     assert paths and wait_until(lambda: not processes_marked(mark), timeout_s=60)
     assert not any(Path(path).parent.exists() for path in paths)

@@ -19,11 +19,7 @@ def test_metadata_members_are_in_distinct_racks_and_zones():
 
 
 def test_targets_are_healthy_and_leave_the_metadata_store_its_majority():
-    events = (
-        event(1, "power_off", racks=3),
-        event(2, "cut", racks=3),
-        event(3, "pause", nodes=4),
-    )
+    events = event(1, "power_off", racks=3), event(2, "cut", racks=3), event(3, "pause", nodes=4)
     for seed in SEEDS:
         faults = [step.begun[0] for step in steps_of(scenario(*events, seed=seed))]
         assert len({host for fault in faults for host in fault.hosts}) == 16
@@ -57,9 +53,7 @@ def test_the_busiest_node_and_the_leaders_rack_are_taken_as_observed():
 def test_the_leader_is_left_to_the_event_that_asks_for_it_at_the_same_instant():
     freeze = event(1, "pause", metadata_members=1, pick="metadata_leader")
     for seed in SEEDS:
-        (step,) = steps_of(
-            scenario(event(1, "power_off", racks=3), freeze, seed=seed), leader=2
-        )
+        (step,) = steps_of(scenario(event(1, "power_off", racks=3), freeze, seed=seed), leader=2)
         assert step.begun[1].members == (2,) and len(step.begun[0].members) <= 2
 
 
@@ -67,9 +61,7 @@ def test_repetitions_and_previous_hit_the_same_targets_and_the_end_undoes_them()
     flap = event(10, "kill", 15, racks=1, every="20s", times=9)
     steps = steps_of(scenario(flap, event(27, "pause", 1, racks=1, pick="previous")))
     assert [step.at_s for step in steps] == [10, 25, 27, 28, 30, 45, 50, 60]
-    assert (
-        len({fault.hosts for step in steps for fault in step.begun + step.undone}) == 1
-    )
+    assert len({fault.hosts for step in steps for fault in step.begun + step.undone}) == 1
 
 
 def test_a_partial_cut_parts_the_hosts_from_that_share_of_the_others():
@@ -82,23 +74,17 @@ def test_a_partial_cut_parts_the_hosts_from_that_share_of_the_others():
 def test_resumes_are_dealt_evenly_over_healthy_hosts_and_never_to_their_own():
     events = event(5, "power_off", racks=2), event(5, "pause", nodes=1)
     for seed in SEEDS:
-        (step,) = steps_of(
-            scenario(*events, event(5, "resume", group="g", read="all"), seed=seed)
-        )
+        (step,) = steps_of(scenario(*events, event(5, "resume", group="g", read="all"), seed=seed))
         assert len({move.session for move in step.moves}) == len(step.moves) == 48
         assert all(move.host != move.source and move.read_all for move in step.moves)
         per_host = collections.Counter(move.host for move in step.moves)
-        assert not set(per_host) & {
-            host for fault in step.begun for host in fault.hosts
-        }
+        assert not set(per_host) & {host for fault in step.begun for host in fault.hosts}
         assert len(per_host) == 19 and set(per_host.values()) == {2, 3}
 
 
 def test_in_a_spread_resume_the_displaced_go_first_and_only_once():
     steps = steps_of(
-        scenario(
-            event(5, "power_off", racks=1), event(5, "resume", group="g", over="4s")
-        )
+        scenario(event(5, "power_off", racks=1), event(5, "resume", group="g", over="4s"))
     )
     assert sum(len(step.moves) for step in steps) == 48
     assert sum(move.source in steps[0].begun[0].hosts for move in steps[0].moves) == 4

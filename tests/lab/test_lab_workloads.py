@@ -14,58 +14,38 @@ from shardlab.units import MiB
 WORKLOADS = PROJECT / "workloads"
 
 
-@pytest.mark.parametrize(
-    "path", sorted(WORKLOADS.glob("*.toml")), ids=lambda path: path.stem
-)
+@pytest.mark.parametrize("path", sorted(WORKLOADS.glob("*.toml")), ids=lambda path: path.stem)
 def test_the_projects_workloads_parse(path):
     assert workload.parse(workload.read_document(path)).name == path.stem
 
 
 def test_every_key_in_the_format_is_understood():
-    text = re.search(r"```toml\n(.*?)```", (WORKLOADS / "FORMAT.md").read_text(), re.S)[
-        1
-    ]
+    text = re.search(r"```toml\n(.*?)```", (WORKLOADS / "FORMAT.md").read_text(), re.S)[1]
     example = tomllib.loads(text)
     del example["group"][0]["trace"]
     parsed = workload.parse(example)
     assert parsed.cluster == workload.Cluster(24, 2, 512 * MiB, 62.5e6, 93.75e6, 3)
     (group,), (fault,) = parsed.groups, parsed.events
-    assert (group.size, group.append_rate, group.lifetime_s) == (
-        (16 * MiB, 128 * MiB),
-        8e5,
-        40,
-    )
+    assert (group.size, group.append_rate, group.lifetime_s) == ((16 * MiB, 128 * MiB), 8e5, 40)
     assert (fault.at_s, fault.unit, fault.targets, fault.for_s) == (20, "racks", 3, 15)
 
 
 @pytest.mark.parametrize(
     "draft, complaint",
     [
-        (
-            document() | {"duraton": "1s"},
-            "unknown key 'duraton'; did you mean 'duration'",
-        ),
-        (
-            document(cluster={"link": "500MB/s"}),
-            "link: '500MB/s' should be like \"500Mbit\"",
-        ),
+        (document() | {"duraton": "1s"}, "unknown key 'duraton'; did you mean 'duration'"),
+        (document(cluster={"link": "500MB/s"}), "link: '500MB/s' should be like \"500Mbit\""),
         (document(sessions=True), "sessions: True should be a whole number"),
         (document(size=["2MiB", "1MiB"]), "the smaller first"),
         (document(block="17MiB"), "between 8B and 16MiB"),
         (document(overwrite=1.5), "between 0 and 1"),
-        (
-            document(critical={"first": 1, "share": 0.5}),
-            "either first and last, or share",
-        ),
+        (document(critical={"first": 1, "share": 0.5}), "either first and last, or share"),
         (document(critical={"newest": 1}), "unknown key 'newest'"),
         (document(event(1, "explode")), "one of power_off"),
         (document(event(1, "kill")), "give one of racks, nodes"),
         (document(event(1, "kill", racks=1, nodes=1)), "give one of racks, nodes"),
         (document(event(1, "kill", racks=1, one_way=True)), "unknown key 'one_way'"),
-        (
-            document(event(1, "kill", racks=1, every="2s")),
-            "every and times go together",
-        ),
+        (document(event(1, "kill", racks=1, every="2s")), "every and times go together"),
         (document(event(1, "slow", racks=1)), "needs link or loss"),
         (document(event(1, "corrupt", racks=1)), "'count' is missing"),
         (document(event(1, "resume", group="h")), "no group is called 'h'"),
@@ -79,18 +59,9 @@ def test_a_mistake_is_named(draft, complaint):
 
 
 def test_overrides_reach_groups_by_name_and_events_by_number():
-    overrides = [
-        "duration=30s",
-        "group.storm.sessions=8",
-        "event.0.racks=2",
-        "cluster.link=",
-    ]
+    overrides = ["duration=30s", "group.storm.sessions=8", "event.0.racks=2", "cluster.link="]
     parsed = workload.parse(workload.read_document(WORKLOADS / "storm.toml", overrides))
-    assert (parsed.duration_s, parsed.groups[0].sessions, parsed.events[0].targets) == (
-        30,
-        8,
-        2,
-    )
+    assert (parsed.duration_s, parsed.groups[0].sessions, parsed.events[0].targets) == (30, 8, 2)
     assert parsed.cluster.link is None
     with pytest.raises(LabError, match="no such place"):
         workload.read_document(WORKLOADS / "storm.toml", ["group.calm.sessions=8"])
@@ -98,17 +69,13 @@ def test_overrides_reach_groups_by_name_and_events_by_number():
 
 def test_a_seed_draws_the_same_sessions_and_another_seed_others():
     def drawn(seed):
-        return [
-            plan.order() for plan in scenario(seed=seed, size=["1MiB", "9MiB"]).sessions
-        ]
+        return [plan.order() for plan in scenario(seed=seed, size=["1MiB", "9MiB"]).sessions]
 
     assert drawn(5) == drawn(5) != drawn(6)
 
 
 def test_sessions_are_spread_evenly_over_the_hosts():
-    per_host = collections.Counter(
-        plan.first_host for plan in scenario(sessions=60).sessions
-    )
+    per_host = collections.Counter(plan.first_host for plan in scenario(sessions=60).sessions)
     assert len(per_host) == 24 and set(per_host.values()) == {2, 3}
 
 
@@ -122,9 +89,7 @@ def test_sizes_follow_a_truncated_pareto():
 
 
 def test_skew_and_bursts_keep_the_mean_rate():
-    plans = scenario(
-        append_rate="2MB/s", burst=8, skew=1.0, block=["1MiB", "4MiB"]
-    ).sessions
+    plans = scenario(append_rate="2MB/s", burst=8, skew=1.0, block=["1MiB", "4MiB"]).sessions
     bursts = sorted(plan.order()["bursts_per_s"] for plan in plans)
     assert statistics.mean(bursts) * 8 * 2.164 * MiB == pytest.approx(2e6, rel=0.001)
     assert bursts[-1] / bursts[-2] == pytest.approx(2)
@@ -132,15 +97,11 @@ def test_skew_and_bursts_keep_the_mean_rate():
 
 def test_lives_have_the_mean_length():
     plans = scenario(sessions=1000, lifetime="10s").sessions
-    assert statistics.mean(len(plan.rebirths_s) for plan in plans) == pytest.approx(
-        6, rel=0.05
-    )
+    assert statistics.mean(len(plan.rebirths_s) for plan in plans) == pytest.approx(6, rel=0.05)
 
 
 def test_a_trace_is_scaled_in_bytes_and_in_time(tmp_path):
-    rows = (
-        "session,at_s,kept_tokens,context_tokens\n1,0,0,100\n1,40,90,120\n1,9000,0,5\n"
-    )
+    rows = "session,at_s,kept_tokens,context_tokens\n1,0,0,100\n1,40,90,120\n1,9000,0,5\n"
     (tmp_path / "t.csv").write_text(rows)
     draft = document(trace={"file": "t.csv", "bytes_per_token": 10, "speed": 20})
     del draft["group"][0]["size"]
@@ -154,7 +115,5 @@ def test_a_trace_is_scaled_in_bytes_and_in_time(tmp_path):
 def test_an_hours_soak_can_be_played_and_has_every_kind_of_event(seed):
     drawn = soak.scenario_of(soak.draw_workload(seed, 3600))
     steps = drawn.timetable().forecast(Observed())
-    assert {fault.kind for step in steps for fault in step.begun} == set(
-        workload.FAULTS
-    )
+    assert {fault.kind for step in steps for fault in step.begun} == set(workload.FAULTS)
     assert any(move.zombie and move.by_event for step in steps for move in step.moves)

@@ -29,18 +29,14 @@ def serving(ip):
     def send(connection):
         with connection, contextlib.suppress(OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while size := int.from_bytes(
-                connection.recv(_ORDER_BYTES, socket.MSG_WAITALL)
-            ):
+            while size := int.from_bytes(connection.recv(_ORDER_BYTES, socket.MSG_WAITALL)):
                 for sent in range(0, size, _PIECE_BYTES):
                     connection.sendall(piece[: size - sent])
 
     def accept():
         with contextlib.suppress(OSError):
             while True:
-                threading.Thread(
-                    target=send, args=listener.accept()[:1], daemon=True
-                ).start()
+                threading.Thread(target=send, args=listener.accept()[:1], daemon=True).start()
 
     with socket.create_server((ip, PORT), backlog=256) as listener:
         threading.Thread(target=accept, daemon=True).start()
@@ -58,9 +54,7 @@ def pull(ips, sizes) -> list[float]:
     def from_one(ip):
         with socket.create_connection((ip, PORT), _SILENCE_S) as connection:
             connection.settimeout(None)
-            connection.setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SILENCE_S * 1000
-            )
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SILENCE_S * 1000)
             ends_s = []
             for size in sizes:
                 _receive(connection, math.ceil(size / len(ips)), sink)
@@ -75,11 +69,7 @@ def _receive(connection, size, sink):
     if size:
         connection.sendall(size.to_bytes(_ORDER_BYTES))
     while size:
-        if not (
-            received := connection.recv_into(
-                sink, min(size, len(sink)), socket.MSG_WAITALL
-            )
-        ):
+        if not (received := connection.recv_into(sink, min(size, len(sink)), socket.MSG_WAITALL)):
             raise ConnectionResetError("the sender has gone")
         size -= received
 
@@ -103,7 +93,4 @@ def resume_sizes(plan, move, at_s) -> list[int]:
     total = plan.preload_bytes + plan.paced_append_rate(at_s + 1) * at_s
     pinned = math.ceil(critical.share * plan.preload_bytes / block_bytes)
     critical_bytes = min(total, (pinned + critical.first + critical.last) * block_bytes)
-    return [
-        round(critical_bytes),
-        round(total - critical_bytes) if move.read_all else 0,
-    ]
+    return [round(critical_bytes), round(total - critical_bytes) if move.read_all else 0]

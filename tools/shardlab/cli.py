@@ -66,29 +66,18 @@ def _parser():
 
     help = "run a workload on real processes"
     command("run", _run, help, _workload_options, _run_options, _report_options)
-    add = command(
-        "soak", _soak, "run random faults under load", _run_options, _report_options
-    )
+    add = command("soak", _soak, "run random faults under load", _run_options, _report_options)
     add("--duration", default="3600s", help="of the timed part (default: an hour)")
     add("--seed", type=int, help="draws the workload, and runs it")
     add("--print", action="store_true", help="print the workload instead of running it")
     add = command("report", _report, "report on the records of a run", _report_options)
     add("folder", help="as left by --keep, or merged from several machines")
-    command(
-        "links", _links, "measure a workload's links with bare TCP", _workload_options
-    )
+    command("links", _links, "measure a workload's links with bare TCP", _workload_options)
     help = "print the faults that a run on real machines calls for"
     command("timetable", _timetable, help, _workload_options, _machines_option)
     help = "play one machine's part in a run on real machines"
-    command(
-        "follow", _follow, help, _workload_options, _machines_option, _follow_options
-    )
-    add = command(
-        "merge",
-        _merge,
-        "join the records of real machines, and report",
-        _report_options,
-    )
+    command("follow", _follow, help, _workload_options, _machines_option, _follow_options)
+    add = command("merge", _merge, "join the records of real machines, and report", _report_options)
     add("folders", nargs="+", metavar="FOLDER", help="one from each machine")
     add("--out", metavar="DIR", required=True, help="for the joined records")
     help = "how long before their planned times the faults may have begun"
@@ -105,11 +94,7 @@ def _workload_options(add):
 
 
 def _run_options(add):
-    add(
-        "--quick",
-        action="store_true",
-        help="neither await repair nor read everything back",
-    )
+    add("--quick", action="store_true", help="neither await repair nor read everything back")
     help = "with a repair that makes no progress (default: 120s, more than its longest grace)"
     add("--patience", metavar="TIME", default="120s", help=help)
     add("--keep", metavar="DIR", help="leave the records and logs there")
@@ -125,64 +110,30 @@ def _program_options(add):
 
 
 def _report_options(add):
-    add(
-        "--json",
-        metavar="OUT",
-        type=Path,
-        help="write the report there, and a timeline beside it",
-    )
+    add("--json", metavar="OUT", type=Path, help="write the report there, and a timeline beside it")
 
 
 def _machines_option(add):
-    help = (
-        "the names or IPs of all machines, as A,B,C. The load grows with their number"
-    )
+    help = "the names or IPs of all machines, as A,B,C. The load grows with their number"
     add("--machines", type=lambda text: text.split(","), required=True, help=help)
 
 
 def _follow_options(add):
-    add(
-        "--index",
-        type=int,
-        required=True,
-        help="this machine's place in that list, from 0",
-    )
-    add(
-        "--start",
-        type=float,
-        required=True,
-        help="when the timed part begins, in Unix seconds",
-    )
+    add("--index", type=int, required=True, help="this machine's place in that list, from 0")
+    add("--start", type=float, required=True, help="when the timed part begins, in Unix seconds")
     add("--out", metavar="DIR", required=True, help="for this machine's records")
-    add(
-        "--disk",
-        metavar="DIR",
-        type=Path,
-        required=True,
-        help="for the node's and etcd's files",
-    )
+    add("--disk", metavar="DIR", type=Path, required=True, help="for the node's and etcd's files")
     help = "before the start, for bare TCP, starting up and the preload (default: 40s)"
     add("--lead", metavar="TIME", default="40s", help=help)
-    add(
-        "--settle",
-        metavar="TIME",
-        default="30s",
-        help="for repair at the end (default: 30s)",
-    )
-    add(
-        "--skew",
-        default="5ms",
-        help="the most by which this clock may be off (default: 5ms)",
-    )
+    add("--settle", metavar="TIME", default="30s", help="for repair at the end (default: 30s)")
+    add("--skew", default="5ms", help="the most by which this clock may be off (default: 5ms)")
     _program_options(add)
 
 
 def _scenario(arguments, machine_count=None):
     folder = arguments.workload.resolve().parent
     trace_dirs = (
-        [arguments.traces.resolve()]
-        if arguments.traces
-        else [folder, folder / "../traces"]
+        [arguments.traces.resolve()] if arguments.traces else [folder, folder / "../traces"]
     )
     document = read_document(arguments.workload, arguments.set)
     if machine_count:
@@ -217,14 +168,10 @@ def _run_and_report(scenario, arguments, overrides):
         _check_expectations(scenario, run_dir)
         programs = find_programs(arguments.build)
         print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
-        run_dir.create().note(
-            "run", **scenario.facts(), quick=arguments.quick, overrides=overrides
-        )
+        run_dir.create().note("run", **scenario.facts(), quick=arguments.quick, overrides=overrides)
         node_flags = _node_flags(arguments)
         commands = tuple(map(shlex.split, arguments.before))
-        options = Options(
-            node_flags, commands, arguments.quick, seconds(arguments.patience)
-        )
+        options = Options(node_flags, commands, arguments.quick, seconds(arguments.patience))
         run_workload(scenario, programs, run_dir, options)
         return _publish(scenario, run_dir, arguments.json)
 
@@ -249,13 +196,9 @@ def _publish(scenario, run_dir, json_path):
     missed = [result.key for result in results if result.result == "MISSED"]
     print(summarize(report.figures, results), flush=True)
     if json_path:
-        text = json.dumps(
-            report.figures | {"missed": missed}, indent=1, allow_nan=False
-        )
+        text = json.dumps(report.figures | {"missed": missed}, indent=1, allow_nan=False)
         json_path.write_text(text + "\n")
-        if json_path.is_file() and not draw_timeline(
-            report, json_path.with_suffix(".png")
-        ):
+        if json_path.is_file() and not draw_timeline(report, json_path.with_suffix(".png")):
             print("lab: install matplotlib to get a timeline", file=sys.stderr)
     return MISSED if missed else 0
 
@@ -267,11 +210,7 @@ def _links(arguments):
 def _timetable(arguments):
     plan = machines.Plan(_scenario(arguments, len(arguments.machines)), start_unix_s=0)
     for fault in plan.faults():
-        print(
-            json.dumps(
-                fault | {"machines": [arguments.machines[i] for i in fault["hosts"]]}
-            )
-        )
+        print(json.dumps(fault | {"machines": [arguments.machines[i] for i in fault["hosts"]]}))
 
 
 def _follow(arguments):
@@ -280,11 +219,7 @@ def _follow(arguments):
     plan = machines.Plan(_scenario(arguments, len(arguments.machines)), arguments.start)
     times_s = map(seconds, (arguments.skew, arguments.lead, arguments.settle))
     machine = Machine(
-        arguments.index,
-        arguments.machines,
-        arguments.disk,
-        *times_s,
-        _node_flags(arguments),
+        arguments.index, arguments.machines, arguments.disk, *times_s, _node_flags(arguments)
     )
     follow(plan, machine, find_programs(arguments.build), arguments.out)
 

@@ -68,8 +68,7 @@ class Clients:
     def keep_standbys(self, steps, wait=False):
         """Starts processes until there is one, with buffers enough, for each move of `steps`."""
         needs = sorted(
-            (self._need(move, step) for step in steps for move in step.moves),
-            reverse=True,
+            (self._need(move, step) for step in steps for move in step.moves), reverse=True
         )
         free = sorted(standby.buffer_bytes for standby in self._standbys)
         for need in needs:
@@ -116,33 +115,22 @@ class Clients:
 
     def finish(self, timeout_s):
         """Lets the calls under way end. What has not by then stays unanswered in the history."""
-        working = [
-            generator for generator in self._generators if generator not in self._frozen
-        ]
+        working = [generator for generator in self._generators if generator not in self._frozen]
         for standby in self._standbys:
             standby.process.kill()
         self._await_end(working, timeout_s)
 
     def read_back(self, names, hosts, timeout_s):
-        hosts = hosts[:: max(1, len(hosts) // _READ_BACK_PROCESSES)][
-            :_READ_BACK_PROCESSES
-        ]
+        hosts = hosts[:: max(1, len(hosts) // _READ_BACK_PROCESSES)][:_READ_BACK_PROCESSES]
         readers = [self._spawn("final", 0) for _ in hosts]
         for i, (reader, host) in enumerate(zip(readers, hosts)):
-            reader.order(
-                self._place(
-                    reader, host, orders.read_back, names[i :: len(hosts)], host
-                )
-            )
+            reader.order(self._place(reader, host, orders.read_back, names[i :: len(hosts)], host))
         self._await_end(readers, timeout_s)
 
     def _await_end(self, generators, timeout_s):
         for generator in generators:
             generator.dismiss()
-        wait_until(
-            lambda: not any(generator.is_running() for generator in generators),
-            timeout_s,
-        )
+        wait_until(lambda: not any(generator.is_running() for generator in generators), timeout_s)
         for generator in generators:
             generator.process.kill()
 
@@ -155,9 +143,7 @@ class Clients:
         for _, heir, order, _ in heirs:
             heir.send(f'{{"at_s": {at_s}, {order[1:]}')
         for move, heir, _, was_ready in heirs:
-            self._run_dir.note(
-                "moves", t=due_ns, **move.record(heir.name), cold=not was_ready
-            )
+            self._run_dir.note("moves", t=due_ns, **move.record(heir.name), cold=not was_ready)
 
     def _depose(self, owner, move):
         if owner in self._frozen:
@@ -168,17 +154,14 @@ class Clients:
             owner.process.kill()
 
     def _need(self, move, step):
-        return orders.resume_buffer_bytes(
-            self._scenario.by_name[move.session], move, step.at_s
-        )
+        return orders.resume_buffer_bytes(self._scenario.by_name[move.session], move, step.at_s)
 
     def _take_standby(self, need):
         """The smallest that is large enough, else the largest, else a new one."""
         if not self._standbys:
             return self._spawn("resume", 0), False
         best = min(
-            self._standbys,
-            key=lambda s: (s.buffer_bytes < need, abs(s.buffer_bytes - need)),
+            self._standbys, key=lambda s: (s.buffer_bytes < need, abs(s.buffer_bytes - need))
         )
         self._standbys.remove(best)
         return best, True
@@ -187,14 +170,7 @@ class Clients:
         writer = len(self._generators)
         name = f"{role}-{writer}"
         history = self._run_dir.history / f"{name}.jsonl"
-        flags = [
-            "--history",
-            history,
-            "--writer",
-            writer,
-            "--buffer-bytes",
-            buffer_bytes,
-        ]
+        flags = ["--history", history, "--writer", writer, "--buffer-bytes", buffer_bytes]
         process = self._processes.start(name, [self._programs.load, *flags], piped=True)
         self._generators.append(generator := Generator(process, buffer_bytes))
         if self._start_ns and role == "resume":

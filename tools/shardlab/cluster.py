@@ -20,9 +20,7 @@ _START_TIMEOUT_S = 300
 def check_room(workload, arena_dir):
     cluster = workload.cluster
     needed = cluster.racks * cluster.nodes_per_rack * cluster.node_memory
-    meminfo = dict(
-        line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines()
-    )
+    meminfo = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
     room = min(shutil.disk_usage(arena_dir).free, int(meminfo["MemAvailable:"]) << 10)
     if needed > room:
         raise LabError(
@@ -32,16 +30,10 @@ def check_room(workload, arena_dir):
 
 
 class Cluster:
-    def __init__(
-        self, scenario, network, processes, programs, disk_dir, arena_dir, node_flags
-    ):
+    def __init__(self, scenario, network, processes, programs, disk_dir, arena_dir, node_flags):
         self._scenario, self._layout = scenario, scenario.layout
         self._network, self._processes, self._programs = network, processes, programs
-        self._disk_dir, self._arena_dir, self._node_flags = (
-            disk_dir,
-            arena_dir,
-            node_flags,
-        )
+        self._disk_dir, self._arena_dir, self._node_flags = disk_dir, arena_dir, node_flags
         self.nodes = {}  # Host -> its latest process.
         self.members = {}  # Number -> its latest process.
         self._probe, self._probe_lock = programs.start_probe(), threading.Lock()
@@ -100,10 +92,7 @@ class Cluster:
 
     def start_member(self, member):
         everyone = range(len(self._layout.member_hosts))
-        peer_urls = [
-            f"http://{self._member_address(other, for_peers=True)}"
-            for other in everyone
-        ]
+        peer_urls = [f"http://{self._member_address(other, for_peers=True)}" for other in everyone]
         client_url = f"http://{self._member_address(member)}"
         flags = {
             "name": f"m{member}",
@@ -112,20 +101,14 @@ class Cluster:
             "advertise-client-urls": client_url,
             "listen-peer-urls": peer_urls[member],
             "initial-advertise-peer-urls": peer_urls[member],
-            "initial-cluster": ",".join(
-                f"m{other}={peer_urls[other]}" for other in everyone
-            ),
+            "initial-cluster": ",".join(f"m{other}={peer_urls[other]}" for other in everyone),
             "heartbeat-interval": 50,
             "election-timeout": 500,
         }
-        env = {
-            key: value for key, value in os.environ.items() if not _meant_for_etcd(key)
-        }
+        env = {key: value for key, value in os.environ.items() if not _meant_for_etcd(key)}
         with self._network.inside(self._layout.member_hosts[member]):
             command = ["etcd", *_as_flags(flags)]
-            self.members[member] = self._processes.start(
-                f"etcd-{member}", command, env=env
-            )
+            self.members[member] = self._processes.start(f"etcd-{member}", command, env=env)
 
     def operate(self, words) -> str:
         """Runs `shardkeep WORDS` against this cluster."""
@@ -136,9 +119,7 @@ class Cluster:
         """The one among `members` that says that it leads, in the highest term."""
         claims = []
         for member in members:
-            connection = http.client.HTTPConnection(
-                self._member_address(member), timeout=0.1
-            )
+            connection = http.client.HTTPConnection(self._member_address(member), timeout=0.1)
             with contextlib.closing(connection), contextlib.suppress(*_NO_STATUS):
                 connection.request("POST", "/v3/maintenance/status", "{}")
                 status = json.load(connection.getresponse())
@@ -148,9 +129,7 @@ class Cluster:
 
     def take_copies(self, hosts):
         with ThreadPoolExecutor(8) as pool:
-            paths = [
-                path for host in hosts for path in (self.arena(host), self._disk(host))
-            ]
+            paths = [path for host in hosts for path in (self.arena(host), self._disk(host))]
             list(pool.map(lambda path: _copy(path, f"{path}.copy"), paths))
 
     def restore_copy(self, host):
@@ -163,24 +142,18 @@ class Cluster:
             self._probe.close()
 
     def _answers_peers(self, member):
-        connection = http.client.HTTPConnection(
-            self._member_address(member, True), timeout=1
-        )
+        connection = http.client.HTTPConnection(self._member_address(member, True), timeout=1)
         with contextlib.closing(connection), contextlib.suppress(*_NO_STATUS):
             connection.request("GET", "/version")
             return connection.getresponse().status == http.client.OK
 
     def _knows_everyone(self, host):
         entries = self._ask(host, "list_members").get("members", {}).get("entries", ())
-        return sum(entry.get("up", False) for entry in entries) == len(
-            self._layout.hosts
-        )
+        return sum(entry.get("up", False) for entry in entries) == len(self._layout.hosts)
 
     def _ask(self, host, question):
         with self._probe_lock:
-            return self._probe.ask_all(
-                [(self.address(host), {question: {}})], patience_s=0.5
-            )[0]
+            return self._probe.ask_all([(self.address(host), {question: {}})], patience_s=0.5)[0]
 
     def _disk(self, host):
         return self._disk_dir / host.name

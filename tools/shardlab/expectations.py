@@ -26,9 +26,7 @@ def judge(expect, figures) -> list[Expectation]:
         value = look_up(figures, key)
         if figures["quick"] and any(part in key for part in _NEED_A_FULL_RUN):
             result = "not run"
-        elif value is not None and bound.get("min", value) <= value <= bound.get(
-            "max", value
-        ):
+        elif value is not None and bound.get("min", value) <= value <= bound.get("max", value):
             result = "met"
         else:
             result = "MISSED"
@@ -39,9 +37,7 @@ def judge(expect, figures) -> list[Expectation]:
 def look_up(figures, key):
     numbers = dict(_flattened(figures))
     if key not in numbers and not key.startswith(_OPEN_TABLES):
-        raise LabError(
-            f"expect: the report has no figure {key!r}; see workloads/FORMAT.md"
-        )
+        raise LabError(f"expect: the report has no figure {key!r}; see workloads/FORMAT.md")
     return numbers.get(key, 0)
 
 

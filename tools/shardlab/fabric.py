@@ -15,9 +15,7 @@ from .processes import run_tool
 
 QUEUE_S = 0.020
 _FRAME_BYTES = 1514
-_OFFLOADED_PACKET_BYTES = (
-    72 << 10
-)  # 64 KiB, and the headers of the frames that it stands for.
+_OFFLOADED_PACKET_BYTES = 72 << 10  # 64 KiB, and the headers of the frames that it stands for.
 _LAB_IP, _LAB_MAC = "10.0.0.1", "02:00:00:00:00:01"
 _LOSS_SCALE = 1_000_000
 
@@ -28,9 +26,7 @@ def queue(rate) -> str:
     Its burst passes for free, so it is as small as can be without the kernel having to split
     offloaded packets on a fast link, or to wake up more than 10,000 times a second.
     """
-    burst = min(
-        max(rate * 0.002, 2 * _FRAME_BYTES), max(_OFFLOADED_PACKET_BYTES, rate * 0.0001)
-    )
+    burst = min(max(rate * 0.002, 2 * _FRAME_BYTES), max(_OFFLOADED_PACKET_BYTES, rate * 0.0001))
     limit = max(rate * QUEUE_S, 2 * _FRAME_BYTES)
     return f"root tbf rate {rate * 8:.0f}bit burst {burst:.0f} limit {limit:.0f}"
 
@@ -80,10 +76,7 @@ class Fabric:
     def shape(self):
         self._shaped = True
         if uplink := self._cluster.rack_uplink:
-            _batch(
-                "tc",
-                [f"qdisc add dev {end} {queue(uplink)}" for end in self._uplink_ends()],
-            )
+            _batch("tc", [f"qdisc add dev {end} {queue(uplink)}" for end in self._uplink_ends()])
         self._for_each(self._layout.hosts, self.slow_down)
 
     def lift_shaping(self):
@@ -123,11 +116,7 @@ class Fabric:
 
     def _set_end(self, device, host, rate, loss):
         if rate != self._rates.get(host):
-            change = (
-                f"replace dev {device} {queue(rate)}"
-                if rate
-                else f"del dev {device} root"
-            )
+            change = f"replace dev {device} {queue(rate)}" if rate else f"del dev {device} root"
             _batch("tc", [f"qdisc {change}"])
         if loss != self._losses.get(host, 0):
             # Frames are lost one by one, not an offloaded packet's worth at a time.
@@ -155,9 +144,7 @@ class Fabric:
                 f"link set dev up{r} learning off",
                 f"link set dev down{r} learning off flood off",
             ]
-            forwarding += [
-                f"fdb add {_mac(host)} dev down{r} master static" for host in rack
-            ]
+            forwarding += [f"fdb add {_mac(host)} dev down{r} master static" for host in rack]
         _batch("ip", links + self._neighbours("core"))
         _batch("bridge", forwarding)
 
@@ -182,11 +169,7 @@ class Fabric:
         _batch("bridge", forwarding)
 
     def _configure(self, host):
-        own = [
-            "link set lo up",
-            f"address add {self.ip(host)}/8 dev eth0",
-            "link set eth0 up",
-        ]
+        own = ["link set lo up", f"address add {self.ip(host)}/8 dev eth0", "link set eth0 up"]
         lab = f"neighbour add {_LAB_IP} lladdr {_LAB_MAC} dev eth0 nud permanent"
         with self.inside(host):
             _batch("ip", [*own, lab, *self._neighbours("eth0")])
@@ -198,11 +181,7 @@ class Fabric:
         ]
 
     def _uplink_ends(self):
-        return [
-            f"{end}{r}"
-            for r in range(len(self._layout.racks))
-            for end in ("up", "down")
-        ]
+        return [f"{end}{r}" for r in range(len(self._layout.racks)) for end in ("up", "down")]
 
     def _ip_set(self, hosts):
         return "{ " + ", ".join(map(self.ip, hosts)) + " }"

@@ -38,15 +38,8 @@ class Faults:
                 self.await_restart(host)
                 self._log_return(host)
             self._log("fault", fault.kind, fault.node_hosts, members=fault.members)
-        self._active = self._active + [
-            fault for fault in faults if fault.kind != "corrupt"
-        ]
-        unpowered = [
-            host
-            for fault in faults
-            if fault.kind == "power_off"
-            for host in fault.hosts
-        ]
+        self._active = self._active + [fault for fault in faults if fault.kind != "corrupt"]
+        unpowered = [host for fault in faults if fault.kind == "power_off" for host in fault.hosts]
         self._network.unplug(unpowered)
         # Stopped behind a dead port is as good as gone, and freeing their memory now would take
         # cores from the storm. They are killed when the power returns.
@@ -60,26 +53,14 @@ class Faults:
         self._set_links(faults)
         for fault in faults:
             if fault.kind == "corrupt":
-                flags = [
-                    "--corrupt",
-                    fault.event.count,
-                    "--seed",
-                    self._seed + len(self._jobs),
-                ]
-                jobs = [
-                    self._submit(self._note_damage, host, flags) for host in fault.hosts
-                ]
+                flags = ["--corrupt", fault.event.count, "--seed", self._seed + len(self._jobs)]
+                jobs = [self._submit(self._note_damage, host, flags) for host in fault.hosts]
                 for job in jobs:
                     job.result()
 
     def weigh(self, faults):
         """Notes what each host held at its first fault."""
-        failed = {
-            host
-            for fault in faults
-            if fault.kind in _FAILING
-            for host in fault.node_hosts
-        }
+        failed = {host for fault in faults if fault.kind in _FAILING for host in fault.node_hosts}
         for host in failed - self._has_failed:
             self._restarts[host] = self._submit(self._note_damage, host, [])
         self._has_failed |= failed
@@ -126,9 +107,7 @@ class Faults:
     def can_answer(self, host) -> bool:
         """The lab's own address is never cut off."""
         restart = self._restarts.get(host)
-        return (not restart or restart.done()) and not self.kinds_on(host) & (
-            _STOPPING | _ENDING
-        )
+        return (not restart or restart.done()) and not self.kinds_on(host) & (_STOPPING | _ENDING)
 
     def failed_hosts(self) -> list:
         return [host for host in self._layout.hosts if self.kinds_on(host) & _FAILING]
@@ -139,10 +118,7 @@ class Faults:
         owed, members = self._owed.pop(host, set()), self._layout.members_on([host])
         node = self._cluster.nodes[host]
         if "power_off" in owed:
-            for process in (
-                node,
-                *(self._cluster.members[member] for member in members),
-            ):
+            for process in (node, *(self._cluster.members[member] for member in members)):
                 process.kill()
                 process.wait()
             self._clients.kill_frozen_on(host)
@@ -175,9 +151,7 @@ class Faults:
                 self._log("undone", kind, [host])
 
     def _log(self, key, kind, hosts, **more):
-        self._run_dir.note(
-            "faults", **{key: kind}, nodes=[host.name for host in hosts], **more
-        )
+        self._run_dir.note("faults", **{key: kind}, nodes=[host.name for host in hosts], **more)
 
     def _processes_of(self, fault):
         nodes = [self._cluster.nodes[host] for host in fault.node_hosts]
@@ -190,9 +164,7 @@ class Faults:
                 [(cut.hosts, cut.cut_from) for cut in cuts]
                 + [(cut.cut_from, cut.hosts) for cut in cuts if not cut.event.one_way]
             )
-        slowed = {
-            host for fault in changed if fault.kind == "slow" for host in fault.hosts
-        }
+        slowed = {host for fault in changed if fault.kind == "slow" for host in fault.hosts}
         powered = [host for host in slowed if "power_off" not in self.kinds_on(host)]
         list(self._pool.map(self._set_link, powered))
 
@@ -200,9 +172,7 @@ class Faults:
         events = [f.event for f in self._active if f.kind == "slow" and host in f.hosts]
         if events or even_if_unslowed:
             rate = min((event.link for event in events if event.link), default=None)
-            self._network.slow_down(
-                host, rate, max((event.loss for event in events), default=0)
-            )
+            self._network.slow_down(host, rate, max((event.loss for event in events), default=0))
 
     def _note_damage(self, host, flags):
         note_damage(self._cluster, self._programs, self._run_dir, host, flags)

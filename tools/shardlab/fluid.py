@@ -39,25 +39,15 @@ def _simulate_rack(waiting):
     left = {}  # Flow -> the bytes left of the class that it is receiving.
     while waiting or left:
         rates = _rates(left, dict(link_rates), uplink_rate)
-        step_s = min(
-            (left[flow] / rate for flow, rate in rates.items() if rate),
-            default=math.inf,
-        )
-        arriving = (
-            waiting.popleft()
-            if waiting and waiting[0].start_s - now_s <= step_s
-            else None
-        )
+        step_s = min((left[flow] / rate for flow, rate in rates.items() if rate), default=math.inf)
+        arriving = waiting.popleft() if waiting and waiting[0].start_s - now_s <= step_s else None
         step_s = arriving.start_s - now_s if arriving else step_s
         now_s += step_s
         for flow, rate in rates.items():
             left[flow] -= rate * step_s
         if arriving:
             left[arriving] = arriving.critical_bytes
-            link_rates[arriving.host], uplink_rate = (
-                arriving.link_rate,
-                arriving.uplink_rate,
-            )
+            link_rates[arriving.host], uplink_rate = arriving.link_rate, arriving.uplink_rate
         _retire(left, now_s)
 
 
@@ -80,9 +70,7 @@ def _rates(flows, link_rates, uplink_rate):
                 by_host[flow.host].append(flow)
         unserved = sum(map(len, by_host.values()))
         # Hosts whose own link allows the least go first, and leave the rest to the others.
-        for host in sorted(
-            by_host, key=lambda host: link_rates[host] / len(by_host[host])
-        ):
+        for host in sorted(by_host, key=lambda host: link_rates[host] / len(by_host[host])):
             count = len(by_host[host])
             rate = max(0, min(link_rates[host] / count, uplink_rate / unserved))
             rates |= dict.fromkeys(by_host[host], rate)

@@ -59,9 +59,7 @@ class _Addresses:
         try:
             self._ips = [socket.gethostbyname(name) for name in names]
         except OSError as error:
-            raise LabError(
-                f"--machines should be names or IPv4 addresses: {error}"
-            ) from None
+            raise LabError(f"--machines should be names or IPv4 addresses: {error}") from None
 
     def ip(self, host) -> str:
         return self._ips[host.index]
@@ -85,13 +83,7 @@ class _Follower:
         self._processes = processes = Processes(self._run_dir.logs, [arenas])
         stack.callback(processes.close)
         self._cluster = cluster = Cluster(
-            self._scenario,
-            network,
-            processes,
-            programs,
-            machine.disk,
-            arenas,
-            machine.node_flags,
+            self._scenario, network, processes, programs, machine.disk, arenas, machine.node_flags
         )
         stack.callback(cluster.close)
         self._monitor = Monitor(cluster, lambda host: True, programs, self._run_dir)
@@ -116,13 +108,9 @@ class _Follower:
         if self._host not in plan.failed_for_good():
             self._look_and_read_back()
         self._monitor.stop()
-        crashes = {
-            process.name: process.last_words() for process in self._processes.crashed()
-        }
+        crashes = {process.name: process.last_words() for process in self._processes.crashed()}
         self._run_dir.note("run", **self._monitor.facts(), crashes=crashes)
-        self._reach(
-            duration_s + self._machine.settle_s + _READ_BACK_S
-        )  # Others read from us.
+        self._reach(duration_s + self._machine.settle_s + _READ_BACK_S)  # Others read from us.
         if crashes:
             raise LabError(f"{', '.join(crashes)} failed: see {self._run_dir.logs}")
 
@@ -142,9 +130,7 @@ class _Follower:
             self._reach(began_s + 2 * _BARE_TRIAL_S)
 
     def _rehearse(self, move, at_s):
-        sources = bare.drawn_sources(
-            self._hosts, self._host, self._scenario.seed, move.session
-        )
+        sources = bare.drawn_sources(self._hosts, self._host, self._scenario.seed, move.session)
         sizes = bare.resume_sizes(self._scenario.by_name[move.session], move, at_s)
         critical_s, all_s = self._pull(sources, sizes)
         keys = {"session": move.session, "wave_s": move.wave_s}
@@ -154,9 +140,7 @@ class _Follower:
         try:
             return bare.pull([self._network.ip(source) for source in sources], sizes)
         except OSError as error:
-            raise LabError(
-                f"bare TCP failed ({error}): had every machine started?"
-            ) from None
+            raise LabError(f"bare TCP failed ({error}): had every machine started?") from None
 
     def _start_servers(self):
         began_s = self._now_s()
@@ -166,12 +150,8 @@ class _Follower:
         node = self._cluster.nodes[self._host]
         (self._run_dir.path / "node.pid").write_text(f"{node.popen.pid}\n")
         if began_s < 0:
-            if not wait_until(
-                lambda: self._cluster.is_ready(self._host), -began_s, gap_s=0.1
-            ):
-                raise LabError(
-                    f"the cluster was not whole at the start time:\n{node.last_words()}"
-                )
+            if not wait_until(lambda: self._cluster.is_ready(self._host), -began_s, gap_s=0.1):
+                raise LabError(f"the cluster was not whole at the start time:\n{node.last_words()}")
             self._run_dir.note("run", settled_s=self._now_s() - began_s)
 
     def _play(self, duration_s):
@@ -187,9 +167,7 @@ class _Follower:
     def _look_and_read_back(self):
         owners, plan_of = self._plan.last_owners, self._scenario.plan_of
         names = surviving_sessions(self._run_dir)
-        names = [
-            name for name in names if owners[plan_of(name).name].host == self._host
-        ]
+        names = [name for name in names if owners[plan_of(name).name].host == self._host]
         self._look("end", names, skip=self._plan.failed_for_good())
         writer = len(self._plan.parts) + self._host.index
         order = orders.read_back(names, self._host, self._seeds(f"final-{writer}"))
@@ -205,9 +183,7 @@ class _Follower:
                 inspector.find_nodes()
                 for look in inspector.looks(names, linearizable=True):
                     until_ns = look["until"] + self._run_dir.offset_ns
-                    self._run_dir.note(
-                        "holders", **look | {"until": until_ns, "inspection": when}
-                    )
+                    self._run_dir.note("holders", **look | {"until": until_ns, "inspection": when})
             except Unreachable as error:
                 raise LabError(f"the look {when} failed: {error}") from None
         self._run_dir.note("run", **{f"looked_{when}": True})
@@ -228,28 +204,17 @@ class _Follower:
         clock = {"clock": self._host.name, "offset_ns": self._run_dir.offset_ns}
         clock["skew_ns"] = round(self._machine.skew_s * NS_PER_S)
         history.write_text(json.dumps(clock) + "\n")
-        flags = [
-            "--history",
-            history,
-            "--writer",
-            writer,
-            "--buffer-bytes",
-            buffer_bytes,
-        ]
+        flags = ["--history", history, "--writer", writer, "--buffer-bytes", buffer_bytes]
         process = self._processes.start(name, [self._programs.load, *flags], piped=True)
         with process.popen.stdin as stdin:
             stdin.write("".join(json.dumps(order) + "\n" for order in script).encode())
         return process
 
     def _seeds(self, process_name):
-        return orders.seeds_for(
-            self._cluster.addresses(), self._scenario.seed, process_name
-        )
+        return orders.seeds_for(self._cluster.addresses(), self._scenario.seed, process_name)
 
     def _now_s(self):
-        return (
-            time.monotonic_ns() + self._run_dir.offset_ns - self._plan.start_ns
-        ) / NS_PER_S
+        return (time.monotonic_ns() + self._run_dir.offset_ns - self._plan.start_ns) / NS_PER_S
 
     def _reach(self, time_s) -> bool:
         """Sleeps until then, and says whether it was still to come."""

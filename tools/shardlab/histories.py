@@ -36,9 +36,7 @@ class History:
     process: str
     host: str | None = None
     calls: list[Call] = field(default_factory=list)
-    counters: collections.Counter = field(
-        default_factory=collections.Counter
-    )  # Since time 0.
+    counters: collections.Counter = field(default_factory=collections.Counter)  # Since time 0.
 
     @property
     def is_read_back(self) -> bool:
@@ -68,9 +66,7 @@ def _read(path):
             first_counters = last_counters if first_counters is None else first_counters
         elif "host" in line:
             history.host = line["host"]
-    history.calls = [
-        call for call in by_id.values() if call.kind != "close"
-    ]  # It has no answer.
+    history.calls = [call for call in by_id.values() if call.kind != "close"]  # It has no answer.
     history.counters.update(last_counters)
     history.counters.subtract(first_counters or {})
     return history
@@ -79,20 +75,14 @@ def _read(path):
 def surviving_sessions(run_dir) -> list[str]:
     """Those that surely exist: a handle was had on them, and nobody tried to delete them."""
     calls = [call for history in read_histories(run_dir) for call in history.calls]
-    had = {
-        call.session
-        for call in calls
-        if call.kind in ("create", "resume") and not call.error
-    }
+    had = {call.session for call in calls if call.kind in ("create", "resume") and not call.error}
     return sorted(had - {call.session for call in calls if call.kind == "delete"})
 
 
 def live_bytes_at(histories, times_ns) -> list[int]:
     """The logical bytes acknowledged, and not yet replaced or dropped, at each sorted time."""
     changing = ("append", "write", "truncate", "delete")
-    changes = [
-        c for h in histories for c in h.calls if c.kind in changing and not c.error
-    ]
+    changes = [c for h in histories for c in h.calls if c.kind in changing and not c.error]
     changes.sort(key=lambda call: call.ended_ns)
     waiting, sessions = collections.deque(changes), collections.defaultdict(dict)
     live, results = 0, []

@@ -18,11 +18,7 @@ class Inspector:
 
     def look(self, when, failed_hosts=()) -> dict:
         """Counts of sessions, blocks, degraded blocks and lost blocks."""
-        skip = (
-            ["--skip", ",".join(host.name for host in failed_hosts)]
-            if failed_hosts
-            else []
-        )
+        skip = ["--skip", ",".join(host.name for host in failed_hosts)] if failed_hosts else []
         process = self._start("--when", when, *skip)
         output = process.popen.stdout.read()
         process.wait()
@@ -40,6 +36,4 @@ class Inspector:
 
     def _start(self, *flags):
         env = os.environ | {"PYTHONPATH": str(TOOLS)}
-        return self._processes.start(
-            "inspector", [*self._command, *flags], piped=True, env=env
-        )
+        return self._processes.start("inspector", [*self._command, *flags], piped=True, env=env)

@@ -25,12 +25,7 @@ class Layout:
         per_rack, per_zone = cluster.nodes_per_rack, cluster.racks_per_zone
         self.racks = [
             [
-                Host(
-                    rack * per_rack + i,
-                    rack,
-                    f"r{rack}n{i}",
-                    per_zone and rack // per_zone,
-                )
+                Host(rack * per_rack + i, rack, f"r{rack}n{i}", per_zone and rack // per_zone)
                 for i in range(per_rack)
             ]
             for rack in range(cluster.racks)
@@ -49,9 +44,7 @@ class Layout:
         return _interleaved(_interleaved(zones.values()))
 
     def members_on(self, hosts) -> list[int]:
-        return [
-            member for member, host in enumerate(self.member_hosts) if host in hosts
-        ]
+        return [member for member, host in enumerate(self.member_hosts) if host in hosts]
 
 
 def shuffled(items, draw) -> list:
@@ -59,9 +52,4 @@ def shuffled(items, draw) -> list:
 
 
 def _interleaved(lists):
-    return [
-        item
-        for row in itertools.zip_longest(*lists)
-        for item in row
-        if item is not None
-    ]
+    return [item for row in itertools.zip_longest(*lists) for item in row if item is not None]

@@ -34,8 +34,7 @@ def transfer_s(fabric, pairs, size) -> float:
             ends = {receive: socket.create_connection(listener.getsockname())}
             ends[send], _ = listener.accept()
         threads += [
-            threading.Thread(target=job, args=[end], daemon=True)
-            for job, end in ends.items()
+            threading.Thread(target=job, args=[end], daemon=True) for job, end in ends.items()
         ]
     for thread in threads:
         thread.start()
@@ -66,23 +65,11 @@ def check_links(scenario):
     trials = (
         ("one host to another", into_host[:1], host_rate, 2 * host_rate),
         (f"{len(others)} hosts into one", into_host, host_rate, 2 * host_rate),
-        (
-            f"one host out to {len(others)}",
-            [(host, o) for o in others],
-            host_rate,
-            2 * host_rate,
-        ),
-        (
-            "into a rack",
-            [(o, h) for o in others for h in racks[0]],
-            rack_rate,
-            2 * rack_rate,
-        ),
+        (f"one host out to {len(others)}", [(host, o) for o in others], host_rate, 2 * host_rate),
+        ("into a rack", [(o, h) for o in others for h in racks[0]], rack_rate, 2 * rack_rate),
         (f"one 2 MiB block from {len(others)}", into_host, host_rate, 2 << 20),
         (f"every host from {len(others)}", storm, all_racks_rate, 2 * all_racks_rate),
     )
     for name, pairs, rate, size in trials:
         taken_s = transfer_s(fabric, pairs, int(size / len(pairs)))
-        print(
-            f"{name:28} {taken_s * 1e3:8.1f} ms  {taken_s * rate / size:.3f}x of wire time"
-        )
+        print(f"{name:28} {taken_s * 1e3:8.1f} ms  {taken_s * rate / size:.3f}x of wire time")

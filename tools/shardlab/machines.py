@@ -43,9 +43,7 @@ class Part:
 class Plan:
     def __init__(self, scenario, start_unix_s):
         if not scenario.seed_was_given:
-            raise LabError(
-                "every machine must draw the same plan: give them one --seed"
-            )
+            raise LabError("every machine must draw the same plan: give them one --seed")
         self.scenario = scenario
         self.start_ns = round(start_unix_s * NS_PER_S)
         self.steps = scenario.timetable().forecast(Observed())
@@ -53,29 +51,18 @@ class Plan:
         self.last_owners = owners = {}
         for host in scenario.layout.hosts:
             if plans := [plan for plan in scenario.sessions if plan.first_host == host]:
-                owners |= dict.fromkeys(
-                    (plan.name for plan in plans), self._preloader(host, plans)
-                )
+                owners |= dict.fromkeys((plan.name for plan in plans), self._preloader(host, plans))
         for step in self.steps:
             for move in step.moves:
-                owners[move.session].later_orders.append(
-                    orders.depose(move) | {"at_s": step.at_s}
-                )
+                owners[move.session].later_orders.append(orders.depose(move) | {"at_s": step.at_s})
                 owners[move.session] = heir = self._heir(move, step.at_s)
                 self.moves.append(move.record(heir.name) | {"t": self.ns(step.at_s)})
 
     def faults(self) -> list[dict]:
         """For someone else to inflict."""
         return [
-            {
-                "at_s": step.at_s,
-                key: fault.kind,
-                "hosts": [host.index for host in fault.hosts],
-            }
-            | {
-                "nodes": [host.name for host in fault.node_hosts],
-                "members": fault.members,
-            }
+            {"at_s": step.at_s, key: fault.kind, "hosts": [host.index for host in fault.hosts]}
+            | {"nodes": [host.name for host in fault.node_hosts], "members": fault.members}
             for step in self.steps
             for key, faults in (("undone", step.undone), ("fault", step.begun))
             for fault in faults
@@ -83,26 +70,19 @@ class Plan:
 
     def failed_for_good(self) -> set[Host]:
         faults = [fault for step in self.steps for fault in step.begun]
-        lasting = [
-            f for f in faults if not f.event.for_s and f.kind not in ("slow", "corrupt")
-        ]
+        lasting = [f for f in faults if not f.event.for_s and f.kind not in ("slow", "corrupt")]
         return {host for fault in lasting for host in fault.node_hosts}
 
     def first_failure_s(self, host) -> float | None:
         faults = (fault for fault in self.faults() if host.name in fault["nodes"])
-        return next(
-            (f["at_s"] for f in faults if f.get("fault") not in ("slow", "corrupt")),
-            None,
-        )
+        return next((f["at_s"] for f in faults if f.get("fault") not in ("slow", "corrupt")), None)
 
     def ns(self, time_s) -> int:
         return self.start_ns + round(time_s * NS_PER_S)
 
     def _preloader(self, host, plans):
         buffer_bytes = sum(map(orders.load_buffer_bytes, plans))
-        return self._add(
-            "host", host, None, lambda s: orders.preload(plans, host, s), buffer_bytes
-        )
+        return self._add("host", host, None, lambda s: orders.preload(plans, host, s), buffer_bytes)
 
     def _heir(self, move, at_s):
         plan = self.scenario.by_name[move.session]
@@ -111,11 +91,7 @@ class Plan:
             return orders.resume(plan, move, seeds) | {"at_s": at_s}
 
         return self._add(
-            "resume",
-            move.host,
-            at_s,
-            order,
-            orders.resume_buffer_bytes(plan, move, at_s),
+            "resume", move.host, at_s, order, orders.resume_buffer_bytes(plan, move, at_s)
         )
 
     def _add(self, role, *details):

@@ -46,9 +46,7 @@ def _common_plan(parts, facts):
     plan = Plan(Scenario.from_facts(facts[0]), facts[0]["start_ns"] / NS_PER_S)
     hosts = sorted(own["host"] for own in facts)
     if hosts != [host.index for host in plan.scenario.layout.hosts]:
-        raise LabError(
-            f"give the folder of every machine once, failed ones too, not of {hosts}"
-        )
+        raise LabError(f"give the folder of every machine once, failed ones too, not of {hosts}")
     return plan
 
 
@@ -70,9 +68,7 @@ def _merge_samples(parts, merged):
     for tick, entries in ticks.items():
         for sample, part in entries:
             for key in ("rebuilt", "moved"):  # They begin anew when a machine does.
-                totals[key] += max(
-                    0, (sample[key] or 0) - (latest.get(part, {}).get(key) or 0)
-                )
+                totals[key] += max(0, (sample[key] or 0) - (latest.get(part, {}).get(key) or 0))
             latest[part] = sample
         merged.note(
             "samples",
@@ -87,22 +83,16 @@ def _merged_facts(plan, facts, survivors, bare):
     counters = collections.Counter()
     for own in facts:
         counters.update(own.get("node_counters", {}))
-    crashes = {
-        name: words for own in facts for name, words in own.get("crashes", {}).items()
-    }
+    crashes = {name: words for own in facts for name, words in own.get("crashes", {}).items()}
     for own in survivors:
         if "crashes" not in own:
             crashes[f"machine {own['host']}"] = "its records end early"
     merged = plan.scenario.facts()
     if rates := [line["rate"] for line in bare if "rate" in line]:
-        merged["document"]["cluster"]["link"] = (
-            f"{statistics.median(rates) * 8e-6:.0f}Mbit"
-        )
+        merged["document"]["cluster"]["link"] = f"{statistics.median(rates) * 8e-6:.0f}Mbit"
     return merged | {
         "start_ns": plan.start_ns,
-        "settled_s": max(
-            (own["settled_s"] for own in facts if "settled_s" in own), default=None
-        ),
+        "settled_s": max((own["settled_s"] for own in facts if "settled_s" in own), default=None),
         "read_back": all(own.get("read_back") for own in survivors),
         "node_counters": dict(sorted(counters.items())),
         "alarms": sorted(alarm for own in facts for alarm in own.get("alarms", ())),

@@ -51,17 +51,13 @@ class Monitor:
         return {"node_counters": self.counters(), "alarms": sorted(self.alarms)}
 
     def begin_footprints(self):
-        self._used_before = {
-            node: self._used(node) for node in self._answering_nodes().values()
-        }
+        self._used_before = {node: self._used(node) for node in self._answering_nodes().values()}
 
     def note_footprints(self):
         """What each node holds now, and has used since they began. New processes are left out."""
         for host, node in self._answering_nodes().items():
             if node in self._used_before:
-                taken_s, cpu_s, messages = map(
-                    sub, self._used(node), self._used_before[node]
-                )
+                taken_s, cpu_s, messages = map(sub, self._used(node), self._used_before[node])
                 self._run_dir.note(
                     "footprints",
                     connections=node.sockets(),
@@ -76,11 +72,7 @@ class Monitor:
         return time.monotonic(), node.cpu_s(), messages
 
     def _answering_nodes(self):
-        return {
-            h: node
-            for h, node in list(self._cluster.nodes.items())
-            if self._can_answer(h)
-        }
+        return {h: node for h, node in list(self._cluster.nodes.items()) if self._can_answer(h)}
 
     def _watch(self):
         while not self._stopping.wait(_GAP_S):
@@ -89,9 +81,7 @@ class Monitor:
     def _sample(self):
         nodes = self._answering_nodes()
         asked_ns = time.monotonic_ns()
-        questions = [
-            (self._cluster.address(host), {"node_status": {}}) for host in nodes
-        ]
+        questions = [(self._cluster.address(host), {"node_status": {}}) for host in nodes]
         memory_bytes = 0
         for (host, process), reply in zip(
             nodes.items(), self._probe.ask_all(questions, _PATIENCE_S)
@@ -99,9 +89,7 @@ class Monitor:
             if report := reply.get("report"):
                 memory_bytes += self._take(host, process, report)
         counters = self.counters()
-        rebuilt, moved = (
-            counters.get(f"repair.bytes_{kind}") for kind in ("rebuilt", "moved")
-        )
+        rebuilt, moved = counters.get(f"repair.bytes_{kind}") for kind in ("rebuilt", "moved")
         if (rebuilt or 0) + (moved or 0) > self.repair_bytes:
             self.repair_bytes, self.repair_seen_s = (
                 (rebuilt or 0) + (moved or 0),
@@ -122,7 +110,5 @@ class Monitor:
         self.fragment_bytes[host.name] = memory.get("fragment_bytes", 0)
         counters = report.get("counters", ())
         self._counters[process] = {c["name"]: int(c.get("value", 0)) for c in counters}
-        self.alarms.update(
-            f"{host.name}: {alarm}" for alarm in report.get("alarms", ())
-        )
+        self.alarms.update(f"{host.name}: {alarm}" for alarm in report.get("alarms", ()))
         return sum(memory.get(key, 0) for key in _MEMORY_IN_USE)

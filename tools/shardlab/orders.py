@@ -8,10 +8,9 @@ _SPARE_BLOCKS = 4
 
 
 def preload(plans, host, seeds) -> dict:
-    return {
-        "do": "preload",
-        "sessions": [plan.order() for plan in plans],
-    } | _whereabouts(host, seeds)
+    return {"do": "preload", "sessions": [plan.order() for plan in plans]} | _whereabouts(
+        host, seeds
+    )
 
 
 def start(start_ns, duration_s) -> dict:
@@ -54,7 +53,5 @@ def resume_buffer_bytes(plan, move, at_s) -> int:
     critical_bytes += (critical.first + critical.last + 1) * block_bytes
     bulk_bytes = _READ_AHEAD_BYTES + block_bytes if move.read_all else 0
     held = min(critical_bytes + bulk_bytes, plan.preload_bytes + grown + block_bytes)
-    rounding = (
-        1 if plan.group.block[0] == block_bytes else 1.5
-    )  # Buffers are powers of two.
+    rounding = 1 if plan.group.block[0] == block_bytes else 1.5  # Buffers are powers of two.
     return int(held * rounding) + load_buffer_bytes(plan)

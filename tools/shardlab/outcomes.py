@@ -5,16 +5,7 @@ import math
 from dataclasses import dataclass, field
 
 ERROR_KINDS = (
-    *(
-        "fenced",
-        "unavailable",
-        "in_doubt",
-        "not_found",
-        "exists",
-        "full",
-        "invalid",
-        "denied",
-    ),
+    *("fenced", "unavailable", "in_doubt", "not_found", "exists", "full", "invalid", "denied"),
     "unfinished",  # No answer came.
     "crashed",  # A process that no event had hit ended by itself.
 )
@@ -47,9 +38,7 @@ def sort_outcomes(records) -> dict[str, Outcomes]:
             if history.is_read_back:
                 _add_read_back(outcomes, records, plan, call)
             elif not call.answer.get("expected"):
-                if not records.is_excused(
-                    history, plan.name, call.due_ns, call.ended_ns
-                ):
+                if not records.is_excused(history, plan.name, call.due_ns, call.ended_ns):
                     _add_call(outcomes, records, plan, call)
     return groups
 
@@ -62,11 +51,7 @@ def _add_call(outcomes, records, plan, call):
         outcomes.errors[call.error] += 1
     if call.is_load and call.kind != "truncate" and plan.name not in records.resumed:
         size = call.keys.get("bytes") or call.answer.get("bytes")
-        timed = (
-            records.seconds(call.due_ns),
-            math.inf if call.error else taken_ms,
-            size,
-        )
+        timed = (records.seconds(call.due_ns), math.inf if call.error else taken_ms, size)
         (outcomes.reads if call.kind == "read" else outcomes.appends).append(timed)
 
 
@@ -83,12 +68,7 @@ def _add_read_back(outcomes, records, plan, call):
 
 def _all_blocks(records, plan, name):
     """Of a session that cannot even be opened, as its acknowledged writes left it."""
-    calls = [
-        c
-        for h in records.histories
-        for c in h.calls
-        if c.session == name and not c.error
-    ]
+    calls = [c for h in records.histories for c in h.calls if c.session == name and not c.error]
     pinned = []
     for call in sorted(calls, key=lambda call: call.ended_ns):
         if call.kind == "append":
@@ -97,8 +77,6 @@ def _all_blocks(records, plan, name):
             del pinned[call.keys["blocks"] :]
     window = plan.group.critical
     return collections.Counter(
-        "critical"
-        if pin or i < window.first or i >= len(pinned) - window.last
-        else "bulk"
+        "critical" if pin or i < window.first or i >= len(pinned) - window.last else "bulk"
         for i, pin in enumerate(pinned)
     )

@@ -23,9 +23,7 @@ class SessionPlan:
     append_rate: float | str
     read_rate: float | str
     rebirths_s: list[float]
-    turns: list[
-        tuple[float, int, int]
-    ]  # At this time, keep so many bytes, and grow to so many.
+    turns: list[tuple[float, int, int]]  # At this time, keep so many bytes, and grow to so many.
 
     def order(self) -> dict:
         """The plan as tools/load/plan.cc reads it."""
@@ -70,9 +68,7 @@ def draw_sessions(workload, layout, seed, trace_dirs=()) -> list[SessionPlan]:
     for group in workload.groups:
         draw = dice(seed, "group", group.name)
         recordings = _recordings(group.trace, trace_dirs, draw) if group.trace else None
-        for i, weight in enumerate(
-            shuffled(_zipf_weights(group.sessions, group.skew), draw)
-        ):
+        for i, weight in enumerate(shuffled(_zipf_weights(group.sessions, group.skew), draw)):
             if recordings:
                 (_, _, preload_bytes), *turns = next(recordings)
             else:
@@ -87,9 +83,7 @@ def draw_sessions(workload, layout, seed, trace_dirs=()) -> list[SessionPlan]:
                     preload_bytes=preload_bytes,
                     append_rate=_scaled(group.append_rate, weight),
                     read_rate=_scaled(group.read_rate, weight),
-                    rebirths_s=_rebirths(
-                        group, workload.duration_s, dice(seed, "lives", name)
-                    ),
+                    rebirths_s=_rebirths(group, workload.duration_s, dice(seed, "lives", name)),
                     turns=[turn for turn in turns if turn[0] < workload.duration_s],
                 )
             )
@@ -119,9 +113,7 @@ def _rebirths(group, duration_s, draw):
     if not group.lifetime_s:
         return []
     lives = (draw.expovariate(1 / group.lifetime_s) for _ in itertools.count())
-    return list(
-        itertools.takewhile(lambda end: end < duration_s, itertools.accumulate(lives))
-    )
+    return list(itertools.takewhile(lambda end: end < duration_s, itertools.accumulate(lives)))
 
 
 def _recordings(trace, trace_dirs, draw):
@@ -129,9 +121,7 @@ def _recordings(trace, trace_dirs, draw):
     paths = [Path(folder, trace.file) for folder in trace_dirs]
     path = next((path for path in paths if path.is_file()), None)
     if not path:
-        raise LabError(
-            f"cannot find the trace {trace.file}: name its folder with --traces"
-        )
+        raise LabError(f"cannot find the trace {trace.file}: name its folder with --traces")
     sessions = {}
     try:
         with open(path, newline="") as file:
@@ -145,7 +135,5 @@ def _recordings(trace, trace_dirs, draw):
     except (KeyError, TypeError, ValueError):
         sessions = {}
     if not sessions:
-        raise LabError(
-            f"{path} should have rows of session,at_s,kept_tokens,context_tokens"
-        )
+        raise LabError(f"{path} should have rows of session,at_s,kept_tokens,context_tokens")
     return itertools.cycle(shuffled(sessions.values(), draw))

@@ -51,12 +51,8 @@ class Process:
         """Negative for a signal, and None while it runs."""
         try:
             if self.popen.returncode is None:
-                end = os.waitid(
-                    os.P_PID, self.popen.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT
-                )
-                return end and (
-                    end.si_status if end.si_code == os.CLD_EXITED else -end.si_status
-                )
+                end = os.waitid(os.P_PID, self.popen.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+                return end and (end.si_status if end.si_code == os.CLD_EXITED else -end.si_status)
         except ChildProcessError:
             pass
         return self.popen.returncode
@@ -69,11 +65,7 @@ class Process:
     def private_resident_bytes(self) -> int:
         """All that is resident but shared memory, which is where an arena lives."""
         lines = (line.split() for line in self._read("status").splitlines())
-        return sum(
-            int(words[1]) << 10
-            for words in lines
-            if words[0] in ("RssAnon:", "RssFile:")
-        )
+        return sum(int(words[1]) << 10 for words in lines if words[0] in ("RssAnon:", "RssFile:"))
 
     def sockets(self) -> int:
         count = 0
@@ -105,18 +97,9 @@ class Processes:
         self._closed = False
         self.all = []
         # Holds on to the group's id for as long as the janitor may use it.
-        self._anchor = subprocess.Popen(
-            ["sleep", "infinity"], process_group=0, **_no_streams()
-        )
+        self._anchor = subprocess.Popen(["sleep", "infinity"], process_group=0, **_no_streams())
         self._janitor = subprocess.Popen(
-            [
-                "bash",
-                "-c",
-                _JANITOR,
-                "janitor",
-                str(self._anchor.pid),
-                *map(str, doomed_paths),
-            ],
+            ["bash", "-c", _JANITOR, "janitor", str(self._anchor.pid), *map(str, doomed_paths)],
             start_new_session=True,
             **_no_streams() | {"stdin": subprocess.PIPE},
         )
@@ -138,11 +121,7 @@ class Processes:
         return process
 
     def crashed(self) -> list[Process]:
-        return [
-            process
-            for process in self.all
-            if not process.killed and process.exit_code()
-        ]
+        return [process for process in self.all if not process.killed and process.exit_code()]
 
     def close(self):
         with self._lock:

@@ -34,8 +34,7 @@ class Programs:
 def find_programs(build_dir=None) -> Programs:
     """Takes a given folder as it is. Without one, brings the project's own build up to date."""
     paths = [
-        Path(build_dir or PROJECT / "build").resolve() / name
-        for name in ("shardkeep", *_HELPERS)
+        Path(build_dir or PROJECT / "build").resolve() / name for name in ("shardkeep", *_HELPERS)
     ]
     if not build_dir:
         _build(PROJECT / "build")
@@ -48,13 +47,9 @@ def find_programs(build_dir=None) -> Programs:
 def _build(folder):
     folder.mkdir(exist_ok=True)
     with open(folder / "lab.lock", "w") as lock:
-        fcntl.flock(
-            lock, fcntl.LOCK_EX
-        )  # Labs side by side must not build side by side.
+        fcntl.flock(lock, fcntl.LOCK_EX)  # Labs side by side must not build side by side.
         is_configured = (folder / "tools" / "load").exists()
-        if not is_configured or not all(
-            map(shutil.which, ("cmake", "etcd", "ip", "nft"))
-        ):
+        if not is_configured or not all(map(shutil.which, ("cmake", "etcd", "ip", "nft"))):
             _step(TOOLS / "setup", "--all")
             _step("cmake", "--preset", "release", "--log-level=WARNING")
         jobs = run_tool(TOOLS / "jobs").strip()

@@ -28,9 +28,7 @@ class Records:
         self.bare, self.footprints = run_dir.notes("bare"), run_dir.notes("footprints")
         self.resumed = {move["session"] for move in self.moves}
         self.fault_spans = self._fault_spans()
-        self.first_fault_s = min(
-            (span.start_s for _, _, span in self.fault_spans), default=None
-        )
+        self.first_fault_s = min((span.start_s for _, _, span in self.fault_spans), default=None)
         self._hampered = collections.defaultdict(list)
         for kind, host, span in self.fault_spans:
             if kind in ("cut", "slow"):
@@ -60,9 +58,7 @@ class Records:
                 if "fault" in line:
                     open_since[kind, host].append(now_s)
                 else:
-                    spans.append(
-                        (kind, host, Span(open_since[kind, host].popleft(), now_s))
-                    )
+                    spans.append((kind, host, Span(open_since[kind, host].popleft(), now_s)))
         for (kind, host), starts in open_since.items():
             spans += [(kind, host, Span(start_s, NEVER)) for start_s in starts]
         return spans

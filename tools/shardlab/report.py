@@ -37,9 +37,7 @@ class Phases:
     @staticmethod
     def _end_s(resume, records):
         later = (m for m in records.moves if m["session"] == resume.move["session"])
-        deposed_s = (
-            records.seconds(m["t"]) for m in later if m["t"] > resume.move["t"]
-        )
+        deposed_s = (records.seconds(m["t"]) for m in later if m["t"] > resume.move["t"])
         return resume.ended_s if resume.ended_s != NEVER else next(deposed_s, NEVER)
 
     def of(self, due_s, taken_ms) -> str:
@@ -62,9 +60,7 @@ class Report:
         self._was_read_back = records.facts.get("read_back", False)
         self.resumes = measure_resumes(records)
         self._repair = repair_figures(records, verdict["blocks_degraded_at_end"])
-        self.phases = Phases(
-            records, self.resumes, self._repair, verdict["blocks_degraded_at_end"]
-        )
+        self.phases = Phases(records, self.resumes, self._repair, verdict["blocks_degraded_at_end"])
         self._by_group = sort_outcomes(records)
         self.outcomes = Outcomes()
         for outcomes in self._by_group.values():
@@ -88,9 +84,7 @@ class Report:
             **traffic_figures(self.records),
             **node_figures(self.records),
             "ratios": self._ratios(shared),
-            "groups": {
-                name: self._of_groups([name], self._by_group[name]) for name in groups
-            },
+            "groups": {name: self._of_groups([name], self._by_group[name]) for name in groups},
             "violation_details": verdict.get("details", [])[:100],
             "porcupine": verdict.get("porcupine"),
             "resumes": [resume.row() for resume in self.resumes],
@@ -112,9 +106,7 @@ class Report:
         read_all = [r for r in resumes if r.all_ms is not None and not r.excused_all]
         whole = [resume for resume in read_all if not resume.lost_blocks]
         told_lost_ms = [resume.all_ms for resume in read_all if resume.lost_blocks]
-        told_lost_ms += [
-            r.critical_ms for r in ready if r.all_ms is None and r.lost_blocks
-        ]
+        told_lost_ms += [r.critical_ms for r in ready if r.all_ms is None and r.lost_blocks]
         errors = {kind: outcomes.errors[kind] for kind in ERROR_KINDS}
         return self._losses(names, outcomes) | {
             "errors": errors | {"total": sum(errors.values())},
@@ -129,28 +121,18 @@ class Report:
 
     def _losses(self, names, outcomes):
         def total(key):
-            plan_of, by_session = (
-                self.records.scenario.plan_of,
-                self._verdict.get(key, {}),
-            )
-            return sum(
-                n for name, n in by_session.items() if plan_of(name).group.name in names
-            )
+            plan_of, by_session = self.records.scenario.plan_of, self._verdict.get(key, {})
+            return sum(n for name, n in by_session.items() if plan_of(name).group.name in names)
 
         known = self._was_read_back
-        sessions = sum(
-            group.sessions for group in self._workload.groups if group.name in names
-        )
+        sessions = sum(group.sessions for group in self._workload.groups if group.name in names)
         inspected = self._verdict["blocks_degraded_at_end"] is not None
         return {
             "blocks_lost": {
-                tier: outcomes.blocks_lost[tier] if known else None
-                for tier in ("critical", "bulk")
+                tier: outcomes.blocks_lost[tier] if known else None for tier in ("critical", "bulk")
             },
             "blocks_lost_within_tolerance": total("lost_within_tolerance_by_session"),
-            "blocks_degraded_at_end": total("degraded_by_session")
-            if inspected
-            else None,
+            "blocks_degraded_at_end": total("degraded_by_session") if inspected else None,
             "sessions_whole": 1 - len(outcomes.not_whole) / sessions if known else None,
         }
 
@@ -161,18 +143,13 @@ class Report:
         return {
             "before": spread(phases["before"]),
             "during": spread(phases["during"]),
-            "worst_5s": worst_window(
-                [entry[:2] for entry in timed], self._workload.duration_s
-            ),
+            "worst_5s": worst_window([entry[:2] for entry in timed], self._workload.duration_s),
             "after": spread(phases["after"]),
         }
 
     def _ratios(self, figures):
         def over_wire(name, percentile):
-            return ratio(
-                figures[f"{name}_ms"][percentile],
-                figures[f"{name}_wire_ms"][percentile],
-            )
+            return ratio(figures[f"{name}_ms"][percentile], figures[f"{name}_wire_ms"][percentile])
 
         def over_before(name, phase):
             return ratio(figures[name][phase]["p99"], figures[name]["before"]["p99"])
@@ -185,22 +162,14 @@ class Report:
             "read_during": over_before("read_ms", "during"),
             "read_worst_5s": over_before("read_ms", "worst_5s"),
             "append_during": over_before("append_ms", "during"),
-            "read_over_wire": ratio(
-                figures["read_ms"]["before"]["p50"], self._block_wire_ms()
-            ),
+            "read_over_wire": ratio(figures["read_ms"]["before"]["p50"], self._block_wire_ms()),
             "repair_over_wire": ratio(repair["span_s"], repair["wire_s"]),
-            "rebuilt_over_failed": ratio(
-                repair["bytes_rebuilt"], repair["bytes_failed"]
-            ),
+            "rebuilt_over_failed": ratio(repair["bytes_rebuilt"], repair["bytes_failed"]),
             "moved_over_failed": ratio(repair["bytes_moved"], repair["bytes_failed"]),
         }
 
     def _block_wire_ms(self):
         reads = self.outcomes.reads
-        sizes = [
-            size
-            for *timing, size in reads
-            if size and self.phases.of(*timing) == "before"
-        ]
+        sizes = [size for *timing, size in reads if size and self.phases.of(*timing) == "before"]
         link = self._workload.cluster.link
         return ratio(statistics.median_low(sizes) * 1e3, link) if sizes else None

@@ -38,15 +38,10 @@ def repair_figures(records, degraded_at_end) -> dict:
 def _repair_wire_s(records):
     cluster = records.scenario.workload.cluster
     damaged = {
-        record: size
-        for line in records.damage
-        for record, size in line["block_bytes"].items()
+        record: size for line in records.damage for record, size in line["block_bytes"].items()
     }
     failed = {line["node"] for line in records.damage if not line["corrupt"]}
-    survivors = [
-        sum(h.name not in failed for h in rack)
-        for rack in records.scenario.layout.racks
-    ]
+    survivors = [sum(h.name not in failed for h in rack) for rack in records.scenario.layout.racks]
     rate = sum(
         min(count * (cluster.link or math.inf), cluster.rack_uplink or math.inf)
         for count in survivors
@@ -58,24 +53,13 @@ def _repair_wire_s(records):
 def memory_figures(records) -> dict:
     until_s = records.first_fault_s
     until_s = records.scenario.workload.duration_s if until_s is None else until_s
-    samples = [
-        sample for sample in records.samples if records.seconds(sample["t"]) < until_s
-    ]
+    samples = [sample for sample in records.samples if records.seconds(sample["t"]) < until_s]
     live = live_bytes_at(records.histories, [sample["t"] for sample in samples])
     # A cluster that starts out nearly empty would otherwise be judged by its fixed costs.
     least = max(1, max(live, default=0) / 2)
-    ratios = [
-        sample["memory_bytes"] / size
-        for sample, size in zip(samples, live)
-        if size >= least
-    ]
-    overhead = max(
-        (sample["overhead_bytes"] for sample in records.samples), default=None
-    )
-    return {
-        "memory_ratio": max(ratios, default=None),
-        "node_overhead_MiB": ratio(overhead, MiB),
-    }
+    ratios = [sample["memory_bytes"] / size for sample, size in zip(samples, live) if size >= least]
+    overhead = max((sample["overhead_bytes"] for sample in records.samples), default=None)
+    return {"memory_ratio": max(ratios, default=None), "node_overhead_MiB": ratio(overhead, MiB)}
 
 
 def node_figures(records) -> dict:
@@ -93,11 +77,7 @@ def node_figures(records) -> dict:
         },
         "bare_tcp_MBps": {
             name: function(rates) if rates else None
-            for name, function in (
-                ("min", min),
-                ("median", statistics.median),
-                ("max", max),
-            )
+            for name, function in (("min", min), ("median", statistics.median), ("max", max))
         },
     }
 
@@ -113,26 +93,16 @@ def traffic_figures(records) -> dict:
     counters = sum((history.counters for history in timed), collections.Counter())
     cpu_s = None if all(moved.values()) else records.facts.get("cpu_s")
     return {
-        "read_amplification": ratio(
-            counters["net.bytes_received"], counters["load.bytes_read"]
-        ),
-        "throughput_MBps": {
-            kind: size / duration_s / 1e6 for kind, size in moved.items()
-        },
-        "cpu_s_per_GiB": {
-            kind: ratio(cpu_s, size / GiB) for kind, size in moved.items()
-        },
+        "read_amplification": ratio(counters["net.bytes_received"], counters["load.bytes_read"]),
+        "throughput_MBps": {kind: size / duration_s / 1e6 for kind, size in moved.items()},
+        "cpu_s_per_GiB": {kind: ratio(cpu_s, size / GiB) for kind, size in moved.items()},
         "client_counters": dict(sorted(counters.items())),
     }
 
 
 def _transfers(call):
     if call.kind == "stream":
-        return [
-            ("read", line["t"], line["bytes"])
-            for line in call.blocks
-            if "content" in line
-        ]
+        return [("read", line["t"], line["bytes"]) for line in call.blocks if "content" in line]
     if call.error or call.kind not in ("read", "append", "write"):
         return []
     if call.kind == "read":

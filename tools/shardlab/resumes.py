@@ -34,23 +34,15 @@ class Resume:
 
     @property
     def ready_ms(self) -> float:
-        return (
-            math.inf if self.lost_critical else max(self.critical_ms, self.appended_ms)
-        )
+        return math.inf if self.lost_critical else max(self.critical_ms, self.appended_ms)
 
     def row(self) -> dict:
         times = ("wire", "returned", "critical", "appended", "ready", "all_wire", "all")
         milliseconds = {f"{name}_ms": getattr(self, f"{name}_ms") for name in times}
         return (
             {key: self.move[key] for key in ("session", "host", "process")}
-            | {
-                key: getattr(self, key)
-                for key in ("rack", "at_s", "critical_bytes", "total_bytes")
-            }
-            | {
-                key: None if value == math.inf else value
-                for key, value in milliseconds.items()
-            }
+            | {key: getattr(self, key) for key in ("rack", "at_s", "critical_bytes", "total_bytes")}
+            | {key: None if value == math.inf else value for key, value in milliseconds.items()}
             | {"lost_blocks": self.lost_blocks, "counted": not self.excused_ready}
         )
 
@@ -58,9 +50,7 @@ class Resume:
 def measure_resumes(records) -> list[Resume]:
     histories = {history.process: history for history in records.histories}
     resumes = [
-        _measure(
-            records, move, histories.get(move["process"], History(move["process"]))
-        )
+        _measure(records, move, histories.get(move["process"], History(move["process"])))
         for move in records.moves
     ]
     _add_wire_times(records, [resume for resume in resumes if not resume.excused_ready])
@@ -85,9 +75,7 @@ def _measure(records, move, history):
 
     # A failed resume is tried again so that the load goes on, but it stays failed.
     taken = first(
-        lambda call: (
-            call.kind in ("resume", "create") and not call.answer.get("expected")
-        )
+        lambda call: call.kind in ("resume", "create") and not call.answer.get("expected")
     )
     critical = first(lambda call: call.keys.get("which") == "critical")
     bulk = first(lambda call: call.keys.get("which") == "bulk")
@@ -120,16 +108,11 @@ def _measure(records, move, history):
 def _add_wire_times(records, resumes):
     scenario = records.scenario
     cluster = scenario.workload.cluster
-    loads = {
-        wave_s: _paced_load(records, wave_s)
-        for wave_s in {r.move["wave_s"] for r in resumes}
-    }
+    loads = {wave_s: _paced_load(records, wave_s) for wave_s in {r.move["wave_s"] for r in resumes}}
     flows = []
     for resume in resumes:
         load, host = loads[resume.move["wave_s"]], resume.move["host"]
-        rack_load = sum(
-            load[neighbour.name] for neighbour in scenario.layout.racks[resume.rack]
-        )
+        rack_load = sum(load[neighbour.name] for neighbour in scenario.layout.racks[resume.rack])
         wants_bulk = resume.all_ms is not None and not resume.excused_all
         flows.append(
             fluid.Flow(
@@ -139,9 +122,7 @@ def _add_wire_times(records, resumes):
                 link_rate=_left_of(cluster.link, load[host]),
                 uplink_rate=_left_of(cluster.rack_uplink, rack_load),
                 critical_bytes=resume.critical_bytes,
-                bulk_bytes=resume.total_bytes - resume.critical_bytes
-                if wants_bulk
-                else 0,
+                bulk_bytes=resume.total_bytes - resume.critical_bytes if wants_bulk else 0,
             )
         )
     fluid.simulate(flows)
@@ -152,16 +133,11 @@ def _add_wire_times(records, resumes):
 def _prefer_bare_tcp(records, resumes):
     """On real machines, what the same bytes took in a rehearsal is better than any model."""
     rehearsed = {
-        (line["session"], line["wave_s"]): line
-        for line in records.bare
-        if "all_s" in line
+        (line["session"], line["wave_s"]): line for line in records.bare if "all_s" in line
     }
     for resume in resumes:
         if line := rehearsed.get((resume.move["session"], resume.move["wave_s"])):
-            resume.wire_ms, resume.all_wire_ms = (
-                line["critical_s"] * 1e3,
-                line["all_s"] * 1e3,
-            )
+            resume.wire_ms, resume.all_wire_ms = line["critical_s"] * 1e3, line["all_s"] * 1e3
 
 
 def _left_of(rate, load):
@@ -179,9 +155,7 @@ def _paced_load(records, wave_s):
         if move["wave_s"] <= wave_s:
             homes[move["session"]] = move["host"] if move["wave_s"] < wave_s else None
     working = [plan for plan in scenario.sessions if homes[plan.name]]
-    appended = sum(
-        plan.paced_append_rate(scenario.workload.duration_s) for plan in working
-    )
+    appended = sum(plan.paced_append_rate(scenario.workload.duration_s) for plan in working)
     load = collections.defaultdict(lambda: appended / len(scenario.layout.hosts))
     for plan in working:
         load[homes[plan.name]] += plan.paced_read_rate()

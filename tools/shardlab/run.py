@@ -40,9 +40,7 @@ class Options:
 
 def run_workload(scenario, programs, run_dir, options):
     """Leaves its records in `run_dir`, and maybe this process in another network namespace."""
-    scenario.timetable().forecast(
-        Observed()
-    )  # An impossible event fails now, not in an hour.
+    scenario.timetable().forecast(Observed())  # An impossible event fails now, not in an hour.
     check_room(scenario.workload, _SHARED_MEMORY)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -53,11 +51,7 @@ def run_workload(scenario, programs, run_dir, options):
 
 def _network_for(scenario):
     cluster, events = scenario.workload.cluster, scenario.workload.events
-    if (
-        cluster.link
-        or cluster.rack_uplink
-        or any(e.do in ("cut", "slow") for e in events)
-    ):
+    if cluster.link or cluster.rack_uplink or any(e.do in ("cut", "slow") for e in events):
         return Fabric(scenario.layout, cluster)
     return Loopback()
 
@@ -80,12 +74,8 @@ class _Run:
         )
         stack.callback(cluster.close)
         addresses = cluster.addresses()
-        self._clients = Clients(
-            scenario, network, processes, programs, run_dir, addresses
-        )
-        self._faults = Faults(
-            scenario, network, cluster, self._clients, programs, run_dir
-        )
+        self._clients = Clients(scenario, network, processes, programs, run_dir, addresses)
+        self._faults = Faults(scenario, network, cluster, self._clients, programs, run_dir)
         stack.callback(self._faults.close)
         self._monitor = Monitor(cluster, self._faults.can_answer, programs, run_dir)
         stack.callback(self._monitor.close)
@@ -123,15 +113,8 @@ class _Run:
         self._cluster.take_copies(self._rollback_hosts())
 
     def _rollback_hosts(self):
-        faults = [
-            fault for step in self._forecast(float("inf")) for fault in step.begun
-        ]
-        hosts = {
-            host
-            for fault in faults
-            if fault.kind == "rollback"
-            for host in fault.node_hosts
-        }
+        faults = [fault for step in self._forecast(float("inf")) for fault in step.begun]
+        hosts = {host for fault in faults if fault.kind == "rollback" for host in fault.node_hosts}
         might_be_any = hosts and self._scenario.depends_on_observation()
         return self._scenario.layout.hosts if might_be_any else hosts
 
@@ -173,9 +156,7 @@ class _Run:
                 self._say_progress()
                 if left_s > 1:
                     self._clients.reap()
-                    self._clients.keep_standbys(
-                        self._forecast(self._now_s() + _STANDBY_HORIZON_S)
-                    )
+                    self._clients.keep_standbys(self._forecast(self._now_s() + _STANDBY_HORIZON_S))
             self._sleep_until(min(until_s, self._next_progress_s))
 
     def _wind_down(self):
@@ -189,9 +170,7 @@ class _Run:
             self._say("reading every block back")
             self._network.lift_shaping()
             hosts = self._timetable.healthy_hosts() or self._scenario.layout.hosts
-            self._clients.read_back(
-                surviving_sessions(self._run_dir), hosts, _READ_BACK_LIMIT_S
-            )
+            self._clients.read_back(surviving_sessions(self._run_dir), hosts, _READ_BACK_LIMIT_S)
             self._run_dir.note("run", read_back=True)
         self._inspector.stop_following()
 
@@ -199,15 +178,11 @@ class _Run:
         began_s = time.monotonic()
 
         def is_over():
-            degraded = self._inspector.look("end", self._faults.failed_hosts())[
-                "degraded"
-            ]
+            degraded = self._inspector.look("end", self._faults.failed_hosts())["degraded"]
             quiet_s = time.monotonic() - self._monitor.repair_seen_s
             if degraded:
                 self._say(f"awaiting repair: {degraded} blocks are degraded")
-                return (
-                    min(quiet_s, time.monotonic() - began_s) > self._options.patience_s
-                )
+                return min(quiet_s, time.monotonic() - began_s) > self._options.patience_s
             return quiet_s > 1
 
         wait_until(is_over, _REPAIR_LIMIT_S, gap_s=2)
@@ -216,14 +191,8 @@ class _Run:
         return self._timetable.forecast(self._observe(), until_s)
 
     def _observe(self):
-        if any(
-            event.pick == "metadata_leader" for event in self._scenario.workload.events
-        ):
-            up = [
-                m
-                for m in self._cluster.members
-                if self._faults.kinds_on_member(m) <= {"slow"}
-            ]
+        if any(event.pick == "metadata_leader" for event in self._scenario.workload.events):
+            up = [m for m in self._cluster.members if self._faults.kinds_on_member(m) <= {"slow"}]
             leader = self._cluster.leader(up)
             self._leader = self._leader if leader is None else leader
         return Observed(self._leader, dict(self._monitor.fragment_bytes))
@@ -238,21 +207,12 @@ class _Run:
         time.sleep(max(0, time_s - self._now_s()))
 
     def _say_progress(self):
-        held, repaired = (
-            sum(self._monitor.fragment_bytes.values()),
-            self._monitor.repair_bytes,
-        )
-        crashes = "".join(
-            f"; {process.name} CRASHED" for process in self._processes.crashed()
-        )
+        held, repaired = sum(self._monitor.fragment_bytes.values()), self._monitor.repair_bytes
+        crashes = "".join(f"; {process.name} CRASHED" for process in self._processes.crashed())
         self._say(
             f"at {self._now_s():.0f} s: {held >> 20} MiB of fragments, "
             f"{repaired >> 20} MiB of repair{crashes}"
         )
 
     def _say(self, text):
-        print(
-            f"[{time.monotonic() - self._began_s:6.1f}] {text}",
-            file=sys.stderr,
-            flush=True,
-        )
+        print(f"[{time.monotonic() - self._began_s:6.1f}] {text}", file=sys.stderr, flush=True)

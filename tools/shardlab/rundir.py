@@ -19,9 +19,7 @@ class RunDir:
 
     def create(self):
         if self.history.exists():
-            raise LabError(
-                f"{self.path} holds a run already: remove it, or name another folder"
-            )
+            raise LabError(f"{self.path} holds a run already: remove it, or name another folder")
         self.history.mkdir(parents=True)
         self.logs.mkdir(exist_ok=True)
         (self.path / "faults.jsonl").touch()
@@ -45,7 +43,5 @@ class RunDir:
 def read_lines(path):
     with open(path) as file:
         for line in file:
-            if line.endswith(
-                "\n"
-            ):  # Anything else is still being written, or was torn.
+            if line.endswith("\n"):  # Anything else is still being written, or was torn.
                 yield json.loads(line)

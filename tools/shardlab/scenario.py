@@ -21,11 +21,7 @@ class Scenario:
         self.by_name = {session.name: session for session in self.sessions}
 
     def facts(self) -> dict:
-        return {
-            "document": self.document,
-            "seed": self.seed,
-            "trace_dirs": self.trace_dirs,
-        }
+        return {"document": self.document, "seed": self.seed, "trace_dirs": self.trace_dirs}
 
     @classmethod
     def from_facts(cls, facts):
@@ -36,13 +32,7 @@ class Scenario:
 
     def plan_of(self, name_in_cluster):
         """A session that was deleted and begun anew is called NAME.1, NAME.2, and so on."""
-        return (
-            self.by_name.get(name_in_cluster)
-            or self.by_name[name_in_cluster.rsplit(".", 1)[0]]
-        )
+        return self.by_name.get(name_in_cluster) or self.by_name[name_in_cluster.rsplit(".", 1)[0]]
 
     def depends_on_observation(self) -> bool:
-        return any(
-            event.pick in ("busiest", "metadata_leader")
-            for event in self.workload.events
-        )
+        return any(event.pick in ("busiest", "metadata_leader") for event in self.workload.events)

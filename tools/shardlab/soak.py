@@ -75,9 +75,7 @@ def draw_workload(seed, duration_s) -> str:
         episode, length_s = _episode(draw, at_s)
         events += [event for event in episode if event["at"] < duration_s]
         at_s += length_s + draw.randint(10, 25)
-    return _HEAD.format(duration_s=duration_s, seed=seed) + "".join(
-        map(_as_toml, events)
-    )
+    return _HEAD.format(duration_s=duration_s, seed=seed) + "".join(map(_as_toml, events))
 
 
 def scenario_of(text) -> Scenario:
@@ -90,10 +88,7 @@ def _episode(draw, start_s):
     while racks_left:
         racks = draw.randint(1, racks_left)
         racks_left -= racks
-        fault = _fault(draw) | {
-            "at": start_s + draw.choice((0, 0, 1, 3)),
-            "racks": racks,
-        }
+        fault = _fault(draw) | {"at": start_s + draw.choice((0, 0, 1, 3)), "racks": racks}
         if "for" in fault and draw.random() < 0.15:
             fault |= {"for": 2, "every": 4, "times": 4}
         events.append(fault)
@@ -101,9 +96,7 @@ def _episode(draw, start_s):
         end_s = max(end_s, fault["at"] + last_s)
     if draw.random() < 0.2:
         target = {"metadata_members": 1, "pick": "metadata_leader"}
-        events.append(
-            {"at": start_s, "do": draw.choice(("pause", "kill")), "for": 5} | target
-        )
+        events.append({"at": start_s, "do": draw.choice(("pause", "kill")), "for": 5} | target)
     for _ in range(draw.choice((0, 1, 1, 2))):
         events.append(_resume(draw) | {"at": start_s + draw.choice((0, 0, 0.1, 1, 4))})
     return sorted(events, key=lambda event: event["at"]), end_s - start_s
@@ -124,11 +117,7 @@ def _fault(draw):
         {"do": "corrupt", "count": draw.randint(1, 20)},
     )
     fault = draw.choice(kinds)
-    return (
-        fault
-        if "count" in fault
-        else fault | {"for": draw.randint(1, _LONGEST_FAULT_S)}
-    )
+    return fault if "count" in fault else fault | {"for": draw.randint(1, _LONGEST_FAULT_S)}
 
 
 def _resume(draw):
@@ -147,6 +136,4 @@ def _as_toml(event):
             return f'"{value:g}s"'
         return f'"{value}"' if isinstance(value, str) else str(value).lower()
 
-    return "\n[[event]]\n" + "".join(
-        f"{key} = {spell(key, event[key])}\n" for key in sorted(event)
-    )
+    return "\n[[event]]\n" + "".join(f"{key} = {spell(key, event[key])}\n" for key in sorted(event))

@@ -10,9 +10,7 @@ _WINDOW_STEP_S = 0.1
 def spread(milliseconds) -> dict:
     ordered = sorted(milliseconds)
     figures = {"p50": 50, "p99": 99, "max": 100}
-    return {"n": len(ordered)} | {
-        key: _finite(_rank(ordered, p)) for key, p in figures.items()
-    }
+    return {"n": len(ordered)} | {key: _finite(_rank(ordered, p)) for key, p in figures.items()}
 
 
 def worst_window(timed, duration_s) -> dict:
@@ -22,9 +20,7 @@ def worst_window(timed, duration_s) -> dict:
     steps = max(0, math.ceil((duration_s - WINDOW_S) / _WINDOW_STEP_S))
     starts = (step * _WINDOW_STEP_S for step in range(steps + 1))
     windows = (
-        milliseconds[
-            bisect.bisect_left(dues, start) : bisect.bisect_left(dues, start + WINDOW_S)
-        ]
+        milliseconds[bisect.bisect_left(dues, start) : bisect.bisect_left(dues, start + WINDOW_S)]
         for start in starts
     )
     return spread(max(windows, key=lambda window: _rank(sorted(window), 99)))

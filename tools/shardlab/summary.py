@@ -35,14 +35,10 @@ def _number(value):
 
 
 def _table(rows):
-    cells = [
-        [cell if isinstance(cell, str) else _number(cell) for cell in row]
-        for row in rows
-    ]
+    cells = [[cell if isinstance(cell, str) else _number(cell) for cell in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(*cells)]
     return [
-        "  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:], widths[1:])])
-        for row in cells
+        "  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:], widths[1:])]) for row in cells
     ]
 
 
@@ -57,15 +53,7 @@ def _resumes(resumes):
         + [resume[f"{name}_ms"] for name in _RESUME_TIMES]
         for resume in sorted(resumes, key=lateness, reverse=True)[:_RESUME_ROWS]
     ]
-    head = [
-        "slowest resumes, ms",
-        "host",
-        "rack",
-        "at s",
-        "crit MiB",
-        "all MiB",
-        *_RESUME_TIMES,
-    ]
+    head = ["slowest resumes, ms", "host", "rack", "at s", "crit MiB", "all MiB", *_RESUME_TIMES]
     return rows and _table([head, *rows])
 
 
@@ -75,19 +63,10 @@ def _counters(title, counters):
 
 
 def _spreads(figures):
-    names = (
-        "resume",
-        "resume_wire",
-        "resume_all",
-        "resume_all_wire",
-        "lost_verdict",
-        "lab_lag",
-    )
+    names = ("resume", "resume_wire", "resume_all", "resume_all_wire", "lost_verdict", "lab_lag")
     spreads = {name: figures[f"{name}_ms"] for name in names}
     for name in ("read", "append"):
-        spreads |= {
-            f"{name} {phase}": spread for phase, spread in figures[f"{name}_ms"].items()
-        }
+        spreads |= {f"{name} {phase}": spread for phase, spread in figures[f"{name}_ms"].items()}
     rows = [[name, *spread.values()] for name, spread in spreads.items() if spread["n"]]
     return rows and _table([["ms", "n", "p50", "p99", "max"], *rows])
 
@@ -97,30 +76,16 @@ def _totals(figures):
         value = figures[key]
         if not isinstance(value, dict):
             return f"{key}: {_number(value)}"
-        shown = {
-            k: v for k, v in value.items() if v or k == "total" or key == "blocks_lost"
-        }
-        return f"{key}: " + (
-            "  ".join(f"{k}={_number(v)}" for k, v in shown.items()) or "-"
-        )
+        shown = {k: v for k, v in value.items() if v or k == "total" or key == "blocks_lost"}
+        return f"{key}: " + ("  ".join(f"{k}={_number(v)}" for k, v in shown.items()) or "-")
 
     keys = (
         *("violations", "errors", "blocks_lost", "blocks_lost_within_tolerance"),
         *("blocks_degraded_at_end", "sessions_whole", "repair", "read_amplification"),
-        *(
-            "memory_ratio",
-            "node_overhead_MiB",
-            "throughput_MBps",
-            "cpu_s_per_GiB",
-            "ratios",
-        ),
+        *("memory_ratio", "node_overhead_MiB", "throughput_MBps", "cpu_s_per_GiB", "ratios"),
         *("settled_s", "per_node", "bare_tcp_MBps"),
     )
-    return [
-        row
-        for key in keys
-        for row in textwrap.wrap(line(key), 100, subsequent_indent="  ")
-    ]
+    return [row for key in keys for row in textwrap.wrap(line(key), 100, subsequent_indent="  ")]
 
 
 def _troubles(figures):
@@ -128,25 +93,16 @@ def _troubles(figures):
         f"VIOLATION {detail['promise']}, {detail['session']}: {detail['message']}"
         for detail in figures["violation_details"][:10]
     ]
-    lines += [
-        f"CRASH of {name}:\n{words}" for name, words in figures["crashes"].items()
-    ]
+    lines += [f"CRASH of {name}:\n{words}" for name, words in figures["crashes"].items()]
     lines += [f"alarm on {alarm}" for alarm in figures["alarms"][:10]]
     if figures["cold_starts"]:
-        lines.append(
-            f"{figures['cold_starts']} resumes had to wait for their process to start"
-        )
+        lines.append(f"{figures['cold_starts']} resumes had to wait for their process to start")
     return lines
 
 
 def _expectations(expectations):
     rows = [
-        [
-            e.key,
-            e.value,
-            ", ".join(f"{side} {limit}" for side, limit in e.bound.items()),
-            e.result,
-        ]
+        [e.key, e.value, ", ".join(f"{side} {limit}" for side, limit in e.bound.items()), e.result]
         for e in expectations
     ]
     return rows and _table([["expected", "value", "bound", ""], *rows])

@@ -24,11 +24,7 @@ class Table:
         for key in self._values:
             if key not in self._known:
                 close = difflib.get_close_matches(key, self._known, 1)
-                hint = (
-                    f"did you mean {close[0]!r}?"
-                    if close
-                    else f"use {', '.join(self._known)}"
-                )
+                hint = f"did you mean {close[0]!r}?" if close else f"use {', '.join(self._known)}"
                 raise LabError(f"{self._where}: unknown key {key!r}; {hint}")
         if self._missing:
             raise LabError(f"{self._where}: {self._missing[0]!r} is missing")
@@ -37,9 +33,7 @@ class Table:
         self._known.append(key)
         if key not in self._values:
             if default is REQUIRED:
-                self._missing.append(
-                    key
-                )  # Reported later: a misspelling explains more.
+                self._missing.append(key)  # Reported later: a misspelling explains more.
             return default
         try:
             return convert(self._values[key])
@@ -63,14 +57,10 @@ def _is_number(value):
 text = _checked(lambda value: isinstance(value, str) and value, "some text")
 flag = _checked(lambda value: isinstance(value, bool), "true or false")
 whole = _checked(lambda value: type(value) is int and value >= 0, "a whole number")
-count = _checked(
-    lambda value: type(value) is int and value > 0, "a whole number above 0"
-)
+count = _checked(lambda value: type(value) is int and value > 0, "a whole number above 0")
 number = _checked(lambda value: _is_number(value) and value >= 0, "a number, 0 or more")
 share = _checked(lambda value: _is_number(value) and 0 <= value <= 1, "between 0 and 1")
-array = _checked(
-    lambda value: isinstance(value, list), "written in [[double brackets]]"
-)
+array = _checked(lambda value: isinstance(value, list), "written in [[double brackets]]")
 table = _checked(lambda value: isinstance(value, dict), "a table")
 
 

@@ -33,9 +33,7 @@ class Fault:
     @property
     def node_hosts(self) -> tuple[Host, ...]:
         """A signal meant for a metadata member spares the node beside it."""
-        spares_nodes = (
-            self.event.unit == "metadata_members" and self.kind in _ON_PROCESSES
-        )
+        spares_nodes = self.event.unit == "metadata_members" and self.kind in _ON_PROCESSES
         return () if spares_nodes else self.hosts
 
     @property
@@ -43,9 +41,7 @@ class Fault:
         return set() if self.kind in _HARMLESS_TO_MEMBERS else set(self.members)
 
     def describe(self) -> str:
-        names = [host.name for host in self.node_hosts] + [
-            f"etcd-{m}" for m in self.members
-        ]
+        names = [host.name for host in self.node_hosts] + [f"etcd-{m}" for m in self.members]
         return f"{self.kind} of {' '.join(names)}"
 
 
@@ -72,17 +68,11 @@ def draw_fault(event, layout, draw, observed, active, previous, spare_leader) ->
         runs = shuffled(_adjacent_runs(units, event.targets), draw)
         choices = (run for run in runs if all(unit in healthy for unit in run))
     else:
-        orders = (
-            _preferred(event, healthy, leader, observed, draw) for _ in range(_ATTEMPTS)
-        )
-        choices = (
-            _first_allowed(order, event.targets, keeps_majority) for order in orders
-        )
+        orders = (_preferred(event, healthy, leader, observed, draw) for _ in range(_ATTEMPTS))
+        choices = (_first_allowed(order, event.targets, keeps_majority) for order in orders)
     for chosen in choices:
         if len(chosen) == event.targets and keeps_majority(chosen):
-            return _fault(
-                event, [host for unit in chosen for host in unit], layout, draw
-            )
+            return _fault(event, [host for unit in chosen for host in unit], layout, draw)
     raise LabError(
         f"{event.do} at {event.at_s:g}s: there are no {event.targets} healthy {event.unit} to take "
         "that leave the metadata store its majority; ask for fewer, or name metadata_members"
@@ -99,9 +89,7 @@ def _units(unit, layout):
 def _preferred(event, units, leader, observed, draw):
     units = shuffled(units, draw)
     if event.pick == "busiest":
-        units.sort(
-            key=lambda unit: -sum(observed.fragment_bytes.get(h.name, 0) for h in unit)
-        )
+        units.sort(key=lambda unit: -sum(observed.fragment_bytes.get(h.name, 0) for h in unit))
     if event.pick == "metadata_leader":
         units.sort(key=lambda unit: leader not in unit)
     return units
@@ -124,18 +112,12 @@ def _adjacent_runs(units, count):
 
 def _again(event, layout, draw, previous):
     if not previous:
-        raise LabError(
-            f'{event.do} at {event.at_s:g}s picks "previous", but no fault comes before'
-        )
+        raise LabError(f'{event.do} at {event.at_s:g}s picks "previous", but no fault comes before')
     if not event.unit:
         return previous.hosts
-    hit = [
-        unit for unit in _units(event.unit, layout) if set(unit) & set(previous.hosts)
-    ]
+    hit = [unit for unit in _units(event.unit, layout) if set(unit) & set(previous.hosts)]
     if len(hit) < event.targets:
-        raise LabError(
-            f"{event.do} at {event.at_s:g}s: the previous fault hit fewer {event.unit}"
-        )
+        raise LabError(f"{event.do} at {event.at_s:g}s: the previous fault hit fewer {event.unit}")
     return [host for unit in draw.sample(hit, event.targets) for host in unit]
 
 

@@ -48,20 +48,13 @@ def _instant(time_s):
 
 class Timetable:
     def __init__(self, workload, layout, sessions, seed):
-        self._workload, self._layout, self._sessions, self._seed = (
-            workload,
-            layout,
-            sessions,
-            seed,
-        )
+        self._workload, self._layout, self._sessions, self._seed = workload, layout, sessions, seed
         occurrences = (
             (_instant(event.at_s + turn * (event.every_s or 0)), number)
             for number, event in enumerate(workload.events)
             for turn in range(event.times)
         )
-        self._due = sorted(
-            entry for entry in occurrences if entry[0] < workload.duration_s
-        )
+        self._due = sorted(entry for entry in occurrences if entry[0] < workload.duration_s)
         self._active = []  # (when it is undone, or None; the fault)
         self._drawn = {}  # By the event's number, for its repetitions.
         self._previous = None
@@ -78,22 +71,14 @@ class Timetable:
         now = self.next_time_s()
         undone = [fault for until, fault in self._active if until == now]
         self._active = [entry for entry in self._active if entry[0] != now]
-        events = {
-            number: self._workload.events[number]
-            for at, number in self._due
-            if at == now
-        }
+        events = {number: self._workload.events[number] for at, number in self._due if at == now}
         del self._due[: len(events)]
         begun = []
         for number, event in events.items():
             if event.do == "resume":
                 self._line_up(event, now)
                 continue
-            later = (
-                other
-                for n, other in events.items()
-                if n > number and n not in self._drawn
-            )
+            later = (other for n, other in events.items() if n > number and n not in self._drawn)
             spare_leader = event.pick != "metadata_leader" and any(
                 other.pick == "metadata_leader" for other in later
             )
@@ -104,11 +89,7 @@ class Timetable:
         """The coming steps, if what is observed stays so."""
         twin = copy.copy(self)
         for name, value in vars(self).items():
-            setattr(
-                twin,
-                name,
-                copy.copy(value) if isinstance(value, list | dict) else value,
-            )
+            setattr(twin, name, copy.copy(value) if isinstance(value, list | dict) else value)
         steps = []
         while (time_s := twin.next_time_s()) is not None and time_s <= until_s:
             steps.append(twin.advance(observed))
@@ -123,41 +104,22 @@ class Timetable:
             active = [fault for _, fault in self._active]
             draw = dice(self._seed, "event", number)
             self._drawn[number] = draw_fault(
-                event,
-                self._layout,
-                draw,
-                observed,
-                active,
-                self._previous,
-                spare_leader,
+                event, self._layout, draw, observed, active, self._previous, spare_leader
             )
         self._previous = fault = self._drawn[number]
         if event.do != "corrupt":
-            until = event.for_s and min(
-                _instant(now + event.for_s), self._workload.duration_s
-            )
+            until = event.for_s and min(_instant(now + event.for_s), self._workload.duration_s)
             self._active.append((until, fault))
         return fault
 
     def _line_up(self, event, now):
-        names = [
-            session.name
-            for session in self._sessions
-            if session.group.name == event.group
-        ]
+        names = [session.name for session in self._sessions if session.group.name == event.group]
         over_s = min(event.over_s, self._workload.duration_s - now)
-        for i, name in enumerate(
-            shuffled(names, dice(self._seed, "resume", event.group, now))
-        ):
+        for i, name in enumerate(shuffled(names, dice(self._seed, "resume", event.group, now))):
             self._waiting[name] = (_instant(now + over_s * i / len(names)), now, event)
 
     def _moves(self, now, begun):
-        stranded = {
-            h
-            for fault in begun
-            if fault.kind in ("power_off", "cut")
-            for h in fault.hosts
-        }
+        stranded = {h for fault in begun if fault.kind in ("power_off", "cut") for h in fault.hosts}
         leaving = [name for name, (time, _, _) in self._waiting.items() if time == now]
         leaving += [name for name, host in self._homes.items() if host in stranded]
         healthy = set(self.healthy_hosts())
@@ -171,17 +133,13 @@ class Timetable:
                 fault.kind == "cut" and source in fault.hosts for fault in begun
             )
             read_all = bool(event and event.read == "all")
-            moves.append(
-                Move(name, source, host, wave_s, bool(event), read_all, zombie)
-            )
+            moves.append(Move(name, source, host, wave_s, bool(event), read_all, zombie))
         return moves
 
     def _deal(self, allowed, now):
         host = next((host for host in self._deck if host in allowed), None)
         if not host:
-            raise LabError(
-                f"at {now:g}s a session must resume, but no other host is healthy"
-            )
+            raise LabError(f"at {now:g}s a session must resume, but no other host is healthy")
         self._deck.remove(host)
         self._deck.append(host)
         return host

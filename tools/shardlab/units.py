@@ -10,18 +10,14 @@ NS_PER_S = 1_000_000_000
 
 
 def _quantity(text, units, example):
-    match = (
-        re.fullmatch(r"(\d+(?:\.\d+)?) ?(\S+)", text) if isinstance(text, str) else None
-    )
+    match = re.fullmatch(r"(\d+(?:\.\d+)?) ?(\S+)", text) if isinstance(text, str) else None
     if not match or match[2] not in units:
         raise LabError(f'{text!r} should be like "{example}", in {" or ".join(units)}')
     return float(match[1]) * units[match[2]]
 
 
 def size(text) -> int:
-    return round(
-        _quantity(text, {"B": 1, "KiB": 1 << 10, "MiB": MiB, "GiB": GiB}, "2MiB")
-    )
+    return round(_quantity(text, {"B": 1, "KiB": 1 << 10, "MiB": MiB, "GiB": GiB}, "2MiB"))
 
 
 def rate(text) -> float:

@@ -124,11 +124,7 @@ def _override(document, override):
 def _key_in(place, step):
     if not isinstance(place, list):
         return step
-    return (
-        int(step)
-        if step.isdigit()
-        else [item.get("name") for item in place].index(step)
-    )
+    return int(step) if step.isdigit() else [item.get("name") for item in place].index(step)
 
 
 def _toml_or_text(text):
@@ -245,9 +241,7 @@ def _event(where, values):
     if ("every" in values) != ("times" in values):
         raise LabError(f"{where}: every and times go together")
     units_given = sum(unit in values for unit in UNITS)
-    if do != "resume" and (
-        units_given > 1 or not units_given and event.pick != "previous"
-    ):
+    if do != "resume" and (units_given > 1 or not units_given and event.pick != "previous"):
         raise LabError(f"{where}: give one of {', '.join(UNITS)}")
     if do == "slow" and not (event.link or event.loss):
         raise LabError(f"{where}: slow needs link or loss")
@@ -292,13 +286,9 @@ def _bound(key, values):
 def _check_references(workload):
     names = [group.name for group in workload.groups]
     if not names or len(set(names)) < len(names):
-        raise LabError(
-            "there should be at least one [[group]], each with a name of its own"
-        )
+        raise LabError("there should be at least one [[group]], each with a name of its own")
     for i, event in enumerate(workload.events):
         if event.do == "resume" and event.group not in names:
-            raise LabError(
-                f"event {i}: no group is called {event.group!r}; use {', '.join(names)}"
-            )
+            raise LabError(f"event {i}: no group is called {event.group!r}; use {', '.join(names)}")
         if event.at_s >= workload.duration_s:
             raise LabError(f"event {i}: it should be at a time within the duration")
