@@ -89,12 +89,9 @@ class Monitor:
             if report := reply.get("report"):
                 memory_bytes += self._take(host, process, report)
         counters = self.counters()
-        rebuilt, moved = counters.get(f"repair.bytes_{kind}") for kind in ("rebuilt", "moved")
+        rebuilt, moved = (counters.get(f"repair.bytes_{kind}") for kind in ("rebuilt", "moved"))
         if (rebuilt or 0) + (moved or 0) > self.repair_bytes:
-            self.repair_bytes, self.repair_seen_s = (
-                (rebuilt or 0) + (moved or 0),
-                time.monotonic(),
-            )
+            self.repair_bytes, self.repair_seen_s = (rebuilt or 0) + (moved or 0), time.monotonic()
         overheads = [process.private_resident_bytes() for process in nodes.values()]
         self._run_dir.note(
             "samples",
