@@ -1,0 +1,172 @@
+// One scenario for each bug in the session's code that journal/bugs.md lists.
+#include "peers/latency.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using testing::Each;
+
+TEST(Regression, AReadThatTimesOutLeavesNoBytesInTheCallersMemory) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("unconfirmed").ok());
+  GatePtr confirmation = s.hold(requests(Request::kAccept));
+  Memory memory(100);
+  const Later<Block> read(s.world());
+  a.handle().read(0, memory, 1s, read.callback());
+  EXPECT_EQ(read.outcome(), "unavailable");
+  EXPECT_THAT(memory, Each(std::byte{0}));
+}
+
+TEST(Regression, AFencedOwnerGivesItsShareOfThePipelineBack) {
+  Scenario s;
+  Player a = s.create("a");
+  GatePtr marks = s.hold(requests(Request::kAccept) & from(a.host()));
+  const Later<uint32_t> append = a.append("in doubt");
+  ASSERT_TRUE(s.until_held(marks));
+  ASSERT_TRUE(s.resume("b").ok());
+  marks.reset();
+  EXPECT_EQ(append.outcome(), "in_doubt");
+  EXPECT_EQ(a.client().context().pipeline_bytes, 0);
+}
+
+TEST(Regression, CompactionWaitsForAWriteToTheBlockThatItWants) {
+  Scenario s(Shape{.limits = {.extent_records = 8, .sparse_extents = 0}});
+  Player a = s.create("a");
+  for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.append("block", kCritical).ok());
+  s.wait(1s);
+  ASSERT_EQ(s.position(), 1);
+
+  // The second extent is left with one live demotion, of a block whose overwrite is stuck.
+  GatePtr fragments = s.hold(requests(Request::kPut) & [](const Packet& packet) {
+    return packet.request->put().header().has_block();
+  });
+  GatePtr sealed = s.hold(replies(Request::kSeal));
+  for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.demote(0).ok());
+  ASSERT_TRUE(s.until_held(sealed));
+  const Later<uint32_t> overwrite = a.write(0, "new");
+  sealed.reset();
+  const auto passes = [&] { return s.world().count("compaction.extents_emptied"); };
+  ASSERT_FALSE(s.world().run_until([&] { return passes() > 100; }, 100ms));
+  ASSERT_GT(passes(), 0);
+  fragments.reset();
+  EXPECT_TRUE(overwrite.ok());
+}
+
+TEST(Regression, ASessionWhoseMachinesWereReplacedIsLostRatherThanUnavailable) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  const std::vector<Node*> holders = s.holders();
+  for (int slot = 0; slot < 7; ++slot) holders[slot]->power_off();
+
+  const Result<Player> resumed = s.resume("b").wait();
+  ASSERT_TRUE(resumed.is(ErrorCode::kLost));
+  EXPECT_TRUE(resumed.error().may_return);
+}
+
+TEST(Regression, ABatchOfLateAnswersDoesNotTeachAClientToWaitForMinutes) {
+  Latency latency(20ms);
+  for (int i = 0; i < 50; ++i) latency.add(60s);
+  EXPECT_LE(latency.patience(), 1s);
+}
+
+TEST(Regression, AClientThatWasCutOffDoesNotCallABlockLost) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  GatePtr cut = s.network().isolate({&a.host()});
+  const Later<std::string> read = a.read(0);
+  s.wait(10s);
+  cut.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST(Regression, AResumerThatWasCutOffWaitsForTheHeaders) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  Host& b_host = s.client("b").host();
+  GatePtr cut =
+      s.hold(from(b_host) & (requests(Request::kList) | [](const Packet& packet) {
+               return packet.request != nullptr && packet.request->lookup().linearizable();
+             }));
+  const Later<Player> b = s.resume("b");
+  s.wait(10s);
+  cut->release(requests(Request::kLookup));
+  s.wait(100ms);
+  cut->release(requests(Request::kLookup));
+  s.wait(100ms);
+  cut.reset();
+  EXPECT_FALSE((*b).handle().log().last_gap());
+}
+
+TEST(Regression, AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  GatePtr headers = s.hold(requests(Request::kList));
+  Player b = *s.resume("b");
+  EXPECT_EQ(b.write(0, "b0").outcome(), "lost");
+  EXPECT_EQ(b.write(0, "b0", kCritical).outcome(), "ok");
+  EXPECT_THAT(b.blocks(), ElementsAre("b0"));
+}
+
+TEST(Regression, AnAppendThatRacesWithAFailureDoesNotTakeItsPlace) {
+  Scenario s;
+  Player a = s.create("a");
+  const uint64_t known_on_another_thread = a.handle().failures_told();
+  ASSERT_EQ(a.append("a0", {.name = std::string(1000, 'n')}).outcome(), "invalid");
+
+  const Later<uint32_t> racing(s.world());
+  a.handle().change({.failures_known = known_on_another_thread}, 1s, racing.callback());
+  EXPECT_FALSE(racing.ok());
+  EXPECT_EQ(*a.append("a0"), 0);
+}
+
+TEST(Regression, AFullClusterCanBeTruncatedUnderAWindow) {
+  Scenario s(Shape{.racks = 14, .arena_bytes = 64 * kKiB});
+  Player a = s.create("a", {.critical_last = 1});
+  const std::string block(40'000, 'x');
+  while (a.append(block).ok()) continue;
+  ASSERT_EQ(a.append(block).outcome(), "full");
+
+  EXPECT_EQ(a.truncate(2).outcome(), "ok");
+  s.wait(5s);
+  EXPECT_EQ(a.append(block).outcome(), "ok");
+}
+
+TEST(Regression, ADeposedOwnersStreamEnds) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
+  const StreamId stream = a.handle().open_stream(Blocks::kAll, {});
+  const auto next = [&] {
+    const Later<std::optional<Block>> block(s.world());
+    a.handle().next(stream, 10s, block.callback());
+    return block.outcome();
+  };
+  ASSERT_EQ(next(), "ok");
+  ASSERT_TRUE(s.resume("b").ok());
+  s.wait(2s);
+  EXPECT_EQ(next(), "fenced");
+}
+
+TEST(Regression, AReaderWithAGapReachesAVerdictAfterAnExtentIsDropped) {
+  Scenario s(with_extents_of(2));
+  Player a = s.create("a");
+  GatePtr drop = s.hold(requests(Request::kDrop));
+  ASSERT_TRUE(a.append("old").ok() && a.write(0, "old").ok());
+  ASSERT_TRUE(s.until_rolled_to(1));
+  ASSERT_TRUE(a.write(0, "new").ok() && a.append("a1").ok());
+  ASSERT_TRUE(s.until_rolled_to(2) && s.until_held(drop));
+
+  GatePtr headers = s.hold(requests(Request::kList) & from(s.client("r").host()));
+  Player reader = *s.open("r");
+  drop.reset();
+  s.wait(1s);
+  EXPECT_EQ(reader.read(0).outcome(), "lost");
+  headers.reset();
+  EXPECT_THAT(reader.blocks(), ElementsAre("new", "a1"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
