@@ -23,3 +23,13 @@ shardkeep_test(cluster rig)
 target_compile_definitions(cluster_test PRIVATE CLUSTER_WRITER="$<TARGET_FILE:cluster_writer>")
 add_dependencies(cluster_test cluster_writer)
 shardkeep_test(scenarios sim_campaign)
+
+# Sanitizers make a seed some ten times slower, so they get fewer, and other ones.
+if(SHARDKEEP_SANITIZE)
+  add_test(NAME Campaign.TwoHundredSeedsUpsetNoSanitizer
+    COMMAND shardkeep-sim --first 2001 --seeds 200)
+else()
+  add_test(NAME Campaign.TwoThousandSeedsKeepEveryPromiseAndReachEveryRareBranch
+    COMMAND shardkeep-sim --seeds 2000 --require-rare-branches)
+  add_subdirectory(planted)
+endif()

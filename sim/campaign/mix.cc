@@ -54,7 +54,8 @@ void draw_faults(Random& random, Mix& mix) {
   const size_t tolerance = mix.shape.server.founding.tolerance();
   const bool beyond_tolerance = chance(random, 0.15);
   mix.racks_to_restart = beyond_tolerance ? mix.shape.racks : tolerance;
-  mix.racks_to_destroy = beyond_tolerance ? tolerance + 2 : tolerance - random.below(2);
+  mix.racks_to_destroy =
+      beyond_tolerance ? tolerance + one_of(random, {1, 2, 10}) : tolerance - random.below(2);
 }
 
 void draw_workload(Random& random, Mix& mix) {

@@ -100,8 +100,9 @@ void Nemesis::strike(Fault fault, Host* target) {
       return cause_disaster();
     case Fault::kCrash:
     case Fault::kCrashToEmpty:
-    case Fault::kCrashToOld:
       return crash(*node, fault);
+    case Fault::kCrashToOld:
+      return roll_back(*node);
     case Fault::kCleanRestart:
       return restart_cleanly(*node);
     case Fault::kPowerLoss:
@@ -143,10 +144,7 @@ void Nemesis::strike(Fault fault, Host* target) {
 void Nemesis::crash(Node& node, Fault how) {
   if (!is_free(node)) return;
   const auto old = old_memories_.find(node.host().index);
-  if (how == Fault::kCrashToOld && (old == old_memories_.end() || old->second.first != node.id())) {
-    old_memories_[node.host().index] = {node.id(), node.copy_memory()};
-    return wound([this, &node] { next_strike_ ? crash(node, Fault::kCrashToOld) : void(); });
-  }
+  if (how == Fault::kCrashToOld && old->second.first != node.id()) return;
   if (!(how == Fault::kCrash ? may_restart(node) : may_destroy(node))) return;
   trace_.say("FAULT {} crashes, and its memory is {}", node.name(),
              how == Fault::kCrash        ? "intact"
@@ -156,6 +154,22 @@ void Nemesis::crash(Node& node, Fault how) {
   if (how == Fault::kCrashToOld) node.set_memory(old->second.second);
   if (how == Fault::kCrashToEmpty) chance(random_, 0.2) ? node.replace_identity() : node.wipe();
   keep_down(node, draw_length(), [this, &node] { node.start(draw_skew()); });
+}
+
+// Like machines that are restored from snapshots: one, or as many as the allowance covers.
+void Nemesis::roll_back(Node& one) {
+  std::vector<Node*> nodes{&one};
+  if (chance(random_, 0.4)) {
+    for (Node& node : cluster_.nodes()) nodes.push_back(&node);
+  }
+  for (Node* node : nodes) {
+    if (old_memories_.contains(node->host().index) && chance(random_, 0.5)) continue;
+    old_memories_[node->host().index] = {node->id(), node->copy_memory()};
+  }
+  wound([this, nodes] {
+    if (!next_strike_) return;
+    for (Node* node : nodes) crash(*node, Fault::kCrashToOld);
+  });
 }
 
 void Nemesis::restart_cleanly(Node& node) {

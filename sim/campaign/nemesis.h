@@ -30,6 +30,7 @@ class Nemesis {
   void strike(Fault fault, Host* target);
 
   void crash(Node& node, Fault how);
+  void roll_back(Node& one);
   void restart_cleanly(Node& node);
   void cause_disaster();
   void cut_power(const std::string& rack, Duration length);

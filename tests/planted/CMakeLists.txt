@@ -1,0 +1,46 @@
+# Tests of the tests. Each planted bug is a copy of one source file with one substitution, linked
+# ahead of the libraries so that it takes the original's place. Nothing of this is in what ships.
+
+# Only the tests build these, so that a substitution which no longer applies stops nothing else.
+add_custom_target(planted-bugs)
+add_test(NAME Planted.EveryBugStillApplies
+  COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target planted-bugs)
+set_tests_properties(Planted.EveryBugStillApplies PROPERTIES
+  FIXTURES_SETUP planted RUN_SERIAL ON LABELS planted)
+
+file(GLOB scenario_sources CONFIGURE_DEPENDS ../scenarios/*.cc)
+add_library(planted_scenarios OBJECT EXCLUDE_FROM_ALL ${scenario_sources})
+target_link_libraries(planted_scenarios PUBLIC sim_campaign GTest::gmock_main)
+add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
+target_link_libraries(planted_campaign PUBLIC sim_campaign CLI11::CLI11)
+
+# `catcher` is "campaign", for its first 2,000 seeds, or the name of a scenario.
+function(plant name catcher file old new)
+  set(bug ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  file(CONFIGURE OUTPUT ${bug}.old CONTENT "@old@" @ONLY)
+  file(CONFIGURE OUTPUT ${bug}.new CONTENT "@new@" @ONLY)
+  set(source ${PROJECT_SOURCE_DIR}/src/${file})
+  set(script ${CMAKE_CURRENT_SOURCE_DIR}/substitute.cmake)
+  add_custom_command(OUTPUT ${bug}.cc DEPENDS ${source} ${script} ${bug}.old ${bug}.new
+    COMMAND ${CMAKE_COMMAND} -DSOURCE=${source} -DBUG=${bug} -DOUTPUT=${bug}.cc -P ${script})
+
+  set(program planted-${name})
+  add_executable(${program} EXCLUDE_FROM_ALL ${bug}.cc)
+  add_dependencies(planted-bugs ${program})
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_compile_options(${program} PRIVATE -w -O1 -g0)
+  target_link_options(${program} PRIVATE -s)
+  if(catcher STREQUAL campaign)
+    target_link_libraries(${program} PRIVATE planted_campaign)
+    add_test(NAME Planted.${name} COMMAND ${program} --seeds 2000 --max-failures 1)
+    set(caught "seed [0-9]+ fails")
+  else()
+    target_link_libraries(${program} PRIVATE planted_scenarios)
+    add_test(NAME Planted.${name} COMMAND ${program} --gtest_filter=*.${catcher})
+    set(caught "FAILED  . [A-Za-z]+.${catcher}")
+  endif()
+  set_tests_properties(Planted.${name} PROPERTIES
+    PASS_REGULAR_EXPRESSION ${caught} FIXTURES_REQUIRED planted LABELS planted)
+endfunction()
+
+include(bugs.cmake)

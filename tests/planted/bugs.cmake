@@ -1,0 +1,73 @@
+# plant(name, what must catch it, file under src/, the text, what it becomes)
+
+# R1
+plant(ReadsSkipTheChecksum campaign stripe/gather.cc
+  [[checksum_ == plan_.header.block().checksum()]] [[true]])
+plant(RecordsOfAnyBallotAreInTheLog campaign mark/mark.cc
+  [[return run.ballot() == raw(record.ballot);]] [[return true;]])
+plant(AWithdrawnNumberIsUsedAgain campaign session/writer.cc
+  [[if (records_.size() < in_flight && owner_.is_open()) owner_.retake();]] [[]])
+
+# R2
+plant(CriticalBlocksAreSpreadLikeBulk campaign session/plan.cc
+  [[plan.stored_as_critical = tier != kBulk ||]] [[plan.stored_as_critical =]])
+plant(AnOverwriteOfACriticalBlockIsSpreadLikeBulk AnAdoptedOverwriteOfACriticalBlockOutlivesThreeRacks
+  session/plan.cc [[|| may_replace_critical;]] [[;]])
+plant(HalfIsAMajority campaign mark/rounds.cc
+  [[++granted_ == majority_of(slots_.extent())]] [[++granted_ == majority_of(slots_.extent()) - 1]])
+plant(AWriteWhoseMarkWasSentFailsForSure campaign session/writer.cc
+  [[record.proposed ? in_doubt(error) : error]] [[error]])
+
+# R3 and R4
+plant(AnyIncarnationVotes campaign holder/holder.cc
+  [[  if (holding->state.incarnation() != self_.incarnation() ||]] [[  if (false &&]])
+plant(ASpentTokenKeepsTheIncarnation TheTokenOfACleanStopWorksOnlyOnce server/server.cc
+  [[*spent ? std::optional(last) : std::nullopt]] [[last]])
+
+# R5
+plant(SlotsAcceptBelowTheirPromise campaign mark/mark.cc
+  [[if (mark.ballot() < vote.promised()) return false;]] [[]])
+plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne mark/mark.cc
+  [[if (!vote.has_mark() || precedes(vote.mark(), mark))]] [[]])
+plant(AResumerDoesNotWriteTheMarkBack campaign session/log_end.cc
+  [[    write(mark);]] [[    on_chosen(mark);]])
+plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent
+  session/log_end.cc [[if (intent_.kind == Kind::kClaim && !mark.closed()) mark.set_owner]]
+  [[if (intent_.kind == Kind::kClaim) mark.set_closed(false), mark.set_owner]])
+
+# R6
+plant(TheOwnerSealsWithoutClosing campaign session/owner.cc
+  [[  proposed_.set_closed(true);
+  step_ = send_mark([this, next] {]]
+  [[  step_ = send_mark([this, next] {
+  proposed_.set_closed(true);]])
+plant(ASealTakesAnyOpenExtent campaign gateway/gateway.cc
+  [[open.id() != seal.extent() || seal.next().position() != open.position() + 1]] [[false]])
+
+# R7
+plant(ADeposedOwnerTakesItsBallotBack campaign session/log_end.cc
+  [[intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)]] [[false]])
+
+# R9
+plant(GapsAreIgnored campaign session/log.cc
+  [[version && last_gap() < version->place ? version : nullptr]] [[version]])
+plant(ADemotionOutlivesAnOverwrite campaign session/table.cc
+  [[entries_[index].last_demotion < current->place]] [[!entries_[index].last_demotion]])
+
+# R10
+plant(OwnersReadWithoutConfirming campaign session/handle.cc
+  [[if (writer_) return writer_->owner().confirm(std::move(done));]] [[]])
+plant(ReadersDoNotWriteTheMarkBack campaign session/log_end.cc
+  [[tally.holding_highest >= majority_of(slots_->extent())]] [[true]])
+
+# R11
+plant(AFreedVersionReadsLost campaign session/reader.cc
+  [[is_still_wanted() ? make_sure_it_is_lost() : try_again();]] [[end(lost(false));]])
+
+# R13
+plant(AnUnpublishedExtentIsFreedEarly campaign holder/collector.cc
+  [[return state.position() <= open_extent(*read.manifest).position();]] [[return true;]])
+plant(DeletedSessionsKeepTheirMemory campaign holder/collector.cc
+  [[return state.position() > 0 || claim.used || claim.overdue;]] [[return state.position() > 0;]])
+plant(RecordsInDoubtAreReleased campaign session/writer.cc
+  [[ && !records_.back().proposed) drop_last_record();]] [[) drop_last_record();]])
