@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/campaign/redundancy.h"
 #include "sim/cluster/census.h"
-#include "sim/world/dice.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kCallTimeout = 20s;
 constexpr int kTries = 3;
 constexpr Duration kTimeToEndCalls = 10min;  // A stream has a deadline for each block.
-constexpr Duration kTimeToRepair = 10min;
+constexpr Duration kTimeToRepair = 30min;
 constexpr Duration kTimeToFree = 30min;
 // Far beyond any sound run. It ends those that spin without letting time pass.
 constexpr uint64_t kMaxEvents = 20'000'000;
@@ -36,6 +36,7 @@ void Audit::after_round() {
   await(1min, [&] { return cluster_.is_ready() ? "" : "a node does not get ready"; });
   cluster_.client("auditor").restart();
   for (Session& session : workload_.sessions()) look_after(session);
+  if (!is_short_of_memory()) court_.damage.forgive();
 }
 
 void Audit::look_after(Session& session) {
@@ -43,14 +44,21 @@ void Audit::look_after(Session& session) {
   const Result<TenurePtr> observer = get_handle(session, false);
   if (observer.is(ErrorCode::kLost)) return salvage(session);
   if (!observer) return;
-  await_redundancy(session, *observer);
+  await(kTimeToRepair, [&] { return shortfall(session, *observer); });
   for (const TenurePtr& tenure : session.tenures) {
     if (tenure->owns && !tenure->handle.expired()) try_owner(session, tenure);
   }
   if (has_lost_blocks(session, *observer)) remove(session, false);
 }
 
-void Audit::await_redundancy(Session&, const TenurePtr&) {}
+std::string Audit::shortfall(Session& session, const TenurePtr& observer) {
+  const Status refreshed = insist("a refresh", [&](Referee::Then then) {
+    session.referee.refresh(observer, kCallTimeout, std::move(then));
+  });
+  const std::optional<wire::Manifest> manifest = cluster_.manifest(session.referee.name());
+  if (!refreshed || !manifest || is_short_of_memory()) return "";
+  return find_shortfall(cluster_, *manifest, observer->handle.lock()->log());
+}
 
 void Audit::try_owner(Session& session, const TenurePtr& owner) {
   const Status appended = insist("an append", [&](Referee::Then then) {
@@ -118,7 +126,7 @@ void Audit::at_end() {
     has_lost_blocks(session, *owner);
     owners.push_back(*owner);
   }
-  // REPAIR await(kTimeToFree, [&] { return garbage(owners); });
+  await(kTimeToFree, [&] { return garbage(owners); });
   await(kTimeToFree, [&] {
     // A creation that was in doubt may still come true.
     for (Session& session : workload_.sessions()) {

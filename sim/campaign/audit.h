@@ -21,7 +21,6 @@ class Audit {
   using Session = Workload::Session;
 
   void look_after(Session& session);
-  void await_redundancy(Session& session, const TenurePtr& observer);
   std::string shortfall(Session& session, const TenurePtr& observer);
   void try_owner(Session& session, const TenurePtr& owner);
   bool has_lost_blocks(Session& session, const TenurePtr& handle);

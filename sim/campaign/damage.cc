@@ -58,6 +58,7 @@ void Damage::watch() {
 Racks Damage::with_silent(Racks racks, const Host& client, Duration since) const {
   for (const Node& node : cluster_.nodes()) {
     const size_t index = node.host().index;
+    if (retired_.contains(index)) continue;
     if (!node.is_answering() || happened(silent_at_, index, since) ||
         happened<std::pair<size_t, size_t>>(mishap_at_, std::minmax(index, client.index), since)) {
       racks.insert(node.rack());

@@ -19,6 +19,8 @@ class Damage {
   void note_destroyed(const Node& node) { destroyed_.insert(node.rack()); }
   // It may have a new incarnation, and so its votes may not count.
   void note_restarted(const Node& node) { restarted_.insert(node.rack()); }
+  // It will never be back. That counts as destruction, until repair has made up for it.
+  void note_retired(const Node& node) { retired_.insert(node.host().index); }
   // It has been paused or down until now.
   void note_silent(const Node& node) { silent_at_[node.host().index] = cluster_.world().now(); }
   // Trouble that is no one rack's: with etcd, with a client, or with the network at large.
@@ -26,6 +28,7 @@ class Damage {
   // Redundancy has been seen to be whole again.
   void forgive();
 
+  size_t retired() const { return retired_.size(); }
   const Racks& destroyed() const { return destroyed_; }
   const Racks& restarted() const { return restarted_; }
   // Those that `client` may have had to do without, at some moment from `since` until now.
@@ -41,6 +44,7 @@ class Damage {
   Racks destroyed_;
   Racks restarted_;
   // By the hosts' indexes.
+  std::set<size_t> retired_;
   std::map<size_t, Duration> silent_at_;
   std::map<std::pair<size_t, size_t>, Duration> mishap_at_;
   int upsets_ = 0;

@@ -20,6 +20,8 @@ enum class Fault : uint8_t {
   kIsolation,
   kDisaster,
   kCorruption,
+  kRetirement,  // A machine dies for good, and a new one joins its rack.
+  kDrain,
   kClientCrash,
   // From here on they excuse a call that times out, however few racks are affected.
   kSlowHost,

@@ -12,18 +12,21 @@ namespace {
 
 using wire::Request;
 
-constexpr std::array kFilteredKinds{Request::kAccept,  Request::kAccept, Request::kAccept,
-                                    Request::kPromise, Request::kPut,    Request::kPut,
-                                    Request::kPeek,    Request::kGet,    Request::kList,
-                                    Request::kRelease, Request::kAgree,  Request::kSeal,
-                                    Request::kPrepare, Request::kLookup, Request::kManifestChanged};
+constexpr size_t kMaxRetirements = 2;
+
+constexpr std::array kFilteredKinds{Request::kAccept,  Request::kAccept,  Request::kAccept,
+                                    Request::kPromise, Request::kPut,     Request::kPut,
+                                    Request::kPeek,    Request::kGet,     Request::kList,
+                                    Request::kRelease, Request::kAgree,   Request::kSeal,
+                                    Request::kPrepare, Request::kLookup,  Request::kManifestChanged,
+                                    Request::kAdopt,   Request::kRestore, Request::kAlert};
 
 // The steps between which the protocol must not be left hanging.
 bool is_delicate(const Packet& packet) {
   if (packet.request == nullptr) return false;
   const Request& request = *packet.request;
   return request.has_promise() || request.has_seal() || request.has_drop() ||
-         request.has_remove() || request.has_create() ||
+         request.has_remove() || request.has_create() || request.has_restore() ||
          (request.has_accept() && request.accept().mark().closed());
 }
 
@@ -46,6 +49,7 @@ Nemesis::Nemesis(Cluster& cluster, const Mix& mix, Damage& damage)
     : cluster_(cluster),
       mix_(mix),
       damage_(damage),
+      operator_(cluster, damage),
       trace_(cluster.world().trace()),
       random_(cluster.world().random().next()) {
   cluster.network().tap([this](const Packet& packet) { ambush(packet); });
@@ -119,9 +123,13 @@ void Nemesis::strike(Fault fault, Host* target) {
     case Fault::kPartition:
       return partition();
     case Fault::kFilter:
-      return filter(target != nullptr ? host : client->host());
+      return filter(target != nullptr || chance(random_, 0.3) ? host : client->host());
     case Fault::kBadWeather:
       return spoil_weather();
+    case Fault::kRetirement:
+      return retire(*node);
+    case Fault::kDrain:
+      return drain(one_of(random_, {node->name(), node->rack()}));
     case Fault::kCorruption:
       return corrupt(*node);
     case Fault::kEtcdOutage:
@@ -204,6 +212,21 @@ void Nemesis::cause_disaster() {
     if (for_good) cut_power(node->rack(), mix_.longest_fault);
     if (!for_good) cut_off(node->rack(), mix_.longest_fault);
   }
+}
+
+void Nemesis::retire(Node& node) {
+  if (!is_free(node) || damage_.retired() >= kMaxRetirements || !may_destroy(node)) return;
+  trace_.say("FAULT {} dies for good", node.name());
+  node.power_off();
+  taken_down_.insert(node.host().index);
+  damage_.note_retired(node);
+  wound([this, &node] { cluster_.add_node(node.rack(), node.zone()); });
+}
+
+void Nemesis::drain(const std::string& name) {
+  trace_.say("FAULT {} is drained", name);
+  operator_.drain(name);
+  wound(mix_.longest_fault, [=, this] { operator_.undrain(name); });
 }
 
 void Nemesis::cut_off(const std::string& rack, Duration length) {

@@ -7,6 +7,7 @@
 
 #include "sim/campaign/damage.h"
 #include "sim/campaign/mix.h"
+#include "sim/campaign/operator.h"
 
 namespace shardkeep::sim {
 
@@ -32,6 +33,8 @@ class Nemesis {
   void crash(Node& node, Fault how);
   void roll_back(Node& one);
   void restart_cleanly(Node& node);
+  void retire(Node& node);
+  void drain(const std::string& name);
   void cause_disaster();
   void cut_power(const std::string& rack, Duration length);
   void cut_off(const std::string& rack, Duration length);
@@ -62,6 +65,7 @@ class Nemesis {
   Cluster& cluster_;
   const Mix& mix_;
   Damage& damage_;
+  Operator operator_;
   Trace& trace_;
   Random random_;
   Pending next_strike_;  // Null while stopped.

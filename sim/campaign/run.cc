@@ -2,6 +2,7 @@
 
 #include "sim/campaign/audit.h"
 #include "sim/campaign/nemesis.h"
+#include "sim/campaign/redundancy.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -35,6 +36,10 @@ RunResult run_seed(uint64_t seed, std::ostream* trace) {
   furnish(cluster, mix);
 
   Court court(cluster);
+  cluster.tap_manifests([&](const wire::Manifest& manifest) {
+    if (shares_a_rack(cluster, manifest))
+      court.verdict.violation("two slots of an extent are in one rack");
+  });
   Workload workload(court, mix);
   Nemesis nemesis(cluster, mix, court.damage);
   Audit audit(court, mix, workload);

@@ -12,12 +12,23 @@ constexpr std::string_view kSessionsInKey = "/sessions/";
 // Long enough for word of the last member to have reached all others.
 constexpr Duration kSettling = 2s;
 
-wire::Manifest manifest_in(const std::string& value) {
+template <typename Message>
+Message unwrap(const std::string& value) {
   wire::Stored stored;
-  wire::Manifest manifest;
-  check(stored.ParseFromString(value) && manifest.ParseFromString(stored.value()),
-        "a manifest in etcd can be parsed");
-  return manifest;
+  Message message;
+  check(stored.ParseFromString(value) && message.ParseFromString(stored.value()),
+        "a value in etcd can be parsed");
+  return message;
+}
+
+template <typename Message>
+std::optional<Message> find_by_suffix(const KeySpace& keys, const std::string& suffix) {
+  const KvRange all{.key = "shardkeep/", .end = "shardkeep0", .keys_only = true};
+  for (const KvEntry& entry : keys.range(all, keys.revision()).entries) {
+    if (!entry.key.ends_with(suffix)) continue;
+    return unwrap<Message>(keys.range({entry.key}, keys.revision()).entries[0].value);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -55,19 +66,18 @@ Node* Cluster::find_node(NodeId id) {
 }
 
 std::optional<wire::Manifest> Cluster::manifest(const std::string& session) const {
-  const KeySpace& keys = etcd_.keys();
-  const std::string suffix = std::string(kSessionsInKey) + session;
-  for (const KvEntry& entry : keys.range({"shardkeep/", "shardkeep0"}, keys.revision()).entries) {
-    if (entry.key.ends_with(suffix)) return manifest_in(entry.value);
-  }
-  return std::nullopt;
+  return find_by_suffix<wire::Manifest>(etcd_.keys(), std::string(kSessionsInKey) + session);
+}
+
+wire::ClusterSettings Cluster::settings() const {
+  return find_by_suffix<wire::ClusterSettings>(etcd_.keys(), "/settings").value();
 }
 
 void Cluster::tap_manifests(std::function<void(const wire::Manifest&)> see) {
   etcd_.tap([see = std::move(see)](const KvTxn& txn) {
     for (const KvWrite& write : txn.writes) {
       if (write.value && write.key.find(kSessionsInKey) != std::string::npos) {
-        see(manifest_in(*write.value));
+        see(unwrap<wire::Manifest>(*write.value));
       }
     }
   });

@@ -38,7 +38,8 @@ class Cluster {
   std::deque<Client>& clients() { return clients_; }
   Node* find_node(NodeId id);
 
-  // As it truly is in etcd.
+  // As they truly are in etcd.
+  wire::ClusterSettings settings() const;
   std::optional<wire::Manifest> manifest(const std::string& session) const;
   // Shows every manifest as it is committed, until the run ends.
   void tap_manifests(std::function<void(const wire::Manifest&)> see);

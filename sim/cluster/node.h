@@ -44,6 +44,7 @@ class Node {
   NodeId id() const { return identity_.node; }
   const std::string& name() const { return identity_.name; }
   const std::string& rack() const { return identity_.rack; }
+  const std::string& zone() const { return identity_.zone; }
   ServerSettings& settings() { return settings_; }  // For its next life.
 
  private:

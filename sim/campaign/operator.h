@@ -1,0 +1,29 @@
+// Drains and undrains, and keeps at it until etcd agrees.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "sim/campaign/damage.h"
+
+namespace shardkeep::sim {
+
+class Operator {
+ public:
+  Operator(Cluster& cluster, Damage& damage);
+
+  // Of a node or of a rack.
+  void drain(const std::string& name);
+  void undrain(const std::string& name) { wanted_.erase(name); }
+
+ private:
+  void check_and_steer();
+
+  Cluster& cluster_;
+  Damage& damage_;
+  std::set<std::string> wanted_;
+  std::shared_ptr<void> upset_;  // With a rack drained, there may be too few for a new extent.
+  Pending timer_;
+};
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,16 @@
+// Whether a session is stored as it should be, judged by the arenas and the true manifest.
+#pragma once
+
+#include <string>
+
+#include "sim/cluster/cluster.h"
+
+namespace shardkeep::sim {
+
+// Empty if repair has nothing left to do. `log` says which records are live.
+std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, const Log& log);
+
+// Whether two slots of some extent have, or are getting, holders in one rack.
+bool shares_a_rack(Cluster& cluster, const wire::Manifest& manifest);
+
+}  // namespace shardkeep::sim
