@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sim/campaign/redundancy.h"
-#include "sim/cluster/census.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -51,13 +50,21 @@ void Audit::look_after(Session& session) {
   if (has_lost_blocks(session, *observer)) remove(session, false);
 }
 
-std::string Audit::shortfall(Session& session, const TenurePtr& observer) {
-  const Status refreshed = insist("a refresh", [&](Referee::Then then) {
+bool Audit::refresh(Session& session, const TenurePtr& observer) {
+  const auto call = [&](Referee::Then then) {
     session.referee.refresh(observer, kCallTimeout, std::move(then));
-  });
+  };
+  return insist("a refresh", call).ok();
+}
+
+std::string Audit::shortfall(Session& session, const TenurePtr& observer) {
+  if (!refresh(session, observer) || is_short_of_memory()) return "";
   const std::optional<wire::Manifest> manifest = cluster_.manifest(session.referee.name());
-  if (!refreshed || !manifest || is_short_of_memory()) return "";
-  return find_shortfall(cluster_, *manifest, observer->handle.lock()->log());
+  return manifest ? find_shortfall(cluster_, *manifest, observer->handle.lock()->log()) : "";
+}
+
+std::string Audit::garbage(Session& session, const TenurePtr& observer) {
+  return refresh(session, observer) ? find_garbage(cluster_, observer->handle.lock()->log()) : "";
 }
 
 void Audit::try_owner(Session& session, const TenurePtr& owner) {
@@ -117,16 +124,17 @@ void Audit::remove(Session& session, bool force) {
 }
 
 void Audit::at_end() {
-  std::vector<TenurePtr> owners;
   for (Session& session : workload_.sessions()) {
+    // Before the resume, which would clear up after a dead writer.
+    if (const Result<TenurePtr> observer = get_handle(session, false)) {
+      await(kTimeToFree, [&] { return garbage(session, *observer); });
+    }
     const Result<TenurePtr> owner = get_handle(session, true);
     if (owner.is(ErrorCode::kLost)) salvage(session);
     if (!owner) continue;
     try_owner(session, *owner);
     has_lost_blocks(session, *owner);
-    owners.push_back(*owner);
   }
-  await(kTimeToFree, [&] { return garbage(owners); });
   await(kTimeToFree, [&] {
     // A creation that was in doubt may still come true.
     for (Session& session : workload_.sessions()) {
@@ -134,26 +142,6 @@ void Audit::at_end() {
     }
     return remains();
   });
-}
-
-std::string Audit::garbage(const std::vector<TenurePtr>& owners) {
-  std::set<std::pair<ExtentId, RecordId>> live;
-  for (const TenurePtr& owner : owners) {
-    const Table& table = owner->handle.lock()->log().table();
-    for (uint32_t index = 0; index < table.size(); ++index) {
-      if (const Version* version = table.version(index)) {
-        live.emplace(version->extent, id_of(version->header));
-      }
-    }
-  }
-  const Census census(cluster_);
-  for (const Census::Fragment& fragment : census.fragments()) {
-    if (fragment.size == 0 || live.contains({fragment.extent, fragment.record})) continue;
-    return fmt::format("{} keeps the dead record {} at ballot {} of extent {}",
-                       fragment.node->name(), fragment.record.number, raw(fragment.record.ballot),
-                       raw(fragment.extent));
-  }
-  return "";
 }
 
 std::string Audit::remains() {

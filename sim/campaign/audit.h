@@ -21,12 +21,13 @@ class Audit {
   using Session = Workload::Session;
 
   void look_after(Session& session);
+  bool refresh(Session& session, const TenurePtr& observer);
   std::string shortfall(Session& session, const TenurePtr& observer);
+  std::string garbage(Session& session, const TenurePtr& observer);
   void try_owner(Session& session, const TenurePtr& owner);
   bool has_lost_blocks(Session& session, const TenurePtr& handle);
   void salvage(Session& session);
   void remove(Session& session, bool force);
-  std::string garbage(const std::vector<TenurePtr>& owners);
   std::string remains();
 
   // Each tries again after an answer that leaves the matter open, and does not accept one for ever.

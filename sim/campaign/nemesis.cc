@@ -5,7 +5,7 @@
 #include "sim/cluster/script.h"
 #include "sim/world/dice.h"
 #include "sim/world/match.h"
-#include "store/inspect.h"
+#include "store/format.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -286,22 +286,29 @@ void Nemesis::spoil_weather() {
   weather.straggle_chance = one_of(random_, {0.0, 0.02, 0.3});
   weather.longest_straggle = one_of<Duration>(random_, {50ms, 10s});
   weather.break_chance = one_of(random_, {0.0, 0.02, 0.2});
+  weather.flip_chance = one_of(random_, {0.0, 0.0, 0.05});
   weather.loss_chance = one_of(random_, {0.0, 0.0, 0.05});
   wound([this, &weather] { weather = mix_.weather; });
 }
 
+// In fragments, or in the entries that hold headers and votes.
 void Nemesis::corrupt(Node& node) {
-  const auto fragments = list_fragments(node.memory());
-  if (!fragments || fragments->empty() || !fits(damage_.destroyed(), node, mix_.racks_to_destroy)) {
-    return;
-  }
-  damage_.note_destroyed(node);
-  for (const FragmentLocation& fragment :
-       some_of(random_, *fragments, one_of(random_, {1, 1000}))) {
-    trace_.say("FAULT {} has a bit flipped in record {} of extent {}", node.name(),
-               fragment.record.number, raw(fragment.extent));
-    node.memory()[fragment.offset + random_.below(fragment.size)] ^=
-        std::byte(1 << random_.below(8));
+  if (!check_label(node.memory())) return;
+  const bool in_entries = chance(random_, 0.25);
+  std::vector<Place> places;
+  scan_entries(node.memory(), [&](Place place, const wire::StoredEntry& entry) {
+    if (in_entries) {
+      places.push_back(place);
+    } else if (entry.fragment().size() > 0) {
+      places.emplace_back(entry.fragment().offset(), entry.fragment().size());
+    }
+  });
+  if (places.empty() || !may_destroy(node)) return;
+  for (const Place place : some_of(random_, places, one_of(random_, {1, in_entries ? 3 : 1000}))) {
+    const size_t offset = place.offset() + random_.below(place.size());
+    trace_.say("FAULT {} has a bit flipped at {}, in {}", node.name(), offset,
+               in_entries ? "an entry" : "a fragment");
+    node.memory()[offset] ^= std::byte(1 << random_.below(8));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "sim/campaign/redundancy.h"
 
 #include <map>
+#include <set>
 
 #include "sim/cluster/census.h"
 #include "wire/extent.h"
@@ -20,6 +21,14 @@ std::string find_missing_voter(Cluster& cluster, const wire::Extent& open) {
   return "";
 }
 
+std::string find_unfinished_move(const wire::Manifest& manifest) {
+  for (const wire::Extent& extent : manifest.extents()) {
+    if (std::ranges::none_of(extent.slots(), &wire::Slot::has_incoming)) continue;
+    return fmt::format("a slot of extent {} is still being moved", extent.id());
+  }
+  return "";
+}
+
 int fragments_wanted(const wire::Code& code, bool critical) {
   return static_cast<int>(code.k() + (critical ? code.critical_parity() : code.bulk_parity()));
 }
@@ -31,6 +40,7 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
     return missing;
   }
   const Census census(cluster);
+  bool has_lost_blocks = log.last_gap().has_value();
   for (uint32_t index = 0; index < log.table().size(); ++index) {
     const Version* version = log.certain_version(index);
     if (version == nullptr) continue;
@@ -39,9 +49,29 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
     const int racks = census.racks_with(*extent, id_of(version->header));
     const bool is_lost = racks < static_cast<int>(extent->code().k());
     const int wanted = fragments_wanted(extent->code(), log.table().info(index).critical);
+    has_lost_blocks = has_lost_blocks || is_lost;
     if (is_lost || racks >= wanted) continue;
     return fmt::format("block {} of {} (record {} of extent {}) is in {} racks, not {}", index,
                        manifest.name(), version->header.number(), extent->id(), racks, wanted);
+  }
+  // A silent holder stays in the manifest while it could bring a lost block back.
+  return has_lost_blocks ? "" : find_unfinished_move(manifest);
+}
+
+std::string find_garbage(Cluster& cluster, const Log& log) {
+  if (log.last_gap()) return "";  // Then nobody can know what is live.
+  std::set<std::pair<ExtentId, RecordId>> live;
+  for (uint32_t index = 0; index < log.table().size(); ++index) {
+    const Version& version = *log.table().version(index);
+    live.emplace(version.extent, id_of(version.header));
+  }
+  const Census census(cluster);
+  for (const Census::Fragment& fragment : census.fragments()) {
+    if (fragment.size == 0 || fragment.session != SessionId{log.manifest().id()}) continue;
+    if (live.contains({fragment.extent, fragment.record})) continue;
+    return fmt::format("{} keeps the dead record {} at ballot {} of extent {}",
+                       fragment.node->name(), fragment.record.number, raw(fragment.record.ballot),
+                       raw(fragment.extent));
   }
   return "";
 }

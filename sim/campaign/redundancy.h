@@ -10,6 +10,9 @@ namespace shardkeep::sim {
 // Empty if repair has nothing left to do. `log` says which records are live.
 std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, const Log& log);
 
+// Empty if no node keeps a fragment of the session that is not live.
+std::string find_garbage(Cluster& cluster, const Log& log);
+
 // Whether two slots of some extent have, or are getting, holders in one rack.
 bool shares_a_rack(Cluster& cluster, const wire::Manifest& manifest);
 

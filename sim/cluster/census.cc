@@ -1,5 +1,6 @@
 #include "sim/cluster/census.h"
 
+#include <map>
 #include <set>
 
 #include "coding/checksum.h"
@@ -8,9 +9,12 @@
 namespace shardkeep::sim {
 
 Census::Census(Cluster& cluster) {
+  std::map<ExtentId, SessionId> sessions;
   for (Node& node : cluster.nodes()) {
     if (!node.is_up()) continue;
     scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
+      if (entry.has_holding())
+        sessions[ExtentId{entry.extent()}] = SessionId{entry.holding().session_id()};
       if (!entry.has_fragment()) return;
       const wire::StoredFragment& stored = entry.fragment();
       const ExtentId extent{entry.extent()};
@@ -21,17 +25,22 @@ Census::Census(Cluster& cluster) {
       fragments_.push_back({extent, record, entry.slot(), &node, stored.size(), intact});
     });
   }
+  for (Fragment& fragment : fragments_) fragment.session = sessions[fragment.extent];
 }
 
 int Census::racks_with(const wire::Extent& extent, RecordId record) const {
   std::set<std::string> racks;
+  std::set<uint32_t> slots;
   for (const Fragment& fragment : fragments_) {
-    if (fragment.intact && raw(fragment.extent) == extent.id() && fragment.record == record &&
-        extent.slots(static_cast<int>(fragment.slot)).holder().node() == raw(fragment.node->id())) {
-      racks.insert(fragment.node->rack());
-    }
+    if (!fragment.intact || raw(fragment.extent) != extent.id() || fragment.record != record)
+      continue;
+    const wire::Slot& slot = extent.slots(static_cast<int>(fragment.slot));
+    const uint64_t node = raw(fragment.node->id());
+    if (slot.holder().node() != node && slot.incoming().node() != node) continue;
+    racks.insert(fragment.node->rack());
+    slots.insert(fragment.slot);
   }
-  return static_cast<int>(racks.size());
+  return static_cast<int>(std::min(racks.size(), slots.size()));
 }
 
 }  // namespace shardkeep::sim

@@ -16,12 +16,13 @@ class Census {
     const Node* node = nullptr;
     uint32_t size = 0;
     bool intact = false;
+    SessionId session{};
   };
 
   // Leaves out the nodes that are down.
   explicit Census(Cluster& cluster);
 
-  // In how many distinct racks the holders that the extent names have an intact fragment.
+  // In how many distinct racks and slots the nodes that the extent names have an intact fragment.
   int racks_with(const wire::Extent& extent, RecordId record) const;
   const std::vector<Fragment>& fragments() const { return fragments_; }
 

@@ -60,15 +60,23 @@ Network& Call::network() const { return caller_.world().network(); }
 bool Call::depart() {
   if (reply == nullptr) {
     if (!is_awaited()) return false;
-    in_flight_.assign(buffers_.payload.begin(), buffers_.payload.end());
+    load(buffers_.payload);
     return true;
   }
   if (server_ == nullptr) return reply_.status() == wire::Reply::UNREACHABLE;
-  in_flight_.assign(server_memory_.span.begin(), server_memory_.span.end());
+  load(server_memory_.span);
   leave_server();
   // From here on the caller's memory may hold any part of the payload.
   if (is_awaited() && !in_flight_.empty()) std::ranges::fill(buffers_.landing, kRubbish);
   return true;
+}
+
+void Call::load(ByteView payload) {
+  in_flight_.assign(payload.begin(), payload.end());
+  Random& random = caller_.world().random();
+  if (!payload.empty() && chance(random, network().weather().flip_chance)) {
+    one_of(random, in_flight_) ^= std::byte{1};
+  }
 }
 
 void Call::arrive() {

@@ -30,6 +30,7 @@ class Call final : public Packet, public std::enable_shared_from_this<Call> {
 
   bool is_awaited() const { return on_reply_ != nullptr && caller_.is_alive(); }
   Network& network() const;
+  void load(ByteView payload);
   void reach_server();
   void receive_payload();
   void serve();

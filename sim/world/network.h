@@ -41,6 +41,7 @@ struct Weather {
   Duration longest_straggle = 5s;
   double break_chance = 0;
   double loss_chance = 0;  // Nobody is told.
+  double flip_chance = 0;  // Of a bit in a payload.
 };
 
 using Match = std::function<bool(const Packet&)>;

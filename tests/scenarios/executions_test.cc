@@ -61,6 +61,8 @@ TEST(Execution, AnOwnerThatMeetsAStewardsBallotStillLearnsOfItsSuccessor) {
   ASSERT_TRUE(a.append("a0").ok());
   GatePtr b_misses_some = s.hold(from(s.client("b").host()) & to(s.slots(0, 6)));
   Player b = *s.resume("b");
+  b_misses_some->drop();
+  b_misses_some.reset();
 
   GatePtr closing = s.hold(closed_marks());
   Node& restarted = *s.holders()[13];
