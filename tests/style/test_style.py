@@ -76,3 +76,14 @@ def test_there_are_no_coroutines_because_gcc_12_miscompiles_them():
 def test_files_stay_short():
     files = sources("include", "sim", "src", "tests", "tools")
     assert [path for path in files if path.read_text().count("\n") > MAX_FILE_LINES] == []
+
+
+def test_no_two_headers_define_the_same_class_because_that_links_and_then_crashes():
+    definition = re.compile(r"^(?:class|struct|enum class) (\w+)(?: final)? (?::|\{)", re.MULTILINE)
+    namespace = re.compile(r"^namespace ([\w:]+) \{", re.MULTILINE)
+    names = [
+        (namespace.findall(text)[-1], name)
+        for text in (path.read_text() for path in sources("include", "src") if path.suffix == ".h")
+        for name in definition.findall(text)
+    ]
+    assert {name for name in names if names.count(name) > 1} == set()
