@@ -192,7 +192,8 @@ void Referee::stream(const TenurePtr& tenure, Blocks which, bool skip_lost, Dura
   const CallPtr call = begin(*tenure->client, tenure, model_.begin_look(),
                              fmt::format("stream by handle {}", tenure->number));
   const StreamId id = tenure->handle.lock()->open_stream(which, {.skip_lost = skip_lost});
-  pull(call, std::make_shared<Streaming>(Streaming{id, which, timeout, std::move(then)}));
+  const CallNumber owed = tenure->owns ? tenure->last_acknowledged : UINT32_MAX;
+  pull(call, std::make_shared<Streaming>(Streaming{id, which, timeout, std::move(then), owed}));
 }
 
 void Referee::pull(const CallPtr& call, const std::shared_ptr<Streaming>& streaming) {

@@ -33,6 +33,7 @@ struct Tenure {
   CallNumber number = 0;
   bool owns = false;
   std::set<CallNumber> creators;  // Of the sessions that had the name while it was being made.
+  CallNumber last_acknowledged = number;  // Of its writes.
   CallNumber fenced_before = UINT32_MAX;  // Calls from this one on began after it was told so.
   CallNumber refused_before = 0;  // Writes before this one were queued behind a refused append...
   CallNumber refused_append = 0;  // ...and after this one.

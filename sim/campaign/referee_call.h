@@ -45,6 +45,8 @@ struct Referee::Streaming {
   Blocks which{};
   Duration timeout{};
   Then then;
+  // An owner's stream is fixed by the writes that were acknowledged when it was made.
+  CallNumber latest_write_owed = 0;
   std::vector<uint32_t> indexes;  // Handed out so far.
 };
 

@@ -84,6 +84,7 @@ void Referee::judge_write(const Call& call, const Edit& change, ByteView bytes,
           "it was queued behind an append that failed");
   require(model_.acknowledged(call.number, is_append ? std::optional(*index + 1) : std::nullopt),
           call, fmt::format("it was acknowledged, with index {}", *index));
+  tenure.last_acknowledged = call.number;
   if (bytes.size() >= kTellingBytes) judge_placement(call, *index, bytes);
   judge_view(call, *tenure.handle.lock());
 }
@@ -172,6 +173,7 @@ void Referee::judge_stream_end(const Call& call, const Streaming& streaming) {
   const bool complete = model_.could_see(call.number, [&](const State& state) {
     for (uint32_t index = 0; index < state.blocks.size(); ++index) {
       const bool wanted = streaming.which == Blocks::kAll || state.blocks[index].critical;
+      if (state.blocks[index].bytes > streaming.latest_write_owed) continue;
       if (wanted && !std::ranges::binary_search(streaming.indexes, index)) return false;
     }
     return true;
