@@ -4,3 +4,22 @@
 - On five machines with a tolerance of 2, losing two racks made *critical* blocks read lost. A bulk record had two copies, so its header went with them, and the gap could have been an overwrite (R9). A bulk record now always has more fragments than the tolerance. Test: `FewRacks.KeepThePromiseOfTheirTolerance/5Tolerating2`.
 - A nearly full cluster never answered *full*: nodes with less room than a fragment still looked usable to the gateway, so the owner rolled until its deadline. The owner now names the nodes that refused the write. Test: `BadInput.AFullClusterRefusesAppendsKeepsItsDataAndCanBeEmptied`.
 - 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `Fleet.DISABLED_StartsSwapsAndLooksUpAllAtOnceWithThreeMembersFrozen`, run by hand because it needs the whole machine.
+
+## In the session's code
+
+Found by [the simulator](simulator.md), unless it says *by reading*. The tests are in
+`tests/scenarios/regressions_test.cc`.
+
+- A `read_into` that timed out left unconfirmed bytes in the caller's buffer. Test: `AReadThatTimesOutLeavesNoBytesInTheCallersMemory`.
+- A fenced handle kept its records in doubt, and with them a share of the whole client's pipeline. Test: `AFencedOwnerGivesItsShareOfThePipelineBack`.
+- Compaction spun, with no time passing, while a write was in flight to the block whose demotion it wanted to repeat. Test: `CompactionWaitsForAWriteToTheBlockThatItWants`.
+- With most of an open extent's machines gone for good, every resume timed out and blamed the seed addresses. It now says *lost*, that they may return, and how to salvage. Test: `ASessionWhoseMachinesWereReplacedIsLostRatherThanUnavailable`.
+- A batch of answers that a partition had held raised a client's patience without bound, and an owner then sat for over 40 s before it took its ballot back. Test: `ABatchOfLateAnswersDoesNotTeachAClientToWaitForMinutes`.
+- A resumer that was cut off for 3 s took that for its slots' silence, and came up with gaps in its table. A read said *lost* in the same way (by reading, after that). Tests: `AResumerThatWasCutOffWaitsForTheHeaders`, `AClientThatWasCutOffDoesNotCallABlockLost`.
+- Overwriting a block behind a gap silently made a critical block bulk. It now takes an explicit class. Test: `AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap`.
+- By reading: an append still on its way from another thread could take the index of one that had just failed. Test: `AnAppendThatRacesWithAFailureDoesNotTakeItsPlace`.
+- By reading: on a full cluster, a truncation failed together with the promotions queued ahead of it, so there was no way out. Test: `AFullClusterCanBeTruncatedUnderAWindow`.
+- By reading: a deposed owner could go on with a stream for as long as it liked. Test: `ADeposedOwnersStreamEnds`.
+- By reading: a read behind a gap never reached a verdict once an extent had been dropped. Test: `AReaderWithAGapReachesAVerdictAfterAnExtentIsDropped`.
+- By reading: a read whose version was freed under it asked etcd before it looked at the mark. Test: `Execution.AReaderWhoseVersionIsFreedGetsTheNewOneEvenWithoutEtcd`.
+- Linking client and node into one program showed seven classes defined twice in one namespace. Test: `test_no_two_headers_define_the_same_class_because_that_links_and_then_crashes`.
