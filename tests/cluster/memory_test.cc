@@ -72,6 +72,17 @@ TEST_F(Memory, ComesBackAfterATruncation) {
   expect_whole(resume());
 }
 
+TEST_F(Memory, ComesBackAfterADemotion) {
+  Session session = start({}, {.critical_last = 2});
+  for (int i = 0; i < 20; ++i) append(session, kMiB, /*critical=*/i == 0);
+  must(session.demote(0));
+  EXPECT_TRUE(eventually([&] {
+    return use().fragment_bytes() < 1.01 * (1.25 * 18 + 1.5 * 2) * kMiB;
+  })) << use().DebugString();
+  cluster->inflict(Fault::kPowerOff, cluster->first_racks("s", 2));
+  expect_whole(resume());
+}
+
 TEST_F(Memory, ComesBackAfterADeletionAlsoOnANodeThatMissedIt) {
   Session session = start();
   append_mixed(session, 12);
@@ -80,6 +91,35 @@ TEST_F(Memory, ComesBackAfterADeletionAlsoOnANodeThatMissedIt) {
   must(cluster->connect().remove("s"));
   cluster->revive(absent);
   expect_all_comes_back();
+}
+
+TEST_F(Memory, ComesBackAfterASessionExpires) {
+  Session session = start({}, {.ttl = 3s});
+  append_mixed(session, 3);
+  expect_all_comes_back();
+  EXPECT_THAT(cluster->connect().resume("s"), FailsWith(ErrorCode::kNotFound));
+  EXPECT_THAT(session.append({}), FailsWith(ErrorCode::kFenced));
+}
+
+// With a majority of the slots frozen, the others get fragments that no mark will ever include.
+TEST_F(Memory, ComesBackAfterAWriterDiedInMidWrite) {
+  start({.memory_mib = 48});
+  const Names racks = cluster->first_racks("s", 8);
+  Writer writer(*cluster, 1);
+  writer.await_acknowledgements(20);
+  cluster->inflict(Fault::kFreeze, racks);
+  std::this_thread::sleep_for(200ms);
+  writer.send(SIGKILL);
+  writer.await_end();
+  cluster->revive(racks);
+
+  Session resumed = resume();
+  uint64_t needed = 0;
+  for (const BlockInfo& block : resumed.list()) {
+    needed += block.critical ? kCriticalFragments : kBulkFragments;
+  }
+  EXPECT_GE(resumed.size(), writer.acknowledged.size());
+  expect_fragments_fall_to(needed);
 }
 
 using LongMemory = Memory;
