@@ -19,10 +19,12 @@ include(cmake/layers.cmake)
 
 add_subdirectory(src)
 add_subdirectory(tools/rig EXCLUDE_FROM_ALL)
+add_subdirectory(tools/demo EXCLUDE_FROM_ALL)
 include(cmake/package.cmake)
 
 if(SHARDKEEP_TESTS)
   enable_testing()
+  set_target_properties(shardkeep-demo PROPERTIES EXCLUDE_FROM_ALL OFF)
   add_subdirectory(sim)
   add_subdirectory(tools/load)
   add_subdirectory(tools/peerload)

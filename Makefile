@@ -25,7 +25,7 @@ all: configured
 
 demo: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-demo
-	tools/demo build
+	build/shardkeep-demo
 
 test: test-unit test-python test-asan test-tsan lint
 

@@ -94,3 +94,10 @@ def test_the_example_builds_against_the_installed_library_and_runs(shell):
     assert subprocess.check_output([build / "hand_over"], env=shell.env, text=True) == (
         "block 0: the prompt\nblock 2: step 2\nblock 3: step 3, revised\nthe old owner is fenced\n"
     )
+
+
+def test_the_demo_keeps_its_promises_and_leaves_nothing_behind(shell):
+    env = shell.env | {"TMPDIR": str(shell.home)}
+    story = subprocess.check_output([shell.build / "shardkeep-demo"], env=env, text=True)
+    assert "MiB of fragments were rebuilt" in story and "Every promise held" in story
+    assert list(shell.home.iterdir()) == []

@@ -94,7 +94,7 @@ def test_status_can_be_watched(shell):
 
 
 def test_every_command_has_help_and_misuse_is_exit_code_2(shell):
-    for command in ("up", "down", "node", "status", "put", "get", "ls", "rm"):
+    for command in ("up", "down", "node", "status", "put", "get", "ls", "rm", "drain", "undrain"):
         assert command.encode() in shell.run("--help")
         assert b"Usage: shardkeep " + command.encode() in shell.run(command, "--help")
         assert "--nonsense" in shell.run(command, *["x"] * 2, "--nonsense", code=2)
