@@ -23,6 +23,7 @@ class Inspector:
         output = process.popen.stdout.read()
         process.wait()
         if process.exit_code():
+            process.killed = True  # It has said why it gave up, which is no crash of the system.
             raise LabError(f"the inspector failed:\n{process.last_words()}")
         return json.loads(output)
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .clients import Clients
 from .cluster import Cluster, check_room
+from .errors import LabError
 from .fabric import Fabric
 from .faults import Faults
 from .histories import surviving_sessions
@@ -163,9 +164,12 @@ class _Run:
         self._say("waiting for the last calls")
         self._clients.finish(_DRAIN_S)
         self._faults.settle()
-        if not self._options.quick:
-            self._await_repair()
-        self._inspector.look("end", self._faults.failed_hosts())
+        try:
+            if not self._options.quick:
+                self._await_repair()
+            self._inspector.look("end", self._faults.failed_hosts())
+        except LabError as error:  # A workload may leave the metadata store without a majority.
+            self._say(f"{error}\nIt stays unknown how many blocks are degraded.")
         if not self._options.quick:
             self._say("reading every block back")
             self._network.lift_shaping()
