@@ -22,15 +22,20 @@ void Owner::append(Fresh block, bool pinned, Reason reason, Done done) {
     keys["critical"] = true;
   }
   const CallId call = begin("append", reason, std::move(keys));
+  const uint32_t planned_index = planned_sizes_.size();
   planned_sizes_.push_back(block.bytes->size());
   ++writes_in_flight_;
-  handle_.session.append_async(
-      *block.bytes, options,
-      context_.on_answer<uint32_t>([this, call, block, done](Result<uint32_t> index, Time time) {
-        end_write(call, index, time,
-                  index ? boost::json::object{{"index", *index}} : boost::json::object{});
-        if (done) done(index.ok());
-      }));
+  const auto answered = [=, this, kept = block](Result<uint32_t> index, Time time) {
+    boost::json::object answer;
+    if (index) {
+      answer["index"] = *index;
+      acknowledged_blocks_ = *index + 1;
+      plan_is_off_ |= *index != planned_index;  // A write that was in doubt has landed after all.
+    }
+    end_write(call, index, time, std::move(answer));
+    if (done) done(index.ok());
+  };
+  handle_.session.append_async(*block.bytes, options, context_.on_answer<uint32_t>(answered));
 }
 
 void Owner::overwrite(uint32_t index, Fresh block, Reason reason, Done done) {
@@ -54,6 +59,7 @@ void Owner::truncate(uint32_t blocks, Reason reason) {
   const auto entry = truncations_in_flight_.insert(blocks);
   handle_.session.truncate_async(
       blocks, {}, context_.on_answer<Ok>([this, call, entry](Status status, Time time) {
+        acknowledged_blocks_ = std::min(acknowledged_blocks_, *entry);
         truncations_in_flight_.erase(entry);
         end_write(call, status, time, {});
       }));
@@ -88,7 +94,7 @@ void Owner::close() {
 }
 
 uint32_t Owner::settled_blocks() const {
-  uint32_t blocks = std::min<size_t>(handle_.session.size(), planned_sizes_.size());
+  uint32_t blocks = std::min<size_t>(acknowledged_blocks_, planned_sizes_.size());
   if (!truncations_in_flight_.empty()) blocks = std::min(blocks, *truncations_in_flight_.begin());
   return blocks;
 }
@@ -105,14 +111,14 @@ void Owner::end_write(CallId call, const Result<T>& result, Time time, boost::js
   context_.record(call, result, time, std::move(keys));
   fenced_ |= result.is(ErrorCode::kFenced);
   plan_is_off_ |= !result.ok();
-  if (--writes_in_flight_ > 0) return;
-  // A write that was in doubt may also land later, and lengthen the session.
-  if (plan_is_off_ || planned_sizes_.size() != handle_.session.size()) adopt_the_handles_view();
+  if (--writes_in_flight_ == 0 && plan_is_off_) adopt_the_handles_view();
 }
 
+// This waits for the client's thread, so the load keeps its own account and seldom asks.
 void Owner::adopt_the_handles_view() {
   planned_sizes_.clear();
   for (const BlockInfo& block : handle_.session.list()) planned_sizes_.push_back(block.size);
+  acknowledged_blocks_ = planned_sizes_.size();
   plan_is_off_ = false;
 }
 

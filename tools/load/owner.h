@@ -52,6 +52,7 @@ class Owner {
   Handle handle_;
   const uint32_t largest_block_bytes_;
   std::vector<uint32_t> planned_sizes_;
+  uint32_t acknowledged_blocks_ = 0;
   std::multiset<uint32_t> truncations_in_flight_;
   uint64_t truncations_begun_ = 0;
   size_t writes_in_flight_ = 0;
