@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from drafts import PROJECT
 from shardlab.processes import wait_until
+from shardlab.rundir import RunDir
 
 RUNS = Path(__file__).parent / "runs"
 BUILD = Path(os.environ.get("SHARDKEEP_BUILD", PROJECT / "build"))
@@ -40,7 +41,9 @@ def test_sessions_resume_through_a_storm(tmp_path):
 
 def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):
     report = run("restarts.toml", tmp_path, "--patience=5s")
-    assert report["node_counters"]["server.new_incarnations"] == 16 + 4 + 1 + 1
+    assert RunDir(tmp_path / "run").facts()["node_starts"] == 16 + 4 + 1 + 1
+    # Two of those lives last a second, which on a busy machine may be too short to be seen.
+    assert 16 + 2 + 1 + 1 <= report["node_counters"]["server.new_incarnations"] <= 16 + 4 + 1 + 1
 
 
 @needs_root

@@ -90,6 +90,7 @@ class _Run:
         self._run_dir.note(
             "run",
             **self._monitor.facts(),
+            node_starts=sum(p.name.startswith("node-") for p in self._processes.all),
             crashes={p.name: p.last_words() for p in self._processes.crashed()},
         )
         self._say("cleaning up")
