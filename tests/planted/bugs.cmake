@@ -71,3 +71,13 @@ plant(DeletedSessionsKeepTheirMemory campaign holder/collector.cc
   [[return state.position() > 0 || claim.used || claim.overdue;]] [[return state.position() > 0;]])
 plant(RecordsInDoubtAreReleased campaign session/writer.cc
   [[ && !records_.back().proposed) drop_last_record();]] [[) drop_last_record();]])
+
+# Repair
+plant(AStewardFreesWhatNoMarkNamesYet campaign repair/tidy.cc
+  [[excludes_for_good(state.mark, id)]] [[!includes(state.mark, id)]])
+plant(AStewardKeepsSupersededFragments campaign repair/tidy.cc
+  [[*release.add_superseded() = record_ref(id);]] [[]])
+plant(AStewardRepairsOnlyUpToThePromise campaign repair/extent_state.cc
+  [[bulk_spread(code)).target]] [[bulk_spread(code)).least]])
+plant(AStewardLeavesARestartedSlotAlone campaign repair/casting.cc
+  [[const bool must = !votes || ]] [[const bool must = holder.is_silent() || ]])

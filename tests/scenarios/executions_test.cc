@@ -59,10 +59,8 @@ TEST(Execution, AnOwnerThatMeetsAStewardsBallotStillLearnsOfItsSuccessor) {
   Scenario s;
   Player a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
-  GatePtr b_misses_some = s.hold(from(s.client("b").host()) & to(s.slots(0, 6)));
+  GatePtr unaware = s.hold(requests(Request::kAccept) & ~from(a.host()) & to(s.slots(0, 5)));
   Player b = *s.resume("b");
-  b_misses_some->drop();
-  b_misses_some.reset();
 
   GatePtr closing = s.hold(closed_marks());
   Node& restarted = *s.holders()[13];
@@ -71,9 +69,13 @@ TEST(Execution, AnOwnerThatMeetsAStewardsBallotStillLearnsOfItsSuccessor) {
   ASSERT_TRUE(s.until_held(closing));
 
   // The slots that answer A's write have promised the steward, and know nothing of B.
-  GatePtr a_misses_the_rest = s.hold(replies(Request::kPut) & from(s.slots(6, 8)));
-  EXPECT_EQ(a.append("a1").outcome(), "fenced");
+  GatePtr a_misses_the_rest = s.hold(replies(Request::kPut) & from(s.slots(5, 9)));
+  const Later<uint32_t> append = a.append("a1");
+  s.wait(1ms);
+  a_misses_the_rest.reset();
+  EXPECT_EQ(append.outcome(), "fenced");
   closing.reset();
+  unaware.reset();
   EXPECT_THAT(b.blocks(), ElementsAre("a0"));
 }
 

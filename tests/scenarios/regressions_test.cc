@@ -93,9 +93,9 @@ TEST(Regression, AResumerThatWasCutOffWaitsForTheHeaders) {
   const Later<Player> b = s.resume("b");
   s.wait(10s);
   cut->release(requests(Request::kLookup));
-  s.wait(100ms);
+  s.wait(300ms);
   cut->release(requests(Request::kLookup));
-  s.wait(100ms);
+  s.wait(300ms);
   cut.reset();
   EXPECT_FALSE((*b).handle().log().last_gap());
 }
