@@ -17,6 +17,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - A batch of answers that a partition had held raised a client's patience without bound, and an owner then sat for over 40 s before it took its ballot back. Test: `ABatchOfLateAnswersDoesNotTeachAClientToWaitForMinutes`.
 - A resumer that was cut off for 3 s took that for its slots' silence, and came up with gaps in its table. A read said *lost* in the same way (by reading, after that). Tests: `AResumerThatWasCutOffWaitsForTheHeaders`, `AClientThatWasCutOffDoesNotCallABlockLost`.
 - Overwriting a block behind a gap silently made a critical block bulk. It now takes an explicit class. Test: `AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap`.
+- On a nearly full cluster an idle owner compacted for ever, at five rolls a second: a move that found no room forced a roll, which left a sparse extent. Test: `CompactionThatFindsNoRoomWaitsForTheNextWrite`.
 - By reading: an append still on its way from another thread could take the index of one that had just failed. Test: `AnAppendThatRacesWithAFailureDoesNotTakeItsPlace`.
 - By reading: on a full cluster, a truncation failed together with the promotions queued ahead of it, so there was no way out. Test: `AFullClusterCanBeTruncatedUnderAWindow`.
 - By reading: a deposed owner could go on with a stream for as long as it liked. Test: `ADeposedOwnersStreamEnds`.

@@ -65,6 +65,8 @@ void Compactor::look() {
     }
   }
   if (!unused.empty()) return drop(unused);
+  // A move that finds no room may force a roll, and so leave one more sparse extent to compact.
+  if (failed_after_writes_ == writer_.callers_writes()) return rest(false);
   const std::optional<uint64_t> victim = choose_victim(usage);
   if (!victim) return rest(false);
   context_.runtime.counters.add("compaction.extents_emptied");
@@ -132,11 +134,16 @@ void Compactor::move_next() {
                        });
 }
 
+void Compactor::give_up() {
+  failed_after_writes_ = writer_.callers_writes();
+  rest(false);
+}
+
 void Compactor::submit(Change change) {
   writer_.submit(std::move(change), std::nullopt,
                  [weak = std::weak_ptr(self_)](const Result<uint32_t>& moved) {
                    if (const auto self = weak.lock()) {
-                     moved ? (*self)->move_next() : (*self)->rest(false);
+                     moved ? (*self)->move_next() : (*self)->give_up();
                    }
                  });
 }

@@ -34,6 +34,7 @@ class Compactor {
   void move_next();
   void submit(Change change);
   void end_pass();
+  void give_up();
   void rest(bool look_again);
 
   Context& context_;
@@ -42,6 +43,7 @@ class Compactor {
   Writer& writer_;
   bool busy_ = false;
   bool stalled_ = false;
+  std::optional<uint64_t> failed_after_writes_;
   LogPlace last_look_;
   LogPlace pass_began_at_;
   uint32_t last_size_ = 0;

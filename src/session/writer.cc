@@ -190,6 +190,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
       superseded.push_back({.extent = record.extent, .header = header});
     }
     outbox_.post(std::exchange(record.write.done, nullptr), record.plan.index);
+    if (record.write.timeout) ++callers_writes_;
     record_bytes_ -= header.block().size();
     context_.pipeline_bytes -= header.block().size();
     records_.pop_front();

@@ -22,6 +22,8 @@ class Writer : Owner::Listener {
   void submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done);
 
   Owner& owner() { return owner_; }
+  // How many have been acknowledged, not counting housekeeping.
+  uint64_t callers_writes() const { return callers_writes_; }
   uint64_t failures_told() const { return *failures_told_; }
 
  private:
@@ -78,6 +80,7 @@ class Writer : Owner::Listener {
   std::deque<Write> queue_;
   std::deque<Record> records_;
   size_t record_bytes_ = 0;
+  uint64_t callers_writes_ = 0;
   uint64_t failures_ = 0;
   Error last_failure_;
   // Shared with the outbox, whose callbacks may destroy this.

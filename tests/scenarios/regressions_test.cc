@@ -134,6 +134,26 @@ TEST(Regression, AFullClusterCanBeTruncatedUnderAWindow) {
   EXPECT_EQ(a.append(block).outcome(), "ok");
 }
 
+TEST(Regression, CompactionThatFindsNoRoomWaitsForTheNextWrite) {
+  Scenario s(Shape{
+      .racks = 14, .arena_bytes = 64 * kKiB, .limits = {.extent_records = 8, .sparse_extents = 0}});
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append(std::string(300'000, 'x'), kCritical).ok());  // There is no room for two.
+  for (int i = 0; i < 7; ++i) ASSERT_TRUE(a.truncate(1).ok());
+  s.wait(10s);
+  const uint64_t passes = s.world().count("compaction.extents_emptied");
+  ASSERT_GT(passes, 0);
+
+  // Any roll makes the compactor look again. In the seed that found this, they were its own.
+  Node& restarted = *s.holders()[0];
+  restarted.crash();
+  restarted.start();
+  s.wait(10s);
+  EXPECT_TRUE(a.read(0).ok());
+  s.wait(10s);
+  EXPECT_EQ(s.world().count("compaction.extents_emptied"), passes);
+}
+
 TEST(Regression, ADeposedOwnersStreamEnds) {
   Scenario s;
   Player a = s.create("a");
