@@ -19,6 +19,7 @@ SOURCES = 8  # As many as a block has data fragments.
 _PIECE_BYTES = MiB
 _ORDER_BYTES = 8
 _SILENCE_S = 10
+_TCP_RTO_MIN_US = 45  # Since Linux 6.15.
 
 
 @contextlib.contextmanager
@@ -28,7 +29,6 @@ def serving(ip):
 
     def send(connection):
         with connection, contextlib.suppress(OSError):
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while size := int.from_bytes(connection.recv(_ORDER_BYTES, socket.MSG_WAITALL)):
                 for sent in range(0, size, _PIECE_BYTES):
                     connection.sendall(piece[: size - sent])
@@ -38,7 +38,7 @@ def serving(ip):
             while True:
                 threading.Thread(target=send, args=listener.accept()[:1], daemon=True).start()
 
-    with socket.create_server((ip, PORT), backlog=256) as listener:
+    with _tuned(socket.create_server((ip, PORT), backlog=256)) as listener:
         threading.Thread(target=accept, daemon=True).start()
         try:
             yield
@@ -50,19 +50,29 @@ def pull(ips, sizes) -> list[float]:
     """Connects, and fetches each size in turn, in equal shares. Gives the seconds until each."""
     sink = bytearray(_PIECE_BYTES)
     began_s = time.monotonic()
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(ips)) as pool:
+        connections = [stack.enter_context(_tuned(socket.socket())) for _ in ips]
+        list(pool.map(lambda connection, ip: connection.connect((ip, PORT)), connections, ips))
+        ends_s = []
+        for size in sizes:
+            share = math.ceil(size / len(ips))
+            list(pool.map(_receive, connections, [share] * len(ips), [sink] * len(ips)))
+            ends_s.append(time.monotonic() - began_s)
+        return ends_s
 
-    def from_one(ip):
-        with socket.create_connection((ip, PORT), _SILENCE_S) as connection:
-            connection.settimeout(None)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SILENCE_S * 1000)
-            ends_s = []
-            for size in sizes:
-                _receive(connection, math.ceil(size / len(ips)), sink)
-                ends_s.append(time.monotonic() - began_s)
-            return ends_s
 
-    with ThreadPoolExecutor(len(ips)) as pool:
-        return [max(ends_s) for ends_s in zip(*pool.map(from_one, ips))]
+def _tuned(connection):
+    """As src/net/tcp.cc does, so that the store gets no credit for better options."""
+    options = (
+        (socket.TCP_NODELAY, 1),
+        (socket.TCP_CONGESTION, b"cubic"),
+        (_TCP_RTO_MIN_US, 20_000),
+        (socket.TCP_USER_TIMEOUT, _SILENCE_S * 1000),
+    )
+    for option, value in options:
+        with contextlib.suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, option, value)
+    return connection
 
 
 def _receive(connection, size, sink):
