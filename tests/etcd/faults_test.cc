@@ -7,7 +7,7 @@
 #include "catalog/catalog.h"
 #include "etcd/etcd.h"
 #include "etcd/json.h"
-#include "tests/etcd/real_etcd.h"
+#include "tools/rig/real_etcd.h"
 
 namespace shardkeep {
 namespace {

@@ -3,3 +3,7 @@ target_include_directories(rig PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(rig PRIVATE SHARDKEEP_PROGRAM="$<TARGET_FILE:shardkeep-program>")
 target_link_libraries(rig PUBLIC sk_cli)
 add_dependencies(rig shardkeep-program)
+
+add_library(rig_etcd STATIC real_etcd.cc)
+target_include_directories(rig_etcd PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(rig_etcd PUBLIC sk_etcd sk_net)

@@ -1,4 +1,4 @@
-#include "tests/etcd/real_etcd.h"
+#include "tools/rig/real_etcd.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -52,8 +52,8 @@ pid_t spawn(std::vector<std::string> words, const std::string& log) {
 
 }  // namespace
 
-RealEtcd::RealEtcd(int members) {
-  std::string pattern = "/dev/shm/shardkeep-etcd-XXXXXX";
+RealEtcd::RealEtcd(int members, const std::string& parent_folder) {
+  std::string pattern = parent_folder + "/shardkeep-etcd-XXXXXX";
   check(mkdtemp(pattern.data()) != nullptr, "there is a folder for etcd");
   folder_ = pattern;
   const auto ports = free_ports(loop_.io(), own_host(), 2 * members);

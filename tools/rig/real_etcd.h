@@ -15,7 +15,7 @@ namespace shardkeep {
 class RealEtcd {
  public:
   // Returns once every member has answered a linearizable read.
-  explicit RealEtcd(int members);
+  explicit RealEtcd(int members, const std::string& parent_folder = "/dev/shm");
   ~RealEtcd();
 
   EventLoop& loop() { return loop_; }
