@@ -14,6 +14,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - A fenced handle kept its records in doubt, and with them a share of the whole client's pipeline. Test: `AFencedOwnerGivesItsShareOfThePipelineBack`.
 - Compaction spun, with no time passing, while a write was in flight to the block whose demotion it wanted to repeat. Test: `CompactionWaitsForAWriteToTheBlockThatItWants`.
 - With most of an open extent's machines gone for good, every resume timed out and blamed the seed addresses. It now says *lost*, that they may return, and how to salvage. Test: `ASessionWhoseMachinesWereReplacedIsLostRatherThanUnavailable`.
+- The first fix for that counted time alone, so a resumer that was paused twice in a row said *lost* on a healthy cluster (one seed in 40,000). Test: `AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost`.
 - A batch of answers that a partition had held raised a client's patience without bound, and an owner then sat for over 40 s before it took its ballot back. Test: `ABatchOfLateAnswersDoesNotTeachAClientToWaitForMinutes`.
 - A resumer that was cut off for 3 s took that for its slots' silence, and came up with gaps in its table. A read said *lost* in the same way (by reading, after that). Tests: `AResumerThatWasCutOffWaitsForTheHeaders`, `AClientThatWasCutOffDoesNotCallABlockLost`.
 - Overwriting a block behind a gap silently made a critical block bulk. It now takes an explicit class. Test: `AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap`.

@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kFirstRoundTimeout = 250ms;
 constexpr Duration kLongestRoundTimeout = 4s;
-// So that one pause of this process does not pass for the slots' silence.
-constexpr Duration kMostCountedPerRound = 2s;
 constexpr Duration kFirstBackoff = 4ms;
 constexpr Duration kLongestBackoff = 500ms;
 
@@ -45,7 +43,7 @@ class FindLogEnd : public Operation {
 
   void adopt(wire::SessionView view) {
     step_ = nullptr;
-    note_round(true);
+    last_answered_ = now();
     view_ = std::move(view);
     slots_ = std::make_unique<Slots>(context_.peers, view_);
   }
@@ -88,7 +86,7 @@ class FindLogEnd : public Operation {
   }
 
   void write(const wire::Mark& mark) {
-    note_round(true);
+    last_answered_ = now();
     step_ = accept_round(*slots_, mark, round_timeout_, [this, mark](const Tally& tally) {
       if (tally.outcome == Outcome::kRefused) return on_refused(tally);
       if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
@@ -99,7 +97,7 @@ class FindLogEnd : public Operation {
   // The first refusal usually just tells us the ballot. More of them mean a duel.
   void on_refused(const Tally& tally) {
     count("mark.refusals");
-    note_round(true);
+    last_answered_ = now();
     if (intent_.kind == Kind::kRetake && deposes(tally.highest, intent_.handle, intent_.own)) {
       return end(fenced_error());
     }
@@ -113,25 +111,29 @@ class FindLogEnd : public Operation {
   // down.
   void on_no_majority(const Tally& tally) {
     count("mark.no_majority");
-    note_round(false);
     round_timeout_ = std::min(2 * round_timeout_, kLongestRoundTimeout);
     after_backoff([this] { begin(); });
     if (reload_) return;
-    reload([this, tally, long_silent = silent_for_ >= kSilenceBeforeLost] {
+    reload([this, tally, was_long = is_long_unanswered()] {
       if (intent_.kind == Kind::kSalvage) return end(LogEnd{view_, tally.remembered});
       if (tally.outcome == Outcome::kImpossible) return end(lost_end(false));
       // An owner has nowhere else to go, so it waits for the silent slots for as long as it takes.
-      if (long_silent && silent_for_ >= kSilenceBeforeLost && intent_.kind != Kind::kRetake) {
-        end(lost_end(true));
-      }
+      if (intent_.kind == Kind::kRetake) return;
+      if (was_long && is_long_unanswered() && most_are_silent_or_gone()) end(lost_end(true));
     });
   }
 
-  void note_round(bool answered) {
-    const Time now = context_.runtime.clock.now();
-    const Duration took = now - std::exchange(last_round_ended_, now);
-    silent_for_ = answered ? Duration{} : silent_for_ + std::min(took, kMostCountedPerRound);
+  // Rounds also fail when this process is paused. Then the slots answer pings all the same.
+  bool most_are_silent_or_gone() {
+    int present = 0;
+    for (int slot = 0; slot < slots_->size(); ++slot) {
+      present += !slots_->is_gone(slot) && slots_->peer(slot).standing(now()) != Standing::kSilent;
+    }
+    return present < majority_of(slots_->extent());
   }
+
+  Time now() const { return context_.runtime.clock.now(); }
+  bool is_long_unanswered() const { return now() - last_answered_ >= kSilenceBeforeLost; }
 
   void on_chosen(const wire::Mark& mark) {
     if (!mark.closed() || intent_.kind == Kind::kClose) return end(LogEnd{view_, mark});
@@ -209,8 +211,7 @@ class FindLogEnd : public Operation {
   wire::SessionView view_;
   std::unique_ptr<Slots> slots_;
   int refusals_ = 0;
-  Time last_round_ended_{};
-  Duration silent_for_{};  // Since a majority last answered.
+  Time last_answered_{};  // By a majority.
   Duration round_timeout_ = kFirstRoundTimeout;
   Duration backoff_ = kFirstBackoff;
   Pending step_;

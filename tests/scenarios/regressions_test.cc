@@ -65,6 +65,25 @@ TEST(Regression, ASessionWhoseMachinesWereReplacedIsLostRatherThanUnavailable) {
   EXPECT_TRUE(resumed.error().may_return);
 }
 
+TEST(Regression, AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  Process& b = s.client("b").process();
+  GatePtr promises = s.hold(requests(Request::kPromise));
+  const Later<Player> resumed = s.resume("b");
+  for (int pause = 0; pause < 3; ++pause) {
+    ASSERT_TRUE(s.until_held(promises));
+    b.pause();
+    s.wait(1ms);
+    promises->release();
+    s.wait(5s);
+    b.resume();
+    s.wait(3ms);
+  }
+  promises.reset();
+  EXPECT_EQ(resumed.outcome(), "ok");
+}
+
 TEST(Regression, ABatchOfLateAnswersDoesNotTeachAClientToWaitForMinutes) {
   Latency latency(20ms);
   for (int i = 0; i < 50; ++i) latency.add(60s);
