@@ -9,6 +9,27 @@
 namespace shardkeep::sim {
 namespace {
 
+struct Spread {
+  uint32_t index = 0;
+  const wire::Extent* extent = nullptr;
+  int racks = 0;
+
+  bool is_lost() const { return racks < static_cast<int>(extent->code().k()); }
+};
+
+bool is_dead(Cluster& cluster, const wire::Holder& holder) {
+  const Node* node = cluster.find_node(NodeId{holder.node()});
+  return node == nullptr || !node->is_up();
+}
+
+// A slot names two nodes at most. If both are silent, either might bring a lost block back.
+int slots_not_kept_for_the_dead(Cluster& cluster, const wire::Extent& extent) {
+  return static_cast<int>(std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
+    return !slot.has_incoming() || !is_dead(cluster, slot.holder()) ||
+           !is_dead(cluster, slot.incoming());
+  }));
+}
+
 std::string find_missing_voter(Cluster& cluster, const wire::Extent& open) {
   for (const wire::Slot& slot : open.slots()) {
     Node* node = cluster.find_node(NodeId{slot.holder().node()});
@@ -40,19 +61,22 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
     return missing;
   }
   const Census census(cluster);
-  bool has_lost_blocks = log.last_gap().has_value();
+  std::vector<Spread> spreads;
   for (uint32_t index = 0; index < log.table().size(); ++index) {
     const Version* version = log.certain_version(index);
     if (version == nullptr) continue;
     const wire::Extent* extent = find_extent(manifest, version->extent);
     if (extent == nullptr) return fmt::format("block {} is in an extent that was dropped", index);
-    const int racks = census.racks_with(*extent, id_of(version->header));
-    const bool is_lost = racks < static_cast<int>(extent->code().k());
-    const int wanted = fragments_wanted(extent->code(), log.table().info(index).critical);
-    has_lost_blocks = has_lost_blocks || is_lost;
-    if (is_lost || racks >= wanted) continue;
-    return fmt::format("block {} of {} (record {} of extent {}) is in {} racks, not {}", index,
-                       manifest.name(), version->header.number(), extent->id(), racks, wanted);
+    spreads.push_back({index, extent, census.racks_with(*extent, id_of(version->header))});
+  }
+  const bool has_lost_blocks = log.last_gap() || std::ranges::any_of(spreads, &Spread::is_lost);
+  for (const Spread& spread : spreads) {
+    int wanted = fragments_wanted(spread.extent->code(), log.table().info(spread.index).critical);
+    if (has_lost_blocks)
+      wanted = std::min(wanted, slots_not_kept_for_the_dead(cluster, *spread.extent));
+    if (spread.is_lost() || spread.racks >= wanted) continue;
+    return fmt::format("block {} of {}, in extent {}, is in {} racks and not in {}", spread.index,
+                       manifest.name(), spread.extent->id(), spread.racks, wanted);
   }
   // A silent holder stays in the manifest while it could bring a lost block back.
   return has_lost_blocks ? "" : find_unfinished_move(manifest);
