@@ -28,6 +28,7 @@ class Dice {
   // Below `bound`; i is drawn in proportion to 1 / (i + 1) ^ exponent. The exponent must not
   // change.
   uint32_t zipf(uint32_t bound, double exponent) {
+    if (exponent == 0) return below(bound);
     while (zipf_sums_.size() < bound) {
       const double before = zipf_sums_.empty() ? 0 : zipf_sums_.back();
       zipf_sums_.push_back(before + std::pow(zipf_sums_.size() + 1.0, -exponent));

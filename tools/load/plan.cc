@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/json/value.hpp>
 
+#include "dice.h"
+
 namespace shardkeep::load {
 namespace {
 
@@ -19,6 +21,22 @@ std::string SessionPlan::name_in_life(size_t life) const {
 
 size_t SessionPlan::life_at(double time_s) const {
   return std::ranges::upper_bound(rebirths_s, time_s) - rebirths_s.begin();
+}
+
+std::vector<uint32_t> SessionPlan::draw_preload() const {
+  Dice dice(seed, 0);
+  std::vector<uint32_t> sizes;
+  for (uint64_t bytes = 0; bytes < preload_bytes; bytes += sizes.back()) {
+    const uint64_t left = preload_bytes - bytes;
+    const uint64_t size = dice.log_uniform(min_block_bytes, max_block_bytes);
+    if (!preload_is_exact && left < size / 2 && !sizes.empty()) break;
+    sizes.push_back(preload_is_exact || sizes.empty() ? std::min(size, left) : size);
+  }
+  return sizes;
+}
+
+size_t SessionPlan::pinned_blocks(size_t preloaded) const {
+  return std::ceil(critical_share * preloaded - 1e-9);
 }
 
 SessionPlan parse_plan(const boost::json::object& json) {

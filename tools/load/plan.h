@@ -43,6 +43,8 @@ struct SessionPlan {
   // Its name in the cluster after so many rebirths.
   std::string name_in_life(size_t life) const;
   size_t life_at(double time_s) const;
+  std::vector<uint32_t> draw_preload() const;  // The sizes of its blocks.
+  size_t pinned_blocks(size_t preloaded) const;
 };
 
 SessionPlan parse_plan(const boost::json::object& json);

@@ -16,24 +16,12 @@ constexpr std::chrono::milliseconds kDrainGap{2};
 void Tenant::preload(std::function<void()> done) {
   create([this, done](bool ok) {
     if (!ok) throw std::runtime_error("cannot create " + plan_.name + ": " + context_.last_error);
-    fill_up(draw_preload(), done);
+    fill_up(plan_.draw_preload(), done);
   });
 }
 
-std::vector<uint32_t> Tenant::draw_preload() const {
-  Dice dice(plan_.seed, 0);
-  std::vector<uint32_t> sizes;
-  for (uint64_t bytes = 0; bytes < plan_.preload_bytes; bytes += sizes.back()) {
-    const uint64_t left = plan_.preload_bytes - bytes;
-    const uint64_t size = dice.log_uniform(plan_.min_block_bytes, plan_.max_block_bytes);
-    if (!plan_.preload_is_exact && left < size / 2 && !sizes.empty()) break;
-    sizes.push_back(plan_.preload_is_exact || sizes.empty() ? std::min(size, left) : size);
-  }
-  return sizes;
-}
-
 void Tenant::fill_up(std::vector<uint32_t> sizes, std::function<void()> done) {
-  const size_t pinned = std::ceil(plan_.critical_share * sizes.size() - 1e-9);
+  const size_t pinned = plan_.pinned_blocks(sizes.size());
   append_next_ = [this, sizes = std::move(sizes), pinned, done] {
     const size_t index = owner().sizes().size();
     if (index == sizes.size()) {

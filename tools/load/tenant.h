@@ -42,7 +42,6 @@ class Tenant {
   void remove(size_t life, std::function<void()> then);
   void retry(std::function<void()> attempt);
 
-  std::vector<uint32_t> draw_preload() const;
   void fill_up(std::vector<uint32_t> sizes, std::function<void()> done);
   void warm_up(Time due, bool read_all);
   void carry_on(Time turns_from);

@@ -17,12 +17,13 @@ from .errors import LabError
 from .follower import Machine, follow
 from .linkcheck import check_links
 from .merge import merge
-from .programs import find_programs
+from .programs import find_programs, find_simulator
 from .records import Records
 from .report import Report
 from .run import Options, run_workload
 from .rundir import RunDir
 from .scenario import Scenario
+from .simulation import simulate_workload
 from .summary import summarize
 from .timeline import draw_timeline
 from .units import seconds
@@ -64,8 +65,8 @@ def _parser():
             add_options(options.add_argument)
         return options.add_argument
 
-    help = "run a workload on real processes"
-    command("run", _run, help, _workload_options, _run_options, _report_options)
+    help = "run a workload on real processes, or in the simulator"
+    command("run", _run, help, _workload_options, _run_options, _sim_options, _report_options)
     add = command("soak", _soak, "run random faults under load", _run_options, _report_options)
     add("--duration", default="3600s", help="of the timed part (default: an hour)")
     add("--seed", type=int, help="draws the workload, and runs it")
@@ -101,6 +102,12 @@ def _run_options(add):
     _program_options(add)
     help = "a shardkeep command to run after the preload, as in --before='drain rack3'"
     add("--before", metavar="WORDS", action="append", default=[], help=help)
+
+
+def _sim_options(add):
+    add("--sim", action="store_true", help="in virtual time, with sizes for bytes: docs/scaling.md")
+    help = "with --sim; the outcome is the same (default: three quarters of the cores)"
+    add("--threads", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4), help=help)
 
 
 def _program_options(add):
@@ -166,13 +173,19 @@ def _run_and_report(scenario, arguments, overrides):
         )
         run_dir = RunDir(folder)
         _check_expectations(scenario, run_dir)
-        programs = find_programs(arguments.build)
+        simulated = getattr(arguments, "sim", False)
+        if simulated and (arguments.node_flag or arguments.before):
+            raise LabError("simulated nodes take neither --node-flag nor --before")
+        programs = (find_simulator if simulated else find_programs)(arguments.build)
         print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
         run_dir.create().note("run", **scenario.facts(), quick=arguments.quick, overrides=overrides)
         node_flags = _node_flags(arguments)
         commands = tuple(map(shlex.split, arguments.before))
         options = Options(node_flags, commands, arguments.quick, seconds(arguments.patience))
-        run_workload(scenario, programs, run_dir, options)
+        if simulated:
+            simulate_workload(scenario, programs, run_dir, options, arguments.threads)
+        else:
+            run_workload(scenario, programs, run_dir, options)
         return _publish(scenario, run_dir, arguments.json)
 
 
@@ -191,7 +204,8 @@ def _report(arguments):
 
 
 def _publish(scenario, run_dir, json_path):
-    report = Report(Records(scenario, run_dir), checker.check(run_dir.path))
+    records = Records(scenario, run_dir)
+    report = Report(records, records.facts.get("verdict") or checker.check(run_dir.path))
     results = expectations.judge(scenario.workload.expect, report.figures)
     missed = [result.key for result in results if result.result == "MISSED"]
     print(summarize(report.figures, results), flush=True)

@@ -26,6 +26,8 @@ def judge(expect, figures) -> list[Expectation]:
         value = look_up(figures, key)
         if figures["quick"] and any(part in key for part in _NEED_A_FULL_RUN):
             result = "not run"
+        elif key == "violations" and figures.get("simulated"):
+            result = "not run"  # The checker needs the blocks' contents.
         elif value is not None and bound.get("min", value) <= value <= bound.get("max", value):
             result = "met"
         else:

@@ -17,6 +17,7 @@ TOOLS = Path(__file__).resolve().parent.parent
 PROJECT = TOOLS.parent
 _HELPERS = ("shardkeep-load", "shardkeep-arena", "shardkeep-probe")
 _TARGETS = ("shardkeep-program", *_HELPERS)
+_SIMULATOR = "shardkeep-fleet"
 
 
 @dataclass(frozen=True)
@@ -37,14 +38,23 @@ def find_programs(build_dir=None) -> Programs:
         Path(build_dir or PROJECT / "build").resolve() / name for name in ("shardkeep", *_HELPERS)
     ]
     if not build_dir:
-        _build(PROJECT / "build")
-    for path in paths:
-        if not os.access(path, os.X_OK):
-            raise LabError(f"{path} is missing: build it, or leave out --build")
-    return Programs(*paths)
+        _build(PROJECT / "build", _TARGETS)
+    return Programs(*map(_runnable, paths))
 
 
-def _build(folder):
+def find_simulator(build_dir=None) -> Path:
+    if not build_dir:
+        _build(PROJECT / "build", [_SIMULATOR])
+    return _runnable(Path(build_dir or PROJECT / "build").resolve() / _SIMULATOR)
+
+
+def _runnable(path):
+    if not os.access(path, os.X_OK):
+        raise LabError(f"{path} is missing: build it, or leave out --build")
+    return path
+
+
+def _build(folder, targets):
     folder.mkdir(exist_ok=True)
     with open(folder / "lab.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)  # Labs side by side must not build side by side.
@@ -53,7 +63,7 @@ def _build(folder):
             _step(TOOLS / "setup", "--all")
             _step("cmake", "--preset", "release", "--log-level=WARNING")
         jobs = run_tool(TOOLS / "jobs").strip()
-        _step("cmake", "--build", folder, "--parallel", jobs, "--target", *_TARGETS)
+        _step("cmake", "--build", folder, "--parallel", jobs, "--target", *targets)
 
 
 def _step(*command):

@@ -76,6 +76,7 @@ class Report:
             "name": self._workload.name,
             "seed": self.records.scenario.seed,
             "quick": facts.get("quick", False),
+            "simulated": facts.get("simulated"),
             "overrides": facts.get("overrides", []),
             "violations": verdict["violations"],
             **shared,

@@ -55,10 +55,11 @@ def memory_figures(records) -> dict:
     until_s = records.scenario.workload.duration_s if until_s is None else until_s
     samples = [sample for sample in records.samples if records.seconds(sample["t"]) < until_s]
     live = live_bytes_at(records.histories, [sample["t"] for sample in samples])
+    live = [sample.get("live_bytes", size) for sample, size in zip(samples, live)]  # Simulated.
     # A cluster that starts out nearly empty would otherwise be judged by its fixed costs.
     least = max(1, max(live, default=0) / 2)
     ratios = [sample["memory_bytes"] / size for sample, size in zip(samples, live) if size >= least]
-    overhead = max((sample["overhead_bytes"] for sample in records.samples), default=None)
+    overhead = max(filter(None, (s["overhead_bytes"] for s in records.samples)), default=None)
     return {"memory_ratio": max(ratios, default=None), "node_overhead_MiB": ratio(overhead, MiB)}
 
 
@@ -90,6 +91,7 @@ def traffic_figures(records) -> dict:
         for kind, time_ns, size in _transfers(call):
             if 0 <= records.seconds(time_ns) <= duration_s:
                 moved[kind] += size
+    moved = records.facts.get("logical_bytes", moved)  # A simulator records only some calls.
     counters = sum((history.counters for history in timed), collections.Counter())
     cpu_s = None if all(moved.values()) else records.facts.get("cpu_s")
     return {

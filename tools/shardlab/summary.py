@@ -13,6 +13,8 @@ def summarize(figures, expectations) -> str:
     title += "".join(f", {override}" for override in figures["overrides"])
     if figures["quick"]:
         title += " (QUICK: repair was not awaited, and nothing was read back)"
+    if figures["simulated"]:
+        title += " (SIMULATED: blocks are sizes, so violations are not checked)"
     sections = (
         [title],
         _resumes(figures["resumes"]),
@@ -84,6 +86,7 @@ def _totals(figures):
         *("blocks_degraded_at_end", "sessions_whole", "repair", "read_amplification"),
         *("memory_ratio", "node_overhead_MiB", "throughput_MBps", "cpu_s_per_GiB", "ratios"),
         *("settled_s", "per_node", "bare_tcp_MBps"),
+        *(["simulated"] if figures["simulated"] else []),
     )
     return [row for key in keys for row in textwrap.wrap(line(key), 100, subsequent_indent="  ")]
 

@@ -1,0 +1,40 @@
+// What things cost in the model. journal/fleet.md says where each figure comes from.
+#pragma once
+
+#include "base/runtime.h"
+
+namespace shardkeep::fleet {
+
+// From one process to another over idle links. It is also the engine's window.
+inline constexpr Duration kLatency = 100us;
+inline constexpr Duration kLinkQueue = 20ms;
+inline constexpr double kWireBytesPerByte = 1514.0 / 1448;
+inline constexpr size_t kMessageOverheadBytes = 86;
+inline constexpr Duration kRetransmission = 20ms;
+inline constexpr Duration kGiveUpOnSilentHost = 3s;
+
+// Of a process's one thread. A message costs this at each end.
+inline constexpr Duration kCpuPerMessage = 2500ns;
+inline constexpr Duration kCpuPerDial = 40us;
+inline constexpr double kCpuNsPerPayloadByte = 0.31;
+inline constexpr double kCpuNsPerHeaderByte = 5;
+inline constexpr double kCpuNsPerChecksumByte = 0.03;
+inline constexpr double kCpuNsPerCodedByte = 0.025;  // For each byte read, and each one made of it.
+
+// A member of etcd serves one thing at a time, and so does its leader for those that write.
+inline constexpr Duration kEtcdPerTransaction = 250us;
+inline constexpr Duration kEtcdPerKey = 10us;
+inline constexpr double kEtcdNsPerByte = 15;
+inline constexpr Duration kEtcdLeaderPerWrite = 600us;
+inline constexpr Duration kEtcdConsensus = 2ms;
+inline constexpr Duration kEtcdElection = 900ms;
+
+inline Duration nanoseconds_for(size_t bytes, double ns_per_byte) {
+  return Duration(static_cast<int64_t>(static_cast<double>(bytes) * ns_per_byte));
+}
+
+// The CPU that the running process has used and not yet been charged for. The stand-ins for the
+// coding functions have no other way to tell it.
+inline thread_local Duration cpu_owed{};
+
+}  // namespace shardkeep::fleet

@@ -1,0 +1,96 @@
+// Virtual time on many threads. The world is cut into shards that affect each other only after a
+// delay, so within a window of that length each can run by itself. The outcome depends on the
+// shards, and not on the number of threads.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <thread>
+#include <vector>
+
+#include "base/runtime.h"
+
+namespace shardkeep::fleet {
+
+class Event {
+ public:
+  virtual ~Event() = default;
+  virtual void fire(std::unique_ptr<Event> self) = 0;
+
+ private:
+  friend class Shard;
+  // On its way to another shard:
+  Event* next_ = nullptr;
+  Time due_{};
+  uint64_t order_ = 0;
+};
+
+class alignas(64) Shard {
+ public:
+  Shard(uint64_t number, Time now) : now_(now), posted_(number << 48) {}
+  ~Shard();
+
+  Time now() const { return now_; }
+  void at(Time due, std::unique_ptr<Event> event);
+  // From this shard's thread. If `to` is another shard, `due` is at least a window from now.
+  void post(Shard& to, Time due, std::unique_ptr<Event> event);
+
+ private:
+  friend class Engine;
+
+  struct Entry {
+    Time due;
+    uint64_t order;
+    Event* event;
+    bool operator<(const Entry& other) const {
+      return due != other.due ? due > other.due : order > other.order;
+    }
+  };
+  using Heap = std::vector<Entry>;
+
+  void run(uint64_t window, Time until);
+  void take_mail(std::atomic<Event*>& box);
+  Heap* earliest();
+
+  Time now_;
+  Time next_due_ = Time::min();  // Of its own events, and of those that it has just posted.
+  uint64_t window_ = 0;
+  uint64_t scheduled_ = 0;
+  uint64_t posted_;
+  // Most far events are deadlines that were cancelled. Apart, they do not slow down the near ones.
+  Heap near_, far_;
+  std::vector<Event*> mail_;
+  alignas(64) std::array<std::atomic<Event*>, 2> boxes_{};  // For odd and for even windows.
+  alignas(64) std::atomic<uint64_t> claimed_ = 0;
+};
+
+class Engine {
+ public:
+  Engine(size_t shards, size_t threads, Duration window);
+  ~Engine();
+
+  Shard& shard(size_t number) { return shards_[number]; }
+  Time now() const { return now_; }
+  // Between runs the caller has the whole world to itself.
+  void run_until(Time end);
+  // Between runs: for long jobs that change nothing which they share.
+  void for_each(size_t count, const std::function<void(size_t)>& job) const;
+
+ private:
+  void help(size_t thread);
+  void work(size_t thread, uint64_t window);
+
+  const size_t threads_;
+  const Duration window_length_;
+  Time now_;
+  Time window_end_{};
+  std::deque<Shard> shards_;
+  alignas(64) std::atomic<uint64_t> window_ = 0;
+  alignas(64) std::atomic<size_t> shards_left_ = 0;
+  std::atomic<bool> running_ = false;
+  std::atomic<bool> ending_ = false;
+  std::vector<std::jthread> helpers_;
+};
+
+}  // namespace shardkeep::fleet
