@@ -107,7 +107,8 @@ class Casting {
       cast_.awaited.set(slot);
     } else if (!incoming.is_listed()) {
       if (holder.is_listed()) cast_.keepers[slot] = &holder;
-      const bool may_go = !incoming.is_silent() || !state_.needs_the_silent();
+      const bool may_go = !incoming.is_silent() || !state_.needs_the_silent() ||
+                          (holder.is_silent() && is_short_of_slots());
       if (may_go && end_move(slot, Kind::kCancel)) cast_.awaited.set(slot);
     } else if (holder.is_listed() && (!goes_on || health_.is_shunned(incoming.node)) &&
                has_the_fragments_of(slot, holder, incoming)) {
@@ -117,6 +118,16 @@ class Casting {
       cast_.keepers[slot] = &incoming;
       if (can_do_without(slot, holder, incoming)) end_move(slot, Kind::kRetire);
     }
+  }
+
+  // Blocks that can be read come before the hope for lost ones, which the holder keeps alive.
+  bool is_short_of_slots() const {
+    const auto answering = std::ranges::count_if(state_.stock.slots, [](const SlotStock& slot) {
+      return !slot.holder.is_silent() || (slot.incoming && !slot.incoming->is_silent());
+    });
+    return std::ranges::any_of(state_.live, [&](const LiveRecord& record) {
+      return record.margin >= 0 && record.wanted > answering;
+    });
   }
 
   bool can_do_without(int slot, const Stock& holder, const Stock& incoming) const {

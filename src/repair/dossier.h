@@ -17,6 +17,7 @@ struct Dossier {
   Time full_visit_at = Time::max();
   Time short_visit_at = Time::max();
   Time quiet_at = Time::max();  // A last full visit, once the writes have stopped.
+  Time routine_at = Time::max();
   int fruitless_visits = 0;
 
   // Kept only while the session is being written.
@@ -38,7 +39,8 @@ struct Dossier {
   bool waiting = false;
   std::string obstacle;
 
-  Time next_visit_at() const { return std::min({full_visit_at, short_visit_at, quiet_at}); }
+  Time next_full_visit_at() const { return std::min({full_visit_at, quiet_at, routine_at}); }
+  Time next_visit_at() const { return std::min(next_full_visit_at(), short_visit_at); }
   void visit_fully_by(Time time) { full_visit_at = std::min(full_visit_at, time); }
   bool knows(ExtentId extent, const wire::Mark& other) const;
 };

@@ -10,6 +10,7 @@ namespace shardkeep::repair {
 namespace {
 
 constexpr Duration kBatchFor = 100ms;
+constexpr double kMostPenalty = 16;
 constexpr size_t kSeveralRacks = 2;
 // If more than one node in so many flaps, the network is to blame, and moving data will not help.
 constexpr size_t kFlappersOneIn = 4;
@@ -124,7 +125,7 @@ void Health::penalise(NodeId node) {
   const double before = penalty_of(node);
   Penalty& penalty = penalties_[node];
   const bool flapped = penalty.flapping && before >= kPoorPenalty;
-  penalty = {before + 1, now(), flapped || before + 1 >= kFlappingPenalty};
+  penalty = {std::min(before + 1, kMostPenalty), now(), flapped || before + 1 >= kFlappingPenalty};
 }
 
 double Health::penalty_of(NodeId node) const {
@@ -132,6 +133,25 @@ double Health::penalty_of(NodeId node) const {
   if (found == penalties_.end() || membership_.settings().repair().eager()) return 0;
   const std::chrono::duration<double> age = now() - found->second.as_of;
   return found->second.points * std::exp2(-age / kPenaltyHalfLife);
+}
+
+std::optional<wire::Penalty> Health::penalty(NodeId node) const {
+  if (penalty_of(node) < kPoorPenalty) return std::nullopt;
+  wire::Penalty penalty;
+  penalty.set_node(raw(node));
+  penalty.set_points(penalty_of(node));
+  penalty.set_flapping(penalties_.at(node).flapping);
+  return penalty;
+}
+
+void Health::hear(const wire::Penalty& penalty) {
+  const NodeId node{penalty.node()};
+  const double points = std::min(penalty.points(), kMostPenalty);
+  // Several nodes tell of each outage.
+  if (!membership_.find(node) || !(points >= penalty_of(node) + kPoorPenalty / 2)) return;
+  penalties_[node] = {points, now(), penalty.flapping()};
+  changed_.insert(node);
+  settle_soon();
 }
 
 bool Health::is_flapping(NodeId node) const {

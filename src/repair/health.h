@@ -38,6 +38,10 @@ class Health {
   // For new extents.
   Fitness fitness(NodeId node) const;
 
+  // Empty if there is nothing much against the node.
+  std::optional<wire::Penalty> penalty(NodeId node) const;
+  void hear(const wire::Penalty& penalty);
+
   // It was full, or did not answer, when repair wanted to use it.
   void shun(NodeId node);
   bool is_shunned(NodeId node) const;

@@ -12,18 +12,6 @@ namespace {
 
 constexpr Duration kPatience = 4s;
 
-wire::SessionView view_of(const Workshop& shop, const ManifestRead& read) {
-  wire::SessionView view;
-  *view.mutable_manifest() = *read.manifest;
-  view.set_revision(read.changed_at);
-  for (const NodeId node : nodes_of(*read.manifest)) {
-    wire::Contact& contact = *view.add_contacts();
-    contact.set_node(raw(node));
-    contact.set_address(shop.address_of(node));
-  }
-  return view;
-}
-
 Error outdated() { return {ErrorCode::kUnavailable, "the manifest has changed"}; }
 
 }  // namespace

@@ -3,6 +3,8 @@
 namespace shardkeep::repair {
 namespace {
 
+constexpr uint64_t kNodesThatTellOfAPenalty = 16;  // Of the whole fleet, on average.
+
 const wire::SlotRef* slot_written_by(const wire::Request& request) {
   if (request.has_put()) return &request.put().slot();
   if (request.has_accept()) return &request.accept().slot();
@@ -15,8 +17,7 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
                Manifests& manifests, ManifestCache& cache, Store& store, const Address& own_address)
     : runtime_(runtime),
       context_(runtime_, transport, {own_address}),
-      health_(runtime, catalog, membership,
-              [this](const auto& nodes) { steward_.on_health(nodes); }),
+      health_(runtime, catalog, membership, [this](const auto& nodes) { on_health(nodes); }),
       shop_{runtime_, context_, membership, manifests, cache, store, health_},
       lookout_(shop_),
       steward_(shop_, [this](const std::string& session) { lookout_.hand_over(session); }),
@@ -24,11 +25,35 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
       scrubber_(runtime_, store),
       steering_(membership) {}
 
+void Repair::on_health(const std::set<NodeId>& nodes) {
+  steward_.on_health(nodes);
+  for (const NodeId node : nodes) {
+    if (shop_.membership.is_up(node)) tell_its_rack(*shop_.membership.find(node));
+  }
+}
+
+void Repair::tell_its_rack(const KnownMember& returned) {
+  const std::string& rack = returned.member().rack();
+  const std::optional<wire::Penalty> penalty = health_.penalty(returned.id());
+  if (!penalty || rack == shop_.membership.self().rack()) return;
+  const size_t members = shop_.membership.roster().by_name().size();
+  if (runtime_.random.below(members) >= kNodesThatTellOfAPenalty) return;
+  wire::Request request;
+  *request.mutable_penalty() = *penalty;
+  const auto topology = health_.topology();
+  for (const Rack::Node& node : topology->racks()[*topology->index_of(rack)].nodes) {
+    shop_.peer(node.id).tell(request);
+  }
+}
+
 bool Repair::handle(const wire::Request& request, Responder& respond) {
   if (request.has_restore()) {
     rebuilder_.handle(request, std::move(respond));
   } else if (request.has_steer()) {
     steering_.handle(request.steer(), std::move(respond));
+  } else if (request.has_penalty()) {
+    health_.hear(request.penalty());
+    respond({}, {});
   } else if (request.has_alert()) {
     wire::Reply reply;
     if (!steward_.alert(request.alert())) reply.set_status(wire::Reply::NOT_FOUND);

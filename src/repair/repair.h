@@ -26,6 +26,9 @@ class Repair {
   wire::RepairReport report() const;
 
  private:
+  void on_health(const std::set<NodeId>& nodes);
+  void tell_its_rack(const KnownMember& returned);
+
   Runtime runtime_;
   Context context_;
   Health health_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "repair/balance.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -12,6 +13,8 @@ constexpr size_t kVisitsAtOnce = 16;
 constexpr Duration kLookAfterWrite = 1500ms;
 constexpr Duration kQuietAfter = 30s;
 constexpr Duration kUntilReady = 250ms;
+// A node that has just started meets every member for the first time.
+constexpr Duration kSettlesWithin = 10s;
 constexpr int kMaxTroubles = 100;
 
 template <typename Predicate>
@@ -42,6 +45,7 @@ std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membershi
 Steward::Steward(Workshop& shop, std::function<void(const std::string&)> on_handover)
     : shop_(shop),
       on_handover_(std::move(on_handover)),
+      started_(shop.now()),
       manifest_subscription_(shop.cache.on_change([this](const std::string& session) {
         to_reconsider_.insert(session);
         wake_by(shop_.now());
@@ -55,6 +59,9 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     to_reconsider_.insert(session);
     if (const auto ours = charges_.find(session); ours != charges_.end()) visit_now(ours->second);
   }
+  const size_t members = shop_.membership.roster().by_name().size();
+  if (std::exchange(members_, members) < members && shop_.now() - started_ > kSettlesWithin)
+    on_more_room();
   // A node that has come may be what a stuck session lacked.
   for (auto& [session, charge] : charges_) {
     if (!charge.dossier.obstacle.empty()) charge.dossier.visit_fully_by(shop_.now() + 2s);
@@ -62,7 +69,17 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
   wake_by(shop_.now());
 }
 
+void Steward::on_more_room() {
+  balancing_until_ = shop_.now() + Visit::kRoutineInterval;
+  for (auto& [session, charge] : charges_) {
+    Time& routine_at = charge.dossier.routine_at;
+    routine_at = std::min(routine_at, shop_.now() + balancing_pause(shop_));
+  }
+}
+
 void Steward::on_settings() {
+  const int drained = shop_.settings().drained_size();
+  if (std::exchange(drained_, drained) > drained) on_more_room();
   for (auto& [session, charge] : charges_) {
     const ManifestRead* read = shop_.cache.find(session);
     const auto is_drained = [&](NodeId node) { return shop_.health.is_drained(node); };
@@ -127,8 +144,14 @@ void Steward::reconsider(const std::string& session) {
     if (same && !ours) on_handover_(session);
   }
   if (!ours) return;
-  Charge& charge = charges_[session];
-  charge.dossier.session = SessionId{read->manifest->id()};
+  const auto [entry, is_new] = charges_.try_emplace(session);
+  Charge& charge = entry->second;
+  if (is_new) {
+    charge.dossier.session = SessionId{read->manifest->id()};
+    charge.dossier.routine_at =
+        shop_.now() + (is_balancing() ? balancing_pause(shop_)
+                                      : shop_.runtime.random.around(Visit::kRoutineInterval));
+  }
   if (std::exchange(charge.revision, read->changed_at) != read->changed_at) {
     charge.dossier.visit_fully_by(shop_.now());
   }

@@ -35,6 +35,8 @@ class Steward {
     bool released = false;  // It is another's now, and goes when the visit ends.
   };
 
+  void on_more_room();
+  bool is_balancing() const { return shop_.now() < balancing_until_; }
   void on_settings();
   void reconsider(const std::string& session);
   void visit_now(Charge& charge);
@@ -44,6 +46,10 @@ class Steward {
 
   Workshop& shop_;
   std::function<void(const std::string&)> on_handover_;
+  const Time started_;
+  size_t members_ = 0;
+  int drained_ = 0;
+  Time balancing_until_ = Time::min();
   std::map<std::string, Charge> charges_;
   std::set<std::string> to_reconsider_;
   Time wake_at_ = Time::max();

@@ -119,12 +119,13 @@ class ChangeSlots : public Operation {
 
 class Roll : public Operation {
  public:
-  Roll(Workshop& shop, wire::SessionView view, Callback<Ok> done)
+  Roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid, Callback<Ok> done)
       : shop_(shop), view_(std::move(view)), done_(std::move(done)) {
-    step_ = shop.context.directory.prepare(view_.manifest(), {}, [this](Result<Preparation> next) {
-      if (!next) return finish(done_, next.error());
-      next->prepared ? close(next->prepared->extent()) : end(next->view);
-    });
+    step_ =
+        shop.context.directory.prepare(view_.manifest(), {avoid}, [this](Result<Preparation> next) {
+          if (!next) return finish(done_, next.error());
+          next->prepared ? close(next->prepared->extent()) : end(next->view);
+        });
   }
 
  private:
@@ -166,7 +167,7 @@ class Expire : public Operation {
   void on_closed(const wire::Mark& last) {
     if (!last.closed() || last.owner() != idle_.owner() || length_of(last) != length_of(idle_)) {
       shop_.runtime.counters.add("repair.expiries_called_off");
-      step_ = roll(shop_, view_, std::move(done_));
+      step_ = roll(shop_, view_, {}, std::move(done_));
       return;
     }
     const wire::Manifest& manifest = view_.manifest();
@@ -227,12 +228,25 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
   slot.set_move(random.next());
 }
 
-Pending roll(Workshop& shop, wire::SessionView view, Callback<Ok> done) {
-  return std::make_unique<Roll>(shop, std::move(view), std::move(done));
+Pending roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid,
+             Callback<Ok> done) {
+  return std::make_unique<Roll>(shop, std::move(view), avoid, std::move(done));
 }
 
 Pending expire(Workshop& shop, wire::SessionView view, wire::Mark idle, Callback<Ok> done) {
   return std::make_unique<Expire>(shop, std::move(view), std::move(idle), std::move(done));
+}
+
+wire::SessionView view_of(const Workshop& shop, const ManifestRead& read) {
+  wire::SessionView view;
+  *view.mutable_manifest() = *read.manifest;
+  view.set_revision(read.changed_at);
+  for (const NodeId node : nodes_of(*read.manifest)) {
+    wire::Contact& contact = *view.add_contacts();
+    contact.set_node(raw(node));
+    contact.set_address(shop.address_of(node));
+  }
+  return view;
 }
 
 void learn(Workshop& shop, const wire::SessionView& view) {

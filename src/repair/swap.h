@@ -17,12 +17,15 @@ namespace shardkeep::repair {
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random);
 
 // Seals the view's open extent, closed already or not, and publishes the next (R6).
-[[nodiscard]] Pending roll(Workshop& shop, wire::SessionView view, Callback<Ok> done);
+[[nodiscard]] Pending roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid,
+                           Callback<Ok> done);
 
 // Closes the open extent, and deletes the session unless it has been used since the mark `idle`.
 [[nodiscard]] Pending expire(Workshop& shop, wire::SessionView view, wire::Mark idle,
                              Callback<Ok> done);
 
+// From the cache's form of a manifest to a client's, and back.
+wire::SessionView view_of(const Workshop& shop, const ManifestRead& read);
 void learn(Workshop& shop, const wire::SessionView& view);
 
 }  // namespace shardkeep::repair

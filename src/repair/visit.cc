@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mark/mark.h"
+#include "repair/balance.h"
 #include "repair/swap.h"
 #include "repair/trim.h"
 
@@ -41,7 +42,7 @@ Visit::Visit(Workshop& shop, Dossier& dossier, const ManifestRead& read,
       on_errands_(std::move(on_errands)),
       done_(std::move(done)) {
   const Time now = began_;
-  const bool full = std::min(dossier.full_visit_at, dossier.quiet_at) <= now;
+  const bool full = dossier.next_full_visit_at() <= now;
   const bool settle = dossier.strays_since && now - *dossier.strays_since >= kPatienceWithStrays;
   if (settle) shop.runtime.counters.add("repair.settles");
   if (full) dossier.full_visit_at = Time::max();
@@ -137,7 +138,7 @@ void Visit::act() {
       return end();
     }
     dossier_.gave_way = false;
-    return change_manifest(roll(shop_, look_->view(), on_changed));
+    return change_manifest(roll(shop_, look_->view(), {}, on_changed));
   }
   if (shop_.settings().paused()) {
     std::erase_if(agenda_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
@@ -148,9 +149,11 @@ void Visit::act() {
 
 void Visit::change_manifest(Pending change) {
   step_ = std::move(change);
-  deadline_ = shop_.runtime.clock.after(kPatienceWithCatalog, [this] {
-    on_changed(Error{ErrorCode::kUnavailable, "etcd does not answer"});
-  });
+  limit([this] { on_changed(Error{ErrorCode::kUnavailable, "etcd does not answer"}); });
+}
+
+void Visit::limit(std::function<void()> on_timeout) {
+  deadline_ = shop_.runtime.clock.after(kPatienceWithCatalog, std::move(on_timeout));
 }
 
 void Visit::on_changed(const Status& status) {
@@ -163,7 +166,7 @@ void Visit::on_changed(const Status& status) {
   Findings findings = look_->findings();
   findings.may_swap = false;
   agenda_ = draw_up_agenda(shop_, findings);
-  agenda_.unsure = true;
+  agenda_.obstacle = dossier_.obstacle;
   send_errands();
 }
 
@@ -195,7 +198,17 @@ void Visit::end_at_rest() {
     return come_back_soon();
   }
   dossier_.fruitless_visits = 0;
-  end();
+  const bool is_well = !dossier_.busy && !dossier_.waiting && dossier_.obstacle.empty();
+  is_well&& dossier_.routine_at <= began_ && !shop_.settings().paused() ? even_out() : end();
+}
+
+void Visit::even_out() {
+  limit([this] { end(); });
+  step_ =
+      balance(shop_, look_->view(), look_->findings().census, [this](const Result<bool>& moved) {
+        if (moved && *moved) dossier_.routine_at = shop_.now() + balancing_pause(shop_);
+        end();
+      });
 }
 
 void Visit::come_back_soon() {
@@ -206,9 +219,8 @@ void Visit::come_back_soon() {
 }
 
 void Visit::end() {
-  const Time now = shop_.now();
-  if (look_->is_full())
-    dossier_.visit_fully_by(now + shop_.runtime.random.around(kRoutineInterval));
+  if (dossier_.routine_at <= began_)
+    dossier_.routine_at = shop_.now() + shop_.runtime.random.around(kRoutineInterval);
   // What was due when this visit began has been tried, and waits for the backoff.
   const auto remind = [&](std::optional<Time> since, Duration after) {
     if (!since || *since + after <= began_) return;

@@ -13,7 +13,7 @@ class Visit : public Operation {
   // How long records may lie outside the log, with nothing else happening, before their writer is
   // taken for dead. If it is not, it has to send them again.
   static constexpr Duration kPatienceWithStrays = 30s;
-  // For whatever no hint has told of.
+  // For whatever no hint has told of, and to even out memory.
   static constexpr Duration kRoutineInterval = 10min;
 
   // It leaves in the dossier when the next visit is due. `on_errands` runs if it settles down to
@@ -30,10 +30,12 @@ class Visit : public Operation {
   std::optional<Time> expiry() const;
   void act();
   void change_manifest(Pending change);
+  void limit(std::function<void()> on_timeout);
   void on_changed(const Status& status);
   void send_errands();
   void end_after_errands(ErrandResults results);
   void end_at_rest();
+  void even_out();
   void come_back_soon();
   void end();
 

@@ -1,0 +1,171 @@
+#include "repair/balance.h"
+
+#include <algorithm>
+
+#include "coding/reed_solomon.h"
+#include "repair/room.h"
+#include "repair/swap.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr Duration kShortestPause = 20s;
+constexpr Duration kPausePerMember = 150ms;
+constexpr int kNodesDrawn = 32;
+// A move must leave its source fuller than its target by this much, so that none is ever undone.
+constexpr double kGapOfCapacity = 0.01;
+constexpr double kGapOfSource = 0.1;
+
+class Balance : public Operation {
+ public:
+  Balance(Workshop& shop, wire::SessionView view, const Census& census, Callback<bool> done)
+      : shop_(shop),
+        topology_(shop.health.topology()),
+        view_(std::move(view)),
+        done_(std::move(done)) {
+    for (const wire::Extent& extent : view_.manifest().extents()) weigh(extent, census);
+    std::set<NodeId> nodes = targets_ = draw_targets();
+    for (const auto& [node, bytes] : bytes_) nodes.insert(node);
+    step_ = ask_for_room(shop, nodes, [this](const FreeBytes& room) { on_room(room); });
+  }
+
+ private:
+  void weigh(const wire::Extent& extent, const Census& census) {
+    const ExtentStock& stock = census.extents.at(ExtentId{extent.id()});
+    for (const SlotStock& slot : stock.slots) {
+      for (const auto& [id, held] : slot.holder.records) {
+        if (!held) continue;
+        bytes_[slot.holder.node] +=
+            fragment_size(stock.headers.at(id).block().size(), static_cast<int>(extent.code().k()));
+        if (!extent.mark().closed()) in_open_extent_.insert(slot.holder.node);
+      }
+    }
+  }
+
+  std::set<NodeId> draw_targets() {
+    std::set<NodeId> nodes;
+    Random& random = shop_.runtime.random;
+    for (int i = 0; i < kNodesDrawn && !bytes_.empty(); ++i) {
+      const Rack& rack = topology_->racks()[random.below(topology_->racks().size())];
+      const NodeId node = rack.nodes[random.below(rack.nodes.size())].id;
+      if (shop_.health.fitness_for_repair(node) == Fitness::kGood) nodes.insert(node);
+    }
+    return nodes;
+  }
+
+  void on_room(const FreeBytes& room) {
+    double best_gap = 0;
+    for (const auto& [source_id, bytes] : bytes_) {
+      for (const NodeId target_id : targets_) {
+        const KnownMember* source = shop_.membership.find(source_id);
+        const KnownMember* target = shop_.membership.find(target_id);
+        if (!source || !target || !room.contains(source_id) || !room.contains(target_id)) continue;
+        const auto moved = static_cast<double>(bytes);
+        const double left =
+            fill_of(source->member(), static_cast<double>(room.at(source_id)) + moved);
+        const double taken =
+            fill_of(target->member(), static_cast<double>(room.at(target_id)) - moved);
+        const double gap = left * (1 - kGapOfSource) - kGapOfCapacity - taken;
+        if (gap <= best_gap || !may_move(source->member(), target->member())) continue;
+        best_gap = gap;
+        source_ = source->member();
+        target_ = target->member();
+      }
+    }
+    if (best_gap == 0) return finish(done_, false);
+    if (!in_open_extent_.contains(NodeId{source_.node()})) return begin_moves();
+    step_ = roll(shop_, view_, {}, [this](const Status& status) {
+      status&& refresh() ? begin_moves() : finish(done_, false);
+    });
+  }
+
+  static double fill_of(const wire::Member& member, double free_bytes) {
+    return 1 - free_bytes / static_cast<double>(std::max<uint64_t>(member.capacity_bytes(), 1));
+  }
+
+  // Within the rack; or to one that is new to the session, and whose zone has room for it.
+  bool may_move(const wire::Member& source, const wire::Member& target) const {
+    if (source.rack() == target.rack()) return true;
+    const auto zone_of = [&](const std::string& rack) {
+      const auto index = topology_->index_of(rack);
+      return index ? topology_->racks()[*index].zone : SIZE_MAX;
+    };
+    return std::ranges::all_of(view_.manifest().extents(), [&](const wire::Extent& extent) {
+      uint32_t in_zone = 0;
+      for (const wire::Slot& slot : extent.slots()) {
+        const std::string& rack = slot.holder().rack();
+        if (rack == target.rack()) return false;
+        if (rack != source.rack() && zone_of(rack) == zone_of(target.rack())) ++in_zone;
+      }
+      return in_zone < std::max(extent.code().bulk_parity(), 1U);
+    });
+  }
+
+  // A session keeps one set of racks, so if it leaves a rack, it does so with all its extents.
+  void begin_moves() {
+    const bool changes_rack = source_.rack() != target_.rack();
+    wire::Manifest after = view_.manifest();
+    for (wire::Extent& extent : *after.mutable_extents()) {
+      for (wire::Slot& slot : *extent.mutable_slots()) {
+        if (!extent.mark().closed() || slot.has_incoming()) continue;
+        const bool on_source = slot.holder().node() == source_.node();
+        if (!on_source && !(changes_rack && slot.holder().rack() == source_.rack())) continue;
+        name_incoming(slot, on_source ? target_ : neighbour_of_target(), shop_.runtime.random);
+        slot.set_balances(true);
+      }
+    }
+    shop_.runtime.counters.add("repair.balancings");
+    step_ = swap_slots(shop_, view_.manifest(), after, [=, this](const Status& status) {
+      if (!status || !changes_rack || !refresh()) return finish(done_, status.ok());
+      step_ = roll(shop_, view_, nodes_in(source_.rack(), Fitness::kOut),
+                   [this](const Status&) { finish(done_, true); });
+    });
+  }
+
+  const wire::Member& neighbour_of_target() {
+    const std::vector<NodeId> nodes = nodes_in(target_.rack(), Fitness::kGood);
+    if (nodes.empty()) return target_;
+    return shop_.membership.find(nodes[shop_.runtime.random.below(nodes.size())])->member();
+  }
+
+  std::vector<NodeId> nodes_in(const std::string& rack, Fitness worst) const {
+    std::vector<NodeId> nodes;
+    const auto index = topology_->index_of(rack);
+    if (!index) return nodes;
+    for (const Rack::Node& node : topology_->racks()[*index].nodes) {
+      if (shop_.health.fitness_for_repair(node.id) <= worst) nodes.push_back(node.id);
+    }
+    return nodes;
+  }
+
+  bool refresh() {
+    const ManifestRead* read = shop_.cache.find(view_.manifest().name());
+    if (!read || !read->manifest || read->manifest->id() != view_.manifest().id()) return false;
+    view_ = view_of(shop_, *read);
+    return true;
+  }
+
+  Workshop& shop_;
+  const std::shared_ptr<const Topology> topology_;
+  wire::SessionView view_;
+  Callback<bool> done_;
+  std::map<NodeId, uint64_t> bytes_;  // Of this session.
+  std::set<NodeId> in_open_extent_;
+  std::set<NodeId> targets_;
+  wire::Member source_;
+  wire::Member target_;
+  Pending step_;
+};
+
+}  // namespace
+
+Duration balancing_pause(Workshop& shop) {
+  const auto members = std::ssize(shop.membership.roster().by_name());
+  return shop.runtime.random.around(std::max(kShortestPause, kPausePerMember * members));
+}
+
+Pending balance(Workshop& shop, wire::SessionView view, const Census& census, Callback<bool> done) {
+  return std::make_unique<Balance>(shop, std::move(view), census, std::move(done));
+}
+
+}  // namespace shardkeep::repair

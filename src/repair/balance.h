@@ -1,0 +1,17 @@
+// Evens out memory, so that new nodes take their share and full ones are relieved. A steward
+// compares its session's fullest holder with a few nodes drawn at random, and begins a move if one
+// is much emptier. Stewards do this at scattered times, so they do not all rush at the same node.
+#pragma once
+
+#include "repair/agenda.h"
+
+namespace shardkeep::repair {
+
+// Ends with whether it has begun a move. The session must be at rest, and the census a full one.
+[[nodiscard]] Pending balance(Workshop& shop, wire::SessionView view, const Census& census,
+                              Callback<bool> done);
+
+// Drawn so that all stewards together look at about a hundred sessions a second.
+Duration balancing_pause(Workshop& shop);
+
+}  // namespace shardkeep::repair
