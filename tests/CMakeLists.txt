@@ -12,7 +12,6 @@ shardkeep_test(catalog sk_gateway sim_etcd)
 shardkeep_test(placement sk_placement)
 shardkeep_test(gateway sk_gateway sim_etcd)
 shardkeep_test(etcd rig_etcd sk_catalog sim_etcd)
-shardkeep_test(etcd sk_etcd sk_catalog sk_net sim_etcd)
 shardkeep_test(repair sim_cluster)
 shardkeep_test(load sk_load_content)
 
