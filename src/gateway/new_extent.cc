@@ -23,6 +23,7 @@ class NewExtent : public Operation {
     agree.set_session_id(prepare.session_id());
     agree.set_position(prepare.position());
     wishes_.patience = prepare.avoid().empty() ? kPatience : kPatienceInAHurry;
+    wishes_.even_if_full = prepare.even_if_full();
     for (const uint64_t node : prepare.avoid()) wishes_.avoid.insert(NodeId{node});
     for (const uint64_t node : prepare.full()) wishes_.full.insert(NodeId{node});
     start_round();

@@ -50,8 +50,9 @@ void NodeSurvey::step() {
       static_cast<int>(std::ssize(standings) - std::ranges::count(standings, Fitness::kOut));
   const auto code = code_for(placer_.membership.settings(), usable);
   if (!code) {
-    if (std::exchange(last_resort_, true)) return end({.refusal = refusal(usable)});
-    return step();
+    if (!std::exchange(last_resort_, true)) return step();
+    if (wishes_.even_if_full && needs_room_) return make_do_with_full_nodes();
+    return end({.refusal = refusal(usable)});
   }
 
   const auto plan = choose_racks(*placer_.topology, standings, manifest_, *code, kSpareRacks);
@@ -64,6 +65,17 @@ void NodeSurvey::step() {
     findings.nodes.push_back(*node);
   }
   end(std::move(findings));
+}
+
+void NodeSurvey::make_do_with_full_nodes() {
+  placer_.runtime.counters.add("gateway.made_do_with_full_nodes");
+  needs_room_ = false;
+  for (RackProbes& rack : probes_) {
+    for (auto& [node, probe] : rack.nodes) {
+      if (probe.state == Probe::State::kFull) probe.state = Probe::State::kHasRoom;
+    }
+  }
+  step();
 }
 
 // As far as is known without this survey's probes.
@@ -136,7 +148,7 @@ void NodeSurvey::probe(size_t rack, NodeId node) {
 void NodeSurvey::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply) {
   if (reply.status() != wire::Reply::OK) {
     probe.state = Probe::State::kFailed;
-  } else if (!has_room(reply.free_bytes(), capacity_bytes)) {
+  } else if (needs_room_ && !has_room(reply.free_bytes(), capacity_bytes)) {
     probe.state = Probe::State::kFull;
   } else {
     probe.state = Probe::State::kHasRoom;

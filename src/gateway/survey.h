@@ -29,6 +29,7 @@ class NodeSurvey : public Operation {
     std::set<NodeId> avoid;  // Taken only if the extent could not be placed otherwise.
     std::set<NodeId> full;
     std::set<NodeId> failed;
+    bool even_if_full = false;
   };
   struct Findings {
     wire::Code code;
@@ -55,6 +56,7 @@ class NodeSurvey : public Operation {
   };
 
   void step();
+  void make_do_with_full_nodes();
   void step_after(Duration delay);
   Fitness standing_of(const Rack& rack, NodeId node) const;
   Fitness standing_of(size_t rack) const;
@@ -75,6 +77,7 @@ class NodeSurvey : public Operation {
   std::function<void(Findings)> done_;
   uint64_t salt_;
   bool last_resort_ = false;  // Hints and wishes no longer put a node out.
+  bool needs_room_ = true;
   std::vector<RackProbes> probes_;
   Pending timer_;
 };

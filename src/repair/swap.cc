@@ -121,8 +121,9 @@ class Roll : public Operation {
  public:
   Roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid, Callback<Ok> done)
       : shop_(shop), view_(std::move(view)), done_(std::move(done)) {
+    const Shunned shunned{.avoid = avoid, .even_if_full = true};
     step_ =
-        shop.context.directory.prepare(view_.manifest(), {avoid}, [this](Result<Preparation> next) {
+        shop.context.directory.prepare(view_.manifest(), shunned, [this](Result<Preparation> next) {
           if (!next) return finish(done_, next.error());
           next->prepared ? close(next->prepared->extent()) : end(next->view);
         });

@@ -172,6 +172,7 @@ Pending Directory::prepare(const wire::Manifest& manifest, const Shunned& shunne
   prepare.set_session(manifest.name());
   prepare.set_session_id(manifest.id());
   prepare.set_position(manifest.extents().empty() ? 0 : open_extent(manifest).position() + 1);
+  prepare.set_even_if_full(shunned.even_if_full);
   for (const NodeId node : shunned.avoid) prepare.add_avoid(raw(node));
   for (const NodeId node : shunned.full) prepare.add_full(raw(node));
   return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {

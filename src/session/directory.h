@@ -23,6 +23,7 @@ struct Preparation {
 struct Shunned {
   std::vector<NodeId> avoid;
   std::set<NodeId> full;
+  bool even_if_full = false;  // See wire::Prepare.
 };
 
 class Directory {

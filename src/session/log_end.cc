@@ -161,7 +161,7 @@ class FindLogEnd : public Operation {
   void finish_roll(const wire::Mark& final_mark) {
     count("mark.rolls_finished_for_others");
     step_ = context_.directory.prepare(
-        view_.manifest(), {.avoid = slots_->to_avoid()},
+        view_.manifest(), {.avoid = slots_->to_avoid(), .even_if_full = true},
         [this, final_mark](Result<Preparation> next) {
           if (next.is(ErrorCode::kUnavailable)) {
             return after_backoff([this, final_mark] { finish_roll(final_mark); });

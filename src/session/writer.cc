@@ -232,7 +232,8 @@ void Writer::drop_last_record() {
 // Housekeeping must not stand in the way of a truncation, which is how a full cluster gets room.
 void Writer::on_full(const Error& full) {
   const auto stuck = std::ranges::find(records_, false, &Record::proposed);
-  if (stuck == records_.end()) return;
+  // One without a payload needs no room. It waits for its slots, or for the steward's roll.
+  if (stuck == records_.end() || stuck->write.change.data.empty()) return;
   if (stuck->write.timeout) return fail_from(stuck->write.id, full);
   context_.runtime.counters.add("write.housekeeping_given_up");
   outbox_.post(std::exchange(stuck->write.done, nullptr), full);

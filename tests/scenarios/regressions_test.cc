@@ -153,6 +153,29 @@ TEST(Regression, AFullClusterCanBeTruncatedUnderAWindow) {
   EXPECT_EQ(a.append(block).outcome(), "ok");
 }
 
+// Until not even a small block fits.
+void fill_up(Player owner) {
+  for (const size_t size : {40'000, 4'000}) {
+    while (owner.append(std::string(size, 'x')).ok()) continue;
+  }
+}
+
+TEST(Regression, ARollThatWasLeftHalfDoneIsFinishedOnAFullCluster) {
+  Scenario s(Shape{.racks = 9, .arena_bytes = 64 * kKiB});
+  Player a = s.create("a", {.critical_first = 1000});
+  ASSERT_TRUE(a.append("a0").ok());
+  for (int i = 0; i < 10; ++i) {
+    const Result<Player> filler = Player::create(s.client("f"), std::to_string(i)).wait();
+    if (filler) fill_up(*filler);
+  }
+  ASSERT_EQ(Player::create(s.client("f"), "one more").outcome(), "full");
+
+  GatePtr removal = s.hold(requests(Request::kRemove));
+  ASSERT_EQ(Player::remove(s.client("b"), kName, {.timeout = 100ms}).outcome(), "in_doubt");
+  EXPECT_THAT(a.blocks(), ElementsAre("a0"));
+  EXPECT_EQ(a.truncate(0).outcome(), "ok");
+}
+
 TEST(Regression, CompactionThatFindsNoRoomWaitsForTheNextWrite) {
   Scenario s(Shape{
       .racks = 14, .arena_bytes = 64 * kKiB, .limits = {.extent_records = 8, .sparse_extents = 0}});
