@@ -182,8 +182,11 @@ Result<TenurePtr> Audit::get_handle(Session& session, bool as_owner) {
     as_owner ? session.referee.resume(client, kCallTimeout, keep)
              : session.referee.open(client, kCallTimeout, keep);
   });
-  if (!status) return status.error();
-  return tenure;
+  if (status) return tenure;
+  if (!status.is(ErrorCode::kNotFound) && !status.is(ErrorCode::kLost)) {
+    court_.verdict.violation("a healed cluster gives no handle: " + status.error().message);
+  }
+  return status.error();
 }
 
 void Audit::await(Duration limit, const std::function<std::string()>& problem) {
