@@ -21,8 +21,9 @@ void tune(int socket, SocketRole role) {
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   // What waits in our own queue can still be overtaken or cancelled; what the kernel has, cannot.
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, role == SocketRole::kBackground ? 64 << 10 : 256 << 10);
-  // Readers bound what is in flight, so pacing and probing at the sender only add delay.
-  constexpr std::string_view kCongestionControl = "cubic";
+  // Our own windows bound what is in flight. CUBIC leaves slow start as soon as it sees a queue,
+  // and BBR paces by the share that it last had, so either would be a second and lower bound.
+  constexpr std::string_view kCongestionControl = "reno";
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
   set(IPPROTO_TCP, kTcpRtoMinUs, 20'000);

@@ -8,8 +8,10 @@ namespace {
 constexpr Duration kWatchInterval = 250ms;
 constexpr Duration kPingInterval = 500ms;
 constexpr Duration kWatchedAfterLastUse = 10s;
-constexpr Duration kFirstProbation = 250ms;
-constexpr Duration kLongestProbation = 16s;
+constexpr Duration kFirstProbation = 500ms;
+constexpr Duration kLongestProbation = 30s;
+constexpr Duration kRelapseWithin = 5s;
+constexpr Duration kLongestWitnessedGap = 1s;
 constexpr Duration kPieceLatencyFreshFor = 250ms;
 constexpr size_t kMaxUnattendedCalls = 64;
 
@@ -87,7 +89,9 @@ void Peer::ping() {
 }
 
 void Peer::send_ping() {
-  last_pinged_ = peers_.runtime_.clock.now();
+  const Time now = peers_.runtime_.clock.now();
+  if (!pinged_since_ || now - last_pinged_ > 2 * kPingInterval) pinged_since_ = peers_.witnessed_;
+  last_pinged_ = now;
   waiting_since_ = waiting_since_.value_or(last_pinged_);
   wire::Request request;
   request.mutable_ping();
@@ -108,7 +112,15 @@ void Peer::on_reply(const wire::Reply& reply) {
     return;
   }
   last_heard_ = now;
+  pinged_since_.reset();
+  peers_.witnessed_ +=
+      std::min(now - std::exchange(peers_.last_heard_any_, now), kLongestWitnessedGap);
   waiting_since_ = prompt_calls_ > 0 ? std::optional(now) : std::nullopt;
+}
+
+Duration Peer::witnessed_silence(Time now) const {
+  if (!pinged_since_ || now - last_pinged_ > 2 * kPingInterval) return {};
+  return std::min(silence(now), peers_.witnessed_ - *pinged_since_);
 }
 
 Standing Peer::standing(Time now) {
@@ -124,8 +136,8 @@ Standing Peer::standing(Time now) {
 void Peer::put_on_probation() {
   const Time now = peers_.runtime_.clock.now();
   if (now < probation_ends_) return;
-  const bool relapsed = probation_ends_ > now - 4 * probation_term_ - 2s;
-  probation_term_ = relapsed ? std::min(2 * probation_term_, kLongestProbation) : kFirstProbation;
+  const bool relapsed = probation_ends_ > now - 2 * probation_term_ - kRelapseWithin;
+  probation_term_ = relapsed ? std::min(4 * probation_term_, kLongestProbation) : kFirstProbation;
   probation_ends_ = now + probation_term_;
   peers_.runtime_.counters.add("peer.probations");
   ping();

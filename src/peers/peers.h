@@ -32,9 +32,11 @@ class Peer {
   Standing standing(Time now);
   // For how long it has owed us an answer without giving any.
   Duration silence(Time now) const { return waiting_since_ ? now - *waiting_since_ : Duration{}; }
+  // The part of it during which we kept asking, and heard from others: so the fault was not ours.
+  Duration witnessed_silence(Time now) const;
   Time last_heard() const { return last_heard_; }
 
-  // It answers, but too slowly. Each offence soon after the last doubles the term.
+  // It answers, but too slowly. An offence soon after the last earns a longer term.
   void put_on_probation();
 
   // How long a piece of a fragment would take now; empty if we have not fetched any lately.
@@ -57,6 +59,7 @@ class Peer {
   Time last_heard_ = Time::min();
   Time last_wanted_{};
   Time last_pinged_{};
+  std::optional<Duration> pinged_since_;  // On the witnesses' clock.
   bool unreachable_ = false;
   Time probation_ends_ = Time::min();
   Duration probation_term_{};
@@ -83,6 +86,8 @@ class Peers {
   Runtime& runtime_;
   Transport& transport_;
   Latency latency_{20ms};
+  Time last_heard_any_{};
+  Duration witnessed_{};  // A clock that runs only while some peer is answering.
   std::map<Address, Peer> peers_;
   Pending watch_;
 };

@@ -173,8 +173,9 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
   plan.extent = ExtentId{job.order.extent()};
   plan.priority = job.priority();
   plan.likely.set();
-  if (shop_.settings().unpaced()) job.own_inflow = std::make_unique<Inflow>(shop_.runtime);
-  Inflow& inflow = job.own_inflow ? *job.own_inflow : shop_.context.inflow;
+  if (shop_.settings().unpaced())
+    job.own_inflow = std::make_unique<Throttle>(shop_.runtime, Throttle::Direction::kIn);
+  Throttle& inflow = job.own_inflow ? *job.own_inflow : shop_.context.inflow;
   const auto on_fetched = [this, &job, then = std::move(then)](const Status& status) {
     status ? then() : end(job, Reply::NO_FRAGMENT);
   };

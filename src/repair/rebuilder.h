@@ -1,6 +1,6 @@
 // Does the work that stewards hand to this node: it fetches fragments, or reads blocks and rebuilds
 // them. The most urgent goes first, whichever steward it is from. Every byte is pulled by the node
-// that receives it, so all of repair is paced by the receivers' windows (stripe/inflow.h).
+// that receives it, so all of repair is paced by the receivers' windows (stripe/throttle.h).
 #pragma once
 
 #include <map>
@@ -41,7 +41,7 @@ class Rebuilder {
     Bytes block;
     std::map<uint32_t, Bytes> offers;  // By slot.
     wire::Restored result;
-    std::unique_ptr<Inflow> own_inflow;
+    std::unique_ptr<Throttle> own_inflow;
     std::map<uint32_t, Pending> steps;  // By slot.
     Pending deadline;
 

@@ -4,7 +4,7 @@
 
 #include "peers/peers.h"
 #include "session/directory.h"
-#include "stripe/inflow.h"
+#include "stripe/throttle.h"
 
 namespace shardkeep {
 
@@ -35,13 +35,15 @@ struct Context {
       : runtime(runtime),
         limits(limits),
         peers(runtime, transport),
-        inflow(runtime),
+        inflow(runtime, Throttle::Direction::kIn),
+        outflow(runtime, Throttle::Direction::kOut),
         directory(peers, std::move(seeds)) {}
 
   Runtime& runtime;
   const Limits limits;
   Peers peers;
-  Inflow inflow;
+  Throttle inflow;
+  Throttle outflow;
   Directory directory;
   size_t pipeline_bytes = 0;
 };

@@ -92,6 +92,7 @@ class Reader::Read : public Operation {
                     .sources = sources_,
                     .likely = log_.likely_holders(version),
                     .priority = request_.priority,
+                    .backlog_bytes = request_.backlog_bytes,
                     .into = block_.data,
                     .on_short = [this] { look_for_new_holders(); }};
     Context& context = reader_.context_;

@@ -9,6 +9,9 @@
 namespace shardkeep {
 namespace {
 
+// A roll sends the record all over again, so it is not worth it for a queue that has just built up.
+constexpr Duration kSilenceBeforeStuck = 150ms;
+
 Spread spread_of(const Plan& plan, const wire::Code& code) {
   return plan.stored_as_critical ? critical_spread(code) : bulk_spread(code);
 }
@@ -145,8 +148,8 @@ void Writer::send(Write write, Plan plan) {
   Record& record = records_.emplace_back(Record{
       std::move(write), std::move(plan), ExtentId{extent.id()}, context_.runtime.clock.now()});
   record.scatter =
-      scatter(owner_.slots(), record.plan.header, data, spread_of(record.plan, extent.code()),
-              [this, &record](const Scattered& result) {
+      scatter(owner_.slots(), context_.outflow, record.plan.header, data,
+              spread_of(record.plan, extent.code()), [this, &record](const Scattered& result) {
                 if (result.refusal) return owner_.on_refused(result.refusal->mark());
                 record.held = result.held;
                 propose_stored();
@@ -166,7 +169,9 @@ bool Writer::is_stuck() {
   if (oldest == records_.end()) return false;
   Slots& slots = owner_.slots();
   // Even a full node takes a record without a payload: that is how a full cluster is emptied.
-  const SlotMask unfit = oldest->write.change.data.empty() ? slots.failed() : slots.unfit();
+  const Duration silence = std::max(kSilenceBeforeStuck, 2 * context_.peers.patience());
+  const SlotMask unfit =
+      oldest->write.change.data.empty() ? slots.failed(silence) : slots.unfit(silence);
   const int fit = slots.size() - static_cast<int>(unfit.count());
   return fit < spread_of(oldest->plan, slots.extent().code()).least;
 }

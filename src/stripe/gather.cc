@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kSlowestTick = 100ms;
 constexpr Duration kReportShortAfter = 100ms;
 constexpr Duration kFirstReaskAfter = 2s;
-constexpr Duration kDecodeHandicap = 1ms;
+constexpr Duration kFastestTick = 4ms;
+constexpr Duration kNeverLateBefore = 15ms;
 constexpr int kMaxMismatches = 4;
 
 using Holder = Sources::Holder;
@@ -30,9 +31,9 @@ wire::Request get_request(const GatherPlan& plan) {
   return request;
 }
 
-class Gather : public Operation, Inflow::Consumer {
+class Gather : public Operation, Throttle::Consumer {
  public:
-  Gather(Peers& peers, Inflow& inflow, GatherPlan plan, Callback<Ok> done)
+  Gather(Peers& peers, Throttle& inflow, GatherPlan plan, Callback<Ok> done)
       : runtime_(peers.runtime()),
         inflow_(inflow),
         plan_(std::move(plan)),
@@ -92,8 +93,7 @@ class Gather : public Operation, Inflow::Consumer {
 
     // The other holder of the same slot may be late with a piece that would land in the same place.
     discard_if(row, [&](const Piece& piece) { return piece.holder->slot == holder->slot; });
-    Piece& piece = row.add(*holder, now, runtime_.buffers);
-    inflow_.on_asked(plan_.priority, row.size());
+    Piece& piece = row.add(*holder, inflow_.on_asked(plan_.priority, row.size()), runtime_.buffers);
     piece.call = sources_.get(*holder, row.offset(), piece.bytes.span,
                               [this, &row, &piece](auto& reply) { on_piece(row, piece, reply); });
     return true;
@@ -115,14 +115,16 @@ class Gather : public Operation, Inflow::Consumer {
     const Duration usual = inflow_.latency(plan_.priority).mean();
     const Duration wait =
         std::max(holder.peer->piece_latency(now).value_or(usual), holder.peer->silence(now));
-    return holder.slot < plan_.k ? wait : wait + wait / 4 + kDecodeHandicap;
+    if (holder.slot < plan_.k) return wait;
+    // Parity costs decoding, which matters most where pieces are large because the link is fast.
+    return wait + wait / 3 + 1ms * (1 + inflow_.piece_bytes(plan_.priority) / (64 * kKiB));
   }
 
   template <typename Predicate>
   void discard_if(Row& row, Predicate predicate) {
     row.pieces().remove_if([&](const Piece& piece) {
       if (!predicate(piece)) return false;
-      if (piece.state == State::kAsked) inflow_.on_given_up(plan_.priority, row.size());
+      if (piece.state == State::kAsked) inflow_.on_given_up(piece.flight);
       return true;
     });
   }
@@ -134,15 +136,17 @@ class Gather : public Operation, Inflow::Consumer {
       return on_news();
     }
     const Time now = runtime_.clock.now();
-    piece.holder->peer->add_piece_latency(now - piece.asked, now);
-    if (piece.state == State::kAsked) {
-      inflow_.on_arrived(plan_.priority, row.size(), now - piece.asked);
-    }
+    piece.holder->peer->add_piece_latency(now - piece.flight.asked, now);
+    if (piece.state == State::kAsked) inflow_.on_arrived(piece.flight, plan_.backlog_bytes);
     row.on_arrived(piece);
     if (row.slots_in(State::kArrived).count() == k_) complete(row);
   }
 
   void complete(Row& row) {
+    // Being late happens to everybody. Losing to the hedge is evidence.
+    for (const Piece& piece : row.pieces()) {
+      if (piece.state == State::kLate) piece.holder->peer->put_on_probation();
+    }
     discard_if(row, [](const Piece& piece) { return piece.state != State::kArrived; });
     checksum_ ^= row.decode(runtime_.buffers);
     rows_.remove_if([&](const Row& other) { return &other == &row; });
@@ -163,21 +167,28 @@ class Gather : public Operation, Inflow::Consumer {
     inflow_.want(ticket_, *this);
   }
 
+  bool deserves_hedge(const Piece& piece, Time now) {
+    const Latency& usual = inflow_.latency(plan_.priority);
+    const Duration waited = now - piece.flight.asked;
+    if (waited > 3 * usual.patience()) return true;
+    const bool silent = piece.holder->peer->standing(now) == Standing::kSilent;
+    const bool late = waited > std::max(kNeverLateBefore, 4 * usual.mean()) ||
+                      (silent && waited > usual.patience() * 3 / 2);
+    return late && inflow_.is_overtaken(piece.flight) && inflow_.spend_on_hedge(piece.flight.bytes);
+  }
+
   void hedge_late_pieces(Row& row, Time now) {
-    const Duration patience = inflow_.latency(plan_.priority).patience();
     for (Piece& piece : row.pieces()) {
-      const Duration waited = now - piece.asked;
-      if (piece.state != State::kAsked || waited <= patience) continue;
-      if (waited < 4 * patience && !inflow_.spend_on_hedge(row.size())) continue;
+      if (piece.state != State::kAsked || !deserves_hedge(piece, now)) continue;
       runtime_.counters.add("read.hedges");
       piece.state = State::kLate;
-      piece.holder->peer->put_on_probation();
-      inflow_.on_given_up(plan_.priority, row.size());
+      piece.holder->peer->add_piece_latency(2 * (now - piece.flight.asked), now);
+      inflow_.on_given_up(piece.flight);
     }
     // The request itself may have been lost with a connection.
     const size_t before = row.pieces().size();
     discard_if(row, [&](const Piece& piece) {
-      return piece.state == State::kLate && now - piece.asked > reask_after_;
+      return piece.state == State::kLate && now - piece.flight.asked > reask_after_;
     });
     if (row.pieces().size() < before) reask_after_ += kFirstReaskAfter / 4;
   }
@@ -222,8 +233,9 @@ class Gather : public Operation, Inflow::Consumer {
 
   void set_timer(Time now) {
     const Duration stalled = now - short_since_.value_or(now);
-    const Duration interval = inflow_.latency(plan_.priority).patience() / 4 + stalled / 8;
-    timer_ = runtime_.clock.after(std::min(interval, kSlowestTick), [this] { on_timer(); });
+    const Duration interval = inflow_.latency(plan_.priority).mean() / 4 + stalled / 8;
+    timer_ = runtime_.clock.after(std::clamp(interval, kFastestTick, kSlowestTick),
+                                  [this] { on_timer(); });
   }
 
   void stop() {
@@ -240,11 +252,11 @@ class Gather : public Operation, Inflow::Consumer {
   }
 
   Runtime& runtime_;
-  Inflow& inflow_;
+  Throttle& inflow_;
   GatherPlan plan_;
   const size_t k_;
   const size_t fragment_bytes_;
-  const Inflow::Ticket ticket_;
+  const Throttle::Ticket ticket_;
   Sources sources_;
   Callback<Ok> done_;
   std::list<Row> rows_;  // Begun and not yet whole.
@@ -258,7 +270,7 @@ class Gather : public Operation, Inflow::Consumer {
 
 }  // namespace
 
-Pending gather(Peers& peers, Inflow& inflow, GatherPlan plan, Callback<Ok> done) {
+Pending gather(Peers& peers, Throttle& inflow, GatherPlan plan, Callback<Ok> done) {
   return std::make_unique<Gather>(peers, inflow, std::move(plan), std::move(done));
 }
 

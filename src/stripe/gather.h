@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "shardkeep/result.h"
-#include "stripe/inflow.h"
 #include "stripe/sources.h"
+#include "stripe/throttle.h"
 
 namespace shardkeep {
 
@@ -21,7 +21,8 @@ struct GatherPlan {
   std::vector<Source> sources;
   SlotMask likely;  // These are asked first, and the others only if they do not suffice.
   wire::Priority priority = wire::PACED;
-  ByteSpan into;  // Of exactly the block's size.
+  size_t backlog_bytes = 0;  // About how much its stream has left to read, this block included.
+  ByteSpan into;             // Of exactly the block's size.
   // Added to every source's slot. With it, one fragment can be read as a block whose k is 1.
   int first_slot = 0;
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
@@ -32,6 +33,6 @@ struct GatherPlan {
 // Ends with the block verified against its checksum; with kLost if fewer than k of these sources
 // have good fragments and answer (the first half of R11); or with kUnavailable if fragments that
 // are sound by themselves keep making a block that is not. It has no deadline of its own.
-[[nodiscard]] Pending gather(Peers& peers, Inflow& inflow, GatherPlan plan, Callback<Ok> done);
+[[nodiscard]] Pending gather(Peers& peers, Throttle& inflow, GatherPlan plan, Callback<Ok> done);
 
 }  // namespace shardkeep

@@ -31,9 +31,9 @@ Bytes Row::landing_for(int slot, BufferPool& buffers) const {
   return place.size() == size_ ? Bytes{place} : buffers.take(size_);
 }
 
-Row::Piece& Row::add(Sources::Holder& holder, Time now, BufferPool& buffers) {
+Row::Piece& Row::add(Sources::Holder& holder, Throttle::Flight flight, BufferPool& buffers) {
   return pieces_.emplace_back(
-      Piece{.holder = &holder, .bytes = landing_for(holder.slot, buffers), .asked = now});
+      Piece{.holder = &holder, .bytes = landing_for(holder.slot, buffers), .flight = flight});
 }
 
 void Row::on_arrived(Piece& piece) {

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "stripe/sources.h"
+#include "stripe/throttle.h"
 
 namespace shardkeep {
 
@@ -15,7 +16,7 @@ class Row {
     Sources::Holder* holder = nullptr;
     Bytes bytes;
     State state = State::kAsked;
-    Time asked{};
+    Throttle::Flight flight;
     Pending call;
   };
 
@@ -27,7 +28,7 @@ class Row {
   SlotMask slots_in(State state) const;
 
   // A data piece lands in the block itself; parity and padding go to a buffer.
-  Piece& add(Sources::Holder& holder, Time now, BufferPool& buffers);
+  Piece& add(Sources::Holder& holder, Throttle::Flight flight, BufferPool& buffers);
 
   void on_arrived(Piece& piece);
 

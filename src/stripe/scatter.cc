@@ -12,14 +12,17 @@ namespace {
 
 constexpr Duration kRetryAfter = 100ms;
 constexpr Duration kLateWithoutAnyAnswer = 500ms;
+constexpr Duration kTrustedFor = 100ms;
 constexpr Duration kResendAfter = 3s;
 constexpr Duration kDistrustSilenceOf = 1s;
 
-class Scatter : public Operation {
+class Scatter : public Operation, Throttle::Consumer {
  public:
-  Scatter(Slots& slots, const wire::RecordHeader& header, ByteView block, Spread spread,
-          std::function<void(const Scattered&)> done)
+  Scatter(Slots& slots, Throttle& outflow, const wire::RecordHeader& header, ByteView block,
+          Spread spread, std::function<void(const Scattered&)> done)
       : slots_(slots),
+        outflow_(outflow),
+        ticket_(outflow.ticket(wire::PACED)),
         runtime_(slots.peers().runtime()),
         spread_(spread),
         fragments_(block, static_cast<int>(slots.extent().code().k()), runtime_.buffers),
@@ -29,16 +32,21 @@ class Scatter : public Operation {
         started_(runtime_.clock.now()) {
     request_.set_priority(wire::PACED);
     *request_.mutable_put()->mutable_header() = header;
-    send_more(started_);
-    set_timer();
+    // Fragments leave a few at a time, so ask everybody now rather than meet the dead one by one.
+    for (int slot = 0; slot < slots.size(); ++slot) {
+      if (slots.peer(slot).last_heard() < started_ - kTrustedFor) slots.peer(slot).ping();
+    }
+    outflow_.want(ticket_, *this);
   }
+
+  ~Scatter() override { stop(); }
 
  private:
   enum class State : uint8_t { kUnsent, kSent, kLate, kStored };
 
   struct Put {
     State state = State::kUnsent;
-    Time sent{};
+    Throttle::Flight flight;
     Time not_before = Time::min();
     Pending call;
   };
@@ -71,9 +79,10 @@ class Scatter : public Operation {
     return result;
   }
 
-  void send_more(Time now) {
+  // The slots that are still to get a fragment, best first.
+  std::vector<int> choose(Time now) {
     const int expected = static_cast<int>(held(now).count()) + count(State::kSent);
-    if (expected >= spread_.target) return;
+    if (expected >= spread_.target) return {};
     std::vector<int> chosen = candidates(now);
     chosen.resize(std::min<size_t>(chosen.size(), spread_.target - expected));
     // A fragment beyond the promise is not worth waiting for a slow node.
@@ -81,68 +90,82 @@ class Scatter : public Operation {
            slots_.peer(chosen.back()).standing(now) == Standing::kOnProbation) {
       chosen.pop_back();
     }
-    fragments_.prepare(chosen);
-    for (const int slot : chosen) send(slot, now);
+    return chosen;
   }
 
-  void send(int slot, Time now) {
+  bool pull() override {
+    if (!timer_) set_timer();
+    const Time now = runtime_.clock.now();
+    const std::vector<int> chosen = choose(now);
+    if (chosen.empty()) return false;
+    fragments_.prepare(chosen);
+    // One that owes us an answer goes last: by then we know more.
+    send(*std::ranges::min_element(chosen, {},
+                                   [&](int slot) { return slots_.peer(slot).silence(now); }));
+    return true;
+  }
+
+  void send(int slot) {
     const ByteView fragment = fragments_.of(slot);
     auto& put = *request_.mutable_put();
     *put.mutable_slot() = slot_ref(slots_.extent(), slot);
     put.set_checksum(
         fragment_checksum(ExtentId{slots_.extent().id()}, slot, id_of(put.header()), fragment));
     auto on_reply = [this, slot](const wire::Reply& reply) { on_put(slot, reply); };
-    puts_[slot] = {State::kSent, now, now,
-                   slots_.peer(slot).call(request_, on_reply, {.payload = fragment})};
+    puts_[slot] = {.state = State::kSent,
+                   .flight = outflow_.on_asked(wire::PACED, fragment.size()),
+                   .call = slots_.peer(slot).call(request_, on_reply, {.payload = fragment})};
   }
 
   void on_put(int slot, const wire::Reply& reply) {
     const Time now = runtime_.clock.now();
     slots_.note(slot, reply);
     if (reply.status() == wire::Reply::REFUSED) return end({.refusal = reply.vote()});
-    if (reply.status() == wire::Reply::OK) {
-      puts_[slot].state = State::kStored;
-      last_stored_ = now;
-    } else {
-      puts_[slot] = {.not_before = now + kRetryAfter};
+    Put& put = puts_[slot];
+    const bool stored = reply.status() == wire::Reply::OK;
+    if (put.state == State::kSent) {
+      stored ? outflow_.on_arrived(put.flight) : outflow_.on_given_up(put.flight);
+      if (stored) slowest_ = std::max(slowest_, now - put.flight.asked);
     }
+    put = {.state = stored ? State::kStored : State::kUnsent, .not_before = now + kRetryAfter};
     advance(now);
   }
 
   void advance(Time now) {
-    send_more(now);
     const SlotMask mask = held(now);
     const int stored = static_cast<int>(mask.count());
     if (stored >= spread_.target) return end({.held = mask});
+    if (!choose(now).empty()) return outflow_.want(ticket_, *this);
     if (stored >= spread_.least && count(State::kSent) == 0) {
       runtime_.counters.add("write.short_of_target");
       end({.held = mask});
     }
   }
 
-  // Fragments share the writer's link and so arrive together, however long that takes. What gives a
-  // straggler away is the quiet after the others have answered.
+  // How long a fragment takes depends on its size and our link, so the yardstick is its siblings.
   bool is_late(int slot, Time now) {
-    const Time sent = puts_[slot].sent;
     Peer& peer = slots_.peer(slot);
-    if (peer.silence(now) > kLateWithoutAnyAnswer) return true;
-    if (!last_stored_) return now - std::max(sent, peer.last_heard()) > kLateWithoutAnyAnswer;
-    const Duration others_took = *last_stored_ - started_;
-    const bool most_are_in = 2 * count(State::kStored) > spread_.target;
-    const Duration grace = std::max(slots_.peers().patience(), others_took / 4);
-    return now - std::max(sent, *last_stored_) > (most_are_in ? grace : 4 * grace);
+    const Duration waited = now - puts_[slot].flight.asked;
+    const Duration patience = slots_.peers().patience();
+    if (waited < patience) return false;
+    if (peer.last_heard() < now - patience) peer.ping();
+    if (peer.silence(now) > 2 * patience) return true;
+    const bool has_yardstick = 3 * count(State::kStored) >= spread_.target;
+    return waited >
+           (has_yardstick ? std::max(2 * patience, slowest_ * 5 / 2) : kLateWithoutAnyAnswer);
   }
 
   void on_timer() {
     const Time now = runtime_.clock.now();
     for (int slot = 0; slot < slots_.size(); ++slot) {
       Put& put = puts_[slot];
+      const Duration waited = now - put.flight.asked;
       if (put.state == State::kSent && is_late(slot, now)) {
         runtime_.counters.add("write.hedges");
         put.state = State::kLate;
-        slots_.peer(slot).put_on_probation();
-      } else if (put.state == State::kLate && now - put.sent > kResendAfter &&
-                 now - put.sent > (now - started_) / 2) {
+        outflow_.on_given_up(put.flight);
+      } else if (put.state == State::kLate && waited > kResendAfter &&
+                 waited > (now - started_) / 2) {
         put = {};
       }
     }
@@ -156,13 +179,25 @@ class Scatter : public Operation {
     timer_ = runtime_.clock.after(interval, [this] { on_timer(); });
   }
 
-  void end(const Scattered& result) {
-    puts_.clear();
+  void stop() {
+    outflow_.withdraw(ticket_);
+    for (const Put& put : std::exchange(puts_, {})) {
+      if (put.state == State::kSent) outflow_.on_given_up(put.flight);
+    }
     timer_ = nullptr;
+  }
+
+  void end(const Scattered& result) {
+    for (int slot = 0; slot < slots_.size(); ++slot) {
+      if (puts_[slot].state == State::kLate) slots_.peer(slot).put_on_probation();
+    }
+    stop();
     finish(done_, result);
   }
 
   Slots& slots_;
+  Throttle& outflow_;
+  const Throttle::Ticket ticket_;
   Runtime& runtime_;
   const Spread spread_;
   Fragments fragments_;
@@ -171,7 +206,7 @@ class Scatter : public Operation {
   std::vector<Put> puts_;
   std::function<void(const Scattered&)> done_;
   const Time started_;
-  std::optional<Time> last_stored_;
+  Duration slowest_{};  // Of the fragments that were stored in time.
   Pending timer_;
 };
 
@@ -187,9 +222,9 @@ Spread bulk_spread(const wire::Code& code) {
   return {fragments, fragments};
 }
 
-Pending scatter(Slots& slots, const wire::RecordHeader& header, ByteView block, Spread spread,
-                std::function<void(const Scattered&)> done) {
-  return std::make_unique<Scatter>(slots, header, block, spread, std::move(done));
+Pending scatter(Slots& slots, Throttle& outflow, const wire::RecordHeader& header, ByteView block,
+                Spread spread, std::function<void(const Scattered&)> done) {
+  return std::make_unique<Scatter>(slots, outflow, header, block, spread, std::move(done));
 }
 
 }  // namespace shardkeep

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "peers/slots.h"
+#include "stripe/throttle.h"
 
 namespace shardkeep {
 
@@ -24,7 +25,8 @@ struct Scattered {
 
 // Sends to the first healthy slots, and gives the next slot its own fragment whenever one is late.
 // With too few slots it keeps trying until it is cancelled. `slots` and `block` must outlive it.
-[[nodiscard]] Pending scatter(Slots& slots, const wire::RecordHeader& header, ByteView block,
-                              Spread spread, std::function<void(const Scattered&)> done);
+[[nodiscard]] Pending scatter(Slots& slots, Throttle& outflow, const wire::RecordHeader& header,
+                              ByteView block, Spread spread,
+                              std::function<void(const Scattered&)> done);
 
 }  // namespace shardkeep

@@ -4,6 +4,7 @@ namespace shardkeep {
 namespace {
 
 constexpr Duration kRetryAfter = 100ms;
+constexpr Duration kLastChance = 200ms;
 constexpr Duration kProbeInterval = 400ms;
 // If more passes between two ticks, it was we who stood still, and that is not the holders'
 // silence.
@@ -68,12 +69,22 @@ bool Sources::is_usable(Holder& holder, Time now) {
 }
 
 void Sources::search(Time now) {
+  if (!last_search_) count_earlier_silence(now);
   const Time previous = last_search_.value_or(now);
   last_search_ = now;
   for (Holder& holder : holders_) {
     const bool heard = holder.peer->last_heard() > previous;
     holder.unheard = heard ? Duration{} : holder.unheard + std::min(now - previous, kLongestTick);
     if (now >= holder.next_probe) probe(holder, now);
+  }
+}
+
+// A holder that has been ignoring this process for seconds does not get seconds more for every
+// block.
+void Sources::count_earlier_silence(Time now) {
+  for (Holder& holder : holders_) {
+    holder.unheard =
+        std::min(holder.peer->witnessed_silence(now), kSilenceBeforeLost - kLastChance);
   }
 }
 

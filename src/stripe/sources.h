@@ -56,6 +56,7 @@ class Sources {
   SlotMask not_denied() const;  // Have not said no.
 
  private:
+  void count_earlier_silence(Time now);
   void probe(Holder& holder, Time now);
 
   Clock& clock_;

@@ -1,0 +1,125 @@
+#include "stripe/throttle.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace shardkeep {
+namespace {
+
+// A session that is working yields to nobody, and in return keeps its own queue short.
+constexpr Window::Manners kPacedReads{100ms, 5ms, 384 * kKiB, 64 * kKiB};
+constexpr Window::Manners kCriticalStreams{8500us, 16ms, 192 * kKiB, 64 * kKiB, true};
+constexpr Window::Manners kBulkStreams{4ms, 14ms, 64 * kKiB, 8 * kKiB};
+constexpr Window::Manners kBackground{2ms, 14ms, 32 * kKiB, 2 * kKiB};
+constexpr Window::Manners kWrites{1s, 10ms, 768 * kKiB, 64 * kKiB};
+
+constexpr size_t kSmallestPieceBytes = 16 * kKiB;
+constexpr size_t kPiecesPerWindow = 12;
+constexpr Duration kLongestRest = 250ms;
+
+// Shapers and network cards let about this much through at once, which says nothing of their rate.
+constexpr double kBurstBytes = 96 * kKiB;
+constexpr double kPeakForgottenAfterBytes = 256 * kMiB;
+
+constexpr size_t kMaxHedgeBudgetBytes = 2 * kMiB;
+constexpr size_t kBytesPerHedgedByte = 32;
+
+}  // namespace
+
+Throttle::Throttle(Runtime& runtime, Direction direction)
+    : runtime_(runtime), hedge_budget_bytes_(kMaxHedgeBudgetBytes) {
+  const auto classes = direction == Direction::kIn
+                           ? std::vector{kPacedReads, kCriticalStreams, kBulkStreams, kBackground}
+                           : std::vector{kWrites};
+  for (const Window::Manners& manners : classes) flows_.push_back({Window(manners)});
+}
+
+size_t Throttle::index_of(wire::Priority priority) const {
+  return std::min<size_t>(std::max(priority, wire::PACED) - wire::PACED, flows_.size() - 1);
+}
+
+void Throttle::want(Ticket ticket, Consumer& consumer) {
+  wanting_.emplace(ticket, &consumer);
+  pump_soon();
+}
+
+size_t Throttle::piece_bytes(wire::Priority priority) const {
+  const size_t share = flow(priority).window.bytes() / kPiecesPerWindow;
+  return std::max(kSmallestPieceBytes, std::bit_floor(share));
+}
+
+Throttle::Flight Throttle::on_asked(wire::Priority priority, size_t bytes) {
+  flow(priority).due_bytes += bytes;
+  return {priority, bytes, runtime_.clock.now(), arrived_bytes_};
+}
+
+void Throttle::on_arrived(const Flight& flight, size_t backlog_bytes) {
+  const Time now = runtime_.clock.now();
+  const Duration latency = std::max(now - flight.asked, Duration(1));
+  arrived_bytes_ += flight.bytes;
+  hedge_budget_bytes_ =
+      std::min(kMaxHedgeBudgetBytes, hedge_budget_bytes_ + flight.bytes / kBytesPerHedgedByte);
+  learn_path(flight, latency);
+
+  Flow& own = flow(flight.priority);
+  own.latency.add(latency);
+  own.window.adjust({flight.bytes, latency, own.due_bytes, backlog_bytes}, path_);
+  if (const size_t window = own.window.bytes(); window < kSmallestPieceBytes) {
+    const Duration rest = latency * static_cast<int64_t>(kSmallestPieceBytes - window) / window;
+    own.resting_until = now + std::min(rest, kLongestRest);
+  }
+  on_given_up(flight);
+}
+
+void Throttle::learn_path(const Flight& flight, Duration latency) {
+  path_.least_latency = std::min(path_.least_latency, latency);
+  const double bytes = static_cast<double>(arrived_bytes_ - flight.arrived_before_bytes);
+  const double rate = (bytes - kBurstBytes) / std::chrono::duration<double>(latency).count();
+  const double fading = 1 - static_cast<double>(flight.bytes) / kPeakForgottenAfterBytes;
+  path_.peak_bytes_per_s = std::max(rate, path_.peak_bytes_per_s * fading);
+}
+
+void Throttle::on_given_up(const Flight& flight) {
+  flow(flight.priority).due_bytes -= flight.bytes;
+  pump_soon();
+}
+
+bool Throttle::is_overtaken(const Flight& flight) const {
+  return arrived_bytes_ - flight.arrived_before_bytes >= flow(flight.priority).due_bytes;
+}
+
+bool Throttle::spend_on_hedge(size_t bytes) {
+  if (bytes > hedge_budget_bytes_) return false;
+  hedge_budget_bytes_ -= bytes;
+  return true;
+}
+
+// What more urgent classes have in flight counts against the window too, but one piece always fits.
+bool Throttle::has_room(wire::Priority priority) const {
+  size_t due_bytes = 0;
+  for (size_t i = 0; i <= index_of(priority); ++i) due_bytes += flows_[i].due_bytes;
+  return flow(priority).due_bytes == 0 || due_bytes < flow(priority).window.bytes();
+}
+
+void Throttle::pump_soon() {
+  if (!pump_ && !wanting_.empty()) pump_ = runtime_.clock.after({}, [this] { pump(); });
+}
+
+void Throttle::pump() {
+  const Time now = runtime_.clock.now();
+  Time wake = Time::max();
+  for (auto next = wanting_.begin(); next != wanting_.end();) {
+    const wire::Priority priority = next->first.first;
+    const Time rested = flow(priority).resting_until;
+    if (now < rested) wake = std::min(wake, rested);
+    if (now < rested || !has_room(priority)) {
+      next = wanting_.upper_bound({priority, UINT64_MAX});
+    } else if (!next->second->pull()) {
+      next = wanting_.erase(next);
+    }
+  }
+  pump_ = nullptr;
+  if (wake != Time::max()) rest_ = runtime_.clock.after(wake - now, [this] { pump(); });
+}
+
+}  // namespace shardkeep
