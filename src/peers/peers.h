@@ -39,6 +39,11 @@ class Peer {
   // It answers, but too slowly. An offence soon after the last earns a longer term.
   void put_on_probation();
 
+  // Pieces that it still owes although their readers have stopped counting on them. Asking for more
+  // would only bury it, until even its signs of life no longer get through.
+  [[nodiscard]] std::shared_ptr<void> count_overdue() const { return overdue_; }
+  bool is_swamped() const { return overdue_.use_count() - 1 >= kMaxOverduePieces; }
+
   // How long a piece of a fragment would take now; empty if we have not fetched any lately.
   std::optional<Duration> piece_latency(Time now) const;
   void add_piece_latency(Duration latency, Time now);
@@ -46,6 +51,7 @@ class Peer {
  private:
   friend class Peers;
   class Call;
+  static constexpr long kMaxOverduePieces = 2;
 
   void on_reply(const wire::Reply& reply);
   void keep(Pending call);
@@ -64,6 +70,7 @@ class Peer {
   Time probation_ends_ = Time::min();
   Duration probation_term_{};
   Duration piece_latency_{};
+  const std::shared_ptr<void> overdue_ = std::make_shared<int>();
   Time last_piece_ = Time::min();
   std::deque<Pending> unattended_;  // Calls that nobody waits for. Their answers are signs of life.
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <memory>
+#include <set>
 
 #include "stripe/gather.h"
 
@@ -127,20 +128,34 @@ class Reader::Read : public Operation {
         if (!reloaded) return end(reloaded.error());
         if (!is_still_wanted()) return try_again();
         const bool may_return = fetched_->error().may_return;
-        if (!may_return || silent_holders() >= silent_at_failure_) return end(lost(may_return));
-        // Holders have come back since. Often it was this process that had been cut off.
+        if (!may_return || !has_doubts()) return end(lost(may_return));
+        reader_.context_.runtime.counters.add("read.verdicts_doubted");
         version_.reset();
         try_again();
       });
     });
   }
 
-  size_t silent_holders() const {
-    Context& context = reader_.context_;
-    return std::ranges::count_if(sources_, [&](const Source& source) {
-      return context.peers.at(source.address).standing(context.runtime.clock.now()) ==
-             Standing::kSilent;
+  // One of the holders that we gave up on has answered since, or answers other nodes. Then it was
+  // only slow, or it is this process that was cut off.
+  bool has_doubts() const {
+    const std::set<Address> still_silent = silent_holders();
+    return std::ranges::any_of(log_.view().contacts(), [&](const wire::Contact& contact) {
+      return silent_at_failure_.contains(contact.address()) &&
+             (contact.up() || !still_silent.contains(contact.address()));
     });
+  }
+
+  std::set<Address> silent_holders() const {
+    Context& context = reader_.context_;
+    const Time now = context.runtime.clock.now();
+    std::set<Address> silent;
+    for (const Source& source : sources_) {
+      if (context.peers.at(source.address).silence(now) > kSilenceBeforeLost / 2) {
+        silent.insert(source.address);
+      }
+    }
+    return silent;
   }
 
   bool is_still_wanted() const {
@@ -198,7 +213,7 @@ class Reader::Read : public Operation {
   std::vector<Source> sources_;
   Block block_;
   std::optional<Status> fetched_;
-  size_t silent_at_failure_ = 0;
+  std::set<Address> silent_at_failure_;
   Pending gather_;
   Pending reload_;
   Pending step_;

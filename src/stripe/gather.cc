@@ -67,10 +67,14 @@ class Gather : public Operation, Throttle::Consumer {
     return false;
   }
 
+  static bool can_ask(Holder& holder, Time now) {
+    return Sources::is_usable(holder, now) && !holder.peer->is_swamped();
+  }
+
   SlotMask usable_slots(Time now) {
     SlotMask mask;
     for (Holder& holder : sources_.holders()) {
-      if (Sources::is_usable(holder, now)) mask.set(holder.slot);
+      if (can_ask(holder, now)) mask.set(holder.slot);
     }
     return mask;
   }
@@ -103,7 +107,7 @@ class Gather : public Operation, Throttle::Consumer {
     Holder* best = nullptr;
     std::pair<Standing, Duration> best_cost;
     for (Holder& holder : sources_.holders()) {
-      if (covered[holder.slot] || !Sources::is_usable(holder, now)) continue;
+      if (covered[holder.slot] || !can_ask(holder, now)) continue;
       if (std::ranges::count(row.pieces(), &holder, &Piece::holder) > 0) continue;
       const std::pair cost(holder.peer->standing(now), expected_wait(holder, now));
       if (!best || cost < best_cost) std::tie(best, best_cost) = std::pair(&holder, cost);
@@ -182,6 +186,7 @@ class Gather : public Operation, Throttle::Consumer {
       if (piece.state != State::kAsked || !deserves_hedge(piece, now)) continue;
       runtime_.counters.add("read.hedges");
       piece.state = State::kLate;
+      piece.overdue = piece.holder->peer->count_overdue();
       piece.holder->peer->add_piece_latency(2 * (now - piece.flight.asked), now);
       inflow_.on_given_up(piece.flight);
     }
@@ -197,7 +202,7 @@ class Gather : public Operation, Throttle::Consumer {
   bool is_short(Time now) {
     SlotMask answering;
     for (Holder& holder : sources_.holders()) {
-      if (Sources::is_usable(holder, now) && holder.peer->standing(now) != Standing::kSilent) {
+      if (can_ask(holder, now) && holder.peer->standing(now) != Standing::kSilent) {
         answering.set(holder.slot);
       }
     }

@@ -38,6 +38,7 @@ Row::Piece& Row::add(Sources::Holder& holder, Throttle::Flight flight, BufferPoo
 
 void Row::on_arrived(Piece& piece) {
   piece.state = State::kArrived;
+  piece.overdue = nullptr;
   settle(piece.holder->slot, piece.bytes.span);
 }
 

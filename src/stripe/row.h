@@ -18,6 +18,7 @@ class Row {
     State state = State::kAsked;
     Throttle::Flight flight;
     Pending call;
+    std::shared_ptr<void> overdue;  // While it is late.
   };
 
   Row(ByteSpan block, int k, size_t offset, size_t size);
