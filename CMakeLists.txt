@@ -1,4 +1,14 @@
 cmake_minimum_required(VERSION 3.25)
+
+# pip does not run tools/setup, as make does, and even the compiler may be missing.
+if(SKBUILD)
+  execute_process(COMMAND bash ${CMAKE_CURRENT_LIST_DIR}/tools/setup --check
+    RESULT_VARIABLE failed ERROR_VARIABLE advice)
+  if(failed)
+    message(FATAL_ERROR "${advice}")
+  endif()
+endif()
+
 project(shardkeep VERSION 0.1.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -22,9 +32,14 @@ add_subdirectory(tools/rig EXCLUDE_FROM_ALL)
 add_subdirectory(tools/demo EXCLUDE_FROM_ALL)
 include(cmake/package.cmake)
 
+if(SKBUILD)
+  add_subdirectory(python)
+endif()
+
 if(SHARDKEEP_TESTS)
   enable_testing()
   set_target_properties(shardkeep-demo PROPERTIES EXCLUDE_FROM_ALL OFF)
+  add_subdirectory(python/bench)
   add_subdirectory(sim)
   add_subdirectory(tools/load)
   add_subdirectory(tools/peerload)

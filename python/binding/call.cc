@@ -1,0 +1,86 @@
+#include "call.h"
+
+#include <sys/eventfd.h>
+
+#include <utility>
+
+namespace shardkeep::python {
+
+Bell::Bell() : descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (descriptor_ >= 0) return;
+  PyErr_SetFromErrno(PyExc_OSError);
+  throw nb::python_error();
+}
+
+Bell::~Bell() { close(descriptor_); }
+
+void Bell::ring(uint64_t key) {
+  {
+    const std::lock_guard lock(mutex_);
+    keys_.push_back(key);
+  }
+  eventfd_write(descriptor_, 1);
+}
+
+std::vector<uint64_t> Bell::take() {
+  eventfd_t rings = 0;
+  eventfd_read(descriptor_, &rings);
+  const std::lock_guard lock(mutex_);
+  return std::exchange(keys_, {});
+}
+
+Loan::Loan(nb::handle buffer, bool writable) {
+  if (PyObject_GetBuffer(buffer.ptr(), &view_, writable ? PyBUF_WRITABLE : PyBUF_SIMPLE) != 0) {
+    throw nb::python_error();
+  }
+}
+
+Call::Call() : state_(std::make_shared<State>()) {}
+
+Call::~Call() {
+  if (!loan_ || state_.is_inherited() || has_ended()) return;
+  (*borrower_)->close();
+  State& state = **state_;
+  std::unique_lock lock(state.mutex);
+  state.changed.wait(lock, [&] { return state.ended; });
+}
+
+std::span<std::byte> Call::borrow(nb::handle buffer, bool writable, const Session& session) {
+  borrower_.emplace(session);
+  loan_ = std::make_unique<Loan>(buffer, writable);
+  return loan_->bytes();
+}
+
+void Call::State::end(Outcome result) {
+  std::unique_lock lock(mutex);
+  ended = true;
+  outcome = std::move(result);
+  const std::shared_ptr<Bell> to_ring = std::move(bell);
+  lock.unlock();
+  changed.notify_all();
+  if (to_ring) to_ring->ring(key);
+}
+
+bool Call::has_ended() const {
+  State& state = **state_;
+  const std::lock_guard lock(state.mutex);
+  return state.ended;
+}
+
+void Call::ring_at_end(std::shared_ptr<Bell> bell, uint64_t key) {
+  State& state = **state_;
+  const std::lock_guard lock(state.mutex);
+  if (state.ended) return bell->ring(key);
+  state.bell = std::move(bell);
+  state.key = key;
+}
+
+nb::object Call::finish() {
+  const Outcome outcome = has_ended() ? std::exchange((*state_)->outcome, nullptr) : nullptr;
+  if (!outcome) throw Error{ErrorCode::kInvalid, "wait for one block before asking for the next"};
+  loan_ = nullptr;
+  borrower_.reset();
+  return outcome();
+}
+
+}  // namespace shardkeep::python

@@ -1,0 +1,100 @@
+// A call in progress, as Python sees it.
+//
+// The client's thread never touches the interpreter, and nothing here waits for the cluster: a call
+// that ends rings a bell, which is a file descriptor, and Python waits for that in its own ways.
+// So the GIL, signals, asyncio and the interpreter's exit all behave as they do for a socket.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "process_bound.h"
+#include "shardkeep/session.h"
+
+namespace shardkeep::python {
+
+namespace nb = nanobind;
+
+// Readable from the time it is rung until its keys are taken.
+class Bell {
+ public:
+  Bell();
+  ~Bell();
+
+  int fileno() const { return descriptor_; }
+  void ring(uint64_t key);
+  std::vector<uint64_t> take();
+
+ private:
+  const int descriptor_;
+  std::mutex mutex_;
+  std::vector<uint64_t> keys_;
+};
+
+// Keeps a Python buffer where it is. Made and destroyed with the GIL.
+class Loan {
+ public:
+  Loan(nb::handle buffer, bool writable);
+  Loan(const Loan&) = delete;
+  ~Loan() { PyBuffer_Release(&view_); }
+
+  std::span<std::byte> bytes() const {
+    return {static_cast<std::byte*>(view_.buf), static_cast<size_t>(view_.len)};
+  }
+
+ private:
+  Py_buffer view_{};
+};
+
+class Call {
+ public:
+  Call();
+  Call(Call&&) = default;
+  ~Call();
+
+  // The buffer's memory, which is kept until the call has ended. If the call is dropped before
+  // that, `session` is closed, which is the only way to end it early.
+  std::span<std::byte> borrow(nb::handle buffer, bool writable, const Session& session);
+
+  // The callback that ends this call. `convert` runs later, with the GIL.
+  template <typename T, typename Convert>
+  Callback<T> ending(Convert convert) {
+    return [state = *state_, convert](Result<T> result) {
+      state->end([result = std::move(result), convert]() -> nb::object {
+        if (!result) throw result.error();
+        return convert(*result);
+      });
+    };
+  }
+
+  bool has_ended() const;
+  void ring_at_end(std::shared_ptr<Bell> bell, uint64_t key);
+  // Once, after the end: gives the buffer back, and returns the value or throws the Error.
+  nb::object finish();
+
+ private:
+  using Outcome = std::function<nb::object()>;
+  struct State {
+    void end(Outcome result);
+
+    std::mutex mutex;
+    std::condition_variable changed;
+    bool ended = false;
+    Outcome outcome;
+    std::shared_ptr<Bell> bell;
+    uint64_t key = 0;
+  };
+
+  ProcessBound<std::shared_ptr<State>> state_;
+  std::unique_ptr<Loan> loan_;
+  std::optional<ProcessBound<Session>> borrower_;
+};
+
+}  // namespace shardkeep::python

@@ -1,0 +1,254 @@
+// shardkeep._native: the client's asynchronous calls, one to one. The Python side checks arguments
+// and does the waiting. _native.pyi lists what is here.
+#include <nanobind/ndarray.h>
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/string_view.h>
+#include <nanobind/stl/vector.h>
+
+#include "call.h"
+#include "shardkeep/client.h"
+
+namespace shardkeep::python {
+namespace {
+
+using std::chrono::milliseconds;
+using BoundClient = ProcessBound<Client>;
+using BoundSession = ProcessBound<Session>;
+using BoundStream = ProcessBound<BlockStream>;
+using TimeoutMs = std::optional<int64_t>;
+
+// Not nanobind's own shared_ptr, whose last owner takes the GIL: that may be the client's thread.
+struct SharedBell {
+  std::shared_ptr<Bell> bell = std::make_shared<Bell>();
+};
+
+Timeout timeout_of(TimeoutMs ms) { return ms ? Timeout(milliseconds(*ms)) : std::nullopt; }
+
+template <typename T>
+T must(Result<T> result) {
+  if (!result) throw result.error();
+  return *std::move(result);
+}
+
+// Other clients may use names that are not UTF-8.
+nb::object to_text(const std::string& text) {
+  return nb::steal(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "backslashreplace"));
+}
+
+nb::object to_none(Ok) { return nb::none(); }
+nb::object to_index(uint32_t index) { return nb::int_(index); }
+nb::object to_size(const Block& block) { return nb::int_(block.info.size); }
+nb::object to_session(const Session& session) { return nb::cast(BoundSession(session)); }
+
+nb::object to_info(const BlockInfo& info) {
+  return nb::make_tuple(info.index, info.size, info.critical, to_text(info.name));
+}
+
+nb::object to_names(const std::vector<std::string>& names) {
+  nb::list list;
+  for (const std::string& name : names) list.append(to_text(name));
+  return list;
+}
+
+// A view of the library's own memory.
+nb::object to_view(const Block& block) {
+  if (block.lost) return nb::none();
+  if (block.data.empty()) return nb::steal(PyMemoryView_FromObject(nb::bytearray().ptr()));
+  using Owner = ProcessBound<std::shared_ptr<void>>;
+  const nb::capsule owner(new Owner(block.owner),
+                          [](void* held) noexcept { delete static_cast<Owner*>(held); });
+  return nb::ndarray<nb::memview, uint8_t>(block.data.data(), {block.data.size()}, owner).cast();
+}
+
+nb::object to_item(const std::optional<Block>& block) {
+  if (!block) return nb::none();
+  return nb::make_tuple(block->info.index, to_view(*block));
+}
+
+void set_python_error(const std::exception_ptr& thrown, void*) {
+  try {
+    std::rethrow_exception(thrown);
+  } catch (const Error& error) {
+    const nb::object exception =
+        nb::module_::import_("shardkeep._errors")
+            .attr("from_native")(name_of(error.code), to_text(error.message), error.lost_blocks,
+                                 error.may_return);
+    PyErr_SetObject(exception.type().ptr(), exception.ptr());
+  }
+}
+
+BoundClient connect(const std::string& seeds, int64_t timeout_ms) {
+  return BoundClient(must(Client::connect({.seeds = seeds, .timeout = milliseconds(timeout_ms)})));
+}
+
+Call create(BoundClient& client, const std::string& name, uint32_t critical_first,
+            uint32_t critical_last, int64_t ttl_ms, TimeoutMs timeout) {
+  Call call;
+  client->create_async(name,
+                       {.critical_first = critical_first,
+                        .critical_last = critical_last,
+                        .ttl = milliseconds(ttl_ms),
+                        .timeout = timeout_of(timeout)},
+                       call.ending<Session>(to_session));
+  return call;
+}
+
+Call resume(BoundClient& client, const std::string& name, TimeoutMs timeout) {
+  Call call;
+  client->resume_async(name, timeout_of(timeout), call.ending<Session>(to_session));
+  return call;
+}
+
+Call open(BoundClient& client, const std::string& name, bool salvage, TimeoutMs timeout) {
+  Call call;
+  client->open_async(name, {.salvage = salvage, .timeout = timeout_of(timeout)},
+                     call.ending<Session>(to_session));
+  return call;
+}
+
+Call sessions(BoundClient& client, const std::string& prefix, TimeoutMs timeout) {
+  Call call;
+  client->sessions_async(prefix, timeout_of(timeout),
+                         call.ending<std::vector<std::string>>(to_names));
+  return call;
+}
+
+Call remove(BoundClient& client, const std::string& name, bool force, TimeoutMs timeout) {
+  Call call;
+  client->remove_async(name, {.force = force, .timeout = timeout_of(timeout)},
+                       call.ending<Ok>(to_none));
+  return call;
+}
+
+Call append(BoundSession& session, nb::handle data, std::optional<bool> critical,
+            const std::string& name, TimeoutMs timeout) {
+  Call call;
+  session->append_async(call.borrow(data, false, *session), {critical, name, timeout_of(timeout)},
+                        call.ending<uint32_t>(to_index));
+  return call;
+}
+
+Call extend(BoundSession& session, nb::handle data, std::optional<bool> critical,
+            const std::string& name, size_t block_bytes, TimeoutMs timeout) {
+  Call call;
+  session->extend_async(call.borrow(data, false, *session), {critical, name, timeout_of(timeout)},
+                        block_bytes, call.ending<uint32_t>(to_index));
+  return call;
+}
+
+Call write(BoundSession& session, uint32_t index, nb::handle data, std::optional<bool> critical,
+           const std::string& name, TimeoutMs timeout) {
+  Call call;
+  session->write_async(index, call.borrow(data, false, *session),
+                       {critical, name, timeout_of(timeout)}, call.ending<Ok>(to_none));
+  return call;
+}
+
+Call truncate(BoundSession& session, uint32_t blocks, TimeoutMs timeout) {
+  Call call;
+  session->truncate_async(blocks, timeout_of(timeout), call.ending<Ok>(to_none));
+  return call;
+}
+
+Call demote(BoundSession& session, uint32_t index, TimeoutMs timeout) {
+  Call call;
+  session->demote_async(index, timeout_of(timeout), call.ending<Ok>(to_none));
+  return call;
+}
+
+Call read(BoundSession& session, uint32_t index, TimeoutMs timeout) {
+  Call call;
+  session->read_async(index, timeout_of(timeout), call.ending<Block>(to_view));
+  return call;
+}
+
+Call read_into(BoundSession& session, uint32_t index, nb::handle buffer, TimeoutMs timeout) {
+  Call call;
+  session->read_into_async(index, call.borrow(buffer, true, *session), timeout_of(timeout),
+                           call.ending<Block>(to_size));
+  return call;
+}
+
+Call refresh(BoundSession& session, TimeoutMs timeout) {
+  Call call;
+  session->refresh_async(timeout_of(timeout), call.ending<Ok>(to_none));
+  return call;
+}
+
+BoundStream stream(BoundSession& session, Blocks which, bool skip_lost, TimeoutMs timeout) {
+  return BoundStream(
+      session->stream(which, {.skip_lost = skip_lost, .timeout = timeout_of(timeout)}));
+}
+
+Call next(BoundStream& stream) {
+  Call call;
+  stream->next_async(call.ending<std::optional<Block>>(to_item));
+  return call;
+}
+
+nb::list list(BoundSession& session) {
+  nb::list infos;
+  for (const BlockInfo& info : session->list()) infos.append(to_info(info));
+  return infos;
+}
+
+void bind_client(nb::module_& module) {
+  module.def("connect", connect);
+  nb::class_<BoundClient>(module, "Client")
+      .def("create", create)
+      .def("resume", resume)
+      .def("open", open)
+      .def("sessions", sessions)
+      .def("remove", remove)
+      .def("counters", [](BoundClient& client) { return client->counters(); });
+}
+
+void bind_session(nb::module_& module) {
+  nb::enum_<Blocks>(module, "Blocks")
+      .value("CRITICAL", Blocks::kCritical)
+      .value("BULK", Blocks::kBulk)
+      .value("ALL", Blocks::kAll);
+  nb::class_<BoundStream>(module, "Stream").def("next", next);
+  nb::class_<BoundSession>(module, "Session")
+      .def("append", append)
+      .def("extend", extend)
+      .def("write", write)
+      .def("truncate", truncate)
+      .def("demote", demote)
+      .def("read", read)
+      .def("read_into", read_into)
+      .def("refresh", refresh)
+      .def("stream", stream)
+      .def("list", list)
+      .def("name", [](BoundSession& session) { return to_text(session->name()); })
+      .def("size", [](BoundSession& session) { return session->size(); })
+      .def("info", [](BoundSession& s, uint32_t index) { return to_info(must(s->info(index))); })
+      .def("find", [](BoundSession& s, const std::string& name) { return must(s->find(name)); })
+      .def("close", [](BoundSession& session) {
+        if (!session.is_inherited()) session->close();
+      });
+}
+
+}  // namespace
+
+NB_MODULE(_native, module) {
+  nb::set_leak_warnings(false);  // A daemon thread may still hold a handle at the exit.
+  nb::register_exception_translator(set_python_error);
+  module.attr("USUAL_BLOCK_BYTES") = kUsualBlockBytes;
+  module.attr("MAX_BLOCK_BYTES") = kMaxBlockBytes;
+  nb::class_<SharedBell>(module, "Bell")
+      .def(nb::init<>())
+      .def("fileno", [](SharedBell& shared) { return shared.bell->fileno(); })
+      .def("take", [](SharedBell& shared) { return shared.bell->take(); });
+  nb::class_<Call>(module, "Call")
+      .def("has_ended", &Call::has_ended)
+      .def("ring_at_end",
+           [](Call& call, SharedBell& shared, uint64_t key) { call.ring_at_end(shared.bell, key); })
+      .def("finish", &Call::finish);
+  bind_client(module);
+  bind_session(module);
+}
+
+}  // namespace shardkeep::python

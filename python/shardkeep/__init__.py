@@ -1,0 +1,45 @@
+"""Session state in the memory of a cluster, alive through the loss of whole racks.
+
+Start with `connect`, or with `LocalCluster` to try it out. `shardkeep.aio` is the same for asyncio,
+and `shardkeep.langgraph` is a checkpointer.
+"""
+
+from . import aio
+from ._blocking import Blocks, Client, Session, connect
+from ._errors import (
+    Denied,
+    Error,
+    Exists,
+    Fenced,
+    Full,
+    InDoubt,
+    Invalid,
+    Lost,
+    NotFound,
+    Unavailable,
+)
+from ._handles import BlockInfo
+from ._local_cluster import LocalCluster
+from ._native import MAX_BLOCK_BYTES, USUAL_BLOCK_BYTES
+
+__all__ = [
+    "MAX_BLOCK_BYTES",
+    "USUAL_BLOCK_BYTES",
+    "BlockInfo",
+    "Blocks",
+    "Client",
+    "Denied",
+    "Error",
+    "Exists",
+    "Fenced",
+    "Full",
+    "InDoubt",
+    "Invalid",
+    "LocalCluster",
+    "Lost",
+    "NotFound",
+    "Session",
+    "Unavailable",
+    "aio",
+    "connect",
+]

@@ -1,0 +1,97 @@
+"""Checks what callers give, and puts it in the form that the binding takes."""
+
+import math
+import numbers
+import operator
+import re
+from collections.abc import Sequence
+from datetime import timedelta
+from typing import Any, TypeAlias
+
+from ._errors import Invalid
+
+# Whatever has the buffer protocol. Python 3.11 has no type for that.
+Buffer: TypeAlias = Any
+Seconds: TypeAlias = float | timedelta
+
+_LONGEST_S = 100 * 365 * 86400
+
+
+def _wrong_type(what: str, wanted: str, value: object) -> TypeError:
+    return TypeError(f"{what} must be {wanted}, not {type(value).__name__}")
+
+
+def text(value: str, what: str) -> str:
+    if not isinstance(value, str):
+        raise _wrong_type(what, "a str", value)
+    try:
+        value.encode()
+    except UnicodeEncodeError as error:
+        raise Invalid(f"{what} is not valid Unicode") from error
+    return value
+
+
+def block_name(value: str | None) -> str:
+    return "" if value is None else text(value, "name")
+
+
+def flag(value: bool, what: str) -> bool:
+    if not isinstance(value, bool):
+        raise _wrong_type(what, "True or False", value)
+    return value
+
+
+def critical(value: bool | None) -> bool | None:
+    return None if value is None else flag(value, "critical")
+
+
+def count(value: int, what: str) -> int:
+    try:
+        number = operator.index(value)
+    except TypeError:
+        raise _wrong_type(what, "an int", value) from None
+    if not 0 <= number < 2**32:
+        raise Invalid(f"{what} must be from 0 to {2**32 - 1}, not {number}")
+    return number
+
+
+def milliseconds(value: Seconds, what: str) -> int:
+    seconds = value.total_seconds() if isinstance(value, timedelta) else value
+    if not isinstance(seconds, numbers.Real):
+        raise _wrong_type(what, "seconds or a timedelta", value)
+    if not seconds >= 0:
+        raise Invalid(f"{what} must be zero or more seconds, not {seconds}")
+    return math.ceil(min(seconds, _LONGEST_S) * 1000)
+
+
+def timeout(value: Seconds | None) -> int | None:
+    return None if value is None else milliseconds(value, "timeout")
+
+
+def seeds(value: str | Sequence[str] | None) -> str:
+    if isinstance(value, list | tuple):
+        return ",".join(text(seed, "a seed") for seed in value)
+    if not isinstance(value, str | None):
+        raise _wrong_type("seeds", "a str or a list of them", value)
+    return text(value or "", "seeds")
+
+
+def readable(value: Buffer) -> memoryview:
+    try:
+        view = memoryview(value)
+    except TypeError:
+        raise _wrong_type("the data", "bytes, an array or another buffer", value) from None
+    except (ValueError, BufferError) as error:
+        raise Invalid(f"the buffer cannot be used: {error}") from error
+    if not view.c_contiguous:
+        raise Invalid("the buffer must be contiguous: see numpy.ascontiguousarray")
+    if "O" in view.format and "O" in re.sub(":.*?:", "", view.format):  # Field names aside.
+        raise Invalid("the buffer holds Python objects, whose addresses mean nothing elsewhere")
+    return view
+
+
+def writable(value: Buffer) -> memoryview:
+    view = readable(value)
+    if view.readonly:
+        raise Invalid("the buffer is read-only: give a bytearray or a writable array")
+    return view

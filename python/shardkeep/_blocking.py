@@ -1,0 +1,192 @@
+"""The blocking form of the API."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Any, Self
+
+from . import _native
+from ._arguments import Buffer, Seconds
+from ._handles import BlocksBase, ClientBase, SessionBase, connect_native
+from ._waiting import wait
+
+
+def connect(
+    seeds: str | Sequence[str] | None = None,
+    *,
+    token: str | None = None,
+    tls: Any = None,
+    timeout: Seconds = 30,
+) -> Client:
+    """Makes a client. Nodes are dialled when a call needs them.
+
+    `seeds` are any nodes of the cluster, as "host:port,host:port" or as a list; some may be dead.
+    Without them: the variable SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`.
+    `timeout`, in seconds, is for each call that is not given its own.
+    """
+    return Client(connect_native(seeds, token, tls, timeout))
+
+
+class Client(ClientBase):
+    """The way into a cluster, for any number of sessions and threads. `connect` makes one."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def create(
+        self,
+        name: str,
+        *,
+        critical_first: int = 0,
+        critical_last: int = 0,
+        ttl: Seconds | None = None,
+        timeout: Seconds | None = None,
+    ) -> Session:
+        """Makes an empty session and owns it. Raises Exists if the name is taken.
+
+        The first `critical_first` and the newest `critical_last` blocks are critical without being
+        told. With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
+        """
+        call = self._create(name, critical_first, critical_last, ttl, timeout)
+        return self._adopt(Session(wait(call)))
+
+    def resume(self, name: str, *, timeout: Seconds | None = None) -> Session:
+        """Becomes the session's owner. From then on the old owner can neither write nor read."""
+        return self._adopt(Session(wait(self._resume(name, timeout))))
+
+    def open(self, name: str, *, salvage: bool = False, timeout: Seconds | None = None) -> Session:
+        """A read-only handle, which fences nobody.
+
+        `salvage` opens even a session whose end is lost. Acknowledged writes may then be missing.
+        """
+        return self._adopt(Session(wait(self._observe(name, salvage, timeout))))
+
+    def sessions(self, prefix: str = "", *, timeout: Seconds | None = None) -> list[str]:
+        """The names that start with `prefix`, sorted."""
+        return wait(self._list(prefix, timeout))
+
+    def delete(self, name: str, *, force: bool = False, timeout: Seconds | None = None) -> None:
+        """Fences the owner and deletes the session. `force` is for one whose nodes are gone."""
+        return wait(self._delete(name, force, timeout))
+
+
+class Session(SessionBase):
+    """A handle on an ordered list of blocks. Leaving `with` releases it and keeps the data.
+
+    Buffers are used in place, and must not change until the call has returned.
+    """
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def append(
+        self,
+        data: Buffer,
+        *,
+        critical: bool | None = None,
+        name: str | None = None,
+        timeout: Seconds | None = None,
+    ) -> int:
+        """Adds a block of at most 16 MiB, and returns its index once it is safe.
+
+        `critical=True` keeps it critical until it is demoted. `name` is unique in the session.
+        """
+        with self._lending(data, self._append(data, critical, name, timeout)) as call:
+            return wait(call)
+
+    def extend(
+        self,
+        data: Buffer,
+        *,
+        critical: bool | None = None,
+        name: str | None = None,
+        block_bytes: int = _native.USUAL_BLOCK_BYTES,
+        timeout: Seconds | None = None,
+    ) -> int:
+        """Appends data of any size as pipelined blocks, and returns the index of the first.
+
+        `name` goes to the first block, and `timeout` is for each. After a failure, some of the
+        first blocks may be there.
+        """
+        with self._lending(data, self._extend(data, critical, name, block_bytes, timeout)) as call:
+            return wait(call)
+
+    def write(
+        self,
+        index: int,
+        data: Buffer,
+        *,
+        critical: bool | None = None,
+        name: str | None = None,
+        timeout: Seconds | None = None,
+    ) -> None:
+        """Replaces a block, which keeps its class and its name unless others are given."""
+        with self._lending(data, self._write(index, data, critical, name, timeout)) as call:
+            return wait(call)
+
+    def truncate(self, blocks: int, *, timeout: Seconds | None = None) -> None:
+        """Keeps only the first `blocks` blocks."""
+        return wait(self._truncate(blocks, timeout))
+
+    def demote(self, index: int, *, timeout: Seconds | None = None) -> None:
+        """Makes a block bulk. To make it critical again, write it again."""
+        return wait(self._demote(index, timeout))
+
+    def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
+        """The latest acknowledged write of a block. `view` and `read_into` save a copy."""
+        return wait(self._read(index, timeout)).tobytes()
+
+    def view(self, index: int, *, timeout: Seconds | None = None) -> memoryview:
+        """Like `read`, but hands over the very memory that the block arrived in."""
+        return wait(self._read(index, timeout))
+
+    def read_into(self, index: int, buffer: Buffer, *, timeout: Seconds | None = None) -> int:
+        """Reads a block into the start of `buffer` and returns its size. A failure zeroes it."""
+        with self._lending(buffer, self._read_into(index, buffer, timeout)) as call:
+            return wait(call)
+
+    def refresh(self, *, timeout: Seconds | None = None) -> None:
+        """A read-only handle catches up, and an owner learns whether it still is one."""
+        return wait(self._refresh(timeout))
+
+    def blocks(
+        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
+    ) -> Blocks:
+        """Yields `(index, bytes)` for every block, in order, and reads ahead.
+
+        It raises Lost at the first lost block; with `skip_lost` it yields None for it and goes on.
+        With `copy=False` the blocks are memoryviews, as from `view`. `timeout` is for each block.
+        """
+        return Blocks(self, _native.Blocks.ALL, skip_lost, copy, timeout)
+
+    def critical_blocks(
+        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
+    ) -> Blocks:
+        """Like `blocks`, for the critical ones."""
+        return Blocks(self, _native.Blocks.CRITICAL, skip_lost, copy, timeout)
+
+    def bulk_blocks(
+        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
+    ) -> Blocks:
+        """Like `blocks`, for those that are not critical."""
+        return Blocks(self, _native.Blocks.BULK, skip_lost, copy, timeout)
+
+
+class Blocks(BlocksBase):
+    """An iterator of `(index, block)`. See `Session.blocks`."""
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> tuple[int, Any]:
+        with self._next() as call:
+            item = wait(call)
+        if item is None:
+            raise StopIteration
+        return self._deliver(*item)

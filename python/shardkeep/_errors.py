@@ -1,0 +1,68 @@
+"""What calls raise, besides TypeError for an argument of the wrong type."""
+
+from collections.abc import Sequence
+
+
+class Error(Exception):
+    """The base of all of shardkeep's errors."""
+
+
+class Lost(Error):
+    """More holders failed than the block's class tolerates. No byte of it was handed out.
+
+    `blocks` are the indexes concerned: none, if it is the end of the session that is unknown.
+    `may_return` says whether nodes that are silent now could still bring them back.
+    """
+
+    def __init__(self, message: str, blocks: Sequence[int] = (), may_return: bool = False):
+        super().__init__(message)
+        self.blocks = list(blocks)
+        self.may_return = may_return
+
+
+class Fenced(Error):
+    """Another handle owns the session now, or it was deleted. Final for this handle."""
+
+
+class Unavailable(Error):
+    """The time ran out with no verdict. A write that raises this did not happen."""
+
+
+class InDoubt(Error):
+    """A write may or may not take effect. Resume the session to find out."""
+
+
+class NotFound(Error):
+    """There is no such session or block."""
+
+
+class Exists(Error):
+    """The name of the session, or of the block, is taken."""
+
+
+class Full(Error):
+    """The cluster has no room. Nothing that was acknowledged has been touched."""
+
+
+class Invalid(Error, ValueError):
+    """The call itself is wrong, and the message says how."""
+
+
+class Denied(Error):
+    """The cluster does not allow this client to do that."""
+
+
+_BY_CODE: dict[str, type[Error]] = {
+    "fenced": Fenced,
+    "unavailable": Unavailable,
+    "in_doubt": InDoubt,
+    "not_found": NotFound,
+    "exists": Exists,
+    "full": Full,
+    "invalid": Invalid,
+    "denied": Denied,
+}
+
+
+def from_native(code: str, message: str, blocks: list[int], may_return: bool) -> Error:
+    return Lost(message, blocks, may_return) if code == "lost" else _BY_CODE[code](message)

@@ -1,0 +1,244 @@
+"""What the blocking and the asyncio forms share: everything but the waiting."""
+
+from __future__ import annotations
+
+import weakref
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any, NamedTuple, TypeVar
+
+from . import _arguments as check
+from . import _native
+from ._arguments import Buffer, Seconds
+from ._errors import Error, Invalid
+from ._native import Call
+
+T = TypeVar("T")
+S = TypeVar("S", bound="SessionBase")
+
+
+class BlockInfo(NamedTuple):
+    """A block's description. `name` is empty if it has none."""
+
+    index: int  # type: ignore[assignment]
+    size: int
+    critical: bool
+    name: str
+
+
+def connect_native(
+    seeds: str | Sequence[str] | None, token: str | None, tls: Any, timeout: Seconds
+) -> _native.Client:
+    if token is not None or tls:
+        raise Invalid("this version supports neither token= nor tls=")
+    return _native.connect(check.seeds(seeds), check.milliseconds(timeout, "timeout"))
+
+
+class ClientBase:
+    def __init__(self, native: _native.Client):
+        self._open: _native.Client | None = native
+        self._sessions: weakref.WeakSet[SessionBase] = weakref.WeakSet()
+
+    def counters(self) -> dict[str, int]:
+        """What this client has done so far: "net.bytes_sent", "read.hedges" and so on."""
+        return self._native.counters()
+
+    def close(self) -> None:
+        """Closes the client and its handles. The sessions stay in the cluster."""
+        self._open = None
+        for session in list(self._sessions):
+            session.close()
+
+    @property
+    def _native(self) -> _native.Client:
+        if (native := self._open) is None:
+            raise Invalid("the client is closed")
+        return native
+
+    def _adopt(self, session: S) -> S:
+        self._sessions.add(session)
+        return session
+
+    def _create(
+        self, name: str, first: int, last: int, ttl: Seconds | None, timeout: Seconds | None
+    ) -> Call[Any]:
+        return self._native.create(
+            check.text(name, "name"),
+            check.count(first, "critical_first"),
+            check.count(last, "critical_last"),
+            0 if ttl is None else check.milliseconds(ttl, "ttl"),
+            check.timeout(timeout),
+        )
+
+    def _resume(self, name: str, timeout: Seconds | None) -> Call[Any]:
+        return self._native.resume(check.text(name, "name"), check.timeout(timeout))
+
+    def _observe(self, name: str, salvage: bool, timeout: Seconds | None) -> Call[Any]:
+        return self._native.open(
+            check.text(name, "name"), check.flag(salvage, "salvage"), check.timeout(timeout)
+        )
+
+    def _list(self, prefix: str, timeout: Seconds | None) -> Call[list[str]]:
+        return self._native.sessions(check.text(prefix, "prefix"), check.timeout(timeout))
+
+    def _delete(self, name: str, force: bool, timeout: Seconds | None) -> Call[None]:
+        return self._native.remove(
+            check.text(name, "name"), check.flag(force, "force"), check.timeout(timeout)
+        )
+
+
+class SessionBase:
+    def __init__(self, native: _native.Session):
+        self._open: _native.Session | None = native
+        self._name = native.name()
+        self._unwatched: list[Call[Any]] = []
+
+    @property
+    def name(self) -> str:
+        """The session's name."""
+        return self._name
+
+    def __len__(self) -> int:
+        """The number of blocks, as of this handle's last write, read or refresh."""
+        return self._native.size()
+
+    def __bool__(self) -> bool:
+        return True
+
+    def __repr__(self) -> str:
+        return f"<shardkeep session {self._name!r}{'' if self._open else ', closed'}>"
+
+    def find(self, name: str) -> int:
+        """The index of the block with this name. Raises NotFound if there is none."""
+        return self._native.find(check.text(name, "name"))
+
+    def info(self, index: int) -> BlockInfo:
+        """Describes a block without reading it."""
+        return BlockInfo(*self._native.info(check.count(index, "index")))
+
+    def list(self) -> Sequence[BlockInfo]:
+        """Describes all the blocks without reading them."""
+        return [BlockInfo(*info) for info in self._native.list()]
+
+    def close(self) -> None:
+        """Releases the handle and ends its calls in progress. The data stays in the cluster."""
+        native, self._open = self._open, None
+        if native is not None:
+            native.close()
+        self._unwatched = []
+
+    @property
+    def _native(self) -> _native.Session:
+        if (native := self._open) is None:
+            raise Invalid("the handle is closed")
+        return native
+
+    @contextmanager
+    def _lending(self, buffer: Buffer, call: Call[T]) -> Iterator[Call[T]]:
+        """Covers the wait for a call that uses the caller's buffer.
+
+        If Ctrl-C or a cancellation ends the wait, the caller takes the buffer back. A write from
+        memory that then changed would store a block that fails its own checksum, so the call must
+        be stopped, and that takes closing the handle. `bytes` cannot change, so such a write goes on.
+        """
+        try:
+            yield call
+        finally:
+            if self._unwatched:
+                self._unwatched = [old for old in self._unwatched if not old.has_ended()]
+            if not call.has_ended():
+                if isinstance(buffer, bytes):
+                    self._unwatched.append(call)
+                else:
+                    self.close()
+
+    def _append(
+        self, data: Buffer, critical: bool | None, name: str | None, timeout: Seconds | None
+    ) -> Call[int]:
+        return self._native.append(
+            check.readable(data),
+            check.critical(critical),
+            check.block_name(name),
+            check.timeout(timeout),
+        )
+
+    def _extend(
+        self,
+        data: Buffer,
+        critical: bool | None,
+        name: str | None,
+        block_bytes: int,
+        timeout: Seconds | None,
+    ) -> Call[int]:
+        return self._native.extend(
+            check.readable(data),
+            check.critical(critical),
+            check.block_name(name),
+            check.count(block_bytes, "block_bytes"),
+            check.timeout(timeout),
+        )
+
+    def _write(
+        self,
+        index: int,
+        data: Buffer,
+        critical: bool | None,
+        name: str | None,
+        timeout: Seconds | None,
+    ) -> Call[None]:
+        return self._native.write(
+            check.count(index, "index"),
+            check.readable(data),
+            check.critical(critical),
+            check.block_name(name),
+            check.timeout(timeout),
+        )
+
+    def _truncate(self, blocks: int, timeout: Seconds | None) -> Call[None]:
+        return self._native.truncate(check.count(blocks, "blocks"), check.timeout(timeout))
+
+    def _demote(self, index: int, timeout: Seconds | None) -> Call[None]:
+        return self._native.demote(check.count(index, "index"), check.timeout(timeout))
+
+    def _read(self, index: int, timeout: Seconds | None) -> Call[memoryview]:
+        return self._native.read(check.count(index, "index"), check.timeout(timeout))
+
+    def _read_into(self, index: int, buffer: Buffer, timeout: Seconds | None) -> Call[int]:
+        return self._native.read_into(
+            check.count(index, "index"), check.writable(buffer), check.timeout(timeout)
+        )
+
+    def _refresh(self, timeout: Seconds | None) -> Call[None]:
+        return self._native.refresh(check.timeout(timeout))
+
+
+class BlocksBase:
+    def __init__(
+        self,
+        session: SessionBase,
+        which: _native.Blocks,
+        skip_lost: bool,
+        copy: bool,
+        timeout: Seconds | None,
+    ):
+        self._copy = check.flag(copy, "copy")
+        self._session = session  # A handle that is collected may close itself.
+        self._stream = session._native.stream(
+            which, check.flag(skip_lost, "skip_lost"), check.timeout(timeout)
+        )
+        self._call: Call[Any] | None = None
+
+    @contextmanager
+    def _next(self) -> Iterator[Call[Any]]:
+        """An interrupted wait leaves its call for the next one, so that no block is skipped."""
+        call, self._call = self._call or self._stream.next(), None
+        try:
+            yield call
+        except Error:
+            raise
+        except BaseException:
+            self._call = call
+            raise
+
+    def _deliver(self, index: int, view: memoryview | None) -> tuple[int, Any]:
+        return index, view.tobytes() if self._copy and view is not None else view

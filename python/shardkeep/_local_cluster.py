@@ -1,0 +1,106 @@
+"""A throw-away cluster on this machine."""
+
+from __future__ import annotations
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import weakref
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any, Self
+
+from ._blocking import Client, connect
+from ._errors import Invalid, Unavailable
+
+PROGRAM = Path(__file__).parent / "bin" / "shardkeep"
+
+# Ends the cluster when its standard input closes, which happens even if Python is killed.
+_KEEPER = 'read -r line; "$0" down --dir "$1" && rm -rf "$1"'
+
+
+class LocalCluster:
+    """etcd and real nodes, as processes on loopback, for notebooks and tests.
+
+        with shardkeep.LocalCluster() as cluster:
+            client = cluster.connect()
+
+    It is ready when the constructor returns. It goes, with its data, at `close`, at the end of
+    `with`, or when this process ends. `memory` is each node's. It needs `etcd` on the PATH.
+    """
+
+    def __init__(self, racks: int = 20, nodes_per_rack: int = 1, memory: str | int = "64MiB"):
+        self.directory = Path(tempfile.mkdtemp(prefix="shardkeep-"))
+        keeper = subprocess.Popen(
+            ["/bin/sh", "-c", _KEEPER, PROGRAM, self.directory],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+        self._stop = weakref.finalize(self, _stop, keeper, os.getpid())
+        try:
+            record = _start(self.directory, racks, nodes_per_rack, memory)
+        except BaseException:
+            self.close()
+            raise
+        #: What to give to `connect`, here or in another process.
+        self.seeds: str = record["seeds"]
+        #: Each has a "name", a "rack", an "address" and a "pid".
+        self.nodes: list[dict[str, Any]] = record["nodes"]
+        #: The names of the racks that have not been killed.
+        self.racks: list[str] = sorted({node["rack"] for node in self.nodes})
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def connect(self, **options: Any) -> Client:
+        """A client of this cluster. The options are those of `shardkeep.connect`."""
+        return connect(self.seeds, **options)
+
+    def kill_racks(self, racks: Iterable[str]) -> None:
+        """Kills the nodes of these racks at once, for good."""
+        doomed = set(racks)
+        if unknown := doomed - set(self.racks):
+            raise Invalid(f"{sorted(unknown)} are not among the running racks, {self.racks}")
+        self.racks = [rack for rack in self.racks if rack not in doomed]
+        for node in self.nodes:
+            if node["rack"] in doomed and _is_running(node):
+                os.kill(node["pid"], signal.SIGKILL)
+
+    def close(self) -> None:
+        """Stops the cluster and deletes its data."""
+        self._stop()
+
+
+def _start(directory: Path, racks: int, nodes_per_rack: int, memory: str | int) -> Any:
+    flags = [f"--racks={racks}", f"--nodes-per-rack={nodes_per_rack}", f"--memory={memory}"]
+    command = [str(PROGRAM), "up", "--detach", f"--dir={directory}", *flags]
+    with subprocess.Popen(
+        command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+    ) as up:
+        try:
+            _, complaint = up.communicate()
+        finally:
+            up.terminate()  # If we were interrupted, it clears up after itself.
+            up.wait()
+    if up.returncode != 0:
+        raise Unavailable(f"the local cluster did not start: {complaint.strip()}")
+    return json.loads((directory / "cluster.json").read_text())
+
+
+def _stop(keeper: subprocess.Popen[bytes], owner: int) -> None:
+    if os.getpid() == owner:  # A forked child leaves its parent's cluster alone.
+        keeper.communicate(b"\n")
+
+
+def _is_running(node: dict[str, Any]) -> bool:
+    """The number of a process that has died may be another's by now."""
+    try:
+        return bool(node["arena"] in Path(f"/proc/{node['pid']}/cmdline").read_text())
+    except OSError:
+        return False

@@ -1,0 +1,65 @@
+"""The two ways to wait for a call: in this thread, or in an event loop."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+import select
+from typing import TypeVar
+
+from ._native import Bell, Call
+
+T = TypeVar("T")
+
+# A signal that went to another thread does not end the poll, but its handler waits for this one.
+_CHECK_SIGNALS_MS = 100
+
+
+def wait(call: Call[T]) -> T:
+    if not call.has_ended():
+        bell = Bell()
+        poll = select.poll()
+        poll.register(bell, select.POLLIN)
+        call.ring_at_end(bell, 0)
+        while not call.has_ended():
+            poll.poll(_CHECK_SIGNALS_MS)
+    return call.finish()
+
+
+class _Listener:
+    """One bell for all the calls that one event loop waits for."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop):
+        self.bell = Bell()
+        self.keys = itertools.count()
+        self.waiting: dict[int, asyncio.Future[None]] = {}
+        loop.add_reader(self.bell.fileno(), self._on_ring)
+
+    def _on_ring(self) -> None:
+        for key in self.bell.take():
+            ended = self.waiting.get(key)
+            if ended is not None and not ended.done():
+                ended.set_result(None)
+
+
+class Waiter:
+    """Waits for calls in any event loop, and leaves nothing in one that waits for none."""
+
+    def __init__(self) -> None:
+        self._listeners: dict[asyncio.AbstractEventLoop, _Listener] = {}
+
+    async def wait(self, call: Call[T]) -> T:
+        loop = asyncio.get_running_loop()
+        if loop not in self._listeners:
+            self._listeners[loop] = _Listener(loop)
+        listener = self._listeners[loop]
+        key = next(listener.keys)
+        listener.waiting[key] = loop.create_future()
+        try:
+            call.ring_at_end(listener.bell, key)
+            await listener.waiting[key]
+        finally:
+            del listener.waiting[key]
+            if not listener.waiting:
+                loop.remove_reader(self._listeners.pop(loop).bell.fileno())
+        return call.finish()

@@ -1,0 +1,249 @@
+"""The API for asyncio. It mirrors the blocking one, with `await`, `async with` and `async for`.
+
+    client = shardkeep.aio.connect(seeds)
+    async with client.create("agent-42") as session:
+        await asyncio.gather(*(session.append(block) for block in blocks))
+
+Writes take effect in the order in which they start, so those of one `gather` are a pipeline.
+`len`, `find`, `info`, `list` and `close` do not ask the cluster, and are not awaited.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Coroutine, Generator, Sequence
+from typing import Any, Self
+
+from . import _native
+from ._arguments import Buffer, Seconds
+from ._handles import BlocksBase, ClientBase, SessionBase, connect_native
+from ._waiting import Waiter
+
+__all__ = ["Blocks", "Client", "Opening", "Session", "connect"]
+
+
+def connect(
+    seeds: str | Sequence[str] | None = None,
+    *,
+    token: str | None = None,
+    tls: Any = None,
+    timeout: Seconds = 30,
+) -> Client:
+    """Makes a client. Nodes are dialled when a call needs them.
+
+    `seeds` are any nodes of the cluster, as "host:port,host:port" or as a list; some may be dead.
+    Without them: the variable SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`.
+    `timeout`, in seconds, is for each call that is not given its own.
+    """
+    return Client(connect_native(seeds, token, tls, timeout))
+
+
+class Client(ClientBase):
+    """The way into a cluster, for any number of sessions and threads. `connect` makes one."""
+
+    def __init__(self, native: _native.Client):
+        super().__init__(native)
+        self._waiter = Waiter()
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        """`connect` does not wait, but awaiting it does no harm."""
+        yield from ()
+        return self
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+    def create(
+        self,
+        name: str,
+        *,
+        critical_first: int = 0,
+        critical_last: int = 0,
+        ttl: Seconds | None = None,
+        timeout: Seconds | None = None,
+    ) -> Opening:
+        """Makes an empty session and owns it. Raises Exists if the name is taken.
+
+        The first `critical_first` and the newest `critical_last` blocks are critical without being
+        told. With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
+        """
+        return Opening(
+            self._session(self._create, name, critical_first, critical_last, ttl, timeout)
+        )
+
+    def resume(self, name: str, *, timeout: Seconds | None = None) -> Opening:
+        """Becomes the session's owner. From then on the old owner can neither write nor read."""
+        return Opening(self._session(self._resume, name, timeout))
+
+    def open(self, name: str, *, salvage: bool = False, timeout: Seconds | None = None) -> Opening:
+        """A read-only handle, which fences nobody.
+
+        `salvage` opens even a session whose end is lost. Acknowledged writes may then be missing.
+        """
+        return Opening(self._session(self._observe, name, salvage, timeout))
+
+    async def sessions(self, prefix: str = "", *, timeout: Seconds | None = None) -> list[str]:
+        """The names that start with `prefix`, sorted."""
+        return await self._waiter.wait(self._list(prefix, timeout))
+
+    async def delete(
+        self, name: str, *, force: bool = False, timeout: Seconds | None = None
+    ) -> None:
+        """Fences the owner and deletes the session. `force` is for one whose nodes are gone."""
+        return await self._waiter.wait(self._delete(name, force, timeout))
+
+    async def _session(self, start: Callable[..., _native.Call[Any]], *arguments: Any) -> Session:
+        return self._adopt(Session(await self._waiter.wait(start(*arguments)), self._waiter))
+
+
+class Opening(Coroutine[Any, Any, "Session"]):
+    """A session to come: `await` it, or give it straight to `async with`."""
+
+    def __init__(self, coroutine: Coroutine[Any, Any, Session]):
+        self._coroutine = coroutine
+
+    def __await__(self) -> Generator[Any, None, Session]:
+        return self._coroutine.__await__()
+
+    def send(self, value: Any) -> Any:
+        return self._coroutine.send(value)
+
+    def throw(self, *exception: Any) -> Any:
+        return self._coroutine.throw(*exception)
+
+    def close(self) -> None:
+        self._coroutine.close()
+
+    async def __aenter__(self) -> Session:
+        self._session = await self._coroutine
+        return self._session
+
+    async def __aexit__(self, *exception: object) -> None:
+        self._session.close()
+
+
+class Session(SessionBase):
+    """A handle on an ordered list of blocks. Leaving `with` releases it and keeps the data.
+
+    Buffers are used in place, and must not change until the call has returned.
+    """
+
+    def __init__(self, native: _native.Session, waiter: Waiter):
+        super().__init__(native)
+        self._waiter = waiter
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+    async def append(
+        self,
+        data: Buffer,
+        *,
+        critical: bool | None = None,
+        name: str | None = None,
+        timeout: Seconds | None = None,
+    ) -> int:
+        """Adds a block of at most 16 MiB, and returns its index once it is safe.
+
+        `critical=True` keeps it critical until it is demoted. `name` is unique in the session.
+        """
+        with self._lending(data, self._append(data, critical, name, timeout)) as call:
+            return await self._waiter.wait(call)
+
+    async def extend(
+        self,
+        data: Buffer,
+        *,
+        critical: bool | None = None,
+        name: str | None = None,
+        block_bytes: int = _native.USUAL_BLOCK_BYTES,
+        timeout: Seconds | None = None,
+    ) -> int:
+        """Appends data of any size as pipelined blocks, and returns the index of the first.
+
+        `name` goes to the first block, and `timeout` is for each. After a failure, some of the
+        first blocks may be there.
+        """
+        with self._lending(data, self._extend(data, critical, name, block_bytes, timeout)) as call:
+            return await self._waiter.wait(call)
+
+    async def write(
+        self,
+        index: int,
+        data: Buffer,
+        *,
+        critical: bool | None = None,
+        name: str | None = None,
+        timeout: Seconds | None = None,
+    ) -> None:
+        """Replaces a block, which keeps its class and its name unless others are given."""
+        with self._lending(data, self._write(index, data, critical, name, timeout)) as call:
+            return await self._waiter.wait(call)
+
+    async def truncate(self, blocks: int, *, timeout: Seconds | None = None) -> None:
+        """Keeps only the first `blocks` blocks."""
+        return await self._waiter.wait(self._truncate(blocks, timeout))
+
+    async def demote(self, index: int, *, timeout: Seconds | None = None) -> None:
+        """Makes a block bulk. To make it critical again, write it again."""
+        return await self._waiter.wait(self._demote(index, timeout))
+
+    async def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
+        """The latest acknowledged write of a block. `view` and `read_into` save a copy."""
+        return (await self.view(index, timeout=timeout)).tobytes()
+
+    async def view(self, index: int, *, timeout: Seconds | None = None) -> memoryview:
+        """Like `read`, but hands over the very memory that the block arrived in."""
+        return await self._waiter.wait(self._read(index, timeout))
+
+    async def read_into(self, index: int, buffer: Buffer, *, timeout: Seconds | None = None) -> int:
+        """Reads a block into the start of `buffer` and returns its size. A failure zeroes it."""
+        with self._lending(buffer, self._read_into(index, buffer, timeout)) as call:
+            return await self._waiter.wait(call)
+
+    async def refresh(self, *, timeout: Seconds | None = None) -> None:
+        """A read-only handle catches up, and an owner learns whether it still is one."""
+        return await self._waiter.wait(self._refresh(timeout))
+
+    def blocks(
+        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
+    ) -> Blocks:
+        """Yields `(index, bytes)` for every block, in order, and reads ahead.
+
+        It raises Lost at the first lost block; with `skip_lost` it yields None for it and goes on.
+        With `copy=False` the blocks are memoryviews, as from `view`. `timeout` is for each block.
+        """
+        return Blocks(self, _native.Blocks.ALL, skip_lost, copy, timeout)
+
+    def critical_blocks(
+        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
+    ) -> Blocks:
+        """Like `blocks`, for the critical ones."""
+        return Blocks(self, _native.Blocks.CRITICAL, skip_lost, copy, timeout)
+
+    def bulk_blocks(
+        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
+    ) -> Blocks:
+        """Like `blocks`, for those that are not critical."""
+        return Blocks(self, _native.Blocks.BULK, skip_lost, copy, timeout)
+
+
+class Blocks(BlocksBase):
+    """An iterator of `(index, block)`. See `Session.blocks`."""
+
+    _session: Session
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> tuple[int, Any]:
+        with self._next() as call:
+            item = await self._session._waiter.wait(call)
+        if item is None:
+            raise StopAsyncIteration
+        return self._deliver(*item)
