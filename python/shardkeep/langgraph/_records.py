@@ -1,0 +1,120 @@
+"""Records of any size in a session, found by key without reading any of them.
+
+A record is a run of blocks. Only its last block has a name, "<index of the first> <key>", so one
+that was cut short does not exist. Names come with the handle, so the index costs no read. The bytes
+are a line of JSON, `[header, sizes of the blobs]`, and then the blobs.
+"""
+
+import json
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from typing import Any
+
+from .. import USUAL_BLOCK_BYTES, NotFound, Session, Unavailable
+
+_ERASED = "erased"
+
+
+class Records:
+    def __init__(self, session: Session):
+        self.session = session
+        self._load()
+
+    def _load(self) -> None:
+        # Where even names are lost, this raises Lost: the newest record might be among them.
+        with suppress(NotFound):
+            self.session.find("no such name")
+        blocks = self.session.list()
+        self._sizes = [block.size for block in blocks]
+        self.critical = {block.index for block in blocks if block.critical and block.size}
+        self.by_key: dict[str, list[range]] = {}
+        self.key_of: dict[range, str] = {}
+        for block in blocks:
+            first, _, key = block.name.partition(" ")
+            if key and key != _ERASED:
+                self._note(key, range(int(first), block.index + 1))
+
+    def _note(self, key: str, record: range) -> None:
+        self.by_key.setdefault(key, []).append(record)
+        self.key_of[record] = key
+
+    def refresh(self) -> bool:
+        """Catches up with the cluster, and says whether another handle has changed anything."""
+        self.session.refresh()
+        changed = len(self.session) != len(self._sizes)
+        if changed:
+            self._load()
+        return changed
+
+    def add(self, key: str, header: Any, blobs: Sequence[bytes]) -> range:
+        """Appends a critical record."""
+        line = json.dumps([header, [len(blob) for blob in blobs]]).encode()
+        data = memoryview(b"".join([line, b"\n", *blobs]))
+        first = len(self._sizes)
+        full_blocks = (len(data) - 1) // USUAL_BLOCK_BYTES
+        body, tail = (
+            data[: full_blocks * USUAL_BLOCK_BYTES],
+            data[full_blocks * USUAL_BLOCK_BYTES :],
+        )
+        if body:
+            self.session.extend(body, critical=True)
+        self.session.append(tail, critical=True, name=f"{first} {key}")
+        self._sizes += [USUAL_BLOCK_BYTES] * full_blocks + [len(tail)]
+        record = range(first, len(self._sizes))
+        self.critical.update(record)
+        self._note(key, record)
+        return record
+
+    def read(self, record: range) -> tuple[Any, list[bytes]]:
+        """The header and the blobs."""
+        data = bytearray(sum(self._sizes[index] for index in record))
+        rest = memoryview(data)
+        for index in record:
+            size = self.session.read_into(index, rest)
+            if size == 0:
+                raise Unavailable("another worker is deleting this checkpoint")
+            rest = rest[size:]
+        end_of_line = data.index(b"\n")
+        header, sizes = json.loads(data[:end_of_line])
+        rest = memoryview(data)[end_of_line + 1 :]
+        blobs = []
+        for size in sizes:
+            blobs.append(rest[:size].tobytes())
+            rest = rest[size:]
+        return header, blobs
+
+    def promote(self, record: range) -> None:
+        for index in set(record) - self.critical:
+            self.session.write(index, self.session.view(index), critical=True)
+            self.critical.add(index)
+
+    def demote(self, record: range) -> None:
+        for index in self.critical.intersection(record):
+            self.session.demote(index)
+            self.critical.remove(index)
+
+    def erase(self, records: Iterable[range]) -> None:
+        """Empties their blocks, each record's name first. Other records keep their places."""
+        for record in records:
+            for index in reversed(record):
+                self.session.write(index, b"", critical=False, name=f"{index} {_ERASED}")
+        self.session.append(b"", critical=True)  # Readers notice changes by the length.
+        self._load()
+
+    def drop_unfinished(self) -> None:
+        """Removes the blocks of a record whose writer died before it was complete."""
+        end = len(self._sizes)
+        last_named = max((record.stop for record in self.key_of), default=0)
+        while end > last_named and self._sizes[end - 1] > 0:
+            end -= 1
+        for index in range(end, len(self._sizes)):
+            self.session.write(index, b"", critical=False)
+            self._sizes[index] = 0
+            self.critical.discard(index)
+
+    def copy_from(self, source: "Records") -> None:
+        """Fills an empty session. Records refer to each other by place, so places are kept."""
+        for index, data in source.session.blocks(copy=False):
+            info = source.session.info(index)
+            self.session.append(data, critical=info.critical, name=info.name)
+        self._load()

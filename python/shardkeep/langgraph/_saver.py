@@ -1,0 +1,258 @@
+"""LangGraph's checkpointer interface, over threads in sessions."""
+
+from __future__ import annotations
+
+import asyncio
+import secrets
+from collections.abc import AsyncIterator, Iterator, Sequence
+from itertools import islice
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import (
+    BaseCheckpointSaver,
+    ChannelVersions,
+    Checkpoint,
+    CheckpointMetadata,
+    CheckpointTuple,
+    get_checkpoint_id,
+    get_checkpoint_metadata,
+)
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .. import Client, Exists, Invalid, Lost
+from .._arguments import Seconds
+from ._ownership import Hold, Holds
+from ._thread import Thread, digest
+
+
+def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfig:
+    keys = {"thread_id": thread_id, "checkpoint_ns": namespace, "checkpoint_id": checkpoint_id}
+    return {"configurable": keys}
+
+
+def _namespace(config: RunnableConfig) -> str:
+    return str(config["configurable"].get("checkpoint_ns") or "")
+
+
+class ShardkeepSaver(BaseCheckpointSaver[str]):
+    """Keeps each thread in the session `prefix + thread_id`, for blocking and async graphs alike.
+
+    What a thread's next step needs is critical, and its older history is bulk. Reading a checkpoint
+    that is lost raises `shardkeep.Lost`, and an older one is never given in its place; with
+    `skip_lost_history`, listings leave it out. A run whose thread another worker has taken further
+    fails with `shardkeep.Fenced`. With `ttl`, a thread goes once it has been idle for that long.
+    At most `open_threads` idle threads are kept open.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        *,
+        prefix: str = "langgraph/",
+        ttl: Seconds | None = None,
+        skip_lost_history: bool = False,
+        open_threads: int = 1024,
+        serde: SerializerProtocol | None = None,
+    ):
+        if not isinstance(client, Client):
+            raise TypeError("give a client from shardkeep.connect, also for an async graph")
+        super().__init__(serde=serde)
+        self._client = client
+        self._prefix = prefix
+        self._skip_lost_history = skip_lost_history
+        self._holds = Holds(client, ttl, open_threads)
+
+    def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
+        thread_id, space = config["configurable"]["thread_id"], digest(_namespace(config))
+        with self._hold(thread_id).reading() as thread:
+            wanted = get_checkpoint_id(config) or (thread.latest(space) if thread else None)
+            if not (thread and wanted and thread.has(space, wanted)):
+                return None
+            return self._load(thread_id, thread, space, wanted)
+
+    def list(
+        self,
+        config: RunnableConfig | None,
+        *,
+        filter: dict[str, Any] | None = None,
+        before: RunnableConfig | None = None,
+        limit: int | None = None,
+    ) -> Iterator[CheckpointTuple]:
+        keys = config.get("configurable", {}) if config else {}
+        thread_ids = [keys["thread_id"]] if "thread_id" in keys else self._thread_ids()
+        below = get_checkpoint_id(before) if before else None
+        found = (
+            item
+            for thread_id in thread_ids
+            for item in self._history(thread_id, keys, filter or {}, below)
+        )
+        yield from islice(found, None if limit is None else max(limit, 0))
+
+    def put(
+        self,
+        config: RunnableConfig,
+        checkpoint: Checkpoint,
+        metadata: CheckpointMetadata,
+        new_versions: ChannelVersions,
+    ) -> RunnableConfig:
+        thread_id, namespace = config["configurable"]["thread_id"], _namespace(config)
+        parent = get_checkpoint_id(config)
+        metadata = get_checkpoint_metadata(config, metadata)
+        self._hold(thread_id).write(
+            lambda thread: thread.put(
+                self.serde, namespace, parent, checkpoint, metadata, new_versions
+            ),
+            builds_on=parent,
+        )
+        return _config(thread_id, namespace, checkpoint["id"])
+
+    def put_writes(
+        self,
+        config: RunnableConfig,
+        writes: Sequence[tuple[str, Any]],
+        task_id: str,
+        task_path: str = "",
+    ) -> None:
+        space, base = digest(_namespace(config)), config["configurable"]["checkpoint_id"]
+        self._hold(config["configurable"]["thread_id"]).write(
+            lambda thread: thread.put_writes(self.serde, space, base, (task_path, task_id), writes),
+            builds_on=base,
+        )
+
+    def delete_thread(self, thread_id: str) -> None:
+        self._hold(thread_id).delete()
+
+    def delete_for_runs(self, run_ids: Sequence[str]) -> None:
+        """Runs are not indexed, so this reads every checkpoint under the prefix."""
+        runs = {str(run) for run in run_ids}
+
+        def of_runs(thread: Thread) -> Sequence[tuple[str, str]]:
+            return [
+                (id_, space)
+                for id_, space in thread.checkpoints()
+                if str(thread.metadata(self.serde, space, id_).get("run_id")) in runs
+            ]
+
+        for thread_id in self._thread_ids() if runs else ():
+            with self._hold(thread_id).reading() as thread:
+                concerned = thread and of_runs(thread)
+            if concerned:
+                self._hold(thread_id).edit(lambda thread: thread.remove(of_runs(thread)))
+
+    def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
+        """The target must be new. If the copy fails, delete it."""
+        source = Hold(self._client, f"{self._prefix}{source_thread_id}", None)
+        with source.reading() as original:
+            if original is None:
+                return
+
+            def fill(target: Thread) -> None:
+                if len(target.records.session) > 0:
+                    raise Exists(f"thread '{target_thread_id}' exists: delete it first")
+                target.copy_from(original)
+
+            self._hold(target_thread_id).edit(fill, create=True)
+
+    def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
+        """`keep_latest` also keeps the ancestors that a DeltaChannel is rebuilt from."""
+        if strategy not in ("keep_latest", "delete"):
+            raise Invalid(f"the strategy is 'keep_latest' or 'delete', not {strategy!r}")
+        for thread_id in thread_ids:
+            if strategy == "delete":
+                self.delete_thread(thread_id)
+            else:
+                self._hold(thread_id).edit(Thread.keep_latest)
+
+    def get_next_version(self, current: str | None, channel: None) -> str:
+        """Values are shared by version, so two branches of a thread must never make the same."""
+        number = int(str(current or 0).partition(".")[0])
+        return f"{number + 1:032}.{secrets.token_hex(8)}"
+
+    # Serialising is work for the CPU, so the async forms use a thread for more than the waiting.
+
+    async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
+        return await asyncio.to_thread(self.get_tuple, config)
+
+    async def alist(
+        self,
+        config: RunnableConfig | None,
+        *,
+        filter: dict[str, Any] | None = None,
+        before: RunnableConfig | None = None,
+        limit: int | None = None,
+    ) -> AsyncIterator[CheckpointTuple]:
+        found = self.list(config, filter=filter, before=before, limit=limit)
+        while item := await asyncio.to_thread(next, found, None):
+            yield item
+
+    async def aput(
+        self,
+        config: RunnableConfig,
+        checkpoint: Checkpoint,
+        metadata: CheckpointMetadata,
+        new_versions: ChannelVersions,
+    ) -> RunnableConfig:
+        return await asyncio.to_thread(self.put, config, checkpoint, metadata, new_versions)
+
+    async def aput_writes(
+        self,
+        config: RunnableConfig,
+        writes: Sequence[tuple[str, Any]],
+        task_id: str,
+        task_path: str = "",
+    ) -> None:
+        await asyncio.to_thread(self.put_writes, config, writes, task_id, task_path)
+
+    async def adelete_thread(self, thread_id: str) -> None:
+        await asyncio.to_thread(self.delete_thread, thread_id)
+
+    async def adelete_for_runs(self, run_ids: Sequence[str]) -> None:
+        await asyncio.to_thread(self.delete_for_runs, run_ids)
+
+    async def acopy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
+        await asyncio.to_thread(self.copy_thread, source_thread_id, target_thread_id)
+
+    async def aprune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
+        await asyncio.to_thread(self.prune, thread_ids, strategy=strategy)
+
+    def _hold(self, thread_id: Any) -> Hold:
+        return self._holds[f"{self._prefix}{thread_id}"]
+
+    def _thread_ids(self) -> Sequence[str]:
+        return [name.removeprefix(self._prefix) for name in self._client.sessions(self._prefix)]
+
+    def _load(self, thread_id: Any, thread: Thread, space: str, wanted: str) -> CheckpointTuple:
+        namespace, parent, checkpoint, metadata, writes = thread.load(self.serde, space, wanted)
+        parent_config = _config(thread_id, namespace, parent) if parent else None
+        config = _config(thread_id, namespace, wanted)
+        return CheckpointTuple(config, checkpoint, metadata, parent_config, writes)
+
+    def _history(
+        self, thread_id: Any, keys: dict[str, Any], filter: dict[str, Any], below: str | None
+    ) -> Iterator[CheckpointTuple]:
+        with self._hold(thread_id).reading() as thread:
+            checkpoints = thread.checkpoints() if thread else []
+        namespace, only = keys.get("checkpoint_ns"), keys.get("checkpoint_id")
+        for id_, space in checkpoints:
+            if namespace is not None and space != digest(namespace):
+                continue
+            if (only and id_ != only) or (below and id_ >= below):
+                continue
+            try:
+                if item := self._load_if(filter, thread_id, space, id_):
+                    yield item
+            except Lost:
+                if not self._skip_lost_history:
+                    raise
+
+    def _load_if(
+        self, filter: dict[str, Any], thread_id: Any, space: str, wanted: str
+    ) -> CheckpointTuple | None:
+        with self._hold(thread_id).reading() as thread:
+            if not (thread and thread.has(space, wanted)):
+                return None
+            metadata = thread.metadata(self.serde, space, wanted) if filter else {}
+            if any(metadata.get(key) != value for key, value in filter.items()):
+                return None
+            return self._load(thread_id, thread, space, wanted)
