@@ -5,6 +5,7 @@
 #   make test        everything below
 #   make test-unit   the C++ tests, the simulator, the model, and real clusters
 #   make test-python the program, the tools, the installed library and the style
+#   make test-pip    the Python package, installed by pip into build/venv
 #   make test-asan   the C++ tests again, under AddressSanitizer and UBSan
 #   make test-tsan   those with threads again, under ThreadSanitizer
 #   make lint        clang-format and clang-tidy; `make format` applies the first
@@ -17,7 +18,7 @@ TEST_JOBS ?= $(shell tools/jobs 2000)
 PYTHON ?= /usr/bin/python3
 
 .NOTPARALLEL:
-.PHONY: all demo test test-unit test-python test-asan test-tsan lint format install clean
+.PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
 .PHONY: configured everything packages test-packages
 
 all: configured
@@ -27,13 +28,24 @@ demo: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-demo
 	build/shardkeep-demo
 
-test: test-unit test-python test-asan test-tsan lint
+test: test-unit test-python test-pip test-asan test-tsan lint
 
 test-unit: everything
 	ctest --preset release -j $(TEST_JOBS)
 
 test-python: everything
 	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests
+
+# pip keeps its objects in build/wheel, so only the first run compiles them all.
+test-pip: build/venv/requirements.txt
+	SKBUILD_BUILD_DIR=build/wheel CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) \
+	  build/venv/bin/pip install --quiet --no-build-isolation .
+	build/venv/bin/pytest -n $(TEST_JOBS) --maxprocesses 4 python/tests
+
+build/venv/requirements.txt: python/tests/requirements.txt | test-packages
+	$(PYTHON) -m venv --clear build/venv
+	build/venv/bin/pip install --quiet -r $<
+	cp $< $@
 
 test-asan test-tsan: test-%: test-packages
 	cmake --preset $* --log-level=WARNING

@@ -1,0 +1,83 @@
+import asyncio
+import inspect
+import os
+
+import pytest
+import shardkeep
+from shardkeep import aio
+
+
+@pytest.mark.parametrize("kind", ["Client", "Session"])
+def test_it_has_the_same_documented_calls_as_the_blocking_form(kind):
+    def calls(module):
+        methods = inspect.getmembers(getattr(module, kind), inspect.isfunction)
+        return {
+            name: (inspect.signature(method).parameters, method.__doc__)
+            for name, method in methods
+            if not name.startswith("_")
+        }
+
+    assert calls(aio) == calls(shardkeep)
+    assert all(doc for _, doc in calls(aio).values())
+
+
+def test_a_session_is_filled_and_resumed(cluster, name):
+    async def main():
+        async with aio.connect(cluster.seeds) as client:
+            async with client.create(name, critical_last=1) as session:
+                await session.append(b"a", critical=True)
+                await session.extend(bytearray(b"bcd"), block_bytes=1)
+                await session.write(1, b"B")
+                await session.demote(0)
+                await session.truncate(3)
+            session = await asyncio.create_task(client.resume(name))
+            assert [item async for item in session.critical_blocks()] == [(2, b"c")]
+            assert [block async for _, block in session.blocks()] == [b"a", b"B", b"c"]
+            buffer = bytearray(1)
+            assert await (await client.open(name)).read_into(1, buffer) == 1
+            assert buffer == await session.read(1) == b"B"
+            assert await client.sessions(name) == [name]
+            await client.delete(name)
+            with pytest.raises(shardkeep.Fenced):
+                await session.refresh()
+
+    asyncio.run(main())
+
+
+def test_gathered_appends_keep_their_order_and_need_no_descriptor_each(cluster, name):
+    async def main():
+        session = await (await aio.connect(cluster.seeds)).create(name)
+        descriptors = len(os.listdir("/proc/self/fd"))
+        appends = asyncio.gather(*(session.append(b"%d" % i) for i in range(2000)))
+        await asyncio.sleep(0)
+        assert len(os.listdir("/proc/self/fd")) < descriptors + 200
+        assert await appends == list(range(2000))
+        assert [int(block) async for _, block in session.blocks()] == list(range(2000))
+
+    asyncio.run(main())
+
+
+def test_a_client_serves_one_event_loop_after_another(cluster, name):
+    client = aio.connect(cluster.seeds)
+    session = asyncio.run(client.create(name))
+    assert asyncio.run(session.append(b"x")) == 0
+
+
+def test_a_cancelled_read_skips_no_block_and_fills_no_buffer_later(own_cluster, paused):
+    async def cancel(call):
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(call, 0.2)
+
+    async def main():
+        client = aio.connect(own_cluster.seeds, timeout=120)
+        session = await client.create("s")
+        await session.append(b"data")
+        reader, blocks, buffer = await client.open("s"), session.blocks(), bytearray(4)
+        with paused():
+            await cancel(anext(blocks))
+            await cancel(reader.read_into(0, buffer))
+            buffer[:] = b"mine"
+        assert [item async for item in blocks] == [(0, b"data")]
+        assert buffer == b"mine"
+
+    asyncio.run(main())

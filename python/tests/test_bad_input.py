@@ -1,0 +1,84 @@
+import socket
+
+import numpy
+import pytest
+import shardkeep
+from shardkeep import Invalid, NotFound
+
+WRONG = {
+    "session.append('text')": TypeError,
+    "session.append(None)": TypeError,
+    "session.append(5)": TypeError,
+    "session.append(b'', name=b'bytes')": TypeError,
+    "session.append(b'', critical='yes')": TypeError,
+    "session.append(b'', timeout='1')": TypeError,
+    "session.read('0')": TypeError,
+    "session.read(0.0)": TypeError,
+    "session.read_into(0, [])": TypeError,
+    "session.blocks(skip_lost=None)": TypeError,
+    "client.create(None)": TypeError,
+    "client.sessions(5)": TypeError,
+    "shardkeep.connect(5)": TypeError,
+    "session.append(numpy.zeros((4, 4))[:, ::2])": Invalid,
+    "session.append(numpy.array([object()]))": Invalid,
+    "session.append(bytes(shardkeep.MAX_BLOCK_BYTES + 1))": Invalid,
+    "session.append(b'', name='x' * 256)": Invalid,
+    "session.append(b'', name='\\ud800')": Invalid,
+    "session.append(b'', timeout=-1)": Invalid,
+    "session.append(b'', timeout=float('nan'))": Invalid,
+    "session.extend(b'x', block_bytes=0)": Invalid,
+    "session.read(-1)": Invalid,
+    "session.read(2**70)": Invalid,
+    "session.read_into(0, bytes(100))": Invalid,
+    "session.read_into(0, memoryview(bytearray(100)).toreadonly())": Invalid,
+    "session.read_into(0, bytearray(3))": Invalid,
+    "session.read_into(0, bytearray())": Invalid,
+    "session.read_into(0, numpy.array([object()] * 10))": Invalid,
+    "session.truncate(2)": Invalid,
+    "client.create('')": Invalid,
+    "client.create('x', ttl=-1)": Invalid,
+    "shardkeep.connect('no port')": Invalid,
+    "shardkeep.connect('127.0.0.1:1', timeout=0)": Invalid,
+    "session.read(1)": NotFound,
+    "session.write(1, b'')": NotFound,
+    "session.find('nothing')": NotFound,
+}
+
+
+@pytest.mark.parametrize("call", WRONG)
+def test_a_wrong_call_raises_and_harms_nothing(client, session, call):
+    session.append(b"kept")
+    with pytest.raises(WRONG[call]):
+        eval(call, {"client": client, "session": session, "numpy": numpy, "shardkeep": shardkeep})
+    session.append(b"more")
+    assert dict(session.blocks()) == {0: b"kept", 1: b"more"}
+
+
+def test_closed_handles_and_clients_say_so(client, session):
+    session.append(b"x")
+    blocks = session.blocks()
+    client.close()
+    client.close()
+    for call in (
+        lambda: session.append(b""),
+        lambda: session.read(0),
+        lambda: len(session),
+        lambda: next(blocks),
+        session.blocks,
+        client.sessions,
+    ):
+        with pytest.raises(Invalid, match="closed"):
+            call()
+
+
+def test_an_unreachable_cluster_is_unavailable():
+    with socket.socket() as nobody:
+        nobody.bind(("127.0.0.1", 0))
+        client = shardkeep.connect([f"127.0.0.1:{nobody.getsockname()[1]}"], timeout=0.3)
+        with pytest.raises(shardkeep.Unavailable):
+            client.create("s")
+
+
+def test_a_local_cluster_that_cannot_start_says_why():
+    with pytest.raises(shardkeep.Unavailable, match="--memory"):
+        shardkeep.LocalCluster(memory="1KiB")

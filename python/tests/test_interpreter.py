@@ -1,0 +1,104 @@
+"""The GIL, signals, fork and the exit."""
+
+import os
+import signal
+import threading
+import time
+from pathlib import Path
+
+import pytest
+import shardkeep
+
+
+def interrupt(call):
+    """The timer is a Python thread, so it fires only if the call lets go of the GIL."""
+    threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
+    with pytest.raises(KeyboardInterrupt):
+        call()
+
+
+@pytest.fixture(autouse=True)
+def ctrl_c_raises():
+    """A shell has its background jobs ignore it."""
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, before)
+
+
+def test_ctrl_c_ends_a_wait_and_the_handle_goes_on(own_cluster, paused):
+    session = own_cluster.connect(timeout=120).create("s")
+    session.append(b"first")
+    blocks = session.blocks()
+    with paused():
+        interrupt(lambda: session.read(0))
+        interrupt(lambda: next(blocks))
+        interrupt(lambda: session.append(bytes(range(200))))
+    assert session.append(b"third") == 2
+    assert session.read(1) == bytes(range(200))
+    assert list(blocks) == [(0, b"first")]
+
+
+def test_ctrl_c_gives_a_mutable_buffer_back_by_closing_the_handle(own_cluster, paused):
+    client = own_cluster.connect(timeout=120)
+    session, old, new = client.create("s"), os.urandom(1 << 20), os.urandom(1 << 20)
+    session.append(old)
+    buffer = bytearray(new)
+    with paused():
+        interrupt(lambda: session.write(0, buffer))
+        buffer[:] = bytes(len(buffer))
+    with pytest.raises(shardkeep.Invalid, match="closed"):
+        session.read(0)
+    assert client.resume("s").read(0) in (old, new)
+
+
+def test_a_forked_child_must_connect_again_and_leaves_its_parent_alone(script):
+    assert script("""
+        import os, sys, shardkeep
+        cluster = shardkeep.LocalCluster(racks=14, memory="8MiB")
+        client = cluster.connect()
+        session = client.create("s")
+        view = session.view(session.append(b"parent"))
+        blocks = session.blocks()
+        if os.fork() == 0:
+            for call in (client.sessions, lambda: session.append(b"x"), lambda: next(blocks)):
+                try:
+                    call()
+                except shardkeep.Invalid as error:
+                    print("fork" in str(error))
+            client.close()
+            print(bytes(view), cluster.connect().open("s").read(0))
+            sys.exit()
+        print(os.wait()[1], session.append(b"more"))
+    """).splitlines() == ["True", "True", "True", "b'parent' b'parent'", "0 1"]
+
+
+def test_the_interpreter_exits_cleanly_under_busy_daemon_threads(script, cluster, name):
+    source = """
+        import sys, threading, time, shardkeep
+        session = shardkeep.connect(sys.argv[1]).create(sys.argv[2])
+        session.append(bytes(100_000))
+        def work():
+            while True:
+                session.read_into(0, bytearray(100_000))
+                list(session.blocks(copy=False))
+        for _ in range(4):
+            threading.Thread(target=work, daemon=True).start()
+        time.sleep(0.2)
+    """
+    for attempt in range(5):
+        script(source, cluster.seeds, f"{name}{attempt}")
+
+
+def test_a_local_cluster_goes_when_its_process_is_killed(script):
+    source = """
+        import os, shardkeep
+        cluster = shardkeep.LocalCluster(racks=14, memory="8MiB")
+        print(cluster.directory, *(node["arena"] for node in cluster.nodes), flush=True)
+        os.kill(os.getpid(), 9)
+    """
+    remains = script(source, code=-signal.SIGKILL).split()
+    assert len(remains) == 15
+    deadline = time.monotonic() + 90
+    while any(Path(path).exists() for path in remains):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)

@@ -1,0 +1,159 @@
+import array
+import gc
+import mmap
+import os
+import pickle
+import time
+import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy
+import pytest
+import shardkeep
+
+MIB = 1 << 20
+
+
+def test_a_resumer_sees_every_change_and_fences_the_old_owner(client, name):
+    old = client.create(name, critical_first=1, critical_last=1)
+    assert [old.append(b"%d" % i) for i in range(3)] == [0, 1, 2]
+    old.append(b"3", critical=True, name="plan")
+    old.append(b"4", critical=True)
+    old.append(b"")
+    old.append(b"6")
+    old.write(1, b"one")
+    old.demote(4)
+    old.truncate(6)
+
+    with client.resume(name) as new:
+        assert list(new.blocks()) == list(enumerate([b"0", b"one", b"2", b"3", b"4", b""]))
+        assert [index for index, _ in new.critical_blocks()] == [0, 3, 5]
+        assert [index for index, _ in new.bulk_blocks()] == [1, 2, 4]
+        assert (len(new), new.name, new.find("plan"), new.read(1)) == (6, name, 3, b"one")
+        assert new.info(3) == new.list()[3] == (3, 1, True, "plan")
+    with pytest.raises(shardkeep.Fenced):
+        old.append(b"late")
+
+
+def test_a_read_only_handle_follows_the_owner_and_cannot_write(client, session):
+    reader = client.open(session.name)
+    session.append(b"news")
+    reader.refresh()
+    assert len(reader) == 1
+    with pytest.raises(shardkeep.Invalid, match="read-only"):
+        reader.append(b"no")
+    assert session.append(b"still the owner") == 1
+
+
+def test_sessions_are_listed_and_deleted(client, name):
+    for suffix in "bäa":
+        client.create(name + suffix).close()
+    with pytest.raises(shardkeep.Exists):
+        client.create(name + "a")
+    client.delete(name + "b")
+    assert client.sessions(prefix=name) == [name + "a", name + "ä"]
+    with pytest.raises(shardkeep.NotFound):
+        client.resume(name + "b")
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        bytearray,
+        memoryview,
+        lambda data: array.array("I", data),
+        lambda data: numpy.frombuffer(data, dtype=numpy.float16).reshape(4, -1),
+        lambda data: numpy.frombuffer(data, dtype=[("Open", "f8")]),
+    ],
+)
+def test_any_contiguous_buffer_can_be_written(session, make):
+    data = os.urandom(4096)
+    assert session.read(session.append(make(data))) == data
+
+
+@pytest.mark.parametrize(
+    "make",
+    [bytearray, lambda size: numpy.empty((2, size // 8), "f4"), lambda size: mmap.mmap(-1, size)],
+)
+def test_any_writable_buffer_can_be_filled(session, make):
+    data, buffer = os.urandom(4000), make(4096)
+    assert session.read_into(session.append(data), buffer) == 4000
+    assert bytes(buffer)[:4000] == data
+
+
+def test_extend_splits_a_buffer_into_blocks(session):
+    data = os.urandom(5 * MIB)
+    session.append(b"")
+    assert session.extend(data, name="big") == session.find("big") == 1
+    assert [info.size for info in session.list()] == [0, 2 * MIB, 2 * MIB, MIB]
+    assert b"".join(block for _, block in session.blocks(copy=False)) == data
+
+
+def test_python_makes_no_copy_of_a_block(session):
+    data = numpy.ones(2 * MIB, dtype=numpy.uint8)
+    tracemalloc.start()
+    session.read_into(session.append(data), data)
+    session.view(0)
+    list(session.blocks(copy=False))
+    _, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak < MIB
+
+
+def test_a_buffer_is_given_back_when_its_call_ends(session):
+    data = bytearray(b"abc")
+    session.append(data)
+    data.extend(b"only possible if nobody holds it")
+
+
+def test_a_view_outlives_its_client(cluster, name):
+    data = os.urandom(MIB)
+    with cluster.connect() as client, client.create(name) as session:
+        view = session.view(session.append(data))
+        session.read(session.append(os.urandom(MIB)))
+    del client, session
+    gc.collect()
+    assert view.tobytes() == data
+
+
+def test_threads_share_a_handle(session):
+    blocks = [os.urandom(10_000) for _ in range(200)]
+    with ThreadPoolExecutor(8) as pool:
+        indexes = list(pool.map(session.append, blocks))
+        assert list(pool.map(session.read, indexes)) == blocks
+
+
+def test_a_session_goes_after_its_ttl_and_not_before(client, name):
+    began = time.monotonic()
+    client.create(name, ttl=2).close()
+    while client.sessions(name):
+        assert time.monotonic() < began + 120
+        time.sleep(0.2)
+    assert time.monotonic() - began >= 2
+
+
+def test_a_full_cluster_refuses_and_keeps_what_it_has(own_cluster):
+    session, data = own_cluster.connect().create("s"), os.urandom(2 * MIB)
+    with pytest.raises(shardkeep.Full):
+        for _ in range(1000):
+            session.append(data)
+    assert {block for _, block in session.blocks()} == {data}
+
+
+def test_lost_blocks_are_named_or_skipped_and_critical_ones_survive(own_cluster):
+    client = own_cluster.connect()
+    names = [f"s{number}" for number in range(40)]  # Three racks hit a third of them.
+    for name in names:
+        with client.create(name, critical_first=1, critical_last=1) as session:
+            session.extend(b"abc", block_bytes=1)
+    own_cluster.kill_racks(own_cluster.racks[:3])
+
+    with ThreadPoolExecutor(len(names)) as pool:
+        found = list(pool.map(lambda n: dict(client.resume(n).blocks(skip_lost=True)), names))
+    whole, damaged = {0: b"a", 1: b"b", 2: b"c"}, {0: b"a", 1: None, 2: b"c"}
+    assert all(blocks in (whole, damaged) for blocks in found)
+    blocks = client.resume(names[found.index(damaged)]).blocks()
+    assert next(blocks) == (0, b"a")
+    with pytest.raises(shardkeep.Lost) as lost:
+        next(blocks)
+    assert lost.value.blocks == pickle.loads(pickle.dumps(lost.value)).blocks == [1]
