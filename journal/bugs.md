@@ -26,3 +26,5 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By reading: a read behind a gap never reached a verdict once an extent had been dropped. Test: `AReaderWithAGapReachesAVerdictAfterAnExtentIsDropped`.
 - By reading: a read whose version was freed under it asked etcd before it looked at the mark. Test: `Execution.AReaderWhoseVersionIsFreedGetsTheNewOneEvenWithoutEtcd`.
 - Linking client and node into one program showed seven classes defined twice in one namespace. Test: `test_no_two_headers_define_the_same_class_because_that_links_and_then_crashes`.
+- Lab, storm-late.toml: blocks with two dead holders and one on a 10 Mbit link read *lost*. Readers kept asking it for new pieces while old ones were overdue, until its answers took over 3 s. A holder with overdue pieces is now asked for no more, and *lost* needs the other nodes to find it down too. Test: `AHolderThatAnswersOthersButNotUsIsWaitedFor`.
+- Lab, a client on a 2 Mbit link: the same verdict, from replies queued on its own link. Its headers and its votes could be missed in the same way. Test: `AResumerOnASlowLinkCallsNeitherTheSessionNorItsBlocksLost`.

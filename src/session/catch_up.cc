@@ -55,13 +55,24 @@ class FillGaps : public Operation {
           if (view->revision() > log_.view().revision() && differs_in_extents(*view)) {
             return end(GapsFilled{.newer_view = *std::move(view)});
           }
-          if (std::exchange(revision_, view->revision()) != view->revision() && last_look) {
-            waited_ = kSilenceBeforeLost / 2;  // Holders that are new to us get their time too.
+          const bool has_new_holders =
+              std::exchange(revision_, view->revision()) != view->revision();
+          if (last_look && (has_new_holders || awaits_live_holder(*view))) {
+            waited_ = kSilenceBeforeLost / 2;
           } else if (last_look) {
             context_.runtime.counters.add("table.gaps_left");
             end(GapsFilled{.complete = is_complete()});
           }
         });
+  }
+
+  // A holder that answers other nodes is only slow, or we are.
+  bool awaits_live_holder(const wire::SessionView& view) const {
+    const Time now = context_.runtime.clock.now();
+    return std::ranges::any_of(view.contacts(), [&](const wire::Contact& contact) {
+      return contact.up() &&
+             context_.peers.at(contact.address()).silence(now) > kSilenceBeforeLost / 2;
+    });
   }
 
   bool differs_in_extents(const wire::SessionView& view) const {

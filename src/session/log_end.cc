@@ -123,11 +123,14 @@ class FindLogEnd : public Operation {
     });
   }
 
-  // Rounds also fail when this process is paused. Then the slots answer pings all the same.
+  // Rounds also fail when this process is paused or its link is slow. Then the slots answer our
+  // pings all the same, or at least those of other nodes.
   bool most_are_silent_or_gone() {
     int present = 0;
-    for (int slot = 0; slot < slots_->size(); ++slot) {
-      present += !slots_->is_gone(slot) && slots_->peer(slot).standing(now()) != Standing::kSilent;
+    for (const Source& source : sources_of(view_, slots_->extent())) {
+      const bool answers = slots_->peer(source.slot).standing(now()) != Standing::kSilent;
+      present +=
+          !slots_->is_gone(source.slot) && (answers || is_said_to_be_up(view_, source.address));
     }
     return present < majority_of(slots_->extent());
   }
@@ -152,6 +155,7 @@ class FindLogEnd : public Operation {
           if (sources_of(*view, open_extent(view->manifest())) ==
                   sources_of(view_, slots_->extent()) &&
               open_extent(view->manifest()).id() == slots_->extent().id()) {
+            *view_.mutable_contacts() = view->contacts();
             return if_same();
           }
           move_to(*std::move(view));

@@ -140,9 +140,8 @@ class Reader::Read : public Operation {
   // only slow, or it is this process that was cut off.
   bool has_doubts() const {
     const std::set<Address> still_silent = silent_holders();
-    return std::ranges::any_of(log_.view().contacts(), [&](const wire::Contact& contact) {
-      return silent_at_failure_.contains(contact.address()) &&
-             (contact.up() || !still_silent.contains(contact.address()));
+    return std::ranges::any_of(silent_at_failure_, [&](const Address& address) {
+      return is_said_to_be_up(log_.view(), address) || !still_silent.contains(address);
     });
   }
 

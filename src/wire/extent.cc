@@ -38,6 +38,12 @@ const Address& address_of(const wire::SessionView& view, NodeId node) {
   return (found == view.contacts().end() ? wire::Contact::default_instance() : *found).address();
 }
 
+bool is_said_to_be_up(const wire::SessionView& view, const Address& address) {
+  return std::ranges::any_of(view.contacts(), [&](const wire::Contact& contact) {
+    return contact.up() && contact.address() == address;
+  });
+}
+
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot) {
   wire::SlotRef ref;
   ref.set_extent(extent.id());

@@ -33,6 +33,9 @@ const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id);
 // Empty if the view has no contact for the node. Calls to an empty address are UNREACHABLE.
 const Address& address_of(const wire::SessionView& view, NodeId node);
 
+// Whether the other nodes heard from the one at that address when the view was made.
+bool is_said_to_be_up(const wire::SessionView& view, const Address& address);
+
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
 wire::RecordRef record_ref(RecordId id);
 

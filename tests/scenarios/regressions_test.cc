@@ -101,6 +101,52 @@ TEST(Regression, AClientThatWasCutOffDoesNotCallABlockLost) {
   EXPECT_EQ(read.outcome(), "ok");
 }
 
+TEST(Regression, AHolderThatAnswersOthersButNotUsIsWaitedFor) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const std::vector<Node*> holders = s.holders();
+  GatePtr slow = s.hold(from(s.slots(2, 1)) & to(a.host()));
+  holders[0]->power_off();
+  holders[1]->power_off();
+  const Later<std::string> read = a.read(0);
+  s.wait(10s);
+  slow->release();
+  slow.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST(Regression, AResumerOnASlowLinkCallsNeitherTheSessionNorItsBlocksLost) {
+  for (const Request::BodyCase kind : {Request::kPromise, Request::kList}) {
+    Scenario s;
+    ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+    GatePtr slow = s.hold(to(s.client("b").host()) & (replies(kind) | replies(Request::kPing)));
+    const Later<Player> b = s.resume("b");
+    s.wait(10s);
+    EXPECT_FALSE(b.is_ready());
+    slow->release();
+    slow.reset();
+    EXPECT_THAT((*b).blocks(), ElementsAre("a0"));
+  }
+}
+
+TEST(Regression, OnlyTheFirstReadOfALostBlockWaitsSecondsForTheVerdict) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const std::vector<Node*> holders = s.holders();
+  for (int slot = 0; slot < 3; ++slot) holders[slot]->power_off();
+  const Later<std::string> first = a.read(0);
+  s.wait(2500ms);
+  EXPECT_FALSE(first.is_ready());
+  EXPECT_EQ(first.outcome(), "lost");
+  s.wait(1s);
+  const Later<std::string> second = a.read(0);
+  s.wait(1s);
+  ASSERT_TRUE(second.is_ready());
+  EXPECT_EQ(second.outcome(), "lost");
+}
+
 TEST(Regression, AResumerThatWasCutOffWaitsForTheHeaders) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
