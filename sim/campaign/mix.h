@@ -25,8 +25,9 @@ enum class Fault : uint8_t {
   kClientCrash,
   // From here on they excuse a call that times out, however few racks are affected.
   kSlowHost,
-  kPartition,  // Between random sets of hosts, often one way only.
-  kFilter,     // Of one kind of request or reply.
+  kPartition,      // Between random sets of hosts, often one way only.
+  kFilter,         // Of one kind of request or reply.
+  kHiddenHeaders,  // Of one extent, which leaves a gap in the log.
   kBadWeather,
   kEtcdOutage,
   kEtcdElection,

@@ -124,6 +124,8 @@ void Nemesis::strike(Fault fault, Host* target) {
       return partition();
     case Fault::kFilter:
       return filter(target != nullptr || chance(random_, 0.3) ? host : client->host());
+    case Fault::kHiddenHeaders:
+      return hide_headers();
     case Fault::kBadWeather:
       return spoil_weather();
     case Fault::kRetirement:
@@ -201,9 +203,9 @@ void Nemesis::cut_power(const std::string& rack, Duration length) {
 
 // As many racks as the promise allows, at one instant, and among a session's own.
 void Nemesis::cause_disaster() {
-  std::vector<Node*> nodes;
-  const auto manifest = cluster_.manifest(fmt::format("s{}", random_.below(mix_.sessions)));
-  if (manifest) nodes = holders_of(cluster_, one_of(random_, manifest->extents()));
+  const std::optional<wire::Extent> extent = some_extent();
+  if (!extent) return;
+  std::vector<Node*> nodes = holders_of(cluster_, *extent);
   std::erase(nodes, nullptr);
   // The first slots are those that have fragments.
   nodes.resize(std::min(nodes.size(), nodes.size() / 2 + 1 + random_.below(3)));
@@ -278,6 +280,17 @@ void Nemesis::filter(Host& host) {
              of_replies ? "replies" : "requests", host.name, names_of(spared));
   wound(cluster_.network().hold(of_replies ? replies(kind) & to(host) & ~from(spared)
                                            : requests(kind) & from(host) & ~to(spared)));
+}
+
+void Nemesis::hide_headers() {
+  const std::optional<wire::Extent> extent = some_extent();
+  if (!extent) return;
+  trace_.say("FAULT nobody can list extent {}", extent->id());
+  const Match of_that_extent = [id = extent->id()](const Packet& packet) {
+    return packet.request->list().slot().extent() == id;
+  };
+  GatePtr gate = cluster_.network().hold(requests(Request::kList) & of_that_extent);
+  wound(mix_.longest_fault, [gate = std::shared_ptr(std::move(gate))] {});
 }
 
 void Nemesis::spoil_weather() {
@@ -368,6 +381,11 @@ Duration Nemesis::draw_length() {
 
 int64_t Nemesis::draw_skew() {
   return static_cast<int64_t>(random_.below(2 * mix_.max_skew_ppm + 1)) - mix_.max_skew_ppm;
+}
+
+std::optional<wire::Extent> Nemesis::some_extent() {
+  const auto manifest = cluster_.manifest(fmt::format("s{}", random_.below(mix_.sessions)));
+  return manifest ? std::optional(one_of(random_, manifest->extents())) : std::nullopt;
 }
 
 std::vector<Host*> Nemesis::some_hosts() {

@@ -43,6 +43,7 @@ class Nemesis {
   void slow_down(Host& host);
   void partition();
   void filter(Host& host);
+  void hide_headers();
   void spoil_weather();
   void corrupt(Node& node);
   void take_out_etcd_members();
@@ -59,6 +60,7 @@ class Nemesis {
   void heal(uint64_t number);
   Duration draw_length();
   int64_t draw_skew();
+  std::optional<wire::Extent> some_extent();
   std::vector<Host*> some_hosts();
   std::vector<Host*> hosts_in(const std::string& rack);
 
