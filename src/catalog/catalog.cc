@@ -20,6 +20,11 @@ constexpr int kMaxSwapTries = 32;
 
 Error unavailable(std::string why) { return {ErrorCode::kUnavailable, std::move(why)}; }
 
+// Somebody waits for a linearizable read; nobody does for a proof.
+Urgency urgency_of(Consistency consistency) {
+  return consistency == Consistency::kProven ? Urgency::kBackground : Urgency::kForeground;
+}
+
 std::string text_of(ClusterId cluster) { return fmt::format("{:016x}", raw(cluster)); }
 
 ClusterId cluster_in(const KvPage& page) {
@@ -188,7 +193,7 @@ Pending Catalog::get(std::vector<std::string> keys, Consistency consistency,
   check(keys.size() <= kMaxKeysPerGet, "the keys fit in one transaction");
   KvTxn txn = reading(consistency);
   for (std::string& key : keys) txn.reads.push_back({.key = std::move(key)});
-  return run(std::move(txn), Urgency::kBackground, [done](const Result<KvReply>& reply) {
+  return run(std::move(txn), urgency_of(consistency), [done](const Result<KvReply>& reply) {
     if (!reply) return done(reply.error());
     std::vector<Item> items;
     wire::Stored stored;
@@ -206,7 +211,7 @@ Pending Catalog::scan(const Scan& scan, Consistency consistency, Callback<Page> 
   const std::string end = scan.before.empty() ? end_of(scan.prefix) : scan.before;
   const std::string first = std::clamp(scan.after + '\0', scan.prefix, end);
   txn.reads.push_back({first, end, scan.limit, scan.keys_only});
-  return run(std::move(txn), Urgency::kBackground, [done](const Result<KvReply>& reply) {
+  return run(std::move(txn), urgency_of(consistency), [done](const Result<KvReply>& reply) {
     if (!reply) return done(reply.error());
     Page page{.count = reply->pages[0].count};
     wire::Stored stored;

@@ -73,6 +73,9 @@ class Catalog {
   // known id it finishes at once. Until then everything else fails.
   [[nodiscard]] Pending open(const wire::ClusterSettings& founding, std::function<void()> done);
 
+  // The more nodes share etcd, the less of it each takes for background work.
+  void set_fleet_size(uint64_t nodes) { client_.set_fleet_size(nodes); }
+
   CatalogStamp stamp() const { return stamp_; }
 
   // Empty, or why this etcd is not trusted. From then on only kAnyCopy reads can succeed.

@@ -17,6 +17,7 @@ constexpr Duration kScoutPeriod = 50ms;
 constexpr int kScoutRest = 24;
 constexpr Duration kResendPeriod = 1s;
 constexpr int kMaxMovesPerResend = 2;
+constexpr Duration kLongestRest = 2s;
 
 Error no_answer(const std::string& last_error) {
   return {ErrorCode::kUnavailable,
@@ -61,6 +62,7 @@ class KvClient::LocalRead : public Operation {
       client_.term_ = std::max(client_.term_, reply->term);
       Duration& usual = client_.usual_read_time_;
       usual = std::min(took, (usual + took) / 2);
+      client_.slowest_read_.note(clock().now(), took);
     }
     end(std::move(reply));
   }
@@ -93,22 +95,21 @@ class KvClient::LeaderCall : public Operation {
         ticket_(urgency, client.tickets_++),
         done_(std::move(done)),
         calls_(client.members_.size()) {
-    deadline_ = clock().after(kDeadline, [this] { end(no_answer(last_error_)); });
-    if (txn_.writes.empty()) {
-      start();
-    } else {
-      client_.waiting_.emplace(ticket_, this);
-      client_.admit_writes();
-    }
+    set_deadline();
+    client_.waiting_.emplace(ticket_, this);
+    client_.give_turns();
   }
 
   ~LeaderCall() override { leave_turn(); }
 
   void take_turn() {
     has_turn_ = true;
-    ++client_.writing_;
-    if (in_background()) ++client_.writing_in_background_;
-    start();
+    ++client_.turns_;
+    if (in_background()) ++client_.background_turns_;
+    set_deadline();  // Or etcd would do work for calls that have no time left to hear of it.
+    send(client_.favourite_);
+    scout_after(kFirstScout + kScoutRest * client_.read_time() / 4 +
+                client_.slowest_leader_call_.at(clock().now()));
   }
 
   bool in_background() const { return ticket_.first == Urgency::kBackground; }
@@ -119,23 +120,32 @@ class KvClient::LeaderCall : public Operation {
   void leave_turn() {
     client_.waiting_.erase(ticket_);
     if (!std::exchange(has_turn_, false)) return;
-    --client_.writing_;
-    if (in_background()) --client_.writing_in_background_;
-    client_.admit_writes();
+    --client_.turns_;
+    if (in_background()) --client_.background_turns_;
+    client_.give_turns();
   }
 
-  void start() {
-    send(client_.favourite_);
-    scout_after(kFirstScout + kScoutRest * client_.usual_read_time_ / 4);
+  void set_deadline() {
+    deadline_ = clock().after(kDeadline, [this] {
+      if (has_turn_ && progress_seen_) client_.note_leader_time(kDeadline, ticket_.first);
+      end(no_answer(last_error_));
+    });
   }
 
   void send(size_t member) {
     member_ = member;
     sent_in_term_ = client_.term_;
+    sent_at_ = clock().now();
+    revision_.reset();
     calls_[member] = client_.members_[member]->txn(
         txn_, [this, member](Result<KvReply> reply) { on_reply(member, std::move(reply)); });
-    // A member that is cut off from the rest still answers scouts.
-    move_on_after(kResendPeriod + 4 * client_.usual_read_time_);
+    move_on_after(resend_period());
+  }
+
+  // A member that is cut off from the rest still answers scouts.
+  Duration resend_period() {
+    return kResendPeriod + 4 * client_.read_time() +
+           2 * client_.slowest_leader_call_.at(clock().now());
   }
 
   void move_on_after(Duration delay) {
@@ -149,11 +159,11 @@ class KvClient::LeaderCall : public Operation {
     scout_ = clock().after(delay, [this] {
       KvTxn read{.reads = {{.key = "shardkeep"}}, .serializable = true};
       scout_ = std::make_unique<LocalRead>(client_, std::move(read), member_,
-                                           [this](const Result<KvReply>& r) { on_scout(r.ok()); });
+                                           [this](const Result<KvReply>& r) { on_scout(r); });
     });
   }
 
-  void on_scout(bool answered) {
+  void on_scout(const Result<KvReply>& answered) {
     const size_t quickest = client_.favourite_;
     if (answered && client_.term_ > sent_in_term_) {
       client_.runtime_.counters.add("catalog.resent_to_new_leader");
@@ -162,14 +172,24 @@ class KvClient::LeaderCall : public Operation {
       client_.runtime_.counters.add("catalog.left_silent_member");
       ++moves_;
       send(quickest);
+    } else if (answered && quickest == member_ && is_committing(answered->revision)) {
+      // The call merely stands in a queue, which a copy of it or more scouts would make longer.
+      progress_seen_ = true;
+      move_on_after(resend_period() + rest_);
+      rest_ = 2 * std::max(rest_, clock().now() - sent_at_);
     }
-    scout_after(std::max(kScoutPeriod, kScoutRest * client_.usual_read_time_));
+    scout_after(std::max(rest_, kScoutRest * client_.read_time()));
+  }
+
+  bool is_committing(Revision revision) {
+    return std::exchange(revision_, revision).value_or(revision) < revision;
   }
 
   void on_reply(size_t member, Result<KvReply> reply) {
     if (reply) {
       client_.favourite_ = member;
       client_.term_ = std::max(client_.term_, reply->term);
+      client_.note_leader_time(clock().now() - sent_at_, ticket_.first);
       return end(std::move(reply));
     }
     last_error_ = reply.error().message;
@@ -192,6 +212,10 @@ class KvClient::LeaderCall : public Operation {
   bool has_turn_ = false;
   size_t member_ = 0;  // That got the latest copy.
   uint64_t sent_in_term_ = 0;
+  Time sent_at_;
+  std::optional<Revision> revision_;  // Of that member, as the last scout saw it.
+  bool progress_seen_ = false;
+  Duration rest_ = kScoutPeriod;
   int moves_ = 0;
   int errors_ = 0;
   std::string last_error_;
@@ -212,9 +236,9 @@ Pending KvClient::txn(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   if (txn.serializable) {
     return std::make_unique<LocalRead>(*this, std::move(txn), favourite_, std::move(done));
   }
-  if (!txn.writes.empty() && waiting_.size() >= kMaxWritesWaiting) {
+  if (waiting_.size() >= kMaxWaiting) {
     return runtime_.clock.after(0s, [done = std::move(done)] {
-      done(Error{ErrorCode::kUnavailable, "too many writes are waiting for etcd; try again"});
+      done(Error{ErrorCode::kUnavailable, "too many calls are waiting for etcd; try again"});
     });
   }
   return std::make_unique<LeaderCall>(*this, std::move(txn), urgency, std::move(done));
@@ -224,12 +248,29 @@ Pending KvClient::compact(Revision before, Callback<Ok> done) {
   return members_[favourite_]->compact(before, std::move(done));
 }
 
-Duration KvClient::patience() const { return std::min<Duration>(2ms + 3 * usual_read_time_, 1s); }
+Duration KvClient::read_time() const {
+  return std::max(usual_read_time_, slowest_read_.at(runtime_.clock.now()));
+}
 
-void KvClient::admit_writes() {
-  while (!waiting_.empty() && writing_ < kMaxWritesInFlight) {
+Duration KvClient::patience() const { return std::min<Duration>(2ms + 3 * read_time(), 1s); }
+
+void KvClient::note_leader_time(Duration taken, Urgency urgency) {
+  slowest_leader_call_.note(runtime_.clock.now(), taken);
+  const auto rests = static_cast<int64_t>(fleet_size_ / kNodesInBackground);
+  if (urgency == Urgency::kForeground || rests == 0) return;
+  const Duration rest = runtime_.random.around(std::min(rests * taken, kLongestRest));
+  background_rest_ = runtime_.clock.after(rest, [this] {
+    background_rest_ = nullptr;
+    give_turns();
+  });
+}
+
+void KvClient::give_turns() {
+  const bool busy = slowest_leader_call_.at(runtime_.clock.now()) >= kBusyAfter;
+  while (!waiting_.empty() && turns_ < (busy ? 1 : kMaxTurns)) {
     LeaderCall* next = waiting_.begin()->second;
-    if (next->in_background() && writing_in_background_ >= kMaxBackgroundWritesInFlight) return;
+    if (next->in_background() && (background_rest_ || background_turns_ >= kMaxBackgroundTurns))
+      return;
     waiting_.erase(waiting_.begin());
     next->take_turn();
   }

@@ -58,6 +58,7 @@ void Registrar::count(Consistency consistency) {
 }
 
 void Registrar::read_settings(Consistency consistency) {
+  catalog_.set_fleet_size(members());
   reading_ = catalog_.get({std::string(kSettingsKey)}, consistency, [=, this](const auto& items) {
     if (!items) return read_again_after(back_off());
     const Catalog::Item& item = items->front();

@@ -105,9 +105,9 @@ TEST_F(CatalogTest, WritesInFlightAreBoundedAndBackgroundOnesLeaveRoom) {
     world.run_for(200ms);
   };
   begin_twenty(Urgency::kBackground);
-  EXPECT_EQ(gate->held().size(), KvClient::kMaxBackgroundWritesInFlight);
+  EXPECT_EQ(gate->held().size(), KvClient::kMaxBackgroundTurns);
   begin_twenty(Urgency::kForeground);
-  EXPECT_EQ(gate->held().size(), KvClient::kMaxWritesInFlight);
+  EXPECT_EQ(gate->held().size(), KvClient::kMaxTurns);
   gate.reset();
   world.run_for(1s);
   EXPECT_EQ(applied, 40);
