@@ -113,6 +113,45 @@ TEST_F(CatalogTest, WritesInFlightAreBoundedAndBackgroundOnesLeaveRoom) {
   EXPECT_EQ(applied, 40);
 }
 
+TEST_F(CatalogTest, ACallThatWaitsInABusyEtcdIsNotSentAgain) {
+  const sim::GatePtr queue =
+      world.network().hold(sim::etcd_write_replies() & sim::to(nodes[0]->process.host()));
+  const Pending update = catalog().update("own", add_x, Urgency::kForeground, [](auto) {});
+  for (const Duration began = world.now(); world.now() - began < 2500ms; world.run_for(10ms)) {
+    ASSERT_TRUE(append(1));
+  }
+  EXPECT_EQ(queue->held().size(), 1);
+}
+
+TEST_F(CatalogTest, ASlowEtcdGetsOneCallAtATimeUntilItHasBeenQuickAgain) {
+  const auto writes_sent_of_twenty = [&] {
+    const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
+    std::vector<Pending> proofs;
+    for (int i = 0; i < 20; ++i) {
+      proofs.push_back(catalog().get({}, Consistency::kProven, [](auto) {}));
+    }
+    world.run_for(10ms);
+    return gate->held().size();
+  };
+  const Duration usual = std::exchange(etcd.habits().commit_time, 900ms);
+  ASSERT_TRUE(append());
+  etcd.habits().commit_time = usual;
+  EXPECT_EQ(writes_sent_of_twenty(), 1);
+  world.run_for(5s);
+  EXPECT_EQ(writes_sent_of_twenty(), KvClient::kMaxBackgroundTurns);
+}
+
+TEST_F(CatalogTest, ANodeOfALargeFleetRestsBetweenBackgroundCallsOnly) {
+  const auto time_for_ten = [&](Consistency consistency) {
+    const Duration began = world.now();
+    catalog().set_fleet_size(20 * KvClient::kNodesInBackground);
+    for (int i = 0; i < 10; ++i) EXPECT_TRUE(get(consistency));
+    return world.now() - began;
+  };
+  const Duration resting = time_for_ten(Consistency::kProven);
+  EXPECT_GT(resting, 5 * time_for_ten(Consistency::kLinearizable));
+}
+
 TEST_F(CatalogTest, AnotherEtcdIsAnAlarmAndNeverSaysThatAKeyIsGone) {
   ASSERT_TRUE(append());
   etcd.replace_with_empty_cluster();
