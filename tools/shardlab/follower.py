@@ -30,7 +30,8 @@ _FLAT_OUT_BYTES = 128 * MiB
 _BARE_TRIAL_S = 4
 _LOOK_LEAD_S = 4  # The preload must be over this long before the timed part.
 _WEIGH_LEAD_S = 3
-_READ_BACK_S = 15
+_LAST_CALLS_S = 8
+_CLOSING_S = 20  # For the last calls, the last look and the read-back.
 
 
 @dataclass(frozen=True)
@@ -103,6 +104,7 @@ class _Follower:
         self._monitor.start()
         self._play(duration_s)
         self._reach(duration_s + self._machine.settle_s)
+        wait_until(lambda: all(client.exit_code() is not None for client in clients), _LAST_CALLS_S)
         for client in clients:
             client.kill()
         if self._host not in plan.failed_for_good():
@@ -110,12 +112,12 @@ class _Follower:
         self._monitor.stop()
         crashes = {process.name: process.last_words() for process in self._processes.crashed()}
         self._run_dir.note("run", **self._monitor.facts(), crashes=crashes)
-        self._reach(duration_s + self._machine.settle_s + _READ_BACK_S)  # Others read from us.
+        self._reach(duration_s + self._machine.settle_s + _CLOSING_S)  # Others read from us.
         if crashes:
             raise LabError(f"{', '.join(crashes)} failed: see {self._run_dir.logs}")
 
     def _try_bare_tcp(self):
-        """First all machines pull at once; then each wave of resumes is rehearsed."""
+        """First all machines pull at once; then the first wave of resumes is rehearsed."""
         seed, began_s = self._scenario.seed, -self._machine.lead_s
         waves = [step for step in self._plan.steps if step.moves][:1]
         with bare.serving(self._network.ip(self._host)), ThreadPoolExecutor(64) as pool:
@@ -172,7 +174,7 @@ class _Follower:
         writer = len(self._plan.parts) + self._host.index
         order = orders.read_back(names, self._host, self._seeds(f"final-{writer}"))
         reader = self._start_client(f"final-{writer}", writer, 0, [order])
-        wait_until(lambda: reader.exit_code() is not None, _READ_BACK_S)
+        wait_until(lambda: reader.exit_code() is not None, _CLOSING_S)
         self._run_dir.note("run", read_back=reader.exit_code() == 0)
 
     def _look(self, when, names, skip):
