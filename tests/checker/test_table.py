@@ -32,6 +32,15 @@ def test_a_block_is_its_latest_record_within_the_marks():
     assert gaps == []
 
 
+def test_a_header_that_came_alone_is_no_freed_fragment():
+    listings = {
+        ("e0", 0): [entry(0, 0, held=False) | {"never_held": True}],
+        ("e0", 1): [entry(0, 0, held=False) | {"never_held": False}],
+    }
+    (block,), _ = blocks_of(manifest(), mark(1, (0, 1)), listings)
+    assert (block["held"], block["freed"]) == ([], [1])
+
+
 def test_a_block_is_critical_until_it_is_demoted():
     entries = [entry(0, 0, "PINNED"), entry(1, 1, "WINDOW"), entry(2, 2, "WINDOW", demotes=1)]
     blocks, _ = blocks_of(manifest(last=1), mark(3, (0, 3)), {("e0", 0): entries})

@@ -26,7 +26,12 @@ def blocks_of(manifest: dict, open_mark: dict, listings: dict) -> tuple[list[dic
         for entry in entries:
             record = extent, entry["header"]["number"], entry["header"]["ballot"]
             headers[record] = entry["header"]
-            slots[record]["held" if entry["held"] else "freed"].append(slot)
+            if entry["held"]:
+                slots[record]["held"].append(slot)
+            elif not entry.get(
+                "never_held"
+            ):  # Repair copies headers to slots that had no fragment.
+                slots[record]["freed"].append(slot)
 
     latest, tiers, gaps = {}, {}, []
     for extent in manifest["extents"]:
