@@ -20,6 +20,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Overwriting a block behind a gap silently made a critical block bulk. It now takes an explicit class. Test: `AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap`.
 - On a nearly full cluster an idle owner compacted for ever, at five rolls a second: a move that found no room forced a roll, which left a sparse extent. Test: `CompactionThatFindsNoRoomWaitsForTheNextWrite`.
 - A session whose extent was left closed on a full cluster could not be read, resumed or truncated, because its next extent found no room; nor could a steward roll there. Such rolls now make do with full nodes. Test: `ARollThatWasLeftHalfDoneIsFinishedOnAFullCluster`.
+- An owner that dropped an extent during a roll or a retake got it back from the older view, as a gap in its own log. Test: `AnExtentThatIsDroppedDuringARollLeavesNoGap`.
 - By reading: an append still on its way from another thread could take the index of one that had just failed. Test: `AnAppendThatRacesWithAFailureDoesNotTakeItsPlace`.
 - By reading: on a full cluster, a truncation failed together with the promotions queued ahead of it, so there was no way out. Test: `AFullClusterCanBeTruncatedUnderAWindow`.
 - By reading: a deposed owner could go on with a stream for as long as it liked. Test: `ADeposedOwnersStreamEnds`.

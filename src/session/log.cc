@@ -9,7 +9,16 @@
 namespace shardkeep {
 
 std::vector<Version> Log::advance(const LogEnd& end) {
+  // A view that was read before we dropped an extent must not bring it back, as a gap.
+  std::vector<ExtentId> dropped;
+  for (const wire::Extent& extent : end.view.manifest().extents()) {
+    const ExtentId id{extent.id()};
+    const bool passed =
+        !manifest().extents().empty() && extent.position() < open_extent(manifest()).position();
+    if (passed && extent.mark().closed() && !find_extent(manifest(), id)) dropped.push_back(id);
+  }
   view_ = end.view;
+  forget_extents(dropped);
   std::erase_if(seen_, [&](const auto& entry) { return !find_extent(manifest(), entry.first); });
   return advance(end.mark);
 }

@@ -175,6 +175,24 @@ TEST(Regression, AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap) {
   EXPECT_THAT(b.blocks(), ElementsAre("b0"));
 }
 
+TEST(Regression, AnExtentThatIsDroppedDuringARollLeavesNoGap) {
+  Scenario s(with_extents_of(2));
+  Player a = s.create("a");
+  GatePtr drop = s.hold(requests(Request::kDrop));
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
+  s.wait(100ms);
+  ASSERT_TRUE(a.truncate(2).ok() && a.truncate(2).ok());
+  ASSERT_TRUE(s.until_held(drop));
+
+  GatePtr sealed = s.hold(replies(Request::kSeal));
+  ASSERT_TRUE(a.append("a2").ok() && a.append("a3").ok());
+  ASSERT_TRUE(s.until_held(sealed));
+  drop.reset();
+  s.wait(100ms);
+  sealed.reset();
+  EXPECT_EQ(a.write(0, "new").outcome(), "ok");
+}
+
 TEST(Regression, AnAppendThatRacesWithAFailureDoesNotTakeItsPlace) {
   Scenario s;
   Player a = s.create("a");
