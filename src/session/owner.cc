@@ -43,7 +43,8 @@ Pending Owner::send_mark(std::function<void()> on_chosen) {
     on_chosen();
     listener_.on_chosen(std::move(truncated));
   };
-  return accept_round(*slots_, proposed_, kRoundTimeout, std::move(on_tally));
+  const auto round = precedes(log_.mark(), proposed_) ? accept_round : confirm_round;
+  return round(*slots_, proposed_, kRoundTimeout, std::move(on_tally));
 }
 
 void Owner::roll(const wire::Extent& next) {

@@ -65,6 +65,8 @@ void Store::erase(HoldingKey key) {
 
 bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
   Holding& holding = holdings_.at(key);
+  // Every read of an owner repeats its mark.
+  if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
   wire::StoredEntry entry = holding_entry(key, holding.state);
   *entry.mutable_holding()->mutable_vote() = vote;
   if (!replace_entry(std::move(entry), holding.entry, holding.version, Purpose::kVote))
