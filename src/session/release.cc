@@ -8,6 +8,8 @@ namespace shardkeep {
 namespace {
 
 constexpr int kMaxRecordsPerMessage = 4096;
+constexpr size_t kMaxWaitingRecords = 8;
+constexpr Duration kPause = 25ms;
 
 // Every slot is told, since a hedged write may have landed on one that never said so.
 void tell_all(Peers& peers, const Log& log, ExtentId id, wire::Request& request) {
@@ -21,8 +23,6 @@ void tell_all(Peers& peers, const Log& log, ExtentId id, wire::Request& request)
   }
 }
 
-}  // namespace
-
 void release_superseded(Peers& peers, const Log& log, const std::vector<Version>& versions) {
   std::map<ExtentId, wire::Request> requests;
   for (const Version& version : versions) {
@@ -34,6 +34,20 @@ void release_superseded(Peers& peers, const Log& log, const std::vector<Version>
     }
   }
   for (auto& [extent, request] : requests) tell_all(peers, log, extent, request);
+}
+
+}  // namespace
+
+void Releaser::release(const std::vector<Version>& versions) {
+  waiting_.insert(waiting_.end(), versions.begin(), versions.end());
+  if (!pause_ || waiting_.size() >= kMaxWaitingRecords) flush();
+}
+
+void Releaser::flush() {
+  pause_ = nullptr;
+  if (waiting_.empty()) return;
+  release_superseded(peers_, log_, std::exchange(waiting_, {}));
+  pause_ = peers_.runtime().clock.after(kPause, [this] { flush(); });
 }
 
 void release_abandoned(Peers& peers, const Log& log, ExtentId extent, RecordId record) {

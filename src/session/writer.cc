@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "mark/mark.h"
-#include "session/release.h"
 #include "stripe/scatter.h"
 
 namespace shardkeep {
@@ -30,7 +29,8 @@ Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, Handl
       outbox_(outbox),
       on_progress_(std::move(on_progress)),
       owner_(context, log, handle, *this),
-      roller_(context, log, owner_, [this](const Error& full) { on_full(full); }) {}
+      roller_(context, log, owner_, [this](const Error& full) { on_full(full); }),
+      releaser_(context.peers, log) {}
 
 Writer::~Writer() { context_.pipeline_bytes -= record_bytes_; }
 
@@ -202,7 +202,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
   }
   if (records_.size() == in_flight) return;
   roller_.on_acknowledged();
-  release_superseded(context_.peers, log_, superseded);
+  releaser_.release(superseded);
   pump_soon();
   on_progress_();
 }

@@ -7,6 +7,7 @@
 #include "session/outbox.h"
 #include "session/plan.h"
 #include "session/reader.h"
+#include "session/release.h"
 #include "session/roller.h"
 
 namespace shardkeep {
@@ -76,6 +77,7 @@ class Writer : Owner::Listener {
   std::function<void()> on_progress_;
   Owner owner_;
   Roller roller_;
+  Releaser releaser_;
   uint64_t next_id_ = 1;
   std::deque<Write> queue_;
   std::deque<Record> records_;
