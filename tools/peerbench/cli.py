@@ -59,6 +59,7 @@ def _parser():
     help = "change a peer's setting, as in redis:io-threads=2 or mooncake:MC_TCP_SLICE_SIZE=65536"
     add("--tune", metavar="PEER:KEY=VALUE", action="append", default=[], help=help)
     add("--stream-size", default="8GiB", help="of the session that one client reads")
+    add("--stream-clients", type=int, default=1, help="share that work, each with its own thread")
     add("--out", type=Path, default=PROJECT / "out" / "peers", help="for the JSON, plot and logs")
     add("--build", metavar="DIR", help="use the programs there as they are")
     add("--install", action="store_true", help="install and build, but measure nothing")
@@ -116,8 +117,8 @@ class _Pass:
         if test in WORKLOADS:
             return ours.play(test, *self._workload(test), self._seed, self._programs, logs)
         with fresh_ground(logs) as ground:
-            size = units.size(self._arguments.stream_size)
-            return ours.stream_and_idle(size, self._seed, self._programs, ground)
+            size, clients = units.size(self._arguments.stream_size), self._arguments.stream_clients
+            return ours.stream_and_idle(size, clients, self._seed, self._programs, ground)
 
     def _theirs(self, test, peer, logs):
         scenario = Scenario(read_document(*self._workload(test)), self._seed)

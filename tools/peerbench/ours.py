@@ -52,10 +52,10 @@ def _cost_figures(report, kind):
     }
 
 
-def stream_and_idle(session_bytes, seed, programs, ground) -> dict:
+def stream_and_idle(session_bytes, clients, seed, programs, ground) -> dict:
     cluster = _start_cluster(session_bytes, seed, programs, ground)
     seeds = ",".join(cluster.addresses())
-    command = [programs.stream, "--seeds", seeds, "--size", session_bytes]
+    command = [programs.stream, "--seeds", seeds, "--size", session_bytes, "--clients", clients]
     client = ground.processes.start("stream", command, piped=True)
     reads = [json.loads(line) for line in client.popen.stdout]
     client.wait()
@@ -74,7 +74,7 @@ def _start_cluster(session_bytes, seed, programs, ground):
         "name": "stream",
         "duration": "1s",
         "cluster": {"racks": _STREAM_RACKS, "nodes_per_rack": 1, "node_memory": f"{node_MiB}MiB"},
-        "group": [{"name": "unused", "sessions": 1}],
+        "group": [{"name": "unused", "sessions": 1, "size": "2MiB"}],
     }
     scenario, lab_programs = Scenario(document, seed), find_programs(programs.folder)
     cluster = Cluster(
