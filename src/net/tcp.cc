@@ -5,8 +5,6 @@
 
 #include <system_error>
 
-#include "net/zero_copy.h"
-
 namespace shardkeep::net {
 namespace {
 
@@ -61,18 +59,15 @@ Result<Socket> open_socket(boost::asio::io_context& io, const Endpoint& endpoint
 
 class TcpStream final : public ByteStream {
  public:
-  TcpStream(boost::asio::io_context& io, int descriptor)
-      : socket_(io, descriptor), zero_copy_(descriptor) {}
+  TcpStream(boost::asio::io_context& io, int descriptor) : socket_(io, descriptor) {}
 
   Transfer read(std::span<iovec> into) override {
-    zero_copy_.drain_completions();
     msghdr message{.msg_iov = into.data(), .msg_iovlen = into.size()};
     const ssize_t bytes = recvmsg(socket_.native_handle(), &message, 0);
     return bytes == 0 ? Transfer{.error = ECONNRESET} : outcome(bytes);
   }
 
   Transfer write(std::span<iovec> from) override {
-    if (zero_copy_.is_on()) return outcome(zero_copy_.send(from));
     const msghdr message{.msg_iov = from.data(), .msg_iovlen = from.size()};
     return outcome(sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL));
   }
@@ -92,7 +87,6 @@ class TcpStream final : public ByteStream {
   }
 
   Socket socket_;
-  ZeroCopy zero_copy_;
 };
 
 }  // namespace
