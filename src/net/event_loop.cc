@@ -36,8 +36,9 @@ Runtime& EventLoop::runtime() { return impl_->runtime; }
 Transport& EventLoop::transport() { return impl_->caller; }
 boost::asio::io_context& EventLoop::io() { return impl_->io; }
 
-Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service) {
-  return net::listen(impl_->io, impl_->runtime, address, service);
+Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service,
+                                                     net::MappedFile mapped) {
+  return net::listen(impl_->io, impl_->runtime, address, service, mapped);
 }
 
 void EventLoop::run() {

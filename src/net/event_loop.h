@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/runtime.h"
+#include "net/mapped_file.h"
 #include "shardkeep/result.h"
 #include "wire/transport.h"
 
@@ -31,7 +32,8 @@ class EventLoop {
   boost::asio::io_context& io();
 
   // Serves requests at `address` until the result is destroyed. Port 0 takes any free port.
-  Result<std::unique_ptr<Listening>> listen(const Address& address, Service& service);
+  Result<std::unique_ptr<Listening>> listen(const Address& address, Service& service,
+                                            net::MappedFile mapped = {});
 
   void run();  // Until `stop`, which may come first. It can be run again.
   void stop();

@@ -13,6 +13,8 @@ inline constexpr size_t kReadAheadBytes = 16 * kKiB;
 // What one system call may send. An urgent frame waits behind at most one batch.
 inline constexpr size_t kBatchBytes = 128 * kKiB;
 inline constexpr size_t kBatchFrames = 64;
+// A smaller payload is cheaper to copy than to send from its file with a call of its own.
+inline constexpr size_t kMinSendfileBytes = 64 * kKiB;
 // A waiting frame goes next once this many times its own size has overtaken it.
 inline constexpr size_t kOvertakingFactor = 16;
 

@@ -106,12 +106,14 @@ class Guest final : public Connection {
 
 class Listener final : public Listening {
  public:
-  Listener(boost::asio::io_context& io, Runtime& runtime, Socket socket, Service& service)
+  Listener(boost::asio::io_context& io, Runtime& runtime, Socket socket, Service& service,
+           MappedFile mapped)
       : io_(io),
         runtime_(runtime),
         socket_(std::move(socket)),
         port_(local_port(socket_)),
-        service_(service) {
+        service_(service),
+        mapped_(mapped) {
     wait_for_callers();
   }
   ~Listener() override {
@@ -152,7 +154,7 @@ class Listener final : public Listening {
     const uint64_t number = ++last_number_;
     auto guest =
         std::make_shared<Guest>(io_, runtime_, service_, [this, number] { guests_.erase(number); });
-    guest->attach(make_tcp_stream(io_, descriptor));
+    guest->attach(make_tcp_stream(io_, descriptor, mapped_));
     guests_.emplace(number, std::move(guest));
   }
 
@@ -161,6 +163,7 @@ class Listener final : public Listening {
   Socket socket_;
   uint16_t port_;
   Service& service_;
+  MappedFile mapped_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
   std::map<uint64_t, std::shared_ptr<Guest>> guests_;
   uint64_t last_number_ = 0;
@@ -170,7 +173,8 @@ class Listener final : public Listening {
 }  // namespace
 
 Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& runtime,
-                                          const Address& address, Service& service) {
+                                          const Address& address, Service& service,
+                                          MappedFile mapped) {
   const auto cannot = [&](ErrorCode code, const std::string& why) {
     return Error{code, fmt::format("cannot listen at {}: {}", address, why)};
   };
@@ -186,7 +190,7 @@ Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& 
   auto socket = start_listening(io, *found.begin());
   if (!socket) return cannot(socket.error().code, socket.error().message);
   return std::unique_ptr<Listening>(
-      std::make_unique<Listener>(io, runtime, std::move(*socket), service));
+      std::make_unique<Listener>(io, runtime, std::move(*socket), service, mapped));
 }
 
 }  // namespace shardkeep::net

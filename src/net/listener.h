@@ -8,6 +8,7 @@ namespace shardkeep::net {
 
 // The serving end: accepts connections and hands their requests to `service`.
 Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& runtime,
-                                          const Address& address, Service& service);
+                                          const Address& address, Service& service,
+                                          MappedFile mapped);
 
 }  // namespace shardkeep::net

@@ -14,7 +14,8 @@ struct Transfer {
   int error = 0;     // An errno. The end of the stream is one too.
 };
 
-// Never blocks, and keeps no hold on the memory that it is given. Destroying it closes it.
+// Never blocks, and keeps no hold on the memory that it is given (but see MappedFile). Destroying
+// it closes it.
 class ByteStream {
  public:
   virtual ~ByteStream() = default;

@@ -1,9 +1,14 @@
 #include "net/tcp.h"
 
 #include <netinet/tcp.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <bit>
 #include <system_error>
+
+#include "net/limits.h"
 
 namespace shardkeep::net {
 namespace {
@@ -59,7 +64,8 @@ Result<Socket> open_socket(boost::asio::io_context& io, const Endpoint& endpoint
 
 class TcpStream final : public ByteStream {
  public:
-  TcpStream(boost::asio::io_context& io, int descriptor) : socket_(io, descriptor) {}
+  TcpStream(boost::asio::io_context& io, int descriptor, MappedFile mapped)
+      : socket_(io, descriptor), mapped_(mapped) {}
 
   Transfer read(std::span<iovec> into) override {
     msghdr message{.msg_iov = into.data(), .msg_iovlen = into.size()};
@@ -68,8 +74,19 @@ class TcpStream final : public ByteStream {
   }
 
   Transfer write(std::span<iovec> from) override {
-    const msghdr message{.msg_iov = from.data(), .msg_iovlen = from.size()};
-    return outcome(sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL));
+    size_t sent_bytes = 0;
+    while (!from.empty()) {
+      const size_t to_copy =
+          std::ranges::find_if(from, [this](auto& piece) { return goes_from_file(piece); }) -
+          from.begin();
+      const auto run = from.first(std::max<size_t>(to_copy, 1));
+      from = from.subspan(run.size());
+      const Transfer sent =
+          outcome(to_copy > 0 ? copy_out(run, !from.empty()) : send_from_file(run[0]));
+      sent_bytes += sent.bytes;
+      if (sent.bytes < size_of(run)) return {sent_bytes, sent.error};
+    }
+    return {sent_bytes};
   }
 
   void when_readable(std::function<void()> ready) override {
@@ -81,12 +98,32 @@ class TcpStream final : public ByteStream {
   }
 
  private:
+  size_t offset_in_file(const iovec& piece) const {
+    return std::bit_cast<uintptr_t>(piece.iov_base) -
+           std::bit_cast<uintptr_t>(mapped_.memory.data());
+  }
+
+  bool goes_from_file(const iovec& piece) const {
+    return piece.iov_len >= kMinSendfileBytes && offset_in_file(piece) < mapped_.memory.size();
+  }
+
+  ssize_t send_from_file(const iovec& piece) {
+    auto offset = static_cast<off_t>(offset_in_file(piece));
+    return sendfile(socket_.native_handle(), mapped_.descriptor, &offset, piece.iov_len);
+  }
+
+  ssize_t copy_out(std::span<iovec> pieces, bool more_follows) {
+    const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+    return sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL | (more_follows ? MSG_MORE : 0));
+  }
+
   static Transfer outcome(ssize_t bytes) {
     if (bytes >= 0) return {.bytes = static_cast<size_t>(bytes)};
     return {.error = errno == EAGAIN || errno == EINTR ? 0 : errno};
   }
 
   Socket socket_;
+  MappedFile mapped_;
 };
 
 }  // namespace
@@ -117,8 +154,9 @@ uint16_t local_port(Socket& socket) {
   return endpoint.port();
 }
 
-std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor) {
-  return std::make_unique<TcpStream>(io, descriptor);
+std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor,
+                                            MappedFile mapped) {
+  return std::make_unique<TcpStream>(io, descriptor, mapped);
 }
 
 std::string describe_errno(int error) { return std::generic_category().message(error); }

@@ -7,6 +7,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <memory>
 
+#include "net/mapped_file.h"
 #include "net/stream.h"
 #include "shardkeep/result.h"
 
@@ -25,7 +26,8 @@ Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at);
 uint16_t local_port(Socket& socket);
 
 // Takes over a connected, non-blocking descriptor.
-std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor);
+std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor,
+                                            MappedFile mapped = {});
 
 std::string describe_errno(int error);
 

@@ -19,6 +19,7 @@ class ArenaFile {
   ~ArenaFile();
 
   ByteSpan memory() const { return memory_; }
+  int descriptor() const { return file_.descriptor(); }
 
  private:
   ArenaFile(File file, ByteSpan memory) : file_(std::move(file)), memory_(memory) {}

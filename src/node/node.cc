@@ -81,7 +81,8 @@ class Node {
     }
     server_ = std::move(*server);
 
-    auto listening = loop_.listen(config_.listen, *server_);
+    auto listening =
+        loop_.listen(config_.listen, *server_, {arena_->descriptor(), arena_->memory()});
     if (!listening) return listening.error();
     listening_ = std::move(*listening);
     spdlog::info("{} in rack {} listens at {}, with {} MiB in {}", config_.name, config_.rack,
