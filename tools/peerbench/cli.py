@@ -21,13 +21,13 @@ from . import install, ours
 from .ground import fresh_ground
 from .mooncake_store import MooncakeStore
 from .plot import draw
-from .redis_cluster import RedisCluster
+from .redis_cluster import LeanRedisCluster, RedisCluster
 from .summary import judge, summarize
 from .trials import Trial, kind_of
 
 WORKLOADS = {"resume": "peers.toml", "write": "write-cost.toml", "read": "read-cost.toml"}
 TESTS = (*WORKLOADS, "stream")
-PEERS = {peer.NAME: peer for peer in (RedisCluster, MooncakeStore)}
+PEERS = {peer.NAME: peer for peer in (RedisCluster, LeanRedisCluster, MooncakeStore)}
 SYSTEMS = ("shardkeep", *PEERS)
 
 

@@ -1,8 +1,6 @@
-"""One panel for each column of the table: a bar for the median, and a dot for each pass."""
+"""One panel for each column of the table: a bar for the worst pass, and a dot for each."""
 
-import statistics
-
-from .summary import COLUMNS, figures, labels
+from .summary import COLUMNS, figures, labels, worst
 
 
 def draw(rows, path) -> bool:
@@ -18,10 +16,10 @@ def draw(rows, path) -> bool:
         for place, name in enumerate(names):
             if values := figures(rows, name, test, figure):
                 colour = "tab:blue" if name == "shardkeep" else "silver"
-                median = statistics.median(values)
-                panel.barh(place, median, color=colour)
+                value = worst(values, figure)
+                panel.barh(place, value, color=colour)
                 panel.plot(values, [place] * len(values), "k.", markersize=3)
-                text = f" {median:.0f}" if median >= 100 else f" {median:.2f}"
+                text = f" {value:.0f}" if value >= 100 else f" {value:.2f}"
                 panel.text(max(values), place, text, va="center", fontsize=9)
         better = "more" if figure == "GiB_per_s" else "less"
         panel.set_title(f"{title}, {unit}\n({better} is better)", fontsize=10)

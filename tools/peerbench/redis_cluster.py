@@ -48,21 +48,23 @@ class Server:
 
 
 class RedisCluster:
+    """A primary and three replicas on every host, so that it can use every core."""
+
     NAME = "redis"
+    SERVERS_PER_HOST = 4
     COPIES = 4
     MODES = ("primaries", "replicas")
 
     def __init__(self, scenario, ground, programs, tuning):
         self._scenario, self._ground, self._programs = scenario, ground, programs
         self._settings = _SETTINGS | tuning
-        self._per_host = int(self._settings.pop("servers-per-host", self.COPIES))
-        self._environment = os.environ | {"MALLOC_CONF": self._settings.pop("malloc", "thp:always")}
+        self._environment = {"MALLOC_CONF": "thp:always"} | os.environ
         self._processes = {}  # Host -> those on it.
         self._shards = []  # The servers of each, the primary first.
 
     def start(self):
         hosts = [host for row in zip(*self._scenario.layout.racks) for host in row]
-        shards = len(hosts) * self._per_host // self.COPIES
+        shards = len(hosts) * self.SERVERS_PER_HOST // self.COPIES
         for shard in range(shards):
             first = shard * len(hosts) // shards
             homes = (hosts[(first + copy) % len(hosts)] for copy in range(self.COPIES))
@@ -128,6 +130,14 @@ class RedisCluster:
 
         if not wait_until(all_done, _START_TIMEOUT_S, gap_s=0.2):
             raise LabError(f"{len(waiting)} Redis servers did not {what}")
+
+
+class LeanRedisCluster(RedisCluster):
+    """One server on every host: less CPU and memory for each byte, but fewer bytes a second."""
+
+    NAME = "redis-lean"
+    SERVERS_PER_HOST = 1
+    MODES = ("primaries",)
 
 
 def _accepts_calls(server):

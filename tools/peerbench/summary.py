@@ -1,6 +1,5 @@
 """The table of a comparison, and shardkeep's targets in it."""
 
-import statistics
 from dataclasses import dataclass
 
 COLUMNS = (  # Test, figure, and the two lines of its heading.
@@ -12,7 +11,9 @@ COLUMNS = (  # Test, figure, and the two lines of its heading.
     ("read", "cpu_s_per_GiB", "read", "CPU s/GiB"),
     ("read", "memory_ratio", "memory", "per byte"),
 )
-_EVERY_PEER = ("redis primaries", "redis replicas", "mooncake replicas")
+_PRIMARIES = ("redis primaries", "redis-lean primaries")
+_REDIS = (*_PRIMARIES, "redis replicas")
+_PEERS = (*_REDIS, "mooncake replicas")
 
 
 @dataclass(frozen=True)
@@ -22,15 +23,15 @@ class Target:
     figure: str
     bound: float
     at_least: bool = False
-    over: tuple[str, ...] = ()  # The bound is on a ratio to the lowest figure among these.
+    over: tuple[str, ...] = ()  # The bound is on a ratio to the best figure among these.
 
 
 TARGETS = (
-    Target("slowest resume / best peer's", "resume", "slowest_ms", 0.5, over=_EVERY_PEER),
-    Target("write CPU / Redis's", "write", "cpu_s_per_GiB", 0.5, over=_EVERY_PEER[:1]),
-    Target("read CPU / Redis's", "read", "cpu_s_per_GiB", 1, over=_EVERY_PEER[:2]),
-    Target("write rate / Redis's", "write", "GiB_per_s", 2, True, _EVERY_PEER[:1]),
-    Target("read rate / its primaries'", "read", "GiB_per_s", 1, True, _EVERY_PEER[:1]),
+    Target("slowest resume / best peer's", "resume", "slowest_ms", 0.5, over=_PEERS),
+    Target("write CPU / Redis's", "write", "cpu_s_per_GiB", 0.5, over=_REDIS),
+    Target("read CPU / Redis's", "read", "cpu_s_per_GiB", 1, over=_REDIS),
+    Target("write rate / Redis's", "write", "GiB_per_s", 2, True, _REDIS),
+    Target("read rate / its primaries'", "read", "GiB_per_s", 1, True, _PRIMARIES),
     Target("memory per byte", "read", "memory_ratio", 1.32),
     Target("one client's Gbit/s", "stream", "Gbit_per_s", 25, True),
     Target("one client's cores", "stream", "cores", 4),
@@ -50,44 +51,42 @@ def figures(rows, name, test, figure) -> list[float]:
     return [r[figure] for r in rows if label(r) == name and r["test"] == test and figure in r]
 
 
+def worst(values, figure) -> float:
+    return min(values) if figure.endswith("_per_s") else max(values)
+
+
 def judge(rows) -> list[dict]:
-    """Ratios are taken within a pass, and the worst pass decides."""
-    seeds = dict.fromkeys(row["seed"] for row in rows)
-    passes = [[row for row in rows if row["seed"] == seed] for seed in seeds]
+    """Every system is taken at its worst pass, and shardkeep is held against the best of them."""
     verdicts = []
     for target in TARGETS:
-        if values := [value for one in passes for value in _values(target, one)]:
-            worst = min(values) if target.at_least else max(values)
-            met = worst >= target.bound if target.at_least else worst <= target.bound
-            wanted = f"{'>=' if target.at_least else '<='} {target.bound:g}"
-            verdicts.append(
-                {"name": target.name, "values": values, "worst": worst, "wanted": wanted, "met": met}
-            )
+        own, theirs = (_worst_of_each(rows, n, target) for n in (["shardkeep"], target.over))
+        if not own or (target.over and not theirs):
+            continue
+        value = own[0] / (max if target.at_least else min)(theirs or [1])
+        met = value >= target.bound if target.at_least else value <= target.bound
+        wanted = f"{'>=' if target.at_least else '<='} {target.bound:g}"
+        verdicts.append({"name": target.name, "value": value, "wanted": wanted, "met": met})
     return verdicts
 
 
-def _values(target, rows):
-    own = figures(rows, "shardkeep", target.test, target.figure)
-    if not target.over:
-        return own
-    theirs = [x for name in target.over for x in figures(rows, name, target.test, target.figure)]
-    return [value / min(theirs) for value in own if theirs]
+def _worst_of_each(rows, names, target):
+    each = (figures(rows, name, target.test, target.figure) for name in names)
+    return [worst(values, target.figure) for values in each if values]
 
 
 def summarize(results) -> str:
     rows, machine = results["rows"], results["machine"]
     lines = [
         f"{machine['cores']} cores, load {machine['load_before']:.1f} before; "
-        f"medians of seeds {' '.join(map(str, results['seeds'] + results['changes']))}",
+        f"the worst of seeds {' '.join(map(str, results['seeds'] + results['changes']))}",
         *(_line("", [column[i] for column in COLUMNS]) for i in (2, 3)),
     ]
     for name in labels(rows):
-        cells = [figures(rows, name, test, figure) for test, figure, *_ in COLUMNS]
-        lines.append(_line(name, [_short(statistics.median(c)) if c else "-" for c in cells]))
+        cells = [(figures(rows, name, test, figure), figure) for test, figure, *_ in COLUMNS]
+        lines.append(_line(name, [_short(worst(*cell)) if cell[0] else "-" for cell in cells]))
     for target in results["targets"]:
-        verdict = f"{target['wanted']:8}{'met' if target['met'] else 'MISSED':7}"
-        each = " ".join(map(_short, target["values"]))
-        lines.append(f"{target['name']:29}{_short(target['worst']):>6} {verdict}({each})")
+        verdict = f"{target['wanted']:8}{'met' if target['met'] else 'MISSED'}"
+        lines.append(f"{target['name']:29}{_short(target['value']):>6} {verdict}")
     failures = {f"{row['test']} of {row['system']}": row for row in rows if "failure" in row}
     for name, row in failures.items():
         lines.append(f"FAILED {name}: {row['failure'].splitlines()[0][:70]}")
@@ -95,7 +94,7 @@ def summarize(results) -> str:
 
 
 def _line(name, cells):
-    return f"{name:17}" + "".join(f"{cell:>10}" for cell in cells)
+    return f"{name:20}" + "".join(f"{cell:>10}" for cell in cells)
 
 
 def _short(value):
