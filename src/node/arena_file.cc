@@ -6,41 +6,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <memory>
 #include <system_error>
 
 namespace shardkeep {
 namespace {
 
-constexpr size_t kHugePageBytes = 2 * kMiB;
-
-// At a multiple of kHugePageBytes, within a range that is reserved first.
-void* map_aligned(const File& file, size_t bytes, int flags) {
-  size_t room = bytes + kHugePageBytes;
-  void* start = mmap(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (start == MAP_FAILED) return start;
-  std::align(kHugePageBytes, bytes, start, room);
-  return mmap(start, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED | flags,
-              file.descriptor(), 0);
-}
-
-// Huge pages make the kernel's copies cheaper, and the start quicker. Most machines give shared
-// memory none unless asked in this way, which needs Linux 6.1 and a page in each range. Best
-// effort.
-void ask_for_huge_pages(const File& file, size_t bytes) {
-  constexpr int kMadviseCollapse = 25;
-  for (size_t end = kHugePageBytes; end <= bytes; end += kHugePageBytes) {
-    if (pwrite(file.descriptor(), "", 1, static_cast<off_t>(end - 1)) != 1) return;
-  }
-  void* memory = map_aligned(file, bytes, 0);
-  if (memory == MAP_FAILED) return;
-  madvise(memory, bytes, kMadviseCollapse);
-  munmap(memory, bytes);
-}
-
 // Takes the pages now: a sparse file would end the process with SIGBUS when memory runs out.
 Status allocate(const File& file, const std::filesystem::path& path, size_t bytes) {
-  ask_for_huge_pages(file, bytes);
   const int error = posix_fallocate(file.descriptor(), 0, static_cast<off_t>(bytes));
   if (error == 0) return Ok{};
   unlink(path.c_str());
@@ -81,7 +53,8 @@ Result<ArenaFile> ArenaFile::open(const std::filesystem::path& path, size_t byte
   if (!file) return file.error();
   if (auto prepared = prepare(*file, path, bytes); !prepared) return prepared.error();
 
-  void* memory = map_aligned(*file, bytes, MAP_POPULATE);
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
+                      file->descriptor(), 0);
   if (memory == MAP_FAILED) return file_error("map", path);
   madvise(memory, bytes, MADV_DONTDUMP);  // Gigabytes of other people's data.
   return ArenaFile(std::move(*file), {static_cast<std::byte*>(memory), bytes});
