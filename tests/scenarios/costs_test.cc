@@ -1,0 +1,55 @@
+// What calls cost in messages, and that saving them loses nothing (journal/cheap-bytes.md).
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+std::shared_ptr<int> count(Scenario& s, Match match) {
+  auto seen = std::make_shared<int>(0);
+  s.network().tap([seen, match = std::move(match)](const Packet& packet) {
+    if (match(packet)) ++*seen;
+  });
+  return seen;
+}
+
+TEST(Cost, AnOwnersReadIsConfirmedByABareMajority) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("block").ok());
+  s.wait(100ms);
+  const auto marks = count(s, requests(Request::kAccept) & from(a.host()));
+  EXPECT_EQ(*a.read(0), "block");
+  s.wait(100ms);
+  EXPECT_EQ(*marks, 8);
+}
+
+TEST(Cost, AReadTurnsToTheOtherSlotsWhenItsMajorityIsSilent) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("block").ok());
+  s.wait(100ms);
+  GatePtr silent = s.hold(requests(Request::kAccept) & to(s.slots(0, 6)));
+  const auto takeovers = count(s, requests(Request::kPromise));
+  EXPECT_EQ(*a.read(0), "block");
+  EXPECT_EQ(*takeovers, 0);
+}
+
+TEST(Cost, QuickOverwritesShareReleasesAndEveryOneIsSent) {
+  constexpr int kOverwrites = 20;
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("block").ok());
+  int released = 0;
+  const auto releases =
+      count(s, requests(Request::kRelease) & to(s.slots(0, 1)) & [&](const Packet& packet) {
+        released += packet.request->release().superseded_size();
+        return true;
+      });
+  for (int i = 0; i < kOverwrites; ++i) ASSERT_TRUE(a.write(0, "again").ok());
+  s.wait(100ms);
+  EXPECT_EQ(released, kOverwrites);
+  EXPECT_LT(*releases, kOverwrites / 2);
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
