@@ -1,0 +1,28 @@
+// The longest of recent durations. It halves every second, so a burst is believed at once, and
+// forgotten soon even by a node that has nothing more to ask.
+#pragma once
+
+#include <algorithm>
+
+#include "base/runtime.h"
+
+namespace shardkeep {
+
+class FadingPeak {
+ public:
+  Duration at(Time now) const {
+    return peak_ / (int64_t{1} << std::min<int64_t>((now - noted_) / 1s, 40));
+  }
+
+  void note(Time now, Duration taken) {
+    if (taken <= at(now)) return;
+    peak_ = taken;
+    noted_ = now;
+  }
+
+ private:
+  Duration peak_{};
+  Time noted_{};
+};
+
+}  // namespace shardkeep
