@@ -67,7 +67,7 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
     if (version == nullptr) continue;
     const wire::Extent* extent = find_extent(manifest, version->extent);
     if (extent == nullptr) return fmt::format("block {} is in an extent that was dropped", index);
-    spreads.push_back({index, extent, census.racks_with(*extent, id_of(version->header))});
+    spreads.push_back({index, extent, census.racks_with(*extent, version->record())});
   }
   const bool has_lost_blocks = log.last_gap() || std::ranges::any_of(spreads, &Spread::is_lost);
   for (const Spread& spread : spreads) {
@@ -87,7 +87,7 @@ std::string find_garbage(Cluster& cluster, const Log& log) {
   std::set<std::pair<ExtentId, RecordId>> live;
   for (uint32_t index = 0; index < log.table().size(); ++index) {
     const Version& version = *log.table().version(index);
-    live.emplace(version.extent, id_of(version.header));
+    live.emplace(version.extent, version.record());
   }
   const Census census(cluster);
   for (const Census::Fragment& fragment : census.fragments()) {

@@ -50,7 +50,7 @@ Finding audit(const Cluster& cluster, const Log& log, const wire::Manifest& mani
     const Version* version = log.table().version(index);
     const wire::Extent* extent = version ? find_extent(manifest, version->extent) : nullptr;
     const auto is_intact = [&](const Records* records) {
-      const auto record = records->find(id_of(version->header));
+      const auto record = records->find(version->record());
       return record && record->state == HeldRecord::State::kHeld;
     };
     const auto intact = extent ? std::ranges::count_if(holdings[version->extent], is_intact) : 0;

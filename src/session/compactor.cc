@@ -45,7 +45,7 @@ std::map<uint64_t, Compactor::Usage> Compactor::usage_by_position() const {
     const Version* version = log_.table().version(index);
     if (!version) continue;
     usage[version->place.position].blocks.push_back(index);
-    usage[version->place.position].bytes += version->header.block().size();
+    usage[version->place.position].bytes += version->size;
     const std::optional<LogPlace> demotion = log_.table().demotion(index);
     if (demotion && demotion->position != version->place.position) {
       usage[demotion->position].demotions.push_back(index);

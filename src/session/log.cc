@@ -128,7 +128,7 @@ SlotMask Log::likely_holders(const Version& version) const {
   const wire::Extent* extent = find_extent(manifest(), version.extent);
   const auto seen = seen_.find(version.extent);
   if (!extent || seen == seen_.end()) return version.held;
-  const bool bulk = table_.class_of(version.header.block().index()) == wire::RecordHeader::BULK;
+  const bool bulk = table_.class_of(version.index) == wire::RecordHeader::BULK;
   const int usual = (bulk ? bulk_spread(extent->code()) : critical_spread(extent->code())).target;
   if (static_cast<int>(version.held.count()) >= usual) return version.held;
   const SlotMask first_slots((uint64_t{1} << usual) - 1);

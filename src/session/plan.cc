@@ -40,8 +40,7 @@ const wire::RecordHeader::Block* Outlook::written_in_flight(uint32_t index) cons
 
 const std::string& Outlook::name_of(uint32_t index) const {
   if (const auto* block = written_in_flight(index)) return block->name();
-  const Version* version = log_.table().version(index);
-  return (version ? version->header : wire::RecordHeader::default_instance()).block().name();
+  return log_.table().name_of(index);
 }
 
 Outlook::Class Outlook::class_of(uint32_t index) const {

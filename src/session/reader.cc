@@ -89,7 +89,7 @@ class Reader::Read : public Operation {
   void start_gather(const wire::Extent& extent, const Version& version) {
     GatherPlan plan{.extent = version.extent,
                     .k = static_cast<int>(extent.code().k()),
-                    .header = version.header,
+                    .header = version.header(),
                     .sources = sources_,
                     .likely = log_.likely_holders(version),
                     .priority = request_.priority,

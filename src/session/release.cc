@@ -27,7 +27,7 @@ void release_superseded(Peers& peers, const Log& log, const std::vector<Version>
   std::map<ExtentId, wire::Request> requests;
   for (const Version& version : versions) {
     wire::Request& request = requests[version.extent];
-    *request.mutable_release()->add_superseded() = record_ref(id_of(version.header));
+    *request.mutable_release()->add_superseded() = record_ref(version.record());
     if (request.release().superseded_size() == kMaxRecordsPerMessage) {
       tell_all(peers, log, version.extent, request);
       requests.erase(version.extent);

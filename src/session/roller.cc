@@ -32,7 +32,7 @@ void Roller::on_open() {
   const ExtentId open{open_extent(log_.manifest()).id()};
   for (uint32_t index = 0; index < log_.table().size(); ++index) {
     const Version* version = log_.table().version(index);
-    if (version && version->extent == open) extent_bytes_ += version->header.block().size();
+    if (version && version->extent == open) extent_bytes_ += version->size;
   }
 }
 

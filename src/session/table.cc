@@ -4,12 +4,40 @@
 
 namespace shardkeep {
 
+Version Version::of(LogPlace place, ExtentId extent, const wire::RecordHeader& header,
+                    SlotMask held) {
+  const wire::RecordHeader::Block& block = header.block();
+  return {.place = place,
+          .extent = extent,
+          .ballot = Ballot{header.ballot()},
+          .checksum = block.checksum(),
+          .index = block.index(),
+          .size = block.size(),
+          .tier = block.tier(),
+          .held = held};
+}
+
+wire::RecordHeader Version::header() const {
+  wire::RecordHeader header;
+  header.set_number(place.number);
+  header.set_ballot(raw(ballot));
+  wire::RecordHeader::Block& block = *header.mutable_block();
+  block.set_index(index);
+  block.set_size(size);
+  block.set_checksum(checksum);
+  block.set_tier(tier);
+  return header;
+}
+
 std::vector<Version> Table::resize(uint32_t blocks) {
   std::vector<Version> removed;
   for (uint32_t index = blocks; index < size(); ++index) {
-    if (auto version = replace(index, std::nullopt)) removed.push_back(*std::move(version));
+    if (auto version = replace(index, {}, {})) removed.push_back(*version);
   }
-  entries_.resize(blocks);
+  last_demotions_.erase(last_demotions_.lower_bound(blocks), last_demotions_.end());
+  // The first append to a long table would otherwise double its memory.
+  if (blocks > versions_.capacity()) versions_.reserve(size_t{blocks} + blocks / 8);
+  versions_.resize(blocks);
   return removed;
 }
 
@@ -17,49 +45,57 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
                                     SlotMask held) {
   const LogPlace place{extent.position(), header.number()};
   if (header.has_demotes() && header.demotes() < size()) {
-    auto& last = entries_[header.demotes()].last_demotion;
-    last = std::max(last.value_or(place), place);
+    LogPlace& last = last_demotions_[header.demotes()];
+    last = std::max(last, place);
   }
-  if (!header.has_block() || header.block().index() >= size()) return std::nullopt;
+  const uint32_t index = header.block().index();
+  if (!header.has_block() || index >= size()) return std::nullopt;
 
-  auto& current = entries_[header.block().index()].version;
-  if (current && current->place == place) current->held |= held;
+  const Version* current = version(index);
+  if (current && current->place == place) versions_[index].held |= held;
   if (current && current->place >= place) return std::nullopt;
-  return replace(header.block().index(), Version{place, ExtentId{extent.id()}, header, held});
+  return replace(index, Version::of(place, ExtentId{extent.id()}, header, held),
+                 header.block().name());
 }
 
-std::optional<Version> Table::replace(uint32_t index, std::optional<Version> version) {
-  auto old = std::exchange(entries_[index].version, std::move(version));
-  if (old) names_.erase({old->header.block().name(), index});
-  const Version* current = this->version(index);
-  if (current && !current->header.block().name().empty()) {
-    names_.emplace(current->header.block().name(), index);
+std::optional<Version> Table::replace(uint32_t index, const Version& version,
+                                      const std::string& name) {
+  if (const auto named = name_by_index_.extract(index)) names_.erase({named.mapped(), index});
+  if (!name.empty()) {
+    name_by_index_[index] = name;
+    names_.emplace(name, index);
   }
-  return old;
+  const Version old = std::exchange(versions_[index], version);
+  return old.extent == ExtentId{} ? std::nullopt : std::optional(old);
 }
 
 const Version* Table::version(uint32_t index) const {
-  if (index >= size()) return nullptr;
-  const auto& version = entries_[index].version;
-  return version ? &*version : nullptr;
+  return index < size() && versions_[index].extent != ExtentId{} ? &versions_[index] : nullptr;
 }
 
 std::optional<LogPlace> Table::demotion(uint32_t index) const {
   const Version* current = version(index);
-  if (!current || entries_[index].last_demotion < current->place) return std::nullopt;
-  return entries_[index].last_demotion;
+  const auto last = last_demotions_.find(index);
+  if (!current || last == last_demotions_.end() || last->second < current->place)
+    return std::nullopt;
+  return last->second;
 }
 
 Table::Class Table::class_of(uint32_t index) const {
   const Version* current = version(index);
-  return current && !demotion(index) ? current->header.block().tier() : wire::RecordHeader::BULK;
+  return current && !demotion(index) ? current->tier : wire::RecordHeader::BULK;
+}
+
+const std::string& Table::name_of(uint32_t index) const {
+  static const std::string kNone;
+  const auto found = name_by_index_.find(index);
+  return found == name_by_index_.end() ? kNone : found->second;
 }
 
 BlockInfo Table::info(uint32_t index) const {
   const Version* current = version(index);
   if (!current) return {.index = index};
-  const auto& block = current->header.block();
-  return {index, block.size(), class_of(index) != wire::RecordHeader::BULK, block.name()};
+  return {index, current->size, class_of(index) != wire::RecordHeader::BULK, name_of(index)};
 }
 
 std::optional<uint32_t> Table::find(const std::string& name) const {

@@ -5,6 +5,7 @@
 // records may be learned in any order and any number of times.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -22,10 +23,21 @@ struct LogPlace {
   auto operator<=>(const LogPlace&) const = default;
 };
 
+// What a record with a block says, without its name. An owner and a steward each keep one for every
+// block, so it is plain and small.
 struct Version {
+  static Version of(LogPlace place, ExtentId extent, const wire::RecordHeader& header,
+                    SlotMask held = {});
+  RecordId record() const { return {place.number, ballot}; }
+  wire::RecordHeader header() const;
+
   LogPlace place;
   ExtentId extent{};
-  wire::RecordHeader header;
+  Ballot ballot{};
+  uint64_t checksum = 0;
+  uint32_t index = 0;
+  uint32_t size = 0;
+  wire::RecordHeader::Class tier = wire::RecordHeader::BULK;
   SlotMask held;  // The slots that were seen to have a fragment.
 };
 
@@ -33,7 +45,7 @@ class Table {
  public:
   using Class = wire::RecordHeader::Class;
 
-  uint32_t size() const { return entries_.size(); }
+  uint32_t size() const { return versions_.size(); }
   // Gives the versions that fall off the end.
   std::vector<Version> resize(uint32_t blocks);
 
@@ -47,17 +59,15 @@ class Table {
   std::optional<LogPlace> demotion(uint32_t index) const;
   Class class_of(uint32_t index) const;
   BlockInfo info(uint32_t index) const;
+  const std::string& name_of(uint32_t index) const;
   std::optional<uint32_t> find(const std::string& name) const;
 
  private:
-  struct Entry {
-    std::optional<Version> version;
-    std::optional<LogPlace> last_demotion;
-  };
+  std::optional<Version> replace(uint32_t index, const Version& version, const std::string& name);
 
-  std::optional<Version> replace(uint32_t index, std::optional<Version> version);
-
-  std::vector<Entry> entries_;
+  std::vector<Version> versions_;  // Without an extent where none is known.
+  std::map<uint32_t, LogPlace> last_demotions_;
+  std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;
 };
 

@@ -192,7 +192,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     if (auto old = log_.learn(record.extent, header, record.held.value_or(SlotMask{}))) {
       superseded.push_back(*std::move(old));
     } else if (header.has_block() && record.plan.index >= log_.table().size()) {
-      superseded.push_back({.extent = record.extent, .header = header});
+      superseded.push_back(Version::of({.number = header.number()}, record.extent, header));
     }
     outbox_.post(std::exchange(record.write.done, nullptr), record.plan.index);
     if (record.write.timeout) ++callers_writes_;
