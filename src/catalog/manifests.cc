@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.h"
+#include "catalog/share.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -30,10 +31,12 @@ std::string grave_value() {
 
 Result<ManifestRead> parse(const Catalog::Item& item) {
   ManifestRead read{.changed_at = item.changed_at, .as_of = item.as_of};
-  if (item.value &&
-      !(read.manifest.emplace().ParseFromString(*item.value) && is_well_formed(*read.manifest))) {
+  if (!item.value) return read;
+  wire::Manifest manifest;
+  if (!manifest.ParseFromString(*item.value) || !is_well_formed(manifest)) {
     return Error{ErrorCode::kUnavailable, fmt::format("{} is damaged in etcd", item.key)};
   }
+  read.manifest = share(manifest, item.changed_at);
   return read;
 }
 
@@ -136,7 +139,7 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
   auto edit_item = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     auto read = parse(item);
     if (!read || !read->manifest || SessionId{read->manifest->id()} != id) return std::nullopt;
-    wire::Manifest& manifest = *read->manifest;
+    wire::Manifest manifest = *read->manifest;
     attempt->old_holders = nodes_of(manifest);
     const Verdict verdict = edit(manifest);
     if (verdict == Verdict::kLeave) return std::nullopt;

@@ -9,7 +9,7 @@
 namespace shardkeep {
 
 struct ManifestRead {
-  std::optional<wire::Manifest> manifest;  // None if there is no such session.
+  std::shared_ptr<const wire::Manifest> manifest;  // Null if there is no such session.
   Revision changed_at = 0;
   Revision as_of = 0;  // Of the whole catalog.
 };

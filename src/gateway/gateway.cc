@@ -154,9 +154,10 @@ void Gateway::prepare(Job& job) {
   const auto on_read = [this, &job](Result<ManifestRead> read) {
     const wire::Prepare& prepare = job.request.prepare();
     if (!read) return answer(job, reply_of(read.error()));
+    wire::Manifest manifest = read->manifest ? *read->manifest : wire::Manifest();
     if (prepare.position() == 0) {
       if (read->manifest) return answer(job, with_view(Reply::CONFLICT, *read));
-      read->manifest.emplace().set_id(prepare.session_id());
+      manifest.set_id(prepare.session_id());
     } else {
       if (!is_session(*read, prepare.session_id())) return answer(job, reply_of(Reply::NOT_FOUND));
       const uint64_t open = open_extent(*read->manifest).position();
@@ -165,7 +166,7 @@ void Gateway::prepare(Job& job) {
         return answer(job, reply_of(Reply::INVALID, "that is not the session's next position"));
       }
     }
-    place(job, *std::move(read->manifest), read->as_of);
+    place(job, std::move(manifest), read->as_of);
   };
   job.step = manifests_.get(job.request.prepare().session(), Consistency::kLinearizable, on_read);
 }

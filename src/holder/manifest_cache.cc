@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/share.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -58,7 +59,9 @@ bool ManifestCache::hear(const wire::ManifestChanged& hint) {
   const bool ours = std::ranges::any_of(held->second, [&](HoldingKey key) {
     return store_.find(key)->state.session_id() == hint.manifest().id();
   });
-  if (ours) learn(hint.session(), {hint.manifest(), hint.revision(), hint.revision()});
+  if (ours)
+    learn(hint.session(),
+          {share(hint.manifest(), hint.revision()), hint.revision(), hint.revision()});
   return ours;
 }
 

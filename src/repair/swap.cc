@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/share.h"
 #include "mark/mark.h"
 #include "repair/casting.h"
 #include "repair/room.h"
@@ -251,7 +252,8 @@ wire::SessionView view_of(const Workshop& shop, const ManifestRead& read) {
 }
 
 void learn(Workshop& shop, const wire::SessionView& view) {
-  shop.cache.learn(view.manifest().name(), {view.manifest(), view.revision(), view.revision()});
+  shop.cache.learn(view.manifest().name(),
+                   {share(view.manifest(), view.revision()), view.revision(), view.revision()});
 }
 
 }  // namespace shardkeep::repair
