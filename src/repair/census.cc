@@ -86,10 +86,14 @@ class TakeCensus : public Operation {
   void note(Question& question, const wire::Listing& listing) {
     auto& headers = census_.extents.at(question.extent).headers;
     question.stock.incarnation = Incarnation{listing.incarnation()};
+    auto& records = question.stock.records;
+    records.reserve(records.size() + listing.entries_size());
+    auto next = headers.begin();  // Listings are in order, so there is rarely a need to search.
     for (const auto& entry : listing.entries()) {
       if (!is_well_formed(entry.header())) continue;
-      headers.try_emplace(id_of(entry.header()), entry.header());
-      question.stock.records[id_of(entry.header())] = entry.held();
+      const RecordId id = id_of(entry.header());
+      next = std::next(headers.try_emplace(next, id, entry.header()));
+      records.insert_or_assign(records.end(), id, entry.held());
     }
   }
 

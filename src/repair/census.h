@@ -22,10 +22,19 @@ struct Stock {
 
   bool is_listed() const { return answer == Answer::kListed; }
   bool is_silent() const { return answer == Answer::kSilent; }
-  bool has_header(RecordId id) const { return records.contains(id); }
+  bool has_header(RecordId id) const { return find(id) != records.end(); }
   bool has_fragment(RecordId id) const {
-    const auto found = records.find(id);
+    const auto found = find(id);
     return found != records.end() && found->second;
+  }
+
+ private:
+  // A visit asks this some hundred times for each block, and most slots have no gaps.
+  decltype(records)::const_iterator find(RecordId id) const {
+    if (records.empty()) return records.end();
+    const size_t guess = id.number - records.begin()->first.number;
+    const bool hit = guess < records.size() && records.nth(guess)->first == id;
+    return hit ? records.nth(guess) : records.find(id);
   }
 };
 

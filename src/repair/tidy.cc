@@ -6,9 +6,20 @@
 namespace shardkeep::repair {
 namespace {
 
-void plan_release(const Findings& findings, const ExtentState& state, int slot, const Stock& stock,
-                  Agenda& agenda) {
-  const bool table_is_complete = !findings.log.last_gap();
+// In order. Only a complete table can tell.
+std::vector<RecordId> superseded_in(const Findings& findings, const ExtentState& state) {
+  std::vector<RecordId> superseded;
+  if (findings.log.last_gap()) return superseded;
+  for (const wire::RecordHeader* header : state.logged) {
+    if (header->has_block() && !is_live(findings.log, state.extent, *header)) {
+      superseded.push_back(id_of(*header));
+    }
+  }
+  return superseded;
+}
+
+void plan_release(const ExtentState& state, int slot, const Stock& stock,
+                  const std::vector<RecordId>& superseded, Agenda& agenda) {
   Errand errand{stock.node};
   wire::Release& release = *errand.request.mutable_release();
   for (const auto& [id, has_fragment] : stock.records) {
@@ -16,11 +27,8 @@ void plan_release(const Findings& findings, const ExtentState& state, int slot, 
       *release.add_abandoned() = record_ref(id);
     } else if (!includes(state.mark, id)) {
       agenda.has_strays = true;
-    } else if (has_fragment && table_is_complete) {
-      const wire::RecordHeader& header = state.stock.headers.at(id);
-      if (header.has_block() && !is_live(findings.log, state.extent, header)) {
-        *release.add_superseded() = record_ref(id);
-      }
+    } else if (has_fragment && std::ranges::binary_search(superseded, id)) {
+      *release.add_superseded() = record_ref(id);
     }
   }
   if (release.abandoned().empty() && release.superseded().empty()) return;
@@ -33,11 +41,12 @@ void plan_release(const Findings& findings, const ExtentState& state, int slot, 
 
 void plan_releases(const Findings& findings, const ExtentState& state, SlotMask staying,
                    Agenda& agenda) {
+  const std::vector<RecordId> superseded = superseded_in(findings, state);
   SlotMask settled;
   for (int slot = 0; slot < state.width(); ++slot) {
     const auto& [holder, incoming] = state.stock.slots[slot];
-    plan_release(findings, state, slot, holder, agenda);
-    if (incoming) plan_release(findings, state, slot, *incoming, agenda);
+    plan_release(state, slot, holder, superseded, agenda);
+    if (incoming) plan_release(state, slot, *incoming, superseded, agenda);
     settled[slot] = !incoming;
   }
   if (findings.log.last_gap()) return;
