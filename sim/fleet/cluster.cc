@@ -23,7 +23,7 @@ Cluster::Cluster(const boost::json::object& order)
     : seed(number<uint64_t>(order, "seed")),
       calls_per_sample(number<uint64_t>(order, "calls_per_sample")),
       engine(shards_for(order), std::min(number<size_t>(order, "threads"), shards_for(order) - 1),
-             kLatency) {
+             kLatencyInPreload) {
   const size_t shards = shards_for(order) - 1;
   std::vector<Switch*> racks(number<size_t>(order, "racks"));
   for (size_t i = 0; i < racks.size(); ++i) {

@@ -7,6 +7,8 @@ namespace shardkeep::fleet {
 
 // From one process to another over idle links. It is also the engine's window.
 inline constexpr Duration kLatency = 100us;
+// Until the last second of the preload. Longer windows share the work out better.
+inline constexpr Duration kLatencyInPreload = 3ms;
 inline constexpr Duration kLinkQueue = 20ms;
 inline constexpr double kWireBytesPerByte = 1514.0 / 1448;
 inline constexpr size_t kMessageOverheadBytes = 86;

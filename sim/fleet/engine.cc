@@ -72,9 +72,9 @@ void Shard::run(uint64_t window, Time until) {
   now_ = until;
 }
 
-Engine::Engine(size_t shards, size_t threads, Duration window)
-    : threads_(std::clamp<size_t>(threads, 1, shards)), window_length_(window), now_(kDawn) {
-  for (size_t number = 0; number < shards; ++number) shards_.emplace_back(number, now_);
+Engine::Engine(size_t shards, size_t threads, Duration latency)
+    : threads_(std::clamp<size_t>(threads, 1, shards)), latency_(latency), now_(kDawn) {
+  for (size_t number = 0; number < shards; ++number) shards_.emplace_back(number, now_, latency_);
   for (size_t thread = 1; thread < threads_; ++thread) {
     helpers_.emplace_back([this, thread] { help(thread); });
   }
@@ -90,7 +90,7 @@ void Engine::run_until(Time end) {
   running_ = true;
   running_.notify_all();
   for (Time next = now_; now_ < end; now_ = window_end_) {
-    window_end_ = std::min(end, std::min(end, next) + window_length_);
+    window_end_ = std::min(end, std::min(end, next) + latency_);
     shards_left_ = shards_.size();
     work(0, ++window_);
     spin_until([this] { return shards_left_ == 0; });

@@ -1,5 +1,5 @@
 // Virtual time on many threads. The world is cut into shards that affect each other only after a
-// delay, so within a window of that length each can run by itself. The outcome depends on the
+// latency, so within a window of that length each can run by itself. The outcome depends on the
 // shards, and not on the number of threads.
 #pragma once
 
@@ -28,12 +28,14 @@ class Event {
 
 class alignas(64) Shard {
  public:
-  Shard(uint64_t number, Time now) : now_(now), posted_(number << 48) {}
+  Shard(uint64_t number, Time now, const Duration& latency)
+      : latency_(latency), now_(now), posted_(number << 48) {}
   ~Shard();
 
   Time now() const { return now_; }
+  Duration latency() const { return latency_; }
   void at(Time due, std::unique_ptr<Event> event);
-  // From this shard's thread. If `to` is another shard, `due` is at least a window from now.
+  // From this shard's thread. If `to` is another shard, `due` is at least the latency from now.
   void post(Shard& to, Time due, std::unique_ptr<Event> event);
 
  private:
@@ -53,6 +55,7 @@ class alignas(64) Shard {
   void take_mail(std::atomic<Event*>& box);
   Heap* earliest();
 
+  const Duration& latency_;
   Time now_;
   Time next_due_ = Time::min();  // Of its own events, and of those that it has just posted.
   uint64_t window_ = 0;
@@ -67,11 +70,12 @@ class alignas(64) Shard {
 
 class Engine {
  public:
-  Engine(size_t shards, size_t threads, Duration window);
+  Engine(size_t shards, size_t threads, Duration latency);
   ~Engine();
 
   Shard& shard(size_t number) { return shards_[number]; }
   Time now() const { return now_; }
+  void set_latency(Duration latency) { latency_ = latency; }
   // Between runs the caller has the whole world to itself.
   void run_until(Time end);
   // Between runs: for long jobs that change nothing which they share.
@@ -82,7 +86,7 @@ class Engine {
   void work(size_t thread, uint64_t window);
 
   const size_t threads_;
-  const Duration window_length_;
+  Duration latency_;
   Time now_;
   Time window_end_{};
   std::deque<Shard> shards_;

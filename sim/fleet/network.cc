@@ -43,8 +43,8 @@ void Packet::send(std::unique_ptr<Packet> packet, Host& from, Host& to, size_t b
 }
 
 void Packet::travel(Shard& to, Next next, std::unique_ptr<Event> self) {
-  head_ += kLatency;
-  tail_ += kLatency;
+  head_ += from_->shard().latency();
+  tail_ += from_->shard().latency();
   next_ = next;
   from_->shard().post(to, head_, std::move(self));
 }

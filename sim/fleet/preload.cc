@@ -158,7 +158,8 @@ void preload(Cluster& cluster, std::deque<PreloadedSession>& sessions) {
 }
 
 Publisher::Publisher(Cluster& cluster, Process& process, std::function<void()> ready)
-    : process_(process),
+    : network_(cluster.network),
+      process_(process),
       connections_(cluster.etcd->connect(process)),
       catalog_(process.runtime(), pointers_to(connections_), NodeIdentity().cluster),
       nobody_(process.runtime(), process, catalog_),
@@ -173,13 +174,13 @@ void Publisher::create(wire::Manifest manifest, std::function<void()> done) {
 }
 
 void Publisher::announce(const wire::SessionView& view) {
-  wire::Request request;
-  wire::ManifestChanged& hint = *request.mutable_manifest_changed();
+  const auto request = std::make_shared<wire::Request>();
+  wire::ManifestChanged& hint = *request->mutable_manifest_changed();
   hint.set_session(view.manifest().name());
   hint.set_revision(view.revision());
   *hint.mutable_manifest() = view.manifest();
   for (const wire::Contact& contact : view.contacts()) {
-    process_.call(contact.address(), request, {}, nullptr);  // It has left once it is made.
+    process_.hand(*network_.find(contact.address()), request);
   }
 }
 

@@ -28,6 +28,7 @@ class Publisher {
   void announce(const wire::SessionView& view);
 
  private:
+  Network& network_;
   Process& process_;
   std::vector<std::unique_ptr<Kv>> connections_;
   Catalog catalog_;

@@ -101,7 +101,7 @@ class Process::Message final : public Task {
     if (!connected) return refuse(std::move(self), kGiveUpOnSilentHost);
     if (is_reply) return caller.take(std::move(self));
     server = callee->node;
-    server ? server->take(std::move(self)) : refuse(std::move(self), kLatency);
+    server ? server->take(std::move(self)) : refuse(std::move(self), callee->shard().latency());
   }
 
   void run() override { is_reply ? caller.on_reply(*this) : server->on_request(*this); }
@@ -159,6 +159,23 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   if (message.dialled) message.hold_up(2 * kLatency);
   send(std::move(owned), *callee, message.header.size(), message.payload_bytes);
   return call;
+}
+
+void Process::hand(Host& to, std::shared_ptr<const wire::Request> request) {
+  class Handed final : public Chore {
+   public:
+    Handed(Process& node, std::shared_ptr<const wire::Request> request)
+        : Chore(node), service_(*node.service_), request_(std::move(request)) {}
+    void run() override {
+      service_.handle(*request_, {}, [](const wire::Reply&, const Bytes&) {});
+    }
+
+   private:
+    Service& service_;
+    std::shared_ptr<const wire::Request> request_;
+  };
+  shard_.post(to.shard(), now() + shard_.latency(),
+              std::make_unique<Handed>(*to.node, std::move(request)));
 }
 
 bool Process::dials(const Host& to, const wire::Request& request, const CallBuffers& buffers) {

@@ -35,6 +35,9 @@ class Process final : public Clock, public Transport {
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;
 
+  // For the preload, while no node fails: a request that costs nothing and gets no reply.
+  void hand(Host& to, std::shared_ptr<const wire::Request> request);
+
   // Runs it once the process is awake and has done all that came before.
   void take(std::unique_ptr<Task> task);
   // Sends it once the process has done what it is doing.

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "sim/fleet/audit.h"
+#include "sim/fleet/costs.h"
 #include "sim/fleet/tenant.h"
 
 namespace shardkeep::fleet {
@@ -69,6 +70,8 @@ Json Run::preload(const Json& order) {
   cluster_.await("the preload",
                  [this] { return std::ranges::none_of(clients_, &Client::is_taking_up); });
   cluster_.engine.run_until(cluster_.engine.now() + kCalm);
+  cluster_.engine.set_latency(kLatency);
+  cluster_.engine.run_until(cluster_.engine.now() + 1s);
   return {};
 }
 
