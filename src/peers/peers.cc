@@ -36,13 +36,15 @@ class Peer::Call : public Operation {
     if (prompt_) {
       ++peer.prompt_calls_;
       peer.waiting_since_ = peer.waiting_since_.value_or(sent);
-      peer.peers_.watch_silent_peers();
+      peer.start_watching();
     }
     const bool timed = prompt_ && !is_background(request.priority());
     auto handler = [&peer, caller = caller_, sent, timed](wire::Reply& reply) {
-      if (caller->call) caller->call->end();
+      const bool attended = caller->call != nullptr;
+      if (attended) caller->call->end();
       peer.on_reply(reply);
       if (timed && !peer.unreachable_) peer.peers_.latency_.add(peer.last_heard_ - sent);
+      if (!attended) return peer.on_unattended_reply();
       if (caller->on_reply) finish(caller->on_reply, reply);
     };
     call_ = peer.peers_.transport_.call(peer.address_, request, buffers, std::move(handler));
@@ -75,17 +77,21 @@ class Peer::Call : public Operation {
 
 Pending Peer::call(const wire::Request& request, ReplyHandler on_reply, CallBuffers buffers) {
   last_wanted_ = peers_.runtime_.clock.now();
+  if (waiting_since_) start_watching();
   return std::make_unique<Call>(*this, request, std::move(on_reply), buffers);
 }
 
 void Peer::tell(const wire::Request& request) {
-  keep(peers_.transport_.call(address_, request, {}, [this](wire::Reply& r) { on_reply(r); }));
+  keep(peers_.transport_.call(address_, request, {}, [this](wire::Reply& reply) {
+    on_reply(reply);
+    on_unattended_reply();
+  }));
 }
 
 void Peer::ping() {
   last_wanted_ = peers_.runtime_.clock.now();
   if (!waiting_since_) send_ping();
-  peers_.watch_silent_peers();
+  start_watching();
 }
 
 void Peer::send_ping() {
@@ -99,8 +105,18 @@ void Peer::send_ping() {
 }
 
 void Peer::keep(Pending call) {
-  if (unattended_.size() == kMaxUnattendedCalls) unattended_.pop_front();
+  if (unattended_.size() == kMaxUnattendedCalls) {
+    unattended_.erase(unattended_.begin());
+    unattended_answers_ -=
+        std::min<size_t>(unattended_answers_, 1);  // It may have been that one's.
+  }
   unattended_.push_back(std::move(call));
+}
+
+void Peer::on_unattended_reply() {
+  if (++unattended_answers_ < unattended_.size()) return;
+  unattended_answers_ = 0;
+  unattended_.clear();
 }
 
 void Peer::on_reply(const wire::Reply& reply) {
@@ -108,7 +124,7 @@ void Peer::on_reply(const wire::Reply& reply) {
   unreachable_ = reply.status() == wire::Reply::UNREACHABLE;
   if (unreachable_) {
     waiting_since_ = waiting_since_.value_or(now);
-    peers_.watch_silent_peers();
+    start_watching();
     return;
   }
   last_heard_ = now;
@@ -126,7 +142,7 @@ Duration Peer::witnessed_silence(Time now) const {
 Standing Peer::standing(Time now) {
   if (unreachable_ || silence(now) > peers_.patience()) {
     last_wanted_ = now;
-    peers_.watch_silent_peers();
+    start_watching();
     return Standing::kSilent;
   }
   if (now < probation_ends_) return Standing::kOnProbation;
@@ -153,6 +169,11 @@ void Peer::add_piece_latency(Duration latency, Time now) {
   last_piece_ = now;
 }
 
+void Peer::start_watching() {
+  if (!std::exchange(watched_, true)) peers_.watched_.push_back(this);
+  peers_.watch_silent_peers();
+}
+
 // Keeps asking a silent peer for as long as anybody cares. Says whether that is so.
 bool Peer::watch(Time now) {
   if (!waiting_since_ || now - last_wanted_ > kWatchedAfterLastUse) return false;
@@ -170,8 +191,9 @@ void Peers::watch_silent_peers() {
   watch_ = runtime_.clock.after(kWatchInterval, [this] {
     watch_ = nullptr;
     const Time now = runtime_.clock.now();
-    for (auto& [address, peer] : peers_) {
-      if (peer.watch(now)) watch_silent_peers();
+    for (Peer* peer : std::exchange(watched_, {})) {
+      peer->watched_ = false;
+      if (peer->watch(now)) peer->start_watching();
     }
   });
 }

@@ -3,9 +3,9 @@
 // request. Everything here is a hint: it decides whom to ask first, never what to believe.
 #pragma once
 
-#include <deque>
-#include <map>
 #include <optional>
+#include <unordered_map>
+#include <vector>
 
 #include "base/runtime.h"
 #include "peers/latency.h"
@@ -56,6 +56,8 @@ class Peer {
   void on_reply(const wire::Reply& reply);
   void keep(Pending call);
   void send_ping();
+  void on_unattended_reply();
+  void start_watching();
   bool watch(Time now);
 
   Peers& peers_;
@@ -67,12 +69,15 @@ class Peer {
   Time last_pinged_{};
   std::optional<Duration> pinged_since_;  // On the witnesses' clock.
   bool unreachable_ = false;
+  bool watched_ = false;
   Time probation_ends_ = Time::min();
   Duration probation_term_{};
   Duration piece_latency_{};
   const std::shared_ptr<void> overdue_ = std::make_shared<int>();
   Time last_piece_ = Time::min();
-  std::deque<Pending> unattended_;  // Calls that nobody waits for. Their answers are signs of life.
+  std::vector<Pending>
+      unattended_;  // Calls that nobody waits for. Their answers are signs of life.
+  size_t unattended_answers_ = 0;
 };
 
 class Peers {
@@ -95,7 +100,8 @@ class Peers {
   Latency latency_{20ms};
   Time last_heard_any_{};
   Duration witnessed_{};  // A clock that runs only while some peer is answering.
-  std::map<Address, Peer> peers_;
+  std::unordered_map<Address, Peer> peers_;
+  std::vector<Peer*> watched_;  // A node of a large fleet knows thousands, and waits for few.
   Pending watch_;
 };
 
