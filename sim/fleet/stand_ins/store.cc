@@ -9,6 +9,13 @@ namespace shardkeep {
 using fleet::HeldRecord;
 using State = HeldRecord::State;
 
+namespace {
+
+// Extent ids are random, so two never lie this close.
+uint64_t digest_of(HoldingKey key) { return raw(key.extent) + key.slot; }
+
+}  // namespace
+
 void fleet::Memory::preload(HoldingKey key, const wire::StoredHolding& state,
                             const PreloadedExtent& extent) {
   const Records& records = (holdings[key] = {{extent, key.slot}, state}).records;
@@ -34,15 +41,16 @@ Result<std::unique_ptr<Store>> Store::open(Runtime runtime, ByteSpan memory,
 }
 
 const Holding* Store::find(HoldingKey key) const {
-  if (last_found_ && key == last_key_) return last_found_;
+  if (const auto known = shortcuts_.find(digest_of(key)); known != shortcuts_.end())
+    return known->second;
   const auto found = memory_.holdings.find(key);
-  last_key_ = key;
-  return last_found_ = found == memory_.holdings.end() ? nullptr : &found->second;
+  return found == memory_.holdings.end() ? nullptr : shortcuts_[digest_of(key)] = &found->second;
 }
 
 Holding& Store::holding(HoldingKey key) const {
-  check(find(key) != nullptr, "the holding exists");
-  return *last_found_;
+  const Holding* found = find(key);
+  check(found != nullptr, "the holding exists");
+  return const_cast<Holding&>(*found);
 }
 
 bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
@@ -62,7 +70,7 @@ void Store::erase(HoldingKey key) {
   session->second.erase(key);
   if (session->second.empty()) memory_.sessions.erase(session);
   memory_.holdings.erase(key);
-  last_found_ = nullptr;
+  shortcuts_.erase(digest_of(key));
 }
 
 bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {

@@ -2,6 +2,7 @@
 // bytes and no arena. The folders that use a store are compiled once more against this header.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 #include <set>
@@ -100,9 +101,8 @@ class Store {
   Runtime runtime_;
   fleet::Memory& memory_;
   const double repair_reserve_;
-  // One request looks for the same holding several times.
-  mutable HoldingKey last_key_;
-  mutable Holding* last_found_ = nullptr;
+  // The way down the tree is a dozen cache misses, and was a tenth of the whole simulation.
+  mutable boost::unordered_flat_map<uint64_t, Holding*> shortcuts_;
   std::set<std::string> damaged_;
   uint64_t tenures_ = 0;
   std::optional<wire::CleanStop> clean_stop_;
