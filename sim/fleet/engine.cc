@@ -8,13 +8,15 @@ namespace {
 constexpr Duration kNear = 2ms;
 constexpr Time kDawn = Time(1h);  // Far from zero, as a real clock is.
 
-// A window lasts a fraction of a millisecond, which is too short to sleep through.
-template <typename Condition>
-void spin_until(Condition holds) {
-  constexpr int kSpinsPerYield = 1 << 16;
-  for (int spins = 1; !holds(); ++spins) {
-    if (spins % kSpinsPerYield == 0) std::this_thread::yield();
+// Most windows are too short to sleep through. But a longer wait may be for a thread that needs
+// this very core.
+uint32_t await_change(const std::atomic<uint32_t>& value, uint32_t from) {
+  constexpr Duration kLongestSpin = 400us;
+  const Time limit = std::chrono::steady_clock::now() + kLongestSpin;
+  while (value == from) {
+    if (std::chrono::steady_clock::now() > limit) value.wait(from);
   }
+  return value;
 }
 
 }  // namespace
@@ -56,7 +58,7 @@ Shard::Heap* Shard::earliest() {
   return near_.empty() || near_.front() < far_.front() ? &far_ : &near_;
 }
 
-void Shard::run(uint64_t window, Time until) {
+void Shard::run(uint32_t window, Time until) {
   window_ = window;
   next_due_ = Time::max();
   take_mail(boxes_[window % 2]);
@@ -82,43 +84,43 @@ Engine::Engine(size_t shards, size_t threads, Duration latency)
 
 Engine::~Engine() {
   ending_ = true;
-  running_ = true;
-  running_.notify_all();
+  ++window_;
+  window_.notify_all();
 }
 
 void Engine::run_until(Time end) {
-  running_ = true;
-  running_.notify_all();
   for (Time next = now_; now_ < end; now_ = window_end_) {
     window_end_ = std::min(end, std::min(end, next) + latency_);
     shards_left_ = shards_.size();
-    work(0, ++window_);
-    spin_until([this] { return shards_left_ == 0; });
+    const uint32_t window = ++window_;
+    window_.notify_all();
+    work(0, window);
+    await_change(finished_, window - 1);
     next = std::ranges::min_element(shards_, {}, &Shard::next_due_)->next_due_;
   }
-  running_ = false;
 }
 
 void Engine::help(size_t thread) {
-  for (uint64_t done = 0; !ending_;) {
-    running_.wait(false);
-    spin_until([&] { return window_ != done || !running_ || ending_; });
-    work(thread, done = window_);
+  for (uint32_t window = await_change(window_, 0); !ending_;
+       window = await_change(window_, window)) {
+    work(thread, window);
   }
 }
 
 // Each thread begins with its own shards, which are in its cache, and then takes what is left. So
 // a thread that has lost its core between two shards holds nobody up.
-void Engine::work(size_t thread, uint64_t window) {
+void Engine::work(size_t thread, uint32_t window) {
   const size_t count = shards_.size();
   const size_t first = thread * count / threads_;
   const size_t own = (thread + 1) * count / threads_ - first;
   for (size_t i = 0; i < count; ++i) {
     Shard& shard = shards_[(i < own ? first + i : first + count + own - 1 - i) % count];
-    uint64_t last = window - 1;
+    uint32_t last = window - 1;
     if (shard.claimed_ != last || !shard.claimed_.compare_exchange_strong(last, window)) continue;
     shard.run(window, window_end_);
-    --shards_left_;
+    if (--shards_left_ > 0) continue;
+    finished_ = window;
+    finished_.notify_one();
   }
 }
 

@@ -51,21 +51,21 @@ class alignas(64) Shard {
   };
   using Heap = std::vector<Entry>;
 
-  void run(uint64_t window, Time until);
+  void run(uint32_t window, Time until);
   void take_mail(std::atomic<Event*>& box);
   Heap* earliest();
 
   const Duration& latency_;
   Time now_;
   Time next_due_ = Time::min();  // Of its own events, and of those that it has just posted.
-  uint64_t window_ = 0;
+  uint32_t window_ = 0;
   uint64_t scheduled_ = 0;
   uint64_t posted_;
   // Most far events are deadlines that were cancelled. Apart, they do not slow down the near ones.
   Heap near_, far_;
   std::vector<Event*> mail_;
   alignas(64) std::array<std::atomic<Event*>, 2> boxes_{};  // For odd and for even windows.
-  alignas(64) std::atomic<uint64_t> claimed_ = 0;
+  alignas(64) std::atomic<uint32_t> claimed_ = 0;
 };
 
 class Engine {
@@ -83,16 +83,16 @@ class Engine {
 
  private:
   void help(size_t thread);
-  void work(size_t thread, uint64_t window);
+  void work(size_t thread, uint32_t window);
 
   const size_t threads_;
   Duration latency_;
   Time now_;
   Time window_end_{};
   std::deque<Shard> shards_;
-  alignas(64) std::atomic<uint64_t> window_ = 0;
+  alignas(64) std::atomic<uint32_t> window_ = 0;
   alignas(64) std::atomic<size_t> shards_left_ = 0;
-  std::atomic<bool> running_ = false;
+  alignas(64) std::atomic<uint32_t> finished_ = 0;  // The last window that is.
   std::atomic<bool> ending_ = false;
   std::vector<std::jthread> helpers_;
 };
