@@ -14,15 +14,31 @@ int fragments_wanted(const wire::Code& code, bool bulk) {
   return (bulk ? bulk_spread(code) : critical_spread(code)).target;
 }
 
-std::vector<const Records*> records_of(const Cluster& cluster, const wire::Extent& extent) {
-  std::vector<const Records*> found;
-  for (uint32_t slot = 0; slot < static_cast<uint32_t>(extent.slots_size()); ++slot) {
-    const Node& node = cluster.node_of(extent.slots(static_cast<int>(slot)).holder());
-    const auto holding = node.memory().holdings.find({ExtentId{extent.id()}, slot});
-    if (node.is_failed || holding == node.memory().holdings.end()) continue;
-    found.push_back(&holding->second.records);
+using SlotRecords = std::vector<std::pair<uint32_t, const Records*>>;
+
+// An incoming holder counts, as readers ask it too.
+SlotRecords records_of(const Cluster& cluster, const wire::Extent& extent) {
+  SlotRecords found;
+  for (uint32_t slot = 0; const wire::Slot& named : extent.slots()) {
+    for (const wire::Holder* holder : {&named.holder(), &named.incoming()}) {
+      if (holder->node() == 0) continue;
+      const Node& node = cluster.node_of(*holder);
+      const auto holding = node.memory().holdings.find({ExtentId{extent.id()}, slot});
+      if (node.is_failed || holding == node.memory().holdings.end()) continue;
+      found.emplace_back(slot, &holding->second.records);
+    }
+    ++slot;
   }
   return found;
+}
+
+int intact_fragments(const SlotRecords& holdings, RecordId id) {
+  SlotMask slots;
+  for (const auto& [slot, records] : holdings) {
+    const auto record = records->find(id);
+    if (record && record->state == HeldRecord::State::kHeld) slots.set(slot);
+  }
+  return static_cast<int>(slots.count());
 }
 
 }  // namespace
@@ -41,7 +57,7 @@ std::map<std::string, std::string> stored_manifests(const Cluster& cluster) {
 }
 
 Finding audit(const Cluster& cluster, const Log& log, const wire::Manifest& manifest) {
-  std::map<ExtentId, std::vector<const Records*>> holdings;
+  std::map<ExtentId, SlotRecords> holdings;
   for (const wire::Extent& extent : manifest.extents()) {
     holdings[ExtentId{extent.id()}] = records_of(cluster, extent);
   }
@@ -49,12 +65,8 @@ Finding audit(const Cluster& cluster, const Log& log, const wire::Manifest& mani
   for (uint32_t index = 0; index < log.table().size(); ++index) {
     const Version* version = log.table().version(index);
     const wire::Extent* extent = version ? find_extent(manifest, version->extent) : nullptr;
-    const auto is_intact = [&](const Records* records) {
-      const auto record = records->find(version->record());
-      return record && record->state == HeldRecord::State::kHeld;
-    };
-    const auto intact = extent ? std::ranges::count_if(holdings[version->extent], is_intact) : 0;
-    if (extent && intact >= extent->code().k()) {
+    const int intact = extent ? intact_fragments(holdings[version->extent], version->record()) : 0;
+    if (extent && intact >= static_cast<int>(extent->code().k())) {
       finding.degraded += intact < fragments_wanted(extent->code(), is_bulk(log, index));
       continue;
     }
