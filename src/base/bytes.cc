@@ -58,7 +58,7 @@ Bytes BufferPool::take(size_t size) {
 
 Bytes BufferPool::copy(ByteView bytes) {
   Bytes result = take(bytes.size());
-  std::ranges::copy(bytes, result.span.begin());
+  copy_bytes(bytes, result.span);
   return result;
 }
 

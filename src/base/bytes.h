@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -11,6 +12,11 @@ using ByteSpan = std::span<std::byte>;
 
 inline constexpr size_t kKiB = 1024;
 inline constexpr size_t kMiB = 1024 * kKiB;
+
+// To the start of `to`. GCC 12's std::ranges::copy moves constant bytes one at a time.
+inline void copy_bytes(ByteView from, ByteSpan to) {
+  std::copy(from.begin(), from.end(), to.begin());
+}
 
 // Bytes together with a share in whatever keeps them valid: a pooled buffer, or a cell of an arena.
 struct Bytes {

@@ -79,8 +79,9 @@ Fragments::Fragments(ByteView block, int k, BufferPool& buffers)
   const size_t whole = size_ == 0 ? k : block.size() / size_;
   if (whole < static_cast<size_t>(k)) {
     padded_tail_ = buffers.take((k - whole) * size_);
-    const auto end = std::ranges::copy(block.subspan(whole * size_), padded_tail_.span.begin()).out;
-    std::fill(end, padded_tail_.span.end(), std::byte{0});
+    const ByteView tail = block.subspan(whole * size_);
+    copy_bytes(tail, padded_tail_.span);
+    std::fill(padded_tail_.span.begin() + std::ssize(tail), padded_tail_.span.end(), std::byte{0});
   }
   for (size_t slot = 0; slot < static_cast<size_t>(k); ++slot) {
     const ByteView bytes = slot < whole ? block.subspan(slot * size_, size_)

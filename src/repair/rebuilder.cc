@@ -190,7 +190,7 @@ void Rebuilder::encode(Job& job) {
   std::vector<int> slots{static_cast<int>(job.order.slot())};
   for (const auto& site : job.order.others()) slots.push_back(static_cast<int>(site.slot()));
   fragments.prepare(slots);
-  std::ranges::copy(fragments.of(slots[0]), job.fragment.span.begin());
+  copy_bytes(fragments.of(slots[0]), job.fragment.span);
   for (size_t i = 1; i < slots.size(); ++i) {
     job.offers[slots[i]] = shop_.runtime.buffers.copy(fragments.of(slots[i]));
   }

@@ -112,7 +112,7 @@ std::optional<Place> Arena::add_fragment(const Bytes& bytes, Purpose purpose) {
   if (!is_landing(bytes)) {
     cell = landing(bytes.size(), purpose);
     if (cell.size() == 0) return std::nullopt;
-    std::ranges::copy(bytes.span, cell.span.begin());
+    copy_bytes(bytes.span, cell.span);
   }
   const Place place(cell.span.data() - memory_.data(), cell.size());
   fragments_->loans.at(place.offset()).state = Fragments::Loan::kStored;

@@ -46,7 +46,7 @@ void Row::on_arrived(Piece& piece) {
 void Row::settle(int slot, ByteView bytes) {
   const ByteSpan place = place_in_block(slot);
   if (place.empty()) return;
-  if (place.size() < size_) std::ranges::copy(bytes.first(place.size()), place.begin());
+  if (place.size() < size_) copy_bytes(bytes.first(place.size()), place);
   checksum_share_ ^= share_of_whole(checksum(place),
                                     block_.data() + block_.size() - (place.data() + place.size()));
 }
