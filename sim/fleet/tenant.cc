@@ -33,7 +33,8 @@ void Tenant::take_up(std::function<void(const wire::SessionView&)> done) {
     traffic_ = std::make_unique<Traffic>(client_, plan_, life_, std::move(opening_));
     done(traffic_->handle().log().view());
     // The steward overhears this, and so takes the session for one that is in use.
-    traffic_->handle().refresh(kTimeout, [](const Status&) {});
+    const Change nothing{Change::Kind::kTruncate, traffic_->handle().log().table().size()};
+    traffic_->handle().change(nothing, kTimeout, [](const auto&) {});
   };
   Context& context = *client_.context;
   step_ = context.directory.lookup(plan_.name, Freshness::kMaybeStale, [=, this](auto view) {
