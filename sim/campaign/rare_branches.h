@@ -30,6 +30,7 @@ inline constexpr std::array kRareBranches{
     "owner.fenced",
     "owner.retakes",
     "owner.rolls",
+    "owner.rolls_followed",
     "owner.rolls_overtaken",
     "owner.stuck",
     "read.checksum_mismatches",

@@ -6,6 +6,9 @@ namespace shardkeep {
 namespace {
 
 constexpr Duration kRoundTimeout = 2s;
+constexpr Duration kRetryAfter = 100ms;
+// etcd may be down, and a mark that only a few slots have seen closed can still be overruled.
+constexpr Duration kFollowTimeout = 500ms;
 
 }  // namespace
 
@@ -52,45 +55,49 @@ void Owner::roll(const wire::Extent& next) {
   interrupt();
   proposed_.set_closed(true);
   step_ = send_mark([this, next] {
-    step_ = context_.directory.seal(
-        log_.manifest(), proposed_, next, [this, id = ExtentId{next.id()}](auto view) {
-          if (view) return on_sealed(*view, id);
-          view.is(ErrorCode::kNotFound) ? fence(fenced_error()) : retake(100ms);
-        });
+    step_ = context_.directory.seal(log_.manifest(), proposed_, next, [this, next](auto view) {
+      if (view && open_extent(view->manifest()).id() != next.id()) {
+        context_.runtime.counters.add("owner.rolls_overtaken");
+      }
+      follow(view);
+    });
   });
 }
 
-void Owner::on_sealed(const wire::SessionView& view, ExtentId next) {
-  const wire::Extent& extent = open_extent(view.manifest());
-  if (extent.id() != raw(next)) {
-    context_.runtime.counters.add("owner.rolls_overtaken");
-    return retake_in(view, Ballot{});
-  }
-  log_.advance(LogEnd{view, extent.mark()});
+// Ballot 0 of a later extent is ours if that extent names us, whoever published it. Should anybody
+// have been there first, our next round is refused.
+void Owner::follow(const Result<wire::SessionView>& view) {
+  if (view.is(ErrorCode::kNotFound)) return fence(fenced_error());
+  if (!view) return retake(kRetryAfter);
+  const wire::Extent& extent = open_extent(view->manifest());
+  if (extent.position() <= slots_->extent().position()) return retake(context_.peers.patience());
+  if (extent.mark().owner() != raw(handle_)) return fence(fenced_error());
+  listener_.on_chosen(log_.advance(LogEnd{*view, extent.mark()}));
   open();
 }
 
-// Whoever holds the higher ballot gets a moment to finish, so that a resume does not have to fight
-// the handle that it replaces.
 void Owner::on_refused(const wire::Mark& seen) {
   if (deposes(seen, handle_, Ballot{proposed_.ballot()})) return fence(fenced_error());
-  retake(context_.peers.patience());
+  // Whoever holds the higher ballot gets a moment to finish, so that a resume does not have to
+  // fight the handle that it replaces.
+  if (!seen.closed()) return retake(context_.peers.patience());
+  // A steward has rolled the extent, most likely long ago.
+  context_.runtime.counters.add("owner.rolls_followed");
+  interrupt();
+  step_ = context_.directory.reload(log_.manifest(), Freshness::kLinearizable,
+                                    [this](const auto& view) { follow(view); });
+  give_up_ = context_.runtime.clock.after(kFollowTimeout, [this] { retake(); });
 }
 
 void Owner::retake(Duration delay) {
   context_.runtime.counters.add("owner.retakes");
   interrupt();
-  step_ = context_.runtime.clock.after(
-      delay, [this] { retake_in(log_.view(), Ballot{proposed_.ballot()}); });
+  step_ = context_.runtime.clock.after(delay, [this] { take_new_ballot(); });
 }
 
-void Owner::retake_in(wire::SessionView view, Ballot own) {
-  if (open_extent(view.manifest()).id() != slots_->extent().id() &&
-      open_extent(view.manifest()).mark().owner() != raw(handle_)) {
-    return fence(fenced_error());
-  }
-  const Intent intent{Intent::Kind::kRetake, handle_, own};
-  step_ = find_log_end(context_, std::move(view), intent, [this](Result<LogEnd> end) {
+void Owner::take_new_ballot() {
+  const Intent intent{Intent::Kind::kRetake, handle_, Ballot{proposed_.ballot()}};
+  step_ = find_log_end(context_, log_.view(), intent, [this](Result<LogEnd> end) {
     if (end.is(ErrorCode::kFull)) return retake(1s);
     if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
     if (!end) return fence(end.error());
@@ -103,12 +110,14 @@ void Owner::retake_in(wire::SessionView view, Ballot own) {
 void Owner::interrupt() {
   state_ = State::kBusy;
   step_ = nullptr;
+  give_up_ = nullptr;
   rounds_.restart();
   listener_.on_interrupted();
 }
 
 void Owner::open() {
   step_ = nullptr;
+  give_up_ = nullptr;
   rounds_.restart();
   slots_ = std::make_unique<Slots>(context_.peers, log_.view());
   proposed_ = log_.mark();

@@ -51,8 +51,8 @@ class Owner {
 
   Pending start_round(Callback<Ok> done);
   Pending send_mark(std::function<void()> on_chosen);
-  void on_sealed(const wire::SessionView& view, ExtentId next);
-  void retake_in(wire::SessionView view, Ballot own);
+  void follow(const Result<wire::SessionView>& view);
+  void take_new_ballot();
   void interrupt();
   void open();
 
@@ -66,6 +66,7 @@ class Owner {
   wire::Mark proposed_;
   Coalescer<Ok> rounds_;
   Pending step_;
+  Pending give_up_;
 };
 
 }  // namespace shardkeep
