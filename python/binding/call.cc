@@ -78,7 +78,7 @@ void Call::ring_at_end(std::shared_ptr<Bell> bell, uint64_t key) {
 nb::object Call::finish() {
   const Outcome outcome = has_ended() ? std::exchange((*state_)->outcome, nullptr) : nullptr;
   if (!outcome) throw Error{ErrorCode::kInvalid, "wait for one block before asking for the next"};
-  loan_ = nullptr;
+  const std::unique_ptr<Loan> loan = std::move(loan_);  // The outcome may be that very buffer.
   borrower_.reset();
   return outcome();
 }

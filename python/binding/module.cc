@@ -158,9 +158,30 @@ Call demote(BoundSession& session, uint32_t index, TimeoutMs timeout) {
   return call;
 }
 
-Call read(BoundSession& session, uint32_t index, TimeoutMs timeout) {
+Call view(BoundSession& session, uint32_t index, TimeoutMs timeout) {
   Call call;
   session->read_async(index, timeout_of(timeout), call.ending<Block>(to_view));
+  return call;
+}
+
+// Reads straight into a new `bytes`, of the size that the handle last knew. If the block has
+// another size by now, it is copied after all.
+Call read(BoundSession& session, uint32_t index, TimeoutMs timeout) {
+  const Result<BlockInfo> known = session->info(index);
+  const auto blank = nb::steal(PyBytes_FromStringAndSize(nullptr, known ? known->size : 0));
+  if (!blank.is_valid()) throw nb::python_error();
+  Call call;
+  const std::span<std::byte> into = call.borrow(blank, false, *session);
+  const auto done = call.ending<Block>([into, lent = nb::handle(blank)](const Block& block) {
+    const bool in_place = block.data.data() == into.data() && block.data.size() == into.size();
+    return in_place ? nb::borrow(lent)
+                    : nb::object(nb::bytes(block.data.data(), block.data.size()));
+  });
+  session->read_into_async(index, into, timeout_of(timeout),
+                           [=, handle = *session](Result<Block> block) mutable {
+                             if (!block.is(ErrorCode::kInvalid)) return done(std::move(block));
+                             handle.read_async(index, timeout_of(timeout), done);
+                           });
   return call;
 }
 
@@ -218,6 +239,7 @@ void bind_session(nb::module_& module) {
       .def("truncate", truncate)
       .def("demote", demote)
       .def("read", read)
+      .def("view", view)
       .def("read_into", read_into)
       .def("refresh", refresh)
       .def("stream", stream)

@@ -139,12 +139,13 @@ class Session(SessionBase):
         return wait(self._demote(index, timeout))
 
     def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
-        """The latest acknowledged write of a block. `view` and `read_into` save a copy."""
-        return wait(self._read(index, timeout)).tobytes()
+        """The latest acknowledged write of a block."""
+        with self._lending(None, self._read(index, timeout)) as call:
+            return wait(call)
 
     def view(self, index: int, *, timeout: Seconds | None = None) -> memoryview:
-        """Like `read`, but hands over the very memory that the block arrived in."""
-        return wait(self._read(index, timeout))
+        """Like `read`, but a writable view of the library's memory, which it keeps alive."""
+        return wait(self._view(index, timeout))
 
     def read_into(self, index: int, buffer: Buffer, *, timeout: Seconds | None = None) -> int:
         """Reads a block into the start of `buffer` and returns its size. A failure zeroes it."""
@@ -161,7 +162,7 @@ class Session(SessionBase):
         """Yields `(index, bytes)` for every block, in order, and reads ahead.
 
         It raises Lost at the first lost block; with `skip_lost` it yields None for it and goes on.
-        With `copy=False` the blocks are memoryviews, as from `view`. `timeout` is for each block.
+        With `copy=False` the blocks are as from `view`, which saves a copy. `timeout` is per block.
         """
         return Blocks(self, _native.Blocks.ALL, skip_lost, copy, timeout)
 

@@ -134,12 +134,12 @@ class SessionBase:
         return native
 
     @contextmanager
-    def _lending(self, buffer: Buffer, call: Call[T]) -> Iterator[Call[T]]:
-        """Covers the wait for a call that uses the caller's buffer.
+    def _lending(self, buffer: Buffer | None, call: Call[T]) -> Iterator[Call[T]]:
+        """Covers the wait for a call that uses a buffer: the caller's, or with None its own.
 
-        If Ctrl-C or a cancellation ends the wait, the caller takes the buffer back. A write from
+        If Ctrl-C or a cancellation ends the wait, the caller takes its buffer back. A write from
         memory that then changed would store a block that fails its own checksum, so the call must
-        be stopped, and that takes closing the handle. `bytes` cannot change, so such a write goes on.
+        be stopped, and that takes closing the handle. `bytes` cannot change, so that call goes on.
         """
         try:
             yield call
@@ -147,7 +147,7 @@ class SessionBase:
             if self._unwatched:
                 self._unwatched = [old for old in self._unwatched if not old.has_ended()]
             if not call.has_ended():
-                if isinstance(buffer, bytes):
+                if isinstance(buffer, bytes | None):
                     self._unwatched.append(call)
                 else:
                     self.close()
@@ -200,8 +200,11 @@ class SessionBase:
     def _demote(self, index: int, timeout: Seconds | None) -> Call[None]:
         return self._native.demote(check.count(index, "index"), check.timeout(timeout))
 
-    def _read(self, index: int, timeout: Seconds | None) -> Call[memoryview]:
+    def _read(self, index: int, timeout: Seconds | None) -> Call[bytes]:
         return self._native.read(check.count(index, "index"), check.timeout(timeout))
+
+    def _view(self, index: int, timeout: Seconds | None) -> Call[memoryview]:
+        return self._native.view(check.count(index, "index"), check.timeout(timeout))
 
     def _read_into(self, index: int, buffer: Buffer, timeout: Seconds | None) -> Call[int]:
         return self._native.read_into(

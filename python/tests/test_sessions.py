@@ -45,6 +45,15 @@ def test_a_read_only_handle_follows_the_owner_and_cannot_write(client, session):
     assert session.append(b"still the owner") == 1
 
 
+def test_a_read_is_right_although_the_size_has_changed_behind_the_handle(client, session):
+    reader = client.open(session.name)
+    session.append(b"new")
+    assert reader.read(0) == b"new"
+    for data in (b"longer", b"less", b"", b"x", b"y"):
+        session.write(0, data)
+        assert reader.read(0) == data
+
+
 def test_sessions_are_listed_and_deleted(client, name):
     for suffix in "bäa":
         client.create(name + suffix).close()
