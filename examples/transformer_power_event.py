@@ -56,7 +56,7 @@ class Generator:
     def run(self, first, end):
         """Returns the next token, and what the pass added to the cache."""
         tokens = torch.tensor([self.tokens[first:end]])
-        logits = self.model(tokens, past_key_values=self.cache, logits_to_keep=1).logits
+        logits = self.model(tokens, cache=self.cache, logits_to_keep=1).logits
         added = [
             torch.stack([layer.keys[0, :, first:], layer.values[0, :, first:]])
             for layer in self.cache.layers
