@@ -1,7 +1,7 @@
-// The C++ half of throughput.py, which does the same things in the same order.
-#include <fmt/core.h>
-
+// The C++ half of throughput.py. For each call named on the input, it prints the rate in MB/s.
 #include <chrono>
+#include <iostream>
+#include <map>
 #include <vector>
 
 #include "shardkeep/client.h"
@@ -12,37 +12,35 @@ using namespace shardkeep;
 int main(int argc, char** argv) {
   if (argc != 3) return 2;
   const uint32_t blocks = std::stoul(argv[2]);
-  Client client = *Client::connect({.seeds = argv[1]});
-  Session session = *client.create("throughput");
+  Session session = *(*Client::connect({.seeds = argv[1]})).create("c++");
   std::vector<std::byte> data(blocks * kUsualBlockBytes, std::byte{1});
+  *session.extend(data);
+
   const auto block = [&](uint32_t index) {
     return std::span(data).subspan(index * kUsualBlockBytes, kUsualBlockBytes);
   };
-  const auto measure = [&](const char* name, auto work) {
-    const auto began = std::chrono::steady_clock::now();
-    work();
-    const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
-    fmt::print("{} {}\n", name, static_cast<double>(data.size()) / took.count() / 1e6);
+  const auto each = [&](auto call) {
+    return [&blocks, call] {
+      for (uint32_t index = 0; index < blocks; ++index) *call(index);
+    };
   };
+  const auto stream = [&] {
+    BlockStream all = session.blocks();
+    while (*all.next()) continue;
+  };
+  const std::map<std::string, std::function<void()>> calls = {
+      {"append", each([&](uint32_t index) { return session.append(block(index)); })},
+      {"extend", [&] { *session.extend(data); }},
+      {"read", each([&](uint32_t index) { return session.read(index); })},
+      {"read_into", each([&](uint32_t index) { return session.read_into(index, block(index)); })},
+      {"blocks()", stream},
+      {"blocks(copy=False)", stream}};
 
-  measure("append", [&] {
-    for (uint32_t i = 0; i < blocks; ++i) *session.append(block(i));
-  });
-  measure("extend", [&] { *session.extend(data); });
-  measure("read_into", [&] {
-    for (uint32_t i = 0; i < blocks; ++i) *session.read_into(i, block(i));
-  });
-  for (const char* name : {"view", "read"}) {
-    measure(name, [&] {
-      for (uint32_t i = 0; i < blocks; ++i) *session.read(i);
-    });
+  for (std::string name; std::cin >> name;) {
+    const auto began = std::chrono::steady_clock::now();
+    calls.at(name)();
+    const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
+    *session.truncate(blocks);
+    std::cout << static_cast<double>(data.size()) / took.count() / 1e6 << std::endl;
   }
-  *session.truncate(blocks);
-  for (const char* name : {"blocks(copy=False)", "blocks()"}) {
-    measure(name, [&] {
-      BlockStream stream = session.blocks();
-      while (*stream.next()) continue;
-    });
-  }
-  *client.remove("throughput");
 }
