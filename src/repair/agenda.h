@@ -20,9 +20,10 @@ struct Errand {
 // A change to one slot of a sealed extent (R13).
 struct SlotChange {
   enum class Kind : uint8_t {
-    kBegin,   // Names an incoming holder.
-    kRetire,  // The incoming holder becomes the holder.
-    kCancel,  // The incoming holder goes.
+    kBegin,    // Names an incoming holder.
+    kRetire,   // The incoming holder becomes the holder.
+    kCancel,   // The incoming holder goes.
+    kReverse,  // As kRetire, but the old holder is still named.
   };
 
   Kind kind = Kind::kBegin;

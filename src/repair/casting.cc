@@ -116,7 +116,12 @@ class Casting {
       if (has_all_headers(holder)) end_move(slot, Kind::kCancel);
     } else {
       cast_.keepers[slot] = &incoming;
-      if (can_do_without(slot, holder, incoming)) end_move(slot, Kind::kRetire);
+      if (!has_caught_up(slot, incoming, holder)) return;
+      if (!holder.is_silent() || !state_.needs_the_silent()) {
+        end_move(slot, Kind::kRetire);
+      } else if (!state_.extent.slots(slot).reversed()) {
+        end_move(slot, Kind::kReverse);
+      }
     }
   }
 
@@ -130,10 +135,10 @@ class Casting {
     });
   }
 
-  bool can_do_without(int slot, const Stock& holder, const Stock& incoming) const {
+  bool has_caught_up(int slot, const Stock& incoming, const Stock& holder) const {
     if (!has_all_headers(incoming)) return false;
     if (!holder.is_silent()) return has_the_fragments_of(slot, incoming, holder);
-    return !state_.needs_the_silent() && std::ranges::all_of(state_.live, [&](const auto& record) {
+    return std::ranges::all_of(state_.live, [&](const auto& record) {
       return record.margin < 0 || incoming.has_fragment(record.id) ||
              static_cast<int>(record.held.count()) >= record.wanted;
     });

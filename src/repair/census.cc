@@ -41,7 +41,7 @@ class TakeCensus : public Operation {
     found.from = from;
     found.slots.resize(extent.slots_size());
     for (int slot = 0; slot < extent.slots_size(); ++slot) {
-      const wire::Slot& named = extent.slots(slot);
+      const wire::Slot named = unreversed(extent.slots(slot));
       list(add(id, slot, named.holder(), found.slots[slot].holder), from);
       if (!named.has_incoming()) continue;
       // Until it has adopted the slot, it may be about to free what it lists as garbage.
@@ -137,6 +137,12 @@ class TakeCensus : public Operation {
 Pending take_census(Workshop& shop, const wire::Manifest& manifest, const Scope& scope,
                     uint64_t stamp, std::function<void(Census)> done) {
   return std::make_unique<TakeCensus>(shop, manifest, scope, stamp, std::move(done));
+}
+
+wire::Slot unreversed(wire::Slot slot) {
+  if (slot.reversed() && slot.has_incoming()) slot.mutable_holder()->Swap(slot.mutable_incoming());
+  slot.clear_reversed();
+  return slot;
 }
 
 wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot) {

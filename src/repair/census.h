@@ -38,6 +38,7 @@ struct Stock {
   }
 };
 
+// The old holder and the new one, even if the slot is `reversed`.
 struct SlotStock {
   Stock holder;
   std::optional<Stock> incoming;
@@ -61,6 +62,8 @@ using Scope = std::map<ExtentId, uint32_t>;
 [[nodiscard]] Pending take_census(Workshop& shop, const wire::Manifest& manifest,
                                   const Scope& scope, uint64_t stamp,
                                   std::function<void(Census)> done);
+
+wire::Slot unreversed(wire::Slot slot);
 
 // Without headers.
 wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot);

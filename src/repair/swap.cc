@@ -30,13 +30,16 @@ bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {
 }
 
 void end_move(wire::Slot& slot, const SlotChange& change) {
-  wire::Holder holder = slot.holder();
-  if (change.kind == Kind::kRetire) {
-    holder = slot.incoming();
-    holder.set_incarnation(raw(change.incarnation));
+  slot = unreversed(slot);
+  if (change.kind != Kind::kCancel) {
+    slot.mutable_holder()->Swap(slot.mutable_incoming());
+    slot.mutable_holder()->set_incarnation(raw(change.incarnation));
   }
-  slot.Clear();
-  *slot.mutable_holder() = std::move(holder);
+  slot.set_reversed(change.kind == Kind::kReverse);
+  if (slot.reversed()) return;
+  slot.clear_incoming();
+  slot.clear_move();
+  slot.clear_balances();
 }
 
 class ChangeSlots : public Operation {
