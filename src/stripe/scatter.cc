@@ -85,8 +85,10 @@ class Scatter : public Operation, Throttle::Consumer {
     if (expected >= spread_.target) return {};
     std::vector<int> chosen = candidates(now);
     chosen.resize(std::min<size_t>(chosen.size(), spread_.target - expected));
-    // A fragment beyond the promise is not worth waiting for a slow node.
-    while (expected + std::ssize(chosen) > spread_.least && !chosen.empty() &&
+    // In the midst of failures, a fragment beyond the promise is not worth waiting for a slow node.
+    // Otherwise it is: repair would have to read the whole block to add it.
+    while (slots_.unfit(kDistrustSilenceOf).any() &&
+           expected + std::ssize(chosen) > spread_.least && !chosen.empty() &&
            slots_.peer(chosen.back()).standing(now) == Standing::kOnProbation) {
       chosen.pop_back();
     }
