@@ -17,6 +17,17 @@ size_t shards_for(const boost::json::object& order) {
   return std::max<size_t>(1, order.at("hosts").as_array().size() / kHostsPerShard) + 1;
 }
 
+ServerSettings settings_of(const boost::json::object& order) {
+  const boost::json::object& given = order.at("repair").as_object();
+  ServerSettings settings;
+  wire::RepairSettings& repair = *settings.founding.mutable_repair();
+  repair.set_paused(given.at("pause").as_bool());
+  repair.set_cap_bytes_per_s(number<uint64_t>(given, "cap"));
+  repair.set_unpaced(text(given, "pacing") == "off");
+  repair.set_eager(text(given, "grace") == "off");
+  return settings;
+}
+
 }  // namespace
 
 Cluster::Cluster(const boost::json::object& order)
@@ -48,8 +59,9 @@ Cluster::Cluster(const boost::json::object& order)
                                 .address = Network::address_of(network.host(i)),
                                 .rack = "rack" + std::to_string(number<size_t>(host, "rack")),
                                 .zone = text(host, "zone")};
-    by_id_[raw(identity.node)] = &nodes.emplace_back(network, network.host(i), *etcd, identity,
-                                                     number<uint64_t>(order, "node_memory"));
+    by_id_[raw(identity.node)] =
+        &nodes.emplace_back(network, network.host(i), *etcd, identity, settings_of(order),
+                            number<uint64_t>(order, "node_memory"));
   }
 }
 

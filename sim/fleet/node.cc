@@ -4,11 +4,13 @@
 
 namespace shardkeep::fleet {
 
-Node::Node(Network& network, Host& host, Etcd& etcd, NodeIdentity identity, uint64_t capacity_bytes)
+Node::Node(Network& network, Host& host, Etcd& etcd, NodeIdentity identity, ServerSettings settings,
+           uint64_t capacity_bytes)
     : network_(network),
       host_(host),
       etcd_(etcd),
       identity_(std::move(identity)),
+      settings_(std::move(settings)),
       memory_{.capacity_bytes = capacity_bytes} {}
 
 void Node::start() {
@@ -17,7 +19,8 @@ void Node::start() {
   connections_ = etcd_.connect(process);
   std::vector<Kv*> members;
   for (const auto& connection : connections_) members.push_back(connection.get());
-  server_ = *Server::open(process.runtime(), process, members, {}, identity_, memory_.as_arena());
+  server_ =
+      *Server::open(process.runtime(), process, members, settings_, identity_, memory_.as_arena());
   process.serve(*server_);
 }
 

@@ -12,7 +12,8 @@ namespace shardkeep::fleet {
 
 class Node {
  public:
-  Node(Network& network, Host& host, Etcd& etcd, NodeIdentity identity, uint64_t capacity_bytes);
+  Node(Network& network, Host& host, Etcd& etcd, NodeIdentity identity, ServerSettings settings,
+       uint64_t capacity_bytes);
 
   // Each does nothing if it is so already.
   void start();
@@ -38,6 +39,7 @@ class Node {
   Host& host_;
   Etcd& etcd_;
   const NodeIdentity identity_;
+  const ServerSettings settings_;
   Memory memory_;
   std::optional<Memory> copy_;
   std::deque<Process> lives_;

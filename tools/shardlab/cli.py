@@ -174,8 +174,8 @@ def _run_and_report(scenario, arguments, overrides):
         run_dir = RunDir(folder)
         _check_expectations(scenario, run_dir)
         simulated = getattr(arguments, "sim", False)
-        if simulated and (arguments.node_flag or arguments.before):
-            raise LabError("simulated nodes take neither --node-flag nor --before")
+        if simulated and arguments.node_flag:
+            raise LabError("simulated nodes take no --node-flag")
         programs = (find_simulator if simulated else find_programs)(arguments.build)
         print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
         run_dir.create().note("run", **scenario.facts(), quick=arguments.quick, overrides=overrides)

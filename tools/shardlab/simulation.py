@@ -1,6 +1,7 @@
 """One run of a workload in virtual time. sim/fleet is the cluster; this plays the timetable on it,
 and leaves the same records as a real run, so that the same code makes the report."""
 
+import argparse
 import collections
 import json
 import math
@@ -8,11 +9,12 @@ import resource
 import sys
 import time
 
+from .errors import LabError
 from .plan import mean_block_bytes
 from .simulated_faults import SimulatedFaults
 from .simulator import Simulator
 from .targets import Observed
-from .units import NS_PER_S, GiB, MiB
+from .units import NS_PER_S, GiB, MiB, rate
 
 _SAMPLE_GAP_S = 0.25
 _PROGRESS_GAP_S = 5
@@ -28,6 +30,18 @@ def simulate_workload(scenario, program, run_dir, options, threads):
         _Simulation(scenario, simulator, run_dir, options).run(threads)
     peak_bytes = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024
     run_dir.note("run", simulated=run_dir.facts()["simulated"] | {"peak_GiB": peak_bytes / GiB})
+
+
+def _repair_settings(commands):
+    """Simulated nodes have no command line, so `shardkeep repair` is read here."""
+    parser = argparse.ArgumentParser(prog="--before=repair")
+    parser.add_argument("--pause", action="store_true")
+    parser.add_argument("--cap", type=lambda size: round(rate(size + "/s")), default=0)
+    for switch in ("--pacing", "--grace"):
+        parser.add_argument(switch, choices=("on", "off"), default="on")
+    if any(words[:1] != ["repair"] for words in commands):
+        raise LabError("the only command that simulated nodes take is `repair`")
+    return vars(parser.parse_args([word for words in commands for word in words[1:]]))
 
 
 def _calls_per_sample(scenario):
@@ -70,6 +84,7 @@ class _Simulation:
             "set_up",
             seed=scenario.seed,
             threads=threads,
+            repair=_repair_settings(self._options.commands_before),
             calls_per_sample=calls_per_sample,
             racks=cluster.racks,
             node_memory=cluster.node_memory,
