@@ -1,6 +1,7 @@
 #include "repair/agenda.h"
 
 #include <algorithm>
+#include <array>
 
 #include "coding/reed_solomon.h"
 #include "repair/casting.h"
@@ -11,6 +12,7 @@ namespace shardkeep::repair {
 namespace {
 
 constexpr int kHeadersPerMessage = 256;
+constexpr uint64_t kBytesBeforeOthersHelp = 8 * kMiB;
 
 constexpr const char* kNoSlots =
     "too few of an extent's slots are on nodes that are up and have room: add racks or memory, or "
@@ -91,17 +93,31 @@ class Stocking {
     if (std::ssize(slots) < count && agenda_.obstacle.empty()) agenda_.obstacle = kNoSlots;
     slots.resize(std::min<size_t>(slots.size(), count));
     if (slots.empty()) return;
-    // The nodes take turns at reading the block, which is most of the work.
-    std::swap(slots.front(), slots[record.id.number % slots.size()]);
-    wire::Restore& restore = add_restore(record, slots.front(), priority_of(record));
-    for (size_t i = 1; i < slots.size(); ++i) {
-      add_site(*restore.add_others(), slots[i], *cast_.keepers[slots[i]]);
+    const int reader = choose_reader(record, slots);
+    wire::Restore& restore = add_restore(record, reader, priority_of(record));
+    for (const int slot : slots) {
+      if (slot != reader) add_site(*restore.add_others(), slot, *cast_.keepers[slot]);
     }
-    for (int slot = 0; slot < state_.width(); ++slot) {
-      if (!record.held[slot]) continue;
+    for (int slot = 0; slot < state_.width();
+         ++slot) {  // A node's own fragment arrives so fast that it would fool its window.
+      if (!record.held[slot] || (slot == reader && record.margin > 0)) continue;
       const auto& [holder, incoming] = state_.stock.slots[slot];
       add_site(*restore.add_sources(), slot, holder.has_fragment(record.id) ? holder : *incoming);
     }
+  }
+
+  // Reading the block is most of the work. It is cheapest for a node that lacks a fragment, but a
+  // large extent would keep that one busy long after all others have finished, so they help out.
+  int choose_reader(const LiveRecord& record, const std::vector<int>& lacking) {
+    std::vector<int> slots = lacking;
+    for (int slot = 0; slot < state_.width(); ++slot) {
+      if (record.held[slot] && cast_.staying[slot] && cast_.keepers[slot]) slots.push_back(slot);
+    }
+    const int reader = std::ranges::min(slots, {}, [&](int slot) {
+      return bytes_to_read_[slot] + (record.held[slot] ? kBytesBeforeOthersHelp : 0);
+    });
+    bytes_to_read_[reader] += record.header->block().size();
+    return reader;
   }
 
   // Low slots first: reads from them need no decoding, and trimming keeps them.
@@ -151,6 +167,7 @@ class Stocking {
   const ExtentState& state_;
   const Cast& cast_;
   Agenda& agenda_;
+  std::array<uint64_t, kMaxSlots> bytes_to_read_{};
 };
 
 }  // namespace

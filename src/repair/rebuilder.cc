@@ -19,7 +19,8 @@ constexpr size_t kMaxJobsHandingOn = 32;
 constexpr Seconds kRateOver = 2s;
 
 bool is_copy(const wire::Restore& order) {
-  return order.sources_size() == 1 && order.sources(0).slot() == order.slot();
+  return order.sources_size() == 1 && order.sources(0).slot() == order.slot() &&
+         order.others().empty();
 }
 
 bool is_sound(const wire::Restore& order) {
@@ -28,9 +29,9 @@ bool is_sound(const wire::Restore& order) {
     return slot < kMaxSlots && !slots[slot] && slots.set(slot).any();
   };
   if (order.k() < 1 || order.k() > kMaxSlots || !is_storable(order.header())) return false;
-  if (!is_new(order.slot())) return false;
-  if (is_copy(order)) return order.others().empty();
-  return std::ranges::all_of(order.sources(), is_new, &wire::Restore::Site::slot) &&
+  if (!std::ranges::all_of(order.sources(), is_new, &wire::Restore::Site::slot)) return false;
+  slots.reset();
+  return is_new(order.slot()) &&
          std::ranges::all_of(order.others(), is_new, &wire::Restore::Site::slot);
 }
 
@@ -110,10 +111,13 @@ void Rebuilder::pump() {
 void Rebuilder::start(Job& job) {
   const auto [key, id] = job.name();
   if (!shop_.store.find(key)) return end(job, Reply::NO_SLOT);
-  if (shop_.store.verify(key, id)) return end(job, Reply::OK);
+  job.lacks_own = !shop_.store.verify(key, id);
+  if (!job.lacks_own && job.order.others().empty()) return end(job, Reply::OK);
   const size_t size = fragment_bytes(job.order);
-  if (size > 0) job.fragment = shop_.store.landing(size, Purpose::kRepair);
-  if (job.fragment.size() < size) return end(job, Reply::FULL);
+  if (job.lacks_own && size > 0) {
+    job.fragment = shop_.store.landing(size, Purpose::kRepair);
+    if (job.fragment.size() < size) return end(job, Reply::FULL);
+  }
 
   if (const uint64_t cap = shop_.settings().cap_bytes_per_s(); cap > 0) {
     const auto bytes = static_cast<double>(job.decodes() ? size * job.order.k() : size);
@@ -160,7 +164,7 @@ void Rebuilder::rebuild(Job& job) {
   fetch(job, std::move(plan), [this, &job] {
     shop_.runtime.counters.add("repair.bytes_decoded", job.block.size());
     encode(job);
-    const Reply::Status status = keep(job);
+    const Reply::Status status = job.lacks_own ? keep(job) : Reply::OK;
     if (status != Reply::OK || job.offers.empty()) return end(job, status);
     job.stage = Stage::kHandingOn;
     job.steps.clear();
@@ -187,12 +191,17 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
 void Rebuilder::encode(Job& job) {
   const Bytes block = std::move(job.block);
   Fragments fragments(block.span, static_cast<int>(job.order.k()), shop_.runtime.buffers);
-  std::vector<int> slots{static_cast<int>(job.order.slot())};
+  const int own = static_cast<int>(job.order.slot());
+  std::vector<int> slots;
+  if (job.lacks_own) slots.push_back(own);
   for (const auto& site : job.order.others()) slots.push_back(static_cast<int>(site.slot()));
   fragments.prepare(slots);
-  copy_bytes(fragments.of(slots[0]), job.fragment.span);
-  for (size_t i = 1; i < slots.size(); ++i) {
-    job.offers[slots[i]] = shop_.runtime.buffers.copy(fragments.of(slots[i]));
+  for (const int slot : slots) {
+    if (slot == own) {
+      copy_bytes(fragments.of(slot), job.fragment.span);
+    } else {
+      job.offers[slot] = shop_.runtime.buffers.copy(fragments.of(slot));
+    }
   }
 }
 
@@ -222,8 +231,10 @@ void Rebuilder::hand_on(Job& job, const wire::Restore::Site& site) {
   job.steps[site.slot()] =
       shop_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
         if (reply.status() == Reply::FULL) job.result.add_full(site.node());
+        job.has_helped |= reply.status() == Reply::OK;
         job.offers.erase(site.slot());
-        if (job.offers.empty()) end(job, Reply::OK);
+        if (job.offers.empty())
+          end(job, job.lacks_own || job.has_helped ? Reply::OK : Reply::UNAVAILABLE);
       });
 }
 

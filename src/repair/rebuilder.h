@@ -37,6 +37,8 @@ class Rebuilder {
     wire::Restore order;
     Responder respond;
     Stage stage = Stage::kQueued;
+    bool lacks_own = false;
+    bool has_helped = false;  // Another node has got its fragment.
     Bytes fragment;
     Bytes block;
     std::map<uint32_t, Bytes> offers;  // By slot.
