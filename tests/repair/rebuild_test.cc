@@ -1,3 +1,4 @@
+#include "sim/etcd/exchange.h"
 #include "tests/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -121,10 +122,15 @@ TEST_F(Rebuild, AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment) {
     steer([&](wire::Steer& s) { s.set_drain(node.name()); });
     return within(20s, [&] { return !names("s", node) && names("s", to) && is_whole("s"); });
   };
-  // The first node is retired, and its proof that the slot is garbage is slow to come.
-  GatePtr proofs = cluster().network().hold(etcd_write_replies() & to(first->host()));
+  // The first node is retired, reads a proof that the slot is garbage, and is slow to get it.
+  const Match is_proof = [](const Packet& packet) {
+    return dynamic_cast<const EtcdExchange&>(packet).txn().writes[0].key.ends_with("proof");
+  };
+  GatePtr asking = cluster().network().hold(etcd_writes() & from(first->host()) & is_proof);
+  GatePtr proofs = cluster().network().hold(etcd_write_replies() & to(first->host()) & is_proof);
   ASSERT_TRUE(move_off(*first, spare));
-  ASSERT_FALSE(proofs->held().empty());
+  asking = nullptr;
+  ASSERT_TRUE(within(1s, [&] { return !proofs->held().empty(); }));
   ASSERT_TRUE(move_off(spare, *first));
   proofs = nullptr;
   run_for(20s);
