@@ -37,7 +37,13 @@ shardkeep_layer(etcd sk_base Threads::Threads)
 
 shardkeep_layer(client sk_session sk_net)
 
-shardkeep_layer(node sk_server sk_net sk_etcd)
+shardkeep_layer(monitor sk_placement sk_net sk_etcd prometheus-cpp::core)
+# The status page is a part of the program.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS monitor/page.html)
+file(READ monitor/page.html page)
+file(CONFIGURE OUTPUT monitor/page.inc CONTENT "R\"page(@page@)page\"" @ONLY)
+
+shardkeep_layer(node sk_server sk_monitor sk_net sk_etcd)
 
 shardkeep_layer(cli sk_client sk_node CLI11::CLI11 tomlplusplus::tomlplusplus)
 

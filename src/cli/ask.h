@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "monitor/survey.h"
 #include "net/event_loop.h"
 
 namespace shardkeep::cli {
@@ -14,5 +15,7 @@ std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& no
 // The first reply that is OK. Without one, says what went wrong.
 Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
                             const wire::Request& request, Duration patience);
+
+Result<ClusterSurvey> survey(EventLoop& loop, const std::vector<Address>& seeds, Duration timeout);
 
 }  // namespace shardkeep::cli

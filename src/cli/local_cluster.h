@@ -14,6 +14,7 @@ struct LocalProcess {
   std::string name;
   std::string rack;  // Of a node.
   Address address;
+  Address http;  // Of a node.
   pid_t pid = 0;
   std::string arena;  // Of a node.
   std::string log;

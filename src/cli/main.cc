@@ -123,6 +123,8 @@ void add_node(CLI::App& app, Invocation& in) {
   node.add_option("--zone", config.zone, "A group of racks that may fail together");
   node.add_option("--listen", config.listen, "host:port")->capture_default_str();
   node.add_option("--advertise", config.advertise, "Where others find it (default: --listen)");
+  node.add_option("--http", config.http,
+                  "host:port for metrics, health and the status page (default: none)");
   add_size(node, "--memory", config.memory_bytes, "The size of its arena (default: 256MiB)");
   node.add_option("--arena", config.arena, "The arena's file (default: /dev/shm/shardkeep-<id>)");
   node.add_option("--etcd", config.etcd, "etcd's members, as host:port,...")

@@ -10,7 +10,7 @@
 #include <random>
 
 #include "cli/progress.h"
-#include "cli/survey.h"
+#include "monitor/survey.h"
 #include "node/config.h"
 #include "placement/code.h"
 
@@ -145,6 +145,7 @@ void plan_etcd(const UpOptions& options, const std::string& program, int first_p
   }
 }
 
+// Takes two ports for each node.
 void plan_nodes(const UpOptions& options, const Arenas& arenas, int first_port,
                 LocalCluster& cluster) {
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
@@ -156,7 +157,8 @@ void plan_nodes(const UpOptions& options, const Arenas& arenas, int first_port,
     LocalProcess& node = cluster.nodes.emplace_back();
     node.name = fmt::format("node-{:02}", i);
     node.rack = fmt::format("rack-{:02}", i / options.nodes_per_rack);
-    node.address = loopback(first_port + i);
+    node.address = loopback(first_port + 2 * i);
+    node.http = loopback(first_port + 2 * i + 1);
     node.arena = fmt::format("{}/{}-{}", arenas.in_shared_memory ? kSharedMemory : cluster.data, id,
                              node.name);
     node.log = log_of(options, node.name);
@@ -164,6 +166,7 @@ void plan_nodes(const UpOptions& options, const Arenas& arenas, int first_port,
                     "--name",   node.name,
                     "--rack",   node.rack,
                     "--listen", node.address,
+                    "--http",   node.http,
                     "--dir",    cluster.data + "/" + node.name,
                     "--arena",  node.arena,
                     "--memory", std::to_string(arenas.bytes_each),
@@ -187,7 +190,7 @@ Result<ClusterPlan> plan_cluster(const UpOptions& options) {
   ClusterPlan plan;
   Random random(std::random_device{}());
   const int etcd_ports = 2 * options.etcd_members;
-  const auto first_port = reserve_ports(etcd_ports + nodes, random, plan.ports);
+  const auto first_port = reserve_ports(etcd_ports + 2 * nodes, random, plan.ports);
   if (!first_port) return first_port.error();
 
   plan.cluster.data = fmt::format("{}/shardkeep-{:08x}", options.dir, random.next() >> 32);

@@ -7,10 +7,11 @@
 #include <boost/json.hpp>
 #include <thread>
 
+#include "cli/ask.h"
 #include "cli/progress.h"
 #include "cli/repair_status.h"
-#include "cli/survey.h"
 #include "client/seeds.h"
+#include "monitor/survey_json.h"
 #include "placement/code.h"
 
 namespace shardkeep::cli {
@@ -20,43 +21,6 @@ namespace json = boost::json;
 
 // Of a larger cluster, the table shows only the nodes that are not up.
 constexpr size_t kMaxTableRows = 100;
-
-std::string hex(uint64_t id) { return fmt::format("{:016x}", id); }
-
-json::object to_json(const wire::MemoryUse& memory) {
-  return {{"capacity_bytes", memory.capacity_bytes()},
-          {"used_bytes", used_bytes(memory)},
-          {"free_bytes", memory.free_bytes()},
-          {"fragment_bytes", memory.fragment_bytes()},
-          {"header_bytes", memory.header_bytes()},
-          {"index_bytes", memory.index_bytes()},
-          {"fragments", memory.fragments()}};
-}
-
-json::object to_json(const ClusterSurvey::Node& node) {
-  json::object counters;
-  for (const auto& counter : node.report.counters()) counters[counter.name()] = counter.value();
-  return {{"name", node.member.name()},    {"rack", node.member.rack()},
-          {"zone", node.member.zone()},    {"address", node.member.address()},
-          {"id", hex(node.member.node())}, {"incarnation", hex(node.member.incarnation())},
-          {"state", node.state},           {"memory", to_json(node.report.memory())},
-          {"counters", counters}};
-}
-
-json::object to_json(const ClusterSurvey& survey) {
-  json::array nodes;
-  for (const auto& node : survey.nodes) nodes.push_back(to_json(node));
-  return {{"cluster", hex(survey.cluster_id)},
-          {"tolerance", tolerance_of(survey.settings)},
-          {"catalog", survey.catalog_answers ? "available" : "unavailable"},
-          {"nodes_up", survey.nodes_up},
-          {"racks", survey.racks},
-          {"racks_up", survey.racks_up},
-          {"memory", to_json(survey.memory)},
-          {"repair", repair_as_json(survey)},
-          {"alarms", json::value_from(survey.alarms)},
-          {"nodes", nodes}};
-}
 
 std::string table_of(const std::vector<ClusterSurvey::Node>& nodes) {
   std::vector<std::vector<std::string>> rows = {
@@ -94,13 +58,15 @@ std::string to_text(const ClusterSurvey& survey) {
                         code->critical_parity(), code->k(), code->bulk_parity(), code->tolerance());
   }
   text += repair_as_text(survey);
+  for (const std::string& rack : survey.flapping_racks) text += "FLAPS   " + rack + "\n";
   for (const std::string& alarm : survey.alarms) text += "ALARM   " + alarm + "\n";
   return text;
 }
 
 std::string render(const Result<ClusterSurvey>& survey, bool as_json) {
   if (!as_json) return survey ? to_text(*survey) : survey.error().message + "\n";
-  const auto object = survey ? to_json(*survey) : json::object{{"error", survey.error().message}};
+  const auto object =
+      survey ? status_json(*survey) : json::object{{"error", survey.error().message}};
   return json::serialize(object) + "\n";
 }
 

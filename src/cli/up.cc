@@ -159,6 +159,7 @@ void announce(const LocalCluster& cluster, const UpOptions& options) {
              cluster.nodes.size(), options.racks, options.dir);
   const bool is_default = options.dir == fs::weakly_canonical(default_cluster_dir());
   if (!is_default) fmt::print("export SHARDKEEP_SEEDS={}\n", fmt::join(cluster.seeds(), ","));
+  fmt::print("The status page is at http://{}/\n", cluster.nodes.back().http);
   fmt::print("Try `shardkeep status`. {} stops the cluster and deletes its data.\n",
              !options.detach ? "Ctrl-C"
              : is_default    ? "`shardkeep down`"

@@ -67,6 +67,7 @@ Result<NodeConfig> complete(NodeConfig config) {
            config.zone.empty() ? Ok{} : check_label("zone", config.zone),
            check_address("listen", config.listen),
            check_address("advertise", config.advertise),
+           config.http.empty() ? Ok{} : check_address("http", config.http),
            validate(config.server_settings().founding),
        }) {
     if (!checked) return checked.error();

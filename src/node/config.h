@@ -21,6 +21,7 @@ struct NodeConfig {
   std::string zone;
   Address listen = "127.0.0.1:7700";
   Address advertise;
+  Address http;
   std::string dir;
   std::string arena;
   uint64_t memory_bytes = 256 * kMiB;

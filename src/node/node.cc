@@ -1,12 +1,14 @@
 #include "node/node.h"
 
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 
 #include "etcd/etcd.h"
+#include "monitor/diary.h"
+#include "monitor/log.h"
+#include "monitor/site.h"
 #include "net/event_loop.h"
 #include "node/arena_file.h"
 #include "node/directory.h"
@@ -26,7 +28,8 @@ class Node {
   Node& operator=(const Node&) = delete;
 
   Status open() {
-    for (const auto step : {&Node::open_etcd, &Node::open_storage, &Node::open_server}) {
+    for (const auto step :
+         {&Node::open_etcd, &Node::open_storage, &Node::open_server, &Node::open_monitor}) {
       if (auto done = (this->*step)(); !done) return done;
     }
     return Ok{};
@@ -90,6 +93,16 @@ class Node {
     return Ok{};
   }
 
+  Status open_monitor() {
+    diary_.emplace(loop_.runtime().clock, [this] { return server_->report(); });
+    if (config_.http.empty()) return Ok{};
+    auto site = open_site(loop_, config_.http, *server_,
+                          /*is_admin=*/[](std::string_view /*token*/) { return true; });
+    if (!site) return Error{site.error().code, "--http: " + site.error().message};
+    site_ = std::move(*site);
+    return Ok{};
+  }
+
   void announce_when_ready(int checks) {
     if (server_->ready()) return spdlog::info("ready");
     if (checks % kChecksPerComplaint == 0) {
@@ -116,6 +129,8 @@ class Node {
   std::optional<ArenaFile> arena_;
   std::unique_ptr<Server> server_;
   Pending listening_;
+  std::optional<Diary> diary_;
+  Pending site_;
   Pending start_check_;
   Pending stopping_;
 };
@@ -126,8 +141,7 @@ Status run_node(const NodeConfig& given) {
   auto config = complete(given);
   if (!config) return config.error();
 
-  spdlog::set_default_logger(spdlog::stderr_color_mt(config->name));
-  spdlog::set_level(spdlog::level::from_str(config->log_level));
+  start_log(config->name, config->rack, config->log_level);
   std::signal(SIGPIPE, SIG_IGN);  // A reader of our log that has gone is no reason to die.
 
   Node node(std::move(*config));

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kBatchFor = 100ms;
 constexpr double kMostPenalty = 16;
 constexpr size_t kSeveralRacks = 2;
+constexpr size_t kMaxRacksReported = 32;
 // If more than one node in so many flaps, the network is to blame, and moving data will not help.
 constexpr size_t kFlappersOneIn = 4;
 
@@ -156,6 +157,16 @@ void Health::hear(const wire::Penalty& penalty) {
 
 bool Health::is_flapping(NodeId node) const {
   return !many_flap_ && penalty_of(node) >= kPoorPenalty && penalties_.at(node).flapping;
+}
+
+std::set<std::string> Health::flapping_racks() const {
+  std::set<std::string> racks;
+  for (const auto& [node, penalty] : penalties_) {
+    const KnownMember* known = membership_.find(node);
+    if (known && is_flapping(node)) racks.insert(known->member().rack());
+    if (racks.size() == kMaxRacksReported) break;
+  }
+  return racks;
 }
 
 bool Health::is_drained(NodeId node) const {

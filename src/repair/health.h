@@ -34,7 +34,8 @@ class Health {
   std::optional<Time> grace_ends(NodeId node, int margin);
 
   bool is_drained(NodeId node) const;
-  bool is_flapping(NodeId node) const;  // For long enough that it is drained too.
+  bool is_flapping(NodeId node) const;           // For long enough that it is drained too.
+  std::set<std::string> flapping_racks() const;  // Those with such a node; the first few.
   // For new extents.
   Fitness fitness(NodeId node) const;
 

@@ -83,6 +83,7 @@ void Repair::overhear(const wire::Request& request, const Answer& answer) {
 wire::RepairReport Repair::report() const {
   wire::RepairReport report;
   steward_.report(report);
+  for (const std::string& rack : health_.flapping_racks()) report.add_flapping_racks(rack);
   report.set_bytes_per_s(rebuilder_.bytes_per_s());
   return report;
 }

@@ -31,6 +31,7 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Store& sto
 void Roles::add_to(wire::NodeReport& report) const {
   report.mutable_memory()->set_index_bytes(report.memory().index_bytes() + cache_.index_bytes());
   *report.mutable_repair() = repair_.report();
+  report.set_ready(ready());
   if (std::string alarm = membership_.alarm(); !alarm.empty()) report.add_alarms(std::move(alarm));
 }
 

@@ -2,8 +2,12 @@
 
 import json
 import os
+import signal
+import socket
 import subprocess
 import time
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -44,6 +48,36 @@ class Shell:
 
     def status(self, *flags):
         return json.loads(self.run("status", "--json", *flags))
+
+    def start_other(self, *words):
+        """Any other program, ended with the test."""
+        with open(self.home / "others.log", "ab") as log:
+            command = [str(word) for word in words]
+            self.children.append(subprocess.Popen(command, cwd=self.home, stdout=log, stderr=log))
+        return self.children[-1]
+
+    def stop(self, process, how=signal.SIGTERM):
+        os.kill(process["pid"], how)
+        self.until(lambda: not Path(f"/proc/{process['pid']}/fd/0").exists())
+
+    @staticmethod
+    def fetch(address, path, **options):
+        """The status, or 0 if there is no answer, and the body."""
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        request = urllib.request.Request(f"http://{address}{path}", **options)
+        try:
+            with direct.open(request, timeout=60) as answer:
+                return answer.status, answer.read().decode()
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, refusal.read().decode()
+        except OSError:
+            return 0, ""
+
+    @staticmethod
+    def free_address():
+        with socket.socket() as probe:
+            probe.bind(("127.0.0.1", 0))
+            return f"127.0.0.1:{probe.getsockname()[1]}"
 
     @staticmethod
     def until(holds):

@@ -13,7 +13,7 @@ namespace {
 class Memory : public ClusterTest {
  protected:
   wire::MemoryUse use() {
-    cli::ClusterSurvey survey;
+    ClusterSurvey survey;
     EXPECT_TRUE(eventually([&] {
       survey = cluster->survey();
       return survey.nodes_up == std::ssize(cluster->nodes());
@@ -30,7 +30,7 @@ class Memory : public ClusterTest {
   void expect_all_comes_back() {
     constexpr uint64_t kEntryBytes = 32;
     constexpr uint64_t kHoleBytes = 144;
-    const auto is_empty = [&](const cli::ClusterSurvey::Node& node) {
+    const auto is_empty = [&](const ClusterSurvey::Node& node) {
       const wire::MemoryUse& memory = node.report.memory();
       return node.state == "up" && memory.holdings() == 0 && memory.fragment_bytes() == 0 &&
              memory.header_bytes() <= kEntryBytes && memory.index_bytes() <= kHoleBytes;
@@ -50,7 +50,7 @@ TEST_F(Memory, HoldsBlocksOfAnySizeWithLittleWaste) {
     append(session, size);
     bytes += size;
   }
-  EXPECT_TRUE(eventually([&] { return cli::used_bytes(use()) < 1.02 * 1.25 * bytes; }))
+  EXPECT_TRUE(eventually([&] { return used_bytes(use()) < 1.02 * 1.25 * bytes; }))
       << bytes << " bytes take " << use().DebugString();
 }
 
@@ -133,7 +133,7 @@ TEST_F(LongMemory, StaysNearThatOfAFreshCopyThrough200000Overwrites) {
   Session session = start({.memory_mib = 64});
   for (uint32_t i = 0; i < kBlocks; ++i) append(session, kBlockBytes);
   expect_fragments_fall_to(kBlocks * kBulkFragments);
-  const uint64_t fresh_bytes = cli::used_bytes(use());
+  const uint64_t fresh_bytes = used_bytes(use());
 
   Random random(2);
   std::deque<std::future<Status>> writes;
@@ -152,11 +152,11 @@ TEST_F(LongMemory, StaysNearThatOfAFreshCopyThrough200000Overwrites) {
     writes.pop_front();
   }
 
-  EXPECT_TRUE(eventually([&] { return cli::used_bytes(use()) <= 1.1 * fresh_bytes; }));
+  EXPECT_TRUE(eventually([&] { return used_bytes(use()) <= 1.1 * fresh_bytes; }));
   const size_t manifest_bytes = cluster->manifest("s").ByteSizeLong();
   EXPECT_LT(manifest_bytes, 16'000);
   fmt::print("memory: {:.3f} times a fresh copy's; manifest: {} bytes\n",
-             1.0 * cli::used_bytes(use()) / fresh_bytes, manifest_bytes);
+             1.0 * used_bytes(use()) / fresh_bytes, manifest_bytes);
   expect_whole(resume());
 }
 

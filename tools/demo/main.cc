@@ -46,7 +46,7 @@ class Demo {
     }
     fmt::print("   {} of data take {} of memory\n",
                cli::format_bytes(kUsualBlockBytes * kBlocks * kSessions),
-               cli::format_bytes(cli::used_bytes(cluster_.survey().memory)));
+               cli::format_bytes(used_bytes(cluster_.survey().memory)));
   }
 
   void power_off(const Names& racks) {

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "net/event_loop.h"
+#include "wire/transport.h"
 
-namespace shardkeep::cli {
+namespace shardkeep {
 
 struct ClusterSurvey {
   struct Node {
@@ -23,12 +23,15 @@ struct ClusterSurvey {
   int racks = 0;
   int racks_up = 0;        // With at least one node that is.
   wire::MemoryUse memory;  // Summed over the nodes that answered.
+  std::vector<std::string> flapping_racks;
   std::vector<std::string> alarms;
 };
 
-Result<ClusterSurvey> survey(EventLoop& loop, const std::vector<Address>& seeds, Duration timeout);
+// Asks every member for its report. One that is silent for two seconds counts as down.
+[[nodiscard]] Pending survey(Runtime runtime, Transport& transport, const wire::Members& members,
+                             std::function<void(ClusterSurvey)> done);
 
 uint32_t tolerance_of(const wire::ClusterSettings& settings);
 uint64_t used_bytes(const wire::MemoryUse& memory);
 
-}  // namespace shardkeep::cli
+}  // namespace shardkeep

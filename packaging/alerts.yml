@@ -1,0 +1,95 @@
+# Prometheus rules for one cluster, scraped as the job "shardkeep". Each alert has a row in
+# docs/operations.md. "page" is worth waking someone for; "ticket" can wait for the morning.
+groups:
+  - name: shardkeep
+    rules:
+      - alert: ShardkeepBlocksLost
+        expr: sum(shardkeep_blocks_lost) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} blocks are lost, unless nodes that are down return."}
+
+      - alert: ShardkeepNoMargin
+        expr: sum(shardkeep_blocks{margin="0"}) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} blocks would not outlive one more rack."}
+
+      # Medians, because a node that is cut off sees all the others as down.
+      - alert: ShardkeepTooFewRacks
+        expr: quantile(0.5, shardkeep_racks{state="up"}) < max(shardkeep_racks_needed)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Only {{ $value }} racks are up, which is too few for new data."}
+
+      - alert: ShardkeepNoNodeAnswers
+        expr: absent(shardkeep_ready == 1)
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "No node is both ready and scraped."}
+
+      - alert: ShardkeepAlarm
+        expr: count(shardkeep_alarms > 0)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} nodes have an alarm: see `shardkeep status`."}
+
+      - alert: ShardkeepFull
+        expr: sum(shardkeep_memory_free_bytes) / sum(shardkeep_memory_capacity_bytes) < 0.03
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Only {{ $value | humanizePercentage }} of the memory is free."}
+
+      - alert: ShardkeepFillingUp
+        expr: sum(shardkeep_memory_free_bytes) / sum(shardkeep_memory_capacity_bytes) < 0.2
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Only {{ $value | humanizePercentage }} of the memory is free."}
+
+      - alert: ShardkeepRepairIsBehind
+        expr: sum(shardkeep_blocks_degraded) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Blocks have been short of fragments for half an hour."}
+
+      - alert: ShardkeepRepairIsPaused
+        expr: max(shardkeep_repair_paused) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "Repair has been paused for an hour."}
+
+      - alert: ShardkeepNodesDown
+        expr: quantile(0.5, shardkeep_members{state="down"}) >= 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} nodes are down."}
+
+      - alert: ShardkeepNodeNotReady
+        expr: shardkeep_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} runs, but has not joined."}
+
+      - alert: ShardkeepRackFlapping
+        expr: count by (rack) (shardkeep_rack_flapping) > scalar(sum(shardkeep_ready)) / 3
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.rack }} keeps coming and going."}
+
+      - alert: ShardkeepCorruptMemory
+        expr: >
+          increase(shardkeep_store_corrupt_fragments_total[1h]) > 0
+          or increase(shardkeep_store_corrupt_headers_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Data on {{ $labels.instance }} has failed its checksum."}
+
+      - alert: ShardkeepVersionMismatch
+        expr: sum(increase(shardkeep_net_version_mismatches_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A client or a node speaks another version of the protocol."}
+
+      # From etcd's own metrics, scraped as the job "etcd".
+      - alert: ShardkeepEtcdHasNoLeader
+        expr: max(etcd_server_has_leader{job="etcd"}) == 0 or max(up{job="etcd"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Without etcd no session is created or deleted, and none repaired."}

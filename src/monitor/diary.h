@@ -1,0 +1,36 @@
+// Logs what goes wrong on this node: once when it begins, and once when it is over. It reads the
+// node's report now and then, so no flood of failures can become a flood of lines.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/runtime.h"
+#include "wire/status.pb.h"
+
+namespace shardkeep {
+
+class Diary {
+ public:
+  Diary(Clock& clock, std::function<wire::NodeReport()> report);
+
+ private:
+  void look();
+  void note(const std::string& event, bool holds, const std::string& message);
+  // Whether the counter has grown in the last minute.
+  bool is_growing(const wire::NodeReport& report, const std::string& name);
+
+  struct Growth {
+    uint64_t value = 0;
+    Time recent_until = Time::min();
+  };
+
+  Clock& clock_;
+  std::function<wire::NodeReport()> report_;
+  std::set<std::string> open_events_;
+  std::map<std::string, Growth> counters_;
+  Pending timer_;
+};
+
+}  // namespace shardkeep

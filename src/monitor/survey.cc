@@ -1,0 +1,153 @@
+#include "monitor/survey.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "placement/code.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kPatience = 2s;
+constexpr size_t kNodesAskedAboutTheCatalog = 3;
+// A node that surveys a fleet has its own work to do in between.
+constexpr size_t kNodesPerTurn = 32;
+constexpr Duration kPauseBetweenTurns = 10ms;
+
+void add(wire::MemoryUse& sum, const wire::MemoryUse& part) {
+  sum.set_capacity_bytes(sum.capacity_bytes() + part.capacity_bytes());
+  sum.set_free_bytes(sum.free_bytes() + part.free_bytes());
+  sum.set_fragment_bytes(sum.fragment_bytes() + part.fragment_bytes());
+  sum.set_header_bytes(sum.header_bytes() + part.header_bytes());
+  sum.set_index_bytes(sum.index_bytes() + part.index_bytes());
+  sum.set_fragments(sum.fragments() + part.fragments());
+}
+
+// A node that was cut off has seen the others come and go, so one opinion is not enough.
+std::vector<std::string> flapping_racks_of(const ClusterSurvey& survey) {
+  std::map<std::string, int> votes;
+  for (const auto& node : survey.nodes) {
+    for (const auto& rack : node.report.repair().flapping_racks()) ++votes[rack];
+  }
+  std::vector<std::string> racks;
+  for (const auto& [rack, count] : votes) {
+    if (3 * count > survey.nodes_up) racks.push_back(rack);
+  }
+  return racks;
+}
+
+void sum_up(ClusterSurvey& survey) {
+  std::set<std::string> racks;
+  std::set<std::string> racks_up;
+  for (const auto& [member, state, report] : survey.nodes) {
+    racks.insert(member.rack());
+    if (state == "up") {
+      ++survey.nodes_up;
+      racks_up.insert(member.rack());
+    }
+    add(survey.memory, report.memory());
+    for (const auto& alarm : report.alarms()) survey.alarms.push_back(member.name() + ": " + alarm);
+  }
+  survey.racks = static_cast<int>(racks.size());
+  survey.racks_up = static_cast<int>(racks_up.size());
+  survey.flapping_racks = flapping_racks_of(survey);
+
+  if (const int needed = fewest_racks(survey.settings); survey.racks_up < needed) {
+    survey.alarms.push_back(
+        fmt::format("new data needs {} racks, and {} are up", needed, survey.racks_up));
+  }
+  if (!survey.catalog_answers) {
+    survey.alarms.emplace_back("etcd has no quorum: sessions cannot be created or deleted");
+  }
+}
+
+class Surveying : public Operation {
+ public:
+  Surveying(Runtime runtime, Transport& transport, const wire::Members& members,
+            std::function<void(ClusterSurvey)> done)
+      : runtime_(runtime),
+        transport_(transport),
+        survey_{.cluster_id = members.cluster(), .settings = members.settings()},
+        done_(std::move(done)) {
+    for (const auto& entry : members.entries()) survey_.nodes.push_back({entry.member(), "down"});
+    ask_more_nodes();
+  }
+
+ private:
+  void ask_more_nodes() {
+    wire::Request request;
+    request.mutable_node_status();
+    const size_t end = std::min(survey_.nodes.size(), calls_.size() + kNodesPerTurn);
+    while (calls_.size() < end) {
+      ClusterSurvey::Node& node = survey_.nodes[calls_.size()];
+      calls_.push_back(transport_.call(node.member.address(), request, {},
+                                       [this, &node](auto& reply) { on_report(node, reply); }));
+    }
+    timer_ = end < survey_.nodes.size()
+                 ? runtime_.clock.after(kPauseBetweenTurns, [this] { ask_more_nodes(); })
+                 : runtime_.clock.after(kPatience, [this] { ask_about_the_catalog(); });
+  }
+
+  void on_report(ClusterSurvey::Node& node, const wire::Reply& reply) {
+    const wire::NodeReport& report = reply.report();
+    if (report.member().node() == node.member.node()) {
+      node = {report.member(), report.serving() ? "up" : "starting", report};
+    }
+    if (++answers_ == survey_.nodes.size()) ask_about_the_catalog();
+  }
+
+  void ask_about_the_catalog() {
+    calls_.clear();
+    answers_ = 0;
+    std::vector<Address> asked;
+    for (const auto& node : survey_.nodes) {
+      if (node.state == "up") asked.push_back(node.member.address());
+    }
+    std::ranges::shuffle(asked, runtime_.random.engine());
+    asked.resize(std::min(asked.size(), kNodesAskedAboutTheCatalog));
+    wire::Request request;
+    request.mutable_list_sessions()->set_prefix("\xff");  // Linearizable, and as good as empty.
+    for (const Address& address : asked) {
+      calls_.push_back(transport_.call(address, request, {}, [this](const wire::Reply& reply) {
+        survey_.catalog_answers = reply.status() == wire::Reply::OK;
+        if (survey_.catalog_answers || ++answers_ == calls_.size()) end();
+      }));
+    }
+    timer_ = runtime_.clock.after(asked.empty() ? 0s : kPatience, [this] { end(); });
+  }
+
+  void end() {
+    calls_.clear();
+    timer_ = nullptr;
+    sum_up(survey_);
+    finish(done_, std::move(survey_));
+  }
+
+  Runtime runtime_;
+  Transport& transport_;
+  ClusterSurvey survey_;
+  std::function<void(ClusterSurvey)> done_;
+  std::vector<Pending> calls_;
+  size_t answers_ = 0;
+  Pending timer_;
+};
+
+}  // namespace
+
+Pending survey(Runtime runtime, Transport& transport, const wire::Members& members,
+               std::function<void(ClusterSurvey)> done) {
+  return std::make_unique<Surveying>(runtime, transport, members, std::move(done));
+}
+
+uint32_t tolerance_of(const wire::ClusterSettings& settings) {
+  return settings.tolerance() == 0 ? kDefaultTolerance : settings.tolerance();
+}
+
+uint64_t used_bytes(const wire::MemoryUse& memory) {
+  return memory.fragment_bytes() + memory.header_bytes() + memory.index_bytes();
+}
+
+}  // namespace shardkeep

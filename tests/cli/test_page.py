@@ -1,0 +1,101 @@
+"""The status page, in headless Chromium. Each look leaves a picture in the test's folder."""
+
+import http.server
+import json
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import threading
+
+CHROMIUM = """chromium --headless --disable-gpu --disable-quic --no-first-run --disable-sync
+    --disable-background-networking --disable-component-update --no-proxy-server
+    --virtual-time-budget=1000 --hide-scrollbars --dump-dom""".split()
+if os.geteuid() == 0:
+    CHROMIUM.append("--no-sandbox")
+
+
+def look(shell, url, picture, size="1200,720"):
+    """The page as its script has left it."""
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile:
+        flags = [f"--user-data-dir={profile}", f"--screenshot={picture}", f"--window-size={size}"]
+        done = subprocess.run(
+            [*CHROMIUM, *flags, url], cwd=shell.home, capture_output=True, text=True, timeout=120
+        )
+    assert done.returncode == 0, done.stderr
+    return done.stdout.split("<script>")[0]
+
+
+def racks_that_are(state, page):
+    return re.findall(rf'class="rack[^"]*{state}[^"]*" data-rack="([^"]+)"', page)
+
+
+def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(shell):
+    said = shell.run("up", "--detach", "--memory=32MiB", "--racks=20", "--nodes-per-rack=2")
+    url = re.search(r"http://\S+", said.decode()).group()
+    nodes = shell.record()["nodes"]
+    for name in ("<b>&é", *(f"agent-{number}" for number in range(7))):
+        shell.run("put", name, "-", "--critical", stdin=os.urandom(2 << 20))
+        shell.run("put", name, "-", stdin=os.urandom(12 << 20))
+    assert "All is well" in look(shell, url, "well.png")
+
+    def ask(path):
+        return json.loads(shell.fetch(nodes[-1]["http"], path)[1])
+
+    def repair():
+        return ask("/status.json")["repair"]
+
+    slots = ask("/session.json?agent-0")["extents"][-1]["slots"]
+    doomed = sorted([slot["rack"] for slot in slots if slot["rack"] != nodes[-1]["rack"]][:2])
+    shell.run("repair", "--cap", "100KB")
+    for node in nodes:
+        if node["rack"] in doomed:
+            shell.stop(node, signal.SIGKILL)
+    shell.until(lambda: repair()["degraded_blocks"] > 0 and repair()["bytes_per_s"] > 0)
+
+    page = look(shell, url + "#agent-0", "failure.png")
+    assert racks_that_are("down", page) == doomed
+    assert re.search(r"2 racks down · 4 nodes down · \d+ blocks? degraded", page)
+    assert "to write at" in page
+    assert all(slot["node"] in page.split('id="session"')[1] for slot in slots)
+    assert "agent-" not in json.dumps(ask("/status.json"))
+    assert ask("/session.json?%3Cb%3E%26%C3%A9")["session"] == "<b>&??"
+
+    shell.run("repair", "--cap", "0")
+    shell.until(lambda: repair()["idle"])
+    page = look(shell, url + "#nobody", "repaired.png")
+    assert "degraded" not in page
+    assert "no such session" in page
+
+
+def test_the_page_draws_200_racks_and_takes_no_name_for_markup(shell):
+    real = shell.up("--racks", 3, "--tolerance", 1)["nodes"][0]["http"]
+    status = json.loads(shell.fetch(real, "/status.json")[1])
+    status["nodes"] = [
+        {
+            "name": f"node-{number}",
+            "rack": f"rack-{number // 20}",
+            "state": "down" if number // 20 in (17, 18, 19) or number == 2500 else "up",
+            "used_bytes": 40 + number * 7 % 30,
+            "capacity_bytes": 100,
+        }
+        for number in range(4000)
+    ]
+    status |= {"racks": 200, "racks_up": 197, "nodes_up": 3939, "flapping_racks": ["rack-88"]}
+    status["alarms"] = ["<img src=x>"]
+    (shell.home / "status.json").write_text(json.dumps(status))
+    (shell.home / "index.html").write_text(shell.fetch(real, "/")[1])
+
+    def files(*visit):
+        return http.server.SimpleHTTPRequestHandler(*visit, directory=shell.home)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), files) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        page = look(shell, f"http://127.0.0.1:{server.server_port}/", "fleet.png", "1500,1050")
+        server.shutdown()
+    assert page.count("data-rack=") == 200
+    assert racks_that_are("down", page) == ["rack-17", "rack-18", "rack-19"]
+    assert racks_that_are("partial", page) == ["rack-125"]
+    assert racks_that_are("flapping", page) == ["rack-88"]
+    assert "<img" not in page
