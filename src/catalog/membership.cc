@@ -222,6 +222,27 @@ Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> 
                                  on_outcome);
 }
 
+Pending Membership::forget(const wire::Member& member, Callback<Ok> done) {
+  auto mark = [node = member.node()](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    wire::Member registered;
+    if (!item.value || !registered.ParseFromString(*item.value) || registered.node() != node) {
+      return std::nullopt;  // A new node has taken the name, which comes to the same.
+    }
+    registered.set_forgotten(true);
+    return Catalog::Change{registered.SerializeAsString()};
+  };
+  auto on_outcome = [this, done](const Result<Catalog::Outcome>& outcome) {
+    if (!outcome) return done(outcome.error());
+    wire::Rumour rumour;
+    rumour.set_registered_at(outcome->item.changed_at);
+    if (rumour.mutable_member()->ParseFromString(outcome->item.value.value_or(""))) {
+      parts_->hear(rumour);
+    }
+    done(Ok{});
+  };
+  return parts_->catalog_.update(member_key(member.name()), mark, Urgency::kForeground, on_outcome);
+}
+
 void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   parts_->handle(gossip, std::move(respond));
 }

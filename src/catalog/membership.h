@@ -43,6 +43,10 @@ class Membership {
   [[nodiscard]] Pending change_settings(std::function<void(wire::ClusterSettings&)> edit,
                                         Callback<Ok> done);
 
+  // Takes a member off every list. Its name stays in the register, marked, so that old rumours
+  // cannot bring it back. If it is alive after all, it speaks up and is a member again.
+  [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done);
+
   void handle(const wire::Gossip& gossip, Responder respond);
 
  private:

@@ -17,6 +17,8 @@ std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kPrefix, ha
 
 }  // namespace
 
+std::string member_key(const std::string& name) { return key_at(hash_of(name)) + name; }
+
 Registrar::Registrar(Runtime runtime, Catalog& catalog, const Roster& roster,
                      const wire::Member& self, Listener listener)
     : runtime_(runtime),
@@ -43,8 +45,7 @@ void Registrar::sign_in() {
     if (!reading_) count(Consistency::kAnyCopy);
     signing_in_ = runtime_.clock.after(runtime_.random.around(back_off()), [this] { sign_in(); });
   };
-  signing_in_ = catalog_.update(key_at(hash_of(self_.name())) + self_.name(), edit,
-                                Urgency::kForeground, on_outcome);
+  signing_in_ = catalog_.update(member_key(self_.name()), edit, Urgency::kForeground, on_outcome);
 }
 
 // The one read whose cost to etcd grows with the fleet.

@@ -7,6 +7,8 @@
 
 namespace shardkeep {
 
+std::string member_key(const std::string& name);
+
 class Registrar {
  public:
   struct Listener {

@@ -25,7 +25,8 @@ uint64_t digest_of(const wire::Rumour& r) {
 bool is_same_life(const wire::Rumour& a, const wire::Rumour& b) {
   return a.registered_at() == b.registered_at() &&
          a.member().incarnation() == b.member().incarnation() &&
-         a.member().address() == b.member().address();
+         a.member().address() == b.member().address() &&
+         a.member().forgotten() == b.member().forgotten();
 }
 
 }  // namespace
@@ -91,11 +92,14 @@ uint64_t Roster::collect(uint64_t sequence, int limit, wire::News& news) const {
 
 void Roster::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   if (find(peer.id()) == &peer) {
-    peer.id() == NodeId{rumour.member().node()} ? unindex(peer) : retire(peer);
+    const bool stays = peer.id() == NodeId{rumour.member().node()} && !rumour.member().forgotten();
+    stays ? unindex(peer) : retire(peer);
   }
   ++members_version_;
   peer.rumour = rumour;
-  peer.replaced = false;
+  peer.replaced = rumour.member().forgotten();
+  peer.up = false;
+  if (peer.replaced) return;  // Its address may be another's by now.
 
   const auto contest = [&](auto& index, const auto& key) {
     const auto rival = index.find(key);

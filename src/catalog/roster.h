@@ -15,7 +15,7 @@ namespace shardkeep {
 struct KnownMember {
   wire::Rumour rumour;
   bool up = true;         // A hint. Confirm it with a probe before acting on it.
-  bool replaced = false;  // A later registration has its address, its id or its name.
+  bool replaced = false;  // It is forgotten, or a later one has its address, id or name.
   uint64_t sequence = 0;  // When this copy last changed it.
 
   const wire::Member& member() const { return rumour.member(); }

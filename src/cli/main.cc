@@ -58,6 +58,7 @@ struct Invocation {
   ListOptions list;
   RemoveOptions remove;
   wire::Steer steer;
+  std::string forgotten;
   Status outcome = Ok{};
 };
 
@@ -218,6 +219,13 @@ void add_drain_and_undrain(CLI::App& app, Invocation& in) {
   undrain.callback(steer);
 }
 
+void add_forget(CLI::App& app, Invocation& in) {
+  CLI::App& forget = add_client_command(app, in, "forget",
+                                        "Take a node or a rack that is gone for good off the list");
+  forget.add_option("NODE|RACK", in.forgotten)->required();
+  forget.callback([&in] { in.outcome = run_forget(in.client, in.forgotten); });
+}
+
 void add_repair(CLI::App& app, Invocation& in) {
   CLI::App& repair =
       add_client_command(app, in, "repair", "Pause or cap repair, on all nodes and at once");
@@ -271,6 +279,7 @@ int run(int argc, char** argv) {
   add_put_and_get(app, in);
   add_ls_and_rm(app, in);
   add_drain_and_undrain(app, in);
+  add_forget(app, in);
   add_repair(app, in);
 
   allow_many_connections();

@@ -32,18 +32,28 @@ void apply(const wire::Steer& steer, wire::RepairSettings& settings) {
 void Steering::handle(const wire::Steer& steer, Responder respond) {
   if (const auto refusal = refusal_of(steer)) return respond(*refusal, {});
   const uint64_t number = ++changes_begun_;
-  changes_[number] = membership_.change_settings(
-      [steer](wire::ClusterSettings& settings) { apply(steer, *settings.mutable_repair()); },
-      [this, number, respond = std::move(respond)](const Status& status) {
-        const auto finished = changes_.extract(number);
-        respond(status ? wire::Reply() : reply_of(wire::Reply::UNAVAILABLE, status.error().message),
-                {});
-      });
+  const auto done = [this, number, respond = std::move(respond)](const Status& status) {
+    const auto finished = changes_.extract(number);
+    respond(status ? wire::Reply() : reply_of(wire::Reply::UNAVAILABLE, status.error().message),
+            {});
+  };
+  const auto edit = [steer](wire::ClusterSettings& settings) {
+    apply(steer, *settings.mutable_repair());
+  };
+  changes_[number] =
+      steer.has_forget()
+          ? membership_.forget(membership_.roster().find_name(steer.forget())->member(), done)
+          : membership_.change_settings(edit, done);
 }
 
 std::optional<wire::Reply> Steering::refusal_of(const wire::Steer& steer) const {
   if (!membership_.ready() || changes_.size() >= kMaxChanges) {
     return reply_of(wire::Reply::UNAVAILABLE, "this node is starting or busy; ask another");
+  }
+  if (steer.has_forget()) {
+    const KnownMember* known = membership_.roster().find_name(steer.forget());
+    if (known && !known->up) return std::nullopt;
+    return reply_of(wire::Reply::INVALID, "only a member that is down can be forgotten");
   }
   const auto& drained = membership_.settings().repair().drained();
   const auto is_unknown = [&](const std::string& name) {

@@ -63,6 +63,29 @@ TEST_F(MembershipTest, HintsKeepWorkingWithoutEtcd) {
   EXPECT_TRUE(all_see_up(20, 2s));
 }
 
+TEST_F(MembershipTest, AForgottenNodeLeavesEveryListAndComesBackOnlyIfItIsAlive) {
+  start(20);
+  nodes[3]->process.pause();
+  nodes[4]->process.pause();  // It misses the news, and later gossips what it knew.
+  ASSERT_TRUE(all_see_up(18));
+  const auto forget = [&](auto done) { return nodes[0]->membership.forget(nodes[3]->self, done); };
+  ASSERT_TRUE(await<Ok>(forget).ok());
+  nodes[4]->process.resume();
+  wire::Member newcomer = nodes[5]->self;
+  newcomer.set_node(77);
+  newcomer.set_name("newcomer");
+  nodes.push_back(make_node("newcomer", newcomer));
+  world.run_for(60s);
+  EXPECT_TRUE(eventually([&](TestNode& node) {
+    return node.membership.ready() && node.membership.find(nodes[3]->id()) == nullptr;
+  }));
+
+  nodes[3]->process.resume();
+  EXPECT_TRUE(all_see_up(21));
+  world.run_for(60s);  // Pages of the register still have it as forgotten.
+  EXPECT_TRUE(all_see_up(21, 1s));
+}
+
 TEST_F(MembershipTest, APausedNodeAccusesNobodyWhenItWakes) {
   start(20);
   nodes[0]->process.pause();
