@@ -49,7 +49,10 @@ class Client {
   Status remove(const std::string& name, RemoveOptions options = {});
   void remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done);
 
-  // What this client has done so far: "net.bytes_received", "net.bytes_sent", "read.hedges", ...
+  // What this client has done so far: "net.bytes_received", "net.bytes_sent", "read.hedges",
+  // "write.hedges", ... One that is still 0 is left out. For each kind of call, such as "read",
+  // "write" or "resume", there are "call.read.count", ".errors", ".microseconds" (their sum), and a
+  // histogram: ".within_us.250", ".within_us.500", ... count those that took at most so long.
   std::map<std::string, uint64_t> counters() const;
 
  private:

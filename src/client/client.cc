@@ -11,9 +11,12 @@ using Engine = std::shared_ptr<Client::Impl>;
 
 // Starts `start(context, timeout, callback)` on the client's thread.
 template <typename T, typename Start>
-void launch(const Engine& client, Timeout timeout, Callback<T> done, Start start) {
-  client->post([client, timeout, done = std::move(done), start = std::move(start)] {
-    const Callback<T> keeping_client = [client, done](Result<T> result) {
+void launch(const Engine& client, const char* kind, Timeout timeout, Callback<T> done,
+            Start start) {
+  client->post([client, kind, timeout, done = std::move(done), start = std::move(start)] {
+    const Callback<T> keeping_client = [client, kind, done,
+                                        began = client->now()](Result<T> result) {
+      client->call_times().add(kind, client->now() - began, result.ok());
       done(std::move(result));
     };
     client->run(keeping_client, [&](Callback<T> end) {
@@ -43,21 +46,21 @@ Result<Client> Client::connect(const ClientOptions& options) {
 }
 
 void Client::create_async(const std::string& name, CreateOptions options, Callback<Session> done) {
-  launch(impl_, options.timeout, as_session(impl_, std::move(done)),
+  launch(impl_, "create", options.timeout, as_session(impl_, std::move(done)),
          [name, options](Context& context, Duration timeout, auto end) {
            return create_session(context, name, options, timeout, std::move(end));
          });
 }
 
 void Client::resume_async(const std::string& name, Timeout timeout, Callback<Session> done) {
-  launch(impl_, timeout, as_session(impl_, std::move(done)),
+  launch(impl_, "resume", timeout, as_session(impl_, std::move(done)),
          [name](Context& context, Duration limit, auto end) {
            return resume_session(context, name, limit, std::move(end));
          });
 }
 
 void Client::open_async(const std::string& name, OpenOptions options, Callback<Session> done) {
-  launch(impl_, options.timeout, as_session(impl_, std::move(done)),
+  launch(impl_, "open", options.timeout, as_session(impl_, std::move(done)),
          [name, options](Context& context, Duration timeout, auto end) {
            return open_session(context, name, options.salvage, timeout, std::move(end));
          });
@@ -65,13 +68,14 @@ void Client::open_async(const std::string& name, OpenOptions options, Callback<S
 
 void Client::sessions_async(const std::string& prefix, Timeout timeout,
                             Callback<std::vector<std::string>> done) {
-  launch(impl_, timeout, std::move(done), [prefix](Context& context, Duration limit, auto end) {
-    return list_sessions(context, prefix, limit, std::move(end));
-  });
+  launch(impl_, "list", timeout, std::move(done),
+         [prefix](Context& context, Duration limit, auto end) {
+           return list_sessions(context, prefix, limit, std::move(end));
+         });
 }
 
 void Client::remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done) {
-  launch(impl_, options.timeout, std::move(done),
+  launch(impl_, "remove", options.timeout, std::move(done),
          [name, options](Context& context, Duration timeout, auto end) {
            return delete_session(context, name, options.force, timeout, std::move(end));
          });
@@ -104,6 +108,7 @@ std::map<std::string, uint64_t> Client::counters() const {
     for (const auto& [name, value] : impl_->context().runtime.counters.values()) {
       values.emplace(name, value);
     }
+    impl_->call_times().add_to(values);
     return values;
   });
 }

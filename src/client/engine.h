@@ -6,6 +6,7 @@
 #include <memory>
 #include <thread>
 
+#include "client/call_times.h"
 #include "net/event_loop.h"
 #include "session/context.h"
 #include "shardkeep/client.h"
@@ -19,6 +20,8 @@ struct Client::Impl {
 
   // These are for the client's own thread.
   Context& context() { return core_->context; }
+  CallTimes& call_times() { return core_->call_times; }
+  Time now() { return context().runtime.clock.now(); }
   // Keeps a call going until its callback runs.
   template <typename T, typename Start>
   void run(Callback<T> done, Start start) {
@@ -62,6 +65,7 @@ struct Client::Impl {
         : context(loop.runtime(), loop.transport(), std::move(seeds)) {}
     EventLoop loop;
     Context context;
+    CallTimes call_times;
     uint64_t next_call = 0;
     std::map<uint64_t, Pending> calls;
   };

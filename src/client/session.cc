@@ -12,10 +12,12 @@ using Kind = Change::Kind;
 
 // Starts `start(handle, timeout, callback)` on the client's thread.
 template <typename T, typename Start>
-void launch(const Shared& session, Timeout timeout, Callback<T> done, Start start) {
-  session->client->post([session, timeout, done = std::move(done), start = std::move(start)] {
+void launch(const Shared& session, const char* kind, Timeout timeout, Callback<T> done,
+            Start start) {
+  session->client->post([session, kind, timeout, done = std::move(done), start = std::move(start)] {
     start(*session->handle, session->client->timeout_or_default(timeout),
-          Callback<T>([session, done](Result<T> result) {
+          Callback<T>([session, kind, done, began = session->client->now()](Result<T> result) {
+            session->client->call_times().add(kind, session->client->now() - began, result.ok());
             session->failures_told = session->handle->failures_told();
             done(std::move(result));
           }));
@@ -24,7 +26,7 @@ void launch(const Shared& session, Timeout timeout, Callback<T> done, Start star
 
 void submit(const Shared& session, Change change, Timeout timeout, Callback<uint32_t> done) {
   change.failures_known = session->failures_told;
-  launch(session, timeout, std::move(done),
+  launch(session, "write", timeout, std::move(done),
          [change = std::move(change)](Handle& handle, Duration limit, auto end) {
            handle.change(change, limit, std::move(end));
          });
@@ -85,7 +87,7 @@ struct BlockStream::Impl {
 BlockStream::BlockStream(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 void BlockStream::next_async(Callback<std::optional<Block>> done) {
-  launch(impl_->session, impl_->timeout, std::move(done),
+  launch(impl_->session, "stream", impl_->timeout, std::move(done),
          [id = impl_->id](Handle& handle, Duration limit, auto end) {
            handle.next(id, limit, std::move(end));
          });
@@ -105,9 +107,10 @@ void Session::append_async(ByteView data, WriteOptions options, Callback<uint32_
 void Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
                            Callback<uint32_t> done) {
   const uint64_t failures_known = impl_->failures_told;
-  launch(impl_, options.timeout, std::move(done), [=](Handle& handle, Duration limit, auto end) {
-    submit_blocks(handle, data, options, block_bytes, failures_known, limit, std::move(end));
-  });
+  launch(impl_, "extend", options.timeout, std::move(done),
+         [=](Handle& handle, Duration limit, auto end) {
+           submit_blocks(handle, data, options, block_bytes, failures_known, limit, std::move(end));
+         });
 }
 
 void Session::write_async(uint32_t index, ByteView data, WriteOptions options, Callback<Ok> done) {
@@ -124,20 +127,22 @@ void Session::demote_async(uint32_t index, Timeout timeout, Callback<Ok> done) {
 }
 
 void Session::read_async(uint32_t index, Timeout timeout, Callback<Block> done) {
-  launch(impl_, timeout, std::move(done), [index](Handle& handle, Duration limit, auto end) {
-    handle.read(index, std::nullopt, limit, std::move(end));
-  });
+  launch(impl_, "read", timeout, std::move(done),
+         [index](Handle& handle, Duration limit, auto end) {
+           handle.read(index, std::nullopt, limit, std::move(end));
+         });
 }
 
 void Session::read_into_async(uint32_t index, ByteSpan into, Timeout timeout,
                               Callback<Block> done) {
-  launch(impl_, timeout, std::move(done), [index, into](Handle& handle, Duration limit, auto end) {
-    handle.read(index, into, limit, std::move(end));
-  });
+  launch(impl_, "read", timeout, std::move(done),
+         [index, into](Handle& handle, Duration limit, auto end) {
+           handle.read(index, into, limit, std::move(end));
+         });
 }
 
 void Session::refresh_async(Timeout timeout, Callback<Ok> done) {
-  launch(impl_, timeout, std::move(done),
+  launch(impl_, "refresh", timeout, std::move(done),
          [](Handle& handle, Duration limit, auto end) { handle.refresh(limit, std::move(end)); });
 }
 

@@ -26,6 +26,27 @@ TEST_F(Api, BlocksOfEverySizeReadBackExactly) {
   expect_whole(resume());
 }
 
+TEST_F(Api, AClientCountsAndTimesItsOwnCalls) {
+  Client client = cluster->connect();
+  const Time start = Time::clock::now();
+  Session session = must(client.create("timed"));
+  must(session.append(content(1, 1000)));
+  must(session.read(0));
+  EXPECT_FALSE(session.read(1).ok());
+  const uint64_t took_us = (Time::clock::now() - start) / 1us;
+
+  const auto counters = client.counters();
+  EXPECT_EQ(counters.at("call.write.count"), 1);
+  EXPECT_EQ(counters.at("call.read.count"), 2);
+  EXPECT_EQ(counters.at("call.read.errors"), 1);
+  const uint64_t create_us = counters.at("call.create.microseconds");
+  EXPECT_THAT(create_us, testing::AllOf(testing::Gt(0), testing::Lt(took_us)));
+  for (uint64_t bound = 250; bound <= 8'192'000; bound *= 2) {
+    if (bound == create_us) continue;  // Which is rounded.
+    EXPECT_EQ(counters.at("call.create.within_us." + std::to_string(bound)), create_us < bound);
+  }
+}
+
 TEST_F(Api, OverwritesTruncationsAndNamesSurviveAResume) {
   Session session = start();
   append_mixed(session, 6);
