@@ -1,5 +1,7 @@
 #include "net/connection.h"
 
+#include <fmt/core.h>
+
 #include <boost/asio/post.hpp>
 
 #include "net/tcp.h"
@@ -85,8 +87,7 @@ bool Connection::deliver_buffered(size_t& frames_left) {
         if (on_header(reader_.prefix(), reader_.header())) break;
         [[fallthrough]];
       case FrameReader::Event::kMalformed:
-        runtime_.counters.add("net.malformed_frames");
-        fail("it sent a malformed frame, or speaks another protocol or version");
+        reject_frame();
         return false;
       case FrameReader::Event::kFrameEnd:
         runtime_.counters.add("net.frames_received");
@@ -98,6 +99,22 @@ bool Connection::deliver_buffered(size_t& frames_left) {
     }
   }
   return false;
+}
+
+void Connection::reject_frame() {
+  runtime_.counters.add("net.malformed_frames");
+  const auto version = reader_.malformed_version();
+  if (!version) return fail("it sent a malformed frame, or speaks another protocol");
+  runtime_.counters.add("net.version_mismatches");
+  // An empty reply shows a caller our version, so that it can say what is wrong too.
+  if (reader_.kind() == FrameKind::kRequest && queue_.empty()) {
+    queue_.push(wire::CONTROL, *make_frame(FrameKind::kReply, 0, wire::Reply(), {}));
+    write_for_a_turn();
+  }
+  fail(
+      fmt::format("it speaks version {} of shardkeep's protocol, and this program version {}; "
+                  "use the same release on both",
+                  *version, kWireVersion));
 }
 
 void Connection::schedule_write() {

@@ -47,6 +47,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void on_readable();
   void read_for_a_turn();
   bool deliver_buffered(size_t& frames_left);
+  void reject_frame();
   void write_for_a_turn();
   void schedule_write();
 

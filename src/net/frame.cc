@@ -9,10 +9,8 @@
 namespace shardkeep::net {
 namespace {
 
-constexpr uint8_t kVersion = 1;
-
 std::array<uint8_t, 4> magic_of(FrameKind kind) {
-  return {'S', 'K', kVersion, static_cast<uint8_t>(kind)};
+  return {'S', 'K', kWireVersion, static_cast<uint8_t>(kind)};
 }
 
 }  // namespace
@@ -43,6 +41,13 @@ std::optional<FramePrefix> parse_prefix(FrameKind kind,
     return std::nullopt;
   }
   return prefix;
+}
+
+std::optional<uint8_t> other_version(ByteView bytes) {
+  const auto* in = reinterpret_cast<const uint8_t*>(bytes.data());
+  if (bytes.size() < 3 || in[0] != 'S' || in[1] != 'K' || in[2] == kWireVersion)
+    return std::nullopt;
+  return in[2];
 }
 
 }  // namespace shardkeep::net

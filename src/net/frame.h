@@ -15,6 +15,7 @@
 
 namespace shardkeep::net {
 
+inline constexpr uint8_t kWireVersion = 1;
 inline constexpr size_t kPrefixBytes = 20;
 
 enum class FrameKind : uint8_t { kRequest = 1, kReply = 2 };
@@ -40,5 +41,8 @@ std::optional<Frame> make_frame(FrameKind kind, uint64_t call_id,
 // Nothing if the bytes are not the start of a frame of this kind, version and a permitted size.
 std::optional<FramePrefix> parse_prefix(FrameKind kind,
                                         std::span<const std::byte, kPrefixBytes> bytes);
+
+// If the bytes begin a frame of another version. The first three mean the same in all versions.
+std::optional<uint8_t> other_version(ByteView bytes);
 
 }  // namespace shardkeep::net

@@ -29,8 +29,12 @@ class FrameReader {
   Room room();
   void received(size_t bytes);
 
+  FrameKind kind() const { return kind_; }
   const FramePrefix& prefix() const { return prefix_; }
-  ByteView header() const { return header_; }           // Until the next call of `next`.
+  ByteView header() const { return header_; }  // Until the next call of `next`.
+  std::optional<uint8_t> malformed_version() const {
+    return in_payload_ ? std::nullopt : other_version(unread());
+  }
   void land_in(ByteSpan memory) { landing_ = memory; }  // Exactly the size of the payload.
   void skip_rest_of_payload() { landing_ = {}; }
 

@@ -85,9 +85,11 @@ class Directory::Question : public Operation {
 
   void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
     if (!is_definite(reply)) {
+      directory_.last_failure_ = reply.detail();
       attempts_.erase(attempt);
       return;
     }
+    directory_.last_failure_.clear();
     directory_.favourite_ = attempt->gateway;
     directory_.learn_gateways(reply.view());
     attempts_.clear();

@@ -45,6 +45,9 @@ class Directory {
   // Any request of wire/gateway.proto. A view in the reply is well formed.
   [[nodiscard]] Pending ask(wire::Request request, ReplyHandler done);
 
+  // Why the latest attempt failed, unless a later one was answered. For a caller that gives up.
+  const std::string& last_failure() const { return last_failure_; }
+
  private:
   class Question;
 
@@ -56,6 +59,7 @@ class Directory {
   std::vector<Address> gateways_;  // The seeds, then some nodes met since, in case all seeds die.
   size_t max_gateways_;
   size_t favourite_ = 0;  // The last one that answered.
+  std::string last_failure_;
 };
 
 // For a reply that is neither OK nor expected by its caller.

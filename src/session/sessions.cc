@@ -16,7 +16,11 @@ class Chain : public Operation {
  public:
   Chain(Context& context, Duration timeout, Callback<T> done)
       : context_(context), done_(std::move(done)) {
-    deadline_ = context.runtime.clock.after(timeout, [this] { end(on_timeout_); });
+    deadline_ = context.runtime.clock.after(timeout, [this] {
+      const std::string& failure = context_.directory.last_failure();
+      if (!failure.empty()) on_timeout_.message += " (" + failure + ")";
+      end(on_timeout_);
+    });
   }
 
  protected:

@@ -1,0 +1,51 @@
+"""What happens when two releases meet."""
+
+import json
+import socket
+import socketserver
+import threading
+from pathlib import Path
+
+SMALL = ("--racks", 3, "--tolerance", 1)
+
+
+def test_a_node_shows_its_version_to_a_caller_of_another_and_logs_it_once(shell):
+    node = shell.up(*SMALL)["nodes"][0]
+    for _ in range(20):
+        with socket.create_connection(node["address"].split(":"), timeout=60) as caller:
+            caller.sendall(b"SK\x09\x01" + bytes(16))
+            assert caller.recv(20) == b"SK\x01\x02" + bytes(16)
+    assert "shardkeep_net_version_mismatches_total 20" in shell.fetch(node["http"], "/metrics")[1]
+
+    def events():
+        return [json.loads(line)["event"] for line in Path(node["log"]).read_text().splitlines()]
+
+    shell.until(lambda: "version_mismatch" in events())
+    assert events().count("version_mismatch") == 1
+
+
+def test_a_client_names_both_versions(shell):
+    class LaterNode(socketserver.BaseRequestHandler):
+        def handle(self):
+            self.request.recv(20)
+            self.request.sendall(b"SK\x09\x02" + bytes(16))
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), LaterNode) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        flags = ("--seeds", f"127.0.0.1:{server.server_address[1]}", "--timeout", 2)
+        errors = [shell.run(*words, *flags, code=6) for words in (["status"], ["get", "s"])]
+        server.shutdown()
+    for error in errors:
+        assert "version 9 of shardkeep's protocol, and this program version 1" in error
+
+
+def test_an_arena_of_another_version_is_named_and_left_untouched(shell):
+    node = shell.up(*SMALL)["nodes"][0]
+    shell.stop(node)
+    arena = Path(node["arena"])
+    later = bytearray(arena.read_bytes())
+    later[8] = 9
+    arena.write_bytes(later)
+    error = shell.run(*node["command"][1:], code=2)
+    assert "format version 9, and this program reads version 1" in error
+    assert arena.read_bytes() == later
