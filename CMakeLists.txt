@@ -34,6 +34,8 @@ include(cmake/package.cmake)
 
 if(SKBUILD)
   add_subdirectory(python)
+else()
+  include(cmake/debian.cmake)
 endif()
 
 if(SHARDKEEP_TESTS)

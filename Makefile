@@ -10,6 +10,7 @@
 #   make test-tsan   those with threads again, under ThreadSanitizer
 #   make lint        clang-format and clang-tidy; `make format` applies the first
 #   make install     into PREFIX
+#   make deb         build/shardkeep_*.deb
 
 PREFIX ?= /usr/local
 JOBS ?= $(shell tools/jobs)
@@ -19,7 +20,7 @@ PYTHON ?= /usr/bin/python3
 
 .NOTPARALLEL:
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
-.PHONY: configured everything packages test-packages
+.PHONY: deb configured everything packages test-packages
 
 all: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-library
@@ -60,6 +61,9 @@ format: test-packages
 
 install: all
 	cmake --install build --prefix $(PREFIX)
+
+deb: all
+	cd build && cpack
 
 clean:
 	rm -rf build build-asan build-tsan
