@@ -52,7 +52,7 @@ plant(ADeposedOwnerTakesItsBallotBack campaign session/log_end.cc
 plant(GapsAreIgnored campaign session/log.cc
   [[version && last_gap() < version->place ? version : nullptr]] [[version]])
 plant(ADemotionOutlivesAnOverwrite campaign session/table.cc
-  [[entries_[index].last_demotion < current->place]] [[!entries_[index].last_demotion]])
+  [[ || last->second < current->place]] [[]])
 
 # R10
 plant(OwnersReadWithoutConfirming campaign session/handle.cc
