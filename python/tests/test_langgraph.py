@@ -165,8 +165,12 @@ def test_after_three_racks_every_thread_goes_on_and_lost_history_is_reported(own
     # Three racks take the history of a third of them.
     threads = [({"configurable": {"thread_id": n}}, (State, DeltaState)[n % 2]) for n in range(40)]
     for thread, state_type in threads:
+        saver = ShardkeepSaver(client)
         for _ in range(2):
-            writer(ShardkeepSaver(client), state_type).invoke({"notes": []}, thread)
+            writer(saver, state_type).invoke({"notes": []}, THREAD)
+        # A demoted block keeps its extra parity for a while. Its copy never has any.
+        saver.copy_thread("t", thread["configurable"]["thread_id"])
+        saver.delete_thread("t")
     own_cluster.kill_racks(own_cluster.racks[:3])
 
     def goes_on_without_its_history(thread, state_type):

@@ -153,8 +153,10 @@ def test_lost_blocks_are_named_or_skipped_and_critical_ones_survive(own_cluster)
     client = own_cluster.connect()
     names = [f"s{number}" for number in range(40)]  # Three racks hit a third of them.
     for name in names:
-        with client.create(name, critical_first=1, critical_last=1) as session:
-            session.extend(b"abc", block_bytes=1)
+        with client.create(name) as session:
+            session.append(b"a", critical=True)
+            session.append(b"b")  # Not by demotion, which leaves the extra parity for a while.
+            session.append(b"c", critical=True)
     own_cluster.kill_racks(own_cluster.racks[:3])
 
     with ThreadPoolExecutor(len(names)) as pool:
