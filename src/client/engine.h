@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/call_times.h"
+#include "client/crew.h"
 #include "net/event_loop.h"
 #include "session/context.h"
 #include "shardkeep/client.h"
@@ -22,6 +23,7 @@ struct Client::Impl {
   Context& context() { return core_->context; }
   CallTimes& call_times() { return core_->call_times; }
   Time now() { return context().runtime.clock.now(); }
+  Crew& crew() { return core_->crew; }
   // Keeps a call going until its callback runs.
   template <typename T, typename Start>
   void run(Callback<T> done, Start start) {
@@ -62,10 +64,14 @@ struct Client::Impl {
  private:
   struct Core {
     explicit Core(std::vector<Address> seeds)
-        : context(loop.runtime(), loop.transport(), std::move(seeds)) {}
+        : context(loop.runtime(), loop.transport(), std::move(seeds)),
+          crew(loop, context, [] { return std::make_unique<EventLoop>(); }, {}) {
+      context.fetcher = &crew;
+    }
     EventLoop loop;
     Context context;
     CallTimes call_times;
+    Crew crew;
     uint64_t next_call = 0;
     std::map<uint64_t, Pending> calls;
   };

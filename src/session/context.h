@@ -4,6 +4,7 @@
 
 #include "peers/peers.h"
 #include "session/directory.h"
+#include "session/fetcher.h"
 #include "stripe/throttle.h"
 
 namespace shardkeep {
@@ -46,6 +47,7 @@ struct Context {
   Throttle outflow;
   Directory directory;
   size_t pipeline_bytes = 0;
+  Fetcher* fetcher = nullptr;  // Optional.
 };
 
 }  // namespace shardkeep

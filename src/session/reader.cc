@@ -97,12 +97,14 @@ class Reader::Read : public Operation {
                     .into = block_.data,
                     .on_short = [this] { look_for_new_holders(); }};
     Context& context = reader_.context_;
-    gather_ = gather(context.peers, context.inflow, std::move(plan), [this](Status status) {
+    auto on_gathered = [this](Status status) {
       reload_ = nullptr;
       fetched_ = std::move(status);
       if (!*fetched_) silent_at_failure_ = silent_holders();
       if (confirmed_) on_fetched();
-    });
+    };
+    gather_ = context.fetcher ? context.fetcher->fetch(std::move(plan), on_gathered)
+                              : gather(context.peers, context.inflow, std::move(plan), on_gathered);
   }
 
   // The version may have been superseded and freed, or repair may have moved its fragments. No need

@@ -48,6 +48,7 @@ class Throttle {
   void on_arrived(const Flight& flight, size_t backlog_bytes = 0);
   void on_given_up(const Flight& flight);
 
+  double peak_bytes_per_s() const { return path_.peak_bytes_per_s; }
   const Latency& latency(wire::Priority priority) const { return flow(priority).latency; }
   // More has arrived since it left than is still due. If not, the delay is our own link's.
   bool is_overtaken(const Flight& flight) const;
