@@ -17,12 +17,6 @@ constexpr Duration kFastestTick = 4ms;
 constexpr Duration kNeverLateBefore = 15ms;
 constexpr int kMaxMismatches = 4;
 
-// An experiment: SHARDKEEP_READ is `pieces`, `fragments` or `k_plus_one`.
-std::string_view strategy() {
-  static const char* const name = std::getenv("SHARDKEEP_READ");
-  return name ? name : "pieces";
-}
-
 using Holder = Sources::Holder;
 using Piece = Row::Piece;
 using State = Row::State;
@@ -89,15 +83,14 @@ class Gather : public Operation, Throttle::Consumer {
     const size_t left = fragment_bytes_ - next_offset_;
     const size_t piece_bytes = inflow_.piece_bytes(plan_.priority);
     // A holder checks its whole fragment for every piece that is to be verified.
-    const bool whole = strategy() != "pieces";
-    const size_t size = whole || mismatches_ > 0 || left < piece_bytes * 3 / 2 ? left : piece_bytes;
+    const size_t size = mismatches_ > 0 || left < piece_bytes * 3 / 2 ? left : piece_bytes;
     next_offset_ += size;
     return rows_.emplace_back(plan_.into, plan_.k, next_offset_ - size, size);
   }
 
   bool ask_for_piece(Row& row, SlotMask usable, Time now) {
     const SlotMask covered = row.slots_in(State::kArrived) | row.slots_in(State::kAsked);
-    if (covered.count() >= k_ + (strategy() == "k_plus_one" ? 1 : 0)) return false;
+    if (covered.count() >= k_) return false;
     if ((covered | usable | row.slots_in(State::kLate)).count() < k_) return false;
     Holder* holder = quickest_holder(row, covered, now);
     if (!holder) return false;

@@ -44,8 +44,6 @@ void Throttle::want(Ticket ticket, Consumer& consumer) {
 }
 
 size_t Throttle::piece_bytes(wire::Priority priority) const {
-  static const bool fixed = std::getenv("SHARDKEEP_WINDOW_KIB") != nullptr;
-  if (fixed && priority <= wire::RESUME_BULK) return 32 * kKiB;
   const size_t share = flow(priority).window.bytes() / kPiecesPerWindow;
   return std::max(kSmallestPieceBytes, std::bit_floor(share));
 }
@@ -98,11 +96,6 @@ bool Throttle::spend_on_hedge(size_t bytes) {
 
 // What more urgent classes have in flight counts against the window too, but one piece always fits.
 bool Throttle::has_room(wire::Priority priority) const {
-  // An experiment: one fixed window, whatever the delay.
-  static const char* const fixed_kib = std::getenv("SHARDKEEP_WINDOW_KIB");
-  if (fixed_kib && priority <= wire::RESUME_BULK) {
-    return flow(priority).due_bytes < std::stoul(fixed_kib) * kKiB;
-  }
   size_t due_bytes = 0;
   for (size_t i = 0; i <= index_of(priority); ++i) due_bytes += flows_[i].due_bytes;
   return flow(priority).due_bytes == 0 || due_bytes < flow(priority).window.bytes();
