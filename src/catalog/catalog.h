@@ -82,6 +82,9 @@ class Catalog {
   const std::string& alarm() const { return alarm_; }
   // Raises the alarm, for a caller that finds a committed change undone.
   Error went_back(std::string what);
+  // Lets writes through to an etcd that went back. Only for a node that has stopped all else, and
+  // has saved its stamp.
+  void overlook_going_back();
 
   [[nodiscard]] Pending get(std::vector<std::string> keys, Consistency consistency,
                             Callback<std::vector<Item>> done);

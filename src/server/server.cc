@@ -64,12 +64,15 @@ class Server::Parts {
     const bool served = roles_.has_value();
     step_.reset();
     roles_.reset();
-    save_anchor();
+    if (!std::exchange(stopped_, true)) save_anchor();
     const auto token = runtime_.random.id<StopToken>();
     // A node that never served leaves the arena as it found it, with any token still in it.
     if (!served || !store_->leave_clean_stop(Incarnation{self_.incarnation()}, raw(token))) {
       return runtime_.clock.after(0s, std::move(done));
     }
+    // The cure for a restored etcd is a restart of every node, which must not cost them their
+    // votes.
+    catalog_.overlook_going_back();
     return leave_stop_token(catalog_, NodeId{self_.node()}, token,
                             [done = std::move(done), &counters = runtime_.counters](Status left) {
                               counters.add(left ? "server.clean_stops" : "server.doubtful_stops");
@@ -136,6 +139,7 @@ class Server::Parts {
   Catalog catalog_;
   std::optional<Roles> roles_;
   Pending step_;
+  bool stopped_ = false;
 };
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
