@@ -1,0 +1,158 @@
+"""The procedures of docs/operations.md, step by step."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+DATA = os.urandom(3 << 20)
+
+
+def up(shell, racks, *flags):
+    cluster = shell.up("--racks", racks, "--tolerance", 1, *flags)
+    shell.run("put", "s", "-", "--critical", stdin=DATA)
+    return cluster
+
+
+def start(shell, node, *flags):
+    child = shell.start_other(*node["command"], *flags)
+    node["pid"] = child.pid
+    shell.until(lambda: shell.fetch(node["http"], "/readyz")[0] == 200)
+
+
+def etcdctl(member, *words):
+    command = ["etcdctl", f"--endpoints={member['address']}", *map(str, words)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+
+def flags_of(member):
+    return dict(word.split("=", 1) for word in member["command"][1:])
+
+
+def test_restarting_every_rack_in_turn_loses_and_moves_nothing(shell):
+    for node in up(shell, 4)["nodes"]:
+        shell.stop(node)
+        assert shell.run("get", "s") == DATA
+        start(shell, node)
+    counters = [node["counters"] for node in shell.status()["nodes"]]
+    assert [each.get("server.kept_incarnations") for each in counters] == [1] * 4
+    assert not any(each.get("repair.bytes_rebuilt") for each in counters)
+    shell.run("put", "s", "-", stdin=b"more")
+    assert shell.run("get", "s") == DATA + b"more"
+
+
+def test_a_rack_is_replaced_drained_switched_off_and_forgotten(shell):
+    cluster = up(shell, 4, "--nodes-per-rack", 2)
+    nodes, (etcd,) = cluster["nodes"], cluster["etcd"]
+    shell.run("drain", "rack-00")
+    shell.until(lambda: b"add racks or memory" in shell.run("status"))  # It is in all four.
+    new = ["--name=new", "--rack=rack-new", "--dir=new", "--arena=new.arena", "--memory=16MiB"]
+    shell.start("node", *new, "--listen", shell.free_address(), "--etcd", etcd["address"])
+    shell.until(lambda: b"rack-00: empty" in shell.run("status"))
+    assert "counts as up" in shell.run("forget", "rack-00", code=2)
+    assert "no node or rack" in shell.run("forget", "rack-99", code=3)
+    for node in nodes[:2]:
+        shell.stop(node, signal.SIGKILL)
+    down = 'shardkeep_members{state="down"} 2'
+    shell.until(lambda: all(down in shell.fetch(n["http"], "/metrics")[1] for n in nodes[2:]))
+    assert shell.run("forget", "rack-00") == b"node-00 is forgotten\nnode-01 is forgotten\n"
+    shell.run("undrain", "rack-00")
+    shell.until(lambda: b"7 of 7 up, in 4 of 4 racks" in shell.run("status"))
+    assert shell.status()["repair"]["degraded_blocks"] == 0
+    assert shell.run("get", "s") == DATA
+
+    start(shell, nodes[0])
+    shell.until(lambda: b"8 of 8 up, in 5 of 5 racks" in shell.run("status"))
+
+
+def test_a_rack_that_keeps_failing_is_shown_as_flapping(shell):
+    flapper, watcher, *_ = shell.up("--racks", 6, "--tolerance", 1)["nodes"]
+    for down in (1, 0) * 3:
+        os.kill(flapper["pid"], signal.SIGSTOP if down else signal.SIGCONT)
+        seen = f'shardkeep_members{{state="down"}} {down}'
+        shell.until(lambda: seen in shell.fetch(watcher["http"], "/metrics")[1])
+        time.sleep(down)  # An outage that ends the moment it is noticed earns no penalty.
+    shell.until(lambda: shell.status()["flapping_racks"] == ["rack-00"])
+    assert '_rack_flapping{rack="rack-00"} 1' in shell.fetch(watcher["http"], "/metrics")[1]
+
+
+def test_an_etcd_member_is_replaced_while_the_nodes_run(shell):
+    old, kept, other = up(shell, 3, "--etcd-members", 3)["etcd"]
+    flags = flags_of(old)
+    listed = etcdctl(kept, "member", "list").stdout.splitlines()
+    (old_id,) = [line.split(",")[0] for line in listed if old["name"] in line]
+    shell.stop(old, signal.SIGKILL)
+    shutil.rmtree(flags["--data-dir"])
+    # etcd refuses a change of members in its first seconds.
+    shell.until(lambda: etcdctl(kept, "member", "remove", old_id).returncode == 0)
+    add = ("member", "add", old["name"], "--peer-urls=" + flags["--listen-peer-urls"])
+    shell.until(lambda: etcdctl(kept, *add).returncode == 0)
+    shell.start_other(*old["command"], "--initial-cluster-state=existing")
+    shell.until(lambda: etcdctl(old, "endpoint", "health").returncode == 0)
+
+    shell.stop(other, signal.SIGKILL)  # So the new member is needed.
+    shell.run("put", "new", "-", stdin=b"new")
+    assert (shell.run("get", "s"), shell.status()["alarms"]) == (DATA, [])
+
+
+@pytest.mark.parametrize("at_a_time", [3, 1])
+def test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise(shell, at_a_time):
+    cluster = up(shell, 3)
+    (member,) = cluster["etcd"]
+    snapshot = shell.home / "snapshot"
+    assert etcdctl(member, "snapshot", "save", snapshot).returncode == 0
+    for number in range(20):
+        shell.run("put", f"later-{number}", "-", stdin=b"later")
+    shell.stop(member, signal.SIGKILL)
+    flags = flags_of(member)
+    shutil.rmtree(flags["--data-dir"])
+    same = ("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls")
+    restored = etcdctl(member, "snapshot", "restore", snapshot, *(f"{f}={flags[f]}" for f in same))
+    assert restored.returncode == 0, restored.stderr
+    shell.start_other(*member["command"])
+
+    shell.until(lambda: any("--trust-catalog" in alarm for alarm in shell.status()["alarms"]))
+    for first in range(0, 3, at_a_time):
+        for node in cluster["nodes"][first : first + at_a_time]:
+            shell.stop(node)
+        for node in cluster["nodes"][first : first + at_a_time]:
+            start(shell, node, "--trust-catalog")
+    shell.until(lambda: shell.status()["alarms"] == [])
+    assert shell.run("ls") == b"s\n"
+    shell.run("put", "s", "-", stdin=b"more")
+    assert shell.run("get", "s") == DATA + b"more"
+
+
+def test_a_full_cluster_is_still_read_and_takes_data_again_after_a_deletion(shell):
+    up(shell, 3)
+    shell.run("put", "big", "-", "--critical", stdin=DATA * 10, code=9)
+    assert shell.run("get", "s") == DATA
+    shell.run("rm", "big")
+    shell.until(lambda: shell.status()["memory"]["fragments"] <= 6)
+    shell.run("put", "next", "-", stdin=DATA)
+
+
+def test_a_lost_block_is_named_and_returns_with_its_nodes(shell):
+    nodes = shell.up("--racks", 9)["nodes"]
+    shell.run("put", "s", "-", "--critical", stdin=b"plan")
+    shell.run("put", "s", "-", stdin=DATA[: 1 << 20])
+    shell.run("repair", "--grace", "off")
+    fullest = sorted(shell.status()["nodes"], key=lambda node: -node["memory"]["fragment_bytes"])
+    holders = [each["name"] for each in fullest if each["memory"]["fragment_bytes"] > 100_000]
+    gone = [node for node in nodes if node["name"] in holders[2:]][:4]
+    for node in gone:
+        shell.stop(node)
+    shell.until(lambda: b"LOST    s: 1 blocks" in shell.run("status"))
+    shell.run("get", "s", code=5)
+    assert shell.run("get", "s", "--critical") == b"plan"
+    logs = [Path(node["log"]) for node in nodes]
+    shell.until(lambda: any('"event":"blocks_lost"' in log.read_text() for log in logs))
+
+    for node in gone:
+        start(shell, node)
+    shell.until(lambda: shell.status()["repair"]["lost_blocks"] == 0)
+    assert shell.run("get", "s") == b"plan" + DATA[: 1 << 20]
