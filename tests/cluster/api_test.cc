@@ -27,13 +27,14 @@ TEST_F(Api, BlocksOfEverySizeReadBackExactly) {
 }
 
 TEST_F(Api, AClientCountsAndTimesItsOwnCalls) {
+  start();
   Client client = cluster->connect();
-  const Time start = Time::clock::now();
+  const Time began = Time::clock::now();
   Session session = must(client.create("timed"));
   must(session.append(content(1, 1000)));
   must(session.read(0));
   EXPECT_FALSE(session.read(1).ok());
-  const uint64_t took_us = (Time::clock::now() - start) / 1us;
+  const uint64_t took_us = (Time::clock::now() - began) / 1us;
 
   const auto counters = client.counters();
   EXPECT_EQ(counters.at("call.write.count"), 1);
