@@ -1,0 +1,87 @@
+"""Repair on real processes, as an operator sees it."""
+
+import os
+import signal
+from pathlib import Path
+
+BLOCKS = 12
+
+
+def put(shell, session, *flags):
+    data = os.urandom(BLOCKS * 65536)
+    shell.run("put", session, "-", "--block-size", "64KiB", *flags, stdin=data)
+    return data
+
+
+def holders(shell):
+    """The nodes that are up and hold fragments, the fullest first."""
+    nodes = [node for node in shell.status()["nodes"] if node["memory"]["fragments"]]
+    return sorted(nodes, key=lambda node: -node["memory"]["fragments"])
+
+
+def power_off(shell, nodes):
+    names = {node["name"] for node in nodes}
+    for process in shell.record()["nodes"]:
+        if process["name"] in names:
+            os.kill(process["pid"], signal.SIGKILL)
+            Path(process["arena"]).unlink()
+
+
+def counted(shell, counter):
+    return sum(node["counters"].get(counter, 0) for node in shell.status()["nodes"])
+
+
+def is_whole(shell, margins, fragments):
+    status = shell.status()
+    repair = status["repair"]
+    return (repair["idle"], repair["blocks_by_margin"], status["memory"]["fragments"]) == (
+        True,
+        margins,
+        fragments,
+    )
+
+
+def test_three_waves_of_three_racks_out_of_thirty_lose_no_critical_block(shell):
+    shell.up("--racks", "30")
+    data = put(shell, "s", "--critical")
+    for _ in range(3):
+        shell.until(lambda: is_whole(shell, {"4": BLOCKS}, 12 * BLOCKS))
+        power_off(shell, holders(shell)[:3])
+    shell.until(lambda: is_whole(shell, {"4": BLOCKS}, 12 * BLOCKS))
+    assert shell.run("get", "s") == data
+
+
+def test_status_shows_a_paused_repair_and_what_is_lost_and_repair_goes_on_with_the_rest(shell):
+    shell.up()
+    shell.run("repair", "--pause", "--cap", "100MB")
+    put(shell, "bulky")
+    shell.until(lambda: is_whole(shell, {"2": BLOCKS}, 10 * BLOCKS))
+    doomed = holders(shell)
+    data = put(shell, "vital", "--critical")
+    # Those that hold the most hold a part of every block of both.
+    doomed = [node for node in holders(shell) if node["name"] in {n["name"] for n in doomed}][:3]
+    power_off(shell, doomed)
+    shell.until(lambda: shell.status()["repair"]["lost_blocks"] == BLOCKS)
+    shell.until(lambda: shell.status()["repair"]["degraded_blocks"] > 0)
+    text = shell.run("status").decode()
+    assert "PAUSED" in text and "capped at" in text and f"bulky: {BLOCKS} blocks" in text
+
+    shell.run("repair", "--resume")
+    shell.until(lambda: shell.status()["repair"]["blocks_by_margin"] == {"4": BLOCKS})
+    assert [trouble["session"] for trouble in shell.status()["repair"]["troubles"]] == ["bulky"]
+    assert shell.run("get", "vital") == data
+
+
+def test_a_drain_empties_a_rack_without_decoding(shell):
+    shell.up()
+    data = put(shell, "s")
+    shell.until(lambda: is_whole(shell, {"2": BLOCKS}, 10 * BLOCKS))
+    rack = holders(shell)[0]["rack"]
+    assert "no node or rack" in shell.run("drain", "nowhere", code=2)
+    shell.run("drain", rack)
+    shell.until(lambda: shell.status()["repair"]["drained"] == {rack: {"slots_left": 0}})
+    assert f"{rack}: empty" in shell.run("status").decode()
+    assert counted(shell, "repair.bytes_moved") > 0 == counted(shell, "repair.bytes_decoded")
+    assert shell.run("get", "s") == data
+    shell.run("undrain", rack)
+    shell.until(lambda: shell.status()["repair"]["drained"] == {})
