@@ -10,6 +10,7 @@ namespace shardkeep::repair {
 namespace {
 
 constexpr Duration kBatchFor = 100ms;
+constexpr Duration kForgetTheReplacedAfter = 1h;
 constexpr double kMostPenalty = 16;
 constexpr size_t kSeveralRacks = 2;
 constexpr size_t kMaxRacksReported = 32;
@@ -66,6 +67,9 @@ void Health::find_causes() {
 
 void Health::settle() {
   step_ = nullptr;
+  std::erase_if(outages_, [&](const auto& entry) {
+    return !membership_.find(entry.first) && now() - entry.second.since > kForgetTheReplacedAfter;
+  });
   std::erase_if(penalties_, [&](const auto& entry) { return penalty_of(entry.first) < 0.1; });
   const auto flaps = [&](const auto& entry) {
     return entry.second.flapping && penalty_of(entry.first) >= kPoorPenalty;

@@ -56,7 +56,7 @@ def test_status_shows_a_paused_repair_and_what_is_lost_and_repair_goes_on_with_t
     shell.run("repair", "--pause", "--cap", "100MB")
     put(shell, "bulky")
     shell.until(lambda: is_whole(shell, {"2": BLOCKS}, 10 * BLOCKS))
-    doomed = holders(shell)
+    doomed = [node for node in holders(shell) if node["memory"]["fragments"] == BLOCKS]
     data = put(shell, "vital", "--critical")
     # Those that hold the most hold a part of every block of both.
     doomed = [node for node in holders(shell) if node["name"] in {n["name"] for n in doomed}][:3]

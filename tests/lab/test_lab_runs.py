@@ -32,7 +32,8 @@ def run(workload, folder, *flags, exit_code=0):
 
 
 def test_sessions_resume_through_a_storm(tmp_path):
-    report = run("storm.toml", tmp_path, "--patience=5s")
+    report = run("storm.toml", tmp_path)
+    assert report["blocks_degraded_at_end"] == 0
     assert report["groups"]["moving"]["resume_ms"]["n"] == 6
     assert report["resume_ms"]["max"] is not None
     assert report["client_counters"]["owner.fenced"] > 0
@@ -40,7 +41,8 @@ def test_sessions_resume_through_a_storm(tmp_path):
 
 
 def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):
-    report = run("restarts.toml", tmp_path, "--patience=5s")
+    report = run("restarts.toml", tmp_path)
+    assert report["blocks_degraded_at_end"] == 0
     assert RunDir(tmp_path / "run").facts()["node_starts"] == 16 + 4 + 1 + 1
     # Two of those lives last a second, which on a busy machine may be too short to be seen.
     assert 16 + 2 + 1 + 1 <= report["node_counters"]["server.new_incarnations"] <= 16 + 4 + 1 + 1
@@ -48,7 +50,8 @@ def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):
 
 @needs_root
 def test_nothing_is_lost_to_faults_of_the_network(tmp_path):
-    report = run("network.toml", tmp_path, "--patience=5s")
+    report = run("network.toml", tmp_path)
+    assert report["blocks_degraded_at_end"] == 0
     assert report["ratios"]["resume_all_over_wire"] > 0.9  # Or the links are not what they seem.
 
 
