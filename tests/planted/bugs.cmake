@@ -81,3 +81,17 @@ plant(AStewardRepairsOnlyUpToThePromise campaign repair/extent_state.cc
   [[bulk_spread(code)).target]] [[bulk_spread(code)).least]])
 plant(AStewardLeavesARestartedSlotAlone campaign repair/casting.cc
   [[const bool must = !votes || ]] [[const bool must = holder.is_silent() || ]])
+plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherCensusHasCountedOnTheFragment holder/holder.cc
+  [[request.stamp() != store_.find(key)->stamp]] [[false]])
+plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment
+  holder/collector.cc [[cache_.learn(session, proof);]]
+  [[for (const Claim& c : claims) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
+plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired repair/casting.cc
+  [[!holder.is_silent() || !state_.needs_the_silent()]] [[true]])
+plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
+  repair/extent_state.cc [[logged.push_back(&header);]]
+  [[if (is_live(findings.log, extent, header)) logged.push_back(&header);]])
+plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff repair/swap.cc
+  [[length_of(last) != length_of(idle_)]] [[false]])
+plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards
+  repair/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])

@@ -133,7 +133,7 @@ TEST_F(Rebuild, AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment) {
   ASSERT_TRUE(within(1s, [&] { return !proofs->held().empty(); }));
   ASSERT_TRUE(move_off(spare, *first));
   proofs = nullptr;
-  run_for(20s);
+  run_for(100ms);  // No longer, or a steward might make up for the loss.
   EXPECT_GT(count("collector.outdated_proofs"), 0);
   EXPECT_TRUE(is_whole("s"));
 }
