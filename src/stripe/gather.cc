@@ -64,6 +64,7 @@ class Gather : public Operation, Throttle::Consumer {
       return ask_for_piece(add_row(), usable, now);
     }
     if (!short_since_ && is_short(now)) search(now);
+    if (short_since_) inflow_.park(ticket_, *this);
     return false;
   }
 
@@ -142,6 +143,7 @@ class Gather : public Operation, Throttle::Consumer {
     const Time now = runtime_.clock.now();
     piece.holder->peer->add_piece_latency(now - piece.flight.asked, now);
     if (piece.state == State::kAsked) inflow_.on_arrived(piece.flight, plan_.backlog_bytes);
+    if (piece.state == State::kLate) inflow_.unpark_all();
     row.on_arrived(piece);
     if (row.slots_in(State::kArrived).count() == k_) complete(row);
   }

@@ -43,6 +43,17 @@ void Throttle::want(Ticket ticket, Consumer& consumer) {
   pump_soon();
 }
 
+void Throttle::withdraw(Ticket ticket) {
+  wanting_.erase(ticket);
+  parked_.erase(ticket);
+}
+
+void Throttle::unpark_all() {
+  wanting_.merge(parked_);
+  parked_.clear();
+  pump_soon();
+}
+
 size_t Throttle::piece_bytes(wire::Priority priority) const {
   const size_t share = flow(priority).window.bytes() / kPiecesPerWindow;
   return std::max(kSmallestPieceBytes, std::bit_floor(share));

@@ -39,7 +39,12 @@ class Throttle {
   Ticket ticket(wire::Priority priority) { return {priority, next_ticket_++}; }
   // It will be pulled from, as room allows, until it wants no more or withdraws.
   void want(Ticket ticket, Consumer& consumer);
-  void withdraw(Ticket ticket) { wanting_.erase(ticket); }
+  void withdraw(Ticket ticket);
+
+  // For consumers that wait for a swamped peer. When it has room they all want again, so that the
+  // most urgent gets it, and not whichever looks first.
+  void park(Ticket ticket, Consumer& consumer) { parked_.emplace(ticket, &consumer); }
+  void unpark_all();
 
   // Small on slow links, so that queues stay short; large on fast ones, to save CPU.
   size_t piece_bytes(wire::Priority priority) const;
@@ -78,6 +83,7 @@ class Throttle {
   size_t hedge_budget_bytes_;
   uint64_t next_ticket_ = 0;
   std::map<Ticket, Consumer*> wanting_;
+  std::map<Ticket, Consumer*> parked_;
   Pending pump_;
   Pending rest_;
 };
