@@ -10,7 +10,7 @@ namespace {
 constexpr Window::Manners kPacedReads{100ms, 7ms, 384 * kKiB, 64 * kKiB};
 constexpr Window::Manners kCriticalStreams{10ms, 16ms, 192 * kKiB, 64 * kKiB, true};
 constexpr Window::Manners kBulkStreams{5ms, 14ms, 64 * kKiB, 8 * kKiB};
-constexpr Window::Manners kBackground{750us, 14ms, 32 * kKiB, 2 * kKiB};
+constexpr Window::Manners kBackground{750us, 14ms, 32 * kKiB, 8 * kKiB};
 constexpr Window::Manners kWrites{1s, 10ms, 768 * kKiB, 64 * kKiB};
 
 constexpr size_t kSmallestPieceBytes = 16 * kKiB;
