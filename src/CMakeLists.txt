@@ -31,9 +31,13 @@ shardkeep_layer(repair sk_holder sk_session sk_placement)
 
 shardkeep_layer(server sk_repair sk_gateway)
 
-shardkeep_layer(net sk_wire Threads::Threads)
+shardkeep_layer(trust sk_base OpenSSL::SSL)
 
-shardkeep_layer(etcd sk_base Threads::Threads)
+shardkeep_layer(net sk_wire sk_trust Threads::Threads)
+
+shardkeep_layer(etcd sk_trust Threads::Threads)
+
+shardkeep_layer(access sk_store sk_net)
 
 shardkeep_layer(client sk_session sk_net)
 
@@ -43,7 +47,7 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS monitor/page.html
 file(READ monitor/page.html page)
 file(CONFIGURE OUTPUT monitor/page.inc CONTENT "R\"page(@page@)page\"" @ONLY)
 
-shardkeep_layer(node sk_server sk_monitor sk_net sk_etcd)
+shardkeep_layer(node sk_access sk_server sk_monitor sk_net sk_etcd)
 
 shardkeep_layer(cli sk_client sk_node CLI11::CLI11 tomlplusplus::tomlplusplus)
 

@@ -19,6 +19,11 @@ struct ClientOptions {
   // SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`.
   std::string seeds;
   std::chrono::milliseconds timeout{30'000};
+  // For a secure cluster: a token from `shardkeep token`, and the path of the cluster's ca.pem.
+  // Left empty: the variables SHARDKEEP_TOKEN and SHARDKEEP_TLS. Each tenant has session names of
+  // its own.
+  std::string token = {};
+  std::string tls = {};
 };
 
 // Copies refer to the same client, which lives as long as any copy or any of its sessions.

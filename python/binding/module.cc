@@ -79,8 +79,10 @@ void set_python_error(const std::exception_ptr& thrown, void*) {
   }
 }
 
-BoundClient connect(const std::string& seeds, int64_t timeout_ms) {
-  return BoundClient(must(Client::connect({.seeds = seeds, .timeout = milliseconds(timeout_ms)})));
+BoundClient connect(const std::string& seeds, int64_t timeout_ms, const std::string& token,
+                    const std::string& tls) {
+  return BoundClient(must(Client::connect(
+      {.seeds = seeds, .timeout = milliseconds(timeout_ms), .token = token, .tls = tls})));
 }
 
 Call create(BoundClient& client, const std::string& name, uint32_t critical_first,

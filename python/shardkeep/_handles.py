@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import weakref
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -29,9 +30,12 @@ class BlockInfo(NamedTuple):
 def connect_native(
     seeds: str | Sequence[str] | None, token: str | None, tls: Any, timeout: Seconds
 ) -> _native.Client:
-    if token is not None or tls:
-        raise Invalid("this version supports neither token= nor tls=")
-    return _native.connect(check.seeds(seeds), check.milliseconds(timeout, "timeout"))
+    if token is not None and not (isinstance(token, str) and token.isascii()):
+        raise Invalid("token is a string from `shardkeep token`")
+    if tls is not None and not isinstance(tls, str | os.PathLike):
+        raise Invalid("tls is the path of the cluster's ca.pem")
+    timeout_ms = check.milliseconds(timeout, "timeout")
+    return _native.connect(check.seeds(seeds), timeout_ms, token or "", os.fspath(tls or ""))
 
 
 class ClientBase:

@@ -11,6 +11,7 @@ Writes take effect in the order in which they start, so those of one `gather` ar
 from __future__ import annotations
 
 from collections.abc import Callable, Coroutine, Generator, Sequence
+from os import PathLike
 from typing import Any, Self
 
 from . import _native
@@ -25,7 +26,7 @@ def connect(
     seeds: str | Sequence[str] | None = None,
     *,
     token: str | None = None,
-    tls: Any = None,
+    tls: str | PathLike[str] | None = None,
     timeout: Seconds = 30,
 ) -> Client:
     """Makes a client. Nodes are dialled when a call needs them.
@@ -33,6 +34,8 @@ def connect(
     `seeds` are any nodes of the cluster, as "host:port,host:port" or as a list; some may be dead.
     Without them: the variable SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`.
     `timeout`, in seconds, is for each call that is not given its own.
+    A secure cluster takes `token`, from `shardkeep token`, and `tls`, the path of its ca.pem.
+    Without them: the variables SHARDKEEP_TOKEN and SHARDKEEP_TLS.
     """
     return Client(connect_native(seeds, token, tls, timeout))
 

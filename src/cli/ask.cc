@@ -38,6 +38,9 @@ Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
   auto replies = ask(loop, nodes, request, patience, /*one_will_do=*/true);
   const auto good = std::ranges::find_if(replies, is_ok);
   if (good != replies.end()) return std::move(*good);
+  for (const wire::Reply& reply : replies) {
+    if (reply.status() == wire::Reply::DENIED) return Error{ErrorCode::kDenied, reply.detail()};
+  }
   // A node that did answer has more to say than one that could not be reached.
   std::string why = "there is none to ask";
   for (const wire::Reply& reply : replies) {

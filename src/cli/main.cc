@@ -5,12 +5,14 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/config_file.h"
+#include "cli/secrets.h"
 #include "cli/sessions.h"
 #include "cli/status.h"
 #include "cli/steer.h"
 #include "cli/up.h"
 #include "client/seeds.h"
 #include "node/node.h"
+#include "trust/watched_files.h"
 
 namespace shardkeep::cli {
 namespace {
@@ -87,6 +89,15 @@ CLI::App& add_client_command(CLI::App& app, Invocation& in, const char* name, co
                      "Any nodes, as host:port,... (default: $SHARDKEEP_SEEDS, or else the cluster "
                      "of a plain `shardkeep up`)");
   add_seconds(command, "--timeout", in.client.timeout, "For each call (default: 30)");
+  command.add_option("--tls", in.client.tls, "The cluster's ca.pem (default: $SHARDKEEP_TLS)");
+  // There is no --token, which `ps` would show.
+  const auto read_token = [&in](const std::string& path) {
+    const auto token = read_small_file(path);
+    if (!token) throw CLI::ValidationError("--token-file", token.error().message);
+    in.client.token = *token;
+  };
+  command.add_option_function<std::string>("--token-file", read_token,
+                                           "A file with a token (default: $SHARDKEEP_TOKEN)");
   return command;
 }
 
@@ -105,6 +116,7 @@ void add_up_and_down(CLI::App& app, Invocation& in) {
   up.add_option("--etcd-members", in.up.etcd_members)
       ->check(CLI::Range(1, 7))
       ->capture_default_str();
+  up.add_option("--tls", in.up.tls, "A folder from `shardkeep certs`: use TLS, and demand tokens");
   up.add_flag("--detach", in.up.detach, "Return once it is ready, instead of waiting for Ctrl-C");
   up.callback([&in] { in.outcome = run_up(in.up); });
 
@@ -138,6 +150,11 @@ void add_node(CLI::App& app, Invocation& in) {
       ->capture_default_str();
   node.add_flag("--trust-catalog", config.trust_catalog,
                 "After etcd was restored: take it as it is, and free what it does not name");
+  node.add_option("--tls", config.tls,
+                  "A folder with ca.pem, node.pem, node.key and token.keys: use TLS, and demand "
+                  "tokens. The files may be replaced at any time");
+  node.add_flag("--allow-insecure", config.allow_insecure,
+                "Listen beyond loopback without --tls: whoever reaches the node may do anything");
   node.add_option("--log-level", config.log_level)
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
       ->capture_default_str();
@@ -281,6 +298,7 @@ int run(int argc, char** argv) {
   add_drain_and_undrain(app, in);
   add_forget(app, in);
   add_repair(app, in);
+  add_secret_commands(app, in.outcome);
 
   allow_many_connections();
   try {

@@ -80,7 +80,7 @@ Result<Arenas> fit_arenas(uint64_t asked_bytes, uint64_t nodes) {
       fmt::print(stderr, "Memory is short, so each node gets {}.\n", format_bytes(bytes));
     }
   }
-  if (bytes < kMinArenaBytes) return Error{ErrorCode::kInvalid, "--memory: a node needs 1MiB"};
+  if (bytes < kMinMemoryBytes) return Error{ErrorCode::kInvalid, "--memory: a node needs 1MiB"};
   if (bytes > memory_each) {
     return Error{ErrorCode::kFull,
                  fmt::format("this machine has only {} for each of {} nodes: lower --memory",
@@ -122,9 +122,23 @@ std::string log_of(const UpOptions& options, const std::string& name) {
 }
 
 // Takes two ports for each member.
+std::string etcd_url(const UpOptions& options, const Address& address) {
+  return (options.tls.empty() ? "http://" : "https://") + address;
+}
+
+// For its clients, and for the other members.
+void secure_etcd(const std::string& folder, std::vector<std::string>& command) {
+  for (const char* side : {"", "peer-"}) {
+    command.insert(command.end(), {fmt::format("--{}cert-file={}/etcd.pem", side, folder),
+                                   fmt::format("--{}key-file={}/etcd.key", side, folder),
+                                   fmt::format("--{}trusted-ca-file={}/ca.pem", side, folder),
+                                   fmt::format("--{}client-cert-auth", side)});
+  }
+}
+
 void plan_etcd(const UpOptions& options, const std::string& program, int first_port,
                LocalCluster& cluster) {
-  const auto peer_url = [&](int i) { return "http://" + loopback(first_port + 2 * i + 1); };
+  const auto peer_url = [&](int i) { return etcd_url(options, loopback(first_port + 2 * i + 1)); };
   std::vector<std::string> peers;
   for (int i = 0; i < options.etcd_members; ++i) {
     peers.push_back(fmt::format("etcd-{}={}", i, peer_url(i)));
@@ -136,12 +150,14 @@ void plan_etcd(const UpOptions& options, const std::string& program, int first_p
         {.name = name,
          .address = address,
          .log = log_of(options, name),
-         .command = {
-             program, "--name=" + name, "--data-dir=" + cluster.data + "/" + name,
-             "--listen-client-urls=http://" + address, "--advertise-client-urls=http://" + address,
-             "--listen-peer-urls=" + peer_url(i), "--initial-advertise-peer-urls=" + peer_url(i),
-             fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-             "--initial-cluster-token=" + cluster.data, "--logger=zap"}});
+         .command = {program, "--name=" + name, "--data-dir=" + cluster.data + "/" + name,
+                     "--listen-client-urls=" + etcd_url(options, address),
+                     "--advertise-client-urls=" + etcd_url(options, address),
+                     "--listen-peer-urls=" + peer_url(i),
+                     "--initial-advertise-peer-urls=" + peer_url(i),
+                     fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+                     "--initial-cluster-token=" + cluster.data, "--logger=zap"}});
+    if (!options.tls.empty()) secure_etcd(options.tls, cluster.etcd.back().command);
   }
 }
 
@@ -151,7 +167,7 @@ void plan_nodes(const UpOptions& options, const Arenas& arenas, int first_port,
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   const std::string id = std::filesystem::path(cluster.data).filename();
   std::vector<Address> etcd;
-  for (const auto& member : cluster.etcd) etcd.push_back(member.address);
+  for (const auto& member : cluster.etcd) etcd.push_back(etcd_url(options, member.address));
 
   for (int i = 0; i < options.racks * options.nodes_per_rack; ++i) {
     LocalProcess& node = cluster.nodes.emplace_back();
@@ -171,6 +187,7 @@ void plan_nodes(const UpOptions& options, const Arenas& arenas, int first_port,
                     "--arena",  node.arena,
                     "--memory", std::to_string(arenas.bytes_each),
                     "--etcd",   fmt::format("{}", fmt::join(etcd, ","))};
+    if (!options.tls.empty()) node.command.insert(node.command.end(), {"--tls", options.tls});
     if (options.tolerance != 0) {
       node.command.insert(node.command.end(), {"--tolerance", std::to_string(options.tolerance)});
     }

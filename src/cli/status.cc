@@ -10,6 +10,7 @@
 #include "cli/ask.h"
 #include "cli/progress.h"
 #include "cli/repair_status.h"
+#include "client/credentials.h"
 #include "client/seeds.h"
 #include "monitor/survey_json.h"
 #include "placement/code.h"
@@ -76,7 +77,9 @@ Status run_status(const ClientOptions& cluster, const StatusOptions& options) {
   const auto seeds = find_seeds(cluster.seeds);
   if (!seeds) return seeds.error();
   const bool redraws = options.watch && !options.json && isatty(STDOUT_FILENO) == 1;
-  EventLoop loop;
+  const auto credentials = find_credentials(cluster);
+  if (!credentials) return credentials.error();
+  EventLoop loop(*credentials);
   while (true) {
     const auto seen = survey(loop, *seeds, cluster.timeout);
     if (!seen && !options.watch) return seen.error();

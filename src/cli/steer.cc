@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "cli/ask.h"
+#include "client/credentials.h"
 #include "client/seeds.h"
 #include "session/directory.h"
 
@@ -43,13 +44,17 @@ Status send(EventLoop& loop, const ClientOptions& cluster, const wire::Members& 
 }  // namespace
 
 Status run_steer(const ClientOptions& cluster, const wire::Steer& steer) {
-  EventLoop loop;
+  const auto credentials = find_credentials(cluster);
+  if (!credentials) return credentials.error();
+  EventLoop loop(*credentials);
   const auto members = list_members(loop, cluster);
   return members ? send(loop, cluster, *members, steer) : members.error();
 }
 
 Status run_forget(const ClientOptions& cluster, const std::string& name) {
-  EventLoop loop;
+  const auto credentials = find_credentials(cluster);
+  if (!credentials) return credentials.error();
+  EventLoop loop(*credentials);
   const auto members = list_members(loop, cluster);
   if (!members) return members.error();
   std::vector<wire::Steer> orders;

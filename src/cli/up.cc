@@ -13,6 +13,7 @@
 #include "cli/ask.h"
 #include "cli/plan.h"
 #include "client/seeds.h"
+#include "trust/tls.h"
 
 namespace shardkeep::cli {
 namespace {
@@ -103,8 +104,9 @@ bool all_know_each_other(EventLoop& loop, const LocalCluster& cluster) {
   });
 }
 
-Status await_ready(const LocalCluster& cluster, const StopSignals& signals) {
-  EventLoop loop;
+Status await_ready(const LocalCluster& cluster, const Credentials& credentials,
+                   const StopSignals& signals) {
+  EventLoop loop(credentials);
   const Time deadline = Time::clock::now() + kStartTimeout;
   while (!all_know_each_other(loop, cluster)) {
     if (const LocalProcess* dead = reap(cluster)) {
@@ -121,7 +123,10 @@ Status await_ready(const LocalCluster& cluster, const StopSignals& signals) {
   return Ok{};
 }
 
-Status launch(LocalCluster& cluster, const fs::path& dir, const StopSignals& signals) {
+Status launch(LocalCluster& cluster, const UpOptions& options, const StopSignals& signals) {
+  const fs::path dir = options.dir;
+  const auto tls = options.tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(options.tls);
+  if (!tls) return tls.error();
   if (auto saved = cluster.save(dir / kStartingFile); !saved) return saved;
   for (const fs::path& folder : {dir / "logs", fs::path(cluster.data)}) {
     if (auto made = make_directories(folder); !made) return made;
@@ -133,7 +138,7 @@ Status launch(LocalCluster& cluster, const fs::path& dir, const StopSignals& sig
       process.pid = *pid;
     }
   }
-  if (auto ready = await_ready(cluster, signals); !ready) return ready;
+  if (auto ready = await_ready(cluster, {.tls = *tls}, signals); !ready) return ready;
   if (auto saved = cluster.save(dir / kStartingFile); !saved) return saved;
   fs::rename(dir / kStartingFile, dir / kReadyFile);
   return Ok{};
@@ -148,7 +153,7 @@ Result<LocalCluster> start(const UpOptions& options, const StopSignals& signals)
   auto plan = plan_cluster(options);
   if (!plan) return plan.error();
 
-  const Status launched = launch(plan->cluster, dir, signals);
+  const Status launched = launch(plan->cluster, options, signals);
   if (launched) return std::move(plan->cluster);
   std::ignore = take_down(plan->cluster, dir / kStartingFile);  // The first error says more.
   return launched.error();
@@ -159,6 +164,10 @@ void announce(const LocalCluster& cluster, const UpOptions& options) {
              cluster.nodes.size(), options.racks, options.dir);
   const bool is_default = options.dir == fs::weakly_canonical(default_cluster_dir());
   if (!is_default) fmt::print("export SHARDKEEP_SEEDS={}\n", fmt::join(cluster.seeds(), ","));
+  if (!options.tls.empty()) {
+    fmt::print("export SHARDKEEP_TLS={0} SHARDKEEP_TOKEN=$(shardkeep token {0} --admin)\n",
+               options.tls);
+  }
   fmt::print("The status page is at http://{}/\n", cluster.nodes.back().http);
   fmt::print("Try `shardkeep status`. {} stops the cluster and deletes its data.\n",
              !options.detach ? "Ctrl-C"
@@ -185,6 +194,7 @@ Status stay_with(const LocalCluster& cluster, const fs::path& dir, const StopSig
 
 Status run_up(UpOptions options) {
   options.dir = fs::weakly_canonical(fs::absolute(options.dir));
+  if (!options.tls.empty()) options.tls = fs::absolute(options.tls);
   const StopSignals signals;
   const auto cluster = start(options, signals);
   if (!cluster) return cluster.error();

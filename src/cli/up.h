@@ -15,6 +15,7 @@ struct UpOptions {
   uint64_t memory_bytes = 0;  // 0 is the default, for this and the next.
   uint32_t tolerance = 0;
   int etcd_members = 1;
+  std::string tls;  // The folder of credentials, if any.
   bool detach = false;
 };
 

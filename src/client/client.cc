@@ -1,5 +1,6 @@
 #include "shardkeep/client.h"
 
+#include "client/credentials.h"
 #include "client/seeds.h"
 #include "client/session_impl.h"
 #include "session/sessions.h"
@@ -42,41 +43,50 @@ Result<Client> Client::connect(const ClientOptions& options) {
   }
   Result<std::vector<Address>> seeds = find_seeds(options.seeds);
   if (!seeds) return seeds.error();
-  return Client(std::make_shared<Impl>(*std::move(seeds), options.timeout));
+  Result<Credentials> credentials = find_credentials(options);
+  if (!credentials) return credentials.error();
+  return Client(std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials));
 }
 
 void Client::create_async(const std::string& name, CreateOptions options, Callback<Session> done) {
   launch(impl_, "create", options.timeout, as_session(impl_, std::move(done)),
-         [name, options](Context& context, Duration timeout, auto end) {
+         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
            return create_session(context, name, options, timeout, std::move(end));
          });
 }
 
 void Client::resume_async(const std::string& name, Timeout timeout, Callback<Session> done) {
   launch(impl_, "resume", timeout, as_session(impl_, std::move(done)),
-         [name](Context& context, Duration limit, auto end) {
+         [name = impl_->full_name(name)](Context& context, Duration limit, auto end) {
            return resume_session(context, name, limit, std::move(end));
          });
 }
 
 void Client::open_async(const std::string& name, OpenOptions options, Callback<Session> done) {
   launch(impl_, "open", options.timeout, as_session(impl_, std::move(done)),
-         [name, options](Context& context, Duration timeout, auto end) {
+         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
            return open_session(context, name, options.salvage, timeout, std::move(end));
          });
 }
 
 void Client::sessions_async(const std::string& prefix, Timeout timeout,
                             Callback<std::vector<std::string>> done) {
-  launch(impl_, "list", timeout, std::move(done),
-         [prefix](Context& context, Duration limit, auto end) {
+  Callback<std::vector<std::string>> shorten = [client = impl_,
+                                                done = std::move(done)](auto names) {
+    if (names) {
+      for (std::string& name : *names) name = client->short_name(name);
+    }
+    done(std::move(names));
+  };
+  launch(impl_, "list", timeout, std::move(shorten),
+         [prefix = impl_->prefix() + prefix](Context& context, Duration limit, auto end) {
            return list_sessions(context, prefix, limit, std::move(end));
          });
 }
 
 void Client::remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done) {
   launch(impl_, "remove", options.timeout, std::move(done),
-         [name, options](Context& context, Duration timeout, auto end) {
+         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
            return delete_session(context, name, options.force, timeout, std::move(end));
          });
 }

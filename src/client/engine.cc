@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "trust/token.h"
+
 namespace shardkeep {
 namespace {
 
@@ -19,8 +21,12 @@ void ignore_signals_on_this_thread() {
 
 }  // namespace
 
-Client::Impl::Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout)
-    : timeout_(timeout), core_(std::make_shared<Core>(std::move(seeds))), thread_([core = core_] {
+Client::Impl::Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout,
+                   const Credentials& credentials)
+    : timeout_(timeout),
+      prefix_(claims_in(credentials.token).value_or(Claims{}).prefix()),
+      core_(std::make_shared<Core>(std::move(seeds), credentials)),
+      thread_([core = core_] {
         pthread_setname_np(pthread_self(), "shardkeep");
         ignore_signals_on_this_thread();
         core->loop.run();

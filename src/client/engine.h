@@ -16,7 +16,8 @@ namespace shardkeep {
 
 struct Client::Impl {
  public:
-  Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout);
+  Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout,
+       const Credentials& credentials);
   ~Impl();
 
   // These are for the client's own thread.
@@ -35,6 +36,14 @@ struct Client::Impl {
   }
 
   // These are for any thread.
+  // In the cluster, the names of a tenant's sessions begin with this. The tenant never sees it.
+  const std::string& prefix() const { return prefix_; }
+  std::string full_name(const std::string& name) const {
+    return name.empty() ? "" : prefix_ + name;
+  }
+  std::string short_name(const std::string& name) const {
+    return name.starts_with(prefix_) ? name.substr(prefix_.size()) : name;
+  }
   Duration timeout_or_default(Timeout timeout) const;
   bool is_own_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
   void post(std::function<void()> work) { core_->loop.post(std::move(work)); }
@@ -63,9 +72,11 @@ struct Client::Impl {
 
  private:
   struct Core {
-    explicit Core(std::vector<Address> seeds)
-        : context(loop.runtime(), loop.transport(), std::move(seeds)),
-          crew(loop, context, [] { return std::make_unique<EventLoop>(); }, {}) {
+    Core(std::vector<Address> seeds, const Credentials& credentials)
+        : loop(credentials),
+          context(loop.runtime(), loop.transport(), std::move(seeds)),
+          crew(loop, context, [credentials] { return std::make_unique<EventLoop>(credentials); },
+               {}) {
       context.fetcher = &crew;
     }
     EventLoop loop;
@@ -77,6 +88,7 @@ struct Client::Impl {
   };
 
   const std::chrono::milliseconds timeout_;
+  const std::string prefix_;
   std::shared_ptr<Core> core_;  // Shared with the thread, on which the last user may let go.
   std::thread thread_;
 };

@@ -14,7 +14,7 @@ namespace shardkeep {
 struct Session::Impl {
   Impl(std::shared_ptr<Client::Impl> client, std::unique_ptr<Handle> handle)
       : client(std::move(client)),
-        name(handle->log().manifest().name()),
+        name(this->client->short_name(handle->log().manifest().name())),
         handle(std::move(handle)) {}
   ~Impl() {
     client->post([handle = std::move(handle)] { handle->close(); });

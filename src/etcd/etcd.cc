@@ -12,9 +12,9 @@ namespace {
 
 class EtcdMember : public Kv {
  public:
-  EtcdMember(boost::asio::io_context& io, std::string_view host, uint16_t port)
+  EtcdMember(boost::asio::io_context& io, std::string_view host, uint16_t port, Tls* tls)
       : name_(fmt::format("etcd at {}:{}", host, port)),
-        http_(io, std::string(host), std::to_string(port)) {}
+        http_(io, std::string(host), std::to_string(port), tls) {}
 
   Pending txn(const KvTxn& txn, Callback<KvReply> done) override {
     auto on_response = [this, done,
@@ -48,9 +48,14 @@ class EtcdMember : public Kv {
 
 }  // namespace
 
-Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string_view endpoint) {
+Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string_view endpoint,
+                                        Tls* tls) {
   std::string_view rest = endpoint;
-  if (rest.starts_with("http://")) rest.remove_prefix(7);
+  const bool secure = rest.starts_with("https://");
+  if (secure && tls == nullptr) {
+    return Error{ErrorCode::kInvalid, fmt::format("{} needs --tls", endpoint)};
+  }
+  if (secure || rest.starts_with("http://")) rest.remove_prefix(rest.find("//") + 2);
   if (rest.ends_with('/')) rest.remove_suffix(1);
 
   const size_t colon = rest.rfind(':');
@@ -63,9 +68,9 @@ Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string
       end != digits.data() + digits.size()) {
     return Error{
         ErrorCode::kInvalid,
-        fmt::format("'{}' is no etcd endpoint; write host:port or http://host:port", endpoint)};
+        fmt::format("'{}' is no etcd endpoint; write host:port or https://host:port", endpoint)};
   }
-  return std::unique_ptr<Kv>(std::make_unique<EtcdMember>(io, host, port));
+  return std::unique_ptr<Kv>(std::make_unique<EtcdMember>(io, host, port, secure ? tls : nullptr));
 }
 
 }  // namespace shardkeep

@@ -12,8 +12,12 @@ class io_context;
 
 namespace shardkeep {
 
-// `endpoint` is "host:port" or "http://host:port"; anything else is kInvalid. Connects on first
-// use. Use it on the thread that runs `io`, and destroy it before `io`.
-Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string_view endpoint);
+class Tls;
+
+// `endpoint` is "host:port", "http://host:port" or, given `tls`, "https://host:port"; anything else
+// is kInvalid. Connects on first use. Use it on the thread that runs `io`, and destroy it before
+// `io` and `tls`.
+Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string_view endpoint,
+                                        Tls* tls = nullptr);
 
 }  // namespace shardkeep

@@ -2,11 +2,14 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
 #include <optional>
+
+#include "trust/tls.h"
 
 namespace shardkeep {
 namespace {
@@ -24,8 +27,8 @@ constexpr Duration kDrainTime = 2s;
 
 class HttpClient::Pool : public std::enable_shared_from_this<Pool> {
  public:
-  Pool(asio::io_context& io, std::string host, std::string port)
-      : io(io), host(std::move(host)), port(std::move(port)) {}
+  Pool(asio::io_context& io, std::string host, std::string port, Tls* tls)
+      : io(io), host(std::move(host)), port(std::move(port)), tls(tls) {}
 
   void dispatch();
   void on_idle(const std::shared_ptr<Connection>& connection);
@@ -35,6 +38,7 @@ class HttpClient::Pool : public std::enable_shared_from_this<Pool> {
   asio::io_context& io;
   const std::string host;
   const std::string port;
+  Tls* const tls;
   std::list<Exchange*> waiting;  // Bounded by the callers, whose Pendings these are.
 
  private:
@@ -118,22 +122,33 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
                           error_code ignored;
                           socket_.set_option(tcp::no_delay(true), ignored);
                           socket_.non_blocking(true, ignored);
-                          send();
+                          pool_->tls == nullptr ? send() : shake_hands();
                         }));
   }
 
+  void shake_hands() {
+    secured_.emplace(socket_, pool_->tls->start_calling(pool_->host).release());
+    secured_->async_handshake(asio::ssl::stream_base::client,
+                              [next = then([this](bool /*shaken*/) { send(); })](error_code error) {
+                                next(error, true);
+                              });
+  }
+
   void send() {
-    http::async_write(socket_, request_, then([this](size_t /*bytes*/) { receive(); }));
+    const auto sent = then([this](size_t /*bytes*/) { receive(); });
+    secured_ ? http::async_write(*secured_, request_, sent)
+             : http::async_write(socket_, request_, sent);
   }
 
   void receive() {
     parser_.emplace().body_limit(kMaxBodyBytes);
     buffer_.reserve(16 * kKiB);  // Beast reads no more at a time than the buffer has room for.
-    http::async_read(socket_, buffer_, *parser_, then([this](size_t /*bytes*/) {
-                       auto response = parser_->release();
-                       end(HttpResponse{response.result_int(), std::move(response.body())},
-                           response.keep_alive());
-                     }));
+    const auto received = then([this](size_t /*bytes*/) {
+      auto response = parser_->release();
+      end(HttpResponse{response.result_int(), std::move(response.body())}, response.keep_alive());
+    });
+    secured_ ? http::async_read(*secured_, buffer_, *parser_, received)
+             : http::async_read(socket_, buffer_, *parser_, received);
   }
 
   void end(Result<HttpResponse> response, bool reusable) {
@@ -149,6 +164,7 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<Pool> pool_;
   tcp::resolver resolver_;
   tcp::socket socket_;
+  std::optional<asio::ssl::stream<tcp::socket&>> secured_;
   asio::steady_timer drain_;
   boost::beast::flat_buffer buffer_;
   http::request<http::string_body> request_;
@@ -199,8 +215,8 @@ void HttpClient::Pool::close() {
   for (const auto& connection : std::exchange(all_, {})) connection->close();
 }
 
-HttpClient::HttpClient(asio::io_context& io, std::string host, std::string port)
-    : pool_(std::make_shared<Pool>(io, std::move(host), std::move(port))) {}
+HttpClient::HttpClient(asio::io_context& io, std::string host, std::string port, Tls* tls)
+    : pool_(std::make_shared<Pool>(io, std::move(host), std::move(port), tls)) {}
 
 HttpClient::~HttpClient() { pool_->close(); }
 

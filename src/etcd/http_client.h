@@ -13,6 +13,8 @@ class io_context;
 
 namespace shardkeep {
 
+class Tls;
+
 struct HttpResponse {
   unsigned status = 0;
   std::string body;
@@ -23,7 +25,8 @@ class HttpClient {
   static constexpr size_t kMaxConnections = 64;  // Further requests wait for one.
   static constexpr size_t kMaxIdleConnections = 8;
 
-  HttpClient(boost::asio::io_context& io, std::string host, std::string port);
+  // HTTPS, if `tls` is not null.
+  HttpClient(boost::asio::io_context& io, std::string host, std::string port, Tls* tls = nullptr);
   ~HttpClient();
 
   // Has no deadline, and never sends a request twice.

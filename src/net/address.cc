@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <boost/asio/ip/address.hpp>
 #include <cctype>
 #include <charconv>
 
@@ -49,6 +50,12 @@ Result<std::vector<Address>> parse_address_list(std::string_view list) {
     }
   }
   return addresses;
+}
+
+bool is_loopback(const std::string& host) {
+  boost::system::error_code not_numeric;
+  const auto number = boost::asio::ip::make_address(host, not_numeric);
+  return not_numeric ? host == "localhost" : number.is_loopback();
 }
 
 }  // namespace shardkeep

@@ -21,4 +21,7 @@ Result<HostPort> parse_address(std::string_view address);
 // One address or more, with commas between them, that could be dialled.
 Result<std::vector<Address>> parse_address_list(std::string_view list);
 
+// Whether only this machine can reach it. Of names, only "localhost" counts.
+bool is_loopback(const std::string& host);
+
 }  // namespace shardkeep

@@ -4,6 +4,7 @@
 
 #include "net/connection.h"
 #include "net/dial.h"
+#include "net/tls_stream.h"
 
 namespace shardkeep::net {
 namespace {
@@ -29,8 +30,9 @@ class Caller::Line final : public Connection {
         route_.second == Traffic::kBackground ? SocketRole::kBackground : SocketRole::kForeground;
     dial_ = dial(caller.io_, runtime(), route_.first, role, [this](auto stream) {
       dial_.reset();
-      stream ? attach(std::move(*stream)) : fail(stream.error().message);
+      stream ? attach(secured(std::move(*stream))) : fail(stream.error().message);
     });
+    if (caller.credentials_.tls) say_hello();
   }
 
   Pending start(const wire::Request& request, CallBuffers buffers, ReplyHandler on_reply) {
@@ -69,6 +71,22 @@ class Caller::Line final : public Connection {
     ByteSpan landing;
     ReplyHandler on_reply;
   };
+
+  std::unique_ptr<ByteStream> secured(std::unique_ptr<ByteStream> stream) const {
+    Tls* tls = caller_.credentials_.tls.get();
+    if (tls == nullptr) return stream;
+    return make_tls_stream(caller_.io_, std::move(stream), tls->start_calling(kNodeName));
+  }
+
+  // A node says it too, because a stranger's frames must be small. Nothing waits for the answer: if
+  // the token is bad, every call is told so.
+  void say_hello() {
+    wire::Request request;
+    request.mutable_hello()->set_token(caller_.credentials_.token);
+    if (auto frame = make_frame(FrameKind::kRequest, ++last_id_, request, {})) {
+      send(wire::CONTROL, std::move(*frame));
+    }
+  }
 
   bool on_header(const FramePrefix& prefix, ByteView header) override {
     if (!reply_.ParseFromArray(header.data(), static_cast<int>(header.size()))) return false;

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "net/credentials.h"
 #include "wire/transport.h"
 
 namespace shardkeep::net {
@@ -13,7 +14,8 @@ namespace shardkeep::net {
 // wait behind those.
 class Caller final : public Transport {
  public:
-  Caller(boost::asio::io_context& io, Runtime& runtime) : io_(io), runtime_(runtime) {}
+  Caller(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials)
+      : io_(io), runtime_(runtime), credentials_(credentials) {}
 
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;
@@ -28,6 +30,7 @@ class Caller final : public Transport {
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
+  const Credentials& credentials_;
   std::map<Route, std::shared_ptr<Line>> lines_;
   Pending idle_check_;
 };

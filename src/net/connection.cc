@@ -4,8 +4,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "net/tcp.h"
-
 namespace shardkeep::net {
 
 Connection::Connection(boost::asio::io_context& io, Runtime& runtime, FrameKind incoming)
@@ -69,7 +67,7 @@ void Connection::read_for_a_turn() {
     }
     auto room = reader_.room();
     const Transfer transfer = stream_->read({room.data(), room.size()});
-    if (transfer.error != 0) return fail(describe_errno(transfer.error));
+    if (transfer.error != 0) return fail(stream_->describe(transfer.error));
     runtime_.counters.add("net.bytes_received", transfer.bytes);
     reader_.received(transfer.bytes);
     bytes += transfer.bytes;
@@ -127,7 +125,7 @@ void Connection::write_for_a_turn() {
   while (!queue_.empty() && bytes < kTurnBytes) {
     auto batch = queue_.next_batch();
     const Transfer transfer = stream_->write({batch.data(), batch.size()});
-    if (transfer.error != 0) return fail(describe_errno(transfer.error));
+    if (transfer.error != 0) return fail(stream_->describe(transfer.error));
     runtime_.counters.add("net.bytes_sent", transfer.bytes);
     queue_.advance(transfer.bytes);
     bytes += transfer.bytes;

@@ -41,6 +41,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   SendQueue& queue() { return queue_; }
   const SendQueue& queue() const { return queue_; }
   bool closed() const { return closed_; }
+  bool peer_is_node() const { return stream_ != nullptr && stream_->peer_is_node(); }
 
  private:
   std::function<void()> later(void (Connection::*step)());

@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <random>
 
+#include "base/check.h"
 #include "net/caller.h"
 #include "net/listener.h"
 #include "net/timers.h"
@@ -19,6 +20,9 @@ uint64_t fresh_seed() {
 }  // namespace
 
 struct EventLoop::Impl {
+  explicit Impl(Credentials given) : credentials(std::move(given)) {}
+
+  Credentials credentials;
   // No concurrency hint: with one, posts from the loop itself could be overtaken by later ones.
   boost::asio::io_context io;
   net::Timers timers{io};
@@ -26,10 +30,11 @@ struct EventLoop::Impl {
   Counters counters;
   BufferPool buffers;
   Runtime runtime{timers, random, counters, buffers};
-  net::Caller caller{io, runtime};
+  net::Caller caller{io, runtime, credentials};
 };
 
-EventLoop::EventLoop() : impl_(std::make_unique<Impl>()) {}
+EventLoop::EventLoop(Credentials credentials)
+    : impl_(std::make_unique<Impl>(std::move(credentials))) {}
 EventLoop::~EventLoop() = default;
 
 Runtime& EventLoop::runtime() { return impl_->runtime; }
@@ -38,7 +43,13 @@ boost::asio::io_context& EventLoop::io() { return impl_->io; }
 
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service,
                                                      net::MappedFile mapped) {
-  return net::listen(impl_->io, impl_->runtime, address, service, mapped);
+  return net::listen(impl_->io, impl_->runtime, address, {.service = &service, .mapped = mapped});
+}
+
+Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Door& door) {
+  check(impl_->credentials.tls != nullptr, "a door needs TLS");
+  return net::listen(impl_->io, impl_->runtime, address,
+                     {.door = &door, .tls = impl_->credentials.tls.get()});
 }
 
 void EventLoop::run() {

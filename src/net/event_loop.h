@@ -5,6 +5,8 @@
 #include <memory>
 
 #include "base/runtime.h"
+#include "net/credentials.h"
+#include "net/door.h"
 #include "net/mapped_file.h"
 #include "shardkeep/result.h"
 #include "wire/transport.h"
@@ -24,7 +26,7 @@ class Listening : public Operation {
 // must be destroyed before it.
 class EventLoop {
  public:
-  EventLoop();
+  explicit EventLoop(Credentials credentials = {});
   ~EventLoop();
 
   Runtime& runtime();
@@ -34,6 +36,8 @@ class EventLoop {
   // Serves requests at `address` until the result is destroyed. Port 0 takes any free port.
   Result<std::unique_ptr<Listening>> listen(const Address& address, Service& service,
                                             net::MappedFile mapped = {});
+  // The same under the loop's TLS, with a service for each caller. `door` outlives the result.
+  Result<std::unique_ptr<Listening>> listen(const Address& address, Door& door);
 
   void run();  // Until `stop`, which may come first. It can be run again.
   void stop();

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "net/limits.h"
-
 namespace shardkeep::net {
 
 FrameReader::FrameReader(FrameKind kind)
@@ -17,7 +15,7 @@ FrameReader::Event FrameReader::next() { return in_payload_ ? continue_payload()
 FrameReader::Event FrameReader::next_header() {
   if (unread().size() < kPrefixBytes) return wait_for(kPrefixBytes);
   const auto prefix = parse_prefix(kind_, unread().first<kPrefixBytes>());
-  if (!prefix) return Event::kMalformed;
+  if (!prefix || prefix->header_bytes > max_header_bytes_) return Event::kMalformed;
   const size_t head_bytes = kPrefixBytes + prefix->header_bytes;
   if (unread().size() < head_bytes) return wait_for(head_bytes);
 

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "net/frame.h"
+#include "net/limits.h"
 
 namespace shardkeep::net {
 
@@ -25,6 +26,7 @@ class FrameReader {
   explicit FrameReader(FrameKind kind);
 
   Event next();
+  void allow_headers_of(size_t bytes) { max_header_bytes_ = bytes; }
 
   Room room();
   void received(size_t bytes);
@@ -45,6 +47,7 @@ class FrameReader {
   ByteView unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
 
   FrameKind kind_;
+  size_t max_header_bytes_ = kMaxHeaderBytes;
   std::unique_ptr<std::byte[]> buffer_;
   size_t capacity_ = 0;
   size_t begin_ = 0;

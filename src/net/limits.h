@@ -35,4 +35,13 @@ inline constexpr Duration kDialTimeout = 2s;
 // A caller closes a connection that it has not used for between one and two of these.
 inline constexpr Duration kIdlePeriod = 3min;
 
+// A server looks at each connection this often. It closes one whose caller is a stranger, and one
+// that has completed no frame for so many looks.
+inline constexpr Duration kLookPeriod = 10s;
+inline constexpr int kMaxIdleLooks = 60;
+inline constexpr int kMaxLooksAtOneFragment = 12;  // It pins a part of the arena.
+// What a secure node reads from a caller that has yet to say who it is.
+inline constexpr size_t kMaxStrangerHeaderBytes = 8 * kKiB;
+inline constexpr size_t kMaxStrangerOwedReplies = 64;
+
 }  // namespace shardkeep::net

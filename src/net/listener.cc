@@ -9,6 +9,7 @@
 #include "net/address.h"
 #include "net/connection.h"
 #include "net/tcp.h"
+#include "net/tls_stream.h"
 
 namespace shardkeep::net {
 namespace {
@@ -19,11 +20,16 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // One caller's connection. A caller that does not read its replies is not listened to.
 class Guest final : public Connection {
  public:
-  Guest(boost::asio::io_context& io, Runtime& runtime, Service& service,
+  Guest(boost::asio::io_context& io, Runtime& runtime, const Host& host,
         std::function<void()> on_gone)
       : Connection(io, runtime, FrameKind::kRequest),
-        service_(service),
-        on_gone_(std::move(on_gone)) {}
+        visit_(host.door ? host.door->admit([this] { return peer_is_node(); }) : nullptr),
+        service_(visit_ ? *visit_ : *host.service),
+        on_gone_(std::move(on_gone)),
+        welcome_(visit_ == nullptr) {
+    if (!welcome_) reader().allow_headers_of(kMaxStrangerHeaderBytes);
+    look_later();
+  }
 
  private:
   // Settled by replying, or when the service drops the last copy of its Responder.
@@ -59,6 +65,22 @@ class Guest final : public Connection {
     wire::Priority priority_;
   };
 
+  void look_later() {
+    look_ = runtime().clock.after(kLookPeriod, [this] {
+      const int patience = payload_.size() > 0 ? kMaxLooksAtOneFragment : kMaxIdleLooks;
+      const bool stranger = visit_ != nullptr && visit_->is_stranger();
+      if (++idle_looks_ <= patience && !stranger) return look_later();
+      runtime().counters.add(stranger ? "net.strangers_dismissed" : "net.idlers_dismissed");
+      fail("dismissed");
+    });
+  }
+
+  void welcome_if_known() {
+    if (welcome_ || visit_->is_stranger()) return;
+    welcome_ = true;
+    reader().allow_headers_of(kMaxHeaderBytes);
+  }
+
   bool on_header(const FramePrefix& prefix, ByteView header) override {
     if (!request_.ParseFromArray(header.data(), static_cast<int>(header.size()))) return false;
     if (prefix.payload_bytes == 0) return true;
@@ -75,12 +97,15 @@ class Guest final : public Connection {
                     [debt = std::move(debt)](const wire::Reply& reply, Bytes payload) {
                       debt->pay(reply, std::move(payload));
                     });
+    idle_looks_ = 0;
+    welcome_if_known();
   }
 
   void on_broken(const std::string& /*why*/) override { on_gone_(); }
 
   bool wants_frames() const override {
-    return debts_ + queue().frames() < kMaxOwedReplies && queue().bytes() < kMaxQueuedReplyBytes;
+    const size_t most = welcome_ ? kMaxOwedReplies : kMaxStrangerOwedReplies;
+    return debts_ + queue().frames() < most && queue().bytes() < kMaxQueuedReplyBytes;
   }
 
   void send_reply(uint64_t call_id, wire::Priority priority, const wire::Reply& reply,
@@ -97,8 +122,12 @@ class Guest final : public Connection {
     send(priority, std::move(*frame));
   }
 
+  std::unique_ptr<Visit> visit_;
   Service& service_;
   std::function<void()> on_gone_;
+  bool welcome_;
+  int idle_looks_ = 0;
+  Pending look_;
   wire::Request request_;
   Bytes payload_;
   size_t debts_ = 0;
@@ -106,14 +135,12 @@ class Guest final : public Connection {
 
 class Listener final : public Listening {
  public:
-  Listener(boost::asio::io_context& io, Runtime& runtime, Socket socket, Service& service,
-           MappedFile mapped)
+  Listener(boost::asio::io_context& io, Runtime& runtime, Socket socket, const Host& host)
       : io_(io),
         runtime_(runtime),
         socket_(std::move(socket)),
         port_(local_port(socket_)),
-        service_(service),
-        mapped_(mapped) {
+        host_(host) {
     wait_for_callers();
   }
   ~Listener() override {
@@ -153,8 +180,10 @@ class Listener final : public Listening {
   void admit(int descriptor) {
     const uint64_t number = ++last_number_;
     auto guest =
-        std::make_shared<Guest>(io_, runtime_, service_, [this, number] { guests_.erase(number); });
-    guest->attach(make_tcp_stream(io_, descriptor, mapped_));
+        std::make_shared<Guest>(io_, runtime_, host_, [this, number] { guests_.erase(number); });
+    auto stream = make_tcp_stream(io_, descriptor, host_.mapped);
+    if (host_.tls) stream = make_tls_stream(io_, std::move(stream), host_.tls->start_serving());
+    guest->attach(std::move(stream));
     guests_.emplace(number, std::move(guest));
   }
 
@@ -162,8 +191,7 @@ class Listener final : public Listening {
   Runtime& runtime_;
   Socket socket_;
   uint16_t port_;
-  Service& service_;
-  MappedFile mapped_;
+  Host host_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
   std::map<uint64_t, std::shared_ptr<Guest>> guests_;
   uint64_t last_number_ = 0;
@@ -173,8 +201,7 @@ class Listener final : public Listening {
 }  // namespace
 
 Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& runtime,
-                                          const Address& address, Service& service,
-                                          MappedFile mapped) {
+                                          const Address& address, const Host& host) {
   const auto cannot = [&](ErrorCode code, const std::string& why) {
     return Error{code, fmt::format("cannot listen at {}: {}", address, why)};
   };
@@ -190,7 +217,7 @@ Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& 
   auto socket = start_listening(io, *found.begin());
   if (!socket) return cannot(socket.error().code, socket.error().message);
   return std::unique_ptr<Listening>(
-      std::make_unique<Listener>(io, runtime, std::move(*socket), service, mapped));
+      std::make_unique<Listener>(io, runtime, std::move(*socket), host));
 }
 
 }  // namespace shardkeep::net

@@ -1,4 +1,4 @@
-// The bytes under a connection. This is all that framing knows of TCP, and where TLS would go.
+// The bytes under a connection. This is all that framing knows of TCP, or of TLS.
 #pragma once
 
 #include <sys/uio.h>
@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <functional>
 #include <span>
+#include <string>
+#include <system_error>
 
 namespace shardkeep::net {
 
@@ -27,6 +29,9 @@ class ByteStream {
   // after the stream is gone.
   virtual void when_readable(std::function<void()> ready) = 0;
   virtual void when_writable(std::function<void()> ready) = 0;
+
+  virtual bool peer_is_node() const { return false; }
+  virtual std::string describe(int error) const { return std::generic_category().message(error); }
 };
 
 inline size_t size_of(std::span<const iovec> pieces) {

@@ -46,6 +46,26 @@ Status check_address(std::string_view setting, const Address& address) {
   return Ok{};
 }
 
+Status check_exposure(const NodeConfig& config) {
+  if (config.allow_insecure) return Ok{};
+  const auto listen = parse_address(config.listen);
+  if (config.tls.empty() && listen && !is_loopback(listen->host)) {
+    return bad("listen", fmt::format("anyone who reaches {} could read and delete every session. "
+                                     "Give --tls (see `shardkeep certs`), or --allow-insecure",
+                                     config.listen));
+  }
+  if (config.tls.empty()) return Ok{};
+  for (std::string_view endpoint : config.etcd) {
+    if (endpoint.starts_with("https://")) continue;
+    if (endpoint.starts_with("http://")) endpoint.remove_prefix(7);
+    if (endpoint.ends_with('/')) endpoint.remove_suffix(1);
+    const auto member = parse_address(endpoint);
+    if (member && is_loopback(member->host)) continue;
+    return bad("etcd", fmt::format("write https://{}, or give --allow-insecure", endpoint));
+  }
+  return Ok{};
+}
+
 }  // namespace
 
 ServerSettings NodeConfig::server_settings() const {
@@ -68,13 +88,14 @@ Result<NodeConfig> complete(NodeConfig config) {
            check_address("listen", config.listen),
            check_address("advertise", config.advertise),
            config.http.empty() ? Ok{} : check_address("http", config.http),
+           check_exposure(config),
            validate(config.server_settings().founding),
        }) {
     if (!checked) return checked.error();
   }
   if (config.dir.empty()) return bad("dir", "it is required");
   if (config.etcd.empty()) return bad("etcd", "it is required");
-  if (config.memory_bytes < kMinArenaBytes) return bad("memory", "give at least 1MiB");
+  if (config.memory_bytes < kMinMemoryBytes) return bad("memory", "give at least 1MiB");
   return config;
 }
 

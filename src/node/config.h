@@ -11,7 +11,7 @@
 
 namespace shardkeep {
 
-inline constexpr uint64_t kMinArenaBytes = 1 * kMiB;
+inline constexpr uint64_t kMinMemoryBytes = 1 * kMiB;
 
 // `shardkeep node --help` explains each setting.
 struct NodeConfig {
@@ -31,6 +31,8 @@ struct NodeConfig {
   uint32_t critical_parity = 0;
   double repair_reserve = ServerSettings().repair_reserve;
   bool trust_catalog = false;
+  std::string tls;  // The folder of credentials.
+  bool allow_insecure = false;
   std::string log_level = "info";
 
   ServerSettings server_settings() const;

@@ -5,14 +5,17 @@
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 
+#include "access/guard.h"
 #include "etcd/etcd.h"
 #include "monitor/diary.h"
 #include "monitor/log.h"
 #include "monitor/site.h"
+#include "net/address.h"
 #include "net/event_loop.h"
 #include "node/arena_file.h"
 #include "node/directory.h"
 #include "server/server.h"
+#include "trust/tls.h"
 
 namespace shardkeep {
 namespace {
@@ -23,7 +26,8 @@ constexpr int kChecksPerComplaint = 50;
 // The members are in the order of their making, and each needs those above it.
 class Node {
  public:
-  explicit Node(NodeConfig config) : config_(std::move(config)) {}
+  Node(NodeConfig config, std::shared_ptr<Tls> tls)
+      : config_(std::move(config)), tls_(std::move(tls)), loop_({.tls = tls_}) {}
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 
@@ -46,7 +50,7 @@ class Node {
  private:
   Status open_etcd() {
     for (const std::string& endpoint : config_.etcd) {
-      auto member = etcd_member(loop_.io(), endpoint);
+      auto member = etcd_member(loop_.io(), endpoint, tls_.get());
       if (!member) return Error{ErrorCode::kInvalid, "--etcd: " + member.error().message};
       etcd_.push_back(std::move(*member));
     }
@@ -84,8 +88,7 @@ class Node {
     }
     server_ = std::move(*server);
 
-    auto listening =
-        loop_.listen(config_.listen, *server_, {arena_->descriptor(), arena_->memory()});
+    auto listening = listen();
     if (!listening) return listening.error();
     listening_ = std::move(*listening);
     spdlog::info("{} in rack {} listens at {}, with {} MiB in {}", config_.name, config_.rack,
@@ -93,14 +96,31 @@ class Node {
     return Ok{};
   }
 
+  Result<std::unique_ptr<Listening>> listen() {
+    if (tls_ == nullptr) {
+      return loop_.listen(config_.listen, *server_, {arena_->descriptor(), arena_->memory()});
+    }
+    auto guard = Guard::open(loop_.runtime(), *server_, server_->store(),
+                             std::filesystem::path(config_.tls) / kTokenKeysFile);
+    if (!guard) return guard.error();
+    guard_ = std::move(*guard);
+    return loop_.listen(config_.listen, *guard_);
+  }
+
   Status open_monitor() {
     diary_.emplace(loop_.runtime().clock, [this] { return server_->report(); });
     if (config_.http.empty()) return Ok{};
-    auto site = open_site(loop_, config_.http, *server_,
-                          /*is_admin=*/[](std::string_view /*token*/) { return true; });
+    auto site =
+        open_site(loop_, config_.http, *server_, std::bind_front(&Node::may_see_names, this));
     if (!site) return Error{site.error().code, "--http: " + site.error().message};
     site_ = std::move(*site);
     return Ok{};
+  }
+
+  // HTTP is in the clear, so names and tokens do not leave this machine by it.
+  bool may_see_names(std::string_view token) const {
+    if (!config_.allow_insecure && !is_loopback(parse_address(config_.http)->host)) return false;
+    return guard_ == nullptr || guard_->is_administrator(token);
   }
 
   void announce_when_ready(int checks) {
@@ -122,12 +142,14 @@ class Node {
   }
 
   NodeConfig config_;
+  std::shared_ptr<Tls> tls_;  // Null in a cluster without security, like the guard.
   EventLoop loop_;
   boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
   std::vector<std::unique_ptr<Kv>> etcd_;
   std::optional<NodeDirectory> directory_;
   std::optional<ArenaFile> arena_;
   std::unique_ptr<Server> server_;
+  std::unique_ptr<Guard> guard_;
   Pending listening_;
   std::optional<Diary> diary_;
   Pending site_;
@@ -144,7 +166,10 @@ Status run_node(const NodeConfig& given) {
   start_log(config->name, config->rack, config->log_level);
   std::signal(SIGPIPE, SIG_IGN);  // A reader of our log that has gone is no reason to die.
 
-  Node node(std::move(*config));
+  auto tls = config->tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(config->tls);
+  if (!tls) return tls.error();
+
+  Node node(std::move(*config), *std::move(tls));
   if (auto opened = node.open(); !opened) return opened;
   node.run();
   return Ok{};

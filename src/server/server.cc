@@ -59,6 +59,7 @@ class Server::Parts {
   }
 
   Roles* roles() { return roles_ ? &*roles_ : nullptr; }
+  const Store& store() const { return *store_; }
 
   Pending stop(std::function<void()> done) {
     const bool served = roles_.has_value();
@@ -165,6 +166,8 @@ bool Server::ready() const { return serving() && parts_->roles()->ready(); }
 Pending Server::stop(std::function<void()> done) { return parts_->stop(std::move(done)); }
 
 wire::NodeReport Server::report() const { return parts_->report(); }
+
+const Store& Server::store() const { return parts_->store(); }
 
 Bytes Server::landing_for(const wire::Request& request, size_t size) {
   return serving() ? parts_->roles()->landing_for(request, size) : Bytes{};

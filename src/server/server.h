@@ -13,6 +13,8 @@
 
 namespace shardkeep {
 
+class Store;
+
 struct NodeIdentity {
   NodeId node{};
   std::string cluster = "shardkeep";  // The cluster's name. An arena belongs to one.
@@ -55,6 +57,7 @@ class Server : public Service {
   [[nodiscard]] Pending stop(std::function<void()> done);
 
   wire::NodeReport report() const;
+  const Store& store() const;
 
   Bytes landing_for(const wire::Request& request, size_t size) override;
   void handle(const wire::Request& request, Bytes payload, Responder respond) override;

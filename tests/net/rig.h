@@ -65,7 +65,7 @@ class PlainSocket {
     sockaddr_in at = loopback(0);
     socklen_t size = sizeof at;
     EXPECT_EQ(bind(fd_, reinterpret_cast<sockaddr*>(&at), size), 0);
-    listen(fd_, backlog);
+    ::listen(fd_, backlog);
     getsockname(fd_, reinterpret_cast<sockaddr*>(&at), &size);
     return ntohs(at.sin_port);
   }

@@ -15,7 +15,7 @@ CORE = [
     {"repair"},
     {"server"},
 ]
-OUTSIDE = [{"net", "etcd"}, {"monitor"}, {"client", "node"}, {"cli"}]
+OUTSIDE = [{"trust"}, {"net", "etcd"}, {"access", "monitor"}, {"client", "node"}, {"cli"}]
 LEVEL = {folder: level for level, line in enumerate(CORE + OUTSIDE) for folder in line}
 
 IO_OR_CHANCE = re.compile(

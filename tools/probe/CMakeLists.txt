@@ -1,2 +1,2 @@
 add_executable(shardkeep-probe main.cc)
-target_link_libraries(shardkeep-probe PRIVATE sk_net)
+target_link_libraries(shardkeep-probe PRIVATE sk_client)

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/credentials.h"
 #include "net/event_loop.h"
 
 namespace shardkeep {
@@ -70,7 +71,12 @@ void print_replies(const std::vector<Question>& batch, std::ostream& out) {
 }
 
 int serve() {
-  EventLoop loop;
+  const auto credentials = find_credentials();
+  if (!credentials) {
+    std::cerr << "shardkeep-probe: " << credentials.error().message << '\n';
+    return 2;
+  }
+  EventLoop loop(*credentials);
   for (int patience_ms = 0; std::cin >> patience_ms >> std::ws;) {
     auto batch = read_batch(std::cin);
     if (!batch) {

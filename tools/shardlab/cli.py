@@ -17,6 +17,7 @@ from .errors import LabError
 from .follower import Machine, follow
 from .linkcheck import check_links
 from .merge import merge
+from .processes import run_tool
 from .programs import find_programs, find_simulator
 from .records import Records
 from .report import Report
@@ -100,6 +101,7 @@ def _run_options(add):
     add("--patience", metavar="TIME", default="120s", help=help)
     add("--keep", metavar="DIR", help="leave the records and logs there")
     _program_options(add)
+    add("--tls", action="store_true", help="with TLS and a token, between all but nodes and etcd")
     help = "a shardkeep command to run after the preload, as in --before='drain rack3'"
     add("--before", metavar="WORDS", action="append", default=[], help=help)
 
@@ -152,6 +154,14 @@ def _node_flags(arguments):
     return tuple(word for flag in arguments.node_flag for word in shlex.split(flag))
 
 
+def _secure(programs, folder):
+    """Gives the nodes' flags. Clients and tools inherit their credentials."""
+    run_tool(programs.node, "certs", folder)
+    os.environ["SHARDKEEP_TLS"] = folder
+    os.environ["SHARDKEEP_TOKEN"] = run_tool(programs.node, "token", folder, "--admin").strip()
+    return ("--tls", folder)
+
+
 def _run(arguments):
     return _run_and_report(_scenario(arguments), arguments, arguments.set)
 
@@ -166,7 +176,7 @@ def _soak(arguments):
 def _run_and_report(scenario, arguments, overrides):
     if arguments.json and not os.access(arguments.json.resolve().parent, os.W_OK):
         raise LabError(f"cannot write {arguments.json}: make its folder first")
-    overrides = [*overrides, *arguments.node_flag, *arguments.before]
+    overrides = [*overrides, *arguments.node_flag, *arguments.before, *["--tls"] * arguments.tls]
     with contextlib.ExitStack() as stack:
         folder = arguments.keep or stack.enter_context(
             tempfile.TemporaryDirectory(prefix="shardkeep-lab-")
@@ -174,12 +184,14 @@ def _run_and_report(scenario, arguments, overrides):
         run_dir = RunDir(folder)
         _check_expectations(scenario, run_dir)
         simulated = getattr(arguments, "sim", False)
-        if simulated and arguments.node_flag:
-            raise LabError("simulated nodes take no --node-flag")
+        if simulated and (arguments.node_flag or arguments.tls):
+            raise LabError("simulated nodes take neither --node-flag nor --tls")
         programs = (find_simulator if simulated else find_programs)(arguments.build)
         print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
         run_dir.create().note("run", **scenario.facts(), quick=arguments.quick, overrides=overrides)
         node_flags = _node_flags(arguments)
+        if arguments.tls:
+            node_flags += _secure(programs, stack.enter_context(tempfile.TemporaryDirectory()))
         commands = tuple(map(shlex.split, arguments.before))
         options = Options(node_flags, commands, arguments.quick, seconds(arguments.patience))
         if simulated:

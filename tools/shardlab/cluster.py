@@ -86,7 +86,9 @@ class Cluster:
         }
         if host.zone is not None:
             flags["zone"] = f"zone{host.zone}"
-        command = [self._programs.node, "node", *_as_flags(flags), *self._node_flags]
+        # The lab's networks are its own, and its etcd speaks plain HTTP even under --tls.
+        command = [self._programs.node, "node", "--allow-insecure", *_as_flags(flags)]
+        command += self._node_flags
         with self._network.inside(host):
             self.nodes[host] = self._processes.start(f"node-{host.name}", command)
 

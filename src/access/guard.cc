@@ -1,0 +1,192 @@
+#include "access/guard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "access/rules.h"
+
+namespace shardkeep {
+namespace {
+
+using wire::Reply;
+using wire::Request;
+
+Reply reply_of(Reply::Status status, const char* detail = "") {
+  Reply reply;
+  reply.set_status(status);
+  reply.set_detail(detail);
+  return reply;
+}
+
+bool has_expired(const Claims& claims) {
+  return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<uint64_t>(time(nullptr));
+}
+
+// Repair acts with a node's rights on whatever a manifest names. So a tenant may publish only an
+// extent that was made for that session, or it could have another's data copied into its own.
+std::string was_made_for(const std::string& session, const wire::Extent& extent) {
+  return fmt::format("{:016x}.{}", extent.id(), session);
+}
+
+}  // namespace
+
+class Guard::GuardedVisit final : public Visit {
+ public:
+  GuardedVisit(Guard& guard, std::function<bool()> is_node)
+      : guard_(guard), is_node_(std::move(is_node)) {}
+
+  bool is_stranger() override { return rank() == Rank::kStranger; }
+
+  Bytes landing_for(const Request& request, size_t size) override {
+    if (!request.has_put() || refusal_of(request)) return {};
+    if (has_quota()) {
+      reservation_ = guard_.quotas_.reserve(*claims_, size);
+      // Without a landing, the holder answers FULL.
+      if (!reservation_) guard_.runtime_.counters.add("access.over_quota");
+      if (!reservation_) return {};
+    }
+    return guard_.node_.landing_for(request, size);
+  }
+
+  void handle(const Request& request, Bytes payload, Responder respond) override {
+    reservation_.reset();
+    if (request.has_hello()) return respond(greet(request.hello()), {});
+    if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
+    if (!claims_ || claims_->tenant.empty()) {
+      return guard_.node_.handle(request, std::move(payload), std::move(respond));
+    }
+    if (request.has_prepare()) return prepare(request, std::move(respond));
+    if (request.has_create() || request.has_seal()) return publish(request, std::move(respond));
+    if (request.has_put() && has_quota() && !guard_.quotas_.charge(*claims_, payload.size())) {
+      return refuse(reply_of(Reply::FULL, "the tenant's quota is used up"), respond);
+    }
+    guard_.node_.handle(request, std::move(payload), std::move(respond));
+  }
+
+ private:
+  Reply greet(const wire::Hello& hello) {
+    if (std::exchange(greeted_, true)) return reply_of(Reply::INVALID, "say hello once");
+    token_ = hello.token();
+    keys_version_ = 0;
+    return reply_of(is_stranger() ? Reply::DENIED : Reply::OK);
+  }
+
+  // A signature is checked once for each version of the keys, and the expiry every time.
+  Rank rank() {
+    if (is_node_()) return Rank::kNode;
+    guard_.refresh_keys();
+    if (std::exchange(keys_version_, guard_.keys_version_) != guard_.keys_version_) {
+      claims_ = guard_.keys_.verify(token_);
+      prefix_ = claims_ ? claims_->prefix() : "";
+    }
+    if (!claims_ || has_expired(*claims_)) return Rank::kStranger;
+    return claims_->tenant.empty() ? Rank::kAdministrator : Rank::kTenant;
+  }
+
+  bool has_quota() const { return claims_ && claims_->node_quota_bytes != 0; }
+
+  std::optional<Reply> refusal_of(const Request& request) {
+    const Demand demand = demand_of(request);
+    const Rank rank = this->rank();
+    if (rank < demand.rank) return reply_of(Reply::DENIED, why_not(rank, demand.rank));
+    if (rank != Rank::kTenant) return std::nullopt;
+    const std::string* session = demand.session;
+    if (demand.slot != nullptr) {
+      const auto* holding =
+          guard_.store_.find({ExtentId{demand.slot->extent()}, demand.slot->slot()});
+      // Not left to the node, whose repair serves fragments of slots that it does not hold.
+      if (holding == nullptr) return reply_of(Reply::NO_SLOT);
+      session = &holding->state.session();
+    }
+    if (session == nullptr || session->starts_with(prefix_)) return std::nullopt;
+    return reply_of(Reply::DENIED, "that is not this tenant's");
+  }
+
+  const char* why_not(Rank rank, Rank needed) const {
+    if (needed == Rank::kNode) return "only a node may ask that";
+    if (rank != Rank::kStranger) return "that takes an administrator's token";
+    if (token_.empty()) return "this cluster needs a token: set SHARDKEEP_TOKEN";
+    return claims_ ? "the token has expired" : "the token is not signed by a key of this cluster";
+  }
+
+  void refuse(const Reply& reply, const Responder& respond) {
+    if (reply.status() == Reply::DENIED) guard_.runtime_.counters.add("access.denied");
+    respond(reply, {});
+  }
+
+  void prepare(const Request& request, Responder respond) {
+    guard_.node_.handle(request, {},
+                        [&keys = guard_.keys_, session = request.prepare().session(),
+                         respond = std::move(respond)](Reply reply, const Bytes& /*payload*/) {
+                          if (reply.has_prepared()) {
+                            wire::Extent& extent = *reply.mutable_prepared()->mutable_extent();
+                            extent.set_voucher(keys.vouch_for(was_made_for(session, extent)));
+                          }
+                          respond(reply, {});
+                        });
+  }
+
+  void publish(Request request, Responder respond) {
+    const std::string session = *demand_of(request).session;
+    const auto redeem = [&](wire::Extent& extent) {
+      const bool good =
+          guard_.keys_.is_vouched_for(was_made_for(session, extent), extent.voucher());
+      extent.clear_voucher();
+      return good;
+    };
+    const bool good =
+        request.has_seal()
+            ? redeem(*request.mutable_seal()->mutable_next())
+            : std::ranges::all_of(*request.mutable_create()->mutable_manifest()->mutable_extents(),
+                                  redeem);
+    if (good) return guard_.node_.handle(request, {}, std::move(respond));
+    refuse(reply_of(Reply::DENIED, "that extent was not prepared for this session"), respond);
+  }
+
+  Guard& guard_;
+  std::function<bool()> is_node_;
+  bool greeted_ = false;
+  std::string token_;
+  uint64_t keys_version_ = 0;
+  std::optional<Claims> claims_;
+  std::string prefix_;
+  Pending reservation_;  // For the fragment that is arriving.
+};
+
+Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const Store& store,
+                                           const std::filesystem::path& keys_file) {
+  std::unique_ptr<Guard> guard(new Guard(runtime, node, store, keys_file));
+  auto keys = TokenKeys::load(keys_file);
+  if (!keys) return keys.error();
+  guard->keys_ = *std::move(keys);
+  return guard;
+}
+
+Guard::Guard(Runtime runtime, Service& node, const Store& store,
+             const std::filesystem::path& keys_file)
+    : runtime_(runtime),
+      node_(node),
+      store_(store),
+      keys_file_(keys_file),
+      watch_({keys_file}),
+      quotas_(runtime.clock, store) {}
+
+std::unique_ptr<Visit> Guard::admit(std::function<bool()> is_node) {
+  return std::make_unique<GuardedVisit>(*this, std::move(is_node));
+}
+
+bool Guard::is_administrator(std::string_view token) {
+  refresh_keys();
+  const auto claims = keys_.verify(token);
+  return claims && claims->tenant.empty() && !has_expired(*claims);
+}
+
+void Guard::refresh_keys() {
+  if (!watch_.changed(runtime_.clock.now())) return;
+  auto keys = TokenKeys::load(keys_file_);
+  if (!keys) return spdlog::warn("keeping the old token keys: {}", keys.error().message);
+  keys_ = *std::move(keys);
+  ++keys_version_;
+  spdlog::info("loaded {} token keys", keys_.size());
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "access/quotas.h"
+#include "net/door.h"
+#include "trust/token.h"
+#include "trust/watched_files.h"
+
+namespace shardkeep {
+
+// Stands between the connections and a node, and lets through only what each caller may ask. The
+// core behind it knows nothing of tenants. It outlives its visits.
+class Guard final : public Door {
+ public:
+  // `store` is the one behind `node`. The keys are loaded again whenever their file changes.
+  static Result<std::unique_ptr<Guard>> open(Runtime runtime, Service& node, const Store& store,
+                                             const std::filesystem::path& keys_file);
+
+  std::unique_ptr<Visit> admit(std::function<bool()> is_node) override;
+  bool is_administrator(std::string_view token);
+
+ private:
+  class GuardedVisit;
+
+  Guard(Runtime runtime, Service& node, const Store& store, const std::filesystem::path& keys_file);
+  void refresh_keys();
+
+  Runtime runtime_;
+  Service& node_;
+  const Store& store_;
+  std::filesystem::path keys_file_;
+  WatchedFiles watch_;
+  TokenKeys keys_;
+  uint64_t keys_version_ = 1;
+  Quotas quotas_;
+};
+
+}  // namespace shardkeep

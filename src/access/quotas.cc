@@ -1,0 +1,68 @@
+#include "access/quotas.h"
+
+namespace shardkeep {
+namespace {
+
+// Roughly what they take in the arena's table and in the index.
+constexpr uint64_t kRecordBytes = 256;
+constexpr uint64_t kHoldingBytes = 1024;
+
+constexpr uint64_t kSlackBytes = 256 * kKiB;
+constexpr Duration kShortestCountPeriod = 100ms;
+constexpr Duration kLongestCountPeriod = 10s;  // Repair adds to a tenant's bytes unseen.
+
+}  // namespace
+
+class Quotas::Reservation final : public Operation {
+ public:
+  Reservation(Account& account, uint64_t bytes) : account_(account), bytes_(bytes) {
+    account_.arriving_bytes += bytes_;
+  }
+  ~Reservation() override { account_.arriving_bytes -= bytes_; }
+
+ private:
+  Account& account_;
+  uint64_t bytes_;
+};
+
+Pending Quotas::reserve(const Claims& claims, uint64_t bytes) {
+  if (!fits(claims, bytes + kRecordBytes, 0)) return nullptr;
+  return std::make_unique<Reservation>(accounts_[claims.tenant], bytes);
+}
+
+bool Quotas::charge(const Claims& claims, uint64_t bytes) {
+  if (bytes == 0 && !fits(claims, kRecordBytes, kSlackBytes)) return false;
+  accounts_[claims.tenant].held_bytes += bytes + kRecordBytes;
+  return true;
+}
+
+bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
+  Account& account = accounts_[claims.tenant];
+  const auto within = [&] {
+    const uint64_t total = account.held_bytes + account.arriving_bytes + bytes;
+    return total - std::min(total, slack_bytes) <= claims.node_quota_bytes;
+  };
+  const Time now = clock_.now();
+  if (now >= account.counted_at + (within() ? kLongestCountPeriod : kShortestCountPeriod)) {
+    account.held_bytes = count(claims.prefix());
+    account.counted_at = now;
+  }
+  return within();
+}
+
+uint64_t Quotas::count(const std::string& prefix) const {
+  uint64_t bytes = 0;
+  const auto& sessions = store_.sessions();
+  for (auto at = sessions.lower_bound(prefix); at != sessions.end(); ++at) {
+    if (!at->first.starts_with(prefix)) break;
+    for (const HoldingKey key : at->second) {
+      bytes += kHoldingBytes;
+      for (const auto& [id, record] : store_.find(key)->records) {
+        bytes += kRecordBytes + record.fragment.size();
+      }
+    }
+  }
+  return bytes;
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,28 @@
+// Ownership and errors of OpenSSL's objects.
+#pragma once
+
+#include <openssl/err.h>
+
+#include <memory>
+#include <string>
+#include <system_error>
+
+namespace shardkeep {
+
+template <typename T, auto Free>
+struct FreeWith {
+  void operator()(T* object) const { Free(object); }
+};
+template <typename T, auto Free>
+using Owned = std::unique_ptr<T, FreeWith<T, Free>>;
+
+// The first complaint on this thread. It forgets them all.
+inline std::string take_openssl_error() {
+  const unsigned long error = ERR_peek_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(error)) return std::generic_category().message(ERR_GET_REASON(error));
+  const char* reason = ERR_reason_error_string(error);
+  return reason == nullptr ? "unknown error" : reason;
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,162 @@
+import http.client
+import json
+import random
+import ssl
+import subprocess
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+DATA = random.Random(1).randbytes(3 << 20)
+DENIED, FULL, NOT_FOUND = 10, 9, 3
+
+
+@pytest.fixture
+def secure(shell, request):
+    """A cluster with TLS everywhere, and a shell that has an administrator's token."""
+    shell.run("certs", "tls")
+    per_rack = getattr(request, "param", 1)
+    shell.up("--racks", 4, "--nodes-per-rack", per_rack, "--tolerance", 1, "--tls", "tls")
+    shell.env["SHARDKEEP_TLS"] = str(shell.home / "tls/ca.pem")
+    become(shell, "--admin")
+    return shell
+
+
+def become(shell, *bearer):
+    shell.env["SHARDKEEP_TOKEN"] = shell.run("token", "tls", *bearer).decode().strip()
+
+
+def exit_code(shell, *words):
+    child = shell.start(*words)
+    child.communicate(timeout=200)
+    return child.returncode
+
+
+def test_tenants_have_sessions_of_their_own_and_the_administrator_sees_all(secure):
+    for tenant in ("alice", "bob"):
+        become(secure, "--tenant", tenant)
+        secure.run("put", "s", "-", stdin=tenant.encode() + DATA)
+    assert secure.run("ls") == b"s\n"
+    for words in (("get", "alice/s"), ("rm", "alice/s"), ("get", "../alice/s")):
+        secure.run(*words, code=NOT_FOUND)
+    assert "administrator" in secure.run("status", code=DENIED)
+    assert "administrator" in secure.run("drain", "rack-00", code=DENIED)
+    secure.run("rm", "s")
+
+    become(secure, "--admin")
+    assert secure.run("ls") == b"alice/s\n"
+    assert secure.run("get", "alice/s") == b"alice" + DATA
+
+
+@pytest.mark.parametrize("secure", [2], indirect=True)  # A drain needs a spare node.
+def test_a_tenants_session_is_moved_by_repair_and_resumed_under_tls(secure):
+    become(secure, "--tenant", "alice")
+    secure.run("put", "s", "-", "--critical", stdin=DATA)
+    become(secure, "--admin")
+    busiest = max(secure.status()["nodes"], key=lambda node: node["memory"]["fragments"])["name"]
+    secure.run("drain", busiest)
+
+    def is_empty():
+        nodes = {node["name"]: node for node in secure.status()["nodes"]}
+        return nodes[busiest]["memory"]["fragments"] == 0
+
+    secure.until(is_empty)
+    become(secure, "--tenant", "alice")
+    secure.run("put", "s", "-", stdin=b"more")
+    assert secure.run("get", "s") == DATA + b"more"
+
+
+def test_nothing_is_served_without_a_good_token_and_no_secret_leaks(secure):
+    token = secure.env.pop("SHARDKEEP_TOKEN")
+    assert "needs a token" in secure.run("ls", code=DENIED)
+    secure.env["SHARDKEEP_TOKEN"] = token.replace("sk1..0", "sk1..1")
+    assert "not signed" in secure.run("ls", code=DENIED)
+    (secure.home / "token").write_text(token + "\n")
+    secure.run("ls", "--token-file", "token")
+    del secure.env["SHARDKEEP_TLS"]
+    assert "in the clear" in secure.run("ls", code=2)
+
+    secrets = [token[-40:], (secure.home / "tls/token.keys").read_text().strip()]
+    public = [path.read_text() for path in secure.state.glob("logs/*")]
+    public += [Path(f"/proc/{n['pid']}/cmdline").read_text() for n in secure.record()["nodes"]]
+    assert not any(secret in text for secret in secrets for text in public)
+    for name in ("ca.key", "node.key", "etcd.key", "token.keys"):
+        assert (secure.home / "tls" / name).stat().st_mode & 0o777 == 0o600
+
+
+def test_http_names_sessions_only_to_an_administrator(secure):
+    def fetch(path, token=""):
+        connection = http.client.HTTPConnection(secure.record()["nodes"][0]["http"])
+        connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+        response = connection.getresponse()
+        return response.status, response.read()
+
+    administrator = secure.env["SHARDKEEP_TOKEN"]
+    become(secure, "--tenant", "alice")
+    secure.run("put", "s", "-", stdin=b"x")
+    for path in ("/metrics", "/status.json"):
+        status, body = fetch(path)
+        assert status == 200 and b"alice" not in body
+    for path in ("/session.json?alice/s", "/troubles.json"):
+        tokens = ("", secure.env["SHARDKEEP_TOKEN"], administrator)
+        assert [fetch(path, token)[0] for token in tokens] == [403, 403, 200]
+
+
+def test_etcd_answers_only_those_with_a_certificate(secure):
+    url = f"https://{secure.record()['etcd'][0]['address']}/version"
+    context = ssl.create_default_context(cafile=secure.home / "tls/ca.pem")
+    opener = urllib.request.OpenerDirector()
+    opener.add_handler(urllib.request.HTTPSHandler(context=context))
+    with pytest.raises(OSError):
+        opener.open(url)
+    context.load_cert_chain(secure.home / "tls/node.pem", secure.home / "tls/node.key")
+    assert "etcdserver" in json.load(opener.open(url))
+
+
+def test_keys_and_certificates_are_replaced_without_a_restart(secure):
+    def served_certificate():
+        host, port = secure.record()["nodes"][0]["address"].split(":")
+        return ssl.get_server_certificate((host, int(port)))
+
+    secure.run("put", "s", "-", stdin=DATA)
+    old_token, old_certificate = secure.env["SHARDKEEP_TOKEN"], served_certificate()
+    secure.run("certs", "tls")
+    secure.until(lambda: served_certificate() != old_certificate)
+
+    secure.run("keys", "tls", "--add")
+    secure.run("ls")
+    secure.run("keys", "tls", "--retire")
+    secure.until(lambda: exit_code(secure, "ls") == DENIED)
+    become(secure, "--admin")
+    assert secure.env["SHARDKEEP_TOKEN"] != old_token
+    secure.until(lambda: exit_code(secure, "status") == 0 and exit_code(secure, "ls") == 0)
+    assert secure.run("get", "s") == DATA
+
+
+def test_a_node_speaks_no_tls_older_than_1_3(secure):
+    address = secure.record()["nodes"][0]["address"]
+    for version, works in (("-tls1_2", False), ("-tls1_3", True)):
+        command = ["openssl", "s_client", "-connect", address, version]
+        assert (subprocess.run(command, input=b"", capture_output=True).returncode == 0) == works
+
+
+def test_a_tenant_at_its_quota_is_told_full_while_others_go_on(secure):
+    become(secure, "--tenant", "alice", "--node-quota", "4MiB")
+    secure.run("put", "first", "-", stdin=DATA)
+    secure.run("put", "second", "-", stdin=DATA * 3, code=FULL)
+    assert secure.run("get", "first") == DATA
+    become(secure, "--tenant", "bob")
+    secure.run("put", "s", "-", stdin=DATA)
+
+
+def test_a_node_is_not_exposed_by_accident(shell):
+    node = ("node", "--rack", "r", "--dir", "d", "--arena", "a", "--advertise", "127.0.0.1:7700")
+    for address in ("0.0.0.0:7700", "[::]:7700", "192.0.2.1:7700", "some-host:7700"):
+        assert "--allow-insecure" in shell.run(*node, "--listen", address, code=2)
+    # Told so, it gets as far as finding that the address is not this machine's.
+    assert "cannot listen" in shell.run(
+        *node, "--listen", "192.0.2.1:7700", "--allow-insecure", code=6
+    )
+    shell.run("certs", "tls")
+    assert "https://" in shell.run(*node, "--tls", "tls", "--etcd", "192.0.2.1:2379", code=2)
