@@ -31,3 +31,9 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Lab, a client on a 2 Mbit link: the same verdict, from replies queued on its own link. Its headers and its votes could be missed in the same way. Test: `AResumerOnASlowLinkCallsNeitherTheSessionNorItsBlocksLost`.
 - Not a fault of the system: the Python test of `Lost` killed three racks just after its bulk blocks had been demoted, when they still had their critical parity, and so lost none (0 of 40 sessions, against 14 of 40 three seconds later). It and the checkpointer's test now use blocks that are bulk from the start.
 - Trying the procedure for a restored etcd: a node that distrusted etcd could not leave its clean-stop token, so the very restart that its alarm asked for cost every node its votes, and every session the end of its log. Test: `test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise`.
+
+## In repair
+
+- A rack that kept flapping was only partly drained, since its own nodes never see it go down ([repair](repair.md)). Test: `Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying`.
+- `status` forgot that etcd was out of reach as soon as fragments had been rebuilt on spare slots. Test: `Rebuild.WithoutEtcdItRestoresRedundancyOnTheSpareSlots`.
+- Lab, power.toml: in a session with a lost block, rebuilt fragments stayed for good on nodes that readers ask last. Test: `Rebuild.AHolderWhoseReturnWouldBringABlockBackIsNotRetired`.

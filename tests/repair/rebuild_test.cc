@@ -175,6 +175,9 @@ TEST_F(Rebuild, AHolderWhoseReturnWouldBringABlockBackIsNotRetired) {
   run_for(30min);
   EXPECT_THAT(copies("s"), ElementsAre(kCriticalCopies, kCriticalCopies, 7, 7, 7));
   EXPECT_TRUE(is_whole("other"));
+  const wire::Slot slot = manifest("s").extents(0).slots(0);
+  EXPECT_TRUE(cluster().find_node(NodeId{slot.holder().node()})->is_up());  // Readers ask it first.
+  EXPECT_EQ(slot.incoming().node(), raw(old[0]->id()));
   ASSERT_EQ(status().troubles_size(), 1);
   EXPECT_EQ(status().troubles(0).session(), "s");
   EXPECT_EQ(status().troubles(0).lost_blocks(), 3);

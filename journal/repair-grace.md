@@ -1,0 +1,33 @@
+# How long to wait for a node
+
+A rack that is cut off for 30 s comes back with all its data, and rebuilding it is waste. A rack that has lost
+power does not, and every second of waiting is risk. At first the two look the same.
+
+**Simulated**: `tools/lab run workloads/W.toml --sim --seed N`, seeds 1 to 3, lowest and highest. Eager is
+`--before='repair --grace off'`, which also drops the penalty. Bytes are per byte that the rack held.
+
+| workload | | repair starts | bytes moved | bytes written | read p99 |
+|---|---|---|---|---|---|
+| flap-network | eager | 3 s | 8.4 to 8.5 | 0.97 to 0.98 | 0.98 to 1.12 |
+| | **graced** | 150 s, by copying | 0.72 to 0.77 | 0.72 to 0.77 | 0.98 to 1.11 |
+| flap-power | eager | 3 s | 8.4 to 8.5 | 0.97 to 0.98 | 0.98 to 1.12 |
+| | **graced** | 15 s, when it is back empty | 7.7 to 8.0 | 0.89 to 0.93 | 0.98 to 1.11 |
+
+The grace saves eleven twelfths of the traffic when the network flaps. When the power does, it saves next to
+nothing, and costs 12 s with a margin of one rack.
+
+We expected eager repair to rebuild the rack at every flap. It does so once: a session keeps its new set of
+racks, and these workloads start no new sessions. The penalty matters for new sessions, which
+`Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying` shows.
+
+## The choices (reasoned)
+
+- **45 s** is a flap of 30 s, plus the seconds in which gossip notices a return, plus slack.
+- **A clean stop gets three minutes, whatever the margin.** By margin alone, an upgrade that has two racks
+  down at once would start a rebuild, though no byte is in danger. The token that a clean stop leaves in etcd
+  tells the cases apart, for one read by each node.
+- **Several racks** counts only those that failed within 45 s of now. Otherwise one rack that is gone for good
+  would end the grace for all others.
+- **The penalty is by node**, not by rack. A rack that flaps earns it on every node, and a single machine that
+  flaps needs no second mechanism.
+- **The drain comes at the third outage**, if they are within a few minutes. Two may be one repair of a switch.

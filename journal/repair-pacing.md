@@ -1,0 +1,39 @@
+# Pacing repair: a window, a fixed rate, or nothing
+
+After three racks fail, repair should end within 6 times its wire time, and leave the other sessions' read
+p99 within 1.2 times, and their append p99 within 1.5 times, what it was.
+
+The table is **simulated**: `tools/lab run workloads/power.toml --sim --seed N`, for seeds 1 to 3, lowest and
+highest. The window's rows differ in the `yields_at` of `kBackground` in `stripe/throttle.cc`.
+
+| `--before='repair ...'` | repair over wire | read p99 | append p99 |
+|---|---|---|---|
+| `--pause` (the first 16 s) | | 1.20 to 1.34 | 1.39 to 1.67 |
+| `--pacing off`: no window, no priorities | 3.6 to 4.0 | 1.55 to 1.59 | 1.68 to 2.44 |
+| `--pacing off --cap 30MB` | 3.6 to 3.9 | 1.45 to 1.53 | 1.64 to 2.44 |
+| `--pacing off --cap 12MB` | 7.5 to 9.1 | 1.28 to 1.36 | 1.46 to 1.65 |
+| `--pacing off --cap 5MB` | 15 to 21 | 1.17 to 1.28 | 1.33 to 1.46 |
+| window, yields at 2 ms | 4.8 to 5.4 | 1.32 to 1.37 | 1.62 to 1.97 |
+| window, yields at 1.25 ms | 6.0 to 7.2 | 1.29 to 1.34 | 1.42 to 1.69 |
+| window, yields at 0.75 ms | 9.1 to 11.4 | 1.23 to 1.33 | 1.40 to 1.64 |
+
+**No row meets all three bounds, and neither does doing nothing.** With repair paused the p99 is already at
+or over the bound. Two things cause that. The first reads after the failure wait for a hedge. And the
+sessions of six hosts move in with others: long after repair has ended, the read p99 is still 1.05 to 1.2
+times what it was. A slow repair looks better than a paused one only because it spreads the same few slow
+reads over a longer time.
+
+What is repair's own is the distance from the first row: about 0.3 with no pacing, 0.1 with the 2 ms window,
+and under 0.05 with the 0.75 ms one.
+
+**A fixed rate** of the right size is nearly as good here: at the same read p99 the window is about a fifth
+quicker (1.25 ms against 12 MB/s). We had expected more. But the right size depends on the links and on the
+load, and a fixed rate does not give way to a storm of resumes. So the window is the default, and the cap is
+there for operators, on top of it.
+
+**With pacing off** repair is gentler than a naive one would be: a steward has only twelve orders out for a
+session, and each read still has a window of its own.
+
+**A window sees queues, not busy cores.** On machines with one core and fast links, repair at 1.3 GB/s took
+others' read p99 from 15 ms to over 200 ms (25 virtual machines, an earlier form of the window). The cap is
+the remedy there.

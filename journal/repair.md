@@ -1,0 +1,66 @@
+# Stewards that look afresh, and nodes that pull
+
+Repair has to survive being interrupted anywhere, by the very failures that it is for, and must cost
+almost nothing at 60,000 sessions when there is nothing to do. [docs/repair.md](../docs/repair.md) says
+what it does. Pacing and grace have entries of their own: [pacing](repair-pacing.md), [grace](repair-grace.md).
+
+## A plan that is carried out, or a look before every step
+
+| option | verdict (reasoned) |
+|---|---|
+| A job with stages, kept in etcd | Each stage is a write, and each needs its own recovery |
+| A job with stages, kept in the steward | A successor needs the same recovery, and has nothing to start from |
+| **Look, take one step, look again** | Recovery is the normal path. A repair costs about five listings; for a 4.5 GB session each is about 1.3 MB |
+
+Only two things about a move are in the manifest: who is incoming, and a random number by which the second
+swap knows its own move. Without the number, the model retires a holder for a node that was named,
+dropped, emptied and named again.
+
+## Keeping up with writers
+
+A moving window demotes a block with every append, and only the steward may trim it. Listing everything
+every 2 s would be 10 MB/s for each node at the target. So a steward keeps the table while a session is
+being written, and lists only what is new or just demoted. It learns of writes for free, as it is one of
+the slots that get every mark.
+
+The first trim listed all slots in one round. The model (`spec/freeing.pml`) broke that: the slot to be
+trimmed must be stamped before the others are confirmed, and the manifest checked after. A read of etcd for
+each trim would be 30,000 a second at the target. In the open extent, a majority that is not closed proves the
+same thing, so etcd is asked only about sealed ones.
+
+A census that races with an overwrite sees a live record without fragments. Whenever something seems short,
+the steward therefore finds the mark again, and counts only what is still live.
+
+## Who reads the block
+
+Simulated, `tools/lab run workloads/power.toml --sim --seed 1` to `3`, with the window yielding at 2 ms:
+
+| | seconds until the damage was rebuilt |
+|---|---|
+| only nodes that lack a fragment | 14, 16, 19 |
+| other holders help, except with blocks that have no margin | 14, 13, 14 |
+| **other holders help with all** | 12.5, 12.8, 13.5 |
+
+Session sizes are Pareto, so without help a few nodes worked on alone for half of the time. Help costs 5%
+more bytes. Handing fragments on by pushing was dropped before it was built: it would have needed a second
+kind of pacing, where a pull reuses the reader's, and is the same code as a drain's copy.
+
+## What went wrong
+
+- **Late twelfths.** A writer left out the twelfth fragment whenever the best slot left was on probation.
+  Repair then read 2 MiB to add 256 KiB, up to a minute after the failure, and its span came out at 20 times
+  the wire time. The writer now does so only while a slot has really failed.
+- **A lost block kept its neighbours degraded.** The dead holder stayed, rightly, but so the rebuilt
+  fragments sat on an `incoming` node for good, which readers ask last. The two now change places.
+- **A flapping rack does not see itself flap.** Its own nodes kept their sessions there, and only 65% of its bytes
+  were drained. Others now tell a rack that returns what they hold against it.
+- **A test that could not fail.** With a planted bug that freed a rebuilt fragment, the test of that race
+  passed, because it waited long enough for repair to undo the harm. It now looks at once.
+
+## New nodes
+
+Moving each session to the racks that it would get today needs no measuring, but a new rack mostly displaces
+a session's last choice, which is a spare slot with no data. So stewards go by memory: they ping their
+session's holders and 32 random nodes, and move a slot if the source would still be a tenth fuller. In
+`Fleet.NewNodesAndNewRacksTakeTheirShareAndThenNothingMoves` (simulated) a new rack has over 70% of the mean
+within three minutes. It has not been run at the target's size.
