@@ -18,7 +18,7 @@ PORT = 7401
 SOURCES = 8  # As many as a block has data fragments.
 _PIECE_BYTES = MiB
 _ORDER_BYTES = 8
-_SILENCE_S = 10
+_SILENCE_S = 3
 _TCP_RTO_MIN_US = 45  # Since Linux 6.15.
 
 

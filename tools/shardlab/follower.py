@@ -8,6 +8,7 @@ import json
 import resource
 import shutil
 import socket
+import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -123,8 +124,8 @@ class _Follower:
         with bare.serving(self._network.ip(self._host)), ThreadPoolExecutor(64) as pool:
             self._reach(began_s)
             sources = bare.ring_sources(self._hosts, self._host, seed)
-            (taken_s,) = self._pull(sources, [_FLAT_OUT_BYTES])
-            self._run_dir.note("bare", rate=_FLAT_OUT_BYTES / taken_s)
+            if ends_s := self._pull(sources, [_FLAT_OUT_BYTES]):
+                self._run_dir.note("bare", rate=_FLAT_OUT_BYTES / ends_s[0])
             self._reach(began_s + _BARE_TRIAL_S)
             for step in waves:
                 moves = [move for move in step.moves if move.host == self._host]
@@ -134,15 +135,17 @@ class _Follower:
     def _rehearse(self, move, at_s):
         sources = bare.drawn_sources(self._hosts, self._host, self._scenario.seed, move.session)
         sizes = bare.resume_sizes(self._scenario.by_name[move.session], move, at_s)
-        critical_s, all_s = self._pull(sources, sizes)
-        keys = {"session": move.session, "wave_s": move.wave_s}
-        self._run_dir.note("bare", **keys, critical_s=critical_s, all_s=all_s)
+        if ends_s := self._pull(sources, sizes):
+            keys = {"session": move.session, "wave_s": move.wave_s}
+            self._run_dir.note("bare", **keys, critical_s=ends_s[0], all_s=ends_s[1])
 
     def _pull(self, sources, sizes):
         try:
             return bare.pull([self._network.ip(source) for source in sources], sizes)
         except OSError as error:
-            raise LabError(f"bare TCP failed ({error}): had every machine started?") from None
+            # One dead link must not cost the whole run: the store has to live with it too.
+            print(f"lab: bare TCP from {[s.name for s in sources]}: {error}", file=sys.stderr)
+            return None
 
     def _start_servers(self):
         began_s = self._now_s()
