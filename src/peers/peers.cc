@@ -10,6 +10,8 @@ constexpr Duration kPingInterval = 500ms;
 constexpr Duration kWatchedAfterLastUse = 10s;
 constexpr Duration kFirstProbation = 500ms;
 constexpr Duration kLongestProbation = 30s;
+constexpr Duration kCrawling = 100ms;
+constexpr Duration kLongestCrawl = 500ms;
 constexpr Duration kRelapseWithin = 5s;
 constexpr Duration kLongestWitnessedGap = 1s;
 constexpr Duration kPieceLatencyFreshFor = 250ms;
@@ -157,6 +159,12 @@ void Peer::put_on_probation() {
   probation_ends_ = now + probation_term_;
   peers_.runtime_.counters.add("peer.probations");
   ping();
+}
+
+void Peer::on_overdue_arrived(Duration latency, Time now) {
+  if (latency < kCrawling) return;
+  crawled_at_ = now;
+  crawled_for_ = std::min(latency, kLongestCrawl);
 }
 
 std::optional<Duration> Peer::piece_latency(Time now) const {

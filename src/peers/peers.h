@@ -44,6 +44,11 @@ class Peer {
   [[nodiscard]] std::shared_ptr<void> count_overdue() const { return overdue_; }
   bool is_swamped() const { return overdue_.use_count() - 1 >= kMaxOverduePieces; }
 
+  // An overdue piece has come at last. If it crawled, traffic that can wait leaves the peer's link
+  // to others for `rests` times as long as that took.
+  void on_overdue_arrived(Duration latency, Time now);
+  bool is_resting(int rests, Time now) const { return crawled_at_ > now - rests * crawled_for_; }
+
   // How long a piece of a fragment would take now; empty if we have not fetched any lately.
   std::optional<Duration> piece_latency(Time now) const;
   void add_piece_latency(Duration latency, Time now);
@@ -74,6 +79,8 @@ class Peer {
   Duration probation_term_{};
   Duration piece_latency_{};
   const std::shared_ptr<void> overdue_ = std::make_shared<int>();
+  Time crawled_at_ = Time::min();
+  Duration crawled_for_{};
   Time last_piece_ = Time::min();
   std::vector<Pending>
       unattended_;  // Calls that nobody waits for. Their answers are signs of life.

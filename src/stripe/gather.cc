@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kSlowestTick = 100ms;
 constexpr Duration kReportShortAfter = 100ms;
-constexpr Duration kFirstReaskAfter = 2s;
+constexpr Duration kFirstReaskAfter = 6s;
 constexpr Duration kFastestTick = 4ms;
 constexpr Duration kNeverLateBefore = 15ms;
 constexpr int kMaxMismatches = 4;
@@ -68,8 +68,12 @@ class Gather : public Operation, Throttle::Consumer {
     return false;
   }
 
-  static bool can_ask(Holder& holder, Time now) {
-    return Sources::is_usable(holder, now) && !holder.peer->is_swamped();
+  bool can_ask(Holder& holder, Time now) const {
+    const int rests = is_background(plan_.priority)         ? 10
+                      : plan_.priority == wire::RESUME_BULK ? 1
+                                                            : 0;
+    return Sources::is_usable(holder, now) && !holder.peer->is_swamped() &&
+           !holder.peer->is_resting(rests, now);
   }
 
   SlotMask usable_slots(Time now) {
@@ -143,7 +147,10 @@ class Gather : public Operation, Throttle::Consumer {
     const Time now = runtime_.clock.now();
     piece.holder->peer->add_piece_latency(now - piece.flight.asked, now);
     if (piece.state == State::kAsked) inflow_.on_arrived(piece.flight, plan_.backlog_bytes);
-    if (piece.state == State::kLate) inflow_.unpark_all();
+    if (piece.state == State::kLate) {
+      piece.holder->peer->on_overdue_arrived(now - piece.flight.asked, now);
+      inflow_.unpark_all();
+    }
     row.on_arrived(piece);
     if (row.slots_in(State::kArrived).count() == k_) complete(row);
   }
