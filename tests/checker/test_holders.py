@@ -141,3 +141,17 @@ def test_the_last_inspection_at_the_end_gives_the_degraded_blocks(run):
         run.look(range(held), inspection=inspection)
         run.line("holders", inspected=inspection, when="end")
         assert run.verdict()["blocks_degraded_at_end"] == degraded
+
+
+@pytest.mark.parametrize("failed, within", [((8, 11, 13), 0), ((0, 8, 11), 1)])
+def test_a_block_is_judged_by_the_holders_that_it_had_and_not_by_later_ones(run, failed, within):
+    slots = [2, 3, 4, 6, 8, 9, 10, 11, 12, 13]
+    owner = run.create(1)
+    run.look(slots)
+    run.fault("pause", *failed)
+    run.look(without(slots, *failed), silent=failed)
+    run.read(owner, 0, error="lost")
+    for _ in range(2):
+        run.read(owner, 0, error="unavailable")  # Time passes.
+    run.look([0, *without(slots, 11, 13)], silent=(11, 13))
+    assert run.verdict()["blocks_lost_within_tolerance"] == within

@@ -60,7 +60,10 @@ def _why_not_excused(read, version, log: Log, seen: Sightings, faults: Faults) -
         if look["until"] < read.start and condition_of(look["blocks"][read.index], look) == "full":
             whole_at = max(whole_at, look["t"])
     failed = seen.excused_slots(block["extent"], faults, whole_at, read.start, read.end)
-    sighted = [look["blocks"][read.index] for look in looks if look["t"] >= whole_at] or [block]
+    # What repair adds after the verdict, once a silent holder is back, was not the block's then.
+    until = max(read.end, nearest["t"])
+    sighted = [look["blocks"][read.index] for look in looks if whole_at <= look["t"] <= until]
+    sighted = sighted or [block]
     own = _own_slots(sighted, failed, full_count(extent, critical))
     if len(own & failed) > tolerance_of(extent, critical):
         return ""
