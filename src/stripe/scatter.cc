@@ -75,7 +75,11 @@ class Scatter : public Operation, Throttle::Consumer {
         result.push_back(slot);
       }
     }
-    std::ranges::stable_sort(result, {}, [&](int slot) { return slots_.peer(slot).standing(now); });
+    // Spares are for slots that have failed us, not for those that we have yet to hear from: the
+    // more slots a session's blocks are on, the more ways there are for three racks to hurt it.
+    std::ranges::stable_partition(result, [&](int slot) {
+      return slots_.peer(slot).standing(now) != Standing::kOnProbation;
+    });
     return result;
   }
 
