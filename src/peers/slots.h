@@ -26,6 +26,7 @@ class Slots {
   // The incarnation that agreed to the slot is no more (R3).
   bool is_gone(int slot) const { return gone_[slot]; }
   bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
+  void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
 
   // The slots that are gone, or have been silent for at least `silence`.
   SlotMask failed(Duration silence = {});

@@ -136,6 +136,8 @@ void Writer::start_next() {
 }
 
 void Writer::send(Write write, Plan plan) {
+  // No room for an earlier block says nothing about this one, which may be smaller.
+  if (records_.empty()) owner_.slots().forget_who_is_full();
   const wire::Extent& extent = owner_.slots().extent();
   plan.header.set_ballot(owner_.proposed().ballot());
   plan.header.set_number(records_.empty() ? length_of(owner_.proposed())
