@@ -34,6 +34,11 @@ there for operators, on top of it.
 **With pacing off** repair is gentler than a naive one would be: a steward has only twelve orders out for a
 session, and each read still has a window of its own.
 
+**On real processes** there is no usable figure yet. The one complete run of power.toml (seed 1, 55 s, the
+0.75 ms window) shared its 32 cores with a load average of 140 to 200, and reads took seconds before anything had
+failed. It had no violation, lost no critical block and ended with none degraded. But repair took every delay
+for a queue and moved almost nothing until the load ended, even for blocks with no margin.
+
 **A window sees queues, not busy cores.** On machines with one core and fast links, repair at 1.3 GB/s took
 others' read p99 from 15 ms to over 200 ms (25 virtual machines, an earlier form of the window). The cap is
 the remedy there.

@@ -31,7 +31,7 @@ class RunErrands : public Operation {
       const auto& [node, request] = errands_[number];
       if (failing_.contains(node)) continue;
       const Duration patience =
-          request.has_restore() ? Rebuilder::kLongestJob + 5s : kPatienceWithAdoption;
+          request.has_restore() ? Rebuilder::kLongestWait + 5s : kPatienceWithAdoption;
       calls_[number] = {
           shop_.peer(node).call(request, [=, this](auto& reply) { on_reply(number, reply); }),
           shop_.runtime.clock.after(patience, [=, this] { on_reply(number, no_reply()); })};

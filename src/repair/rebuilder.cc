@@ -81,9 +81,14 @@ void Rebuilder::handle(const wire::Request& request, Responder respond) {
   const Turn turn = job.turn;
   Job& queued = jobs_[turn] = std::move(job);
   by_name_[queued.name()] = &queued;
-  queued.deadline =
-      shop_.runtime.clock.after(kLongestJob, [this, &queued] { end(queued, Reply::UNAVAILABLE); });
+  enter(queued, Stage::kQueued);
   pump_after({});
+}
+
+void Rebuilder::enter(Job& job, Stage stage) {
+  job.stage = stage;
+  job.deadline = shop_.runtime.clock.after(stage == Stage::kFetching ? kLongestFetch : kLongestWait,
+                                           [this, &job] { end(job, Reply::UNAVAILABLE); });
 }
 
 void Rebuilder::pump_after(Duration delay) {
@@ -124,7 +129,7 @@ void Rebuilder::start(Job& job) {
     const Seconds takes(bytes / static_cast<double>(cap));
     next_start_ = shop_.now() + std::chrono::duration_cast<Duration>(takes);
   }
-  job.stage = Stage::kFetching;
+  enter(job, Stage::kFetching);
   job.decodes() ? rebuild(job) : copy(job);
 }
 
@@ -166,7 +171,7 @@ void Rebuilder::rebuild(Job& job) {
     encode(job);
     const Reply::Status status = job.lacks_own ? keep(job) : Reply::OK;
     if (status != Reply::OK || job.offers.empty()) return end(job, status);
-    job.stage = Stage::kHandingOn;
+    enter(job, Stage::kHandingOn);
     job.steps.clear();
     for (const auto& site : job.order.others()) hand_on(job, site);
     pump_after({});

@@ -16,7 +16,9 @@ namespace shardkeep::repair {
 class Rebuilder {
  public:
   static constexpr size_t kMaxJobs = 4096;
-  static constexpr Duration kLongestJob = 60s;  // Its time in the queue included.
+  static constexpr Duration kLongestWait = 60s;  // In the queue, and for others to fetch.
+  // The largest block at a window's floor. Its steward gives up sooner, and then asks again.
+  static constexpr Duration kLongestFetch = 5min;
 
   explicit Rebuilder(Workshop& shop);
 
@@ -53,6 +55,7 @@ class Rebuilder {
   };
 
   void on_settings();
+  void enter(Job& job, Stage stage);
   void pump_after(Duration delay);
   void pump();
   void start(Job& job);

@@ -89,6 +89,26 @@ TEST_F(Order, AResumeDoesNotWaitForARepairThatCrawls) {
   EXPECT_LE(count("repair.bytes_decoded"), 4 * kBlockBytes);
 }
 
+TEST_F(Order, ABlockThatTakesMinutesToFetchIsRebuiltAllTheSame) {
+  start({.racks = 15, .arena_bytes = kMiB});
+  Player owner = fill("s", 0, 0);
+  ASSERT_TRUE(owner.append(text_of("large", 2 * kMiB)).ok());
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  GatePtr pieces = cluster().network().hold(requests(Request::kGet));
+  holders("s")[0]->power_off();
+  // One request is let through every 600 ms, as if the window were at its floor.
+  for (int i = 0; i < 400 && count("repair.bytes_rebuilt") == 0; ++i) {
+    run_for(600ms);
+    bool first = true;
+    pieces->release([&](const Packet& p) {
+      return p.request->get().length() == 0 || std::exchange(first, false);
+    });
+  }
+
+  EXPECT_GT(cluster().world().now(), 80s);
+  EXPECT_THAT(copies("s"), testing::ElementsAre(kBulkCopies));
+}
+
 TEST_F(Order, StatusCountsBlocksByTheirMargin) {
   start();
   leave("s", 2, 3);
