@@ -1,0 +1,64 @@
+# Security: a guard in front of the node
+
+docs/security.md says what it is. This is why. The options were weighed by reasoning, not built.
+
+## The choices
+
+**Where to check.** In the roles, every handler would need a caller, and so would the simulator. A guard
+between the listener and the node has every rule in one `switch`, and an open cluster does not pass
+through it. The price: the simulator's campaign never runs it; `tests/access` tries every kind of request
+by reflection instead.
+
+**Tokens.** A table in etcd would allow revoking one token, but would put etcd on the path of a resume.
+Signed tokens do not. HMAC, not public keys: a node can do anything already, so its being able to issue
+tokens loses little. A token goes once on each connection, so a request pays only a clock and a prefix.
+
+**Slots.** The first idea was that an extent's random id is a secret. It comes from a Mersenne Twister
+whose outputs a tenant can collect, so it is not. The guard looks up the slot's session. Two ways round
+that turned up on reading repair: it serves fragments of slots that the node does not hold, and it copies
+whatever a manifest names. Hence the guard's own NO_SLOT, and the vouchers.
+
+**Quotas are for each node.** One for the whole cluster needs counting across thousands of nodes; an even
+share of it on each node would starve a small tenant, whose sessions live on 14 of them.
+
+**No `sendfile` under TLS**, even were it in the kernel: a cell reused meanwhile could be another tenant's.
+
+## What TLS costs the storm
+
+`chrt -r 1 tools/lab run workloads/storm.toml --seed 1 --quick --set duration=40s`, with and without
+`--tls` (an administrator's token, and plain HTTP to etcd), in this order. The 32 cores were swamped by
+other work, so take the differences as rough, and the tails as noise.
+
+| | load average | resume p50 | resume p99 | whole session p99 | read p50 before | cores, MiB for a node |
+|---|---|---|---|---|---|---|
+| plain | 196 | 1.22 s | 2.30 s | 15.2 s | 42 ms | 0.107, 35 |
+| TLS | 250 | 1.39 s | 2.99 s | 17.5 s | 38 ms | 0.126, 45 |
+| plain | 166 | 1.15 s | 2.29 s | 15.7 s | 38 ms | 0.111, 35 |
+| TLS | 177 | 1.41 s | 2.58 s | 17.1 s | 41 ms | 0.124, 44 |
+| TLS | 181 | 1.48 s | 7.09 s | 14.9 s | 39 ms | 0.127, 44 |
+
+About 0.24 s (20%) on the median resume, which starts with cold connections, 15% of a node's CPU, and
+10 MiB for its 330 connections.
+
+All three runs with TLS, and neither without, had the checker report blocks *lost within the tolerance*
+(16, 9 and 22). The third run's records were kept. Each of its 22 blocks had been written to a spare slot,
+and three of its ten holders had failed, so *lost* was right. Once the paused holder was back, repair
+filled a lower slot, and `_own_slots` in tools/checker/losses.py counted that one in place of a failed one.
+Why TLS brings it out is a guess: handshakes make the first writes late, and so hedged.
+
+## Twice the capacity: met for writes, missed for reads
+
+`tools/lab run workloads/overload.toml --seed 1 --quick`: 16 hosts with 50 Mbit/s each, for 60 s. The
+peaks are from 64 sessions at the rate `max`.
+
+| | peak, MB/s | offered | done | failed calls |
+|---|---|---|---|---|
+| writes, beside reads | 40.2 | 64 | 40.0 | 5,377 of both kinds |
+| reads, beside writes | 11.6 | 96 | 6.5 | |
+| both | 51.8 | 160 | 46.5 (90%) | |
+| reads alone (`append_rate` 0, `read_rate` 12MB/s) | 40.5, short of CPU; the links carry 100 | 192 | **31.7** | 9,155 of 11,018 |
+
+No answer was wrong and no node died, but reads alone fall short of 80% even of that low peak, and a third
+of the bytes that arrived were for nothing. The likely cause: a client serves its oldest read first, so once
+the queue is as long as the deadline, each read starts just in time to be cut off. The cure, not yet built,
+is to refuse new reads while the oldest has waited for a good part of its deadline.
