@@ -8,6 +8,7 @@
 #   make test-pip    the Python package, installed by pip into build/venv
 #   make test-asan   the C++ tests again, under AddressSanitizer and UBSan
 #   make test-tsan   those with threads again, under ThreadSanitizer
+#   make test-fuzz   each fuzzer, briefly; `make fuzz RUNS=N` gives each N inputs
 #   make lint        clang-format and clang-tidy; `make format` applies the first
 #   make install     into PREFIX
 #   make deb         build/shardkeep_*.deb
@@ -16,11 +17,12 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell tools/jobs)
 # A test may start a cluster of its own.
 TEST_JOBS ?= $(shell tools/jobs 2000)
+RUNS ?= 1000000
 PYTHON ?= /usr/bin/python3
 
 .NOTPARALLEL:
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
-.PHONY: deb configured everything packages test-packages
+.PHONY: test-fuzz fuzz deb configured everything packages test-packages
 
 all: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-library
@@ -29,7 +31,7 @@ demo: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-demo
 	build/shardkeep-demo
 
-test: test-unit test-python test-pip test-asan test-tsan lint
+test: test-unit test-python test-pip test-asan test-tsan test-fuzz lint
 
 test-unit: everything
 	ctest --preset release -j $(TEST_JOBS)
@@ -48,10 +50,13 @@ build/venv/requirements.txt: python/tests/requirements.txt | test-packages
 	build/venv/bin/pip install --quiet -r $<
 	cp $< $@
 
-test-asan test-tsan: test-%: test-packages
+test-asan test-tsan test-fuzz: test-%: test-packages
 	cmake --preset $* --log-level=WARNING
 	cmake --build --preset $* -j $(JOBS)
 	ctest --preset $* -j $(TEST_JOBS)
+
+fuzz: test-fuzz
+	printf '%s\n' build-fuzz/fuzz-* | xargs -P $(JOBS) -I{} {} -runs=$(RUNS) -max_len=512 -len_control=0
 
 lint: everything
 	tools/lint --jobs $(JOBS) build
@@ -66,7 +71,7 @@ deb: all
 	cd build && cpack
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-asan build-tsan build-fuzz
 
 # A build without the tests needs none of their packages. One that has them keeps them.
 configured: packages

@@ -1,5 +1,6 @@
 option(SHARDKEEP_WERROR "Treat warnings as errors" ON)
 set(SHARDKEEP_SANITIZE "" CACHE STRING "What to give to -fsanitize=")
+option(SHARDKEEP_FUZZ "Build the libFuzzer targets, and no other tests; needs clang" OFF)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 if(SHARDKEEP_WERROR)
@@ -16,4 +17,8 @@ if(SHARDKEEP_SANITIZE)
     "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-array-bounds;-Wno-restrict;-Wno-tsan>")
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${SHARDKEEP_SANITIZE})
+endif()
+
+if(SHARDKEEP_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()

@@ -1,0 +1,20 @@
+# `make fuzz` runs them for as long as you like.
+function(fuzzer name brief_runs)
+  add_executable(fuzz-${name} ${name}.cc)
+  target_link_libraries(fuzz-${name} PRIVATE fuzz_tamper ${ARGN})
+  target_link_options(fuzz-${name} PRIVATE -fsanitize=fuzzer)
+  add_test(NAME Fuzz.${name} COMMAND fuzz-${name} -seed=1 -runs=${brief_runs} -max_len=512 -len_control=0)
+  add_dependencies(fuzzers fuzz-${name})
+endfunction()
+
+add_custom_target(fuzzers)
+add_library(fuzz_tamper STATIC tamper.cc)
+target_include_directories(fuzz_tamper PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(fuzz_tamper PUBLIC sk_wire)
+
+fuzzer(frames 100000 sk_net)
+fuzzer(tokens 100000 sk_trust)
+fuzzer(manifests 10000 sk_session)
+fuzzer(arena 10000 sk_store sim_world)
+fuzzer(requests 200 sim_cluster)
+fuzzer(replies 200 sim_cluster)
