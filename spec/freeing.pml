@@ -30,9 +30,10 @@ byte settled;
 #define below(slot) ((1 << (slot)) - 1)
 #define any_slot if :: slot = 0 :: slot = 1 :: slot = 2 fi
 
-#define STEWARD_STATE byte view; byte slot; byte wanted; byte asked; byte found
+#define STEWARD_STATE byte view; byte slot; byte wanted; byte asked; byte found; \
+  byte counts = 7; bool quiet
 #define list(s) d_step { (wanted & ~asked) & (1 << s) -> asked = asked | (1 << s); \
-  last_lister[node(s, view)] = _pid; found = found | (has[node(s, view)] << s) }
+  last_lister[node(s, view)] = (quiet -> last_lister[node(s, view)] : _pid); found = found | (has[node(s, view)] << s) }
 
 inline list_slots(set) {
   wanted = set;
@@ -42,24 +43,37 @@ inline list_slots(set) {
   od
 }
 
+/* AS_BUILT is where src/repair differs. A trim's second listing leaves no stamp, and a move away
+   from a silent holder may count higher slots. In return, slots that are moving are neither trimmed
+   nor counted by a trim, and a swap compares all of the extent's slots. */
+#define unmoving (!incoming[0] | (!incoming[1] << 1) | (!incoming[2] << 2))
+
 /* Frees a slot's fragment. Every step, the last included, may come arbitrarily late. */
 proctype Trim() {
   STEWARD_STATE;
+#ifdef AS_BUILT
+  byte seen_revision;
+  atomic { view = sides; any_slot; quiet = true; counts = unmoving; seen_revision = revision };
+  counts & (1 << slot);
+#else
   atomic { view = sides; any_slot };
+#endif
 #ifdef BUG_TRIM_LISTS_AT_ONCE
   list_slots(below(SLOTS));
 #else
   last_lister[node(slot, view)] = _pid;  /* First this slot, and only then the others. */
   list_slots(below(SLOTS) & ~(1 << slot));
 #endif
-#ifndef BUG_TRIM_ON_STALE_MANIFEST
+#if defined(AS_BUILT)
+  revision == seen_revision;
+#elif !defined(BUG_TRIM_ON_STALE_MANIFEST)
   view == sides;  /* A linearizable read: those that have just answered are still the holders. */
 #endif
   atomic {
 #ifdef BUG_TRIM_COUNTS_HIGHER_SLOTS
     count(found & ~(1 << slot)) >= N &&
 #else
-    count(found & below(slot)) >= N &&
+    count(found & counts & below(slot)) >= N &&
 #endif
 #ifndef BUG_TRIM_IGNORES_LISTINGS
     last_lister[node(slot, view)] == _pid &&
@@ -104,7 +118,7 @@ proctype Replace() {
 #endif
   list_slots(below(SLOTS));
   if
-#ifdef BUG_COPY_SKIPPED_FOR_HIGHER_SLOTS
+#if defined(BUG_COPY_SKIPPED_FOR_HIGHER_SLOTS) || defined(AS_BUILT)
   :: count(found & ~(1 << slot)) >= N
 #else
   :: count(found & below(slot)) >= N  /* The new holder needs only the header. */
@@ -116,6 +130,8 @@ proctype Replace() {
     node(slot, sides) == node(slot, view) ->
 #elif defined(BUG_RETIRE_COMPARES_NODE_ONLY)
     incoming[slot] && node(slot, sides) == node(slot, view) ->
+#elif defined(AS_BUILT)
+    incoming[slot] == named_at && sides == view ->
 #else
     incoming[slot] == named_at ->
 #endif

@@ -66,6 +66,11 @@ TRIM = freeing("stewards trim while a holder fails", "Trim", "Trim", "Inspect", 
 TRIM_MOVE = freeing("a slot moves while another is trimmed", "Trim", "Replace", "Inspect", "Fail")
 MOVES = freeing("a move is given up and begun again", "Replace", "Replace", "Abandon", "Collect")
 COLLECT = freeing("a node collects during a move", "Trim", "Replace", "Collect")
+AS_BUILT = [
+    freeing("as built: two trims", "Trim", "Trim", "Inspect", "Fail", AS_BUILT=1),
+    freeing("as built: a trim and a move", "Trim", "Replace", "Inspect", "Fail", AS_BUILT=1),
+    freeing("as built: two moves", "Replace", "Replace", "Abandon", "Collect", AS_BUILT=1),
+]
 TOKEN = Search("a node stops cleanly and is rolled back", "stop_token.pml", {"STARTS": 4})
 
 QUICK = [
@@ -147,4 +152,5 @@ LARGE = [
         "a reader, a resumer and a roll", owner(1, (1,), rolls=True), owner(2, (2,)), reader(1)
     ),
     freeing("two trims and a move", "Trim", "Trim", "Replace", "Fail"),
+    *AS_BUILT,
 ]
