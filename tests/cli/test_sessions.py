@@ -60,8 +60,9 @@ def test_a_lost_session_leaves_the_old_copy_of_the_file_alone(shell):
     for node in holders[:6]:
         os.kill(node["pid"], signal.SIGKILL)
     assert "block 0 is lost" in shell.run("get", "job", "copy", code=5)
-    os.kill(holders[6]["pid"], signal.SIGKILL)  # No majority is left, and so no verdict (R8).
-    assert "session's nodes" in shell.run("get", "job", "copy", "--timeout", 3, code=6)
+    os.kill(holders[6]["pid"], signal.SIGKILL)  # No majority is left (R8).
+    assert "the end of its log is unknown" in shell.run("get", "job", "copy", code=5)
+    shell.run("get", "job", "copy", "--seeds", holders[0]["address"], "--timeout", 1, code=6)
     assert (shell.home / "copy").read_text() == "old"
     assert list(shell.home.glob("copy.*")) == []
     shell.run("rm", "job", "--force")

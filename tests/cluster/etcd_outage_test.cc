@@ -34,7 +34,8 @@ TEST_P(EtcdOutage, OfTheQuorumLetsASessionWithThreeSlotsDownResume) {
   for (const uint32_t index : {0, 3, 6, 7}) expect_exact(must(resumed.read(index)));
   // The older bulk blocks are beyond their tolerance, and "lost" needs etcd's word (R11).
   for (const uint32_t index : {1, 2, 4, 5}) {
-    const auto block = resumed.read(index, 1s);
+    // The first waits well beyond the silence that a verdict takes, which counts for the rest too.
+    const auto block = resumed.read(index, index == 1 ? 8s : 1s);
     if (block) {
       expect_exact(*block);
     } else {
@@ -42,6 +43,8 @@ TEST_P(EtcdOutage, OfTheQuorumLetsASessionWithThreeSlotsDownResume) {
     }
   }
   EXPECT_THAT(old.read(0), FailsWith(ErrorCode::kFenced));
+  cluster->revive({"etcd-0", "etcd-1", racks[0], racks[1], racks[2]});
+  expect_whole(resume());
 }
 
 TEST_P(EtcdOutage, OfTheQuorumDefersNewSessionsUntilItIsBack) {

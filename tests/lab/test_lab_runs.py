@@ -46,6 +46,7 @@ def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):
     assert RunDir(tmp_path / "run").facts()["node_starts"] == 16 + 4 + 1 + 1
     # Two of those lives last a second, which on a busy machine may be too short to be seen.
     assert 16 + 2 + 1 + 1 <= report["node_counters"]["server.new_incarnations"] <= 16 + 4 + 1 + 1
+    assert "server.kept_incarnations" not in report["node_counters"]  # Of those that were seen.
 
 
 @needs_root
