@@ -41,6 +41,13 @@ class Coalescer {
     kick();
   }
 
+  // Gives everybody who waits now this answer.
+  void fail(const Error& error) {
+    served_.insert(served_.end(), waiting_.begin(), waiting_.end());
+    waiting_.clear();
+    end(error);
+  }
+
  private:
   struct Waiter {
     Callback<T> done;

@@ -117,8 +117,6 @@ class FindLogEnd : public Operation {
     reload([this, tally, was_long = is_long_unanswered()] {
       if (intent_.kind == Kind::kSalvage) return end(LogEnd{view_, tally.remembered});
       if (tally.outcome == Outcome::kImpossible) return end(lost_end(false));
-      // An owner has nowhere else to go, so it waits for the silent slots for as long as it takes.
-      if (intent_.kind == Kind::kRetake) return;
       if (was_long && is_long_unanswered() && most_are_silent_or_gone()) end(lost_end(true));
     });
   }

@@ -100,6 +100,11 @@ void Owner::take_new_ballot() {
   step_ = find_log_end(context_, log_.view(), intent, [this](Result<LogEnd> end) {
     if (end.is(ErrorCode::kFull)) return retake(1s);
     if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
+    if (end.is(ErrorCode::kLost) && end.error().may_return) {
+      // Reads are told. The handle has nowhere else to go, so it waits on for the silent slots.
+      rounds_.fail(end.error());
+      return retake();
+    }
     if (!end) return fence(end.error());
     // Handles never return, so nobody else has written since: the table needs only our own records.
     listener_.on_chosen(log_.advance(*end));

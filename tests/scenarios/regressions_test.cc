@@ -65,6 +65,22 @@ TEST(Regression, ASessionWhoseMachinesWereReplacedIsLostRatherThanUnavailable) {
   EXPECT_TRUE(resumed.error().may_return);
 }
 
+TEST(Regression, AnOwnerIsToldOfTheLossTooAndGoesOnWhenItsNodesReturn) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const std::vector<Node*> holders = s.holders();
+  for (int slot = 0; slot < 7; ++slot) holders[slot]->process().pause();
+
+  const auto read = a.read(0).wait();
+  ASSERT_TRUE(read.is(ErrorCode::kLost));
+  EXPECT_TRUE(read.error().may_return);
+
+  for (int slot = 0; slot < 7; ++slot) holders[slot]->process().resume();
+  EXPECT_TRUE(a.append("a1").ok());
+  EXPECT_THAT(a.blocks(), testing::ElementsAre("a0", "a1"));
+}
+
 TEST(Regression, AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
