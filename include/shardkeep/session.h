@@ -43,7 +43,8 @@ class Session {
   explicit Session(std::shared_ptr<Impl> impl);
 
   // Adds a block and gives its index. To pipeline, call `append_async` again without waiting. If an
-  // append fails, so do the writes queued behind it: a pipeline cannot leave a hole.
+  // append fails, so do the writes made before its callback runs. As that can be at any moment, set
+  // `options.pipelined` on all but the first: then the pipeline cannot leave a hole.
   Result<uint32_t> append(std::span<const std::byte> data, WriteOptions options = {});
   void append_async(std::span<const std::byte> data, WriteOptions options, Callback<uint32_t> done);
 

@@ -51,6 +51,9 @@ struct WriteOptions {
   // Unique within the session. Left empty, an overwrite keeps the block's name.
   std::string name;
   Timeout timeout;
+  // Continues a pipeline, which began with the last write that did not say so. It fails if an
+  // earlier write of the pipeline fails, even one whose callback has run already.
+  bool pipelined = false;
 };
 
 struct BlockInfo {

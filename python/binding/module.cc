@@ -125,26 +125,28 @@ Call remove(BoundClient& client, const std::string& name, bool force, TimeoutMs 
 }
 
 Call append(BoundSession& session, nb::handle data, std::optional<bool> critical,
-            const std::string& name, TimeoutMs timeout) {
+            const std::string& name, TimeoutMs timeout, bool pipelined) {
   Call call;
-  session->append_async(call.borrow(data, false, *session), {critical, name, timeout_of(timeout)},
+  session->append_async(call.borrow(data, false, *session),
+                        {critical, name, timeout_of(timeout), pipelined},
                         call.ending<uint32_t>(to_index));
   return call;
 }
 
 Call extend(BoundSession& session, nb::handle data, std::optional<bool> critical,
-            const std::string& name, size_t block_bytes, TimeoutMs timeout) {
+            const std::string& name, size_t block_bytes, TimeoutMs timeout, bool pipelined) {
   Call call;
-  session->extend_async(call.borrow(data, false, *session), {critical, name, timeout_of(timeout)},
-                        block_bytes, call.ending<uint32_t>(to_index));
+  session->extend_async(call.borrow(data, false, *session),
+                        {critical, name, timeout_of(timeout), pipelined}, block_bytes,
+                        call.ending<uint32_t>(to_index));
   return call;
 }
 
 Call write(BoundSession& session, uint32_t index, nb::handle data, std::optional<bool> critical,
-           const std::string& name, TimeoutMs timeout) {
+           const std::string& name, TimeoutMs timeout, bool pipelined) {
   Call call;
   session->write_async(index, call.borrow(data, false, *session),
-                       {critical, name, timeout_of(timeout)}, call.ending<Ok>(to_none));
+                       {critical, name, timeout_of(timeout), pipelined}, call.ending<Ok>(to_none));
   return call;
 }
 

@@ -96,6 +96,7 @@ class SessionBase:
         self._open: _native.Session | None = native
         self._name = native.name()
         self._unwatched: list[Call[Any]] = []
+        self._pipeline: set[Call[Any]] = set()  # The writes that asyncio is waiting for.
 
     @property
     def name(self) -> str:
@@ -164,6 +165,7 @@ class SessionBase:
             check.critical(critical),
             check.block_name(name),
             check.timeout(timeout),
+            bool(self._pipeline),
         )
 
     def _extend(
@@ -180,6 +182,7 @@ class SessionBase:
             check.block_name(name),
             check.count(block_bytes, "block_bytes"),
             check.timeout(timeout),
+            bool(self._pipeline),
         )
 
     def _write(
@@ -196,6 +199,7 @@ class SessionBase:
             check.critical(critical),
             check.block_name(name),
             check.timeout(timeout),
+            bool(self._pipeline),
         )
 
     def _truncate(self, blocks: int, timeout: Seconds | None) -> Call[None]:

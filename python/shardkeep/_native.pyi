@@ -27,13 +27,27 @@ class Stream:
 
 class Session:
     def append(
-        self, data: memoryview, critical: bool | None, name: str, timeout: _Ms, /
+        self, data: memoryview, critical: bool | None, name: str, timeout: _Ms, pipelined: bool, /
     ) -> Call[int]: ...
     def extend(
-        self, data: memoryview, critical: bool | None, name: str, block_bytes: int, timeout: _Ms, /
+        self,
+        data: memoryview,
+        critical: bool | None,
+        name: str,
+        block_bytes: int,
+        timeout: _Ms,
+        pipelined: bool,
+        /,
     ) -> Call[int]: ...
     def write(
-        self, index: int, data: memoryview, critical: bool | None, name: str, timeout: _Ms, /
+        self,
+        index: int,
+        data: memoryview,
+        critical: bool | None,
+        name: str,
+        timeout: _Ms,
+        pipelined: bool,
+        /,
     ) -> Call[None]: ...
     def truncate(self, blocks: int, timeout: _Ms, /) -> Call[None]: ...
     def demote(self, index: int, timeout: _Ms, /) -> Call[None]: ...

@@ -16,7 +16,7 @@ from typing import Any, Self
 
 from . import _native
 from ._arguments import Buffer, Seconds
-from ._handles import BlocksBase, ClientBase, SessionBase, connect_native
+from ._handles import BlocksBase, ClientBase, SessionBase, T, connect_native
 from ._waiting import Waiter
 
 __all__ = ["Blocks", "Client", "Opening", "Session", "connect"]
@@ -156,7 +156,7 @@ class Session(SessionBase):
         `critical=True` keeps it critical until it is demoted. `name` is unique in the session.
         """
         with self._lending(data, self._append(data, critical, name, timeout)) as call:
-            return await self._waiter.wait(call)
+            return await self._wait_in_pipeline(call)
 
     async def extend(
         self,
@@ -173,7 +173,7 @@ class Session(SessionBase):
         first blocks may be there.
         """
         with self._lending(data, self._extend(data, critical, name, block_bytes, timeout)) as call:
-            return await self._waiter.wait(call)
+            return await self._wait_in_pipeline(call)
 
     async def write(
         self,
@@ -186,7 +186,7 @@ class Session(SessionBase):
     ) -> None:
         """Replaces a block, which keeps its class and its name unless others are given."""
         with self._lending(data, self._write(index, data, critical, name, timeout)) as call:
-            return await self._waiter.wait(call)
+            return await self._wait_in_pipeline(call)
 
     async def truncate(self, blocks: int, *, timeout: Seconds | None = None) -> None:
         """Keeps only the first `blocks` blocks."""
@@ -235,6 +235,18 @@ class Session(SessionBase):
     ) -> Blocks:
         """Like `blocks`, for those that are not critical."""
         return Blocks(self, _native.Blocks.BULK, skip_lost, copy, timeout)
+
+    async def _wait_in_pipeline(self, call: _native.Call[T]) -> T:
+        """Until a write's failure has been raised, those that start after it fail with it."""
+        self._pipeline.add(call)
+        try:
+            return await self._waiter.wait(call)
+        except BaseException:
+            if call in self._pipeline:
+                self._pipeline.clear()
+            raise
+        finally:
+            self._pipeline.discard(call)
 
 
 class Blocks(BlocksBase):

@@ -1,6 +1,7 @@
 import asyncio
 import inspect
 import os
+import time
 
 import pytest
 import shardkeep
@@ -53,6 +54,22 @@ def test_gathered_appends_keep_their_order_and_need_no_descriptor_each(cluster, 
         assert len(os.listdir("/proc/self/fd")) < descriptors + 200
         assert await appends == list(range(2000))
         assert [int(block) async for _, block in session.blocks()] == list(range(2000))
+
+    asyncio.run(main())
+
+
+def test_no_gathered_append_takes_the_place_of_one_that_failed_at_once(cluster, name):
+    async def after_a_stall(session):
+        time.sleep(0.3)  # The event loop is busy while the client's thread refuses the first.
+        return await session.append(b"third")
+
+    async def main():
+        session = await aio.connect(cluster.seeds).create(name)
+        await session.append(b"first", name="taken")
+        calls = session.append(b"second", name="taken"), after_a_stall(session)
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        assert [type(result) for result in results] == [shardkeep.Exists] * 2
+        assert await session.append(b"second") == 1
 
     asyncio.run(main())
 

@@ -24,8 +24,14 @@ void launch(const Shared& session, const char* kind, Timeout timeout, Callback<T
   });
 }
 
+// A write goes ahead only if there has been no failure but these.
+uint64_t failures_known_to(Session::Impl& session, const WriteOptions& options) {
+  if (!options.pipelined) session.failures_before_pipeline = session.failures_told.load();
+  return session.failures_before_pipeline;
+}
+
 void submit(const Shared& session, Change change, Timeout timeout, Callback<uint32_t> done) {
-  change.failures_known = session->failures_told;
+  if (!change.failures_known) change.failures_known = session->failures_told;
   launch(session, "write", timeout, std::move(done),
          [change = std::move(change)](Handle& handle, Duration limit, auto end) {
            handle.change(change, limit, std::move(end));
@@ -100,13 +106,14 @@ Result<std::optional<Block>> BlockStream::next() {
 Session::Session(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 void Session::append_async(ByteView data, WriteOptions options, Callback<uint32_t> done) {
-  submit(impl_, {Kind::kAppend, 0, data, options.critical, std::move(options.name)},
-         options.timeout, std::move(done));
+  Change change{Kind::kAppend, 0, data, options.critical, std::move(options.name)};
+  change.failures_known = failures_known_to(*impl_, options);
+  submit(impl_, std::move(change), options.timeout, std::move(done));
 }
 
 void Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
                            Callback<uint32_t> done) {
-  const uint64_t failures_known = impl_->failures_told;
+  const uint64_t failures_known = failures_known_to(*impl_, options);
   launch(impl_, "extend", options.timeout, std::move(done),
          [=](Handle& handle, Duration limit, auto end) {
            submit_blocks(handle, data, options, block_bytes, failures_known, limit, std::move(end));
@@ -114,8 +121,9 @@ void Session::extend_async(ByteView data, WriteOptions options, size_t block_byt
 }
 
 void Session::write_async(uint32_t index, ByteView data, WriteOptions options, Callback<Ok> done) {
-  submit(impl_, {Kind::kOverwrite, index, data, options.critical, std::move(options.name)},
-         options.timeout, without_index(std::move(done)));
+  Change change{Kind::kOverwrite, index, data, options.critical, std::move(options.name)};
+  change.failures_known = failures_known_to(*impl_, options);
+  submit(impl_, std::move(change), options.timeout, without_index(std::move(done)));
 }
 
 void Session::truncate_async(uint32_t blocks, Timeout timeout, Callback<Ok> done) {

@@ -23,7 +23,8 @@ struct Session::Impl {
   const std::shared_ptr<Client::Impl> client;
   const std::string name;
   std::atomic<uint64_t> failures_told = 0;  // The handle's, for callers on other threads.
-  std::shared_ptr<Handle> handle;           // Used, and destroyed, only on the client's thread.
+  std::atomic<uint64_t> failures_before_pipeline = 0;
+  std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.
 };
 
 }  // namespace shardkeep
