@@ -10,6 +10,7 @@
 #   make test-tsan   those with threads again, under ThreadSanitizer
 #   make test-fuzz   each fuzzer, briefly; `make fuzz RUNS=N` gives each N inputs
 #   make lint        clang-format and clang-tidy; `make format` applies the first
+#   make audit       not in `make test`: a real cluster fails, and is held to docs/guarantees.md
 #   make install     into PREFIX
 #   make deb         build/shardkeep_*.deb
 
@@ -21,6 +22,7 @@ RUNS ?= 1000000
 PYTHON ?= /usr/bin/python3
 
 .NOTPARALLEL:
+.PHONY: audit wheel
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
 .PHONY: test-fuzz fuzz deb configured everything packages test-packages
 
@@ -40,10 +42,15 @@ test-python: everything
 	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests
 
 # pip keeps its objects in build/wheel, so only the first run compiles them all.
-test-pip: build/venv/requirements.txt
+wheel: build/venv/requirements.txt
 	SKBUILD_BUILD_DIR=build/wheel CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) \
 	  build/venv/bin/pip install --quiet --no-build-isolation .
+
+test-pip: wheel
 	build/venv/bin/pytest -n $(TEST_JOBS) --maxprocesses 4 python/tests
+
+audit: wheel
+	build/venv/bin/python tools/audit $(AUDIT_FLAGS)
 
 build/venv/requirements.txt: python/tests/requirements.txt | test-packages
 	$(PYTHON) -m venv --clear build/venv

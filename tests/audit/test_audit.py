@@ -1,0 +1,111 @@
+"""The audit's judge accepts an honest record, and convicts each doctored one of the right thing."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+
+from shardaudit.cli import report
+from shardaudit.judge import PROMISES, Findings, judge
+from shardaudit.record import Recorder
+
+LOST = {"outcome": "lost", "lost": [0]}
+
+
+def put(op, handle, digest, **fields):
+    return {"op": op, "handle": handle, "digest": digest, "size": len(digest), **fields}
+
+
+def read(handle, index, **fields):
+    return {"op": "read", "handle": handle, "index": index, **fields}
+
+
+def honest() -> dict[str, dict]:
+    """By id, each call ending before the next starts."""
+    return {
+        "a": {"op": "create", "critical_last": 1},
+        "first": put("append", "a", "x", index=0, batch=1),
+        "second": put("append", "a", "yy", index=1, batch=1),
+        "overwrite": put("write", "a", "z", index=0),
+        "doubtful": put("append", "a", "ddd", outcome="in_doubt", batch=2),
+        "behind": put("append", "a", "eeee", outcome="in_doubt", batch=2),
+        "watcher": {"op": "open", "table": [[1, False], [2, True]]},
+        "b": {"op": "resume", "table": [[1, False], [2, False], [3, True]]},
+        "zombie": read("a", 0, outcome="fenced"),
+        "refused": put("append", "b", "f", outcome="full", batch=3),
+        "refused too": put("append", "b", "g", outcome="full", batch=3),
+        "glance": read("watcher", 0, digest="z"),
+        "scan": {"op": "scan", "handle": "b", "blocks": [[0, "z"], [1, "yy"], [2, "ddd"]]},
+        "disaster": {"op": "damage", "racks": 3, "end": 100},
+        "loss": read("b", 0, **LOST, left_bytes=False),
+        "kill": {"op": "fault"},
+        "delete": {"op": "delete"},
+        "gone": {"op": "resume", "outcome": "not_found"},
+        "mortal": {"op": "create", "session": "t", "ttl": 1},
+        "expired": {"op": "list", "session": "t", "found": False},
+    }
+
+
+def broken(script: dict[str, dict]) -> set[str]:
+    usual = {"session": "s", "outcome": "ok"}
+    calls = [
+        usual | {"id": name, "number": n, "start": n, "end": n + 0.5} | call
+        for n, (name, call) in enumerate(script.items(), 1)
+    ]
+    for call in calls:
+        if call["op"] in ("damage", "fault", "death"):
+            del call["session"]
+    findings = Findings()
+    judge(calls, findings)
+    return {promise for promise, found in findings.violations.items() if found}
+
+
+def test_an_honest_record_passes():
+    assert broken(honest()) == set()
+
+
+DOCTORED = {
+    "stale bytes": ("glance", {"digest": "x"}, "exact"),
+    "swapped blocks": ("scan", {"blocks": [[0, "yy"], [1, "z"]]}, "exact"),
+    "a refused write shows": ("scan", {"blocks": [[3, "f"]]}, "exact"),
+    "a block is denied": ("glance", {"outcome": "not_found"}, "exact"),
+    "an append is missing": ("b", {"table": [[1, True]]}, "resume"),
+    "a hole among doubts": ("b", {"table": [[1, False], [2, False], [4, True]]}, "resume"),
+    "the window is bulk": ("b", {"table": [[1, False], [2, False], [3, False]]}, "resume"),
+    "a deleted session resumes": ("gone", {"outcome": "ok", "table": []}, "resume"),
+    "a stream ends early": ("scan", {"listed": [0, 1, 2, 3]}, "resume"),
+    "an index is given twice": ("second", {"index": 0}, "order"),
+    "deleted twice": ("gone", {"op": "delete", "outcome": "ok"}, "order"),
+    "a hole": ("refused too", {"outcome": "ok", "index": 3}, "pipeline"),
+    "a zombie reads": ("zombie", {"outcome": "ok", "digest": "z"}, "fencing"),
+    "fenced by nobody": ("overwrite", {"outcome": "fenced"}, "fencing"),
+    "bulk lost to two racks": ("disaster", {"racks": 2}, "tolerance"),
+    "critical lost to three": ("loss", {"index": 2, "lost": [2]}, "tolerance"),
+    "the end lost to three": ("loss", {"lost": []}, "tolerance"),
+    "bytes of a lost block": ("loss", {"left_bytes": True}, "lost"),
+    "an early expiry": ("mortal", {"ttl": 5}, "ttl"),
+    "a crash": ("kill", {"op": "death"}, "alive"),
+}
+
+
+@pytest.mark.parametrize("name", DOCTORED)
+def test_a_doctored_record_is_caught(name):
+    call, change, promise = DOCTORED[name]
+    script = honest()
+    script[call] |= change
+    assert promise in broken(script)
+
+
+@pytest.mark.parametrize("promise", PROMISES)
+def test_an_outcome_that_a_script_did_not_expect_is_caught(promise):
+    script = honest()
+    script["refused"]["expect"] = [promise, ["ok"]]
+    assert broken(script) == {promise}
+
+
+def test_a_record_that_tests_nothing_does_not_pass(tmp_path):
+    (tmp_path / "scene").mkdir()
+    Recorder(tmp_path / "scene", "director").note("create", session="s")
+    assert (report(tmp_path, is_complete=False), report(tmp_path, is_complete=True)) == (0, 1)

@@ -1,0 +1,85 @@
+"""A session as the documents describe it: a list with one owner, and one call at a time."""
+
+from typing import NamedTuple
+
+
+class Block(NamedTuple):
+    digest: str
+    size: int
+    rank: str  # "pinned" as critical, "demoted", or "plain": critical while inside the window.
+
+
+class State(NamedTuple):
+    exists: bool = False
+    owner: str = ""
+    last_write: int = 0  # The owner's, by its number.
+    window: tuple[int, int] = (0, 0)
+    blocks: tuple[Block, ...] = ()
+
+    def is_critical(self, index: int) -> bool:
+        first, last = self.window
+        inside = index < first or index >= len(self.blocks) - last
+        rank = self.blocks[index].rank
+        return rank == "pinned" or (rank == "plain" and inside)
+
+    def shows(self, table: list) -> bool:
+        return [size for size, _ in table] == [block.size for block in self.blocks] and all(
+            critical or not self.is_critical(index) for index, (_, critical) in enumerate(table)
+        )
+
+
+def after(state: State, call: dict) -> State | None:
+    """The state once the call has taken effect, or None if it cannot do so now."""
+    op = call["op"]
+    if op == "create":
+        window = call.get("critical_first", 0), call.get("critical_last", 0)
+        return None if state.exists else State(True, call["id"], 0, window)
+    if not state.exists:
+        return state if call.get("races") else None  # Deletions that race may all succeed.
+    if op == "delete":
+        return State()
+    if op == "resume":
+        return (
+            state._replace(owner=call["id"], last_write=0) if state.shows(call["table"]) else None
+        )
+    if state.owner != call["handle"] or call["number"] <= state.last_write:
+        return None
+    if call.get("follows", state.last_write) != state.last_write:
+        return None
+    blocks = written(state.blocks, call)
+    return None if blocks is None else state._replace(blocks=blocks, last_write=call["number"])
+
+
+def written(blocks: tuple, call: dict) -> tuple | None:
+    op, index = call["op"], call.get("index", len(blocks))
+    rank = "pinned" if call.get("critical") else "plain"
+    if op == "truncate":
+        return blocks[:index]
+    if op == "append":
+        return (
+            (*blocks, Block(call["digest"], call["size"], rank)) if index == len(blocks) else None
+        )
+    if index >= len(blocks):
+        return None
+    if op == "demote":
+        block = blocks[index]._replace(rank="demoted")
+    else:
+        stays_pinned = call.get("critical") is None and blocks[index].rank == "pinned"
+        block = Block(call["digest"], call["size"], "pinned" if stays_pinned else rank)
+    return (*blocks[:index], block, *blocks[index + 1 :])
+
+
+def agrees(state: State, sight: dict) -> bool:
+    """Whether a client could have seen this in that state."""
+    seen = sight["seen"]
+    if seen in ("presence", "absence"):
+        return state.exists == (seen == "presence")
+    if not state.exists or sight.get("as_owner") not in (None, state.owner):
+        return False
+    if seen == "table":
+        return state.shows(sight["table"])
+    if sight["index"] >= len(state.blocks):
+        return seen == "no block"
+    if seen == "bulk lost":
+        return not state.is_critical(sight["index"])
+    return seen == "block" and state.blocks[sight["index"]].digest == sight["digest"]

@@ -1,0 +1,130 @@
+"""The public client, with every call put on record."""
+
+import hashlib
+import random
+
+import shardkeep
+import shardkeep.aio
+
+from .record import Recorder
+
+OUTCOMES = {shardkeep.InDoubt: "in_doubt", shardkeep.NotFound: "not_found"}
+LARGEST_BLOCK_BYTES = 2 << 20
+
+
+def digest(data) -> str:
+    return hashlib.blake2b(data, digest_size=8).hexdigest()
+
+
+class Witness:
+    """`expect`, on any call, is a promise and the outcomes that would keep it."""
+
+    def __init__(self, seeds: str, record: Recorder, timeout_s: float):
+        self.client = shardkeep.aio.connect(seeds, timeout=timeout_s)
+        self.record = record
+
+    async def call(self, op: str, session: str, action, **fields) -> dict:
+        """`action` is given the call's id and a dictionary for its results."""
+        call = self.record.begin(op, session=session, **fields)
+        result = {"outcome": "ok"}
+        try:
+            await action(call, result)
+        except shardkeep.Error as error:
+            outcome = OUTCOMES.get(type(error), type(error).__name__.lower())
+            result.update(outcome=outcome, message=str(error))
+            if isinstance(error, shardkeep.Lost):
+                result.update(lost=error.blocks, may_return=error.may_return)
+        self.record.end(call, **result)
+        return result
+
+    async def take(self, op: str, name: str, expect=None, **options) -> "Handle | None":
+        """Calls `create`, `resume` or `open`."""
+        taken = []
+
+        async def action(call, result):
+            session = await getattr(self.client, op)(name, **options)
+            result["table"] = [[block.size, block.critical] for block in session.list()]
+            taken.append(Handle(self, session, call, is_owner=op != "open"))
+
+        await self.call(op, name, action, expect=expect, **options)
+        return taken[0] if taken else None
+
+    async def delete(self, name: str, expect=None, **options) -> dict:
+        async def action(call, result):
+            await self.client.delete(name, **options)
+
+        return await self.call("delete", name, action, expect=expect)
+
+    async def look_for(self, name: str) -> dict:
+        async def action(call, result):
+            result["found"] = name in await self.client.sessions(name)
+
+        return await self.call("list", name, action)
+
+
+class Handle:
+    def __init__(self, witness: Witness, session, call: str, is_owner: bool):
+        self.witness = witness
+        self.session = session
+        self.id = call
+        self.is_owner = is_owner
+
+    def __len__(self) -> int:
+        return len(self.session)
+
+    def __bool__(self) -> bool:
+        return True
+
+    def _call(self, op: str, action, **fields):
+        return self.witness.call(op, self.session.name, action, handle=self.id, **fields)
+
+    def put(self, dice: random.Random, size: int, index=None, expect=None, batch=None, **options):
+        """An append, or with an index an overwrite. The appends of one `batch` are a pipeline."""
+        data = dice.randbytes(size)
+        fields = dict(options, digest=digest(data), size=size, expect=expect, batch=batch)
+
+        async def append(call, result):
+            result["index"] = await self.session.append(data, **options)
+
+        async def write(call, result):
+            await self.session.write(index, data, **options)
+
+        if index is None:
+            return self._call("append", append, **fields)
+        return self._call("write", write, index=index, **fields)
+
+    def change(self, op: str, index: int, expect=None):
+        """Calls `truncate` or `demote`."""
+
+        async def action(call, result):
+            await getattr(self.session, op)(index)
+
+        return self._call(op, action, index=index, expect=expect)
+
+    def read(self, index: int, expect=None, into=False):
+        async def read(call, result):
+            result["digest"] = digest(await self.session.read(index))
+
+        async def read_into(call, result):
+            buffer = bytearray(LARGEST_BLOCK_BYTES)
+            try:
+                size = await self.session.read_into(index, buffer)
+            except shardkeep.Error:
+                result["left_bytes"] = buffer.count(0) != len(buffer)
+                raise
+            result["digest"] = digest(buffer[:size])
+
+        return self._call("read", read_into if into else read, index=index, expect=expect)
+
+    def scan(self, which="blocks", expect=None):
+        """Streams. A lost block has None for its digest."""
+
+        async def action(call, result):
+            blocks = result["blocks"] = []
+            table = self.session.list()
+            async for index, data in getattr(self.session, which)(skip_lost=True):
+                blocks.append([index, None if data is None else digest(data)])
+            if self.is_owner and table == self.session.list():
+                result["listed"] = [b.index for b in table if b.critical or which == "blocks"]
+
+        return self._call("scan", action, which=which, expect=expect)
