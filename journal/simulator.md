@@ -47,3 +47,5 @@ model leaves out: full nodes, compaction, timers after a pause, and gaps. The ra
 - It wanted all of a block's fragments back although one slot named two dead nodes, either of which
   might bring a lost block back. Repair keeps such a slot, and other blocks of the extent can stay a
   fragment short until the lost one is overwritten. Giving the slot up could lose acknowledged data.
+  This one was taken back: repair has since learned to give such a slot up when readable blocks need it,
+  and 3,000 seeds pass with the check as strict as it was.

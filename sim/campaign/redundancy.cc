@@ -17,19 +17,6 @@ struct Spread {
   bool is_lost() const { return racks < static_cast<int>(extent->code().k()); }
 };
 
-bool is_dead(Cluster& cluster, const wire::Holder& holder) {
-  const Node* node = cluster.find_node(NodeId{holder.node()});
-  return node == nullptr || !node->is_up();
-}
-
-// A slot names two nodes at most. If both are silent, either might bring a lost block back.
-int slots_not_kept_for_the_dead(Cluster& cluster, const wire::Extent& extent) {
-  return static_cast<int>(std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
-    return !slot.has_incoming() || !is_dead(cluster, slot.holder()) ||
-           !is_dead(cluster, slot.incoming());
-  }));
-}
-
 std::string find_missing_voter(Cluster& cluster, const wire::Extent& open) {
   for (const wire::Slot& slot : open.slots()) {
     Node* node = cluster.find_node(NodeId{slot.holder().node()});
@@ -71,9 +58,8 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
   }
   const bool has_lost_blocks = log.last_gap() || std::ranges::any_of(spreads, &Spread::is_lost);
   for (const Spread& spread : spreads) {
-    int wanted = fragments_wanted(spread.extent->code(), log.table().info(spread.index).critical);
-    if (has_lost_blocks)
-      wanted = std::min(wanted, slots_not_kept_for_the_dead(cluster, *spread.extent));
+    const int wanted =
+        fragments_wanted(spread.extent->code(), log.table().info(spread.index).critical);
     if (spread.is_lost() || spread.racks >= wanted) continue;
     return fmt::format("block {} of {}, in extent {}, is in {} racks and not in {}", spread.index,
                        manifest.name(), spread.extent->id(), spread.racks, wanted);
