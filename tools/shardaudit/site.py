@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from typing import Self
 
 import shardkeep
 
@@ -61,7 +62,7 @@ class Site:
         self.nodes: list[Process] = []
         self.etcd: list[Process] = []
 
-    def __enter__(self) -> "Site":
+    def __enter__(self) -> Self:
         self.folder.mkdir(parents=True)
         self.record = Recorder(self.folder, "director")
         up = [PROGRAM, "up", "--detach", f"--dir={self.folder}", *self.flags]
@@ -77,7 +78,9 @@ class Site:
         self.stop(self.workers + self.nodes + self.etcd)
         for copy in self.folder.glob("*.arena"):
             copy.unlink()
-        subprocess.run([PROGRAM, "down", f"--dir={self.folder}"], stdout=subprocess.DEVNULL)
+        subprocess.run(
+            [PROGRAM, "down", f"--dir={self.folder}"], stdout=subprocess.DEVNULL, check=False
+        )
 
     def witness(self, timeout_s: float = 30) -> Witness:
         return Witness(self.seeds, self.record, timeout_s)
@@ -85,7 +88,7 @@ class Site:
     def ask(self, *arguments: str) -> str:
         """Runs the `shardkeep` program. Gives nothing if it fails."""
         command = [PROGRAM, *arguments, f"--seeds={self.seeds}", "--timeout=10"]
-        done = subprocess.run(command, capture_output=True, text=True)
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
         self.record.note("program", arguments=arguments, exit_code=done.returncode)
         return done.stdout if done.returncode == 0 else ""
 
