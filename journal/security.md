@@ -44,7 +44,8 @@ All three runs with TLS, and neither without, had the checker report blocks *los
 (16, 9 and 22). The third run's records were kept. Each of its 22 blocks had been written to a spare slot,
 and three of its ten holders had failed, so *lost* was right. Once the paused holder was back, repair
 filled a lower slot, and `_own_slots` in tools/checker/losses.py counted that one in place of a failed one.
-Why TLS brings it out is a guess: handshakes make the first writes late, and so hedged.
+The checker now judges a block by the holders that it had. Why TLS brought it out is a guess:
+handshakes make the first writes late, and so hedged.
 
 ## Twice the capacity: met for writes, missed for reads
 
@@ -62,3 +63,16 @@ No answer was wrong and no node died, but reads alone fall short of 80% even of 
 of the bytes that arrived were for nothing. The likely cause: a client serves its oldest read first, so once
 the queue is as long as the deadline, each read starts just in time to be cut off. The cure, not yet built,
 is to refuse new reads while the oldest has waited for a good part of its deadline.
+
+## The fuzzers: far short of ten million
+
+Each ran for two to four minutes on one core of the same swamped machine, under ASan and UBSan, with
+`-seed=1 -max_len=512`. None found anything, which at these counts says little about the last two.
+
+| frames | tokens | arena | manifests | requests | replies |
+|---|---|---|---|---|---|
+| 4,243,312 | 2,235,275 | 302,301 | 134,720 | 2,387 | 2,943 |
+
+The last two start a simulated cluster for each input and alter fields of its real traffic, since random
+bytes never hit an id that exists. That reaches deep code, at ten inputs a second. No fuzzer covers the
+guard, the TLS stream or the HTTP server.
