@@ -42,3 +42,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Lab, power.toml on a machine with no CPU to spare: repair's windows sat at their floor, where a large block takes longer than a job was allowed, so it would have been begun again for ever. Test: `Order.ABlockThatTakesMinutesToFetchIsRebuiltAllTheSame`.
 - Audit, scene `full`: in an `asyncio.gather`, an append took the index of an earlier one that had failed at once. The library took a failure for known as soon as its own thread had run the callback, which no caller on another thread can keep up with. Writes now say that they are `pipelined`. Test: `test_no_gathered_append_takes_the_place_of_one_that_failed_at_once`.
 - Audit, scene `beyond`: with half of a session's nodes silent, its owner's reads ran into their deadlines, while everybody else was told *lost*. Test: `AnOwnerIsToldOfTheLossTooAndGoesOnWhenItsNodesReturn`.
+- Campaign, seeds 11501 and 12066 ran into the watchdog. It was the model, not the system: it compared every story with every other. With fingerprints they pass in 1 and 3 s.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 
 namespace shardkeep::sim {
 
@@ -15,6 +16,15 @@ size_t Model::Story::step_at_start_of(CallNumber call) const {
 bool Model::Story::shows(CallNumber call, const Test& test) const {
   return std::any_of(steps.begin() + static_cast<ptrdiff_t>(step_at_start_of(call)), steps.end(),
                      [&](const Step& step) { return test(*step.state); });
+}
+
+size_t Model::Story::fingerprint() const {
+  size_t sum = boost::hash_range(includes.begin(), includes.end());
+  for (const Step& step : steps) {
+    boost::hash_combine(sum, step.fingerprint);
+    boost::hash_combine(sum, step.latest_call);
+  }
+  return sum;
 }
 
 Model::Model() : stories_{with_state({}, State{})} {}
@@ -138,15 +148,23 @@ std::optional<Model::Story> Model::follow(const Story& story, CallNumber call,
 }
 
 Model::Story Model::with_state(Story story, State state) const {
-  story.steps.push_back({std::make_shared<const State>(std::move(state)), latest_call_});
+  size_t fingerprint = boost::hash_value(std::tie(state.created_by, state.owner, state.last_write));
+  for (const BlockState& block : state.blocks) boost::hash_combine(fingerprint, block.bytes);
+  story.steps.push_back(
+      {std::make_shared<const State>(std::move(state)), latest_call_, fingerprint});
   return story;
 }
 
 bool Model::keep(Stories stories) {
   if (stories.empty()) return false;
   stories_.clear();
+  std::map<size_t, std::vector<size_t>> alike;  // There can be tens of thousands.
   for (Story& story : stories) {
-    if (std::ranges::find(stories_, story) == stories_.end()) stories_.push_back(std::move(story));
+    std::vector<size_t>& others = alike[story.fingerprint()];
+    if (std::ranges::any_of(others, [&](size_t other) { return stories_[other] == story; }))
+      continue;
+    others.push_back(stories_.size());
+    stories_.push_back(std::move(story));
   }
   return true;
 }

@@ -45,7 +45,8 @@ class Model {
   struct Step {
     std::shared_ptr<const State> state;
     CallNumber latest_call =
-        0;  // When the step was added. Later calls cannot see what it replaced.
+        0;                   // When the step was added. Later calls cannot see what it replaced.
+    size_t fingerprint = 0;  // Of the state.
 
     bool operator==(const Step& other) const {
       return latest_call == other.latest_call && *state == *other.state;
@@ -58,6 +59,7 @@ class Model {
     const State& now() const { return *steps.back().state; }
     size_t step_at_start_of(CallNumber call) const;
     bool shows(CallNumber call, const Test& test) const;
+    size_t fingerprint() const;
     bool operator==(const Story&) const = default;
   };
   struct Unsettled {
