@@ -20,6 +20,11 @@ We expected eager repair to rebuild the rack at every flap. It does so once: a s
 racks, and these workloads start no new sessions. The penalty matters for new sessions, which
 `Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying` shows.
 
+**On real processes**, once each and shrunk (seed 1, 48 sessions of 8 to 32 MiB at half the rates, the first fault
+at 5 s, load average 75 to 95 on 32 cores): flap-network with three flaps moved 0.75 bytes per byte, decoded
+nothing and met every bound. flap-power with two wrote 0.89, and met all but the read p99, at 24 times; the load
+generators themselves were 171 ms late at their p99, so that figure wants a quiet machine.
+
 ## The choices (reasoned)
 
 - **45 s** is a flap of 30 s, plus the seconds in which gossip notices a return, plus slack.
