@@ -62,7 +62,7 @@ class Session {
                    Callback<Ok> done);
 
   // Keeps the first `blocks` blocks. It works on a full cluster too, where blocks that it brings
-  // back into the critical window stay bulk.
+  // back into the critical window stay bulk. So do those that are lost.
   Status truncate(uint32_t blocks, Timeout timeout = {});
   void truncate_async(uint32_t blocks, Timeout timeout, Callback<Ok> done);
 

@@ -158,6 +158,7 @@ def promise_of(step: dict) -> str:
 
 def steps_of(calls: list[dict]) -> Iterator[dict]:
     by_id = {call["id"]: call for call in calls}
+    is_full = any(call["outcome"] == "full" for call in calls)
     deletions = [call for call in calls if call["op"] == "delete"]
     for call in calls:
         op, outcome = call["op"], call["outcome"]
@@ -170,6 +171,9 @@ def steps_of(calls: list[dict]) -> Iterator[dict]:
                 may_fall_between(handle, deletion, call) for deletion in deletions
             ):
                 yield dict(call, seen="no block", as_owner=owner)
+        elif op == "truncate" and outcome in UNDECIDED | {"ok"}:
+            may_not_promote = is_full or call["racks"] > 2
+            yield dict(call, optional=outcome != "ok", may_not_promote=may_not_promote)
         elif outcome == "ok" and op == "list":
             yield dict(call, seen="presence" if call["found"] else "absence")
         elif outcome == "ok" and op == "delete":

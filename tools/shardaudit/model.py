@@ -47,6 +47,11 @@ def after(state: State, call: dict) -> State | None:
     if call.get("follows", state.last_write) != state.last_write:
         return None
     blocks = written(state.blocks, call)
+    if call.get("may_not_promote"):  # What is lost, or finds no room, stays bulk.
+        blocks = tuple(
+            block if state.is_critical(index) else block._replace(rank="demoted")
+            for index, block in enumerate(blocks)
+        )
     return None if blocks is None else state._replace(blocks=blocks, last_write=call["number"])
 
 
