@@ -155,3 +155,16 @@ def test_a_block_is_judged_by_the_holders_that_it_had_and_not_by_later_ones(run,
         run.read(owner, 0, error="unavailable")  # Time passes.
     run.look([0, *without(slots, 11, 13)], silent=(11, 13))
     assert run.verdict()["blocks_lost_within_tolerance"] == within
+
+
+@pytest.mark.parametrize("failed, within", [((0, 6, 10), 0), ((0, 1, 10), 1)])
+def test_a_look_after_a_holder_has_returned_does_not_add_holders(run, failed, within):
+    owner = run.create(1)
+    run.look([0, *range(2, 11)])
+    run.wait(20)
+    run.fault("power_off", *failed[:2])
+    run.fault("pause", failed[2])
+    run.read(owner, 0, error="lost")
+    run.undo("pause", failed[2])
+    run.look(without(range(11), *failed[:2]), silent=failed[:2])
+    assert run.verdict()["blocks_lost_within_tolerance"] == within

@@ -48,6 +48,11 @@ class Faults:
             for fault in self._by_node.get(node, [])
         )
 
+    def returned(self, node: str, start: float, end: float) -> bool:
+        """Whether it came back in [start, end] with what it held."""
+        faults = self._by_node.get(node, [])
+        return any(fault.kind in SILENCES and start <= fault.end <= end for fault in faults)
+
     def is_cut(self, host: str, start: float, end: float) -> bool:
         return any(
             fault.kind == "cut" and fault.start <= end and fault.end + SETTLE_NS >= start

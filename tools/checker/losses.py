@@ -62,6 +62,8 @@ def _why_not_excused(read, version, log: Log, seen: Sightings, faults: Faults) -
     failed = seen.excused_slots(block["extent"], faults, whole_at, read.start, read.end)
     # What repair adds after the verdict, once a silent holder is back, was not the block's then.
     until = max(read.end, nearest["t"])
+    if any(faults.returned(extent["nodes"][slot], read.end, until) for slot in failed):
+        until = read.end
     sighted = [look["blocks"][read.index] for look in looks if whole_at <= look["t"] <= until]
     sighted = sighted or [block]
     own = _own_slots(sighted, failed, full_count(extent, critical))
