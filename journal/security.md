@@ -47,7 +47,7 @@ filled a lower slot, and `_own_slots` in tools/checker/losses.py counted that on
 The checker now judges a block by the holders that it had. Why TLS brought it out is a guess:
 handshakes make the first writes late, and so hedged.
 
-## Twice the capacity: met for writes, missed for reads
+## Twice the capacity
 
 `tools/lab run workloads/overload.toml --seed 1 --quick`: 16 hosts with 50 Mbit/s each, for 60 s. The
 peaks are from 64 sessions at the rate `max`.
@@ -58,11 +58,12 @@ peaks are from 64 sessions at the rate `max`.
 | reads, beside writes | 11.6 | 96 | 6.5 | |
 | both | 51.8 | 160 | 46.5 (90%) | |
 | reads alone (`append_rate` 0, `read_rate` 12MB/s) | 40.5, short of CPU; the links carry 100 | 192 | **31.7** | 9,155 of 11,018 |
+| reads alone, shedding | the links carry 100 | 192 | **89.8** | 3,912 of 11,023 |
 
-No answer was wrong and no node died, but reads alone fall short of 80% even of that low peak, and a third
-of the bytes that arrived were for nothing. The likely cause: a client serves its oldest read first, so once
-the queue is as long as the deadline, each read starts just in time to be cut off. The cure, not yet built,
-is to refuse new reads while the oldest has waited for a good part of its deadline.
+No answer was wrong and no node died, but at first reads alone collapsed. A client serves its oldest read
+first, so once the queue was as long as the deadline, each read started just in time to be cut off. Now a read
+whose turn has not come after three quarters of its deadline is refused; that is the last row. The mixed load
+has not been measured again since.
 
 ## The fuzzers: far short of ten million
 

@@ -81,7 +81,7 @@ uint64_t Handle::failures_told() const { return writer_ ? writer_->failures_told
 
 void Handle::read(uint32_t index, std::optional<ByteSpan> into, Duration timeout,
                   Callback<Block> done) {
-  ReadRequest request{.index = index};
+  ReadRequest request{.index = index, .longest_wait = timeout * 3 / 4};
   if (into) {
     request.place = [memory = *into](const BlockInfo&) { return memory; };
     // A read that is cut short leaves bytes that are unverified or unconfirmed.

@@ -94,6 +94,7 @@ class Reader::Read : public Operation {
                     .likely = log_.likely_holders(version),
                     .priority = request_.priority,
                     .backlog_bytes = request_.backlog_bytes,
+                    .longest_wait = request_.longest_wait,
                     .into = block_.data,
                     .on_short = [this] { look_for_new_holders(); }};
     Context& context = reader_.context_;

@@ -15,7 +15,9 @@ struct ReadRequest {
   std::function<ByteSpan(const BlockInfo&)> place;
   // The log has been confirmed since the caller's own call began, so need not be again.
   bool confirmed = false;
-  size_t backlog_bytes = 0;  // See GatherPlan.
+  // These two are GatherPlan's.
+  size_t backlog_bytes = 0;
+  std::optional<Duration> longest_wait;
 };
 
 class Reader {

@@ -44,9 +44,14 @@ class Gather : public Operation, Throttle::Consumer {
         done_(std::move(done)) {
     if (plan_.into.empty()) {
       timer_ = runtime_.clock.after({}, [this] { end(Ok{}); });
-    } else {
-      inflow_.want(ticket_, *this);
+      return;
     }
+    inflow_.want(ticket_, *this);
+    if (!plan_.longest_wait) return;
+    shed_ = runtime_.clock.after(*plan_.longest_wait, [this] {
+      runtime_.counters.add("read.shed");
+      end(Error{ErrorCode::kUnavailable, "reads are asked for faster than the link delivers them"});
+    });
   }
 
   ~Gather() override { stop(); }
@@ -54,6 +59,7 @@ class Gather : public Operation, Throttle::Consumer {
  private:
   bool pull() override {
     const Time now = runtime_.clock.now();
+    shed_ = nullptr;
     if (!timer_) set_timer(now);
     const SlotMask usable = usable_slots(now);
     for (Row& row : rows_) {
@@ -257,6 +263,7 @@ class Gather : public Operation, Throttle::Consumer {
     for (Row& row : rows_) discard_if(row, [](const Piece&) { return true; });
     rows_.clear();
     sources_.holders().clear();
+    shed_ = nullptr;
     timer_ = nullptr;
   }
 
@@ -280,6 +287,7 @@ class Gather : public Operation, Throttle::Consumer {
   Duration reask_after_ = kFirstReaskAfter;
   std::optional<Time> short_since_;
   Pending timer_;
+  Pending shed_;
 };
 
 }  // namespace

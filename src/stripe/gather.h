@@ -22,7 +22,10 @@ struct GatherPlan {
   SlotMask likely;  // These are asked first, and the others only if they do not suffice.
   wire::Priority priority = wire::PACED;
   size_t backlog_bytes = 0;  // About how much its stream has left to read, this block included.
-  ByteSpan into;             // Of exactly the block's size.
+  // Optional. If its turn has not come by then, it ends with kUnavailable. An overloaded reader
+  // that began every block just before its deadline would finish none.
+  std::optional<Duration> longest_wait;
+  ByteSpan into;  // Of exactly the block's size.
   // Added to every source's slot. With it, one fragment can be read as a block whose k is 1.
   int first_slot = 0;
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list

@@ -34,14 +34,30 @@ TEST(Cost, AReadTurnsToTheOtherSlotsWhenItsMajorityIsSilent) {
   EXPECT_EQ(*takeovers, 0);
 }
 
+TEST(Cost, AReaderThatAsksForTwiceWhatItsLinkCarriesStillGetsMostOfThat) {
+  constexpr size_t kBlockBytes = 100'000;
+  constexpr int kReads = 1800;  // 20 a second, of which the link carries 10.
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append(std::string(kBlockBytes, 'x')).ok());
+  a.host().in.set_rate(10 * kBlockBytes);
+  std::vector<Later<std::string>> reads;
+  for (int i = 0; i < kReads; ++i) {
+    reads.push_back(a.read(0));
+    s.wait(50ms);
+  }
+  const auto is_done = [](const auto& read) { return read.is_ready() && read.ok(); };
+  EXPECT_GE(std::ranges::count_if(reads, is_done), kReads / 2 * 8 / 10);
+}
+
 TEST(Cost, QuickOverwritesShareReleasesAndEveryOneIsSent) {
   constexpr int kOverwrites = 20;
   Scenario s;
   Player a = s.create("a");
   ASSERT_TRUE(a.append("block").ok());
   int released = 0;
-  const auto releases =
-      count(s, requests(Request::kRelease) & to(s.slots(0, 1)) & [&](const Packet& packet) {
+  const auto releases = count(
+      s, requests(Request::kRelease) & to(s.slots(0, 1)) & [&](const Packet& packet) {
         released += packet.request->release().superseded_size();
         return true;
       });
