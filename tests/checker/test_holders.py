@@ -168,3 +168,24 @@ def test_a_look_after_a_holder_has_returned_does_not_add_holders(run, failed, wi
     run.undo("pause", failed[2])
     run.look(without(range(11), *failed[:2]), silent=failed[:2])
     assert run.verdict()["blocks_lost_within_tolerance"] == within
+
+
+@pytest.mark.parametrize(
+    "failed, acknowledged_first, within",
+    [((0, 1, 2), False, 0), ((0, 1), False, 1), ((0, 1, 2), True, 1)],
+)
+def test_a_block_may_be_lost_until_its_overwrite_is_acknowledged(
+    run, failed, acknowledged_first, within
+):
+    owner = run.create(1)
+    run.look(BULK)
+    run.wait(10)
+    run.fault("power_off", *failed)
+    read = run.begin("read", handle=owner, index=0)
+    write = run.begin("write", handle=owner, index=0, content=2)
+    answers = [lambda: run.answer(read, error="lost"), lambda: run.answer(write)]
+    for answer in reversed(answers) if acknowledged_first else answers:
+        answer()
+    newer = {"extent": "7", "record": 1, "critical": False, "held": [*range(3, 13)], "freed": []}
+    run.look([], silent=failed, blocks=[newer])
+    assert run.verdict()["blocks_lost_within_tolerance"] == within

@@ -46,8 +46,19 @@ def _nearest(lines: list[dict], call: Call) -> dict:
 
 
 def _why_not_excused(read, version, log: Log, seen: Sightings, faults: Faults) -> str:
-    critical = version is not None and version.critical_until > read.end
     looks = _looks_at(read, version, log, seen)
+    reason = _why_not_by_looks(read, version, looks, seen, faults)
+    # While an overwrite is under way, the block may still be the version that came before it.
+    if reason and version and version.gone_at != NEVER:
+        overwrite = log.entries[version.gone_at]
+        earlier = [look for look in looks if look["t"] <= overwrite.start]
+        if overwrite.end > read.end and not _why_not_by_looks(read, version, earlier, seen, faults):
+            return ""
+    return reason
+
+
+def _why_not_by_looks(read, version, looks: list[dict], seen: Sightings, faults: Faults) -> str:
+    critical = version is not None and version.critical_until > read.end
     if not looks:
         return _why_not_by_layout(read, version, critical, seen, faults)
     nearest = _nearest(looks, read)
