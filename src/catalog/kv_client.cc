@@ -267,7 +267,8 @@ void KvClient::note_leader_time(Duration taken, Urgency urgency) {
 
 void KvClient::give_turns() {
   const bool busy = slowest_leader_call_.at(runtime_.clock.now()) >= kBusyAfter;
-  while (!waiting_.empty() && turns_ < (busy ? 1 : kMaxTurns)) {
+  const size_t share = std::clamp<size_t>(kBusyFleetTurns / (fleet_size_ + 1), 1, kMaxTurns);
+  while (!waiting_.empty() && turns_ < (busy ? share : kMaxTurns)) {
     LeaderCall* next = waiting_.begin()->second;
     if (next->in_background() && (background_rest_ || background_turns_ >= kMaxBackgroundTurns))
       return;

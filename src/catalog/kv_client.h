@@ -24,8 +24,10 @@ class KvClient {
   static constexpr size_t kMaxTurns = 8;
   static constexpr size_t kMaxBackgroundTurns = 2;
   static constexpr size_t kMaxWaiting = 4096;
-  // A leader that takes this long is busy, and gets one call at a time from each node.
+  // A leader that takes this long is busy. Then the fleet shares this many turns, or has one a
+  // node.
   static constexpr Duration kBusyAfter = 250ms;
+  static constexpr size_t kBusyFleetTurns = 4000;
   // Nodes rest between background calls so that about this many of them have one under way.
   static constexpr int kNodesInBackground = 128;
 

@@ -123,8 +123,9 @@ TEST_F(CatalogTest, ACallThatWaitsInABusyEtcdIsNotSentAgain) {
   EXPECT_EQ(queue->held().size(), 1);
 }
 
-TEST_F(CatalogTest, ASlowEtcdGetsOneCallAtATimeUntilItHasBeenQuickAgain) {
+TEST_F(CatalogTest, ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain) {
   const auto writes_sent_of_twenty = [&] {
+    catalog().set_fleet_size(KvClient::kBusyFleetTurns);
     const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
     std::vector<Pending> proofs;
     for (int i = 0; i < 20; ++i) {
