@@ -20,7 +20,6 @@ class Link {
   // Zero, the default, is a link without a limit.
   void set_rate(uint64_t bytes_per_s) { bytes_per_s_ = bytes_per_s; }
   bool is_limited() const { return bytes_per_s_ != 0; }
-  uint64_t carried_bytes() const { return carried_bytes_; }
 
   void carry(Scheduler& scheduler, Turn turn);
 
@@ -28,7 +27,6 @@ class Link {
   void start_next(Scheduler& scheduler);
 
   uint64_t bytes_per_s_ = 0;
-  uint64_t carried_bytes_ = 0;
   std::deque<Turn> waiting_;
   Pending busy_;
 };

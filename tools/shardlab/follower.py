@@ -73,7 +73,7 @@ class _Addresses:
 class _Follower:
     def __init__(self, plan, machine, programs, out, stack):
         self._plan, self._scenario, self._machine = plan, plan.scenario, machine
-        self._programs, self._stack = programs, stack
+        self._programs = programs
         self._hosts = plan.scenario.layout.hosts
         self._host = self._hosts[machine.index]
         self._run_dir = RunDir(out, offset_ns=time.time_ns() - time.monotonic_ns())
