@@ -1,0 +1,50 @@
+# The journal
+
+Why shardkeep is as it is: each decision, with the options that lost and their numbers. An entry's figures
+are those of the day when it was written; the release's are in [docs/performance.md](../docs/performance.md).
+
+## The protocol
+
+- [confirming-reads](confirming-reads.md): an owner confirms a read by sending its mark again.
+- [length-in-the-mark](length-in-the-mark.md): the mark holds the session's length, so truncations need no replay.
+- [code-width](code-width.md): eight data fragments, and four parities for critical blocks.
+- [placement](placement.md): a session keeps to one set of racks, so that losses fall together.
+
+## Moving bytes
+
+- [reading](reading.md): small pieces from the quickest holders, against whole fragments.
+- [windows](windows.md): priorities over links that have none.
+- [transport](transport.md): Asio for readiness, and our own reads and writes.
+- [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages saved.
+- [zero-copy](zero-copy.md): copying, against `MSG_ZEROCOPY`, `splice` and `sendfile`.
+- [io-threads](io-threads.md): epoll against io_uring, and how many threads.
+- [stream-threads](stream-threads.md): a fast stream gets two more threads.
+
+## Nodes and the catalog
+
+- [arena](arena.md): a layout that survives SIGKILL at any instruction.
+- [membership](membership.md): etcd keeps the list, and nodes tell each other the news.
+- [etcd-client](etcd-client.md): telling a frozen member from a busy one.
+- [collection](collection.md): freeing whole holdings, and only on proof.
+
+## Repair
+
+- [repair](repair.md): stewards that look afresh, and nodes that pull.
+- [repair-grace](repair-grace.md): how long to wait for a silent node.
+- [repair-pacing](repair-pacing.md): a window, a fixed rate, or nothing.
+
+## Using and running it
+
+- [python-binding](python-binding.md): waiting on a file descriptor, for Ctrl-C, asyncio and fork.
+- [checkpointer](checkpointer.md): LangGraph's index lives in block names.
+- [monitoring](monitoring.md): metrics and the status page on the node's own thread.
+- [security](security.md): a guard in front of the node, and what TLS costs.
+
+## Testing and measuring
+
+- [bugs](bugs.md): what the fault tests found, each with its regression test.
+- [model](model.md): what model checking found.
+- [simulator](simulator.md): judging answers, not internals.
+- [checker](checker.md): checking histories without a search.
+- [lab](lab.md): shaped links that do not flatter.
+- [baseline](baseline.md): the first complete storm, against which later ones are measured.
