@@ -12,8 +12,11 @@ namespace {
 
 constexpr size_t kMaxLearnedGateways = 32;
 constexpr size_t kMaxAttemptsOut = 8;
-// A cold client knows nothing about its seeds, and a resume waits for its first question.
+// If a cold client's first seed is silent. Thousands resume at once, so it does not begin with
+// more.
 constexpr int kColdAttempts = 3;
+// A gateway that answers pings and nothing else most likely waits for a busy etcd, as all would.
+constexpr Duration kSlowAfter = 1s;
 constexpr Duration kFirstBackoff = 10ms;
 constexpr Duration kLongestBackoff = 500ms;
 
@@ -40,9 +43,8 @@ class Directory::Question : public Operation {
         clock_(directory.peers_.runtime().clock),
         request_(std::move(request)),
         done_(std::move(done)),
-        next_(directory.favourite_),
-        slow_after_(is_cheap() ? 100ms : 1s) {
-    ask_more();
+        next_(directory.favourite_) {
+    ask(next_gateway(clock_.now()), clock_.now());
     set_timer();
   }
 
@@ -101,8 +103,10 @@ class Directory::Question : public Operation {
     timer_ = clock_.after(backoff_, [this] {
       const Time now = clock_.now();
       const bool hopeful = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
-        return now - attempt.sent < std::max(slow_after_, 2 * backoff_) &&
-               peer(attempt.gateway).standing(now) != Standing::kSilent;
+        const Standing standing = peer(attempt.gateway).standing(now);
+        const bool doubtful = is_cheap() && standing == Standing::kUntried;
+        return now - attempt.sent < kSlowAfter * std::ssize(attempts_) &&
+               standing != Standing::kSilent && !doubtful;
       });
       if (!hopeful) {
         directory_.peers_.runtime().counters.add("directory.hedges");
@@ -118,7 +122,6 @@ class Directory::Question : public Operation {
   const wire::Request request_;
   ReplyHandler done_;
   size_t next_;
-  const Duration slow_after_;
   Duration backoff_ = kFirstBackoff;
   std::list<Attempt> attempts_;
   Pending timer_;
