@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "wire/fleet_pace.h"
 
 namespace shardkeep {
 namespace {
@@ -249,7 +250,8 @@ Pending KvClient::compact(Revision before, Callback<Ok> done) {
 }
 
 Duration KvClient::read_time() const {
-  return std::max(usual_read_time_, slowest_read_.at(runtime_.clock.now()));
+  return std::max(
+      {usual_read_time_, slowest_read_.at(runtime_.clock.now()), crowded_read_time(fleet_size_)});
 }
 
 Duration KvClient::patience() const { return std::min<Duration>(2ms + 3 * read_time(), 1s); }

@@ -1,0 +1,18 @@
+// One event sends every node to etcd at the same instant, and etcd is no faster in a larger fleet.
+// So these times grow with the number of members: journal/fleet.md has the reasons for the figures.
+#pragma once
+
+#include "base/runtime.h"
+
+namespace shardkeep {
+
+// What a read takes when all nodes read at once. Silence that is shorter says nothing.
+inline Duration crowded_read_time(size_t members) { return 16us * members; }
+
+// A session's place within the time in which etcd can change the manifests that a few lost racks
+// touch.
+inline Duration turn_at_the_catalog(size_t members, uint64_t session_id) {
+  return Duration(session_id % (Duration(4ms * members).count() + 1));
+}
+
+}  // namespace shardkeep
