@@ -265,6 +265,7 @@ Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
   Reply reply = reply_of(status);
   wire::SessionView& view = *reply.mutable_view();
   *view.mutable_manifest() = *read.manifest;
+  view.set_fleet_size(membership_.roster().by_name().size());
   view.set_revision(read.changed_at);
   for (const NodeId node : nodes_of(*read.manifest)) {
     const KnownMember* peer = membership_.find(node);

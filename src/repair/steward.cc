@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "repair/balance.h"
+#include "wire/fleet_pace.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -57,7 +58,13 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     if (!read.manifest) continue;
     if (!names_any(*read.manifest, [&](NodeId node) { return nodes.contains(node); })) continue;
     to_reconsider_.insert(session);
-    if (const auto ours = charges_.find(session); ours != charges_.end()) visit_now(ours->second);
+    const auto ours = charges_.find(session);
+    if (ours == charges_.end()) continue;
+    Dossier& dossier = ours->second.dossier;
+    if (const Time turn = turn_of(*read.manifest); !dossier.busy || turn < dossier.turn_at) {
+      dossier.turn_at = turn;
+    }
+    visit_now(ours->second);
   }
   const size_t members = shop_.membership.roster().by_name().size();
   if (std::exchange(members_, members) < members && shop_.now() - started_ > kSettlesWithin)
@@ -122,11 +129,25 @@ bool Steward::alert(const wire::Alert& alert) {
   return true;
 }
 
+// Lost racks touch a fifth of all sessions, and each must change its manifest. Those that have
+// lost more than one slot of an extent go first.
+Time Steward::turn_of(const wire::Manifest& manifest) const {
+  const auto is_down = [&](const wire::Slot& slot) {
+    return !shop_.membership.is_up(NodeId{slot.holder().node()});
+  };
+  ptrdiff_t most_down = 0;
+  for (const wire::Extent& extent : manifest.extents()) {
+    most_down = std::max(most_down, std::ranges::count_if(extent.slots(), is_down));
+  }
+  const size_t members = shop_.membership.roster().by_name().size();
+  return shop_.now() + (most_down > 1 ? Duration{} : turn_at_the_catalog(members, manifest.id()));
+}
+
 void Steward::visit_now(Charge& charge) {
   if (charge.visit && charge.visit->runs_errands()) charge.visit = nullptr;
   charge.dossier.busy = true;
   charge.dossier.fruitless_visits = 0;
-  charge.dossier.visit_fully_by(shop_.now());
+  charge.dossier.visit_fully_by(std::max(shop_.now(), charge.dossier.turn_at));
 }
 
 void Steward::reconsider(const std::string& session) {

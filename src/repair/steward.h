@@ -39,6 +39,7 @@ class Steward {
   bool is_balancing() const { return shop_.now() < balancing_until_; }
   void on_settings();
   void reconsider(const std::string& session);
+  Time turn_of(const wire::Manifest& manifest) const;
   void visit_now(Charge& charge);
   void wake_by(Time time);
   void wake();

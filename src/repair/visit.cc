@@ -126,6 +126,10 @@ std::optional<Time> Visit::expiry() const {
 }
 
 void Visit::act() {
+  if (agenda_.has_work() && dossier_.turn_at > shop_.now()) {
+    dossier_.visit_fully_by(dossier_.turn_at);
+    return end();
+  }
   if (!look_->is_full()) {
     if (agenda_.has_work() && dossier_.fruitless_visits == 0) dossier_.visit_fully_by(shop_.now());
     return end();

@@ -1,6 +1,7 @@
 #include "session/roller.h"
 
 #include "mark/mark.h"
+#include "wire/fleet_pace.h"
 
 namespace shardkeep {
 namespace {
@@ -18,7 +19,8 @@ Roller::Roller(Context& context, const Log& log, Owner& owner, std::function<voi
       log_(log),
       owner_(owner),
       on_full_(std::move(on_full)),
-      bad_after_(context.runtime.random.around(kMeanSilenceBeforeRoll)) {
+      bad_after_(context.runtime.random.around(kMeanSilenceBeforeRoll) +
+                 turn_at_the_catalog(log.view().fleet_size(), log.manifest().id())) {
   on_open();
 }
 
