@@ -5,8 +5,9 @@
 
 namespace shardkeep::fleet {
 
-// From one process to another over idle links. It is also the engine's window.
-inline constexpr Duration kLatency = 100us;
+// From one process to another over idle links. That is slow for a data centre, but it is also the
+// engine's window, and with shorter ones the threads mostly wait for each other.
+inline constexpr Duration kLatency = 250us;
 // Until the last second of the preload. Longer windows share the work out better.
 inline constexpr Duration kLatencyInPreload = 3ms;
 inline constexpr Duration kLinkQueue = 20ms;
