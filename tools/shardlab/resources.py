@@ -54,8 +54,10 @@ def memory_figures(records) -> dict:
     until_s = records.first_fault_s
     until_s = records.scenario.workload.duration_s if until_s is None else until_s
     samples = [sample for sample in records.samples if records.seconds(sample["t"]) < until_s]
-    live = live_bytes_at(records.histories, [sample["t"] for sample in samples])
-    live = [sample.get("live_bytes", size) for sample, size in zip(samples, live)]  # Simulated.
+    if "simulated" in records.facts:  # Its histories have no preload.
+        live = [sample["live_bytes"] for sample in samples]
+    else:
+        live = live_bytes_at(records.histories, [sample["t"] for sample in samples])
     # A cluster that starts out nearly empty would otherwise be judged by its fixed costs.
     least = max(1, max(live, default=0) / 2)
     ratios = [sample["memory_bytes"] / size for sample, size in zip(samples, live) if size >= least]
