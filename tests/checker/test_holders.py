@@ -189,3 +189,17 @@ def test_a_block_may_be_lost_until_its_overwrite_is_acknowledged(
     newer = {"extent": "7", "record": 1, "critical": False, "held": [*range(3, 13)], "freed": []}
     run.look([], silent=failed, blocks=[newer])
     assert run.verdict()["blocks_lost_within_tolerance"] == within
+
+
+def test_an_overwrite_under_way_does_not_hide_that_the_block_was_repaired(run):
+    owner = run.create(1)
+    run.look(BULK)
+    run.fault("power_off", 0, 1)
+    write = run.begin("write", handle=owner, index=0, content=2)
+    run.wait(10)
+    run.look(BULK, moved=(0, 1))
+    run.wait(10)
+    run.fault("power_off", 2)
+    run.read(owner, 0, error="lost")
+    run.answer(write)
+    assert run.verdict()["blocks_lost_within_tolerance"] == 1

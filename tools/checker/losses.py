@@ -51,10 +51,20 @@ def _why_not_excused(read, version, log: Log, seen: Sightings, faults: Faults) -
     # While an overwrite is under way, the block may still be the version that came before it.
     if reason and version and version.gone_at != NEVER:
         overwrite = log.entries[version.gone_at]
-        earlier = [look for look in looks if look["t"] <= overwrite.start]
-        if overwrite.end > read.end and not _why_not_by_looks(read, version, earlier, seen, faults):
+        old = _looks_at_old_record(looks, read.index, overwrite)
+        if overwrite.end > read.end and not _why_not_by_looks(read, version, old, seen, faults):
             return ""
     return reason
+
+
+def _looks_at_old_record(looks: list[dict], index: int, overwrite: Call) -> list[dict]:
+    """Those from before the overwrite, and later ones that still show it: repair goes on."""
+    earlier = [look["blocks"][index] for look in looks if look["t"] <= overwrite.start]
+    return [
+        look
+        for look in looks
+        if any(_is_same_record(look["blocks"][index], block) for block in earlier)
+    ]
 
 
 def _why_not_by_looks(read, version, looks: list[dict], seen: Sightings, faults: Faults) -> str:
