@@ -98,6 +98,47 @@ def test_a_doctored_record_is_caught(name):
     assert promise in broken(script)
 
 
+@pytest.mark.parametrize(
+    "deletion, afterwards, verdict",
+    [
+        ("ok", {"op": "create"}, set()),
+        ("ok", {"op": "list", "found": False}, set()),
+        ("in_doubt", {"op": "list", "found": False}, set()),
+        ("in_doubt", {"op": "list", "found": True}, {"order"}),
+    ],
+)
+def test_only_a_deletion_that_happened_excuses_a_block_not_found(deletion, afterwards, verdict):
+    script = {
+        "a": {"op": "create"},
+        "first": put("append", "a", "x", index=0),
+        "watcher": {"op": "open", "table": [[1, False]]},
+        "delete": {"op": "delete", "outcome": deletion},
+        "denied": read("watcher", 0, outcome="not_found"),
+        "afterwards": afterwards,
+        "denied again": read("watcher", 0, outcome="not_found"),
+    }
+    assert broken(script) == verdict
+
+
+@pytest.mark.parametrize("until, verdict", [(6.7, {"resume"}), (7.7, set())])
+def test_a_truncation_leaves_blocks_bulk_only_while_three_racks_are_out(until, verdict):
+    script = {
+        "a": {"op": "create", "critical_last": 1},
+        **{f"block {i}": put("append", "a", "x", index=i) for i in range(3)},
+        "disaster": {"op": "damage", "racks": 3, "end": until},
+        "cut": {"op": "truncate", "handle": "a", "index": 2},
+        "cut again": {"op": "truncate", "handle": "a", "index": 1},
+        "b": {"op": "resume", "table": [[1, False]]},
+    }
+    assert broken(script) == verdict
+
+
+@pytest.mark.parametrize("end, verdict", [(2.5, {"order"}), (3.2, set())])
+def test_two_deletions_both_succeed_only_if_they_race(end, verdict):
+    script = {"a": {"op": "create"}, "one": {"op": "delete", "end": end}, "two": {"op": "delete"}}
+    assert broken(script) == verdict
+
+
 @pytest.mark.parametrize("promise", PROMISES)
 def test_an_outcome_that_a_script_did_not_expect_is_caught(promise):
     script = honest()

@@ -158,7 +158,7 @@ def promise_of(step: dict) -> str:
 
 def steps_of(calls: list[dict]) -> Iterator[dict]:
     by_id = {call["id"]: call for call in calls}
-    is_full = any(call["outcome"] == "full" for call in calls)
+    full_from = min((c["start"] for c in calls if c["outcome"] == "full"), default=math.inf)
     deletions = [call for call in calls if call["op"] == "delete"]
     for call in calls:
         op, outcome = call["op"], call["outcome"]
@@ -166,13 +166,14 @@ def steps_of(calls: list[dict]) -> Iterator[dict]:
             handle = by_id[call["handle"]]
             owner = None if handle["op"] == "open" else handle["id"]
             yield from sights_of(call, owner)
-            # After a deletion, it is the handle's session that is not found.
-            if (op, outcome) == ("read", "not_found") and not any(
-                may_fall_between(handle, deletion, call) for deletion in deletions
-            ):
-                yield dict(call, seen="no block", as_owner=owner)
+            if (op, outcome) == ("read", "not_found"):
+                sight = dict(call, seen="no block", as_owner=owner)
+                # After a deletion, it is the handle's session that is not found.
+                if any(may_fall_between(handle, deletion, call) for deletion in deletions):
+                    sight["or_deleted_for"] = creations_since(handle, calls)
+                yield sight
         elif op == "truncate" and outcome in UNDECIDED | {"ok"}:
-            may_not_promote = is_full or call["racks"] > 2
+            may_not_promote = full_from < call["end"] or call["racks"] > 2
             yield dict(call, optional=outcome != "ok", may_not_promote=may_not_promote)
         elif outcome == "ok" and op == "list":
             yield dict(call, seen="presence" if call["found"] else "absence")
@@ -188,6 +189,17 @@ def steps_of(calls: list[dict]) -> Iterator[dict]:
             yield dict(call, seen="presence" if outcome == "exists" else "absence")
         elif op in ("create", "delete"):
             yield dict(call, optional=True)
+
+
+def creations_since(handle: dict, calls: list[dict]) -> set[str]:
+    """Those that may have given the name to another session than the handle's."""
+    return {
+        call["id"]
+        for call in calls
+        if call["op"] == "create"
+        and call is not handle
+        and (call["outcome"] != "ok" or call["end"] > handle["start"])
+    }
 
 
 def sights_of(call: dict, owner: str | None) -> Iterator[dict]:

@@ -15,6 +15,7 @@ class State(NamedTuple):
     last_write: int = 0  # The owner's, by its number.
     window: tuple[int, int] = (0, 0)
     blocks: tuple[Block, ...] = ()
+    creator: str = ""
 
     def is_critical(self, index: int) -> bool:
         first, last = self.window
@@ -33,7 +34,7 @@ def after(state: State, call: dict) -> State | None:
     op = call["op"]
     if op == "create":
         window = call.get("critical_first", 0), call.get("critical_last", 0)
-        return None if state.exists else State(True, call["id"], 0, window)
+        return None if state.exists else State(True, call["id"], 0, window, (), call["id"])
     if not state.exists:
         return state if call.get("races") else None  # Deletions that race may all succeed.
     if op == "delete":
@@ -48,9 +49,10 @@ def after(state: State, call: dict) -> State | None:
         return None
     blocks = written(state.blocks, call)
     if call.get("may_not_promote"):  # What is lost, or finds no room, stays bulk.
+        cut = state._replace(blocks=blocks)
         blocks = tuple(
-            block if state.is_critical(index) else block._replace(rank="demoted")
-            for index, block in enumerate(blocks)
+            block._replace(rank="demoted") if cut.is_critical(i) > state.is_critical(i) else block
+            for i, block in enumerate(blocks)
         )
     return None if blocks is None else state._replace(blocks=blocks, last_write=call["number"])
 
@@ -79,6 +81,8 @@ def agrees(state: State, sight: dict) -> bool:
     seen = sight["seen"]
     if seen in ("presence", "absence"):
         return state.exists == (seen == "presence")
+    if "or_deleted_for" in sight and (not state.exists or state.creator in sight["or_deleted_for"]):
+        return True
     if not state.exists or sight.get("as_owner") not in (None, state.owner):
         return False
     if seen == "table":
