@@ -136,6 +136,8 @@ TEST_F(Rebuild, AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment) {
   run_for(100ms);  // No longer, or a steward might make up for the loss.
   EXPECT_GT(count("collector.outdated_proofs"), 0);
   EXPECT_TRUE(is_whole("s"));
+  run_for(20s);
+  EXPECT_TRUE(is_whole("s"));
 }
 
 TEST_F(Rebuild, ARetiredHolderThatReturnsToARackWithAnotherSlotCountsForNothing) {
