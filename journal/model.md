@@ -52,3 +52,11 @@ planted bugs, all caught, in 35 s (3 CPU-minutes). `spec/check.py --large`:
 
 Two wider searches were stopped after 20 minutes, at 8 and 11 GB, with no verdict: five slots with an
 owner that also rolls, and three extents with three takeovers and a resumer that also rolls.
+
+## Following a steward
+
+The code ran ahead of the model once. An owner that finds its extent sealed starts at ballot 0 in the open
+one, if that names it (R7), where the model made it take a ballot. The model now allows both, and every
+quick search still holds. Three searches aim at it: with a resumer (2,494,038 states), over two stewards'
+rolls (1,311,002), and with a reader and a late mark (6,081,089, `--large`). Both conditions are needed:
+Spin catches an owner that follows into another's extent, and one that starts again in its own.

@@ -36,6 +36,12 @@ ROLL = session("an owner rolls during a resume", owner(1, (1,), 1, rolls=True), 
 STEWARDED = session(
     "a steward rolls during a resume", owner(1, (1,)), owner(2, (2,)), STEWARD, TAKEOVERS=3
 )
+FOLLOW = session(
+    "an owner follows a steward during a resume", owner(1, (1,), 1), owner(2, (2,)), STEWARD
+)
+FOLLOW_TWICE = session(
+    "an owner follows two stewards", owner(1, (1,), 1), STEWARD, STEWARD, EXTENTS=3
+)
 CLOSED_ONCE = session(
     "a closed mark may reach one slot only", owner(1, rolls=True), owner(2, (2,)), STEWARD
 )
@@ -76,6 +82,8 @@ TOKEN = Search("a node stops cleanly and is rolled back", "stop_token.pml", {"ST
 QUICK = [
     ROLL,
     STEWARDED,
+    FOLLOW,
+    FOLLOW_TWICE,
     CLOSED_ONCE,
     RACE,
     HIGH_BALLOT,
@@ -98,6 +106,8 @@ PLANTED = [
     CLOSED_ONCE.planted("BUG_SEALS_CLOSED_MINORITY", "a closed mark on one slot is sealed"),
     ROLL.planted("BUG_RESUMER_REOPENS", "a resumer makes itself owner of a closed extent"),
     STEWARDED.planted("BUG_OWNER_IGNORES_NAME", "a refused owner ignores whom the mark names"),
+    FOLLOW.planted("BUG_FOLLOWS_ANOTHER_OWNER", "an owner follows into another's extent"),
+    FOLLOW.planted("BUG_FOLLOWS_INTO_SAME_EXTENT", "an owner follows into the extent it was in"),
     HIGH_BALLOT.planted("BUG_BALLOT_CARRIED_OVER", "a ballot is carried into the next extent"),
     ROLL.planted("BUG_CLOSED_MARK_CONFIRMS", "a closed mark confirms an owner's read"),
     LATE.planted("BUG_LATE_MARK_REPLACES", "a late mark replaces a longer one"),
@@ -150,6 +160,18 @@ LARGE = [
     ),
     session(
         "a reader, a resumer and a roll", owner(1, (1,), rolls=True), owner(2, (2,)), reader(1)
+    ),
+    session(
+        "an owner follows two stewards past a resumer",
+        owner(1, (1,), 1),
+        owner(2, (2,)),
+        STEWARD,
+        STEWARD,
+        EXTENTS=3,
+        TAKEOVERS=3,
+    ),
+    session(
+        "an owner follows a steward under a reader", owner(1, (1,)), reader(1), STEWARD, LATE=1
     ),
     freeing("two trims and a move", "Trim", "Trim", "Replace", "Fail"),
     *AS_BUILT,

@@ -46,7 +46,8 @@ proctype Owner(byte me; byte writes; byte reads; bool rolls) {
   CALL_STATE;
   byte called;    /* Writes that the caller has asked for. */
   byte replaces;  /* Owners at the time of the call to resume. */
-  bool resuming, reading, published;
+  bool resuming, reading;
+  bool published;  /* Only a planted bug cares who published an extent. */
 #ifdef BUG_READ_PICKS_FIRST
   byte acknowledged;
 #endif
@@ -137,7 +138,11 @@ working:  /* `mark` is open, and the latest that this owner has sent. */
 roll:  /* R6. The reply may be lost, and the view in it may be of a later time. */
   atomic {
     if
-    :: can_seal -> seal(); if :: published = true :: true fi
+    :: can_seal ->
+         seal()
+#ifdef BUG_RESUMER_USES_BALLOT_0
+         ; published = true
+#endif
     :: !can_seal
     fi
   }
@@ -157,6 +162,9 @@ refused:
     if
     :: goto take_over
     :: deleted || open > extent -> goto moved  /* R8: a linearizable read of the manifest. */
+#ifdef BUG_FOLLOWS_INTO_SAME_EXTENT
+    :: !resuming -> goto moved
+#endif
     :: !resuming && (shows_rival(0) || shows_rival(1) || shows_rival(W / 2) || shows_rival(W - 2) ||
                      shows_rival(W - 1)) ->
          /* That mark may never be chosen, so the writes already sent stay in doubt. */
@@ -169,9 +177,11 @@ moved:
     if
     :: deleted && resuming -> goto done
     :: deleted && !resuming -> goto fenced
+#ifndef BUG_FOLLOWS_ANOTHER_OWNER
     :: !deleted && !resuming && owner_of(start[open]) != me ->
          fail_definitely(called & ~writes_in(log_of(start[open])));
          goto fenced
+#endif
     :: else
     fi;
     published = published && open == extent + 1;
@@ -180,12 +190,12 @@ moved:
     ballot = 0;
 #endif
     if
+    /* R7: ballot 0 of a later extent is the named owner's, whoever published it. */
+    :: !resuming -> published = false; mark = with_ballot(start[extent], 0, me); goto working
 #ifdef BUG_RESUMER_USES_BALLOT_0
-    :: published -> published = false; mark = with_ballot(start[extent], 0, me); goto send
-#else
-    :: published && !resuming -> published = false; mark = with_ballot(start[extent], 0, me); goto working
+    :: resuming && published -> published = false; mark = with_ballot(start[extent], 0, me); goto send
 #endif
-    :: else -> published = false; goto take_over
+    :: published = false; goto take_over
     fi
   }
 
