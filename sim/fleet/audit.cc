@@ -85,7 +85,9 @@ bool is_beyond_tolerance(const Cluster& cluster, const Log& log, uint32_t index)
   uint32_t failed = 0;
   for (int slot = 0; slot < extent->slots_size(); ++slot) {
     const bool held = slot < fragments_wanted(code, bulk) || version->held[slot];
-    failed += held && cluster.node_of(extent->slots(slot).holder()).has_failed;
+    const wire::Slot& named = extent->slots(slot);
+    const wire::Holder& first = named.reversed() ? named.incoming() : named.holder();
+    failed += held && cluster.node_of(first).has_failed;
   }
   return failed > (bulk ? code.bulk_parity() : code.tolerance());
 }
