@@ -1,0 +1,27 @@
+"""Whole runs, in the simulator."""
+
+import pytest
+from test_lab_runs import run
+
+SIM = ("--sim", "--seed", "1")
+REPEATABLE = ("resume_ms", "read_ms", "append_ms", "repair", "client_counters", "node_counters")
+
+
+@pytest.mark.parametrize("workload", ["storm.toml", "network.toml", "restarts.toml"])
+def test_a_simulated_run_meets_the_bounds_of_the_real_one(workload, tmp_path):
+    report = run(workload, tmp_path, *SIM)
+    assert report["simulated"] and report["violations"] is None
+    assert report["read_ms"]["before"]["n"] > 0
+    assert report["repair"]["bytes_failed"] > 0
+    assert report["blocks_degraded_at_end"] == 0
+
+
+def test_the_number_of_threads_changes_no_figure(tmp_path):
+    larger = ("--set", "cluster.racks=30", "--set", "cluster.nodes_per_rack=4")
+    reports = []
+    for threads in ("1", "2"):
+        (tmp_path / threads).mkdir()
+        report = run("storm.toml", tmp_path / threads, *SIM, *larger, "--threads", threads)
+        reports.append({key: report[key] for key in REPEATABLE})
+    assert reports[0] == reports[1]
+    assert reports[0]["resume_ms"]["n"] > 0
