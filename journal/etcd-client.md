@@ -18,8 +18,8 @@ The interface to a member (`catalog/kv.h`) is one transaction and compaction. Ev
 - A swap can therefore race with its own copy. Values carry the tokens of their last eight swaps.
 - All keys lie under a random cluster id, which every transaction reads back. etcd's own cluster id
   is derived from its configuration, so it cannot be relied on to change when etcd is wiped.
-- A node has at most 8 writes in flight, 2 of them for background work. There is no bound for the
-  fleet as a whole.
+- A node has at most 8 calls to the leader in flight, 2 of them for background work, and fewer while
+  etcd is slow: see the last section.
 
 ## One client, seven real members
 
@@ -36,7 +36,7 @@ busy with other work (load average about 70). Heartbeat 50 ms, election 500 ms, 
 
 ## 4,000 clients: the first version collapsed
 
-`etcd_test --gtest_also_run_disabled_tests --gtest_filter='Fleet*'` runs 4,000 catalogs against
+A test, since replaced by the benchmark below, ran 4,000 catalogs against
 seven members, three of them frozen. All sign in at one instant; 20 s later all swap 4 KiB; 20 s
 later all look up. One run of each version, on the same busy machine. The time is the slowest node's.
 
@@ -51,5 +51,29 @@ waiting writes made enough of them to keep etcd slow, which kept the writes wait
 that a `limit` makes a range cheap: etcd counts the whole range, so a page of 32 members cost a walk
 over thousands. Each step changed several things at once, and their shares were not measured.
 
-Still open: in a burst, nearly every look-up is hedged, since a node that has been idle remembers a
-quick etcd. And these members kept their data in memory; a disk will make swaps slower.
+## With 60,000 manifests and a power event, it collapsed again
+
+`shardkeep-catalogbench --processes 4` adds the rolls and swaps of 12,000 sessions, and freezes the
+leader and two others as they begin. That phase needs about 92,000 requests. On a virtual machine of 8
+cores for etcd and all 4,000 nodes, with the data on disk:
+
+| | requests | all done after | roll p99 | p99 of a look-up 6 s after the event |
+|---|---|---|---|---|
+| before, one run | 355,000 | 25.4 s | 23.8 s | 14.8 s |
+| after, three runs on that machine | 139,000 to 199,000 | 13.8 to 19.9 s | 4.0 to 11.9 s | 0.4 to 4.8 s |
+| after, three runs on one a third slower | 110,000 to 287,000 | 18.4 to 33.9 s | 5.4 to 22.6 s | 0.3 to 14.6 s |
+
+Every waiting call scouted and was sent again after a second, and was given up after three, though etcd
+went on to do it. The changes, which were not measured one by one:
+
+- A scout that sees its member's revision rise knows that the call merely stands in a queue. The call is
+  not sent again, and its scouts grow rarer.
+- A node believes the slowest of its recent answers, and halves that every second.
+- While the leader takes over 250 ms, a node has its share of 4,000 turns, and at least one. Nodes rest
+  between background calls so that about 128 have one under way. Neither needs any agreement.
+- A call's deadline begins again when it gets its turn.
+
+It helps, and it is not a cure: on the slower machine two runs of three were as bad as before. They did
+settle. The first burst, 12,000 rolls in 2.5 s, comes before any node has seen a slow answer, so only
+spreading the rolls themselves can prevent it; the benchmark does not spread them. Not measured at all:
+the announcement of each changed manifest, whole, to its holders.
