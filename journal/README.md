@@ -45,6 +45,7 @@ are those of the day when it was written; the release's are in [docs/performance
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.
+- [fleet](fleet.md): simulating 4,000 nodes, and how etcd collapsed in them.
 - [checker](checker.md): checking histories without a search.
 - [lab](lab.md): shaped links that do not flatter.
 - [baseline](baseline.md): the first complete storm, against which later ones are measured.
