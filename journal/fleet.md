@@ -17,14 +17,15 @@ around the same core.
 | 8 million calls in the report | a sample of the reads and appends |
 
 The threads mostly wait: a steward's visit is one event of milliseconds, and holds up its window. The
-latency was therefore raised from 100 to 250 µs, which took a calm second from about 8 s to 4.6. It
+latency was therefore raised from 100 to 250 µs, which took a calm second from 6.2 s to 4.6. It
 makes every read 0.3 ms longer, and so flatters ratios of read latencies. On a busy machine more threads
 gain next to nothing.
 
 A message costs 2.5 µs at each end and a payload byte 0.31 ns, from the measured [transport](transport.md)
 (the sender's share was assumed equal). Checksums at 0.03 ns a byte are from ISA-L's 35 GB/s; coding,
 parsing and dialling are estimates. etcd's 600 µs a write and about 300 µs a read are from the measured
-[4,000 clients](etcd-client.md) on a busy machine, and err on the slow side. Its queues never drop work
+[4,000 clients](etcd-client.md) on a busy machine, and err on the slow side: a quiet machine later
+took 3,000 to 4,000 writes a second. Its queues never drop work
 that a client has given up on, which is harsh too.
 
 ## What the profiles found in the system
