@@ -115,7 +115,8 @@ class _Simulation:
         while (at_s := self._timetable.next_time_s()) is not None:
             self._pass_time(at_s)
             fragment_bytes = {h.name: n for h, n in zip(hosts, self._sample["fragment_bytes"])}
-            self._take_step(self._timetable.advance(Observed(self._sample["leader"], fragment_bytes)))
+            observed = Observed(self._sample["leader"], fragment_bytes)
+            self._take_step(self._timetable.advance(observed))
         self._pass_time(workload.duration_s)
         self._note_footprints(before, self._order("footprints")["hosts"])
 
@@ -157,8 +158,8 @@ class _Simulation:
         for kind in ("reads", "writes"):
             simulated[f"etcd_{kind}_per_s"] = self._counted(f"etcd.{kind}") / duration_s
         alarms = [f"{h.name}: {alarm}" for h in hosts for alarm in after[h.index]["alarms"]]
-        cpu_s = sum(rate for host in used for key, rate in host.items() if ".cpu." in key)
-        self._run_dir.note("run", simulated=simulated, alarms=alarms, cpu_s=cpu_s * duration_s / 1e6)
+        cores = sum(rate for host in used for key, rate in host.items() if ".cpu." in key) / 1e6
+        self._run_dir.note("run", simulated=simulated, alarms=alarms, cpu_s=cores * duration_s)
 
     def _wind_down(self):
         """Gives what the last audit found."""
