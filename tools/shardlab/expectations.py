@@ -9,6 +9,7 @@ _NEED_A_FULL_RUN = (
     *("blocks_lost.", "blocks_degraded_at_end", "sessions_whole"),
     *("repair.finished_s", "repair_over_wire"),
 )
+_NEED_REAL_PROCESSES = ("violations", "node_overhead_MiB")
 _OPEN_TABLES = ("client_counters.", "node_counters.")
 
 
@@ -26,8 +27,8 @@ def judge(expect, figures) -> list[Expectation]:
         value = look_up(figures, key)
         if figures["quick"] and any(part in key for part in _NEED_A_FULL_RUN):
             result = "not run"
-        elif key == "violations" and figures.get("simulated"):
-            result = "not run"  # The checker needs the blocks' contents.
+        elif key in _NEED_REAL_PROCESSES and figures.get("simulated"):
+            result = "not run"
         elif value is not None and bound.get("min", value) <= value <= bound.get("max", value):
             result = "met"
         else:
