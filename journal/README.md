@@ -48,4 +48,5 @@ are those of the day when it was written; the release's are in [docs/performance
 - [fleet](fleet.md): simulating 4,000 nodes, and how etcd collapsed in them.
 - [checker](checker.md): checking histories without a search.
 - [lab](lab.md): shaped links that do not flatter.
+- [real-machines](real-machines.md): runs without a coordinator, and what 200 machines showed.
 - [baseline](baseline.md): the first complete storm, against which later ones are measured.
