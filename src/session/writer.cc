@@ -192,7 +192,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     Record& record = records_.front();
     const wire::RecordHeader& header = record.plan.header;
     if (auto old = log_.learn(record.extent, header, record.held.value_or(SlotMask{}))) {
-      superseded.push_back(*std::move(old));
+      superseded.push_back(*old);
     } else if (header.has_block() && record.plan.index >= log_.table().size()) {
       superseded.push_back(Version::of({.number = header.number()}, record.extent, header));
     }

@@ -77,7 +77,7 @@ class Scatter : public Operation, Throttle::Consumer {
     }
     // Spares are for slots that have failed us, not for those that we have yet to hear from: the
     // more slots a session's blocks are on, the more ways there are for three racks to hurt it.
-    std::ranges::stable_partition(result, [&](int slot) {
+    std::stable_partition(result.begin(), result.end(), [&](int slot) {
       return slots_.peer(slot).standing(now) != Standing::kOnProbation;
     });
     return result;
