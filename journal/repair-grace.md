@@ -20,10 +20,20 @@ We expected eager repair to rebuild the rack at every flap. It does so once: a s
 racks, and these workloads start no new sessions. The penalty matters for new sessions, which
 `Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying` shows.
 
-**On real processes**, once each and shrunk (seed 1, 48 sessions of 8 to 32 MiB at half the rates, the first fault
-at 5 s, load average 75 to 95 on 32 cores): flap-network with three flaps moved 0.75 bytes per byte, decoded
-nothing and met every bound. flap-power with two wrote 0.89, and met all but the read p99, at 24 times; the load
-generators themselves were 171 ms late at their p99, so that figure wants a quiet machine.
+**On real processes**, the full workloads at 9ead9f7, on three fresh seeds, two labs side by side on a busy
+32-core machine. Every bound was met in all six runs, with no violation, error or degraded block.
+
+| | seed | moved | written | read p99 before → during, ms | append p99, ms |
+|---|---|---|---|---|---|
+| flap-network | 131988028 | 0.81 | 0.81 | 78 → 81 | 153 → 110 |
+| | 1377651080 | 0.75 | 0.75 | 79 → 83 | 87 → 102 |
+| | 659169234 | 0.71 | 0.69 | 73 → 86 | 86 → 118 |
+| flap-power | 304773589 | 7.8 | 0.90 | 289 → 84 | 297 → 112 |
+| | 1056286155 | 7.9 | 0.90 | 771 → 84 | 597 → 108 |
+| | 2119975149 | 7.7 | 0.90 | 752 → 89 | 512 → 111 |
+
+flap-power's *before* is inflated, since the other lab was starting up then, and its ratios mean nothing.
+Against flap-network's *before*, which has the same load, its reads are at 1.06 to 1.22.
 
 ## The choices (reasoned)
 

@@ -18,6 +18,9 @@ floor was 2 KiB.
 | window, yields at 1.25 ms | 6.0 to 7.2 | 1.29 to 1.34 | 1.42 to 1.69 |
 | window, yields at 0.75 ms | 9.1 to 11.4 | 1.23 to 1.33 | 1.40 to 1.64 |
 
+The default is 0.75 ms with a floor of 8 KiB, which came later: 5.4 times the wire time, reads at 1.33 and
+appends at 1.53 (simulated, means of seeds 1 to 4). [docs/performance.md](../docs/performance.md) has it measured.
+
 **No row meets all three bounds, and neither does doing nothing.** With repair paused the p99 is already at
 or over the bound. Two things cause that. The first reads after the failure wait for a hedge. And the
 sessions of six hosts move in with others: long after repair has ended, the read p99 is still 1.05 to 1.2
@@ -35,7 +38,7 @@ there for operators, on top of it.
 **With pacing off** repair is gentler than a naive one would be: a steward has only twelve orders out for a
 session, and each read still has a window of its own.
 
-**On real processes** there is no usable figure yet. The one complete run of power.toml (seed 1, 55 s, the
+**On a starved machine** it is too gentle. One run of power.toml (seed 1, 55 s, the
 0.75 ms window) shared its 32 cores with a load average of 140 to 200, and reads took seconds before anything had
 failed. It had no violation, lost no critical block and ended with none degraded. But repair took every delay
 for a queue and moved almost nothing until the load ended, even for blocks with no margin.
