@@ -73,6 +73,8 @@ format: test-packages
 
 install: all
 	cmake --install build --prefix $(PREFIX)
+	@# After sudo this would be root's, and the tests, which install too, could not write it.
+	@chown --reference=build build/install_manifest.txt
 
 deb: all
 	cd build && cpack
