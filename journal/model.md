@@ -60,3 +60,5 @@ one, if that names it (R7), where the model made it take a ballot. The model now
 quick search still holds. Three searches aim at it: with a resumer (2,494,038 states), over two stewards'
 rolls (1,311,002), and with a reader and a late mark (6,081,089, `--large`). Both conditions are needed:
 Spin catches an owner that follows into another's extent, and one that starts again in its own.
+A fourth search, of two stewards' rolls and a resumer at once, was stopped after 17 minutes, at 6 GB, with
+no verdict.

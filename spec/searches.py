@@ -162,15 +162,6 @@ LARGE = [
         "a reader, a resumer and a roll", owner(1, (1,), rolls=True), owner(2, (2,)), reader(1)
     ),
     session(
-        "an owner follows two stewards past a resumer",
-        owner(1, (1,), 1),
-        owner(2, (2,)),
-        STEWARD,
-        STEWARD,
-        EXTENTS=3,
-        TAKEOVERS=3,
-    ),
-    session(
         "an owner follows a steward under a reader", owner(1, (1,)), reader(1), STEWARD, LATE=1
     ),
     freeing("two trims and a move", "Trim", "Trim", "Replace", "Fail"),
