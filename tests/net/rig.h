@@ -3,7 +3,6 @@
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
-#include <linux/filter.h>
 #include <poll.h>
 
 #include <boost/asio/io_context.hpp>
@@ -79,10 +78,10 @@ class PlainSocket {
     return std::max<ssize_t>(0, send(fd_, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT));
   }
   // From now on the kernel drops every packet for this socket, as if its host had no power.
+  // None has so high a time to live. A socket filter would do too, but on some kernels needs root.
   void fall_silent() const {
-    sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
-    const sock_fprog program{1, &drop};
-    ASSERT_EQ(setsockopt(fd_, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+    const int least_ttl = 255;
+    ASSERT_EQ(setsockopt(fd_, IPPROTO_IP, IP_MINTTL, &least_ttl, sizeof least_ttl), 0);
   }
   bool was_closed() const {
     char byte = 0;
