@@ -13,6 +13,9 @@ the sockets, then the checksum. The transport alone, with nothing left for check
 | Shard *sessions* over threads | Not built. It does nothing for one session, which is the case that matters |
 | Hand whole gathers to two more loops with their own connections | 10–14 → 31–33 Gbit/s on about 2.6 cores (2 GiB over loopback, three reads each, on a busy Xeon). Kept |
 
+It has not reached the target, though: on 8 GiB, with every byte compared as it arrives, `tools/peers` still gave
+21.0 Gbit/s, on 2.2 cores (one run, on the Xeon; the 20.6 was on an EPYC). That has not been profiled.
+
 **Why this shape.** The core stays single-threaded and knows only `Fetcher`. Such a thread's result
 counts only if it is a verified block; on any trouble the gather starts again on the client's thread. So no
 verdict depends on what they know, and the simulator, which has none, still covers them all.
