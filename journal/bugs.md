@@ -1,10 +1,10 @@
 # Bugs that the fault tests found
 
 - After etcd was restored to just before a session's creation, one node's audit brought the revision back up, and another freed its slot. A proof must now explain the last change that the node heard of ([collection](collection.md)). Test: `ServerTest.FreesNothingWhenEtcdLosesAChangeThatTheNodeOnlyHeardOf`.
+- After etcd was restored from a snapshot, a session that had rolled since opened without error and lacked its later writes ([collection](collection.md)). Test: `test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter`.
 - On five machines with a tolerance of 2, losing two racks made *critical* blocks read lost. A bulk record had two copies, so its header went with them, and the gap could have been an overwrite (R9). A bulk record now always has more fragments than the tolerance. Test: `FewRacks.KeepThePromiseOfTheirTolerance/5Tolerating2`.
 - A nearly full cluster never answered *full*: nodes with less room than a fragment still looked usable to the gateway, so the owner rolled until its deadline. The owner now names the nodes that refused the write. Test: `BadInput.AFullClusterRefusesAppendsKeepsItsDataAndCanBeEmptied`.
 - 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `build/shardkeep-catalogbench`, run by hand because it needs the whole machine.
-- 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `shardkeep-catalogbench`, run by hand because it needs the whole machine.
 - The rolls of a power event made four requests to etcd of each one, and look-ups waited 15 s behind them. Only partly cured ([etcd client](etcd-client.md)). Tests: `ACallThatWaitsInABusyEtcdIsNotSentAgain`, `ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain`.
 - On [real machines](real-machines.md) the checker took headers that repair had copied, and fragments that it added once a paused holder was back, for a lost block's holders. Tests: `test_a_header_that_came_alone_is_no_freed_fragment`, `test_a_look_after_a_holder_has_returned_does_not_add_holders`.
 

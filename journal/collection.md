@@ -65,3 +65,17 @@ can raise the alarm: a peer that lies can stop a node's work on manifests, thoug
 
 What remains: a node that is down from the restore until the revision has caught up has forgotten those
 changes, and notices nothing. After restoring a backup, start every node before letting clients in.
+
+## A roll that a restored etcd has forgotten
+
+After a restore, a manifest may name as open an extent that was closed and succeeded since. That looks just
+like a roll left half done, so a resumer finished it, and the session opened without error and without
+every later write. This was documented at first; it is a wrong answer, and is now refused.
+
+| option | verdict |
+|---|---|
+| The closed mark names the next extent, and whoever finishes the roll publishes that one | It would recover the writes. But a next extent that died unpublished would then cost a session that survives today, to serve a rarer case |
+| An era in etcd, changed by a restore and stamped on closed marks | It has to be read with every manifest, and nodes restart one by one, so eras overlap |
+| **Slots note which marks were closed at the time of the restore** | Nothing in etcd. A successor exists only if a majority held the closed mark, so every majority hears of it |
+
+The price: a roll that really was half done at that instant answers *lost* too, and has to be salvaged.

@@ -85,6 +85,7 @@ class Round : public Operation {
 
   void count(const wire::Vote& vote, const wire::Mark& mark) {
     tally_.promised = std::max(tally_.promised, Ballot{vote.promised()});
+    tally_.closed_before_restore |= vote.closed_before_restore();
     if (precedes(tally_.highest, mark)) {
       tally_.highest = mark;
       tally_.holding_highest = 0;

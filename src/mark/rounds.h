@@ -21,6 +21,7 @@ struct Tally {
   wire::Mark highest;       // Of those that count in a majority, or that refused.
   int holding_highest = 0;  // How many of them hold exactly that mark.
   wire::Mark remembered;    // The highest that any node reported, whether it counts or not.
+  bool closed_before_restore = false;  // By the word of any that count.
 };
 
 using TallyHandler = std::function<void(const Tally&)>;

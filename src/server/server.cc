@@ -41,6 +41,18 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity)
   return validate(settings.founding);
 }
 
+// False if some holding had no room for the note.
+bool note_restore(Store& store) {
+  bool noted = true;
+  for (const auto& [key, holding] : store.holdings()) {
+    if (!holding.state.vote().mark().closed()) continue;
+    wire::Vote vote = holding.state.vote();
+    vote.set_closed_before_restore(true);
+    noted &= store.set_vote(key, vote);
+  }
+  return noted;
+}
+
 }  // namespace
 
 // A node's life: open the catalog, settle the incarnation, serve, stop.
@@ -50,6 +62,7 @@ class Server::Parts {
         const ServerSettings& settings, const NodeIdentity& identity, std::unique_ptr<Store> store)
       : runtime_(runtime),
         transport_(transport),
+        after_restore_(settings.trust_catalog),
         self_(member_of(identity, store->memory_use().capacity_bytes())),
         store_(std::move(store)),
         catalog_(runtime, std::move(etcd), identity.cluster, stamp_of(store_->anchor())) {
@@ -111,15 +124,18 @@ class Server::Parts {
   }
 
   void serve(std::optional<Incarnation> kept) {
+    store_->erase_clean_stop();
+    if (after_restore_ && !note_restore(*store_)) kept.reset();
     runtime_.counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
     self_.set_incarnation(raw(kept ? *kept : runtime_.random.id<Incarnation>()));
-    store_->erase_clean_stop();
     keep_saving_anchor();
     roles_.emplace(runtime_, transport_, catalog_, *store_, self_);
   }
 
   void keep_saving_anchor() {
     save_anchor();
+    // Other nodes may be told to trust the catalog before this one is.
+    if (catalog_.stamp().went_back) note_restore(*store_);
     step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
   }
 
@@ -135,6 +151,7 @@ class Server::Parts {
 
   Runtime runtime_;
   Transport& transport_;
+  const bool after_restore_;
   wire::Member self_;
   std::unique_ptr<Store> store_;
   Catalog catalog_;

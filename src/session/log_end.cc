@@ -28,6 +28,12 @@ Error lost_end(bool may_return) {
       .may_return = may_return};
 }
 
+Error forgotten_end() {
+  return {ErrorCode::kLost,
+          "the session moved on after the snapshot from which etcd was restored, so the end of its "
+          "log is unknown; open it with `salvage` to read what is left, then delete it by force"};
+}
+
 class FindLogEnd : public Operation {
  public:
   FindLogEnd(Context& context, wire::SessionView view, Intent intent, Callback<LogEnd> done)
@@ -61,6 +67,7 @@ class FindLogEnd : public Operation {
 
   void on_peeked(const Tally& tally) {
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+    if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
     if (tally.holding_highest >= majority_of(slots_->extent())) return on_chosen(tally.highest);
     count("mark.reader_write_backs");
     write(tally.highest);
@@ -75,6 +82,7 @@ class FindLogEnd : public Operation {
   void on_promised(Ballot ballot, const Tally& tally) {
     if (tally.outcome == Outcome::kRefused) return on_refused(tally);
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+    if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
     wire::Mark mark = tally.highest;
     if (intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)) {
       return end(fenced_error());
@@ -91,6 +99,19 @@ class FindLogEnd : public Operation {
       if (tally.outcome == Outcome::kRefused) return on_refused(tally);
       if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
       on_chosen(mark);
+    });
+  }
+
+  // A next extent is published only after a majority hold the closed mark, so every majority has a
+  // slot that says so.
+  static bool may_go_on_unseen(const Tally& tally) {
+    return tally.closed_before_restore && tally.highest.closed();
+  }
+
+  void give_up_unless_sealed(const wire::Mark& mark) {
+    step_ = nullptr;
+    reload([this, mark] {
+      intent_.kind == Kind::kSalvage ? end(LogEnd{view_, mark}) : end(forgotten_end());
     });
   }
 

@@ -99,14 +99,8 @@ def test_an_etcd_member_is_replaced_while_the_nodes_run(shell):
     assert (shell.run("get", "s"), shell.status()["alarms"]) == (DATA, [])
 
 
-@pytest.mark.parametrize("at_a_time", [3, 1])
-def test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise(shell, at_a_time):
-    cluster = up(shell, 3)
+def restore(shell, cluster, snapshot, at_a_time):
     (member,) = cluster["etcd"]
-    snapshot = shell.home / "snapshot"
-    assert etcdctl(member, "snapshot", "save", snapshot).returncode == 0
-    for number in range(20):
-        shell.run("put", f"later-{number}", "-", stdin=b"later")
     shell.stop(member, signal.SIGKILL)
     flags = flags_of(member)
     shutil.rmtree(flags["--data-dir"])
@@ -116,15 +110,43 @@ def test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise(shell, 
     shell.start_other(*member["command"])
 
     shell.until(lambda: any("--trust-catalog" in alarm for alarm in shell.status()["alarms"]))
-    for first in range(0, 3, at_a_time):
+    for first in range(0, len(cluster["nodes"]), at_a_time):
         for node in cluster["nodes"][first : first + at_a_time]:
             shell.stop(node)
         for node in cluster["nodes"][first : first + at_a_time]:
             start(shell, node, "--trust-catalog")
     shell.until(lambda: shell.status()["alarms"] == [])
+
+
+@pytest.mark.parametrize("at_a_time", [3, 1])
+def test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise(shell, at_a_time):
+    cluster = up(shell, 3)
+    (member,) = cluster["etcd"]
+    snapshot = shell.home / "snapshot"
+    assert etcdctl(member, "snapshot", "save", snapshot).returncode == 0
+    for number in range(20):
+        shell.run("put", f"later-{number}", "-", stdin=b"later")
+    restore(shell, cluster, snapshot, at_a_time)
     assert shell.run("ls") == b"s\n"
     shell.run("put", "s", "-", stdin=b"more")
     assert shell.run("get", "s") == DATA + b"more"
+
+
+@pytest.mark.parametrize("at_a_time", [4, 1])
+def test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter(shell, at_a_time):
+    cluster = up(shell, 4)
+    snapshot = shell.home / "snapshot"
+    assert etcdctl(cluster["etcd"][0], "snapshot", "save", snapshot).returncode == 0
+    shell.run("put", "s", "-", stdin=b"before")
+    shell.stop(cluster["nodes"][0], signal.SIGKILL)
+    start(shell, cluster["nodes"][0])  # As a new incarnation, so the session rolls.
+    shell.until(lambda: any("repair.rolls" in n["counters"] for n in shell.status()["nodes"]))
+    shell.run("put", "s", "-", stdin=b"after")
+    restore(shell, cluster, snapshot, at_a_time)
+    shell.run("get", "s", code=5)
+    shell.run("put", "s", "-", stdin=b"more", code=5)
+    assert shell.run("get", "s", "--salvage") == DATA + b"before"
+    shell.run("rm", "s", "--force")
 
 
 def test_a_full_cluster_is_still_read_and_takes_data_again_after_a_deletion(shell):
