@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "wire/fleet_pace.h"
+#include "catalog/fleet_pace.h"
 
 namespace shardkeep {
 namespace {

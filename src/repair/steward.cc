@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "catalog/fleet_pace.h"
 #include "repair/balance.h"
-#include "wire/fleet_pace.h"
 
 namespace shardkeep::repair {
 namespace {

@@ -1,7 +1,7 @@
 #include "session/roller.h"
 
+#include "catalog/fleet_pace.h"
 #include "mark/mark.h"
-#include "wire/fleet_pace.h"
 
 namespace shardkeep {
 namespace {
