@@ -1,7 +1,7 @@
 // What runs in a node while it serves: one incarnation's roles, and the routing between them.
 #pragma once
 
-#include "catalog/compactor.h"
+#include "catalog/history_compactor.h"
 #include "catalog/manifests.h"
 #include "catalog/membership.h"
 #include "gateway/gateway.h"

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "catalog/compactor.h"
+#include "catalog/history_compactor.h"
 #include "gateway/gateway.h"
 #include "sim/etcd/etcd.h"
 #include "sim/world/match.h"

@@ -1,4 +1,4 @@
-#include "catalog/compactor.h"
+#include "catalog/history_compactor.h"
 
 namespace shardkeep {
 namespace {
