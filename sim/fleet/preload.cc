@@ -102,7 +102,7 @@ class Placer {
 
   Memory& memory_of(const Site& site) { return cluster_.nodes[site.host].memory(); }
 
-  // The better of two, as a gateway's survey finds it.
+  // The better of two, as a gateway's search finds it.
   Site& choose_in(const Rack& rack) {
     const auto all_good = [](const Rack&, NodeId) { return Fitness::kGood; };
     std::vector<NodeId> candidates = candidates_in(rack, all_good, random_.next());

@@ -39,13 +39,13 @@ class NewExtent : public Operation {
       reply.set_detail("nodes keep failing while an extent is placed on them; try again");
       return end(std::move(reply));
     }
-    step_ = std::make_unique<NodeSurvey>(
-        placer_, manifest_, wishes_, [this](NodeSurvey::Findings found) {
+    step_ = std::make_unique<NodeSearch>(
+        placer_, manifest_, wishes_, [this](NodeSearch::Findings found) {
           found.nodes.empty() ? end(std::move(found.refusal)) : ask_to_agree(found);
         });
   }
 
-  void ask_to_agree(const NodeSurvey::Findings& found) {
+  void ask_to_agree(const NodeSearch::Findings& found) {
     extent_.Clear();
     extent_.set_id(raw(placer_.runtime.random.id<ExtentId>()));
     extent_.set_position(request_.agree().position());
@@ -103,7 +103,7 @@ class NewExtent : public Operation {
   wire::Manifest manifest_;
   std::function<void(wire::Reply)> done_;
   wire::Request request_;
-  NodeSurvey::Wishes wishes_;
+  NodeSearch::Wishes wishes_;
   int rounds_ = 0;
   wire::Extent extent_;
   Time asked_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/survey.h"
+#include "gateway/node_search.h"
 
 namespace shardkeep {
 

@@ -22,7 +22,7 @@ struct Placer {
   std::shared_ptr<const Topology> topology;
 };
 
-class NodeSurvey : public Operation {
+class NodeSearch : public Operation {
  public:
   struct Wishes {
     Duration patience{};     // How long a node may take before others are preferred.
@@ -38,7 +38,7 @@ class NodeSurvey : public Operation {
   };
 
   // The placer and the manifest outlive it.
-  NodeSurvey(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
+  NodeSearch(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
              std::function<void(Findings)> done);
 
  private:

@@ -1,4 +1,4 @@
-#include "gateway/survey.h"
+#include "gateway/node_search.h"
 
 #include <fmt/format.h>
 
@@ -22,7 +22,7 @@ bool has_room(uint64_t free_bytes, uint64_t capacity_bytes) {
 
 }  // namespace
 
-NodeSurvey::NodeSurvey(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
+NodeSearch::NodeSearch(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
                        std::function<void(Findings)> done)
     : placer_(placer),
       manifest_(manifest),
@@ -38,12 +38,12 @@ NodeSurvey::NodeSurvey(const Placer& placer, const wire::Manifest& manifest, Wis
   step_after(0s);
 }
 
-void NodeSurvey::step_after(Duration delay) {
+void NodeSearch::step_after(Duration delay) {
   timer_ = placer_.runtime.clock.after(delay, [this] { step(); });
 }
 
 // Plans afresh from all that is known by now, and asks whomever the plan needs.
-void NodeSurvey::step() {
+void NodeSearch::step() {
   std::vector<Fitness> standings(racks().size());
   for (size_t rack = 0; rack < standings.size(); ++rack) standings[rack] = standing_of(rack);
   const auto usable =
@@ -67,7 +67,7 @@ void NodeSurvey::step() {
   end(std::move(findings));
 }
 
-void NodeSurvey::make_do_with_full_nodes() {
+void NodeSearch::make_do_with_full_nodes() {
   placer_.runtime.counters.add("gateway.made_do_with_full_nodes");
   needs_room_ = false;
   for (RackProbes& rack : probes_) {
@@ -78,8 +78,8 @@ void NodeSurvey::make_do_with_full_nodes() {
   step();
 }
 
-// As far as is known without this survey's probes.
-Fitness NodeSurvey::standing_of(const Rack& rack, NodeId node) const {
+// As far as is known without this search's probes.
+Fitness NodeSearch::standing_of(const Rack& rack, NodeId node) const {
   const KnownMember* peer = placer_.membership.find(node);
   if (!peer || wishes_.full.contains(node) || wishes_.failed.contains(node)) return Fitness::kOut;
 
@@ -89,7 +89,7 @@ Fitness NodeSurvey::standing_of(const Rack& rack, NodeId node) const {
   return last_resort_ ? std::min(standing, Fitness::kPoor) : standing;
 }
 
-Fitness NodeSurvey::standing_of(size_t rack) const {
+Fitness NodeSearch::standing_of(size_t rack) const {
   const RackProbes& probes = probes_[rack];
   // One late node may be paused. With a second sign, the whole rack has probably gone.
   const auto late = std::ranges::count_if(probes.nodes, [&](auto& p) { return is_late(p.second); });
@@ -108,12 +108,12 @@ Fitness NodeSurvey::standing_of(size_t rack) const {
   });
 }
 
-bool NodeSurvey::is_late(const Probe& probe) const {
+bool NodeSearch::is_late(const Probe& probe) const {
   return probe.state == Probe::State::kWaiting && now() - probe.asked >= wishes_.patience;
 }
 
 // Keeps two probes going until one has found room.
-void NodeSurvey::probe_rack(size_t rack) {
+void NodeSearch::probe_rack(size_t rack) {
   auto& probes = probes_[rack].nodes;
   int hopeful = 0;
   for (const auto& [node, probe] : probes) {
@@ -132,7 +132,7 @@ void NodeSurvey::probe_rack(size_t rack) {
   }
 }
 
-void NodeSurvey::probe(size_t rack, NodeId node) {
+void NodeSearch::probe(size_t rack, NodeId node) {
   const wire::Member& member = placer_.membership.find(node)->member();
   Probe& probe = probes_[rack].nodes[node];
   probe.asked = now();
@@ -145,7 +145,7 @@ void NodeSurvey::probe(size_t rack, NodeId node) {
                                  wire::Reply& reply) { on_reply(probe, capacity_bytes, reply); });
 }
 
-void NodeSurvey::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply) {
+void NodeSearch::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply) {
   if (reply.status() != wire::Reply::OK) {
     probe.state = Probe::State::kFailed;
   } else if (needs_room_ && !has_room(reply.free_bytes(), capacity_bytes)) {
@@ -157,7 +157,7 @@ void NodeSurvey::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Rep
   step_after(0s);  // Once for all the replies that have arrived together.
 }
 
-std::optional<NodeId> NodeSurvey::choice_in(size_t rack) const {
+std::optional<NodeId> NodeSearch::choice_in(size_t rack) const {
   std::optional<std::tuple<Fitness, double, NodeId>> best;
   for (const auto& [node, probe] : probes_[rack].nodes) {
     if (probe.state == Probe::State::kWaiting && now() - probe.asked < kWaitForSecondChoice) {
@@ -170,7 +170,7 @@ std::optional<NodeId> NodeSurvey::choice_in(size_t rack) const {
   return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;
 }
 
-wire::Reply NodeSurvey::refusal(int usable_racks) const {
+wire::Reply NodeSearch::refusal(int usable_racks) const {
   int full_racks = 0;
   for (size_t rack = 0; rack < racks().size(); ++rack) {
     const auto is_full = [&](const Rack::Node& node) {
@@ -200,7 +200,7 @@ wire::Reply NodeSurvey::refusal(int usable_racks) const {
   return reply;
 }
 
-void NodeSurvey::end(Findings findings) {
+void NodeSearch::end(Findings findings) {
   for (RackProbes& rack : probes_) {
     for (auto& [node, probe] : rack.nodes) {
       probe.call = nullptr;
