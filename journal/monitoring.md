@@ -8,7 +8,7 @@ report when somebody asks, and serve them with Beast on the node's loop. So `/he
 the loop turns. This choice was reasoned; the other was not built.
 
 **The page** needs every node's report. Gossiping those would cost every node something all the time, so
-the node that is asked runs the survey of `shardkeep status`: 32 nodes a turn, and one result for all
+the node that is asked collects the report of `shardkeep status`: 32 nodes a turn, and one result for all
 watchers. With `shardkeep up --racks 20 --nodes-per-rack 5 --memory 4MiB`, over 20 s, from
 `/proc/PID/schedstat`, on a busy machine:
 
@@ -16,9 +16,9 @@ watchers. With `shardkeep up --racks 20 --nodes-per-rack 5 --memory 4MiB`, over 
 |---|---|
 | idle (the median) | 0.20 |
 | scraped every 2 s (4.6 KB) | 0.26 |
-| serving the page's survey every 2 s | 0.69 |
+| serving the page's report every 2 s | 0.69 |
 
-At 4,000 nodes a survey is kept for 9 s, and its node holds a connection to every other while it is
+At 4,000 nodes a report is kept for 9 s, and its node holds a connection to every other while it is
 watched. That was not measured: the page was seen at 200 racks only with made-up data. At that size a
 node's bar is 5 pixels wide, and bars that filled from the left looked like noise; they fill upwards now.
 

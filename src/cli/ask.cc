@@ -50,18 +50,19 @@ Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
   return Error{ErrorCode::kUnavailable, "no node could answer (" + why + ")"};
 }
 
-Result<ClusterSurvey> survey(EventLoop& loop, const std::vector<Address>& seeds, Duration timeout) {
+Result<ClusterReport> ask_for_report(EventLoop& loop, const std::vector<Address>& seeds,
+                                     Duration timeout) {
   wire::Request request;
   request.mutable_list_members();
   const auto reply = ask_any(loop, seeds, request, timeout);
   if (!reply) return reply.error();
 
-  ClusterSurvey seen;
-  const Pending asking = shardkeep::survey(loop.runtime(), loop.transport(), reply->members(),
-                                           [&](ClusterSurvey result) {
-                                             seen = std::move(result);
-                                             loop.stop();
-                                           });
+  ClusterReport seen;
+  const Pending asking =
+      collect_report(loop.runtime(), loop.transport(), reply->members(), [&](ClusterReport result) {
+        seen = std::move(result);
+        loop.stop();
+      });
   loop.run();
   return seen;
 }

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "monitor/survey.h"
+#include "monitor/cluster_report.h"
 #include "net/event_loop.h"
 
 namespace shardkeep::cli {
@@ -16,6 +16,7 @@ std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& no
 Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
                             const wire::Request& request, Duration patience);
 
-Result<ClusterSurvey> survey(EventLoop& loop, const std::vector<Address>& seeds, Duration timeout);
+Result<ClusterReport> ask_for_report(EventLoop& loop, const std::vector<Address>& seeds,
+                                     Duration timeout);
 
 }  // namespace shardkeep::cli

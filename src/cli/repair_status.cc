@@ -69,9 +69,9 @@ std::string troubles_of(const RepairTotals& totals) {
 
 }  // namespace
 
-std::string repair_as_text(const ClusterSurvey& survey) {
-  const RepairTotals totals(survey);
-  std::string text = margins_of(totals) + progress_of(totals, survey.settings.repair());
+std::string repair_as_text(const ClusterReport& cluster) {
+  const RepairTotals totals(cluster);
+  std::string text = margins_of(totals) + progress_of(totals, cluster.settings.repair());
   for (const auto& [name, holdings] : totals.holdings_by_drained_name) {
     text += fmt::format("drain   {}: {}\n", name,
                         holdings == 0 ? "empty" : fmt::format("{} slots left", holdings));

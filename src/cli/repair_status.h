@@ -3,10 +3,10 @@
 
 #include <string>
 
-#include "monitor/survey.h"
+#include "monitor/cluster_report.h"
 
 namespace shardkeep::cli {
 
-std::string repair_as_text(const ClusterSurvey& survey);
+std::string repair_as_text(const ClusterReport& cluster);
 
 }  // namespace shardkeep::cli

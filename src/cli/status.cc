@@ -12,7 +12,7 @@
 #include "cli/repair_status.h"
 #include "client/credentials.h"
 #include "client/seeds.h"
-#include "monitor/survey_json.h"
+#include "monitor/report_json.h"
 #include "placement/code.h"
 
 namespace shardkeep::cli {
@@ -23,7 +23,7 @@ namespace json = boost::json;
 // Of a larger cluster, the table shows only the nodes that are not up.
 constexpr size_t kMaxTableRows = 100;
 
-std::string table_of(const std::vector<ClusterSurvey::Node>& nodes) {
+std::string table_of(const std::vector<ClusterReport::Node>& nodes) {
   std::vector<std::vector<std::string>> rows = {
       {"NODE", "RACK", "ADDRESS", "STATE", "USED", "FREE"}};
   for (const auto& [member, state, report] : nodes) {
@@ -47,27 +47,27 @@ std::string table_of(const std::vector<ClusterSurvey::Node>& nodes) {
   return text + "\n";
 }
 
-std::string to_text(const ClusterSurvey& survey) {
-  std::string text = table_of(survey.nodes);
-  text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", survey.nodes_up,
-                      survey.nodes.size(), survey.racks_up, survey.racks);
+std::string to_text(const ClusterReport& cluster) {
+  std::string text = table_of(cluster.nodes);
+  text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", cluster.nodes_up,
+                      cluster.nodes.size(), cluster.racks_up, cluster.racks);
   text += fmt::format(
-      "memory  {} used of {}, {} free for new data\n", format_bytes(used_bytes(survey.memory)),
-      format_bytes(survey.memory.capacity_bytes()), format_bytes(survey.memory.free_bytes()));
-  if (const auto code = code_for(survey.settings, survey.racks_up)) {
+      "memory  {} used of {}, {} free for new data\n", format_bytes(used_bytes(cluster.memory)),
+      format_bytes(cluster.memory.capacity_bytes()), format_bytes(cluster.memory.free_bytes()));
+  if (const auto code = code_for(cluster.settings, cluster.racks_up)) {
     text += fmt::format("code    critical {}+{}, bulk {}+{}, for a tolerance of {}\n", code->k(),
                         code->critical_parity(), code->k(), code->bulk_parity(), code->tolerance());
   }
-  text += repair_as_text(survey);
-  for (const std::string& rack : survey.flapping_racks) text += "FLAPS   " + rack + "\n";
-  for (const std::string& alarm : survey.alarms) text += "ALARM   " + alarm + "\n";
+  text += repair_as_text(cluster);
+  for (const std::string& rack : cluster.flapping_racks) text += "FLAPS   " + rack + "\n";
+  for (const std::string& alarm : cluster.alarms) text += "ALARM   " + alarm + "\n";
   return text;
 }
 
-std::string render(const Result<ClusterSurvey>& survey, bool as_json) {
-  if (!as_json) return survey ? to_text(*survey) : survey.error().message + "\n";
+std::string render(const Result<ClusterReport>& cluster, bool as_json) {
+  if (!as_json) return cluster ? to_text(*cluster) : cluster.error().message + "\n";
   const auto object =
-      survey ? status_json(*survey) : json::object{{"error", survey.error().message}};
+      cluster ? status_json(*cluster) : json::object{{"error", cluster.error().message}};
   return json::serialize(object) + "\n";
 }
 
@@ -81,7 +81,7 @@ Status run_status(const ClientOptions& cluster, const StatusOptions& options) {
   if (!credentials) return credentials.error();
   EventLoop loop(*credentials);
   while (true) {
-    const auto seen = survey(loop, *seeds, cluster.timeout);
+    const auto seen = ask_for_report(loop, *seeds, cluster.timeout);
     if (!seen && !options.watch) return seen.error();
     fmt::print("{}{}", redraws ? "\x1b[H\x1b[J" : "", render(seen, options.json));
     std::fflush(stdout);

@@ -5,9 +5,9 @@
 
 namespace shardkeep {
 
-RepairTotals::RepairTotals(const ClusterSurvey& survey) {
-  for (const auto& name : survey.settings.repair().drained()) holdings_by_drained_name[name] = 0;
-  for (const auto& node : survey.nodes) {
+RepairTotals::RepairTotals(const ClusterReport& cluster) {
+  for (const auto& name : cluster.settings.repair().drained()) holdings_by_drained_name[name] = 0;
+  for (const auto& node : cluster.nodes) {
     const wire::RepairReport& report = node.report.repair();
     sessions += report.sessions();
     busy_sessions += report.busy_sessions();

@@ -5,12 +5,12 @@
 #include <optional>
 #include <string>
 
-#include "monitor/survey.h"
+#include "monitor/cluster_report.h"
 
 namespace shardkeep {
 
 struct RepairTotals {
-  explicit RepairTotals(const ClusterSurvey& survey);
+  explicit RepairTotals(const ClusterReport& cluster);
 
   bool is_idle() const { return busy_sessions == 0 && degraded_blocks == 0; }
   std::optional<uint64_t> seconds_left() const;

@@ -6,7 +6,7 @@
 
 #include "monitor/http_server.h"
 #include "monitor/metrics.h"
-#include "monitor/survey_json.h"
+#include "monitor/report_json.h"
 
 namespace shardkeep {
 namespace {
@@ -15,10 +15,10 @@ constexpr const char* kPage =
 #include "monitor/page.inc"
     ;
 
-// However many people watch, a survey serves for this long: 1 s, and 9 s with 4,000 nodes.
+// However many people watch, a report serves for this long: 1 s, and 9 s with 4,000 nodes.
 constexpr Duration kShortestFreshness = 1s;
 constexpr Duration kFreshnessPerNode = 2ms;
-constexpr size_t kMaxWaitingForASurvey = 64;
+constexpr size_t kMaxWaitingForAReport = 64;
 
 WebAnswer json_answer(std::string body) {
   return {.type = "application/json", .body = std::move(body)};
@@ -53,34 +53,34 @@ class Site : public Operation {
       return respond(
           {.type = "text/plain; version=0.0.4", .body = metrics_text(report(), members())});
     }
-    if (path == "/status.json") return from_a_survey(overview_, respond);
+    if (path == "/status.json") return from_a_report(overview_, respond);
     if (path != "/troubles.json" && path != "/session.json")
       return respond(refusal(404, "no such page"));
 
     if (!is_admin_(request.token))
       return respond(refusal(403, "this takes an administrator's token"));
-    path == "/session.json" ? look_up(request.query, respond) : from_a_survey(troubles_, respond);
+    path == "/session.json" ? look_up(request.query, respond) : from_a_report(troubles_, respond);
   }
 
-  void from_a_survey(const std::string& text, const WebResponder& respond) {
+  void from_a_report(const std::string& text, const WebResponder& respond) {
     if (loop_.runtime().clock.now() < stale_at_) return respond(json_answer(text));
-    if (!surveying_) {
+    if (!collecting_) {
       if (!report().ready()) return respond(refusal(503, "this node is not ready: ask another"));
-      surveying_ = survey(loop_.runtime(), loop_.transport(), members(),
-                          std::bind_front(&Site::on_survey, this));
+      collecting_ = collect_report(loop_.runtime(), loop_.transport(), members(),
+                                   std::bind_front(&Site::on_report, this));
     }
-    if (waiting_.size() == kMaxWaitingForASurvey)
+    if (waiting_.size() == kMaxWaitingForAReport)
       return respond(refusal(503, "too many are asking"));
     waiting_.emplace_back([&text, respond] { respond(json_answer(text)); });
   }
 
-  void on_survey(const ClusterSurvey& seen) {
+  void on_report(const ClusterReport& seen) {
     overview_ = boost::json::serialize(overview_json(seen));
     troubles_ = boost::json::serialize(troubles_json(seen));
     stale_at_ = loop_.runtime().clock.now() + kShortestFreshness +
                 kFreshnessPerNode * std::ssize(seen.nodes);
     for (const auto& answer : std::exchange(waiting_, {})) answer();
-    surveying_ = nullptr;
+    collecting_ = nullptr;
   }
 
   void look_up(const std::string& session, const WebResponder& respond) {
@@ -121,7 +121,7 @@ class Site : public Operation {
   std::string troubles_;
   Time stale_at_ = Time::min();
   std::vector<std::function<void()>> waiting_;
-  Pending surveying_;
+  Pending collecting_;
   Pending server_;
 };
 

@@ -1,6 +1,6 @@
 // What a node shows over HTTP. Nothing here changes anything.
 //
-//   /  /status.json            the status page, and the survey that it draws
+//   /  /status.json            the status page, and the report that it draws
 //   /metrics /healthz /readyz  for Prometheus and for supervisors
 //   /troubles.json             the sessions that repair cannot put right  } These name sessions, so
 //   /session.json?NAME         where one session lives                    } only an administrator

@@ -51,7 +51,7 @@ TEST_P(EtcdOutage, OfTheQuorumDefersNewSessionsUntilItIsBack) {
   Session owner = fill();
   cluster->inflict(GetParam(), {"etcd-1", "etcd-2"});
   EXPECT_THAT(cluster->connect(2s).create("new"), FailsWith(ErrorCode::kUnavailable));
-  EXPECT_FALSE(cluster->survey().catalog_answers);
+  EXPECT_FALSE(cluster->report().catalog_answers);
   cluster->revive({"etcd-1", "etcd-2"});
   must(cluster->connect().create("new"));
   expect_whole(owner);

@@ -13,12 +13,12 @@ namespace {
 class Memory : public ClusterTest {
  protected:
   wire::MemoryUse use() {
-    ClusterSurvey survey;
+    ClusterReport report;
     EXPECT_TRUE(eventually([&] {
-      survey = cluster->survey();
-      return survey.nodes_up == std::ssize(cluster->nodes());
+      report = cluster->report();
+      return report.nodes_up == std::ssize(cluster->nodes());
     }));
-    return survey.memory;
+    return report.memory;
   }
   // A hedged write may leave a fragment or two more than its class needs, at first.
   void expect_fragments_fall_to(uint64_t count) {
@@ -30,12 +30,12 @@ class Memory : public ClusterTest {
   void expect_all_comes_back() {
     constexpr uint64_t kEntryBytes = 32;
     constexpr uint64_t kHoleBytes = 144;
-    const auto is_empty = [&](const ClusterSurvey::Node& node) {
+    const auto is_empty = [&](const ClusterReport::Node& node) {
       const wire::MemoryUse& memory = node.report.memory();
       return node.state == "up" && memory.holdings() == 0 && memory.fragment_bytes() == 0 &&
              memory.header_bytes() <= kEntryBytes && memory.index_bytes() <= kHoleBytes;
     };
-    EXPECT_TRUE(eventually([&] { return std::ranges::all_of(cluster->survey().nodes, is_empty); }))
+    EXPECT_TRUE(eventually([&] { return std::ranges::all_of(cluster->report().nodes, is_empty); }))
         << use().DebugString();
   }
 };

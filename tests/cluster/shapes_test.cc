@@ -33,7 +33,7 @@ using Placement = ClusterTest;
 TEST_F(Placement, EverySlotOfAnExtentIsInARackOfItsOwn) {
   start({.racks = 14, .nodes_per_rack = 3, .memory_mib = 4});
   std::map<uint64_t, std::string> rack_of;
-  for (const auto& node : cluster->survey().nodes) rack_of[node.member.node()] = node.member.rack();
+  for (const auto& node : cluster->report().nodes) rack_of[node.member.node()] = node.member.rack();
   const wire::Extent extent = cluster->manifest("s").extents(0);
   std::set<std::string> racks;
   for (const auto& slot : extent.slots()) racks.insert(rack_of.at(slot.holder().node()));

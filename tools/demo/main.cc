@@ -46,7 +46,7 @@ class Demo {
     }
     fmt::print("   {} of data take {} of memory\n",
                cli::format_bytes(kUsualBlockBytes * kBlocks * kSessions),
-               cli::format_bytes(used_bytes(cluster_.survey().memory)));
+               cli::format_bytes(used_bytes(cluster_.report().memory)));
   }
 
   void power_off(const Names& racks) {
@@ -88,7 +88,7 @@ class Demo {
           const int slots = slots_without_a_home();
           uint64_t degraded = 0;
           uint64_t busy = 0;
-          for (const auto& node : cluster_.survey().nodes) {
+          for (const auto& node : cluster_.report().nodes) {
             degraded += node.report.repair().degraded_blocks();
             busy += node.report.repair().busy_sessions();
           }
@@ -103,7 +103,7 @@ class Demo {
         5min);
     require(done, "repair restores full redundancy");
     uint64_t rebuilt_bytes = 0;
-    for (const auto& node : cluster_.survey().nodes) {
+    for (const auto& node : cluster_.report().nodes) {
       for (const auto& counter : node.report.counters()) {
         if (counter.name() == "repair.bytes_rebuilt") rebuilt_bytes += counter.value();
       }

@@ -143,7 +143,7 @@ void Cluster::revive(const Names& names) {
   if (!serve) throw std::runtime_error("a node did not come back\n" + casualties());
 }
 
-ClusterSurvey Cluster::survey() { return must(cli::survey(loop_, record_.seeds(), 60s)); }
+ClusterReport Cluster::report() { return must(cli::ask_for_report(loop_, record_.seeds(), 60s)); }
 
 wire::Manifest Cluster::manifest(const std::string& session) {
   wire::Request request;

@@ -56,7 +56,7 @@ class Cluster {
   // Thaws them or starts them again, and waits until the nodes among them serve.
   void revive(const Names& names);
 
-  ClusterSurvey survey();
+  ClusterReport report();
   wire::Manifest manifest(const std::string& session);
   // The racks of the first slots of the session's open extent: data first, so these hurt most.
   Names first_racks(const std::string& session, int count);

@@ -1,4 +1,4 @@
-#include "monitor/survey.h"
+#include "monitor/cluster_report.h"
 
 #include <fmt/core.h>
 
@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kPatience = 2s;
 constexpr size_t kNodesAskedAboutTheCatalog = 3;
-// A node that surveys a fleet has its own work to do in between.
+// A node that asks a whole fleet has its own work to do in between.
 constexpr size_t kNodesPerTurn = 32;
 constexpr Duration kPauseBetweenTurns = 10ms;
 
@@ -27,52 +27,53 @@ void add(wire::MemoryUse& sum, const wire::MemoryUse& part) {
 }
 
 // A node that was cut off has seen the others come and go, so one opinion is not enough.
-std::vector<std::string> flapping_racks_of(const ClusterSurvey& survey) {
+std::vector<std::string> flapping_racks_of(const ClusterReport& cluster) {
   std::map<std::string, int> votes;
-  for (const auto& node : survey.nodes) {
+  for (const auto& node : cluster.nodes) {
     for (const auto& rack : node.report.repair().flapping_racks()) ++votes[rack];
   }
   std::vector<std::string> racks;
   for (const auto& [rack, count] : votes) {
-    if (3 * count > survey.nodes_up) racks.push_back(rack);
+    if (3 * count > cluster.nodes_up) racks.push_back(rack);
   }
   return racks;
 }
 
-void sum_up(ClusterSurvey& survey) {
+void sum_up(ClusterReport& cluster) {
   std::set<std::string> racks;
   std::set<std::string> racks_up;
-  for (const auto& [member, state, report] : survey.nodes) {
+  for (const auto& [member, state, report] : cluster.nodes) {
     racks.insert(member.rack());
     if (state == "up") {
-      ++survey.nodes_up;
+      ++cluster.nodes_up;
       racks_up.insert(member.rack());
     }
-    add(survey.memory, report.memory());
-    for (const auto& alarm : report.alarms()) survey.alarms.push_back(member.name() + ": " + alarm);
+    add(cluster.memory, report.memory());
+    for (const auto& alarm : report.alarms())
+      cluster.alarms.push_back(member.name() + ": " + alarm);
   }
-  survey.racks = static_cast<int>(racks.size());
-  survey.racks_up = static_cast<int>(racks_up.size());
-  survey.flapping_racks = flapping_racks_of(survey);
+  cluster.racks = static_cast<int>(racks.size());
+  cluster.racks_up = static_cast<int>(racks_up.size());
+  cluster.flapping_racks = flapping_racks_of(cluster);
 
-  if (const int needed = fewest_racks(survey.settings); survey.racks_up < needed) {
-    survey.alarms.push_back(
-        fmt::format("new data needs {} racks, and {} are up", needed, survey.racks_up));
+  if (const int needed = fewest_racks(cluster.settings); cluster.racks_up < needed) {
+    cluster.alarms.push_back(
+        fmt::format("new data needs {} racks, and {} are up", needed, cluster.racks_up));
   }
-  if (!survey.catalog_answers) {
-    survey.alarms.emplace_back("etcd has no quorum: sessions cannot be created or deleted");
+  if (!cluster.catalog_answers) {
+    cluster.alarms.emplace_back("etcd has no quorum: sessions cannot be created or deleted");
   }
 }
 
-class Surveying : public Operation {
+class Collecting : public Operation {
  public:
-  Surveying(Runtime runtime, Transport& transport, const wire::Members& members,
-            std::function<void(ClusterSurvey)> done)
+  Collecting(Runtime runtime, Transport& transport, const wire::Members& members,
+             std::function<void(ClusterReport)> done)
       : runtime_(runtime),
         transport_(transport),
-        survey_{.cluster_id = members.cluster(), .settings = members.settings()},
+        cluster_{.cluster_id = members.cluster(), .settings = members.settings()},
         done_(std::move(done)) {
-    for (const auto& entry : members.entries()) survey_.nodes.push_back({entry.member(), "down"});
+    for (const auto& entry : members.entries()) cluster_.nodes.push_back({entry.member(), "down"});
     ask_more_nodes();
   }
 
@@ -80,30 +81,30 @@ class Surveying : public Operation {
   void ask_more_nodes() {
     wire::Request request;
     request.mutable_node_status();
-    const size_t end = std::min(survey_.nodes.size(), calls_.size() + kNodesPerTurn);
+    const size_t end = std::min(cluster_.nodes.size(), calls_.size() + kNodesPerTurn);
     while (calls_.size() < end) {
-      ClusterSurvey::Node& node = survey_.nodes[calls_.size()];
+      ClusterReport::Node& node = cluster_.nodes[calls_.size()];
       calls_.push_back(transport_.call(node.member.address(), request, {},
                                        [this, &node](auto& reply) { on_report(node, reply); }));
     }
-    timer_ = end < survey_.nodes.size()
+    timer_ = end < cluster_.nodes.size()
                  ? runtime_.clock.after(kPauseBetweenTurns, [this] { ask_more_nodes(); })
                  : runtime_.clock.after(kPatience, [this] { ask_about_the_catalog(); });
   }
 
-  void on_report(ClusterSurvey::Node& node, const wire::Reply& reply) {
+  void on_report(ClusterReport::Node& node, const wire::Reply& reply) {
     const wire::NodeReport& report = reply.report();
     if (report.member().node() == node.member.node()) {
       node = {report.member(), report.serving() ? "up" : "starting", report};
     }
-    if (++answers_ == survey_.nodes.size()) ask_about_the_catalog();
+    if (++answers_ == cluster_.nodes.size()) ask_about_the_catalog();
   }
 
   void ask_about_the_catalog() {
     calls_.clear();
     answers_ = 0;
     std::vector<Address> asked;
-    for (const auto& node : survey_.nodes) {
+    for (const auto& node : cluster_.nodes) {
       if (node.state == "up") asked.push_back(node.member.address());
     }
     std::ranges::shuffle(asked, runtime_.random.engine());
@@ -112,8 +113,8 @@ class Surveying : public Operation {
     request.mutable_list_sessions()->set_prefix("\xff");  // Linearizable, and as good as empty.
     for (const Address& address : asked) {
       calls_.push_back(transport_.call(address, request, {}, [this](const wire::Reply& reply) {
-        survey_.catalog_answers = reply.status() == wire::Reply::OK;
-        if (survey_.catalog_answers || ++answers_ == calls_.size()) end();
+        cluster_.catalog_answers = reply.status() == wire::Reply::OK;
+        if (cluster_.catalog_answers || ++answers_ == calls_.size()) end();
       }));
     }
     timer_ = runtime_.clock.after(asked.empty() ? 0s : kPatience, [this] { end(); });
@@ -122,14 +123,14 @@ class Surveying : public Operation {
   void end() {
     calls_.clear();
     timer_ = nullptr;
-    sum_up(survey_);
-    finish(done_, std::move(survey_));
+    sum_up(cluster_);
+    finish(done_, std::move(cluster_));
   }
 
   Runtime runtime_;
   Transport& transport_;
-  ClusterSurvey survey_;
-  std::function<void(ClusterSurvey)> done_;
+  ClusterReport cluster_;
+  std::function<void(ClusterReport)> done_;
   std::vector<Pending> calls_;
   size_t answers_ = 0;
   Pending timer_;
@@ -137,9 +138,9 @@ class Surveying : public Operation {
 
 }  // namespace
 
-Pending survey(Runtime runtime, Transport& transport, const wire::Members& members,
-               std::function<void(ClusterSurvey)> done) {
-  return std::make_unique<Surveying>(runtime, transport, members, std::move(done));
+Pending collect_report(Runtime runtime, Transport& transport, const wire::Members& members,
+                       std::function<void(ClusterReport)> done) {
+  return std::make_unique<Collecting>(runtime, transport, members, std::move(done));
 }
 
 uint32_t tolerance_of(const wire::ClusterSettings& settings) {

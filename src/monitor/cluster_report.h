@@ -8,7 +8,7 @@
 
 namespace shardkeep {
 
-struct ClusterSurvey {
+struct ClusterReport {
   struct Node {
     wire::Member member;
     std::string_view state;   // "up", "starting" or "down".
@@ -28,8 +28,9 @@ struct ClusterSurvey {
 };
 
 // Asks every member for its report. One that is silent for two seconds counts as down.
-[[nodiscard]] Pending survey(Runtime runtime, Transport& transport, const wire::Members& members,
-                             std::function<void(ClusterSurvey)> done);
+[[nodiscard]] Pending collect_report(Runtime runtime, Transport& transport,
+                                     const wire::Members& members,
+                                     std::function<void(ClusterReport)> done);
 
 uint32_t tolerance_of(const wire::ClusterSettings& settings);
 uint64_t used_bytes(const wire::MemoryUse& memory);

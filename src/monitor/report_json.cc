@@ -1,4 +1,4 @@
-#include "monitor/survey_json.h"
+#include "monitor/report_json.h"
 
 #include <fmt/core.h>
 
@@ -23,7 +23,7 @@ json::object to_json(const wire::MemoryUse& memory) {
           {"fragments", memory.fragments()}};
 }
 
-json::object to_json(const ClusterSurvey::Node& node) {
+json::object to_json(const ClusterReport::Node& node) {
   json::object counters;
   for (const auto& counter : node.report.counters()) counters[counter.name()] = counter.value();
   return {{"name", node.member.name()},    {"rack", node.member.rack()},
@@ -56,33 +56,33 @@ json::object to_json(const RepairTotals& totals, const wire::RepairSettings& set
           {"drained", draining}};
 }
 
-json::object summary_of(const ClusterSurvey& survey) {
-  return {{"cluster", hex(survey.cluster_id)},
-          {"tolerance", tolerance_of(survey.settings)},
-          {"catalog", survey.catalog_answers ? "available" : "unavailable"},
-          {"nodes_up", survey.nodes_up},
-          {"racks", survey.racks},
-          {"racks_up", survey.racks_up},
-          {"flapping_racks", json::value_from(survey.flapping_racks)},
-          {"memory", to_json(survey.memory)},
-          {"repair", to_json(RepairTotals(survey), survey.settings.repair())},
-          {"alarms", json::value_from(survey.alarms)}};
+json::object summary_of(const ClusterReport& cluster) {
+  return {{"cluster", hex(cluster.cluster_id)},
+          {"tolerance", tolerance_of(cluster.settings)},
+          {"catalog", cluster.catalog_answers ? "available" : "unavailable"},
+          {"nodes_up", cluster.nodes_up},
+          {"racks", cluster.racks},
+          {"racks_up", cluster.racks_up},
+          {"flapping_racks", json::value_from(cluster.flapping_racks)},
+          {"memory", to_json(cluster.memory)},
+          {"repair", to_json(RepairTotals(cluster), cluster.settings.repair())},
+          {"alarms", json::value_from(cluster.alarms)}};
 }
 
 }  // namespace
 
-json::object status_json(const ClusterSurvey& survey) {
-  json::object status = summary_of(survey);
-  status["repair"].as_object()["troubles"] = troubles_json(survey);
+json::object status_json(const ClusterReport& cluster) {
+  json::object status = summary_of(cluster);
+  status["repair"].as_object()["troubles"] = troubles_json(cluster);
   json::array& nodes = status["nodes"].emplace_array();
-  for (const auto& node : survey.nodes) nodes.push_back(to_json(node));
+  for (const auto& node : cluster.nodes) nodes.push_back(to_json(node));
   return status;
 }
 
-json::object overview_json(const ClusterSurvey& survey) {
-  json::object overview = summary_of(survey);
+json::object overview_json(const ClusterReport& cluster) {
+  json::object overview = summary_of(cluster);
   json::array& nodes = overview["nodes"].emplace_array();
-  for (const auto& [member, state, report] : survey.nodes) {
+  for (const auto& [member, state, report] : cluster.nodes) {
     nodes.push_back({{"name", member.name()},
                      {"rack", member.rack()},
                      {"state", state},
@@ -92,8 +92,8 @@ json::object overview_json(const ClusterSurvey& survey) {
   return overview;
 }
 
-json::array troubles_json(const ClusterSurvey& survey) {
-  const RepairTotals totals(survey);
+json::array troubles_json(const ClusterReport& cluster) {
+  const RepairTotals totals(cluster);
   json::array troubles;
   for (const auto& [session, trouble] : totals.troubles) {
     troubles.push_back({{"session", printable(session)},
