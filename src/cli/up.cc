@@ -11,7 +11,7 @@
 #include <optional>
 
 #include "cli/ask.h"
-#include "cli/plan.h"
+#include "cli/layout.h"
 #include "client/seeds.h"
 #include "trust/tls.h"
 
@@ -150,12 +150,12 @@ Result<LocalCluster> start(const UpOptions& options, const StopSignals& signals)
   const auto locked = lock(dir);
   if (!locked) return locked.error();
   if (auto cleared = clear_for_start(dir); !cleared) return cleared.error();
-  auto plan = plan_cluster(options);
-  if (!plan) return plan.error();
+  auto layout = lay_out_cluster(options);
+  if (!layout) return layout.error();
 
-  const Status launched = launch(plan->cluster, options, signals);
-  if (launched) return std::move(plan->cluster);
-  std::ignore = take_down(plan->cluster, dir / kStartingFile);  // The first error says more.
+  const Status launched = launch(layout->cluster, options, signals);
+  if (launched) return std::move(layout->cluster);
+  std::ignore = take_down(layout->cluster, dir / kStartingFile);  // The first error says more.
   return launched.error();
 }
 

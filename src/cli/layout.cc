@@ -1,4 +1,4 @@
-#include "cli/plan.h"
+#include "cli/layout.h"
 
 #include <fmt/format.h>
 #include <netinet/in.h>
@@ -136,8 +136,8 @@ void secure_etcd(const std::string& folder, std::vector<std::string>& command) {
   }
 }
 
-void plan_etcd(const UpOptions& options, const std::string& program, int first_port,
-               LocalCluster& cluster) {
+void lay_out_etcd(const UpOptions& options, const std::string& program, int first_port,
+                  LocalCluster& cluster) {
   const auto peer_url = [&](int i) { return etcd_url(options, loopback(first_port + 2 * i + 1)); };
   std::vector<std::string> peers;
   for (int i = 0; i < options.etcd_members; ++i) {
@@ -162,8 +162,8 @@ void plan_etcd(const UpOptions& options, const std::string& program, int first_p
 }
 
 // Takes two ports for each node.
-void plan_nodes(const UpOptions& options, const Arenas& arenas, int first_port,
-                LocalCluster& cluster) {
+void lay_out_nodes(const UpOptions& options, const Arenas& arenas, int first_port,
+                   LocalCluster& cluster) {
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   const std::string id = std::filesystem::path(cluster.data).filename();
   std::vector<Address> etcd;
@@ -196,7 +196,7 @@ void plan_nodes(const UpOptions& options, const Arenas& arenas, int first_port,
 
 }  // namespace
 
-Result<ClusterPlan> plan_cluster(const UpOptions& options) {
+Result<ClusterLayout> lay_out_cluster(const UpOptions& options) {
   if (auto enough = check_racks(options); !enough) return enough.error();
   const auto etcd = find_etcd();
   if (!etcd) return etcd.error();
@@ -204,16 +204,16 @@ Result<ClusterPlan> plan_cluster(const UpOptions& options) {
   const auto arenas = fit_arenas(options.memory_bytes, nodes);
   if (!arenas) return arenas.error();
 
-  ClusterPlan plan;
+  ClusterLayout layout;
   Random random(std::random_device{}());
   const int etcd_ports = 2 * options.etcd_members;
-  const auto first_port = reserve_ports(etcd_ports + 2 * nodes, random, plan.ports);
+  const auto first_port = reserve_ports(etcd_ports + 2 * nodes, random, layout.ports);
   if (!first_port) return first_port.error();
 
-  plan.cluster.data = fmt::format("{}/shardkeep-{:08x}", options.dir, random.next() >> 32);
-  plan_etcd(options, *etcd, *first_port, plan.cluster);
-  plan_nodes(options, *arenas, *first_port + etcd_ports, plan.cluster);
-  return plan;
+  layout.cluster.data = fmt::format("{}/shardkeep-{:08x}", options.dir, random.next() >> 32);
+  lay_out_etcd(options, *etcd, *first_port, layout.cluster);
+  lay_out_nodes(options, *arenas, *first_port + etcd_ports, layout.cluster);
+  return layout;
 }
 
 }  // namespace shardkeep::cli

@@ -9,12 +9,12 @@
 
 namespace shardkeep::cli {
 
-struct ClusterPlan {
+struct ClusterLayout {
   LocalCluster cluster;     // Nothing runs yet.
   std::vector<File> ports;  // Keep other clusters off ours until its processes listen.
 };
 
 // Changes nothing. Prints a note wherever it departs from the defaults.
-Result<ClusterPlan> plan_cluster(const UpOptions& options);
+Result<ClusterLayout> lay_out_cluster(const UpOptions& options);
 
 }  // namespace shardkeep::cli
