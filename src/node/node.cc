@@ -13,7 +13,7 @@
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "node/arena_file.h"
-#include "node/directory.h"
+#include "node/stored_id.h"
 #include "server/server.h"
 #include "trust/tls.h"
 
@@ -58,12 +58,12 @@ class Node {
   }
 
   Status open_storage() {
-    auto directory = NodeDirectory::open(config_.dir, loop_.runtime().random);
-    if (!directory) return directory.error();
-    directory_.emplace(std::move(*directory));
+    auto id = StoredId::open(config_.dir, loop_.runtime().random);
+    if (!id) return id.error();
+    id_.emplace(std::move(*id));
 
     if (config_.arena.empty()) {
-      config_.arena = fmt::format("/dev/shm/shardkeep-{:016x}", raw(directory_->node));
+      config_.arena = fmt::format("/dev/shm/shardkeep-{:016x}", raw(id_->node));
     }
     auto arena = ArenaFile::open(config_.arena, config_.memory_bytes);
     if (!arena) return arena.error();
@@ -72,7 +72,7 @@ class Node {
   }
 
   Status open_server() {
-    const NodeIdentity identity{.node = directory_->node,
+    const NodeIdentity identity{.node = id_->node,
                                 .cluster = config_.cluster,
                                 .name = config_.name,
                                 .address = config_.advertise,
@@ -146,7 +146,7 @@ class Node {
   EventLoop loop_;
   boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
   std::vector<std::unique_ptr<Kv>> etcd_;
-  std::optional<NodeDirectory> directory_;
+  std::optional<StoredId> id_;
   std::optional<ArenaFile> arena_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<Guard> guard_;

@@ -1,4 +1,4 @@
-#include "node/directory.h"
+#include "node/stored_id.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -28,7 +28,7 @@ Result<NodeId> read_id(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<NodeDirectory> NodeDirectory::open(const std::filesystem::path& path, Random& random) {
+Result<StoredId> StoredId::open(const std::filesystem::path& path, Random& random) {
   if (auto made = make_directories(path); !made) return made.error();
   auto lock = File::open(path, O_RDONLY | O_DIRECTORY);
   if (!lock) return lock.error();
@@ -46,7 +46,7 @@ Result<NodeDirectory> NodeDirectory::open(const std::filesystem::path& path, Ran
   }
   const auto node = read_id(id_file);
   if (!node) return node.error();
-  return NodeDirectory{std::move(*lock), *node};
+  return StoredId{std::move(*lock), *node};
 }
 
 }  // namespace shardkeep

@@ -9,8 +9,8 @@
 namespace shardkeep {
 
 // All that a node keeps on disk: its id, drawn at the first start. One process at a time has it.
-struct NodeDirectory {
-  static Result<NodeDirectory> open(const std::filesystem::path& path, Random& random);
+struct StoredId {
+  static Result<StoredId> open(const std::filesystem::path& path, Random& random);
 
   File lock;
   NodeId node{};
