@@ -6,6 +6,7 @@
 #include <boost/json.hpp>
 #include <fstream>
 
+#include "node/disk.h"
 #include "node/file.h"
 
 namespace shardkeep::cli {

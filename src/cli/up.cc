@@ -13,6 +13,7 @@
 #include "cli/ask.h"
 #include "cli/layout.h"
 #include "client/seeds.h"
+#include "node/disk.h"
 #include "trust/tls.h"
 
 namespace shardkeep::cli {

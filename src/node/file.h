@@ -30,9 +30,4 @@ class File {
 // "cannot <action> <path>: <what errno says>"
 Error file_error(std::string_view action, const std::filesystem::path& path);
 
-Status make_directories(const std::filesystem::path& path);
-
-// After a power loss the file is as it was before, or has all of `text`.
-Status write_durably(const std::filesystem::path& path, std::string_view text);
-
 }  // namespace shardkeep

@@ -7,6 +7,8 @@
 #include <charconv>
 #include <fstream>
 
+#include "node/disk.h"
+
 namespace shardkeep {
 namespace {
 
