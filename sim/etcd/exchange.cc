@@ -1,14 +1,11 @@
 #include "sim/etcd/exchange.h"
 
+#include "base/printable.h"
+
 namespace shardkeep::sim {
 namespace {
 
 constexpr size_t kFramingBytes = 300;
-
-std::string printable(std::string key) {
-  for (char& c : key) c = c >= ' ' && c <= '~' ? c : '?';
-  return key;
-}
 
 }  // namespace
 

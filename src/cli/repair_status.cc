@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/printable.h"
 #include "cli/progress.h"
 #include "monitor/repair_totals.h"
 

@@ -1,6 +1,5 @@
 #include "monitor/repair_totals.h"
 
-#include <algorithm>
 #include <set>
 
 namespace shardkeep {
@@ -31,12 +30,6 @@ std::optional<uint64_t> RepairTotals::seconds_left() const {
   if (bytes_left == 0) return 0;
   if (bytes_per_s == 0 || busy_sessions == 0) return std::nullopt;
   return (bytes_left + bytes_per_s - 1) / bytes_per_s;
-}
-
-std::string printable(std::string name) {
-  std::ranges::replace_if(
-      name, [](unsigned char c) { return c < 0x20 || c >= 0x7f; }, '?');
-  return name;
 }
 
 }  // namespace shardkeep

@@ -28,7 +28,4 @@ struct RepairTotals {
   std::map<std::string, uint64_t> holdings_by_drained_name;
 };
 
-// A session's name is any bytes, and JSON and terminals want text.
-std::string printable(std::string name);
-
 }  // namespace shardkeep

@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "base/printable.h"
 #include "monitor/repair_totals.h"
 
 namespace shardkeep {
