@@ -10,7 +10,6 @@
 #include <random>
 
 #include "cli/progress.h"
-#include "monitor/cluster_report.h"
 #include "node/config.h"
 #include "placement/code.h"
 

@@ -143,10 +143,6 @@ Pending collect_report(Runtime runtime, Transport& transport, const wire::Member
   return std::make_unique<Collecting>(runtime, transport, members, std::move(done));
 }
 
-uint32_t tolerance_of(const wire::ClusterSettings& settings) {
-  return settings.tolerance() == 0 ? kDefaultTolerance : settings.tolerance();
-}
-
 uint64_t used_bytes(const wire::MemoryUse& memory) {
   return memory.fragment_bytes() + memory.header_bytes() + memory.index_bytes();
 }

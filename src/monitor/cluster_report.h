@@ -32,7 +32,6 @@ struct ClusterReport {
                                      const wire::Members& members,
                                      std::function<void(ClusterReport)> done);
 
-uint32_t tolerance_of(const wire::ClusterSettings& settings);
 uint64_t used_bytes(const wire::MemoryUse& memory);
 
 }  // namespace shardkeep

@@ -6,6 +6,7 @@
 
 #include "base/printable.h"
 #include "monitor/repair_totals.h"
+#include "placement/code.h"
 
 namespace shardkeep {
 namespace {

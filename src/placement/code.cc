@@ -9,10 +9,6 @@
 namespace shardkeep {
 namespace {
 
-uint32_t tolerance_of(const wire::ClusterSettings& settings) {
-  return settings.tolerance() == 0 ? kDefaultTolerance : settings.tolerance();
-}
-
 uint32_t max_k_of(const wire::ClusterSettings& settings) {
   return settings.max_k() == 0 ? kDefaultMaxK : settings.max_k();
 }
@@ -40,6 +36,10 @@ Status validate(const wire::ClusterSettings& settings) {
                              tolerance, 2 * tolerance)};
   }
   return Ok{};
+}
+
+uint32_t tolerance_of(const wire::ClusterSettings& settings) {
+  return settings.tolerance() == 0 ? kDefaultTolerance : settings.tolerance();
 }
 
 int fewest_racks(const wire::ClusterSettings& settings) {

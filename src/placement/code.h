@@ -14,6 +14,7 @@ inline constexpr uint32_t kDefaultMaxK = 8;
 // For settings that an operator gave. The error says what is allowed.
 Status validate(const wire::ClusterSettings& settings);
 
+uint32_t tolerance_of(const wire::ClusterSettings& settings);
 int fewest_racks(const wire::ClusterSettings& settings);
 
 // None below `fewest_racks`, or if the settings are not valid.
