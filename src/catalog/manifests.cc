@@ -40,6 +40,8 @@ Result<ManifestRead> parse(const Catalog::Item& item) {
   return read;
 }
 
+}  // namespace
+
 wire::Request hint_of(const std::string& name, const ManifestRead& read) {
   wire::Request request;
   wire::ManifestChanged& hint = *request.mutable_manifest_changed();
@@ -48,8 +50,6 @@ wire::Request hint_of(const std::string& name, const ManifestRead& read) {
   if (read.manifest) *hint.mutable_manifest() = *read.manifest;
   return request;
 }
-
-}  // namespace
 
 // What the latest run of an edit found out.
 struct Manifests::Attempt {

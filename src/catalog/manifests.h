@@ -14,6 +14,9 @@ struct ManifestRead {
   Revision as_of = 0;  // Of the whole catalog.
 };
 
+// Tells a node what was read of the session `name`.
+wire::Request hint_of(const std::string& name, const ManifestRead& read);
+
 struct ManifestOutcome {
   bool applied = false;
   ManifestRead now;  // Linearizable, and no older than the change.

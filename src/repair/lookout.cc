@@ -1,5 +1,6 @@
 #include "repair/lookout.h"
 
+#include "catalog/manifests.h"
 #include "mark/mark.h"
 #include "repair/steward.h"
 
@@ -9,15 +10,6 @@ namespace {
 constexpr Duration kTick = 1s;
 constexpr Duration kMarkExpectedWithin = 5s;
 constexpr int kMaxDoublings = 6;
-
-wire::Request hint_of(const ManifestRead& read) {
-  wire::Request request;
-  wire::ManifestChanged& hint = *request.mutable_manifest_changed();
-  hint.set_session(read.manifest->name());
-  hint.set_revision(read.changed_at);
-  *hint.mutable_manifest() = *read.manifest;
-  return request;
-}
 
 }  // namespace
 
@@ -59,7 +51,7 @@ bool Lookout::send(const std::string& session, Alert& alert) {
   const std::optional<NodeId> steward = steward_of(*read->manifest, shop_.membership);
   if (!steward) return true;
   Peer& peer = shop_.peer(*steward);
-  if (alert.tries > 0) peer.tell(hint_of(*read));
+  if (alert.tries > 0) peer.tell(hint_of(read->manifest->name(), *read));
   alert.next_try = shop_.now() + kTick * (1 << std::min(alert.tries++, kMaxDoublings));
   wire::Request request;
   request.mutable_alert()->set_session(session);
