@@ -5,18 +5,13 @@
 #include "base/check.h"
 #include "sim/world/dice.h"
 #include "sim/world/world.h"
+#include "wire/reply.h"
 
 namespace shardkeep::sim {
 namespace {
 
 constexpr size_t kFramingBytes = 80;
 constexpr std::byte kRubbish{0xa5};
-
-wire::Reply reply_of(wire::Reply::Status status) {
-  wire::Reply reply;
-  reply.set_status(status);
-  return reply;
-}
 
 }  // namespace
 

@@ -3,19 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "access/rules.h"
+#include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
 
 using wire::Reply;
 using wire::Request;
-
-Reply reply_of(Reply::Status status, const char* detail = "") {
-  Reply reply;
-  reply.set_status(status);
-  reply.set_detail(detail);
-  return reply;
-}
 
 bool has_expired(const Claims& claims) {
   return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<uint64_t>(time(nullptr));

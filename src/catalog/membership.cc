@@ -6,6 +6,7 @@
 #include "catalog/follower.h"
 #include "catalog/registrar.h"
 #include "catalog/subscribers.h"
+#include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
@@ -72,9 +73,7 @@ class Membership::Parts : public Follower::Node {
   void handle(const wire::Gossip& gossip, Responder respond) {
     if (!follower_ || gossip.cluster() != raw(catalog_.stamp().cluster) ||
         gossip.to() != self().node() || waiting_.size() >= kMaxWaitingFollowers) {
-      wire::Reply reply;
-      reply.set_status(wire::Reply::UNAVAILABLE);
-      return respond(reply, {});
+      return respond(reply_of(wire::Reply::UNAVAILABLE), {});
     }
     follower_->heard_from(gossip.sender().member());
     hear(gossip.sender());

@@ -6,6 +6,7 @@
 #include "mark/mark.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
+#include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
@@ -16,15 +17,8 @@ using wire::Request;
 
 constexpr int kMaxIdsInRequest = 4096;
 
-Reply reply_of(Reply::Status status, const std::string& detail = "") {
-  Reply reply;
-  reply.set_status(status);
-  reply.set_detail(detail);
-  return reply;
-}
-
 // Messages may quote a session's name, which need not be the UTF-8 that `detail` must be.
-Reply reply_of(const Error& error) {
+Reply refusal_for(const Error& error) {
   std::string detail = error.message;
   std::ranges::replace_if(
       detail, [](unsigned char c) { return c >= 0x80; }, '?');
@@ -145,7 +139,7 @@ void Gateway::lookup(Job& job, Consistency consistency) {
     if (read && read->manifest) return answer(job, with_view(Reply::OK, *read));
     // A member's own copy may be older than the session.
     if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLinearizable);
-    answer(job, read ? reply_of(Reply::NOT_FOUND) : reply_of(read.error()));
+    answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
   };
   job.step = manifests_.get(job.request.lookup().session(), consistency, on_read);
 }
@@ -153,7 +147,7 @@ void Gateway::lookup(Job& job, Consistency consistency) {
 void Gateway::prepare(Job& job) {
   const auto on_read = [this, &job](Result<ManifestRead> read) {
     const wire::Prepare& prepare = job.request.prepare();
-    if (!read) return answer(job, reply_of(read.error()));
+    if (!read) return answer(job, refusal_for(read.error()));
     wire::Manifest manifest = read->manifest ? *read->manifest : wire::Manifest();
     if (prepare.position() == 0) {
       if (read->manifest) return answer(job, with_view(Reply::CONFLICT, *read));
@@ -235,7 +229,7 @@ void Gateway::remove(Job& job) {
 void Gateway::list_sessions(Job& job) {
   const wire::ListSessions& list = job.request.list_sessions();
   job.step = manifests_.list(list.prefix(), list.after(), [this, &job](Result<wire::Names> names) {
-    if (!names) return answer(job, reply_of(names.error()));
+    if (!names) return answer(job, refusal_for(names.error()));
     Reply reply;
     *reply.mutable_names() = *std::move(names);
     answer(job, reply);
@@ -279,7 +273,7 @@ Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
 }
 
 Reply Gateway::view_after(const Result<ManifestOutcome>& outcome, uint64_t session_id) const {
-  if (!outcome) return reply_of(outcome.error());
+  if (!outcome) return refusal_for(outcome.error());
   if (!is_session(outcome->now, session_id)) return reply_of(Reply::NOT_FOUND);
   return with_view(Reply::OK, outcome->now);
 }

@@ -1,5 +1,7 @@
 #include "gateway/new_extent.h"
 
+#include "wire/reply.h"
+
 namespace shardkeep {
 namespace {
 
@@ -34,10 +36,8 @@ class NewExtent : public Operation {
     calls_.clear();
     if (++rounds_ > 1) placer_.runtime.counters.add("gateway.agreement_failed");
     if (rounds_ > kMaxRounds) {
-      wire::Reply reply;
-      reply.set_status(wire::Reply::UNAVAILABLE);
-      reply.set_detail("nodes keep failing while an extent is placed on them; try again");
-      return end(std::move(reply));
+      return end(reply_of(wire::Reply::UNAVAILABLE,
+                          "nodes keep failing while an extent is placed on them; try again"));
     }
     step_ = std::make_unique<NodeSearch>(
         placer_, manifest_, wishes_, [this](NodeSearch::Findings found) {

@@ -5,18 +5,9 @@
 #include "net/connection.h"
 #include "net/dial.h"
 #include "net/tls_stream.h"
+#include "wire/reply.h"
 
 namespace shardkeep::net {
-namespace {
-
-wire::Reply failure(wire::Reply::Status status, std::string detail) {
-  wire::Reply reply;
-  reply.set_status(status);
-  reply.set_detail(std::move(detail));
-  return reply;
-}
-
-}  // namespace
 
 // One connection and the calls that are open on it. A cancelled call leaves nothing behind: a reply
 // whose id is unknown is skipped.
@@ -38,13 +29,13 @@ class Caller::Line final : public Connection {
   Pending start(const wire::Request& request, CallBuffers buffers, ReplyHandler on_reply) {
     used_ = true;
     if (calls_.size() >= kMaxOpenCalls) {
-      return refuse(failure(wire::Reply::UNREACHABLE, route_.first + ": too many open calls"),
+      return refuse(reply_of(wire::Reply::UNREACHABLE, route_.first + ": too many open calls"),
                     std::move(on_reply));
     }
     const uint64_t id = ++last_id_;
     auto frame = make_frame(FrameKind::kRequest, id, request, buffers.payload);
     if (!frame) {
-      return refuse(failure(wire::Reply::INVALID, "the request is too large to send"),
+      return refuse(reply_of(wire::Reply::INVALID, "the request is too large to send"),
                     std::move(on_reply));
     }
     auto call = std::make_unique<Call>();
@@ -97,9 +88,9 @@ class Caller::Line final : public Connection {
     if (prefix.payload_bytes == arriving_->landing.size()) {
       reader().land_in(arriving_->landing);
     } else {
-      reply_ = failure(wire::Reply::INVALID,
-                       fmt::format("{} sent {} bytes instead of {}", route_.first,
-                                   prefix.payload_bytes, arriving_->landing.size()));
+      reply_ = reply_of(wire::Reply::INVALID,
+                        fmt::format("{} sent {} bytes instead of {}", route_.first,
+                                    prefix.payload_bytes, arriving_->landing.size()));
     }
     return true;
   }
@@ -111,7 +102,7 @@ class Caller::Line final : public Connection {
   void on_broken(const std::string& why) override {
     caller_.lines_.erase(route_);  // First, so that a handler which calls again dials again.
     while (!calls_.empty()) {
-      auto reply = failure(wire::Reply::UNREACHABLE, fmt::format("{}: {}", route_.first, why));
+      auto reply = reply_of(wire::Reply::UNREACHABLE, fmt::format("{}: {}", route_.first, why));
       complete(*calls_.begin()->second, reply);
     }
   }

@@ -10,6 +10,7 @@
 #include "net/connection.h"
 #include "net/tcp.h"
 #include "net/tls_stream.h"
+#include "wire/reply.h"
 
 namespace shardkeep::net {
 namespace {
@@ -113,9 +114,7 @@ class Guest final : public Connection {
     if (closed()) return;
     auto frame = make_frame(FrameKind::kReply, call_id, reply, payload.span);
     if (!frame) {
-      wire::Reply refusal;
-      refusal.set_status(wire::Reply::INVALID);
-      refusal.set_detail("the reply is too large to send");
+      const auto refusal = reply_of(wire::Reply::INVALID, "the reply is too large to send");
       return send_reply(call_id, priority, refusal, {});
     }
     frame->payload_owner = std::move(payload.owner);

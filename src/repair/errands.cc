@@ -1,6 +1,7 @@
 #include "repair/errands.h"
 
 #include "repair/rebuilder.h"
+#include "wire/reply.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -34,16 +35,11 @@ class RunErrands : public Operation {
           request.has_restore() ? Rebuilder::kLongestWait + 5s : kPatienceWithAdoption;
       calls_[number] = {
           shop_.peer(node).call(request, [=, this](auto& reply) { on_reply(number, reply); }),
-          shop_.runtime.clock.after(patience, [=, this] { on_reply(number, no_reply()); })};
+          shop_.runtime.clock.after(
+              patience, [=, this] { on_reply(number, reply_of(wire::Reply::UNREACHABLE)); })};
     }
     if (!calls_.empty()) return;
     ending_ = shop_.runtime.clock.after({}, [this] { finish(done_, results_); });
-  }
-
-  static wire::Reply no_reply() {
-    wire::Reply reply;
-    reply.set_status(wire::Reply::UNREACHABLE);
-    return reply;
   }
 
   void on_reply(size_t number, const wire::Reply& reply) {

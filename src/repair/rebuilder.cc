@@ -5,6 +5,7 @@
 
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
+#include "wire/reply.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -37,12 +38,6 @@ bool is_sound(const wire::Restore& order) {
 
 size_t fragment_bytes(const wire::Restore& order) {
   return fragment_size(order.header().block().size(), static_cast<int>(order.k()));
-}
-
-Reply reply_of(Reply::Status status) {
-  Reply reply;
-  reply.set_status(status);
-  return reply;
 }
 
 }  // namespace

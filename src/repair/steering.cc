@@ -3,18 +3,13 @@
 #include <algorithm>
 #include <set>
 
+#include "wire/reply.h"
+
 namespace shardkeep::repair {
 namespace {
 
 constexpr size_t kMaxChanges = 16;
 constexpr int kMaxDrained = 4096;
-
-wire::Reply reply_of(wire::Reply::Status status, const std::string& detail) {
-  wire::Reply reply;
-  reply.set_status(status);
-  reply.set_detail(detail);
-  return reply;
-}
 
 void apply(const wire::Steer& steer, wire::RepairSettings& settings) {
   std::set<std::string> drained(settings.drained().begin(), settings.drained().end());

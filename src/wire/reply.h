@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "wire/message.pb.h"
+
+namespace shardkeep {
+
+// `detail` is for people, and must be UTF-8.
+inline wire::Reply reply_of(wire::Reply::Status status, std::string detail = "") {
+  wire::Reply reply;
+  reply.set_status(status);
+  if (!detail.empty()) reply.set_detail(std::move(detail));  // Even an empty one would allocate.
+  return reply;
+}
+
+}  // namespace shardkeep
