@@ -13,6 +13,7 @@
 #include "cli/ask.h"
 #include "cli/layout.h"
 #include "client/seeds.h"
+#include "etcd/etcd.h"
 #include "node/disk.h"
 #include "trust/tls.h"
 
@@ -81,6 +82,7 @@ Status clear_for_start(const fs::path& dir) {
 // One of our processes that has exited since the last call.
 const LocalProcess* reap(const LocalCluster& cluster) {
   const pid_t pid = waitpid(-1, nullptr, WNOHANG);
+  if (pid <= 0) return nullptr;  // 0 is also the pid of what has not been started.
   for (const auto* group : {&cluster.etcd, &cluster.nodes}) {
     const auto found = std::ranges::find(*group, pid, &LocalProcess::pid);
     if (found != group->end()) return &*found;
@@ -95,6 +97,18 @@ std::string last_line(const fs::path& file) {
   return last;
 }
 
+// A member answers a linearizable read only when it has a leader.
+bool has_quorum(EventLoop& loop, Kv& member) {
+  bool answered = false;
+  const Pending read = member.txn({.reads = {{"any key"}}}, [&](const Result<KvReply>& reply) {
+    answered = reply.ok();
+    loop.stop();
+  });
+  const Pending deadline = loop.runtime().clock.after(1s, [&] { loop.stop(); });
+  loop.run();
+  return answered;
+}
+
 bool all_know_each_other(EventLoop& loop, const LocalCluster& cluster) {
   wire::Request request;
   request.mutable_list_members();
@@ -105,23 +119,46 @@ bool all_know_each_other(EventLoop& loop, const LocalCluster& cluster) {
   });
 }
 
-Status await_ready(const LocalCluster& cluster, const Credentials& credentials,
-                   const StopSignals& signals) {
-  EventLoop loop(credentials);
-  const Time deadline = Time::clock::now() + kStartTimeout;
-  while (!all_know_each_other(loop, cluster)) {
+// Gives up if a process dies, if we are told to stop, or at the deadline.
+Status await(const std::function<bool()>& is_ready, const LocalCluster& cluster,
+             const StopSignals& signals, Time deadline, const std::string& if_late) {
+  while (!is_ready()) {
     if (const LocalProcess* dead = reap(cluster)) {
       return Error{ErrorCode::kUnavailable,
                    fmt::format("{} did not start. {} ends with: {}", dead->name, dead->log,
                                last_line(dead->log))};
     }
     if (signals.arrive_within(50ms)) return Error{ErrorCode::kUnavailable, "interrupted"};
-    if (Time::clock::now() > deadline) {
-      return Error{ErrorCode::kUnavailable,
-                   "the cluster did not become ready; see " + cluster.nodes.front().log};
-    }
+    if (Time::clock::now() > deadline) return Error{ErrorCode::kUnavailable, if_late};
   }
   return Ok{};
+}
+
+Status spawn_all(std::vector<LocalProcess>& processes) {
+  for (LocalProcess& process : processes) {
+    const auto pid = spawn(process.command, process.log);
+    if (!pid) return pid.error();
+    process.pid = *pid;
+  }
+  return Ok{};
+}
+
+// etcd first: a node that is there before it warns that it waits.
+Status start_processes(LocalCluster& cluster, const std::shared_ptr<Tls>& tls,
+                       const StopSignals& signals) {
+  EventLoop loop({.tls = tls});
+  const Time deadline = Time::clock::now() + kStartTimeout;
+  if (auto spawned = spawn_all(cluster.etcd); !spawned) return spawned;
+  for (const LocalProcess& member : cluster.etcd) {
+    const auto kv = etcd_member(loop.io(), (tls ? "https://" : "") + member.address, tls.get());
+    if (!kv) return kv.error();
+    auto ready = await([&] { return has_quorum(loop, **kv); }, cluster, signals, deadline,
+                       "etcd did not become ready; see " + member.log);
+    if (!ready) return ready;
+  }
+  if (auto spawned = spawn_all(cluster.nodes); !spawned) return spawned;
+  return await([&] { return all_know_each_other(loop, cluster); }, cluster, signals, deadline,
+               "the cluster did not become ready; see " + cluster.nodes.front().log);
 }
 
 Status launch(LocalCluster& cluster, const UpOptions& options, const StopSignals& signals) {
@@ -132,14 +169,7 @@ Status launch(LocalCluster& cluster, const UpOptions& options, const StopSignals
   for (const fs::path& folder : {dir / "logs", fs::path(cluster.data)}) {
     if (auto made = make_directories(folder); !made) return made;
   }
-  for (auto* group : {&cluster.etcd, &cluster.nodes}) {
-    for (LocalProcess& process : *group) {
-      const auto pid = spawn(process.command, process.log);
-      if (!pid) return pid.error();
-      process.pid = *pid;
-    }
-  }
-  if (auto ready = await_ready(cluster, {.tls = *tls}, signals); !ready) return ready;
+  if (auto started = start_processes(cluster, *tls, signals); !started) return started;
   if (auto saved = cluster.save(dir / kStartingFile); !saved) return saved;
   fs::rename(dir / kStartingFile, dir / kReadyFile);
   return Ok{};

@@ -19,15 +19,6 @@ def log_of(node):
     return [json.loads(line) for line in Path(node["log"]).read_text().splitlines()]
 
 
-def restart_with_empty_logs(shell, nodes):
-    """`up` starts them together with etcd, and one that is quicker rightly warns that it waits."""
-    for node in nodes:
-        shell.stop(node)
-        with open(node["log"], "wb") as log:
-            node["pid"] = shell.start(*node["command"][1:], stdout=log, stderr=log).pid
-        shell.until(lambda: shell.fetch(node["http"], "/readyz")[0] == 200)
-
-
 def test_the_alert_rules_fire_when_they_should_and_each_has_its_advice(shell):
     promtool("test", "rules", shell.root / "tests/cli/alerts_test.yml")
     alerts = re.findall(r"alert: Shardkeep(\w+)", (shell.root / "packaging/alerts.yml").read_text())
@@ -37,7 +28,6 @@ def test_the_alert_rules_fire_when_they_should_and_each_has_its_advice(shell):
 
 def test_prometheus_scrapes_the_nodes_and_notices_the_loss_of_a_rack(shell):
     nodes = shell.up(*SMALL)["nodes"]
-    restart_with_empty_logs(shell, nodes)
     shell.run("put", "secret-name", "-", stdin=b"x" * 100_000)
     rules = shell.root / "packaging/alerts.yml"
     job = {"job_name": "shardkeep", "static_configs": [{"targets": [n["http"] for n in nodes]}]}

@@ -1,5 +1,6 @@
 import json
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -83,6 +84,33 @@ def test_a_start_that_fails_leaves_only_its_logs(shell):
     shell.env["PATH"] = str(shell.home)
     assert "out of order" in shell.run("up", "--memory", "4MiB", *SMALL, code=6)
     assert [path.name for path in shell.state.iterdir()] == ["logs"]
+
+
+def test_up_starts_no_node_before_etcd_answers(shell):
+    etcd = shell.home / "etcd"
+    etcd.write_text(
+        f"""#!/bin/bash
+        sleep 2
+        ls {shell.state}/logs > {shell.home}/started
+        exec -a "$0" {shutil.which("etcd")} "$@"
+        """
+    )
+    etcd.chmod(0o755)
+    shell.env["PATH"] = f"{shell.home}:{shell.env['PATH']}"
+    shell.up(*SMALL, "--etcd-members", 1)
+    assert (shell.home / "started").read_text().split() == ["etcd-0.log"]
+
+
+def test_up_can_be_interrupted_while_it_waits_for_etcd(shell):
+    etcd = shell.home / "etcd"
+    etcd.write_text(f"#!/bin/sh\nwhile [ -e {shell.state}/starting.json ]; do sleep 0.1; done\n")
+    etcd.chmod(0o755)
+    shell.env["PATH"] = f"{shell.home}:{shell.env['PATH']}"
+    up = shell.start("up", "--memory", "4MiB", *SMALL, "--etcd-members", 1)
+    shell.until((shell.state / "logs/etcd-0.log").exists)
+    up.send_signal(signal.SIGINT)
+    assert b"interrupted" in up.communicate(timeout=60)[1]
+    assert [path.name for path in shell.state.rglob("*")] == ["logs", "etcd-0.log"]
 
 
 def test_status_can_be_watched(shell):
