@@ -25,10 +25,8 @@ void Node::start(int64_t skew_ppm) {
   world_.trace().say("{} starts as {}", name(), raw(id()));
   process_ = &world_.spawn(name(), skew_ppm);
   etcd_members_ = etcd_.connect_to_all(*process_);
-  std::vector<Kv*> members;
-  for (const auto& member : etcd_members_) members.push_back(member.get());
-  auto server = Server::open(process_->runtime(), process_->transport(), members, settings_,
-                             identity_, memory_);
+  auto server = Server::open(process_->runtime(), process_->transport(), pointers_to(etcd_members_),
+                             settings_, identity_, memory_);
   check(server.ok(), server ? "" : server.error().message);
   server_ = *std::move(server);
   process_->listen(*server_);

@@ -17,10 +17,8 @@ void Node::start() {
   if (server_) return;
   Process& process = lives_.emplace_back(network_, host_, mix(raw(identity_.node), lives_.size()));
   connections_ = etcd_.connect(process);
-  std::vector<Kv*> members;
-  for (const auto& connection : connections_) members.push_back(connection.get());
-  server_ =
-      *Server::open(process.runtime(), process, members, settings_, identity_, memory_.as_arena());
+  server_ = *Server::open(process.runtime(), process, pointers_to(connections_), settings_,
+                          identity_, memory_.as_arena());
   process.serve(*server_);
 }
 

@@ -127,12 +127,6 @@ class Placer {
   std::unordered_map<NodeId, Site> sites_;
 };
 
-std::vector<Kv*> pointers_to(const std::vector<std::unique_ptr<Kv>>& connections) {
-  std::vector<Kv*> pointers;
-  for (const auto& connection : connections) pointers.push_back(connection.get());
-  return pointers;
-}
-
 }  // namespace
 
 void preload(Cluster& cluster, std::deque<PreloadedSession>& sessions) {

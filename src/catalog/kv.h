@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -75,5 +76,11 @@ class Kv {
   // Forgets the history before a revision. Succeeds if that is gone already.
   [[nodiscard]] virtual Pending compact(Revision before, Callback<Ok> done) = 0;
 };
+
+inline std::vector<Kv*> pointers_to(const std::vector<std::unique_ptr<Kv>>& members) {
+  std::vector<Kv*> pointers;
+  for (const auto& member : members) pointers.push_back(member.get());
+  return pointers;
+}
 
 }  // namespace shardkeep

@@ -78,11 +78,8 @@ class Node {
                                 .address = config_.advertise,
                                 .rack = config_.rack,
                                 .zone = config_.zone};
-    std::vector<Kv*> etcd;
-    for (const auto& member : etcd_) etcd.push_back(member.get());
-
-    auto server = Server::open(loop_.runtime(), loop_.transport(), etcd, config_.server_settings(),
-                               identity, arena_->memory());
+    auto server = Server::open(loop_.runtime(), loop_.transport(), pointers_to(etcd_),
+                               config_.server_settings(), identity, arena_->memory());
     if (!server) {
       return Error{server.error().code, config_.arena + ": " + server.error().message};
     }

@@ -11,12 +11,6 @@
 
 namespace shardkeep {
 
-inline std::vector<Kv*> pointers_to(const std::vector<std::unique_ptr<Kv>>& members) {
-  std::vector<Kv*> pointers;
-  for (const auto& member : members) pointers.push_back(member.get());
-  return pointers;
-}
-
 struct TestNode : Service {
   TestNode(sim::Process& in, sim::Etcd& etcd, wire::Member member,
            const wire::ClusterSettings& founding, CatalogStamp known = {})

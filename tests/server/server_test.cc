@@ -40,10 +40,9 @@ class ServerTest : public testing::Test {
     machine.process = &world_.spawn(machine.identity.name);
     machine.identity.address = machine.process->address();
     machine.etcd = etcd_.connect_to_all(*machine.process);
-    std::vector<Kv*> members;
-    for (const auto& member : machine.etcd) members.push_back(member.get());
-    machine.server = *Server::open(machine.process->runtime(), *machine.process, members, settings_,
-                                   machine.identity, machine.arena);
+    machine.server =
+        *Server::open(machine.process->runtime(), *machine.process, pointers_to(machine.etcd),
+                      settings_, machine.identity, machine.arena);
     machine.process->listen(*machine.server);
   }
 
