@@ -1,14 +1,12 @@
 """Installs the peers, and builds shardkeep and the clients that measure them all."""
 
 import os
-import subprocess
 import sys
 from dataclasses import dataclass
 from pathlib import Path
 
-from shardlab.errors import LabError
 from shardlab.processes import run_tool
-from shardlab.programs import PROJECT, TOOLS, find_programs
+from shardlab.programs import PROJECT, TOOLS, find_programs, run_step
 
 MOONCAKE = "mooncake-transfer-engine-non-cuda==0.3.13.post1"
 _VENV = PROJECT / "build" / "peers-venv"
@@ -41,25 +39,19 @@ def build(build_dir=None) -> Programs:
     if build_dir:
         return Programs(Path(build_dir).resolve())
     folder = PROJECT / "build"
-    _step(TOOLS / "setup", "--peers")
+    run_step(TOOLS / "setup", "--peers")
     find_programs()
-    _step("cmake", folder)  # It may have been configured before hiredis was there.
+    run_step("cmake", folder)  # It may have been configured before hiredis was there.
     targets = ("shardkeep-stream", "shardkeep-content", "redis-load")
     jobs = run_tool(TOOLS / "jobs").strip()
-    _step("cmake", "--build", folder, "--parallel", jobs, "--target", *targets)
+    run_step("cmake", "--build", folder, "--parallel", jobs, "--target", *targets)
     return Programs(folder)
 
 
 def install_mooncake(programs):
     installed = _VENV / MOONCAKE
     if not installed.exists():
-        _step(sys.executable, "-m", "venv", _VENV)
-        _step(programs.mooncake_python, "-m", "pip", "install", "--quiet", MOONCAKE)
+        run_step(sys.executable, "-m", "venv", _VENV)
+        run_step(programs.mooncake_python, "-m", "pip", "install", "--quiet", MOONCAKE)
         os.chmod(programs.mooncake_master, 0o755)
         installed.touch()
-
-
-def _step(*command):
-    words = list(map(str, command))
-    if subprocess.run(words, stdout=sys.stderr).returncode:
-        raise LabError(f"{' '.join(words)} failed")

@@ -60,13 +60,13 @@ def _build(folder, targets):
         fcntl.flock(lock, fcntl.LOCK_EX)  # Labs side by side must not build side by side.
         is_configured = (folder / "tools" / "load").exists()
         if not is_configured or not all(map(shutil.which, ("cmake", "etcd", "ip", "nft"))):
-            _step(TOOLS / "setup", "--all")
-            _step("cmake", "--preset", "release", "--log-level=WARNING")
+            run_step(TOOLS / "setup", "--all")
+            run_step("cmake", "--preset", "release", "--log-level=WARNING")
         jobs = run_tool(TOOLS / "jobs").strip()
-        _step("cmake", "--build", folder, "--parallel", jobs, "--target", *targets)
+        run_step("cmake", "--build", folder, "--parallel", jobs, "--target", *targets)
 
 
-def _step(*command):
+def run_step(*command):
     words = list(map(str, command))
     if subprocess.run(words, stdout=sys.stderr, cwd=PROJECT).returncode:
         raise LabError(f"{' '.join(words)} failed")
