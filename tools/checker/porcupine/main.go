@@ -28,6 +28,7 @@ func judge(calls []*call) porcupine.CheckResult {
 	if len(calls) > maxCalls {
 		return porcupine.Unknown
 	}
+	countDependents(calls)
 	operations := []porcupine.Operation{
 		{Input: &call{Kind: "over"}, Call: math.MaxInt64 - 2, Return: math.MaxInt64 - 1},
 	}
