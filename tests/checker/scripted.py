@@ -71,20 +71,32 @@ class Run:
     def fault(self, kind: str, *slots: int) -> None:
         self.line("faults", fault=kind, nodes=[f"n{slot}" for slot in slots])
 
+    def strike(self, kind: str, *slots: int, holding) -> None:
+        """A fault whose victims' arenas were listed. Those in `holding` had the block's fragment."""
+        self.fault(kind, *slots)
+        for slot in slots:
+            others = [f"7/1/0/{slot}", f"7/0/9/{slot}", f"8/0/0/{slot}"]
+            fragments = others + [f"7/0/0/{slot}"] * (slot in holding)
+            self.line("victims", node=f"n{slot}", faults=[kind], fragments=fragments)
+
     def undo(self, kind: str, *slots: int) -> None:
         self.line("faults", undone=kind, nodes=[f"n{slot}" for slot in slots])
 
     def wait(self, seconds: int) -> None:
         self.now += seconds * 1_000_000_000
 
-    def look(self, held, critical=False, silent=(), moved=(), racks=range(14), **keys) -> None:
+    def look(
+        self, held, critical=False, silent=(), moved=(), racks=range(14), incoming=(), **keys
+    ) -> None:
         """A look at a session of one block. Slot j is on node nj, unless repair has `moved` it."""
         extent = CODE | {
             "nodes": [f"new{slot}" if slot in moved else f"n{slot}" for slot in range(14)],
             "racks": [f"r{rack}" for rack in racks],
             "silent": list(silent),
+            "incoming": {slot: f"new{slot}" for slot in incoming},
         }
-        block = {"extent": "7", "record": 0, "critical": critical, "held": list(held), "freed": []}
+        name = {"extent": "7", "record": 0, "ballot": "0"}
+        block = name | {"critical": critical, "held": list(held), "freed": []}
         look = {"extents": {"7": extent}, "blocks": [block], "gaps": [], "steady": True}
         self.line("holders", session="s", until=self.now + 1_000_001, **look | keys)
 

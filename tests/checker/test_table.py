@@ -28,7 +28,8 @@ def test_a_block_is_its_latest_record_within_the_marks():
         ("e1", 3): [entry(0, 0, ballot=5, held=False)],
     }
     blocks, gaps = blocks_of(manifest(mark(1, (0, 1))), mark(1, (5, 1)), listings)
-    assert blocks == [{"extent": "e1", "record": 0, "critical": False, "held": [2], "freed": [3]}]
+    name = {"extent": "e1", "record": 0, "ballot": "5"}
+    assert blocks == [name | {"critical": False, "held": [2], "freed": [3]}]
     assert gaps == []
 
 

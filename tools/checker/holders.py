@@ -39,14 +39,32 @@ class Sightings:
 
     def excused_slots(self, extent: str, faults: Faults, whole_at, start, end) -> set[int]:
         """The slots to which a fault has happened, on any node that held them since `whole_at`."""
-        lines = [line for line in self.layouts if extent in line["extents"]]
-        first = max((i for i, line in enumerate(lines) if line["t"] <= whole_at), default=0)
         return {
             slot
-            for line in lines[first:]
-            for slot, node in enumerate(line["extents"][extent]["nodes"])
+            for layout in self._layouts_since(extent, whole_at)
+            for slot, node in enumerate(layout["nodes"])
             if faults.excuses(node, whole_at, start, end)
         }
+
+    def victims(self, block: dict, faults: Faults, whole_at, start, end) -> tuple[set, set]:
+        """The slots whose arenas had the block's fragment when they failed, and the failed slots
+        about which that is not known."""
+        struck, unknown = set(), set()
+        record = f"{block['extent']}/{block['record']}/{block.get('ballot')}"
+        for layout in self._layouts_since(block["extent"], whole_at):
+            incoming = [(int(slot), node) for slot, node in layout.get("incoming", {}).items()]
+            for slot, node in (*enumerate(layout["nodes"]), *incoming):
+                found = faults.struck(node, f"{record}/{slot}", whole_at, start, end)
+                if found:
+                    struck.add(slot)
+                elif found is None and node == layout["nodes"][slot]:
+                    unknown.add(slot)
+        return struck, unknown - struck
+
+    def _layouts_since(self, extent: str, whole_at) -> list[dict]:
+        lines = [line for line in self.layouts if extent in line["extents"]]
+        first = max((i for i, line in enumerate(lines) if line["t"] <= whole_at), default=0)
+        return [line["extents"][extent] for line in lines[first:]]
 
 
 def load_sightings(run: Path) -> tuple[dict[str, Sightings], list[dict] | None]:

@@ -116,13 +116,20 @@ class Inspector:
         extents = {}
         for extent in view["manifest"]["extents"]:
             # A node's rack is what the node itself says, not what the manifest claims for it.
-            holders = [slot["holder"] for slot in extent["slots"]]
-            members = [self._members.get(h["node"], {"name": h["node"], **h}) for h in holders]
+            members = [self._member(slot["holder"]) for slot in extent["slots"]]
             extents[extent["id"]] = extent["code"] | {
                 "nodes": [member["name"] for member in members],
                 "racks": [member["rack"] for member in members],
+                "incoming": {
+                    number: self._member(slot["incoming"])["name"]
+                    for number, slot in enumerate(extent["slots"])
+                    if "incoming" in slot
+                },
             }
         return {"t": began, "session": name, "revision": view["revision"], "extents": extents}
+
+    def _member(self, holder: dict) -> dict:
+        return self._members.get(holder["node"], {"name": holder["node"], **holder})
 
     def _slots(self, extent: dict) -> Iterator[tuple[str | None, dict]]:
         for number, slot in enumerate(extent["slots"]):

@@ -80,14 +80,16 @@ def _why_not_by_looks(read, version, looks: list[dict], seen: Sightings, faults:
     for look in looks:
         if look["until"] < read.start and condition_of(look["blocks"][read.index], look) == "full":
             whole_at = max(whole_at, look["t"])
-    failed = seen.excused_slots(block["extent"], faults, whole_at, read.start, read.end)
+    hit = seen.excused_slots(block["extent"], faults, whole_at, read.start, read.end)
+    struck, unknown = seen.victims(block, faults, whole_at, read.start, read.end)
+    failed = struck | unknown
     # What repair adds after the verdict, once a silent holder is back, was not the block's then.
     until = max(read.end, nearest["t"])
-    if any(faults.returned(extent["nodes"][slot], read.end, until) for slot in failed):
+    if any(faults.returned(extent["nodes"][slot], read.end, until) for slot in hit):
         until = read.end
     sighted = [look["blocks"][read.index] for look in looks if whole_at <= look["t"] <= until]
     sighted = sighted or [block]
-    own = _own_slots(sighted, failed, full_count(extent, critical))
+    own = _own_slots(sighted, struck, unknown, hit - failed, full_count(extent, critical))
     if len(own & failed) > tolerance_of(extent, critical):
         return ""
     # A record without a header could have overwritten this block (R9).
@@ -100,12 +102,13 @@ def _why_not_by_looks(read, version, looks: list[dict], seen: Sightings, faults:
     return f"the block is {tier}, on slots {sorted(own)}, of which {sorted(own & failed)} failed"
 
 
-def _own_slots(sighted: list[dict], failed: set[int], count: int) -> set[int]:
-    """A failed slot can no longer say what it held. It is taken for a holder only as far as the
-    slots that can say fall short of the number that an acknowledgement needs."""
-    own = {slot for block in sighted for slot in block["held"]}
-    own |= {slot for block in sighted for slot in block["freed"] if slot < count} - failed
-    own |= set(sorted(failed - own)[: max(0, count - len(own))])
+def _own_slots(sighted: list[dict], struck: set, unknown: set, empty: set, count: int) -> set[int]:
+    """A failed slot's arena had the fragment (`struck`) or not (`empty`). If that is `unknown`, it
+    is taken for a holder only as far as the others fall short of what an acknowledgement needs."""
+    own = struck | {slot for block in sighted for slot in block["held"]}
+    own |= {slot for block in sighted for slot in block["freed"] if slot < count} - unknown
+    own -= empty
+    own |= set(sorted(unknown - own)[: max(0, count - len(own))])
     return set(sorted(own)[:count])  # A demotion frees the higher slots.
 
 

@@ -50,8 +50,9 @@ def blocks_of(manifest: dict, open_mark: dict, listings: dict) -> tuple[list[dic
     length = open_mark["blocks"]
     blocks = []
     for index in range(length):
-        extent, number, _ = record = latest.get(index, (None, None, None))
+        extent, number, ballot = record = latest.get(index, (None, None, None))
         in_window = not manifest["critical_first"] <= index < length - manifest["critical_last"]
         critical = tiers.get(index) == "PINNED" or (tiers.get(index) == "WINDOW" and in_window)
-        blocks.append({"extent": extent, "record": number, "critical": critical, **slots[record]})
+        name = {"extent": extent, "record": number, "ballot": ballot}
+        blocks.append(name | {"critical": critical, **slots[record]})
     return blocks, sorted(set(gaps))

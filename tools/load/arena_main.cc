@@ -52,7 +52,7 @@ int run(const std::string& path, size_t to_corrupt, uint64_t seed) {
     if (to_corrupt > 0) corrupt(arena.subspan(fragment.offset, fragment.size), random);
     std::cout << static_cast<uint64_t>(fragment.extent) << '/' << fragment.record.number << '/'
               << static_cast<uint64_t>(fragment.record.ballot) << ' ' << fragment.size << ' '
-              << fragment.block_size << '\n';
+              << fragment.block_size << ' ' << fragment.slot << '\n';
   }
   return EXIT_SUCCESS;
 }
@@ -64,7 +64,7 @@ int main(int argc, char** argv) {
   std::string path;
   size_t to_corrupt = 0;
   uint64_t seed = 0;
-  CLI::App app("Lists an arena's fragments, one a line: record, its bytes, and its block's bytes.");
+  CLI::App app("Lists an arena's fragments, one a line: record, bytes, block's bytes, slot.");
   app.add_option("arena", path, "The arena's file")->required();
   app.add_option("--corrupt", to_corrupt, "Flip bytes in so many fragments, and list only those");
   app.add_option("--seed", seed, "Chooses them");
