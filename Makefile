@@ -63,7 +63,9 @@ test-asan test-tsan test-fuzz: test-%: test-packages
 	ctest --preset $* -j $(TEST_JOBS)
 
 fuzz: test-fuzz
-	printf '%s\n' build-fuzz/fuzz-* | xargs -P $(JOBS) -I{} {} -runs=$(RUNS) -max_len=512 -len_control=0
+	for fuzzer in $$(find build-fuzz -maxdepth 1 -type f -name 'fuzz-*'); do \
+	  tests/fuzz/run $$fuzzer $(RUNS) $(JOBS) || exit; \
+	done
 
 lint: everything
 	tools/lint --jobs $(JOBS) build

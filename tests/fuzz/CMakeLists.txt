@@ -1,20 +1,28 @@
 # `make fuzz` runs them for as long as you like.
 function(fuzzer name brief_runs)
   add_executable(fuzz-${name} ${name}.cc)
-  target_link_libraries(fuzz-${name} PRIVATE fuzz_tamper ${ARGN})
+  target_link_libraries(fuzz-${name} PRIVATE fuzz_parts ${ARGN})
   target_link_options(fuzz-${name} PRIVATE -fsanitize=fuzzer)
-  add_test(NAME Fuzz.${name} COMMAND fuzz-${name} -seed=1 -runs=${brief_runs} -max_len=512 -len_control=0)
+  add_test(NAME Fuzz.${name}
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:fuzz-${name}> ${brief_runs})
   add_dependencies(fuzzers fuzz-${name})
 endfunction()
 
 add_custom_target(fuzzers)
-add_library(fuzz_tamper STATIC tamper.cc)
-target_include_directories(fuzz_tamper PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(fuzz_tamper PUBLIC sk_wire)
+add_library(fuzz_parts STATIC samples.cc small_cluster.cc tamper.cc tape.cc)
+target_link_libraries(fuzz_parts PUBLIC sim_cluster)
+
+# Tracing comparisons is slow, and helps only where the input is parsed as it is.
+foreach(parser sk_net sk_trust)
+  target_compile_options(${parser} PRIVATE -fsanitize-coverage=trace-cmp)
+endforeach()
 
 fuzzer(frames 100000 sk_net)
 fuzzer(tokens 100000 sk_trust)
-fuzzer(manifests 10000 sk_session)
-fuzzer(arena 10000 sk_store sim_world)
-fuzzer(requests 200 sim_cluster)
-fuzzer(replies 200 sim_cluster)
+fuzzer(http 100000)
+target_sources(fuzz-http PRIVATE ${PROJECT_SOURCE_DIR}/src/monitor/web_request.cc)
+target_compile_options(fuzz-http PRIVATE -fsanitize-coverage=trace-cmp)
+fuzzer(manifests 10000)
+fuzzer(arena 10000)
+fuzzer(requests 10000 sk_access)
+fuzzer(replies 10000)

@@ -1,31 +1,16 @@
 #pragma once
 
-#include <spdlog/spdlog.h>
-
 #include "sim/cluster/script.h"
 
 namespace shardkeep::fuzz {
 
-inline sim::Shape small_shape() {
-  spdlog::set_level(spdlog::level::off);
-  sim::Shape shape{.racks = 4, .etcd_members = 1, .arena_bytes = 64 * kKiB};
-  shape.server.founding.set_tolerance(1);
-  return shape;
-}
+inline constexpr const char* kTenant = "acme";
+inline constexpr const char* kSession = "acme/s";
 
-// Has a client send every kind of request that clients send. Any step may fail.
-inline void use_a_session(sim::Cluster& cluster) {
-  sim::Client& client = cluster.client("client");
-  if (auto first = sim::Player::create(client, "s").wait()) {
-    first->append("critical", {.critical = true}).ok();
-    first->append("bulk").ok();
-    first->write(1, "newer").ok();
-  }
-  if (auto second = sim::Player::resume(client, "s").wait()) {
-    for (uint32_t index = 0; index < 2; ++index) second->read(index).ok();
-    second->truncate(1).ok();
-  }
-  if (sim::Player::create(client, "t").ok()) sim::Player::remove(client, "t").ok();
-}
+// The smallest cluster that can repair, with extents that roll after a few records.
+sim::Shape small_shape();
+
+// Leaves kSession with a sealed extent and an open one, and without a living owner.
+void leave_a_session(sim::Cluster& cluster);
 
 }  // namespace shardkeep::fuzz

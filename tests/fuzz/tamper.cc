@@ -1,5 +1,7 @@
 #include "tests/fuzz/tamper.h"
 
+#include "shardkeep/types.h"
+
 namespace shardkeep::fuzz {
 namespace {
 
@@ -17,6 +19,12 @@ uint64_t other_than(uint64_t number, FuzzedDataProvider& input) {
     default:
       return input.ConsumeIntegral<uint64_t>();
   }
+}
+
+// A long session is allowed, and takes most of the fuzzer's time to clear a table. One that is too
+// long stays so.
+uint32_t quick(const FieldDescriptor* field, uint32_t number) {
+  return field->name() == "blocks" && number <= kMaxBlocks ? number % 300 : number;
 }
 
 void change_list(Message& message, const FieldDescriptor* field, FuzzedDataProvider& input) {
@@ -48,7 +56,8 @@ void change(Message& message, const FieldDescriptor* field, FuzzedDataProvider& 
     case FieldDescriptor::CPPTYPE_MESSAGE:
       return tamper(*fields.MutableMessage(to, field), input);
     case FieldDescriptor::CPPTYPE_UINT32:
-      return fields.SetUInt32(to, field, other_than(fields.GetUInt32(message, field), input));
+      return fields.SetUInt32(to, field,
+                              quick(field, other_than(fields.GetUInt32(message, field), input)));
     case FieldDescriptor::CPPTYPE_UINT64:
       return fields.SetUInt64(to, field, other_than(fields.GetUInt64(message, field), input));
     case FieldDescriptor::CPPTYPE_INT64:
