@@ -91,10 +91,10 @@ std::optional<Version> Log::learn(const wire::Extent& extent, const wire::Record
                                   SlotMask held) {
   if (!shardkeep::includes(mark_of(extent), id_of(header))) return std::nullopt;
   Seen& seen = seen_[ExtentId{extent.id()}];
-  if (header.number() >= seen.records.size()) seen.records.resize(size_t{header.number()} + 1);
-  seen.records[header.number()] = true;
-  while (seen.first_unseen < seen.records.size() && seen.records[seen.first_unseen]) {
-    ++seen.first_unseen;
+  if (header.number() > seen.first_unseen) seen.beyond.insert(header.number());
+  if (header.number() == seen.first_unseen) {
+    do ++seen.first_unseen;
+    while (seen.beyond.erase(seen.first_unseen) > 0);
   }
   return table_.learn(extent, header, held);
 }
@@ -111,8 +111,7 @@ std::optional<LogPlace> Log::last_gap() const {
     if (first_unseen(ExtentId{extent.id()}) >= length) continue;
     uint32_t number = length - 1;
     if (const auto found = seen_.find(ExtentId{extent.id()}); found != seen_.end()) {
-      const std::vector<bool>& records = found->second.records;
-      while (number < records.size() && records[number]) --number;
+      while (found->second.beyond.contains(number)) --number;
     }
     return LogPlace{extent.position(), number};
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <optional>
 #include <vector>
 
@@ -50,8 +51,8 @@ class Log {
 
  private:
   struct Seen {
-    std::vector<bool> records;
     uint32_t first_unseen = 0;
+    std::set<uint32_t> beyond;  // Not a bitmap, whose size one false record would choose.
     SlotMask listed;
   };
 
