@@ -20,7 +20,7 @@ enum class ErrorCode : uint8_t {
   kExists,
   kFull,     // The cluster has no room. Nothing acknowledged was touched.
   kInvalid,  // The call itself is wrong; the message says how.
-  kDenied,
+  kDenied,   // The token does not allow it, or has ended. Then the handle is done too.
 };
 
 // "lost", "fenced", "unavailable", "in_doubt", "not_found", "exists", "full", "invalid", "denied".

@@ -44,7 +44,7 @@ def test_a_token_that_expires_in_mid_session_makes_nothing_look_lost(connect):
     with connect("--tenant=alice", "--expires-in=10") as alice:
         session = alice.resume("s")
         time.sleep(10)
-        with pytest.raises((shardkeep.Unavailable, shardkeep.Denied)):
+        with pytest.raises(shardkeep.Denied, match="connect again"):
             session.read(0, timeout=6)
     with connect("--tenant=alice") as alice:
         assert alice.resume("s").read(0) == b"kept"

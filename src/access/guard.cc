@@ -99,7 +99,9 @@ class Guard::GuardedVisit final : public Visit {
     if (needed == Rank::kNode) return "only a node may ask that";
     if (rank != Rank::kStranger) return "that takes an administrator's token";
     if (token_.empty()) return "this cluster needs a token: set SHARDKEEP_TOKEN";
-    return claims_ ? "the token has expired" : "the token is not signed by a key of this cluster";
+    if (claims_) return "the token has expired: connect again with a new one (`shardkeep token`)";
+    return "the token is not signed by a present key of this cluster: connect again with a new one "
+           "(`shardkeep token`)";
   }
 
   void refuse(const Reply& reply, const Responder& respond) {

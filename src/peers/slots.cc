@@ -23,8 +23,12 @@ void Slots::note(int slot, const wire::Reply& reply) {
     case wire::Reply::FULL:
       full_until_[slot] = peers_.runtime().clock.now() + kFullFor;
       break;
+    case wire::Reply::DENIED:
+      denied_[slot] = true;
+      break;
     case wire::Reply::OK:
       gone_[slot] = false;
+      denied_[slot] = false;
       break;
     default:
       break;
@@ -33,7 +37,7 @@ void Slots::note(int slot, const wire::Reply& reply) {
 
 SlotMask Slots::failed(Duration silence) {
   const Time now = peers_.runtime().clock.now();
-  SlotMask mask = gone_;
+  SlotMask mask = gone_ | denied_;
   for (int slot = 0; slot < size(); ++slot) {
     const bool silent =
         peer(slot).standing(now) == Standing::kSilent && peer(slot).silence(now) >= silence;
@@ -54,7 +58,7 @@ std::vector<NodeId> Slots::to_avoid() {
   const Time now = peers_.runtime().clock.now();
   std::vector<NodeId> nodes;
   for (int slot = 0; slot < size(); ++slot) {
-    if (is_full(slot, now) || peer(slot).standing(now) == Standing::kSilent) {
+    if (is_full(slot, now) || denied_[slot] || peer(slot).standing(now) == Standing::kSilent) {
       nodes.push_back(NodeId{extent_.slots(slot).holder().node()});
     }
   }

@@ -28,7 +28,7 @@ class Slots {
   bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
   void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
 
-  // The slots that are gone, or have been silent for at least `silence`.
+  // The slots that are gone, refuse our token, or have been silent for at least `silence`.
   SlotMask failed(Duration silence = {});
   // Those, and the ones that are full.
   SlotMask unfit(Duration silence = {});
@@ -40,6 +40,7 @@ class Slots {
   wire::Extent extent_;
   std::vector<Peer*> slot_peers_;
   SlotMask gone_;
+  SlotMask denied_;
   std::vector<Time> full_until_;
 };
 

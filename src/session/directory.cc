@@ -17,6 +17,8 @@ constexpr size_t kMaxAttemptsOut = 8;
 constexpr int kColdAttempts = 3;
 // A gateway that answers pings and nothing else most likely waits for a busy etcd, as all would.
 constexpr Duration kSlowAfter = 1s;
+// One gateway may have old keys, or a clock that is ahead.
+constexpr int kDenialsBelieved = 3;
 constexpr Duration kFirstBackoff = 10ms;
 constexpr Duration kLongestBackoff = 500ms;
 
@@ -86,7 +88,8 @@ class Directory::Question : public Operation {
   }
 
   void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
-    if (!is_definite(reply)) {
+    const bool doubted = reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBelieved;
+    if (doubted || !is_definite(reply)) {
       directory_.last_failure_ = reply.detail();
       attempts_.erase(attempt);
       return;
@@ -122,6 +125,7 @@ class Directory::Question : public Operation {
   const wire::Request request_;
   ReplyHandler done_;
   size_t next_;
+  int denials_ = 0;
   Duration backoff_ = kFirstBackoff;
   std::list<Attempt> attempts_;
   Pending timer_;

@@ -113,6 +113,7 @@ class Reader::Read : public Operation {
   void look_for_new_holders() {
     if (confirmed_) confirm([this] { on_confirmed(); });
     reload_ = reader_.holders_.join([this](const Status& status) {
+      if (status.is(ErrorCode::kDenied)) return end(status.error());
       if (status && confirmed_) confirm([this] { on_confirmed(); });
     });
   }

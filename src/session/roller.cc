@@ -96,6 +96,7 @@ void Roller::on_prepared(Result<Preparation> result) {
   if (!result || owner_.slots().unfit().any()) last_prepared_ = context_.runtime.clock.now();
   if (!result) found_full_.clear();
   if (result.is(ErrorCode::kNotFound)) return owner_.fence(fenced_error());
+  if (result.is(ErrorCode::kDenied)) return owner_.fence(result.error());
   if (result.is(ErrorCode::kFull) && stuck_) return on_full_(result.error());
   if (!result) return;
   if (!result->prepared) return owner_.retake();

@@ -6,6 +6,61 @@
 namespace shardkeep::sim {
 namespace {
 
+// From now on these nodes answer as a guard does to a token that has ended.
+void deny(Scenario& s, const std::string& client, const std::vector<Host*>& nodes) {
+  s.network().tap([nodes, client = &s.client(client).host()](const Packet& packet) {
+    if (packet.reply == nullptr || packet.to != client) return;
+    if (std::ranges::count(nodes, packet.from) == 0) return;
+    auto& reply = const_cast<wire::Reply&>(*packet.reply);
+    reply.Clear();
+    reply.set_status(wire::Reply::DENIED);
+    reply.set_detail("expired");
+  });
+}
+
+std::vector<Host*> all_nodes(Scenario& s) {
+  std::vector<Host*> hosts;
+  for (Node& node : s.nodes()) hosts.push_back(&node.host());
+  return hosts;
+}
+
+TEST(EndedToken, AWriteIsDeniedLongBeforeItsDeadlineAndDoesNotHappen) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  deny(s, "a", all_nodes(s));
+  const Duration began = s.world().now();
+  const Later<uint32_t> append = a.append("a1");
+  ASSERT_EQ(append.outcome(), "denied");
+  EXPECT_EQ(append.wait().error().message, "expired");
+  EXPECT_LT(s.world().now() - began, kScriptTimeout / 10);
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
+}
+
+TEST(EndedToken, EveryKindOfHandleIsDeniedItsReads) {
+  Scenario s;
+  Player owner = s.create("a");
+  ASSERT_TRUE(owner.append("a0").ok());
+  Player observer = *s.open("a");
+  Player salvager = *Player::open(s.client("a"), kName, {.salvage = true});
+  deny(s, "a", all_nodes(s));
+  for (Player& player : std::array{owner, observer, salvager}) {
+    EXPECT_EQ(player.read(0).outcome(), "denied");
+  }
+  EXPECT_EQ(s.resume("a").outcome(), "denied");
+}
+
+TEST(EndedToken, NodesThatAloneRefuseATokenAreWorkedAround) {
+  for (size_t first = 0; first < 18; first += 2) {
+    Scenario s;
+    const std::vector<Host*> nodes = all_nodes(s);
+    deny(s, "a", {nodes[first], nodes[first + 1]});
+    Player a = s.create("a");
+    ASSERT_TRUE(a.append("a0", kCritical).ok() && a.append("a1").ok());
+    EXPECT_THAT((*s.resume("a")).blocks(), ElementsAre("a0", "a1"));
+  }
+}
+
 TEST(FalseReplies, ARecordWithAHugeNumberCostsLittleMemory) {
   constexpr uint32_t kLast = UINT32_MAX - 1;
   Scenario s;
