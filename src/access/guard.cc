@@ -35,14 +35,15 @@ class Guard::GuardedVisit final : public Visit {
     if (has_quota()) {
       reservation_ = guard_.quotas_.reserve(*claims_, size);
       // Without a landing, the holder answers FULL.
-      if (!reservation_) guard_.runtime_.counters.add("access.over_quota");
-      if (!reservation_) return {};
+      over_quota_ = !reservation_;
+      if (over_quota_) return {};
     }
     return guard_.node_.landing_for(request, size);
   }
 
   void handle(const Request& request, Bytes payload, Responder respond) override {
     reservation_.reset();
+    if (std::exchange(over_quota_, false)) respond = blaming_the_quota(std::move(respond));
     if (request.has_hello()) return respond(greet(request.hello()), {});
     if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
     if (!claims_ || claims_->tenant.empty()) {
@@ -50,8 +51,8 @@ class Guard::GuardedVisit final : public Visit {
     }
     if (request.has_prepare()) return prepare(request, std::move(respond));
     if (request.has_create() || request.has_seal()) return publish(request, std::move(respond));
-    if (request.has_put() && has_quota() && !guard_.quotas_.charge(*claims_, payload.size())) {
-      return refuse(reply_of(Reply::FULL, "the tenant's quota is used up"), respond);
+    if (has_quota() && !guard_.quotas_.charge(*claims_, request, payload.size())) {
+      return blaming_the_quota(std::move(respond))(reply_of(Reply::FULL), {});
     }
     guard_.node_.handle(request, std::move(payload), std::move(respond));
   }
@@ -76,13 +77,28 @@ class Guard::GuardedVisit final : public Visit {
     return claims_->tenant.empty() ? Rank::kAdministrator : Rank::kTenant;
   }
 
-  bool has_quota() const { return claims_ && claims_->node_quota_bytes != 0; }
+  bool has_quota() const { return claims_ && claims_->quota_bytes != 0; }
+
+  Responder blaming_the_quota(Responder respond) {
+    guard_.runtime_.counters.add("access.over_quota");
+    return [respond = std::move(respond)](Reply reply, Bytes payload) {
+      if (reply.status() == Reply::FULL) {
+        reply.set_detail(
+            "the tenant's quota is used up: delete sessions, or get a token with a larger "
+            "`--quota`");
+      }
+      respond(reply, std::move(payload));
+    };
+  }
 
   std::optional<Reply> refusal_of(const Request& request) {
     const Demand demand = demand_of(request);
     const Rank rank = this->rank();
     if (rank < demand.rank) return reply_of(Reply::DENIED, why_not(rank, demand.rank));
     if (rank != Rank::kTenant) return std::nullopt;
+    if (request.has_put() && has_quota() && !guard_.quotas_.knows_shares()) {
+      return reply_of(Reply::UNAVAILABLE, "this node is still learning the member list");
+    }
     const std::string* session = demand.session;
     if (demand.slot != nullptr) {
       const auto* holding =
@@ -145,26 +161,28 @@ class Guard::GuardedVisit final : public Visit {
   uint64_t keys_version_ = 0;
   std::optional<Claims> claims_;
   std::string prefix_;
-  Pending reservation_;  // For the fragment that is arriving.
+  Pending reservation_;      // For the fragment that is arriving.
+  bool over_quota_ = false;  // It got none.
 };
 
 Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const Store& store,
+                                           FleetSize fleet_size,
                                            const std::filesystem::path& keys_file) {
-  std::unique_ptr<Guard> guard(new Guard(runtime, node, store, keys_file));
+  std::unique_ptr<Guard> guard(new Guard(runtime, node, store, std::move(fleet_size), keys_file));
   auto keys = TokenKeys::load(keys_file);
   if (!keys) return keys.error();
   guard->keys_ = *std::move(keys);
   return guard;
 }
 
-Guard::Guard(Runtime runtime, Service& node, const Store& store,
+Guard::Guard(Runtime runtime, Service& node, const Store& store, FleetSize fleet_size,
              const std::filesystem::path& keys_file)
     : runtime_(runtime),
       node_(node),
       store_(store),
       keys_file_(keys_file),
       watch_({keys_file}),
-      quotas_(runtime.clock, store) {}
+      quotas_(runtime.clock, store, std::move(fleet_size)) {}
 
 std::unique_ptr<Visit> Guard::admit(std::function<bool()> is_node) {
   return std::make_unique<GuardedVisit>(*this, std::move(is_node));

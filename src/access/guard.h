@@ -16,6 +16,7 @@ class Guard final : public Door {
  public:
   // `store` is the one behind `node`. The keys are loaded again whenever their file changes.
   static Result<std::unique_ptr<Guard>> open(Runtime runtime, Service& node, const Store& store,
+                                             FleetSize fleet_size,
                                              const std::filesystem::path& keys_file);
 
   std::unique_ptr<Visit> admit(std::function<bool()> is_node) override;
@@ -24,7 +25,8 @@ class Guard final : public Door {
  private:
   class GuardedVisit;
 
-  Guard(Runtime runtime, Service& node, const Store& store, const std::filesystem::path& keys_file);
+  Guard(Runtime runtime, Service& node, const Store& store, FleetSize fleet_size,
+        const std::filesystem::path& keys_file);
   void refresh_keys();
 
   Runtime runtime_;

@@ -3,7 +3,7 @@
 namespace shardkeep {
 namespace {
 
-// Roughly what they take in the arena's table and in the index.
+// Roughly what they take beyond their headers, in the arena's table and in the index.
 constexpr uint64_t kRecordBytes = 256;
 constexpr uint64_t kHoldingBytes = 1024;
 
@@ -30,17 +30,24 @@ Pending Quotas::reserve(const Claims& claims, uint64_t bytes) {
   return std::make_unique<Reservation>(accounts_[claims.tenant], bytes);
 }
 
-bool Quotas::charge(const Claims& claims, uint64_t bytes) {
-  if (bytes == 0 && !fits(claims, kRecordBytes, kSlackBytes)) return false;
-  accounts_[claims.tenant].held_bytes += bytes + kRecordBytes;
+bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t fragment_bytes) {
+  uint64_t bytes = 0;
+  if (request.has_put()) bytes = kRecordBytes + request.put().header().ByteSizeLong();
+  // An ordinary mark is paid for with its holding.
+  if (request.has_accept() && request.ByteSizeLong() > kHoldingBytes)
+    bytes = request.ByteSizeLong();
+  if (bytes == 0) return true;
+  if (fragment_bytes == 0 && !fits(claims, bytes, kSlackBytes)) return false;
+  accounts_[claims.tenant].held_bytes += bytes + fragment_bytes;
   return true;
 }
 
 bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
   Account& account = accounts_[claims.tenant];
+  const uint64_t share = claims.quota_bytes / std::max<size_t>(fleet_size_(), 1);
   const auto within = [&] {
     const uint64_t total = account.held_bytes + account.arriving_bytes + bytes;
-    return total - std::min(total, slack_bytes) <= claims.node_quota_bytes;
+    return total - std::min(total, slack_bytes) <= share;
   };
   const Time now = clock_.now();
   if (now >= account.counted_at + (within() ? kLongestCountPeriod : kShortestCountPeriod)) {
@@ -56,9 +63,10 @@ uint64_t Quotas::count(const std::string& prefix) const {
   for (auto at = sessions.lower_bound(prefix); at != sessions.end(); ++at) {
     if (!at->first.starts_with(prefix)) break;
     for (const HoldingKey key : at->second) {
-      bytes += kHoldingBytes;
-      for (const auto& [id, record] : store_.find(key)->records) {
-        bytes += kRecordBytes + record.fragment.size();
+      const Holding& holding = *store_.find(key);
+      bytes += kHoldingBytes + holding.entry.size();
+      for (const auto& [id, record] : holding.records) {
+        bytes += kRecordBytes + record.header_entry.size() + record.fragment.size();
       }
     }
   }

@@ -91,8 +91,10 @@ void add_secret_commands(CLI::App& app, Status& outcome) {
   bearer->add_flag("--admin")->description("Sees every session, and steers the cluster");
   bearer->require_option(1);
   token
-      ->add_option("--node-quota", order->claims.node_quota_bytes,
-                   "The most that the tenant may keep on any one node (default: no limit)")
+      ->add_option(
+          "--quota", order->claims.quota_bytes,
+          "The most memory that the tenant may fill in the whole cluster, parity included. "
+          "Each node allows an even share of it (default: no limit)")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
       ->check(CLI::Range(1.0, 1e18).description(""))
       ->type_name("SIZE")

@@ -97,8 +97,9 @@ class Node {
     if (tls_ == nullptr) {
       return loop_.listen(config_.listen, *server_, {arena_->descriptor(), arena_->memory()});
     }
-    auto guard = Guard::open(loop_.runtime(), *server_, server_->store(),
-                             std::filesystem::path(config_.tls) / kTokenKeysFile);
+    auto guard = Guard::open(
+        loop_.runtime(), *server_, server_->store(), [this] { return server_->fleet_size(); },
+        std::filesystem::path(config_.tls) / kTokenKeysFile);
     if (!guard) return guard.error();
     guard_ = std::move(*guard);
     return loop_.listen(config_.listen, *guard_);

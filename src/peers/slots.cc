@@ -22,6 +22,7 @@ void Slots::note(int slot, const wire::Reply& reply) {
       break;
     case wire::Reply::FULL:
       full_until_[slot] = peers_.runtime().clock.now() + kFullFor;
+      why_full_ = reply.detail();
       break;
     case wire::Reply::DENIED:
       denied_[slot] = true;

@@ -26,6 +26,8 @@ class Slots {
   // The incarnation that agreed to the slot is no more (R3).
   bool is_gone(int slot) const { return gone_[slot]; }
   bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
+  // What the last slot that was full said about it. Mostly nothing.
+  const std::string& why_full() const { return why_full_; }
   void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
 
   // The slots that are gone, refuse our token, or have been silent for at least `silence`.
@@ -42,6 +44,7 @@ class Slots {
   SlotMask gone_;
   SlotMask denied_;
   std::vector<Time> full_until_;
+  std::string why_full_;
 };
 
 }  // namespace shardkeep

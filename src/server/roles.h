@@ -19,6 +19,7 @@ class Roles {
         const wire::Member& self);
 
   bool ready() const { return membership_.ready(); }
+  size_t fleet_size() const { return membership_.roster().by_name().size(); }
   void add_to(wire::NodeReport& report) const;
 
   Bytes landing_for(const wire::Request& request, size_t size);

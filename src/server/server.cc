@@ -180,6 +180,8 @@ bool Server::serving() const { return parts_->roles() != nullptr; }
 
 bool Server::ready() const { return serving() && parts_->roles()->ready(); }
 
+size_t Server::fleet_size() const { return ready() ? parts_->roles()->fleet_size() : 0; }
+
 Pending Server::stop(std::function<void()> done) { return parts_->stop(std::move(done)); }
 
 wire::NodeReport Server::report() const { return parts_->report(); }

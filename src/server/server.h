@@ -51,6 +51,8 @@ class Server : public Service {
   bool serving() const;
   // Whether it also knows the members, and so can answer for the catalog.
   bool ready() const;
+  // How many members there are, up or down. 0 until it is ready.
+  size_t fleet_size() const;
 
   // Stops answering, then leaves the token that lets the next start keep its incarnation (R4).
   // Gives up on the token after a few seconds without the catalog.

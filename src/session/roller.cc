@@ -97,7 +97,10 @@ void Roller::on_prepared(Result<Preparation> result) {
   if (!result) found_full_.clear();
   if (result.is(ErrorCode::kNotFound)) return owner_.fence(fenced_error());
   if (result.is(ErrorCode::kDenied)) return owner_.fence(result.error());
-  if (result.is(ErrorCode::kFull) && stuck_) return on_full_(result.error());
+  if (result.is(ErrorCode::kFull) && stuck_) {
+    const std::string& why = owner_.slots().why_full();
+    return on_full_(why.empty() ? result.error() : Error{ErrorCode::kFull, why});
+  }
   if (!result) return;
   if (!result->prepared) return owner_.retake();
   next_ = result->prepared->extent();

@@ -70,8 +70,8 @@ std::optional<Claims> claims_in(std::string_view token) {
   const auto parts = split(token, '.');
   if (parts.size() != 5 || parts[0] != "sk1" || !is_tenant(parts[1])) return std::nullopt;
   Claims claims{.tenant = std::string(parts[1])};
-  const bool numbers = parse_number(parts[2], claims.node_quota_bytes) &&
-                       parse_number(parts[3], claims.expiry_unix_s);
+  const bool numbers =
+      parse_number(parts[2], claims.quota_bytes) && parse_number(parts[3], claims.expiry_unix_s);
   return numbers ? std::optional(claims) : std::nullopt;
 }
 
@@ -117,7 +117,7 @@ Result<std::string> TokenKeys::issue(const Claims& claims) const {
                              kMaxTenantBytes)};
   }
   const std::string text =
-      fmt::format("sk1.{}.{}.{}.", claims.tenant, claims.node_quota_bytes, claims.expiry_unix_s);
+      fmt::format("sk1.{}.{}.{}.", claims.tenant, claims.quota_bytes, claims.expiry_unix_s);
   return text + sign(keys_.back(), text);
 }
 

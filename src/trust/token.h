@@ -14,9 +14,9 @@
 namespace shardkeep {
 
 struct Claims {
-  std::string tenant;             // Empty for an administrator.
-  uint64_t node_quota_bytes = 0;  // What the tenant may keep on any one node. 0 is no limit.
-  uint64_t expiry_unix_s = 0;     // 0 is never.
+  std::string tenant;          // Empty for an administrator.
+  uint64_t quota_bytes = 0;    // What the tenant may keep in the cluster. 0 is no limit.
+  uint64_t expiry_unix_s = 0;  // 0 is never.
 
   // What the names of the bearer's sessions begin with.
   std::string prefix() const { return tenant.empty() ? "" : tenant + "/"; }

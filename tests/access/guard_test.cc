@@ -58,7 +58,8 @@ class GuardTest : public testing::Test {
   GuardTest() {
     EXPECT_TRUE(keys_.add_key());
     EXPECT_TRUE(keys_.save(keys_file_));
-    guard_ = *Guard::open(runtime_, inside_, *store_, keys_file_);
+    guard_ = *Guard::open(
+        runtime_, inside_, *store_, [this] { return fleet_size_; }, keys_file_);
     hold(kAlicesExtent, "alice/s");
     hold(kBobsExtent, "bob/s");
   }
@@ -132,6 +133,7 @@ class GuardTest : public testing::Test {
   std::filesystem::path keys_file_ = folder_.path / "token.keys";
   TokenKeys keys_;
   std::unique_ptr<Guard> guard_;
+  size_t fleet_size_ = 1;
   uint32_t records_ = 0;
 };
 
@@ -232,6 +234,33 @@ TEST_F(GuardTest, HoldsATenantToItsQuotaUntilItFreesSomething) {
   store_->drop_fragment({ExtentId{kAlicesExtent}, 0}, {0});
   world_.run_for(1s);
   EXPECT_EQ(put(*alice, kAlicesExtent, 300 * kKiB), Reply::OK);
+}
+
+TEST_F(GuardTest, AllowsOnlyItsEvenShareOfAQuota) {
+  const auto alice = as({"alice", 10 * kMiB});
+  fleet_size_ = 0;
+  EXPECT_EQ(put(*alice, kAlicesExtent, 600 * kKiB), Reply::UNAVAILABLE);
+  fleet_size_ = 10;
+  EXPECT_EQ(put(*alice, kAlicesExtent, 600 * kKiB), Reply::OK);
+  EXPECT_EQ(put(*alice, kAlicesExtent, 600 * kKiB), Reply::FULL);
+  fleet_size_ = 5;
+  EXPECT_EQ(put(*alice, kAlicesExtent, 600 * kKiB), Reply::OK);
+}
+
+TEST_F(GuardTest, CountsWhatATenantHidesInMarksAgainstItsQuota) {
+  const auto alice = as({"alice", 64 * kKiB});
+  Request request;
+  for (uint32_t end = 1; end <= 10'000; ++end) {
+    request.mutable_accept()->mutable_mark()->add_runs()->set_end(end);
+  }
+  uint64_t extent = 100;
+  do {
+    hold(++extent, "alice/s");
+    request.mutable_accept()->mutable_slot()->set_extent(extent);
+    world_.run_for(1min);
+  } while (extent < 112 && ask(*alice, request).status() == Reply::OK);
+  EXPECT_GT(extent, 102);
+  EXPECT_LT(extent, 112);
 }
 
 TEST_F(GuardTest, LetsATenantAtItsQuotaTruncateButNotWithoutEnd) {

@@ -16,7 +16,7 @@ TEST(Token, SaysWhatItWasIssuedFor) {
   const auto claims = keys.verify(*keys.issue({"acme", 5, 7}));
   ASSERT_TRUE(claims);
   EXPECT_EQ(claims->prefix(), "acme/");
-  EXPECT_EQ(claims->node_quota_bytes, 5);
+  EXPECT_EQ(claims->quota_bytes, 5);
   EXPECT_EQ(claims->expiry_unix_s, 7);
 }
 

@@ -142,12 +142,26 @@ def test_a_node_speaks_no_tls_older_than_1_3(secure):
 
 
 def test_a_tenant_at_its_quota_is_told_full_while_others_go_on(secure):
-    become(secure, "--tenant", "alice", "--node-quota", "4MiB")
+    become(secure, "--tenant", "alice", "--quota", "16MiB")
     secure.run("put", "first", "-", stdin=DATA)
-    secure.run("put", "second", "-", stdin=DATA * 3, code=FULL)
+    assert "quota" in secure.run("put", "second", "-", stdin=DATA * 3, code=FULL)
     assert secure.run("get", "first") == DATA
     become(secure, "--tenant", "bob")
     secure.run("put", "s", "-", stdin=DATA)
+
+
+@pytest.mark.parametrize("secure", [4], indirect=True)  # An extent is on 4 of the 16 nodes.
+def test_a_quota_bounds_the_whole_cluster_and_one_session_can_use_most_of_it(secure):
+    quota = 32 << 20
+    become(secure, "--tenant", "alice", "--quota", quota)
+    words = ("put", "s", "-", "--critical", "--block-size", "128KiB")
+    assert "quota" in secure.run(*words, stdin=DATA * 11, code=FULL)
+    kept = len(secure.run("get", "s"))
+    become(secure, "--admin")
+    used = sum(int(node["memory"]["fragment_bytes"]) for node in secure.status()["nodes"])
+    print(kept / quota, used / quota)
+    assert kept < used <= quota
+    assert used > quota * 0.7
 
 
 def test_a_node_is_not_exposed_by_accident(shell):

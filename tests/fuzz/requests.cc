@@ -56,10 +56,11 @@ class Scene {
 
  private:
   void admit_callers(sim::Node& node, const std::string& keys_file, const TokenKeys& keys) {
-    Guard& guard = *guards_.emplace_back(
-        *Guard::open(node.process().runtime(), node.server(), node.server().store(), keys_file));
+    Guard& guard = *guards_.emplace_back(*Guard::open(
+        node.process().runtime(), node.server(), node.server().store(),
+        [&node] { return node.server().fleet_size(); }, keys_file));
     const std::array<std::string, 5> tokens = {
-        "", *keys.issue({}), *keys.issue({kTenant, 8 * kKiB}), *keys.issue({"rival"}), ""};
+        "", *keys.issue({}), *keys.issue({kTenant, 32 * kKiB}), *keys.issue({"rival"}), ""};
     auto& visits = visits_.emplace_back();
     for (const Caller caller : {kNode, kAdministrator, kOwner, kRival, kStranger}) {
       visits.push_back(guard.admit([caller] { return caller == kNode; }));
