@@ -35,13 +35,15 @@ shardkeep_layer(trust sk_base OpenSSL::SSL)
 
 shardkeep_layer(net sk_wire sk_trust Threads::Threads)
 
-shardkeep_layer(etcd sk_trust Threads::Threads)
+shardkeep_layer(etcd sk_trust protobuf::libprotobuf Threads::Threads ${NGHTTP2_LIBRARY})
+protobuf_generate(TARGET sk_etcd PROTOS etcd/api.proto)
+target_include_directories(sk_etcd SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 
 shardkeep_layer(access sk_store sk_net)
 
 shardkeep_layer(client sk_session sk_net)
 
-shardkeep_layer(monitor sk_placement sk_net sk_etcd prometheus-cpp::core)
+shardkeep_layer(monitor sk_placement sk_net prometheus-cpp::core)
 # The status page is a part of the program.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS monitor/page.html)
 file(READ monitor/page.html page)

@@ -4,8 +4,8 @@
 
 #include <charconv>
 
-#include "etcd/http_client.h"
-#include "etcd/json.h"
+#include "etcd/grpc_client.h"
+#include "etcd/messages.h"
 
 namespace shardkeep {
 namespace {
@@ -14,36 +14,31 @@ class EtcdMember : public Kv {
  public:
   EtcdMember(boost::asio::io_context& io, std::string_view host, uint16_t port, Tls* tls)
       : name_(fmt::format("etcd at {}:{}", host, port)),
-        http_(io, std::string(host), std::to_string(port), tls) {}
+        grpc_(io, {std::string(host), std::to_string(port), tls}) {}
 
   Pending txn(const KvTxn& txn, Callback<KvReply> done) override {
-    auto on_response = [this, done,
-                        reads = txn.reads.size()](const Result<HttpResponse>& response) {
-      if (!response || response->status != 200) return done(error_in(response));
-      auto reply = reply_from_json(response->body, reads);
-      done(reply ? std::move(reply) : error_in(reply.error()));
+    auto on_answer = [this, done, reads = txn.reads.size()](const Result<std::string>& answer) {
+      auto reply = answer ? decode_reply(*answer, reads) : answer.error();
+      done(reply ? std::move(reply) : named(reply.error()));
     };
-    return http_.post("/v3/kv/txn", txn_to_json(txn), std::move(on_response));
+    return grpc_.call("/etcdserverpb.KV/Txn", encode_txn(txn), std::move(on_answer));
   }
 
   Pending compact(Revision before, Callback<Ok> done) override {
-    auto on_response = [this, done](const Result<HttpResponse>& response) {
-      const bool gone = response && (response->status == 200 ||
-                                     complaint_in(response->body).ends_with("has been compacted"));
-      done(gone ? Status(Ok{}) : error_in(response));
+    auto on_answer = [this, done](const Result<std::string>& answer) {
+      const bool gone = answer || answer.error().message.ends_with("has been compacted");
+      done(gone ? Status(Ok{}) : named(answer.error()));
     };
-    return http_.post("/v3/kv/compaction", compaction_to_json(before), std::move(on_response));
+    return grpc_.call("/etcdserverpb.KV/Compact", encode_compaction(before), std::move(on_answer));
   }
 
  private:
-  Error error_in(const Result<HttpResponse>& response) const {
-    return {ErrorCode::kUnavailable,
-            fmt::format("{}: {}", name_,
-                        response ? complaint_in(response->body) : response.error().message)};
+  Error named(const Error& error) const {
+    return {ErrorCode::kUnavailable, fmt::format("{}: {}", name_, error.message)};
   }
 
   std::string name_;
-  HttpClient http_;
+  GrpcClient grpc_;
 };
 
 }  // namespace

@@ -1,4 +1,4 @@
-// A real etcd member, reached through its JSON gateway.
+// A real etcd member, reached by gRPC.
 #pragma once
 
 #include <memory>

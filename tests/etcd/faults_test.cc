@@ -2,11 +2,13 @@
 // asserted: tests/catalog does that in virtual time.
 #include <gtest/gtest.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 
 #include "catalog/catalog.h"
+#include "etcd/api.pb.h"
 #include "etcd/etcd.h"
-#include "etcd/json.h"
+#include "etcd/messages.h"
 #include "tools/rig/real_etcd.h"
 
 namespace shardkeep {
@@ -109,6 +111,56 @@ TEST_F(SevenMembers, ASwapCaughtByTheLeadersFreezeIsAppliedExactlyOnce) {
   EXPECT_EQ(items->front().value, "xx");
 }
 
+struct OneMember : testing::Test {
+  Result<KvReply> read(Duration limit = 30s) {
+    return etcd.await<KvReply>([&](auto done) { return kv->txn({.reads = {{"k"}}}, done); }, limit);
+  }
+
+  RealEtcd etcd{1};
+  std::unique_ptr<Kv> kv = etcd.connect(0);
+};
+
+TEST_F(OneMember, ItsDeathEndsTheCallsUnderWayAndLaterOnes) {
+  ASSERT_TRUE(read());
+  etcd.signal(0, SIGSTOP);
+  int failed = 0;
+  std::array<Pending, 3> calls;
+  for (Pending& call : calls) {
+    call = kv->txn({.reads = {{"k"}}}, [&](const auto& reply) { failed += !reply.ok(); });
+  }
+  etcd.signal(0, SIGKILL);
+  etcd.run_until([&] { return failed == 3; }, 30s);
+  EXPECT_EQ(failed, 3);
+  EXPECT_TRUE(read().error().message.ends_with("Connection refused"));
+}
+
+TEST_F(OneMember, ACallThatIsStillWantedOutlastsItsConnectionsRetirement) {
+  ASSERT_TRUE(read());
+  etcd.signal(0, SIGSTOP);
+  std::optional<bool> answered;
+  const Pending patient = kv->txn({.reads = {{"k"}}}, [&](const auto& r) { answered = r.ok(); });
+  for (int i = 0; i < 1000; ++i) EXPECT_FALSE(read(0s));
+  etcd.signal(0, SIGCONT);
+  EXPECT_TRUE(read());
+  etcd.run_until([&] { return answered.has_value(); }, 30s);
+  EXPECT_EQ(answered, true);
+}
+
+// As after a power cut: nothing will ever come on the old connection, not even a reset.
+TEST_F(OneMember, AConnectionThatStaysSilentIsReplaced) {
+  using boost::asio::ip::tcp;
+  tcp::acceptor mute(etcd.loop().io(), {boost::asio::ip::address_v4::loopback(), 0});
+  kv = *etcd_member(etcd.loop().io(), "127.0.0.1:" + std::to_string(mute.local_endpoint().port()));
+  mute.non_blocking(true);
+  std::vector<tcp::socket> accepted;
+  for (int tries = 0; accepted.size() < 2; ++tries) {
+    ASSERT_LT(tries, 100);
+    EXPECT_FALSE(read(100ms));
+    boost::system::error_code none;
+    if (tcp::socket socket = mute.accept(none); !none) accepted.push_back(std::move(socket));
+  }
+}
+
 TEST(EtcdClient, AnEndpointNeedsAHostAndAPort) {
   EventLoop loop;
   for (const char* good : {"a:1", "http://10.0.0.1:2379/", "[::1]:2379"}) {
@@ -120,11 +172,14 @@ TEST(EtcdClient, AnEndpointNeedsAHostAndAPort) {
 }
 
 TEST(EtcdClient, AnAnswerThatLacksAPageIsAnErrorNotAMissingKey) {
-  EXPECT_TRUE(
-      reply_from_json(R"({"header":{"revision":"4"},"responses":[{"response_range":{}}]})", 1));
-  for (const char* body : {R"({"header":{"revision":"4"}})", "{}", "<html>", R"({"header":7})"}) {
-    EXPECT_FALSE(reply_from_json(body, 1)) << body;
-  }
+  etcd::TxnResponse response;
+  response.add_steps()->mutable_range();
+  EXPECT_FALSE(decode_reply(response.SerializeAsString(), 1)) << "it has no revision";
+  response.mutable_header()->set_revision(4);
+  EXPECT_TRUE(decode_reply(response.SerializeAsString(), 1));
+  EXPECT_FALSE(decode_reply(response.SerializeAsString(), 2));
+  EXPECT_FALSE(decode_reply(response.SerializeAsString() + "\xff", 1));
+  for (const char* bytes : {"", "<html>"}) EXPECT_FALSE(decode_reply(bytes, 1)) << bytes;
 }
 
 }  // namespace

@@ -7,12 +7,12 @@
 #include <unistd.h>
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/json.hpp>
 #include <csignal>
 
 #include "base/check.h"
+#include "etcd/api.pb.h"
 #include "etcd/etcd.h"
-#include "etcd/http_client.h"
+#include "etcd/grpc_client.h"
 
 namespace shardkeep {
 namespace {
@@ -97,13 +97,12 @@ std::unique_ptr<Kv> RealEtcd::connect(int member) {
 
 int RealEtcd::leader() {
   for (size_t i = 0;; i = (i + 1) % pids_.size()) {
-    HttpClient http(loop_.io(), own_host(), std::to_string(client_ports_[i]));
-    const auto response = await<HttpResponse>(
-        [&](auto done) { return http.post("/v3/maintenance/status", "{}", done); });
-    const auto status = boost::json::parse(response->body).as_object();
-    if (status.contains("leader") && status.at("leader") == status.at("header").at("member_id")) {
-      return static_cast<int>(i);
-    }
+    GrpcClient grpc(loop_.io(), {own_host(), std::to_string(client_ports_[i])});
+    const auto answer = await<std::string>(
+        [&](auto done) { return grpc.call("/etcdserverpb.Maintenance/Status", "", done); });
+    etcd::StatusResponse status;
+    check(answer && status.ParseFromString(*answer), "every member answers");
+    if (status.leader() == status.header().member_id()) return static_cast<int>(i);
   }
 }
 

@@ -1,0 +1,42 @@
+// Calls to one gRPC server, over one connection that is kept open.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/runtime.h"
+#include "shardkeep/result.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace shardkeep {
+
+class Tls;
+
+class GrpcClient {
+ public:
+  struct Server {
+    std::string host;
+    std::string port;
+    Tls* tls = nullptr;
+  };
+
+  GrpcClient(boost::asio::io_context& io, Server server) : io_(io), server_(std::move(server)) {}
+  ~GrpcClient();
+
+  // Has no deadline, and never sends a request twice. Every error is kUnavailable. The client
+  // outlives its calls.
+  [[nodiscard]] Pending call(std::string_view method, std::string_view request,
+                             Callback<std::string> done);
+
+ private:
+  class Connection;
+
+  boost::asio::io_context& io_;
+  const Server server_;
+  std::shared_ptr<Connection> connection_;
+};
+
+}  // namespace shardkeep
