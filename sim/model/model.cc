@@ -18,6 +18,22 @@ bool Model::Story::shows(CallNumber call, const Test& test) const {
                      [&](const Step& step) { return test(*step.state); });
 }
 
+// A past step that only changed the owner shows nothing that the one before it does not, except to
+// that owner's calls, which began in it. Without this, each of many racing resumes doubles the
+// stories.
+void Model::Story::forget_idle_owners(const std::set<CallNumber>& in_progress) {
+  for (size_t next = steps.size() - 1; next >= 2; --next) {
+    const Step& step = steps[next - 1];
+    const State& before = *steps[next - 2].state;
+    const auto call = in_progress.upper_bound(step.latest_call);
+    const bool began_in_it = call != in_progress.end() && *call <= steps[next].latest_call;
+    if (!began_in_it && step.state->last_write == 0 && step.state->blocks == before.blocks &&
+        step.state->created_by == before.created_by) {
+      steps.erase(steps.begin() + static_cast<ptrdiff_t>(next - 1));
+    }
+  }
+}
+
 size_t Model::Story::fingerprint() const {
   size_t sum = boost::hash_range(includes.begin(), includes.end());
   for (const Step& step : steps) {
@@ -192,6 +208,7 @@ void Model::forget_the_past() {
     const auto past = static_cast<ptrdiff_t>(story.step_at_start_of(oldest));
     story.steps.erase(story.steps.begin(), story.steps.begin() + past);
     story.steps.front().latest_call = 0;
+    story.forget_idle_owners(in_progress_);
   }
   keep(std::move(stories_));
 }

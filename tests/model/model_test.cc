@@ -99,6 +99,35 @@ TEST_F(SessionModel, OfTwoRacingResumersEitherMayWinButNotBoth) {
   EXPECT_FALSE(model.acknowledged(model.begin({.kind = Kind::kAppend, .handle = c})));
 }
 
+TEST_F(SessionModel, AnyOfFortyRacingResumersMayWin) {
+  std::vector<CallNumber> resumers(40);
+  for (CallNumber& resumer : resumers) resumer = model.begin_look();
+  for (const CallNumber resumer : resumers) {
+    ASSERT_TRUE(model.resumed(resumer, holds({first})));
+    model.end(resumer);
+  }
+  done({.kind = Kind::kAppend, .handle = resumers[17]});
+  EXPECT_FALSE(model.acknowledged(model.begin({.kind = Kind::kAppend, .handle = resumers[39]})));
+}
+
+TEST_F(SessionModel, AReadSeesItsOwnersTimeOnlyIfItBeganInIt) {
+  const auto resume = [&] {
+    const CallNumber call = model.begin_look();
+    EXPECT_TRUE(model.resumed(call, holds({first})));
+    model.end(call);
+    return call;
+  };
+  model.begin_look();  // Keeps the past from being forgotten.
+  const CallNumber b = resume();
+  const CallNumber early = model.begin_look();
+  resume();
+  const CallNumber late = model.begin_look();
+  resume();
+  const auto owned_by_b = [b](const State& state) { return state.owner == b; };
+  EXPECT_FALSE(model.saw(late, owned_by_b));
+  EXPECT_TRUE(model.saw(early, owned_by_b));
+}
+
 TEST_F(SessionModel, ALateRemovalCannotHitTheNextSessionOfThatName) {
   in_doubt({.kind = Kind::kRemove});
   done({.kind = Kind::kRemove});
