@@ -40,7 +40,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - A rack that kept flapping was only partly drained, since its own nodes never see it go down ([repair](repair.md)). Test: `Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying`.
 - `status` forgot that etcd was out of reach as soon as fragments had been rebuilt on spare slots. Test: `Rebuild.WithoutEtcdItRestoresRedundancyOnTheSpareSlots`.
 - Lab, power.toml: in a session with a lost block, rebuilt fragments stayed for good on nodes that readers ask last. Test: `Rebuild.AHolderWhoseReturnWouldBringABlockBackIsNotRetired`.
-- Campaign, seed 15079: an append of 50 bytes was told *full* because four slots had refused a large block a moment before. Each write now finds out for itself. No scenario reproduces it; the campaign's rule that a healed cluster takes an append found it, and guards it.
+- Campaign, seed 15079: an append of 50 bytes was told *full* because four slots had refused a large block a moment before. A write now finds out for itself, unless it is pipelined behind the large one. Test: `SlotsThatRefusedALargeBlockAreStillOfferedASmallOne`.
 - The checker, in storms on a starved machine: it took fragments that repair added *after* a verdict for the block's holders, and so blamed blocks that really had three failed ones. Test: `test_a_block_is_judged_by_the_holders_that_it_had_and_not_by_later_ones`. The same records showed writes going to spare slots merely because those had answered first; they no longer do.
 - Lab, power.toml on a machine with no CPU to spare: repair's windows sat at their floor, where a large block takes longer than a job was allowed, so it would have been begun again for ever. Test: `Order.ABlockThatTakesMinutesToFetchIsRebuiltAllTheSame`.
 - Audit, scene `full`: in an `asyncio.gather`, an append took the index of an earlier one that had failed at once. The library took a failure for known as soon as its own thread had run the callback, which no caller on another thread can keep up with. Writes now say that they are `pipelined`. Test: `test_no_gathered_append_takes_the_place_of_one_that_failed_at_once`.

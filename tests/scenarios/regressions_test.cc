@@ -233,6 +233,21 @@ TEST(Regression, AFullClusterCanBeTruncatedUnderAWindow) {
   EXPECT_EQ(a.append(block).outcome(), "ok");
 }
 
+TEST(Regression, SlotsThatRefusedALargeBlockAreStillOfferedASmallOne) {
+  Scenario s(Shape{.racks = 9, .arena_bytes = 64 * kKiB});  // Too few for a roll around four.
+  Player a = s.create("a");
+  const std::string large(15'000, 'x');
+  while (a.append(large).ok()) continue;
+  GatePtr stay_full = s.hold(requests(Request::kRelease) & to(s.slots(0, 4)));
+  ASSERT_TRUE(a.truncate(1).ok());
+  s.wait(1s);
+
+  const uint64_t refusals = s.world().count("holder.full");
+  ASSERT_EQ(a.append(large).outcome(), "ok");
+  ASSERT_EQ(s.world().count("holder.full"), refusals + 4);
+  EXPECT_EQ(a.append("needs six slots", kCritical).outcome(), "ok");
+}
+
 // Until not even a small block fits.
 void fill_up(Player owner) {
   for (const size_t size : {40'000, 4'000}) {
