@@ -84,6 +84,41 @@ TEST_F(Freeing, ALateTrimIsRefusedOnceAnotherCensusHasCountedOnTheFragment) {
   EXPECT_EQ(copies("s"), before);
 }
 
+TEST_F(Freeing, ATrimCountsOnlyTheFragmentsThatAreThereAfterItsSlotWasStamped) {
+  start();
+  steer([](wire::Steer& s) { s.set_paused(true); });
+  Player owner = fill("s", 1, 0);
+  Node& in_charge = steward("s");
+  GatePtr second_look = cluster().network().hold(
+      requests(Request::kList) & from(in_charge.host()) &
+      [](const Packet& packet) { return packet.request->list().stamp() == 0; });
+  ASSERT_TRUE(owner.demote(0).ok());
+  ASSERT_TRUE(within(5s, [&] { return !second_look->held().empty(); }));
+  holders("s")[holders("s")[0] == &in_charge ? 1 : 0]->power_off();
+  second_look = nullptr;
+  run_for(5s);
+  EXPECT_EQ(count("repair.trims"), 1);
+  EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies));
+}
+
+TEST_F(Freeing, ALateTrimIsRefusedByANodeThatHasRestartedSince) {
+  start();
+  Player owner = fill("s", 1, 0);
+  GatePtr gate = cluster().network().hold(trims());
+  ASSERT_TRUE(owner.demote(0).ok());
+  ASSERT_TRUE(within(5s, [&] { return gate->held().size() == 2; }));
+  const Request late = *gate->held()[0]->request;
+  Node& holder = *holders("s")[late.release().slot().slot()];
+  GatePtr no_new_stamp = cluster().network().hold(requests(Request::kList));
+  holder.crash();
+  holder.start();
+  ASSERT_TRUE(within(5s, [&] { return holder.is_answering(); }));
+  gate->drop();
+  gate = nullptr;
+  EXPECT_EQ(ask(holder, late).status(), wire::Reply::CONFLICT);
+  EXPECT_THAT(copies("s"), ElementsAre(kCriticalCopies));
+}
+
 TEST_F(Freeing, WhatTheOwnersReleasesMissedIsFreedOnceTheSessionIsQuiet) {
   start();
   Player owner = fill("s", 0, 4);
