@@ -55,7 +55,9 @@ The second cure was checked only with small sessions:
 
 It trades repair time for calm: a session that has lost one slot now waits up to 32 s. The last repair
 came at 51 s, 10 s after the rest, and why was not looked into. The end of a grace is not spread at all.
-Neither cure has a regression test, as it takes thousands of nodes to show.
+The collapse takes thousands of nodes to show, so the tests are of the cures: `Crowd.*`, whose twenty nodes
+have 4,000 members in their list, `AColdClientLeavesItsLookUpWithOneGatewayThatWaitsForABusyEtcd` and
+`ANodeOfALargeFleetWaitsOutACrowdBeforeItHedgesARead`.
 
 ## A false alarm
 

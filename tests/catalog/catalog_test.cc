@@ -142,6 +142,41 @@ TEST_F(CatalogTest, ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQ
   EXPECT_EQ(writes_sent_of_twenty(), KvClient::kMaxBackgroundTurns);
 }
 
+TEST_F(CatalogTest, TheNodesOfAFleetShareTheTurnsOfASlowEtcd) {
+  const auto writes_sent_of_twenty = [&](size_t fleet_size) {
+    const Duration usual = std::exchange(etcd.habits().commit_time, 900ms);
+    EXPECT_TRUE(append());
+    etcd.habits().commit_time = usual;
+    catalog().set_fleet_size(fleet_size);
+    const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
+    std::vector<Pending> updates;
+    for (int i = 0; i < 20; ++i) {
+      updates.push_back(
+          catalog().update(std::to_string(i), add_x, Urgency::kForeground, [](auto) {}));
+    }
+    world.run_for(100ms);
+    return gate->held().size();
+  };
+  EXPECT_EQ(writes_sent_of_twenty(3), KvClient::kMaxTurns);
+  EXPECT_EQ(writes_sent_of_twenty(1200), 3);
+  EXPECT_EQ(writes_sent_of_twenty(4000), 1);
+}
+
+TEST_F(CatalogTest, ANodeOfALargeFleetWaitsOutACrowdBeforeItHedgesARead) {
+  const auto hedges_while_etcd_takes_100_ms = [&](size_t fleet_size) {
+    world.run_for(1min);  // It has only known a quick etcd.
+    catalog().set_fleet_size(fleet_size);
+    const uint64_t before = world.count("catalog.read_hedged");
+    for (int member = 0; member < etcd.size(); ++member) etcd.freeze(member);
+    const Pending read = catalog().get({"key"}, Consistency::kAnyCopy, [](auto) {});
+    world.run_for(100ms);
+    for (int member = 0; member < etcd.size(); ++member) etcd.thaw(member);
+    return world.count("catalog.read_hedged") - before;
+  };
+  EXPECT_GT(hedges_while_etcd_takes_100_ms(3), 0);
+  EXPECT_EQ(hedges_while_etcd_takes_100_ms(4000), 0);
+}
+
 TEST_F(CatalogTest, ANodeOfALargeFleetRestsBetweenBackgroundCallsOnly) {
   const auto time_for_ten = [&](Consistency consistency) {
     const Duration began = world.now();

@@ -34,6 +34,18 @@ TEST(Cost, AReadTurnsToTheOtherSlotsWhenItsMajorityIsSilent) {
   EXPECT_EQ(*takeovers, 0);
 }
 
+TEST(Cost, AColdClientLeavesItsLookUpWithOneGatewayThatWaitsForABusyEtcd) {
+  Scenario s;
+  s.create("a");
+  const auto lookups = count(s, requests(Request::kLookup));
+  s.stop_etcd();
+  const Later<Player> b = s.resume("b");
+  s.wait(800ms);
+  EXPECT_EQ(*lookups, 1);
+  for (int member = 0; member < s.etcd().size(); ++member) s.etcd().thaw(member);
+  EXPECT_TRUE(b.ok());
+}
+
 TEST(Cost, AReaderThatAsksForTwiceWhatItsLinkCarriesStillGetsMostOfThat) {
   constexpr size_t kBlockBytes = 100'000;
   constexpr int kReads = 1800;  // 20 a second, of which the link carries 10.

@@ -1,0 +1,82 @@
+// One event sends a whole fleet to etcd at once, so its members take turns (catalog/fleet_pace.h).
+#include <fmt/core.h>
+
+#include "catalog/registrar.h"
+#include "tests/repair/rig.h"
+
+namespace shardkeep::sim {
+namespace {
+
+class Crowd : public RepairTest {
+ protected:
+  static constexpr int kSessions = 20;
+  static constexpr int kMembers = 4000;
+
+  // Twenty nodes are real. The others are only in the member list, which is what sets the pace.
+  void SetUp() override {
+    start();
+    const KeySpace& keys = cluster().etcd().keys();
+    const std::string key =
+        keys.range({.key = "shardkeep/", .end = "shardkeep0"}, keys.revision()).entries[0].key;
+    const std::string prefix = key.substr(0, key.find("members/"));
+    KvTxn txn;
+    for (int number = 20; number < kMembers; ++number) {
+      wire::Member member;
+      member.set_node(number);
+      member.set_name(fmt::format("absent-{}", number));
+      member.set_address(member.name());
+      member.set_rack("absent");
+      member.set_forgotten(true);
+      wire::Stored stored;
+      stored.set_value(member.SerializeAsString());
+      txn.writes.push_back({prefix + member_key(member.name()), stored.SerializeAsString()});
+    }
+    cluster().etcd().commit(txn);
+    for (Node& node : cluster().nodes()) {
+      node.crash();
+      node.start();
+    }
+    run_for(5min);
+  }
+
+  // The fleet's turns are spread over half a minute.
+  void expect_a_failure_to_be_met_in_turns(const std::function<void()>& each_second) {
+    Node& victim = *holders("0")[0];
+    const auto open_on_victim = [&] {
+      int sessions = 0;
+      for (int session = 0; session < kSessions; ++session) {
+        sessions += static_cast<int>(std::ranges::count(holders(std::to_string(session)), &victim));
+      }
+      return sessions;
+    };
+    const auto pass = [&](int seconds) {
+      for (; seconds > 0; --seconds, run_for(1s)) each_second();
+    };
+    const int hit = open_on_victim();
+    victim.power_off();
+    pass(10);
+    EXPECT_GT(open_on_victim(), hit / 2);
+    pass(30);
+    EXPECT_EQ(open_on_victim(), 0);
+  }
+};
+
+TEST_F(Crowd, StewardsSpreadTheRollsThatOneFailureCallsFor) {
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  for (int session = 0; session < kSessions; ++session) leave(std::to_string(session), 1, 0);
+  expect_a_failure_to_be_met_in_turns([] {});
+}
+
+TEST_F(Crowd, OwnersSpreadTheRollsThatOneFailureCallsFor) {
+  std::vector<Player> owners;
+  for (int session = 0; session < kSessions; ++session) {
+    owners.push_back(fill(std::to_string(session), 1, 0));
+  }
+  expect_a_failure_to_be_met_in_turns([&] {
+    for (Player& owner : owners) owner.append("more");
+  });
+  EXPECT_EQ(count("repair.rolls"), 0);
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
