@@ -2,11 +2,12 @@
 
 **Simulator**, at e65f785: `build/shardkeep-sim --seeds 100800`, split over twelve machines. No failure in
 about 2,250 simulated hours. Of a second batch from seed 1,000,001, 92,400 passed; the range from 1,050,401 to
-1,058,800 was stopped after 100 s without a verdict. Earlier campaigns found what is in [bugs.md](bugs.md).
+1,058,800 was stopped after 100 s without a verdict. Seed 1,053,631 was stuck in the model, not in the system;
+with that cured the whole range passes. Earlier campaigns found what is in [bugs.md](bugs.md).
 
 **An hour on real processes**, at 6c270ed: `tools/lab soak --seed 838565892`, on a machine that was badly
 overloaded for much of it. 272 faults and 607,436 calls. No wrong or stale byte, no acknowledged write missing, no
-error, and at the end no block lost or degraded. Porcupine gave up on 19 of the 1,134 sessions, and passed the rest.
+error, and at the end no block lost or degraded. Porcupine gave up on 19 of the 1,134 sessions then, and passes all of them now.
 
 It was not clean. The checker of that commit flagged 14 *lost* answers as within the tolerance. Thirteen came from
 faults of the checker that had been found and fixed meanwhile, and today's checker passes them. **One stands,
@@ -14,7 +15,11 @@ and is not explained for certain.** A bulk block was seen on slots 1 and 5 to 13
 copy had been trimmed, slots 0, 8 and 11 failed together, and the block read *lost* until they returned. If repair
 had filled slot 0 in between, as the trimming rule requires and as two outages just then would have made it, three
 holders had failed and the answer was right. But no inspection fell into that interval. If it had not, a trim took the block to
-nine fragments. To tell the two apart, the inspector should look at silent holders again when they return.
+nine fragments. That record cannot tell the two apart. Newer ones can, since the lab [lists each victim's arena](checker.md).
+
+The trim was then read again for a way to go wrong (two stewards, stale looks, late messages, restarts, moves), and
+none was found. Two cases that had no test now have one in `tests/repair/freeing_test.cc`. The block was
+read correctly again after the two killed nodes had returned, so no data was lost either way.
 
 **Fifteen minutes more**, on the final code: `tools/lab soak --duration 900s --seed 1044005322`. 65 faults, no
 violation and no error.

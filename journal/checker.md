@@ -34,6 +34,19 @@ manifests at each fault and lists a session only when a history says *lost*.
 On a real run of `storm.toml --quick` (3 racks off, one node paused) all 480 *lost* answers were excused.
 With one of the three racks and the pause struck from the fault log, all 480 were reported.
 
+That left a hole, which [the soak](campaigns.md) fell into: a fragment that repair adds and a fault takes
+between two looks is never seen. But a dead node's arena can be read, and disturbs nobody. The lab now lists
+it at every fault, and the fault excuses those fragments alone. This cuts both ways: a failed slot that had
+no fragment used to be taken for a holder when the block was one short, which is just what a wrong trim
+leaves. On the record of `tests/lab/runs/storm.toml` all 22 *lost* answers are excused; with two of the
+four listings emptied, 11 blocks are reported.
+
+**Why Porcupine gave up.** It tries a write first, and learns only at some overlapping read that it was
+too early, and then again for every subset of the reads in between. The model now refuses to replace a
+content, or an owner, until all the calls that saw it are placed, which every legal order does anyway.
+The soak's 1,134 sessions took 32 s with 19 undecided, and now take 4 s with none. On 6,000 honest and 6,000
+doctored random histories the old and the new model give the same verdicts.
+
 The inspector speaks through a small C++ relay, `tools/probe`, and not through Python's protobuf: that
 would have been one more dependency and a second copy of the framing. It shares the transport and the
 message definitions with the system, and none of its reasoning.
