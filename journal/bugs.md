@@ -47,6 +47,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Audit, scene `beyond`: with half of a session's nodes silent, its owner's reads ran into their deadlines, while everybody else was told *lost*. Test: `AnOwnerIsToldOfTheLossTooAndGoesOnWhenItsNodesReturn`.
 - Campaign, seeds 11501 and 12066 ran into the watchdog. It was the model, not the system: it compared every story with every other. With fingerprints they pass in 1 and 3 s.
 - Campaign, seed 1053631 got no verdict. The model again: each of a dozen racing resumes doubled its stories. It now passes in 0.1 s. Test: `SessionModel.AnyOfFortyRacingResumersMayWin`.
+- The lab itself ended a soak with "File exists": a host that got its power back answered a stray packet before its neighbours were set. Test: `test_a_host_comes_back_while_others_keep_sending_to_it`.
 - The checker, in `test_sessions_resume_through_a_storm`: a read said *lost*, rightly, while an overwrite of that block was still waiting for a roll, and was judged by the holders of the new version. Test: `test_a_block_may_be_lost_until_its_overwrite_is_acknowledged`.
 
 ## Found by the fuzzers

@@ -24,4 +24,7 @@ read correctly again after the two killed nodes had returned, so no data was los
 **Fifteen minutes more**, on the final code: `tools/lab soak --duration 900s --seed 1044005322`. 65 faults, no
 violation and no error.
 
+**With the victims' arenas listed**, the hour's seed again, `--duration 300s`: no violation. A run of 1,200 s
+was ended at 908 s by [a fault of the lab's](bugs.md); its 146,745 calls, of which 108 were told *lost*, pass the checker.
+
 **The outside audit**, at 64fa65d: `make audit`, seed 253602936. 71,051 calls, and all 16 promises held.

@@ -4,6 +4,8 @@ import contextlib
 import multiprocessing
 import os
 import socket
+import subprocess
+import sys
 
 import pytest
 from drafts import scenario
@@ -90,3 +92,17 @@ def test_a_host_without_power_says_nothing_and_has_forgotten_all_when_back(fabri
     with pytest.raises(ConnectionResetError):
         near.send(b"x")
         near.recv(1)
+
+
+@in_a_fabric
+def test_a_host_comes_back_while_others_keep_sending_to_it(fabric, a, *others):
+    with fabric.inside(others[-1]):
+        flood = "import socket\ns = socket.socket(type=socket.SOCK_DGRAM)\n"
+        flood += f"while True: s.sendto(b'', ('{fabric.ip(a)}', 10))"
+        sender = subprocess.Popen(["timeout", "60", sys.executable, "-c", flood])
+    try:
+        for _ in range(20):
+            fabric.reboot(a)
+    finally:
+        sender.terminate()
+        sender.wait()

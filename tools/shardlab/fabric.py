@@ -169,14 +169,15 @@ class Fabric:
         _batch("bridge", forwarding)
 
     def _configure(self, host):
+        """Once eth0 is up, its answer to a stray packet may make a neighbour before we do."""
         own = ["link set lo up", f"address add {self.ip(host)}/8 dev eth0", "link set eth0 up"]
-        lab = f"neighbour add {_LAB_IP} lladdr {_LAB_MAC} dev eth0 nud permanent"
+        lab = f"neighbour replace {_LAB_IP} lladdr {_LAB_MAC} dev eth0 nud permanent"
         with self.inside(host):
             _batch("ip", [*own, lab, *self._neighbours("eth0")])
 
     def _neighbours(self, device):
         return [
-            f"neighbour add {self.ip(host)} lladdr {_mac(host)} dev {device} nud permanent"
+            f"neighbour replace {self.ip(host)} lladdr {_mac(host)} dev {device} nud permanent"
             for host in self._layout.hosts
         ]
 
