@@ -20,6 +20,6 @@ if(SHARDKEEP_SANITIZE)
 endif()
 
 if(SHARDKEEP_FUZZ)
-  add_compile_options(-fsanitize=fuzzer-no-link
+  add_compile_options(-O2 -fsanitize=fuzzer-no-link
     -fno-sanitize-coverage=trace-cmp,stack-depth,indirect-calls)
 endif()

@@ -17,6 +17,15 @@ foreach(parser sk_net sk_trust)
   target_compile_options(${parser} PRIVATE -fsanitize-coverage=trace-cmp)
 endforeach()
 
+# Paths through the simulator and through generated code are not worth steering by.
+foreach(scenery sim_world sim_etcd sim_cluster)
+  target_compile_options(${scenery} PRIVATE -fno-sanitize=fuzzer-no-link)
+endforeach()
+get_target_property(generated sk_wire SOURCES)
+list(FILTER generated INCLUDE REGEX "[.]pb[.]cc$")
+set_source_files_properties(${generated} TARGET_DIRECTORY sk_wire
+  PROPERTIES COMPILE_OPTIONS -fno-sanitize=fuzzer-no-link)
+
 fuzzer(frames 100000 sk_net)
 fuzzer(tokens 100000 sk_trust)
 fuzzer(http 100000)
