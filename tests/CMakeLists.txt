@@ -3,7 +3,7 @@ include(GoogleTest)
 
 shardkeep_test(coding sk_coding)
 shardkeep_test(world sim_etcd)
-shardkeep_test(net sk_net)
+shardkeep_test(net sk_net sim_world)
 shardkeep_test(access sk_access sk_holder sim_world)
 shardkeep_test(model sim_model)
 shardkeep_test(store sk_store sim_world)

@@ -89,6 +89,7 @@ class Guest final : public Connection {
     check(payload_.size() == 0 || payload_.size() == prefix.payload_bytes,
           "a landing is the size of its payload");
     reader().land_in(payload_.span);
+    idle_looks_ = 0;
     return true;
   }
 

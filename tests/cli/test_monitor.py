@@ -94,5 +94,6 @@ def test_rubbish_and_callers_that_say_nothing_do_not_keep_out_a_health_check(she
     assert shell.fetch(http, "/../../etc/passwd")[0] == 404
     assert shell.fetch(http, "/session.json?%")[0] == 404
     assert shell.fetch(http, "/session.json")[0] == 400
+    assert callers[-4].recv(1) == b""  # Nobody has needed its place, but its time has run out.
     for caller in callers:
         caller.close()
