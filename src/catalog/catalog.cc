@@ -109,32 +109,49 @@ class Catalog::Update : public Operation {
         edit_(std::move(edit)),
         urgency_(urgency),
         done_(std::move(done)) {
-    run({}, [this](bool /*succeeded*/) { swap(); });
+    step_ = catalog_.runtime_.clock.after(0s, [this] { guess(); });
   }
 
  private:
+  // Only a swap that writes a value can be sure to notice that the guess was stale.
+  void guess() {
+    const auto* recent = catalog_.recent_.find(key_, catalog_.runtime_.clock.now());
+    if (recent && take(recent->page, recent->as_of)) {
+      if (auto change = edit_(item_); change && change->value) return swap(*std::move(change));
+    }
+    run({}, [this](bool /*succeeded*/) { edit(); });
+  }
+
+  Status take(const KvPage& page, Revision as_of) {
+    auto item = item_in(page, as_of, stored_);
+    if (!item) return item.error();
+    item_ = *std::move(item);
+    return Ok{};
+  }
+
   void run(KvTxn txn, std::function<void(bool succeeded)> then) {
     txn.reads = {{.key = key_}};
     step_ = catalog_.run(std::move(txn), urgency_, [this, then](Result<KvReply> reply) {
       if (!reply) return finish(done_, reply.error());
-      auto item = item_in(reply->pages[0], reply->revision, stored_);
-      if (!item) return finish(done_, item.error());
-      item_ = *std::move(item);
-      then(reply->succeeded);
+      const Status taken = take(reply->pages[0], reply->revision);
+      taken ? then(reply->succeeded) : finish(done_, taken.error());
     });
   }
 
-  void swap() {
+  void edit() {
     std::optional<Change> change = edit_(item_);
-    if (!change) return end(false);
+    change ? swap(*std::move(change)) : end(false);
+  }
+
+  void swap(Change change) {
     if (++tries_ > kMaxSwapTries) return finish(done_, unavailable("lost too many races in etcd"));
 
     token_ = catalog_.runtime_.random.next();
     compared_ = item_.changed_at;
-    deleting_ = !change->value;
-    KvTxn txn{.conditions = std::move(change->also_if), .writes = std::move(change->also_write)};
+    deleting_ = !change.value;
+    KvTxn txn{.conditions = std::move(change.also_if), .writes = std::move(change.also_write)};
     txn.conditions.push_back({.key = key_, .revision = compared_});
-    txn.writes.push_back({key_, deleting_ ? std::nullopt : std::optional(wrap(*change->value))});
+    txn.writes.push_back({key_, deleting_ ? std::nullopt : std::optional(wrap(*change.value))});
     run(std::move(txn), [this](bool succeeded) { on_swapped(succeeded); });
   }
 
@@ -155,7 +172,7 @@ class Catalog::Update : public Operation {
     }
     if (item_.changed_at == compared_) return end(false);
     catalog_.runtime_.counters.add("catalog.swap_lost");
-    swap();
+    edit();
   }
 
   void end(bool applied) { finish(done_, Outcome{applied, std::move(item_)}); }
@@ -247,6 +264,8 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
     const Error error = unavailable(alarm_.empty() ? "this node has not reached etcd yet" : alarm_);
     return runtime_.clock.after(0s, [done, error] { done(error); });
   }
+  const bool of_one_key = !txn.serializable && txn.reads.size() == 1 && txn.reads[0].end.empty();
+  const auto only_key = of_one_key ? std::optional(txn.reads[0].key) : std::nullopt;
   const std::string prefix = key_prefix(stamp_.cluster);
   for (KvCondition& condition : txn.conditions) condition.key.insert(0, prefix);
   for (KvWrite& write : txn.writes) write.key.insert(0, prefix);
@@ -257,7 +276,7 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   txn.reads.push_back({.key = id_key()});
 
   const Revision floor = txn.serializable ? 0 : stamp_.revision;
-  auto on_reply = [this, done, floor, wrote = !txn.writes.empty(),
+  auto on_reply = [this, done, floor, only_key, wrote = !txn.writes.empty(),
                    skip = prefix.size()](Result<KvReply> reply) {
     if (!reply) return done(std::move(reply));
     if (const Status trusted = vet(*reply, wrote, floor); !trusted) return done(trusted.error());
@@ -265,6 +284,7 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
     for (KvPage& page : reply->pages) {
       for (KvEntry& entry : page.entries) entry.key.erase(0, skip);
     }
+    if (only_key) recent_.note({*only_key, reply->pages[0], reply->revision, runtime_.clock.now()});
     done(std::move(reply));
   };
   return client_.txn(std::move(txn), urgency, std::move(on_reply));
@@ -296,6 +316,7 @@ Error Catalog::went_back(std::string what) {
 
 void Catalog::overlook_going_back() {
   audit_ = nullptr;
+  recent_ = {};
   if (stamp_.went_back) alarm_.clear();
   stamp_ = {stamp_.cluster};
 }

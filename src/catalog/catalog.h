@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/kv_client.h"
+#include "catalog/recent_values.h"
 #include "wire/cluster.pb.h"
 
 namespace shardkeep {
@@ -92,6 +93,7 @@ class Catalog {
 
   // Reads, edits and swaps, again and again while others get in between. Not applied if the edit
   // returns nothing or `also_if` fails. After an error the change may still come to be applied.
+  // The first edit may be of a stale value; the last one never is.
   [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done);
 
   [[nodiscard]] Pending compact(Revision before, Callback<Ok> done);
@@ -111,6 +113,7 @@ class Catalog {
   KvClient client_;
   std::string root_;
   CatalogStamp stamp_;
+  RecentValues recent_;
   std::string alarm_;
   Pending audit_;
 };

@@ -123,6 +123,7 @@ Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
                           Callback<ManifestOutcome> done) {
   const auto attempt = std::make_shared<Attempt>();
   auto edit = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    *attempt = {};
     if (item.value || prepared_at < 0 || prepared_at > item.as_of) return std::nullopt;
     auto change = attempt->change_to(manifest);
     if (change) {
@@ -137,6 +138,7 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
                           Callback<ManifestOutcome> done) {
   const auto attempt = std::make_shared<Attempt>();
   auto edit_item = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    *attempt = {};
     auto read = parse(item);
     if (!read || !read->manifest || SessionId{read->manifest->id()} != id) return std::nullopt;
     wire::Manifest manifest = *read->manifest;

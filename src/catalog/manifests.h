@@ -27,8 +27,8 @@ class Manifests {
  public:
   enum class Verdict : uint8_t { kLeave, kSwap, kDelete };
 
-  // Runs on the latest manifest, once for each try. It may meet its own change, made by another
-  // node or by an earlier call: then it should leave the manifest alone.
+  // Runs once for each try, the last time on the latest manifest. It may meet its own change, made
+  // by another node or by an earlier call: then it should leave the manifest alone.
   using Edit = std::function<Verdict(wire::Manifest&)>;
 
   Manifests(Runtime runtime, Transport& transport, Catalog& catalog, const Membership& membership);

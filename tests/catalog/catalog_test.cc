@@ -84,6 +84,31 @@ TEST_F(CatalogTest, ASwapWhoseReplyIsLostIsAppliedOnceEvenIfOthersFollow) {
   EXPECT_EQ((*outcome)->item.value, "xx");
 }
 
+TEST_F(CatalogTest, ASwapNeedsNoReadOfAKeyThatTheNodeHasJustSeen) {
+  ASSERT_TRUE(get(Consistency::kLinearizable));
+  const sim::GatePtr reads =
+      world.network().hold(sim::from(nodes[0]->process.host()) & ~sim::etcd_writes());
+  ASSERT_TRUE(append());
+  EXPECT_EQ(append()->item.value, "xx");
+}
+
+TEST_F(CatalogTest, AStaleMemoryOfAKeyDecidesNothing) {
+  const auto update = [&](const Catalog::Edit& edit) {
+    return *await<Catalog::Outcome>(
+        [&](auto done) { return catalog().update("key", edit, Urgency::kForeground, done); });
+  };
+  const auto erase = [](const Catalog::Item& item) {
+    return item.value ? std::optional(Catalog::Change{}) : std::nullopt;
+  };
+  ASSERT_TRUE(append() && append(1));
+  EXPECT_EQ(append()->item.value, "xxx");
+  ASSERT_TRUE(append(1));
+  EXPECT_EQ(update([](const auto&) { return std::nullopt; }).item.value, "xxxx");
+  ASSERT_TRUE(await<Catalog::Outcome>(
+      [&](auto done) { return catalog(1).update("key", erase, Urgency::kForeground, done); }));
+  EXPECT_FALSE(update(erase).applied);
+}
+
 TEST_F(CatalogTest, RacingUpdatesAllTakeEffect) {
   std::vector<Pending> updates;
   for (int i = 0; i < 12; ++i) {
