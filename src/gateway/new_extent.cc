@@ -28,6 +28,7 @@ class NewExtent : public Operation {
     wishes_.even_if_full = prepare.even_if_full();
     for (const uint64_t node : prepare.avoid()) wishes_.avoid.insert(NodeId{node});
     for (const uint64_t node : prepare.full()) wishes_.full.insert(NodeId{node});
+    placer_.runtime.counters.add("gateway.placements");
     start_round();
   }
 
@@ -63,8 +64,8 @@ class NewExtent : public Operation {
     }
     all_agreed_ = true;
     asked_ = placer_.runtime.clock.now();
-    step_ = placer_.runtime.clock.after(kFirstWaitForAgreement * (1 << (rounds_ - 1)),
-                                        [this] { on_silence(); });
+    const Duration wait = std::max(kFirstWaitForAgreement * (1 << (rounds_ - 1)), found.patience);
+    step_ = placer_.runtime.clock.after(wait, [this] { on_silence(); });
   }
 
   void on_reply(int slot, const wire::Reply& reply) {

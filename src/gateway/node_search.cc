@@ -15,6 +15,7 @@ constexpr int kChoices = 2;
 constexpr Duration kWaitForSecondChoice = 5ms;
 // Only a silence this long makes the code narrower.
 constexpr Duration kGiveUp = 500ms;
+constexpr Duration kMostPatience = 1s;
 
 bool has_room(uint64_t free_bytes, uint64_t capacity_bytes) {
   return free_bytes > std::min<uint64_t>(capacity_bytes / 64, 16 * kMiB);
@@ -29,6 +30,7 @@ NodeSearch::NodeSearch(const Placer& placer, const wire::Manifest& manifest, Wis
       wishes_(std::move(wishes)),
       done_(std::move(done)),
       salt_(placer.runtime.random.next()),
+      began_(now()),
       probes_(racks().size()) {
   for (const NodeId node : wishes_.avoid) {
     const KnownMember* peer = placer_.membership.find(node);
@@ -57,11 +59,12 @@ void NodeSearch::step() {
 
   const auto plan = choose_racks(*placer_.topology, standings, manifest_, *code, kSpareRacks);
   for (const size_t rack : plan) probe_rack(rack);
+  if (first_wave_ == 0) first_wave_ = probed_;
 
-  Findings findings{.code = *code};
+  Findings findings{.code = *code, .patience = patience()};
   for (int slot = 0; slot < width_of(*code); ++slot) {
     const auto node = choice_in(plan[slot]);
-    if (!node) return step_after(kWaitForSecondChoice);
+    if (!node) return step_after(std::max(kWaitForSecondChoice, (now() - began_) / 16));
     findings.nodes.push_back(*node);
   }
   end(std::move(findings));
@@ -101,15 +104,23 @@ Fitness NodeSearch::standing_of(size_t rack) const {
     if (found == probes.nodes.end()) return seems_gone ? std::max(known, Fitness::kPoor) : known;
     const Probe& probe = found->second;
     if (probe.state == Probe::State::kHasRoom) return known;
-    if (probe.state != Probe::State::kWaiting || now() - probe.silent_since >= kGiveUp) {
+    if (probe.state != Probe::State::kWaiting ||
+        now() - probe.silent_since >= std::max(kGiveUp, patience())) {
       return Fitness::kOut;
     }
     return is_late(probe) ? std::max(known, Fitness::kPoor) : known;
   });
 }
 
+// A node is late only beside the others. When all are slow, this node or the whole cluster is busy,
+// and a search that went on to ask every rack would make it busier.
+Duration NodeSearch::patience() const {
+  const Duration usual = half_answered_at_.value_or(now()) - began_;
+  return std::clamp(3 * usual, wishes_.patience, kMostPatience);
+}
+
 bool NodeSearch::is_late(const Probe& probe) const {
-  return probe.state == Probe::State::kWaiting && now() - probe.asked >= wishes_.patience;
+  return probe.state == Probe::State::kWaiting && now() - probe.asked >= patience();
 }
 
 // Keeps two probes going until one has found room.
@@ -137,6 +148,8 @@ void NodeSearch::probe(size_t rack, NodeId node) {
   Probe& probe = probes_[rack].nodes[node];
   probe.asked = now();
   probe.silent_since = placer_.silences.silent_since(node).value_or(now());
+  ++probed_;
+  placer_.runtime.counters.add("gateway.probes");
   wire::Request ping;
   ping.mutable_ping();
   probe.call =
@@ -146,6 +159,7 @@ void NodeSearch::probe(size_t rack, NodeId node) {
 }
 
 void NodeSearch::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply) {
+  if (2 * ++answered_ >= first_wave_ && !half_answered_at_) half_answered_at_ = now();
   if (reply.status() != wire::Reply::OK) {
     probe.state = Probe::State::kFailed;
   } else if (needs_room_ && !has_room(reply.free_bytes(), capacity_bytes)) {

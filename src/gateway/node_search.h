@@ -25,7 +25,7 @@ struct Placer {
 class NodeSearch : public Operation {
  public:
   struct Wishes {
-    Duration patience{};     // How long a node may take before others are preferred.
+    Duration patience{};     // How long a node may take, at least, before others are preferred.
     std::set<NodeId> avoid;  // Taken only if the extent could not be placed otherwise.
     std::set<NodeId> full;
     std::set<NodeId> failed;
@@ -35,6 +35,7 @@ class NodeSearch : public Operation {
     wire::Code code;
     std::vector<NodeId> nodes;  // By slot. Empty if there is no place: then see `refusal`.
     wire::Reply refusal;
+    Duration patience{};  // That it came to have.
   };
 
   // The placer and the manifest outlive it.
@@ -60,6 +61,7 @@ class NodeSearch : public Operation {
   void step_after(Duration delay);
   Fitness standing_of(const Rack& rack, NodeId node) const;
   Fitness standing_of(size_t rack) const;
+  Duration patience() const;
   bool is_late(const Probe& probe) const;
   void probe_rack(size_t rack);
   void probe(size_t rack, NodeId node);
@@ -76,7 +78,12 @@ class NodeSearch : public Operation {
   Wishes wishes_;
   std::function<void(Findings)> done_;
   uint64_t salt_;
-  bool last_resort_ = false;  // Hints and wishes no longer put a node out.
+  const Time began_;
+  int probed_ = 0;
+  int first_wave_ = 0;  // Probes.
+  int answered_ = 0;
+  std::optional<Time> half_answered_at_;  // Of the first wave.
+  bool last_resort_ = false;              // Hints and wishes no longer put a node out.
   bool needs_room_ = true;
   std::vector<RackProbes> probes_;
   Pending timer_;

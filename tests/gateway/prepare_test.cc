@@ -76,6 +76,18 @@ TEST_F(Prepare, AMomentOfSlownessDoesNotNarrowTheCodeButLastingSilenceDoes) {
   EXPECT_EQ(prepare(0).prepared().extent().code().k(), 7);
 }
 
+TEST_F(Prepare, WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated) {
+  start(60, 2);
+  const wire::Extent first = create();
+  const auto probes = world.count("gateway.probes");
+  nodes[0]->process.host().extra_delay = 150ms;
+  const wire::Extent next = prepare(1).prepared().extent();
+  ASSERT_EQ(next.slots_size(), 14);
+  EXPECT_EQ(racks_changed(first, next), 0);
+  EXPECT_EQ(world.count("gateway.probes"), 2 * probes);
+  EXPECT_EQ(world.count("gateway.agreement_failed"), 0);
+}
+
 TEST_F(Prepare, ANodeThatFallsSilentBetweenPingAndAgreeIsReplaced) {
   start(20);
   const wire::Extent first = create();
