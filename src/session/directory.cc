@@ -102,16 +102,32 @@ class Directory::Question : public Operation {
     finish(done_, reply);
   }
 
+  bool needs_another(Time now) {
+    bool any_alive = false;
+    for (const Attempt& attempt : attempts_) {
+      const Standing standing = peer(attempt.gateway).standing(now);
+      if (standing == Standing::kSilent || (is_cheap() && standing == Standing::kUntried)) continue;
+      if (now - attempt.sent < kSlowAfter * std::ssize(attempts_)) return false;
+      any_alive = true;
+    }
+    return !any_alive || is_cheap() || may_try_a_quicker_one(now);
+  }
+
+  // If every question that waits did so, they would double the load of a busy cluster. So one goes
+  // ahead, and the others follow if it finds a gateway that answers.
+  bool may_try_a_quicker_one(Time now) {
+    if (std::ranges::count(attempts_, directory_.favourite_, &Attempt::gateway) == 0) {
+      next_ = directory_.favourite_;
+      return true;
+    }
+    if (now < directory_.next_trial_at_) return false;
+    directory_.next_trial_at_ = now + kSlowAfter;
+    return true;
+  }
+
   void set_timer() {
     timer_ = clock_.after(backoff_, [this] {
-      const Time now = clock_.now();
-      const bool hopeful = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
-        const Standing standing = peer(attempt.gateway).standing(now);
-        const bool doubtful = is_cheap() && standing == Standing::kUntried;
-        return now - attempt.sent < kSlowAfter * std::ssize(attempts_) &&
-               standing != Standing::kSilent && !doubtful;
-      });
-      if (!hopeful) {
+      if (needs_another(clock_.now())) {
         directory_.peers_.runtime().counters.add("directory.hedges");
         backoff_ = std::min(kLongestBackoff, backoff_ * 3 / 2);
         ask_more();

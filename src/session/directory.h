@@ -58,7 +58,8 @@ class Directory {
   Peers& peers_;
   std::vector<Address> gateways_;  // The seeds, then some nodes met since, in case all seeds die.
   size_t max_gateways_;
-  size_t favourite_ = 0;  // The last one that answered.
+  size_t favourite_ = 0;              // The last one that answered.
+  Time next_trial_at_ = Time::min();  // Of another, while that one is alive but slow.
   std::string last_failure_;
 };
 
