@@ -20,10 +20,13 @@ std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
 }
 
 void Announcer::announce(const wire::Request& request, const std::set<NodeId>& nodes) {
+  const size_t bytes = request.ByteSizeLong();
   for (const NodeId node : nodes) {
     const KnownMember* peer = membership_.find(node);
     if (!peer || !peer->up) continue;
     if (calls_.size() >= kMaxCalls) calls_.erase(calls_.begin());
+    runtime_.counters.add("catalog.hints");
+    runtime_.counters.add("catalog.hint_bytes", bytes);
     const uint64_t number = sent_++;
     const auto forget = [this, number](auto&&...) { calls_.erase(uint64_t{number}); };
     calls_[number] = {transport_.call(peer->member().address(), request, {}, forget),
