@@ -12,7 +12,7 @@ inline Duration crowded_read_time(size_t members) { return 16us * members; }
 // A session's place within the time in which etcd can change the manifests that a few lost racks
 // touch.
 inline Duration turn_at_the_catalog(size_t members, uint64_t session_id) {
-  return Duration(session_id % (Duration(8ms * members).count() + 1));
+  return Duration(session_id % (Duration(4ms * members).count() + 1));
 }
 
 }  // namespace shardkeep

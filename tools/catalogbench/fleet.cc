@@ -5,6 +5,7 @@
 #include <deque>
 #include <list>
 
+#include "catalog/fleet_pace.h"
 #include "catalog/registrar.h"
 #include "etcd/etcd.h"
 #include "net/event_loop.h"
@@ -51,7 +52,7 @@ class Node {
         membership_(runtime_, loop.transport(), catalog_),
         manifests_(runtime_, loop.transport(), catalog_, membership_) {}
 
-  void begin(Phase phase) {
+  void begin(Phase phase, Node& steward) {
     phase_ = phase;
     if (phase == kColdStart || phase == kRestart) return sign_in();
     if (phase == kFill) return create(first_session());
@@ -59,7 +60,7 @@ class Node {
     if (phase == kCalmStorm) return;
     look_up(kLateLookUp, kSecondStorm);
     for (int session = first_session(); session < end_session(); ++session) {
-      if (runtime_.random.below(kOneHitIn) == 0) mend(session);
+      if (runtime_.random.below(kOneHitIn) == 0) mend(session, steward);
     }
   }
 
@@ -141,16 +142,21 @@ class Node {
     run(job, delay, {getting(runtime_.random.below(sessions), Consistency::kAnyCopy)});
   }
 
-  // A roll prepares and seals. Then repair swaps twice, with no time for copying in between.
-  void mend(int session) {
-    const Time hinted = runtime_.clock.now() + kDownHint;
+  // A roll prepares and seals. Then another node swaps twice, with no time for copying in between.
+  void mend(int session, Node& steward) {
+    const Duration turn =
+        share_.spread ? turn_at_the_catalog(share_.fleet_nodes, runtime_.random.next()) : 0s;
+    const Time hinted = runtime_.clock.now() + kDownHint + turn;
     const Try seal = updating(session, rolling(runtime_.random), Urgency::kForeground);
-    run(kRoll, Duration(runtime_.random.below(kAppendGap.count())),
-        {getting(session, Consistency::kLinearizable), seal}, [this, session, hinted] {
-          run(kRepair, std::max<Duration>(0s, hinted - runtime_.clock.now()),
-              {updating(session, name_incoming, Urgency::kBackground),
-               updating(session, retire_holder, Urgency::kBackground)});
-        });
+    run(kRoll, Duration(runtime_.random.below(kAppendGap.count())) + turn,
+        {getting(session, Consistency::kLinearizable), seal},
+        [&steward, session, hinted] { steward.repair(session, hinted); });
+  }
+
+  void repair(int session, Time hinted) {
+    run(kRepair, std::max<Duration>(0s, hinted - runtime_.clock.now()),
+        {updating(session, name_incoming, Urgency::kBackground),
+         updating(session, retire_holder, Urgency::kBackground)});
   }
 
   Try getting(int session, Consistency consistency) {
@@ -197,7 +203,8 @@ void play(const Share& share, Tally& tally) {
           nodes.emplace_back(loop, share, share.first_node + i, *roster, tally);
         }
       }
-      for (Node& node : nodes) node.begin(phase);
+      for (size_t i = 0; i < nodes.size(); ++i)
+        nodes[i].begin(phase, nodes[(i + 1) % nodes.size()]);
       ++tally.processes_begun[played = phase];
     }
     const Pending poll = loop.runtime().clock.after(kPollGap, [&] { loop.stop(); });

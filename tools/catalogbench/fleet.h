@@ -14,6 +14,7 @@ struct Share {
   int nodes = 0;
   int fleet_nodes = 0;
   int sessions_per_node = 0;
+  bool spread = true;  // Sessions wait for their turn, as they do in the store.
 };
 
 // Plays each phase that the tally announces, until its end.

@@ -27,6 +27,7 @@ struct Options {
   int sessions_per_node = 15;
   int processes = 8;
   int patience_s = 120;
+  bool all_at_once = false;
   std::string folder = std::filesystem::temp_directory_path();
 };
 
@@ -74,7 +75,8 @@ class Bench {
                 first_of(number),
                 first_of(number + 1) - first_of(number),
                 options_.nodes,
-                options_.sessions_per_node};
+                options_.sessions_per_node,
+                !options_.all_at_once};
     for (int i = 0; i < kMembers; ++i) share.endpoints.push_back(etcd_.endpoint(i));
     if (children_.emplace_back(fork()) != 0) return;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -130,6 +132,7 @@ int main(int argc, char** argv) {
   app.add_option("--nodes", options.nodes, "In the fleet")->check(CLI::PositiveNumber);
   app.add_option("--sessions-per-node", options.sessions_per_node)->check(CLI::PositiveNumber);
   app.add_option("--processes", options.processes, "That play them")->check(CLI::PositiveNumber);
+  app.add_flag("--all-at-once", options.all_at_once, "Do not spread the rolls and the swaps");
   app.add_option("--patience", options.patience_s, "With each phase, in seconds");
   app.add_option("--dir", options.folder, "For etcd's data")->check(CLI::ExistingDirectory);
   CLI11_PARSE(app, argc, argv);
