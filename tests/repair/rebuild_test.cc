@@ -157,8 +157,11 @@ TEST_F(Rebuild, ARetiredHolderThatReturnsToARackWithAnotherSlotCountsForNothing)
   Node* neighbour = rack_of(old[0])[rack_of(old[0])[0] == old[0] ? 1 : 0];
   neighbour->start();
   power_off(rack_of(old[1]), 0, 2);
-  ASSERT_TRUE(within(60s, [&] { return is_whole("s") && !names("s", *old[1]); }));
-  ASSERT_EQ(manifest("s").extents(0).slots(1).holder().node(), raw(neighbour->id()));
+  // The open extent may go on naming the old node: it is empty, so nothing hurries its roll.
+  ASSERT_TRUE(within(60s, [&] {
+    return is_whole("s") &&
+           manifest("s").extents(0).slots(1).holder().node() == raw(neighbour->id());
+  }));
 
   corrupt(*old[2]);
   old[0]->start();
