@@ -49,4 +49,9 @@ uint64_t fragment_checksum(ExtentId extent, int slot, RecordId record, ByteView 
   return checksum(fragment, checksum(std::as_bytes(std::span(name))));
 }
 
+uint64_t fragment_checksum(ExtentId extent, int slot, RecordId record, uint64_t bytes_checksum,
+                           size_t size) {
+  return share_of_whole(fragment_checksum(extent, slot, record, {}), size) ^ bytes_checksum;
+}
+
 }  // namespace shardkeep

@@ -17,5 +17,8 @@ uint64_t share_of_whole(uint64_t part_checksum, size_t bytes_after);
 
 // Covers the fragment's name as well as its bytes, so it cannot pass for another one (R1).
 uint64_t fragment_checksum(ExtentId extent, int slot, RecordId record, ByteView fragment);
+// The same, from the checksum of the fragment's bytes alone.
+uint64_t fragment_checksum(ExtentId extent, int slot, RecordId record, uint64_t bytes_checksum,
+                           size_t size);
 
 }  // namespace shardkeep

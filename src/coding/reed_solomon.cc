@@ -5,9 +5,13 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "coding/checksum.h"
 
 namespace shardkeep {
 namespace {
+
+// So much of every fragment fits in a core's own cache.
+constexpr size_t kStrideBytes = 16 * kKiB;
 
 using Matrix = std::vector<unsigned char>;
 
@@ -51,31 +55,45 @@ unsigned char* pointer_to(ByteView bytes) {
   return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
 }
 
+// Computes the wanted pieces from the known ones, a range at a time.
+class Coder {
+ public:
+  Coder(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted)
+      : k_(static_cast<int>(known.size())), count_(static_cast<int>(wanted.size())) {
+    if (wanted.empty()) return;
+    const auto add = [&](ByteView bytes) {
+      check(bytes.size() == known.front().bytes.size(), "pieces are of one size");
+      pieces_.push_back(pointer_to(bytes));
+    };
+    for (const auto& piece : known) add(piece.bytes);
+    for (const auto& piece : wanted) add(piece.bytes);
+    Matrix rows = rows_for(known, wanted);
+    tables_.resize(rows.size() * 32);
+    ec_init_tables(k_, count_, rows.data(), tables_.data());
+  }
+
+  void do_next(size_t bytes) {
+    if (count_ == 0 || bytes == 0) return;
+    ec_encode_data(static_cast<int>(bytes), k_, count_, tables_.data(), pieces_.data(),
+                   pieces_.data() + k_);
+    for (auto& piece : pieces_) piece += bytes;
+  }
+
+ private:
+  int k_;
+  int count_;
+  Matrix tables_;
+  std::vector<unsigned char*> pieces_;  // What is left of the known ones, then of the wanted.
+};
+
 }  // namespace
 
 void reconstruct(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted) {
-  const size_t size = known.front().bytes.size();
-  if (wanted.empty() || size == 0) return;
-  std::vector<unsigned char*> inputs;
-  std::vector<unsigned char*> outputs;
-  for (const auto& piece : known) {
-    check(piece.bytes.size() == size, "pieces are of one size");
-    inputs.push_back(pointer_to(piece.bytes));
-  }
-  for (const auto& piece : wanted) {
-    check(piece.bytes.size() == size, "pieces are of one size");
-    outputs.push_back(pointer_to(piece.bytes));
-  }
-  const int k = static_cast<int>(known.size());
-  const int count = static_cast<int>(wanted.size());
-  Matrix rows = rows_for(known, wanted);
-  Matrix tables(rows.size() * 32);
-  ec_init_tables(k, count, rows.data(), tables.data());
-  ec_encode_data(static_cast<int>(size), k, count, tables.data(), inputs.data(), outputs.data());
+  Coder(known, wanted).do_next(known.front().bytes.size());
 }
 
 Fragments::Fragments(ByteView block, int k, BufferPool& buffers)
-    : size_(fragment_size(block.size(), k)), buffers_(buffers) {
+    : block_(block), size_(fragment_size(block.size(), k)), buffers_(buffers) {
   const size_t whole = size_ == 0 ? k : block.size() / size_;
   if (whole < static_cast<size_t>(k)) {
     padded_tail_ = buffers.take((k - whole) * size_);
@@ -92,21 +110,44 @@ Fragments::Fragments(ByteView block, int k, BufferPool& buffers)
 
 void Fragments::prepare(std::span<const int> slots) {
   std::vector<WantedPiece> wanted;
+  std::vector<KnownPiece> to_sum;
   for (const int slot : slots) {
-    if (slot < std::ssize(data_)) continue;
-    const size_t index = slot - data_.size();
-    if (index >= parity_.size()) parity_.resize(index + 1);
-    if (parity_[index].owner) continue;
-    parity_[index] = buffers_.take(size_);
-    wanted.push_back({slot, parity_[index].span});
+    if (slot >= std::ssize(data_) && !parity_.contains(slot)) {
+      wanted.push_back({slot, (parity_[slot] = buffers_.take(size_)).span});
+    }
+    if (checksums_.emplace(slot, 0).second) to_sum.push_back({slot, of(slot)});
   }
-  reconstruct(data_, wanted);
+  Coder coder(data_, wanted);
+  for (size_t at = 0; at < size_; at += kStrideBytes) {
+    const size_t bytes = std::min(kStrideBytes, size_ - at);
+    coder.do_next(bytes);
+    for (const KnownPiece& piece : to_sum) {
+      uint64_t& sum = checksums_[piece.slot];
+      sum = checksum(piece.bytes.subspan(at, bytes), sum);
+    }
+  }
 }
 
 ByteView Fragments::of(int slot) {
   if (slot < std::ssize(data_)) return data_[slot].bytes;
-  prepare({&slot, 1});
-  return parity_[slot - data_.size()].span;
+  if (!parity_.contains(slot)) prepare({&slot, 1});
+  return parity_.at(slot).span;
+}
+
+uint64_t Fragments::checksum_of(int slot) {
+  if (!checksums_.contains(slot)) prepare({&slot, 1});
+  return checksums_.at(slot);
+}
+
+// A fragment with padding has a checksum that is of no use here.
+uint64_t Fragments::block_checksum() {
+  uint64_t sum = 0;
+  ByteView rest = block_;
+  for (int slot = 0; !rest.empty() && rest.size() >= size_; ++slot) {
+    rest = rest.subspan(size_);
+    sum ^= share_of_whole(checksum_of(slot), rest.size());
+  }
+  return sum ^ checksum(rest);
 }
 
 }  // namespace shardkeep

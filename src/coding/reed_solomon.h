@@ -3,6 +3,7 @@
 // makes bulk parity a prefix of critical parity.
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -27,21 +28,26 @@ struct WantedPiece {
 void reconstruct(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted);
 
 // The fragments of one block. Data fragments point into the block, which must outlive this; parity
-// is computed when it is first asked for.
+// and checksums are computed when they are first asked for.
 class Fragments {
  public:
   Fragments(ByteView block, int k, BufferPool& buffers);
 
-  // Computes those that are missing in one pass over the block, which is cheaper than one by one.
+  // Computes these fragments and their checksums in one pass over the block. Fetching it from
+  // memory costs more than either.
   void prepare(std::span<const int> slots);
   ByteView of(int slot);
+  uint64_t checksum_of(int slot);
+  uint64_t block_checksum();
 
  private:
+  ByteView block_;
   size_t size_;
   BufferPool& buffers_;
   Bytes padded_tail_;
   std::vector<KnownPiece> data_;
-  std::vector<Bytes> parity_;  // By slot - k.
+  std::map<int, Bytes> parity_;  // Both by slot.
+  std::map<int, uint64_t> checksums_;
 };
 
 }  // namespace shardkeep

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "coding/checksum.h"
 #include "session/reader.h"
 
 namespace shardkeep {
@@ -147,7 +146,6 @@ Plan Outlook::plan_block(const Change& change, uint32_t index, Class tier) const
   wire::RecordHeader::Block& block = *plan.header.mutable_block();
   block.set_index(index);
   block.set_size(change.data.size());
-  block.set_checksum(checksum(change.data));
   block.set_tier(tier);
   block.set_name(replaces && change.name.empty() && is_certain(index) ? name_of(index)
                                                                       : change.name);

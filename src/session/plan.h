@@ -10,7 +10,7 @@
 namespace shardkeep {
 
 struct Plan {
-  wire::RecordHeader header;  // The writer adds the number and the ballot.
+  wire::RecordHeader header;  // The writer adds the number, the ballot and the checksum.
   uint32_t index = 0;
   uint32_t blocks_after = 0;
   bool stored_as_critical = false;

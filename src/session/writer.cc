@@ -154,6 +154,9 @@ void Writer::send(Write write, Plan plan) {
               spread_of(record.plan, extent.code()), [this, &record](const Scattered& result) {
                 if (result.refusal) return owner_.on_refused(result.refusal->mark());
                 record.held = result.held;
+                if (record.plan.header.has_block()) {
+                  record.plan.header.mutable_block()->set_checksum(result.block_checksum);
+                }
                 propose_stored();
                 record.scatter = nullptr;
               });

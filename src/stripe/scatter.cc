@@ -105,6 +105,10 @@ class Scatter : public Operation, Throttle::Consumer {
     const std::vector<int> chosen = choose(now);
     if (chosen.empty()) return false;
     fragments_.prepare(chosen);
+    if (has_payload_ && !block_checksum_) {
+      block_checksum_ = fragments_.block_checksum();
+      request_.mutable_put()->mutable_header()->mutable_block()->set_checksum(*block_checksum_);
+    }
     // One that owes us an answer goes last: by then we know more.
     send(*std::ranges::min_element(chosen, {},
                                    [&](int slot) { return slots_.peer(slot).silence(now); }));
@@ -115,8 +119,8 @@ class Scatter : public Operation, Throttle::Consumer {
     const ByteView fragment = fragments_.of(slot);
     auto& put = *request_.mutable_put();
     *put.mutable_slot() = slot_ref(slots_.extent(), slot);
-    put.set_checksum(
-        fragment_checksum(ExtentId{slots_.extent().id()}, slot, id_of(put.header()), fragment));
+    put.set_checksum(fragment_checksum(ExtentId{slots_.extent().id()}, slot, id_of(put.header()),
+                                       fragments_.checksum_of(slot), fragment.size()));
     auto on_reply = [this, slot](const wire::Reply& reply) { on_put(slot, reply); };
     puts_[slot] = {.state = State::kSent,
                    .flight = outflow_.on_asked(wire::PACED, fragment.size()),
@@ -193,7 +197,8 @@ class Scatter : public Operation, Throttle::Consumer {
     timer_ = nullptr;
   }
 
-  void end(const Scattered& result) {
+  void end(Scattered result) {
+    result.block_checksum = block_checksum_.value_or(0);
     for (int slot = 0; slot < slots_.size(); ++slot) {
       if (puts_[slot].state == State::kLate) slots_.peer(slot).put_on_probation();
     }
@@ -208,6 +213,7 @@ class Scatter : public Operation, Throttle::Consumer {
   const Spread spread_;
   Fragments fragments_;
   const bool has_payload_;
+  std::optional<uint64_t> block_checksum_;
   wire::Request request_;
   std::vector<Put> puts_;
   std::function<void(const Scattered&)> done_;

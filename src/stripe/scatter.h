@@ -19,6 +19,7 @@ Spread bulk_spread(const wire::Code& code);
 
 struct Scattered {
   SlotMask held;
+  uint64_t block_checksum = 0;  // The header went out with this: it is a by-product of encoding.
   // If set, the record was not stored, because a slot has promised a higher ballot.
   std::optional<wire::Vote> refusal;
 };

@@ -80,6 +80,24 @@ TEST(Checksum, TheSharesOfItsPartsMakeTheWhole) {
   }
 }
 
+TEST(Checksum, ThoseThatComeOfEncodingAreThePlainOnes) {
+  BufferPool buffers;
+  const RecordId record{3, Ballot{4}};
+  for (const size_t size : {0UL, 1UL, 9UL, 64UL, 300'007UL, 2 * kMiB}) {
+    const auto block = random_block(size);
+    Fragments fragments(block, 8, buffers);
+    fragments.prepare(std::vector{0, 1, 2, 4, 7, 8, 11});
+    EXPECT_EQ(fragments.block_checksum(), checksum(block)) << size;
+    for (int slot = 0; slot < 14; ++slot) {
+      const ByteView bytes = fragments.of(slot);
+      EXPECT_EQ(
+          fragment_checksum(ExtentId{1}, slot, record, fragments.checksum_of(slot), bytes.size()),
+          fragment_checksum(ExtentId{1}, slot, record, bytes))
+          << size << " bytes, slot " << slot;
+    }
+  }
+}
+
 TEST(Checksum, AFragmentDoesNotPassUnderAnotherName) {
   const auto bytes = random_block(100);
   const uint64_t sum = fragment_checksum(ExtentId{1}, 2, {3, Ballot{4}}, bytes);

@@ -27,27 +27,36 @@ uint64_t fragment_checksum(ExtentId /*extent*/, int /*slot*/, RecordId /*record*
   return checksum(fragment);
 }
 
+uint64_t fragment_checksum(ExtentId /*extent*/, int /*slot*/, RecordId /*record*/,
+                           uint64_t bytes_checksum, size_t /*size*/) {
+  return bytes_checksum;
+}
+
 void reconstruct(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted) {
   charge_coding(known.size(), wanted.size(), known.front().bytes.size());
 }
 
 Fragments::Fragments(ByteView block, int k, BufferPool& buffers)
-    : size_(fragment_size(block.size(), k)), buffers_(buffers), data_(k) {}
+    : block_(block), size_(fragment_size(block.size(), k)), buffers_(buffers), data_(k) {}
 
 void Fragments::prepare(std::span<const int> slots) {
   for (const int slot : slots) {
-    if (slot < std::ssize(data_)) continue;
-    const size_t index = slot - data_.size();
-    if (index >= parity_.size()) parity_.resize(index + 1);
-    if (parity_[index].owner) continue;
-    parity_[index] = buffers_.take(size_);
-    charge_coding(data_.size(), 1, size_);
+    if (checksums_.contains(slot)) continue;
+    checksums_[slot] = checksum(buffers_.take(size_).span);
+    if (slot >= std::ssize(data_)) charge_coding(data_.size(), 1, size_);
   }
 }
 
 ByteView Fragments::of(int slot) {
-  prepare({&slot, 1});
+  if (slot >= std::ssize(data_)) prepare({&slot, 1});
   return buffers_.take(size_).span;
 }
+
+uint64_t Fragments::checksum_of(int slot) {
+  prepare({&slot, 1});
+  return checksums_.at(slot);
+}
+
+uint64_t Fragments::block_checksum() { return block_.size(); }
 
 }  // namespace shardkeep
