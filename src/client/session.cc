@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/preview.h"
 #include "client/session_impl.h"
 
 namespace shardkeep {
@@ -88,19 +89,28 @@ struct BlockStream::Impl {
   const Shared session;
   const Timeout timeout;
   StreamId id{};
+  Preview preview;
 };
 
 BlockStream::BlockStream(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 void BlockStream::next_async(Callback<std::optional<Block>> done) {
   launch(impl_->session, "stream", impl_->timeout, std::move(done),
-         [id = impl_->id](Handle& handle, Duration limit, auto end) {
+         [id = impl_->id, taken_below = impl_->preview.withdraw()](Handle& handle, Duration limit,
+                                                                   auto end) {
+           handle.skip_to(id, taken_below);
            handle.next(id, limit, std::move(end));
          });
 }
 
 Result<std::optional<Block>> BlockStream::next() {
-  return impl_->session->client->wait<std::optional<Block>>([&](auto done) { next_async(done); });
+  if (auto block = impl_->session->closed ? std::nullopt : impl_->preview.take()) return block;
+  return impl_->session->client->wait<std::optional<Block>>([&](auto done) {
+    next_async([&stream = *impl_, done](Result<std::optional<Block>> block) {
+      if (block) stream.preview.offer(stream.session->handle->preview(stream.id));
+      done(std::move(block));
+    });
+  });
 }
 
 Session::Session(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -239,6 +249,7 @@ Result<uint32_t> Session::find(const std::string& block_name) const {
 }
 
 void Session::close() {
+  impl_->closed = true;
   if (impl_->client->is_own_thread()) {
     impl_->client->post([session = impl_] { session->handle->close(); });
   } else {

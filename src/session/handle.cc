@@ -119,6 +119,16 @@ void Handle::next(StreamId stream, Duration timeout, Callback<std::optional<Bloc
   run(timeout, std::move(done), [&](auto end) { return found->second->next(end); });
 }
 
+std::vector<Block> Handle::preview(StreamId stream) const {
+  const auto found = streams_.find(stream);
+  return found == streams_.end() ? std::vector<Block>{} : found->second->preview();
+}
+
+void Handle::skip_to(StreamId stream, uint32_t index) {
+  const auto found = streams_.find(stream);
+  if (found != streams_.end()) found->second->skip_to(index);
+}
+
 void Handle::close_stream(StreamId stream) {
   const auto call = calls_.find(awaiting_[stream]);
   if (call != calls_.end()) finish(call->second.fail, closed_error());

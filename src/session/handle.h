@@ -35,6 +35,8 @@ class Handle {
 
   StreamId open_stream(Blocks which, StreamOptions options);
   void next(StreamId stream, Duration timeout, Callback<std::optional<Block>> done);
+  std::vector<Block> preview(StreamId stream) const;  // As in Stream.
+  void skip_to(StreamId stream, uint32_t index);
   void close_stream(StreamId stream);
 
   // Rises just before the callback of a write that takes those behind it down with it.

@@ -8,6 +8,8 @@ namespace {
 
 // Confirming for every block would add a round trip to each.
 constexpr Duration kConfirmEvery = 1s;
+// A block keeps its room until it is skipped, and the link must not run dry meanwhile.
+constexpr size_t kReadsPerPreviewed = 4;
 
 }  // namespace
 
@@ -78,6 +80,28 @@ void Stream::read_ahead() {
   }
 }
 
+std::vector<Block> Stream::preview() const {
+  std::vector<Block> blocks;
+  for (const Read& read : reads_) {
+    if (!confirmed_ || !read.result || !*read.result) break;
+    blocks.push_back(**read.result);
+    if (blocks.size() * kReadsPerPreviewed >= reads_.size()) break;
+  }
+  return blocks;
+}
+
+void Stream::skip_to(uint32_t index) {
+  while (!reads_.empty() && reads_.front().index < index) {
+    drop_first();
+    read_ahead();
+  }
+}
+
+void Stream::drop_first() {
+  read_bytes_ -= reads_.front().bytes;
+  reads_.pop_front();
+}
+
 void Stream::fail(Error error) {
   error_ = std::move(error);
   reads_.clear();
@@ -101,8 +125,7 @@ void Stream::deliver() {
   Block block = skipped
                     ? Block{.info = reader_.log().table().info(reads_.front().index), .lost = true}
                     : **std::move(result);
-  read_bytes_ -= reads_.front().bytes;
-  reads_.pop_front();
+  drop_first();
   read_ahead();
   finish(waiter_, std::optional(std::move(block)));
 }

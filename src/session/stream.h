@@ -16,6 +16,10 @@ class Stream {
   // One at a time.
   [[nodiscard]] Pending next(Callback<std::optional<Block>> done);
   bool is_awaited() const { return static_cast<bool>(waiter_); }
+  // Some of the blocks that `next` would give at once, in order. `skip_to` takes those below
+  // an index as given.
+  std::vector<Block> preview() const;
+  void skip_to(uint32_t index);
   // Stops all reads, and has every `next` give this error.
   void fail(Error error);
 
@@ -31,6 +35,7 @@ class Stream {
 
   void choose();
   void read_ahead();
+  void drop_first();
   void deliver_soon();
   void deliver();
 

@@ -1,4 +1,5 @@
 #include <future>
+#include <thread>
 
 #include "tests/cluster/fixture.h"
 
@@ -76,6 +77,43 @@ TEST_F(Api, TheCriticalWindowMovesWithTheEndOfTheSession) {
 
   cluster->inflict(Fault::kPowerOff, cluster->first_racks("s", 3));
   for (const uint32_t index : {0, 4, 5}) expect_exact(must(resumed.read(index)));
+}
+
+TEST_F(Api, AStreamGivesEachBlockOnceHoweverItIsAsked) {
+  Session session = start();
+  must(session.extend(content(1, 200'000), {}, 1000));
+  BlockStream stream = session.blocks();
+  for (uint32_t index = 0; index < 200; ++index) {
+    if (index % 70 == 1) std::this_thread::sleep_for(100ms);
+    std::promise<Result<std::optional<Block>>> block;
+    if (index % 7 == 6) {
+      stream.next_async([&](auto result) { block.set_value(std::move(result)); });
+    } else {
+      block.set_value(stream.next());
+    }
+    ASSERT_EQ(must(block.get_future().get()).value().info.index, index);
+  }
+  EXPECT_FALSE(must(stream.next()));
+}
+
+TEST_F(Api, AStreamWithBlocksInHandStillEndsWithItsHandle) {
+  must(start().extend(content(1, 200'000), {}, 1000));
+  const auto begin_stream = [](Session& session) {
+    BlockStream stream = session.blocks();
+    must(stream.next());
+    std::this_thread::sleep_for(200ms);  // For the others to arrive.
+    must(stream.next());
+    return stream;
+  };
+  Session deposed = resume();
+  BlockStream stream = begin_stream(deposed);
+  Session owner = resume();
+  std::this_thread::sleep_for(1100ms);
+  EXPECT_THAT(stream.next(), FailsWith(ErrorCode::kFenced));
+
+  stream = begin_stream(owner);
+  owner.close();
+  EXPECT_THAT(stream.next(), FailsWith(ErrorCode::kInvalid));
 }
 
 TEST_F(Api, ExtendSplitsABufferAndAStreamPutsItTogetherInTheCallersMemory) {
