@@ -107,7 +107,9 @@ void Visit::note_agenda() {
   if (look_->end() != Look::End::kKnown) {
     const bool lost = look_->end() == Look::End::kLost;
     dossier_.obstacle = lost ? kEndLost : kEndUnreachable;
-    if (lost) dossier_.blocks.assign(std::max(log.table().size(), dossier_.mark.blocks()), {-1});
+    // Its length may never have been known here, and somebody must be paged all the same.
+    const uint32_t blocks = std::max({log.table().size(), dossier_.mark.blocks(), 1U});
+    if (lost) dossier_.blocks.assign(blocks, {-1});
     return;
   }
   dossier_.blocks.resize(log.table().size(), {.seen = false});

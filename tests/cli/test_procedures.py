@@ -45,6 +45,25 @@ def test_restarting_every_rack_in_turn_loses_and_moves_nothing(shell):
     assert shell.run("get", "s") == DATA + b"more"
 
 
+def test_three_machines_grow_to_six_and_new_data_takes_less_memory(shell):
+    def memory_for(name):
+        before = shell.status()["memory"]["fragment_bytes"]
+        shell.run("put", name, "-", "--critical", stdin=DATA)
+        return shell.status()["memory"]["fragment_bytes"] - before
+
+    (etcd,) = shell.up("--racks", 3, "--tolerance", 1)["etcd"]
+    on_three = memory_for("old")
+    for name in ("d", "e", "f"):
+        new = [f"--name={name}", f"--rack={name}", f"--dir={name}", f"--arena={name}.arena"]
+        new += ["--memory=16MiB", "--listen", shell.free_address(), "--etcd", etcd["address"]]
+        shell.start("node", *new)
+    six = 'shardkeep_members{state="up"} 6'
+    nodes = shell.record()["nodes"]
+    shell.until(lambda: all(six in shell.fetch(node["http"], "/metrics")[1] for node in nodes))
+    assert memory_for("new") < on_three
+    assert (shell.run("get", "old"), shell.run("get", "new")) == (DATA, DATA)
+
+
 def test_a_rack_is_replaced_drained_switched_off_and_forgotten(shell):
     cluster = up(shell, 4, "--nodes-per-rack", 2)
     nodes, (etcd,) = cluster["nodes"], cluster["etcd"]
@@ -97,6 +116,33 @@ def test_an_etcd_member_is_replaced_while_the_nodes_run(shell):
     shell.stop(other, signal.SIGKILL)  # So the new member is needed.
     shell.run("put", "new", "-", stdin=b"new")
     assert (shell.run("get", "s"), shell.status()["alarms"]) == (DATA, [])
+
+
+def test_an_etcd_member_moves_to_a_new_address_that_a_node_takes_at_its_restart(shell):
+    cluster = up(shell, 3, "--etcd-members", 3)
+    old, kept, _ = cluster["etcd"]
+    listed = etcdctl(kept, "member", "list").stdout.splitlines()
+    (old_id,) = [line.split(",")[0] for line in listed if old["name"] in line]
+    shell.stop(old, signal.SIGKILL)
+    shutil.rmtree(flags_of(old)["--data-dir"])
+    shell.until(lambda: etcdctl(kept, "member", "remove", old_id).returncode == 0)
+    new, peers = {"address": shell.free_address()}, "http://" + shell.free_address()
+    add = ("member", "add", old["name"], "--peer-urls=" + peers)
+    shell.until(lambda: etcdctl(kept, *add).returncode == 0)
+    old_peers = flags_of(old)["--listen-peer-urls"]
+    moved = [word.replace(old["address"], new["address"]) for word in old["command"]]
+    moved = [word.replace(old_peers, peers) for word in moved]
+    shell.start_other(*moved, "--initial-cluster-state=existing")
+    shell.until(lambda: etcdctl(new, "endpoint", "health").returncode == 0)
+    shell.run("put", "before", "-", stdin=b"x")
+
+    node = cluster["nodes"][0]
+    shell.stop(node)
+    # With no other member to ask, it is ready only if the new one serves it.
+    node["command"][node["command"].index("--etcd") + 1] = new["address"]
+    start(shell, node)
+    assert shell.run("ls", "--seeds", node["address"]) == b"before\ns\n"
+    assert shell.status()["alarms"] == []
 
 
 def restore(shell, cluster, snapshot, at_a_time):
@@ -178,3 +224,18 @@ def test_a_lost_block_is_named_and_returns_with_its_nodes(shell):
         start(shell, node)
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] == 0)
     assert shell.run("get", "s") == b"plan" + DATA[: 1 << 20]
+
+
+def test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_ends(shell):
+    nodes = up(shell, 5)["nodes"]
+    for node in nodes[:3]:
+        shell.stop(node, signal.SIGKILL)
+        os.remove(node["arena"])
+    for node in nodes[:3]:
+        start(shell, node)
+    shell.until(lambda: shell.status()["repair"]["lost_blocks"] > 0)
+    assert "salvage" in shell.run("get", "s", code=5)
+    assert "block 0 is lost" in shell.run("get", "s", "--salvage", code=5)
+    assert "force" in shell.run("rm", "s", code=5)
+    shell.run("rm", "s", "--force")
+    shell.until(lambda: shell.status()["repair"]["lost_blocks"] == 0)
