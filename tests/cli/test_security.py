@@ -1,6 +1,9 @@
 import http.client
 import json
+import os
 import random
+import resource
+import socket
 import ssl
 import subprocess
 import urllib.request
@@ -173,3 +176,15 @@ def test_a_node_is_not_exposed_by_accident(shell):
     )
     shell.run("certs", "tls")
     assert "https://" in shell.run(*node, "--tls", "tls", "--etcd", "192.0.2.1:2379", code=2)
+
+
+def test_a_flood_of_connections_passes_and_the_node_serves_again(shell):
+    node = shell.up("--racks", 3, "--tolerance", 1)["nodes"][0]
+    resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (100, 100))
+    flood = [socket.create_connection(node["address"].split(":")) for _ in range(200)]
+    shell.until(lambda: len(os.listdir(f"/proc/{node['pid']}/fd")) == 100)
+    for caller in flood:
+        caller.close()
+    shell.until(lambda: "net_accept_pauses_total" in shell.fetch(node["http"], "/metrics")[1])
+    shell.run("put", "s", "-", "--critical", "--seeds", node["address"], stdin=DATA)
+    assert shell.run("get", "s") == DATA
