@@ -25,10 +25,10 @@ inline constexpr double kCpuNsPerChecksumByte = 0.03;
 inline constexpr double kCpuNsPerCodedByte = 0.025;  // For each byte read, and each one made of it.
 
 // A member of etcd serves one thing at a time, and so does its leader for those that write.
-inline constexpr Duration kEtcdPerTransaction = 250us;
+inline constexpr Duration kEtcdPerTransaction = 130us;
 inline constexpr Duration kEtcdPerKey = 10us;
 inline constexpr double kEtcdNsPerByte = 15;
-inline constexpr Duration kEtcdLeaderPerWrite = 600us;
+inline constexpr Duration kEtcdLeaderPerWrite = 300us;
 inline constexpr Duration kEtcdConsensus = 2ms;
 inline constexpr Duration kEtcdElection = 900ms;
 
