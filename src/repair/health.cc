@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "catalog/fleet_pace.h"
 #include "catalog/stop_token.h"
 #include "placement/code.h"
 
@@ -43,7 +44,9 @@ void Health::on_member(const KnownMember& member) {
 }
 
 void Health::settle_soon() {
-  if (!step_) step_ = runtime_.clock.after(kBatchFor, [this] { find_causes(); });
+  if (step_) return;
+  const Duration pause = runtime_.random.around(news_spread(membership_.roster().by_name().size()));
+  step_ = runtime_.clock.after(kBatchFor + pause, [this] { find_causes(); });
 }
 
 void Health::find_causes() {
