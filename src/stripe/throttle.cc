@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "wire/transport.h"
+
 namespace shardkeep {
 namespace {
 
@@ -10,11 +12,16 @@ namespace {
 constexpr Window::Manners kPacedReads{100ms, 7ms, 384 * kKiB, 64 * kKiB};
 constexpr Window::Manners kCriticalStreams{10ms, 16ms, 192 * kKiB, 64 * kKiB, true};
 constexpr Window::Manners kBulkStreams{5ms, 14ms, 64 * kKiB, 8 * kKiB};
-constexpr Window::Manners kBackground{750us, 14ms, 32 * kKiB, 8 * kKiB};
+constexpr Window::Manners kBackground{600us, 0ms, 32 * kKiB, 8 * kKiB};
 constexpr Window::Manners kWrites{1s, 10ms, 768 * kKiB, 64 * kKiB};
 
 constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 constexpr size_t kPiecesPerWindow = 12;
+// Repair's window stays small on any link, and each piece costs both ends a message.
+constexpr size_t kPiecesPerBackgroundWindow = 3;
+// On starved processors every piece seems to have queued. Blocks with no margin cannot wait for
+// that.
+constexpr double kLeastBytesPerSWithNoMargin = 1e6;
 constexpr Duration kLongestRest = 250ms;
 
 // Shapers and network cards let about this much through at once, which says nothing of their rate.
@@ -55,11 +62,14 @@ void Throttle::unpark_all() {
 }
 
 size_t Throttle::piece_bytes(wire::Priority priority) const {
-  const size_t share = flow(priority).window.bytes() / kPiecesPerWindow;
-  return std::max(kSmallestPieceBytes, std::bit_floor(share));
+  const size_t pieces = is_background(priority) ? kPiecesPerBackgroundWindow : kPiecesPerWindow;
+  const auto smallest = static_cast<size_t>(kSmallestPieceBytes * path_.speed);
+  return std::bit_floor(std::max(smallest, flow(priority).window.bytes() / pieces));
 }
 
 Throttle::Flight Throttle::on_asked(wire::Priority priority, size_t bytes) {
+  const auto is_idle = [](const Flow& one) { return one.due_bytes == 0; };
+  if (std::ranges::all_of(flows_, is_idle)) busy_since_ = runtime_.clock.now();
   flow(priority).due_bytes += bytes;
   return {priority, bytes, runtime_.clock.now(), arrived_bytes_};
 }
@@ -74,7 +84,10 @@ void Throttle::on_arrived(const Flight& flight, size_t backlog_bytes) {
 
   Flow& own = flow(flight.priority);
   own.latency.add(latency);
-  own.window.adjust({flight.bytes, latency, own.due_bytes, backlog_bytes}, path_);
+  const double least_bytes_per_s =
+      flight.priority == wire::REPAIR_NO_MARGIN ? kLeastBytesPerSWithNoMargin : 0;
+  own.window.adjust({flight.bytes, latency, own.due_bytes, backlog_bytes, least_bytes_per_s},
+                    path_);
   if (const size_t window = own.window.bytes(); window < kSmallestPieceBytes) {
     const Duration rest = latency * static_cast<int64_t>(kSmallestPieceBytes - window) / window;
     own.resting_until = now + std::min(rest, kLongestRest);
@@ -83,6 +96,9 @@ void Throttle::on_arrived(const Flight& flight, size_t backlog_bytes) {
 }
 
 void Throttle::learn_path(const Flight& flight, Duration latency) {
+  const Time now = flight.asked + latency;
+  speedometer_.add(flight.bytes, now - std::exchange(busy_since_, now));
+  path_.speed = speedometer_.speed();
   path_.least_latency = std::min(path_.least_latency, latency);
   const double bytes = static_cast<double>(arrived_bytes_ - flight.arrived_before_bytes);
   const double rate = (bytes - kBurstBytes) / std::chrono::duration<double>(latency).count();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "peers/latency.h"
+#include "stripe/speedometer.h"
 #include "stripe/window.h"
 #include "wire/message.pb.h"
 
@@ -54,6 +55,7 @@ class Throttle {
   void on_given_up(const Flight& flight);
 
   double peak_bytes_per_s() const { return path_.peak_bytes_per_s; }
+  double speed() const { return path_.speed; }
   const Latency& latency(wire::Priority priority) const { return flow(priority).latency; }
   // More has arrived since it left than is still due. If not, the delay is our own link's.
   bool is_overtaken(const Flight& flight) const;
@@ -79,6 +81,8 @@ class Throttle {
   Runtime& runtime_;
   std::vector<Flow> flows_;
   Path path_;
+  Speedometer speedometer_;
+  Time busy_since_{};  // Or since the last arrival, if that was later.
   uint64_t arrived_bytes_ = 0;
   size_t hedge_budget_bytes_;
   uint64_t next_ticket_ = 0;

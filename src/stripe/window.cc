@@ -20,7 +20,7 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 }  // namespace
 
 void Window::adjust(const Sample& sample, const Path& path) {
-  double tolerated_s = seconds(manners_.yields_at);
+  double tolerated_s = seconds(manners_.yields_at) / path.speed;
   if (manners_.favours_backlog && path.peak_bytes_per_s > 0) {
     const double backlog_s = static_cast<double>(sample.backlog_bytes) / path.peak_bytes_per_s;
     tolerated_s *= 1 + kLongBacklogBonus * std::min(1.0, backlog_s / kLongBacklogSeconds);
@@ -35,6 +35,7 @@ void Window::adjust(const Sample& sample, const Path& path) {
       std::clamp(path.peak_bytes_per_s * seconds(path.least_latency + manners_.own_queue),
                  kLowestCeilingBytes, kHighestCeilingBytes);
   bytes_ += change * std::min(bytes_, static_cast<double>(sample.piece_bytes));
+  bytes_ = std::max(bytes_, sample.least_bytes_per_s * seconds(sample.latency));
   bytes_ = std::clamp(bytes_, static_cast<double>(manners_.floor_bytes), ceiling);
 }
 

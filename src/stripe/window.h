@@ -15,6 +15,7 @@ namespace shardkeep {
 struct Path {
   Duration least_latency = Duration::max();
   double peak_bytes_per_s = 0;
+  double speed = 1;  // See speedometer.h.
 };
 
 class Window {
@@ -36,7 +37,8 @@ class Window {
     size_t piece_bytes = 0;
     Duration latency{};
     size_t in_flight_bytes = 0;
-    size_t backlog_bytes = 0;  // What its stream has still to read.
+    size_t backlog_bytes = 0;      // What its stream has still to read.
+    double least_bytes_per_s = 0;  // It yields no further, whatever the delay.
   };
   void adjust(const Sample& sample, const Path& path);
 
