@@ -32,6 +32,7 @@ class Crew::Hand {
         gathers_.erase(errand);
         report(ok);
       };
+      plan.on_late = nullptr;  // It belongs to the client's thread.
       plan.on_short = [this, errand, end] {
         gathers_[errand].abort = loop_->runtime().clock.after({}, [end] { end(false); });
       };

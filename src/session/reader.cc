@@ -96,7 +96,8 @@ class Reader::Read : public Operation {
                     .backlog_bytes = request_.backlog_bytes,
                     .longest_wait = request_.longest_wait,
                     .into = block_.data,
-                    .on_short = [this] { look_for_new_holders(); }};
+                    .on_short = [this] { look_for_new_holders(); },
+                    .on_late = [this](int slot) { doubt_rack_of(slot); }};
     Context& context = reader_.context_;
     auto on_gathered = [this](Status status) {
       reload_ = nullptr;
@@ -106,6 +107,18 @@ class Reader::Read : public Operation {
     };
     gather_ = context.fetcher ? context.fetcher->fetch(std::move(plan), on_gathered)
                               : gather(context.peers, context.inflow, std::move(plan), on_gathered);
+  }
+
+  // Racks fail as a whole, and each extent has the slot on another node of the same one. Asking
+  // them now spares later reads from finding them dead one by one.
+  void doubt_rack_of(int slot) {
+    Peers& peers = reader_.context_.peers;
+    const Time now = reader_.context_.runtime.clock.now();
+    for (const wire::Extent& extent : log_.manifest().extents()) {
+      if (slot >= extent.slots_size()) continue;
+      Peer& peer = peers.at(address_of(log_.view(), NodeId{extent.slots(slot).holder().node()}));
+      if (peer.last_heard() < now - peers.patience()) peer.ping();
+    }
   }
 
   // The version may have been superseded and freed, or repair may have moved its fragments. No need

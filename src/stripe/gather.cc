@@ -15,6 +15,8 @@ constexpr Duration kReportShortAfter = 100ms;
 constexpr Duration kFirstReaskAfter = 6s;
 constexpr Duration kFastestTick = 4ms;
 constexpr Duration kNeverLateBefore = 15ms;
+// Those two shrink on a fast link, but not to where any busy host would seem late.
+constexpr double kMostHaste = 5;
 constexpr int kMaxMismatches = 4;
 
 using Holder = Sources::Holder;
@@ -120,6 +122,7 @@ class Gather : public Operation, Throttle::Consumer {
     for (Holder& holder : sources_.holders()) {
       if (covered[holder.slot] || !can_ask(holder, now)) continue;
       if (std::ranges::count(row.pieces(), &holder, &Piece::holder) > 0) continue;
+      if (holder.slot == plan_.own_slot) return &holder;
       const std::pair cost(holder.peer->standing(now), expected_wait(holder, now));
       if (!best || cost < best_cost) std::tie(best, best_cost) = std::pair(&holder, cost);
     }
@@ -152,7 +155,10 @@ class Gather : public Operation, Throttle::Consumer {
     }
     const Time now = runtime_.clock.now();
     piece.holder->peer->add_piece_latency(now - piece.flight.asked, now);
-    if (piece.state == State::kAsked) inflow_.on_arrived(piece.flight, plan_.backlog_bytes);
+    if (piece.state == State::kAsked) {
+      piece.holder->slot == plan_.own_slot ? inflow_.on_given_up(piece.flight)
+                                           : inflow_.on_arrived(piece.flight, plan_.backlog_bytes);
+    }
     if (piece.state == State::kLate) {
       piece.holder->peer->on_overdue_arrived(now - piece.flight.asked, now);
       inflow_.unpark_all();
@@ -186,12 +192,16 @@ class Gather : public Operation, Throttle::Consumer {
     inflow_.want(ticket_, *this);
   }
 
+  Duration scaled(Duration delay) const {
+    return std::chrono::duration_cast<Duration>(delay / std::min(inflow_.speed(), kMostHaste));
+  }
+
   bool deserves_hedge(const Piece& piece, Time now) {
     const Latency& usual = inflow_.latency(plan_.priority);
     const Duration waited = now - piece.flight.asked;
     if (waited > 3 * usual.patience()) return true;
     const bool silent = piece.holder->peer->standing(now) == Standing::kSilent;
-    const bool late = waited > std::max(kNeverLateBefore, 4 * usual.mean()) ||
+    const bool late = waited > std::max(scaled(kNeverLateBefore), 4 * usual.mean()) ||
                       (silent && waited > usual.patience() * 3 / 2);
     return late && inflow_.is_overtaken(piece.flight) && inflow_.spend_on_hedge(piece.flight.bytes);
   }
@@ -201,6 +211,7 @@ class Gather : public Operation, Throttle::Consumer {
       if (piece.state != State::kAsked || !deserves_hedge(piece, now)) continue;
       runtime_.counters.add("read.hedges");
       piece.state = State::kLate;
+      if (plan_.on_late) plan_.on_late(piece.holder->slot);
       piece.overdue = piece.holder->peer->count_overdue();
       piece.holder->peer->add_piece_latency(2 * (now - piece.flight.asked), now);
       inflow_.on_given_up(piece.flight);
@@ -254,7 +265,7 @@ class Gather : public Operation, Throttle::Consumer {
   void set_timer(Time now) {
     const Duration stalled = now - short_since_.value_or(now);
     const Duration interval = inflow_.latency(plan_.priority).mean() / 4 + stalled / 8;
-    timer_ = runtime_.clock.after(std::clamp(interval, kFastestTick, kSlowestTick),
+    timer_ = runtime_.clock.after(std::clamp(interval, scaled(kFastestTick), kSlowestTick),
                                   [this] { on_timer(); });
   }
 

@@ -28,9 +28,13 @@ struct GatherPlan {
   ByteSpan into;  // Of exactly the block's size.
   // Added to every source's slot. With it, one fragment can be read as a block whose k is 1.
   int first_slot = 0;
+  // A source in this very process. Its pieces cross no link, so they tell the window nothing.
+  std::optional<int> own_slot;
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
   // of them is out of date. It must not destroy the gather.
   std::function<void()> on_short;
+  // Runs whenever a slot is late with a piece. It must not end anything.
+  std::function<void(int slot)> on_late;
 };
 
 // Ends with the block verified against its checksum; with kLost if fewer than k of these sources
