@@ -1,7 +1,6 @@
 #include "repair/agenda.h"
 
 #include <algorithm>
-#include <array>
 
 #include "coding/reed_solomon.h"
 #include "repair/casting.h"
@@ -12,7 +11,6 @@ namespace shardkeep::repair {
 namespace {
 
 constexpr int kHeadersPerMessage = 256;
-constexpr uint64_t kBytesBeforeOthersHelp = 8 * kMiB;
 
 constexpr const char* kNoSlots =
     "too few of an extent's slots are on nodes that are up and have room: add racks or memory, or "
@@ -93,31 +91,16 @@ class Stocking {
     if (std::ssize(slots) < count && agenda_.obstacle.empty()) agenda_.obstacle = kNoSlots;
     slots.resize(std::min<size_t>(slots.size(), count));
     if (slots.empty()) return;
-    const int reader = choose_reader(record, slots);
-    wire::Restore& restore = add_restore(record, reader, priority_of(record));
-    for (const int slot : slots) {
-      if (slot != reader) add_site(*restore.add_others(), slot, *cast_.keepers[slot]);
+    wire::Restore& restore = add_restore(record, slots[0], priority_of(record));
+    for (size_t i = 1; i < slots.size(); ++i) {
+      add_site(*restore.add_others(), slots[i], *cast_.keepers[slots[i]]);
     }
-    for (int slot = 0; slot < state_.width();
-         ++slot) {  // A node's own fragment arrives so fast that it would fool its window.
-      if (!record.held[slot] || (slot == reader && record.margin > 0)) continue;
+    for (int slot = 0; slot < state_.width(); ++slot) {
+      if (!record.held[slot]) continue;
       const auto& [holder, incoming] = state_.stock.slots[slot];
       add_site(*restore.add_sources(), slot, holder.has_fragment(record.id) ? holder : *incoming);
+      agenda_.restores.back().helpers[slot] = cast_.staying[slot] && cast_.keepers[slot];
     }
-  }
-
-  // Reading the block is most of the work. It is cheapest for a node that lacks a fragment, but a
-  // large extent would keep that one busy long after all others have finished, so they help out.
-  int choose_reader(const LiveRecord& record, const std::vector<int>& lacking) {
-    std::vector<int> slots = lacking;
-    for (int slot = 0; slot < state_.width(); ++slot) {
-      if (record.held[slot] && cast_.staying[slot] && cast_.keepers[slot]) slots.push_back(slot);
-    }
-    const int reader = std::ranges::min(slots, {}, [&](int slot) {
-      return bytes_to_read_[slot] + (record.held[slot] ? kBytesBeforeOthersHelp : 0);
-    });
-    bytes_to_read_[reader] += record.header->block().size();
-    return reader;
   }
 
   // Low slots first: reads from them need no decoding, and trimming keeps them.
@@ -167,7 +150,6 @@ class Stocking {
   const ExtentState& state_;
   const Cast& cast_;
   Agenda& agenda_;
-  std::array<uint64_t, kMaxSlots> bytes_to_read_{};
 };
 
 }  // namespace

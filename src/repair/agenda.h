@@ -15,6 +15,7 @@ namespace shardkeep::repair {
 struct Errand {
   NodeId node{};
   wire::Request request;
+  SlotMask helpers;  // Those of a Restore's sources that may do the work in the node's place.
 };
 
 // A change to one slot of a sealed extent (R13).

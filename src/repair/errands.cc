@@ -7,8 +7,28 @@ namespace shardkeep::repair {
 namespace {
 
 constexpr size_t kAtOnce = 12;
+// Help costs a few more messages.
+constexpr size_t kBytesBeforeOthersHelp = kMiB;
 constexpr Duration kStartFor = 5s;
 constexpr Duration kPatienceWithAdoption = 3s;
+
+using Site = wire::Restore::Site;
+
+size_t bytes_to_read(const Errand& errand) {
+  return errand.request.restore().header().block().size();
+}
+
+// The node that had the errand still lacks its fragment, and will fetch it from `reader`.
+void pass_on(Errand& errand, Site reader) {
+  wire::Restore& restore = *errand.request.mutable_restore();
+  auto& others = *restore.mutable_others();
+  const auto own = std::ranges::find(others, reader.slot(), &Site::slot);
+  Site& former = own == others.end() ? *others.Add() : *own;
+  former.set_slot(restore.slot());
+  former.set_node(raw(errand.node));
+  restore.set_slot(reader.slot());
+  errand.node = NodeId{reader.node()};
+}
 
 class RunErrands : public Operation {
  public:
@@ -29,8 +49,11 @@ class RunErrands : public Operation {
   void start_more() {
     while (next_ < errands_.size() && calls_.size() < kAtOnce && shop_.now() <= last_start_) {
       const size_t number = next_++;
-      const auto& [node, request] = errands_[number];
-      if (failing_.contains(node)) continue;
+      Errand& errand = errands_[number];
+      if (failing_.contains(errand.node)) continue;
+      if (const Site* reader = idler_reader(errand)) pass_on(errand, *reader);
+      const auto& [node, request, helpers] = errand;
+      unread_bytes_[node] += bytes_to_read(errand);
       const Duration patience =
           request.has_restore() ? Rebuilder::kLongestWait + 5s : kPatienceWithAdoption;
       calls_[number] = {
@@ -42,9 +65,28 @@ class RunErrands : public Operation {
     ending_ = shop_.runtime.clock.after({}, [this] { finish(done_, results_); });
   }
 
+  // Reading the block is most of the work, and any of its holders can do it. Choosing only now
+  // gives the most to the nodes that have the least else to do, so that all finish together.
+  const Site* idler_reader(const Errand& errand) {
+    const Site* best = nullptr;
+    size_t least_bytes = unread_bytes_[errand.node];
+    const auto consider = [&](const Site& site, size_t handicap_bytes) {
+      const size_t bytes = unread_bytes_[NodeId{site.node()}] + handicap_bytes;
+      if (bytes >= least_bytes || failing_.contains(NodeId{site.node()})) return;
+      best = &site;
+      least_bytes = bytes;
+    };
+    for (const Site& site : errand.request.restore().others()) consider(site, 0);
+    for (const Site& site : errand.request.restore().sources()) {
+      if (errand.helpers[site.slot()]) consider(site, kBytesBeforeOthersHelp);
+    }
+    return best;
+  }
+
   void on_reply(size_t number, const wire::Reply& reply) {
     const auto finished = calls_.extract(number);
     const NodeId node = errands_[number].node;
+    unread_bytes_[node] -= bytes_to_read(errands_[number]);
     ++(reply.status() == wire::Reply::OK ? results_.done : results_.failed);
     // Only a lack of sources says nothing about the node's other errands.
     if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_FRAGMENT) {
@@ -57,15 +99,17 @@ class RunErrands : public Operation {
 
   void on_full(NodeId node) {
     shop_.health.shun(node);
+    failing_.insert(node);
     results_.met_full_node = true;
   }
 
   Workshop& shop_;
-  const std::vector<Errand> errands_;
+  std::vector<Errand> errands_;
   std::function<void(ErrandResults)> done_;
   const Time last_start_;
   size_t next_ = 0;
   std::map<size_t, Call> calls_;
+  std::map<NodeId, size_t> unread_bytes_;  // Of the calls that are out.
   std::set<NodeId> failing_;
   ErrandResults results_;
   Pending ending_;

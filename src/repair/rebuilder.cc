@@ -160,6 +160,7 @@ void Rebuilder::rebuild(Job& job) {
       .k = static_cast<int>(job.order.k()), .header = job.order.header(), .into = job.block.span};
   for (const auto& site : job.order.sources()) {
     plan.sources.push_back({static_cast<int>(site.slot()), shop_.address_of(NodeId{site.node()})});
+    if (NodeId{site.node()} == shop_.self()) plan.own_slot = static_cast<int>(site.slot());
   }
   fetch(job, std::move(plan), [this, &job] {
     shop_.runtime.counters.add("repair.bytes_decoded", job.block.size());

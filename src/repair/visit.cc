@@ -58,7 +58,7 @@ void Visit::on_looked() {
   note_mark();
   note_agenda();
   if (look_->end() == Look::End::kKnown) {  // Otherwise nothing is freed (R8).
-    for (const auto& [node, request] : agenda_.releases) shop_.peer(node).tell(request);
+    for (const Errand& errand : agenda_.releases) shop_.peer(errand.node).tell(errand.request);
     shop_.runtime.counters.add("repair.releases", agenda_.releases.size());
   }
   if (expiry() && *expiry() <= shop_.now()) {
