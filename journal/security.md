@@ -18,8 +18,16 @@ whose outputs a tenant can collect, so it is not. The guard looks up the slot's 
 that turned up on reading repair: it serves fragments of slots that the node does not hold, and it copies
 whatever a manifest names. Hence the guard's own NO_SLOT, and the vouchers.
 
-**Quotas are for each node.** One for the whole cluster needs counting across thousands of nodes; an even
-share of it on each node would starve a small tenant, whose sessions live on 14 of them.
+**Each node allows an even share of a quota.** At first a quota was for each node, for fear that a share
+would starve a small tenant, whose sessions live on 14 nodes. But then 64 MiB meant 250 GiB on 4,000 nodes,
+and the fear was mostly wrong: a session that finds its nodes full already moves to others. On 16 nodes, one
+session used 73% or 97% of its quota before it was told *full* (seven runs of the test in
+tests/cli/test_security.py). A node that keeps each tenant's total would have been exact for small tenants
+too, at the price of reports from every node, and of a bound that lapses when that node dies.
+
+**An ended token** reaches a client as DENIED from each slot. Such a slot counts as failed, so the owner
+rolls; if the gateways say the same three times, the handle ends as *denied*. One node with old keys is thus
+left behind like any bad node, and there is no new path through the protocol.
 
 **No `sendfile` under TLS**, even were it in the kernel: a cell reused meanwhile could be another tenant's.
 
@@ -62,8 +70,24 @@ peaks are from 64 sessions at the rate `max`.
 
 No answer was wrong and no node died, but at first reads alone collapsed. A client serves its oldest read
 first, so once the queue was as long as the deadline, each read started just in time to be cut off. Now a read
-whose turn has not come after three quarters of its deadline is refused; that is the last row. The mixed load
-has not been measured again since.
+whose turn has not come after three quarters of its deadline is refused; that is the last row.
+
+Those peaks were too low, as the machine had been short of CPU. Measured again on a quiet one, writes missed.
+`--sim` showed the same, so the cure was found there. Writes alone are `--set group.greedy.read_rate=` with
+`append_rate=10MB/s`; their peak ran for 25 s, and the mixed one for 30 s.
+
+| MB/s | peak | offered | done before | done after |
+|---|---|---|---|---|
+| writes alone | 66.4 | 160 | 43.9 (66%) | not measured |
+| both | 72.7 | 160 | 52.3 (72%) | not measured |
+| writes alone, simulated | 65.9 | 160 | 47.0 (71%) | 61.4 (93%) |
+| both, simulated | 72.8 | 160 | 54.3 (75%) | 65.3 (90%) |
+
+The guess was work lost at deadlines. It was hedges: 59,191 in a minute, against 1,710 at the peak. A fragment
+that counts as late leaves the window although it is still on the link, so with 16 blocks in the pipeline each
+hedge made room for the next. Hedges against a slot that is slow but answers now come out of the same budget as
+a read's. In `--sim`, storm, power and flap-network give the same resume and append times as before (two seeds each), and
+storm-late hedges 40% less for the same resumes.
 
 ## The fuzzers: far short of ten million
 

@@ -161,8 +161,11 @@ class Scatter : public Operation, Throttle::Consumer {
     if (peer.last_heard() < now - patience) peer.ping();
     if (peer.silence(now) > 2 * patience) return true;
     const bool has_yardstick = 3 * count(State::kStored) >= spread_.target;
-    return waited >
-           (has_yardstick ? std::max(2 * patience, slowest_ * 5 / 2) : kLateWithoutAnyAnswer);
+    const Duration limit =
+        has_yardstick ? std::max(2 * patience, slowest_ * 5 / 2) : kLateWithoutAnyAnswer;
+    // When the links are full everybody is slow, and each hedge makes the next one likelier.
+    return waited > 4 * limit ||
+           (waited > limit && outflow_.spend_on_hedge(puts_[slot].flight.bytes));
   }
 
   void on_timer() {

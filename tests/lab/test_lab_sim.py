@@ -1,6 +1,7 @@
 """Whole runs, in the simulator."""
 
 import pytest
+from drafts import PROJECT
 from test_lab_runs import run
 
 SIM = ("--sim", "--seed", "1")
@@ -25,3 +26,15 @@ def test_the_number_of_threads_changes_no_figure(tmp_path):
         reports.append({key: report[key] for key in REPEATABLE})
     assert reports[0] == reports[1]
     assert reports[0]["resume_ms"]["n"] > 0
+
+
+def test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak(tmp_path):
+    def appended(name, *settings):
+        (tmp_path / name).mkdir()
+        settings = ("group.greedy.read_rate=", *settings)
+        flags = [word for setting in settings for word in ("--set", setting)]
+        report = run(PROJECT / "workloads/overload.toml", tmp_path / name, *SIM, "--quick", *flags)
+        return report["throughput_MBps"]["append"]
+
+    peak = appended("peak", "duration=15s", "group.greedy.sessions=64", "group.greedy.append_rate=max")
+    assert appended("twice", f"group.greedy.append_rate={2 * peak / 16:.1f}MB/s") >= 0.8 * peak
