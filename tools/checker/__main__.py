@@ -4,6 +4,8 @@ import argparse
 import json
 import signal
 import sys
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from . import BadHistory, check
@@ -31,6 +33,12 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+@contextmanager
+def open_inspector(options: argparse.Namespace):
+    with Probe(options.probe) as probe:
+        yield Inspector(probe, options.seeds.split(","), set(options.skip.split(",")))
+
+
 def main() -> int:
     options = parse_arguments()
     if options.command == "check":
@@ -38,11 +46,10 @@ def main() -> int:
         print(json.dumps(verdict, indent=2))
         return 1 if verdict["violations"] else 0
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    with Probe(options.probe) as probe:
-        inspector = Inspector(probe, options.seeds.split(","), set(options.skip.split(",")))
-        if options.follow:
+    if options.follow:
+        with open_inspector(options) as inspector:
             Follower(options.run, inspector).run_for_ever()
-        print(json.dumps(inspect_all(options.run, inspector, options.when)))
+    print(json.dumps(inspect_all(options.run, partial(open_inspector, options), options.when)))
     return 0
 
 

@@ -1,9 +1,13 @@
 """Puts what the inspector sees into holders.jsonl: of all sessions at once, or all through a run."""
 
 import json
+import os
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from .faults import SILENCES
@@ -13,6 +17,7 @@ from .inspector import Inspector, Unreachable
 
 POLL_S = 0.25
 LAYOUT_PERIOD_S = 10
+SESSIONS_PER_WORKER = 400  # They take about four seconds.
 
 
 def _record(run: Path, line: dict) -> None:
@@ -21,16 +26,38 @@ def _record(run: Path, line: dict) -> None:
         file.write(json.dumps(line, separators=(",", ":")).encode() + b"\n")
 
 
-def inspect_all(run: Path, inspector: Inspector, when: str) -> dict:
+def inspect_all(run: Path, open_inspector: Callable, when: str) -> dict:
+    """`open_inspector` gives a context with an Inspector, and may be called in other processes."""
     inspection = time.monotonic_ns()
-    inspector.find_nodes()
+    with open_inspector() as inspector:
+        inspector.find_nodes()
+        names = inspector.session_names()
+        workers = min(len(names) // SESSIONS_PER_WORKER, (os.cpu_count() or 1) // 2)
+        if workers < 2:
+            counts = _inspect(run, inspection, inspector, names)
+        else:
+            with ProcessPoolExecutor(workers) as pool:
+                share = partial(_inspect_share, run, inspection, open_inspector)
+                counts = sum(
+                    pool.map(share, [names[i::workers] for i in range(workers)]), Counter()
+                )
+    _record(run, {"inspected": inspection, "when": when})
+    return {key: counts[key] for key in ("sessions", "blocks", "degraded", "lost")}
+
+
+def _inspect_share(run: Path, inspection: int, open_inspector: Callable, names: list) -> Counter:
+    with open_inspector() as inspector:
+        inspector.find_nodes()
+        return _inspect(run, inspection, inspector, names)
+
+
+def _inspect(run: Path, inspection: int, inspector: Inspector, names: list) -> Counter:
     counts = Counter()
-    for look in inspector.looks(inspector.session_names(), linearizable=True):
+    for look in inspector.looks(names, linearizable=True):
         _record(run, look | {"inspection": inspection})
         counts.update(condition_of(block, look) for block in look["blocks"])
         counts.update(sessions=1, blocks=len(look["blocks"]))
-    _record(run, {"inspected": inspection, "when": when})
-    return {key: counts[key] for key in ("sessions", "blocks", "degraded", "lost")}
+    return counts
 
 
 class Follower:
