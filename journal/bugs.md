@@ -51,6 +51,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The checker, in `test_sessions_resume_through_a_storm`: a read said *lost*, rightly, while an overwrite of that block was still waiting for a roll, and was judged by the holders of the new version. Test: `test_a_block_may_be_lost_until_its_overwrite_is_acknowledged`.
 - Trying the procedure for a lost block: a session whose open extent was lost, and whose new steward had never seen its length, counted no lost block, so nobody was paged. Test: `test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_ends`.
 - Lab, overload.toml: at twice the capacity, writes hedged one another until a third of the links' work was wasted ([security](security.md)). Test: `test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak`.
+- 4,000 creates at once on a busy machine threw away two extents for each that they kept, since every node seemed late and every gateway slow ([real machines](real-machines.md)). Tests: `Prepare.WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated`, `ManyQuestions.*`.
 
 ## Found by the fuzzers
 

@@ -75,5 +75,50 @@ went on to do it. The changes, which were not measured one by one:
 
 It helps, and it is not a cure: on the slower machine two runs of three were as bad as before. They did
 settle. The first burst, 12,000 rolls in 2.5 s, comes before any node has seen a slow answer, so only
-spreading the rolls themselves can prevent it; the benchmark does not spread them. Not measured at all:
-the announcement of each changed manifest, whole, to its holders.
+spreading the rolls themselves can prevent it. They were spread over 32 s, which left repair too little
+of its 45.
+
+## Making each call cheaper, and making fewer
+
+Go's profiler (`ETCD_ENABLE_PPROF=true`), on the four members that were left during the power event,
+put 36% of their time in the JSON gateway, and its garbage besides. We had taken the gateway to be about
+as fast as gRPC. Two changes were built:
+
+1. **gRPC**, framed by nghttp2 on the node's own loop, with one connection to a member. The gRPC library
+   would have brought its own threads into every node.
+2. **A swap starts from the value that the node has just seen** (`catalog/recent_values.h`). A seal
+   follows its prepare, and repair's second swap its first, so a damaged session costs 2 reads and 3
+   writes instead of 4 and 3. The compare finds a stale guess out. An edit that declines, or deletes,
+   is run again on a real read, so a guess never decides anything (R14).
+
+One run each of `shardkeep-catalogbench --processes 4`, all four side by side on 8 cores apiece. They share
+one disk and slow each other, which makes this harsher than the runs above.
+
+| | CPU of the whole run | the event is over after | roll p99 | p99 of a look-up 6 s after |
+|---|---|---|---|---|
+| JSON, all at once | 539 s | 32.9 s | 13.5 s | 4.8 s |
+| gRPC | 389 s | 25.3 s | 6.9 s | 1.3 s |
+| and no second read (`--all-at-once`) | 360 s | 22.0 s | 5.5 s | 1.5 s |
+| and spread over 16 s: **chosen** | 391 s | 25.0 s | 0.77 s | 0.55 s |
+
+So a spread is still needed, since an owner cannot write while its roll waits, but half the old one does.
+
+What was not built, and the most that it could have given. A throw-away program kept 512 swaps of fresh
+keys in flight on seven members with 32 cores, for 3 s a row:
+
+| swaps in a transaction | bytes in each | swaps a second |
+|---|---|---|
+| 1 | 1,700, like our manifests | 8,100, and 5,100 when repeated last |
+| 1 | 500 | 9,000 |
+| 3 | 1,700 | 12,400 |
+| 16 | 1,700 | 17,200 |
+
+- **Smaller manifests** would gain a tenth.
+- **Batches** would double or treble the rate, but one event gives a node of 4,000 just three sessions,
+  seconds apart. Only a funnel of a few elected nodes could fill a batch: a new hop and a new way to fail,
+  where 2,250 writes a second are needed. It is the next step if that need doubles.
+- **Not rolling**, or naming the incoming holder in the roll's own swap, would save one write in three. But
+  an open extent's slots are its voters (R3), and the owner who rolls knows nothing of repair's grace. (Reasoned.)
+
+A quarter of etcd's time now goes to copying its buffer of recent writes, which 3.4 does for every
+transaction. `--backend-batch-limit=400` gave the first row 9,800 and 8,300 in one try; nothing here sets it.

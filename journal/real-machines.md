@@ -59,11 +59,35 @@ about twice bare TCP's, and reading flat out gives less than half of its rate. N
 A storm still hedges some 80 times for each resume, at the cost of 1.5% more bytes. In one preload on
 25 healthy machines, a few hedged writes made an owner roll to an extent with k = 6. Both were left.
 
-## What did not work: 4,000 sessions on one machine
+## 4,000 sessions on one machine: a busy cluster made itself busier
 
-`workloads/scale/many-racks.toml` creates 4,000 sessions at one instant from 400 processes. In four
-tries (two on 32 cores at a load average of 70 to 125, two on 8 cores with nothing else) some create
-passed its 30 s, and the run ended before its timed part. etcd, which has a 500 ms election timeout in
-the lab, lost its leader each time that we looked. One guess was that calls timed out in a node's own
-queue; giving nodes of a small fleet more turns changed the error's text and not the outcome. What is
-left to try: a bound on creates in flight in the client, and on gateways asked while all are slow.
+`workloads/scale/many-racks.toml` creates 4,000 sessions at once from 400 processes. In four tries
+(two on 32 cores at a load average of 70 to 125, two on 8 cores with nothing else) some create passed its
+30 s, and etcd kept losing its leader. The first guess, that calls timed out in a node's own queue, was wrong.
+
+`perf record -a` showed no hot spot, and etcd with a tenth of the machine. It also showed that the lab had
+12 of the 32 cores, though it ran at a high priority and all else at the lowest: Linux shares the processor
+between login sessions first. Given all 32, the same programs preloaded in 10 s. So the cause was the machine: the preload
+is some 250 core-seconds, with 400,000 sockets, and etcd's members compete with 800 other processes.
+
+But the nodes' counters showed that two thirds of the extents that they agreed to were thrown away. Fixed
+waits, chosen for a quiet network, took every node for late when all were slow. Two changes:
+
+- A search for nodes waits three times as long as half of its first pings took, up to a second, and so
+  does the agreement. On a quiet cluster that is less than the old waits, which remain as floors.
+- A client whose gateway is alive but slow tries another for one question a second, and the rest follow
+  if that answers. Before, every question did.
+
+The preload alone, on 12 cores, two clusters side by side (`taskset`, `--seed 1 --quick`):
+
+| | took | extents begun | pings | failed agreements | slots thrown away |
+|---|---|---|---|---|---|
+| before, one run | 29 s | 8,253 | 415,000 | 3,652 | 89,000 |
+| the first change, two runs | 24 and 27 s | 7,259 and 7,513 | 248,000 and 259,000 | 26 and 108 | 41,000 |
+| both, one run | 22 s | 6,271 | 215,000 | 46 | 30,000 |
+
+Half as many extents again are still begun as are needed, because a gateway whose ping is late is
+hedged at once; a resume needs that. On 8 cores, with the first change, a third of the sessions were still
+missing after 30 s. The workload needs 12 or more.
+
+The lab had a limit of its own: one process took 33 to 40 s to inspect 4,000 sessions. Ten now share them.
