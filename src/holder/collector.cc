@@ -29,7 +29,9 @@ Collector::Collector(Runtime runtime, NodeId self, Store& store, ManifestCache& 
       manifests_(manifests),
       membership_(membership),
       subscription_(cache.on_change([this](const std::string& session) {
-        if (seems_to_have_garbage(session)) look_soon();
+        if (!seems_to_have_garbage(session)) return;
+        littered_.insert(session);
+        look_soon();
       })) {
   look_after(kIdlePause);
 }
@@ -56,10 +58,10 @@ Duration Collector::usual_pause() const {
 
 void Collector::look() {
   std::erase_if(suspects_, [&](const auto& name) { return !store_.sessions().contains(name); });
+  patrol();
+  std::erase_if(littered_, [&](const auto& name) { return !seems_to_have_garbage(name); });
   std::vector<std::string> sessions;
-  for (const auto& [session, holdings] : store_.sessions()) {
-    if (suspects_.contains(session) || seems_to_have_garbage(session)) sessions.push_back(session);
-  }
+  std::ranges::set_union(suspects_, littered_, std::back_inserter(sessions));
   idle_ = sessions.empty();
   if (idle_) return look_after(kIdlePause);
 
@@ -69,6 +71,17 @@ void Collector::look() {
   std::rotate(sessions.begin(), sessions.begin() + first, sessions.end());
   sessions.resize(count);
   prove(sessions);
+}
+
+// For garbage that no change of a manifest announces. Going through all sessions at once would hold
+// up the node's reads for milliseconds.
+void Collector::patrol() {
+  const auto& sessions = store_.sessions();
+  auto next = sessions.upper_bound(patrolled_up_to_);
+  for (size_t left = std::min(sessions.size(), kSessionsPerPatrol); left > 0; --left, ++next) {
+    if (next == sessions.end()) next = sessions.begin();
+    littered_.insert(patrolled_up_to_ = next->first);
+  }
 }
 
 bool Collector::seems_to_have_garbage(const std::string& session) const {

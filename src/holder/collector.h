@@ -13,6 +13,7 @@ namespace shardkeep {
 class Collector {
  public:
   // All nodes together ask for at most about 200 proofs a second, however large the fleet.
+  static constexpr size_t kSessionsPerPatrol = 32;
   static constexpr size_t kSessionsPerProof = 32;
   static constexpr Duration kPausePerMember = 5ms;
   static constexpr Duration kIdlePause = 5s;
@@ -38,6 +39,7 @@ class Collector {
   void look_after(Duration pause);
   Duration usual_pause() const;
   void look();
+  void patrol();
   bool seems_to_have_garbage(const std::string& session) const;
   void prove(const std::vector<std::string>& sessions);
   void collect(const std::string& session, const std::vector<Claim>& claims,
@@ -52,6 +54,8 @@ class Collector {
   Manifests& manifests_;
   const Membership& membership_;
   std::set<std::string> suspects_;  // All were held when they were added.
+  std::set<std::string> littered_;  // These seemed to have garbage, or are to be looked at.
+  std::string patrolled_up_to_;
   bool idle_ = true;
   Pending step_;
   Pending subscription_;

@@ -126,6 +126,15 @@ TEST_F(CollectorTest, KeepsWhatTheManifestNamesAndWritesNothingToEtcd) {
   EXPECT_EQ(world_.count("collector.proofs"), 0);
 }
 
+TEST_F(CollectorTest, FindsGarbageThatNoChangeAnnouncesAmongMoreSessionsThanOneLookTakesIn) {
+  constexpr uint64_t kSessions = 3 * Collector::kSessionsPerPatrol;
+  for (uint64_t i = 0; i < kSessions; ++i) hold(1000 + i, 0, "never created " + std::to_string(i));
+  world_.run_for(Collector::kPatienceForCreation - 1s);
+  EXPECT_EQ(store_.sessions().size(), kSessions);
+  world_.run_for(30s);
+  EXPECT_TRUE(store_.sessions().empty());
+}
+
 TEST_F(CollectorTest, FreesADeletedSessionWithinSecondsThoughNoHintArrives) {
   hold(100, 0);
   hold(101, 1);
