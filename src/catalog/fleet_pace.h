@@ -18,4 +18,8 @@ inline Duration turn_at_the_catalog(size_t members, uint64_t session_id) {
   return Duration(session_id % (Duration(4ms * members).count() + 1));
 }
 
+// For how long a steward leaves a roll to the session's owner. If they race, etcd works twice; and
+// an owner that learns of a roll from a refusal has kept a call waiting.
+inline Duration owners_head_start(size_t members) { return 1ms * members; }
+
 }  // namespace shardkeep

@@ -135,12 +135,11 @@ Time Steward::turn_of(const wire::Manifest& manifest) const {
   const auto is_down = [&](const wire::Slot& slot) {
     return !shop_.membership.is_up(NodeId{slot.holder().node()});
   };
-  ptrdiff_t most_down = 0;
   for (const wire::Extent& extent : manifest.extents()) {
-    most_down = std::max(most_down, std::ranges::count_if(extent.slots(), is_down));
+    if (std::ranges::count_if(extent.slots(), is_down) > 1) return shop_.now();
   }
   const size_t members = shop_.membership.roster().by_name().size();
-  return shop_.now() + (most_down > 1 ? Duration{} : turn_at_the_catalog(members, manifest.id()));
+  return shop_.now() + turn_at_the_catalog(members, manifest.id()) + owners_head_start(members);
 }
 
 void Steward::visit_now(Charge& charge) {
@@ -169,6 +168,10 @@ void Steward::reconsider(const std::string& session) {
   Charge& charge = entry->second;
   if (is_new) {
     charge.dossier.session = SessionId{read->manifest->id()};
+    // Most likely it is ours because its last steward has failed, along with many others.
+    if (names_any(*read->manifest, [&](NodeId node) { return !shop_.membership.is_up(node); })) {
+      charge.dossier.turn_at = turn_of(*read->manifest);
+    }
     charge.dossier.routine_at =
         shop_.now() + (is_balancing() ? balancing_pause(shop_)
                                       : shop_.runtime.random.around(Visit::kRoutineInterval));

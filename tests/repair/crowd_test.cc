@@ -78,5 +78,17 @@ TEST_F(Crowd, OwnersSpreadTheRollsThatOneFailureCallsFor) {
   EXPECT_EQ(count("repair.rolls"), 0);
 }
 
+TEST_F(Crowd, AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst) {
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  std::vector<Player> owners;
+  for (int session = 0; session < kSessions; ++session) {
+    owners.push_back(fill(std::to_string(session), 1, 0));
+  }
+  expect_a_failure_to_be_met_in_turns([&] {
+    for (Player& owner : owners) owner.append("more");
+  });
+  EXPECT_EQ(count("repair.rolls"), 0);
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
