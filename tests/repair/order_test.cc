@@ -109,6 +109,25 @@ TEST_F(Order, ABlockThatTakesMinutesToFetchIsRebuiltAllTheSame) {
   EXPECT_THAT(copies("s"), testing::ElementsAre(kBulkCopies));
 }
 
+TEST_F(Order, ANewHolderWithASlowLinkLeavesMostOfTheReadingToTheOtherHolders) {
+  constexpr size_t kBlocks = 40;
+  start({.racks = 14, .arena_bytes = 8 * kMiB});
+  Player owner = fill("s", 0, 0);
+  for (size_t i = 0; i < kBlocks; ++i) ASSERT_TRUE(owner.append(text_of("b", kMiB / 2)).ok());
+  Node& newcomer = cluster().add_node("new");
+  newcomer.host().in.set_rate(kMiB);
+  size_t bytes_received = 0;
+  cluster().network().tap([&](const Packet& packet) {
+    if ((replies(Request::kGet) & to(newcomer.host()))(packet)) {
+      bytes_received += packet.request->get().length();
+    }
+  });
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  holders("s")[0]->power_off();
+  ASSERT_TRUE(within(1min, [&] { return count("repair.bytes_rebuilt") == kBlocks * kMiB / 16; }));
+  EXPECT_LT(bytes_received, kBlocks * kMiB / 2 / 3);
+}
+
 TEST_F(Order, StatusCountsBlocksByTheirMargin) {
   start();
   leave("s", 2, 3);
