@@ -85,8 +85,11 @@ class RackPicker {
     return state.slots_held != 0 ? Bond::kThisSession : Bond::kNone;
   }
 
-  std::tuple<Fitness, uint32_t, Bond, double> cost(size_t rack, size_t slot) const {
-    return {standings_[rack], crowding(rack), bond(rack, slot), states_[rack].draw};
+  // Zones are filled evenly: one that holds all of a block's parity leaves it no margin, and its
+  // readers no way around a slow holder.
+  std::tuple<Fitness, uint32_t, Bond, uint32_t, double> cost(size_t rack, size_t slot) const {
+    return {standings_[rack], crowding(rack), bond(rack, slot), in_zone_[racks_[rack].zone],
+            states_[rack].draw};
   }
 
   const std::vector<Rack>& racks_;

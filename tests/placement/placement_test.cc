@@ -187,6 +187,15 @@ TEST_F(Placement, NoZoneHoldsMoreThanBulkParityWherePossible) {
   }
 }
 
+TEST_F(Placement, NoZoneGetsASecondSlotWhileAnotherHasNone) {
+  build(24, 3);
+  for (int i = 0; i < 200; ++i) {
+    std::vector<size_t> racks = first_racks();
+    racks.resize(8);
+    EXPECT_EQ(most_in_one_zone(racks), 1);
+  }
+}
+
 TEST_F(Placement, TooFewZonesAreFilledEvenlyAndTheSetStaysPut) {
   build(30, 10);
   for (int i = 0; i < 200; ++i) {
