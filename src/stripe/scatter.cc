@@ -11,7 +11,8 @@ namespace shardkeep {
 namespace {
 
 constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kLateWithoutAnyAnswer = 500ms;
+constexpr Duration kLateWithoutYardstick = 500ms;
+constexpr Duration kLateOnOurOwnLink = 3s;
 constexpr Duration kTrustedFor = 100ms;
 constexpr Duration kResendAfter = 3s;
 constexpr Duration kDistrustSilenceOf = 1s;
@@ -160,9 +161,11 @@ class Scatter : public Operation, Throttle::Consumer {
     if (waited < patience) return false;
     if (peer.last_heard() < now - patience) peer.ping();
     if (peer.silence(now) > 2 * patience) return true;
-    const bool has_yardstick = 3 * count(State::kStored) >= spread_.target;
-    const Duration limit =
-        has_yardstick ? std::max(2 * patience, slowest_ * 5 / 2) : kLateWithoutAnyAnswer;
+    // If nothing passes it, our own link is slow, and more copies would only make that worse.
+    Duration limit =
+        outflow_.is_overtaken(puts_[slot].flight) ? kLateWithoutYardstick : kLateOnOurOwnLink;
+    if (3 * count(State::kStored) >= spread_.target)
+      limit = std::max(2 * patience, slowest_ * 5 / 2);
     // When the links are full everybody is slow, and each hedge makes the next one likelier.
     return waited > 4 * limit ||
            (waited > limit && outflow_.spend_on_hedge(puts_[slot].flight.bytes));
