@@ -10,6 +10,8 @@ constexpr Duration kPingInterval = 500ms;
 constexpr Duration kWatchedAfterLastUse = 10s;
 constexpr Duration kFirstProbation = 500ms;
 constexpr Duration kLongestProbation = 30s;
+// Rare enough that no node is found to be crawling on the word of one process.
+constexpr Duration kComplaintInterval = 1s;
 constexpr Duration kCrawling = 100ms;
 constexpr Duration kLongestCrawl = 500ms;
 constexpr Duration kRelapseWithin = 5s;
@@ -129,6 +131,8 @@ void Peer::on_reply(const wire::Reply& reply) {
     start_watching();
     return;
   }
+  said_crawling_ = reply.crawling();
+  if (said_crawling_) probation_ends_ = std::max(probation_ends_, now + kFirstProbation);
   last_heard_ = now;
   pinged_since_.reset();
   peers_.witnessed_ +=
@@ -153,6 +157,7 @@ Standing Peer::standing(Time now) {
 
 void Peer::put_on_probation() {
   const Time now = peers_.runtime_.clock.now();
+  complain(now);
   if (now < probation_ends_) return;
   const bool relapsed = probation_ends_ > now - 2 * probation_term_ - kRelapseWithin;
   probation_term_ = relapsed ? std::min(4 * probation_term_, kLongestProbation) : kFirstProbation;
@@ -161,8 +166,17 @@ void Peer::put_on_probation() {
   ping();
 }
 
+void Peer::complain(Time now) {
+  if (last_complaint_ > now - kComplaintInterval) return;
+  last_complaint_ = now;
+  wire::Request request;
+  request.mutable_ping()->set_complaint(true);
+  tell(request);
+}
+
 void Peer::on_overdue_arrived(Duration latency, Time now) {
   if (latency < kCrawling) return;
+  complain(now);
   crawled_at_ = now;
   crawled_for_ = std::min(latency, kLongestCrawl);
 }

@@ -39,8 +39,12 @@ class Peer {
   // It answers, but too slowly. An offence soon after the last earns a longer term.
   void put_on_probation();
 
-  // Pieces that it still owes although their readers have stopped counting on them. Asking for more
-  // would only bury it, until even its signs of life no longer get through.
+  // By its own word, which rests on the complaints of many.
+  bool is_crawling() const { return said_crawling_; }
+
+  // Pieces that it still owes although their readers have stopped counting on them, or any pieces
+  // if it is crawling. Asking for more would only bury it, until even its signs of life no longer
+  // get through.
   [[nodiscard]] std::shared_ptr<void> count_overdue() const { return overdue_; }
   bool is_swamped() const { return overdue_.use_count() - 1 >= kMaxOverduePieces; }
 
@@ -61,6 +65,7 @@ class Peer {
   void on_reply(const wire::Reply& reply);
   void keep(Pending call);
   void send_ping();
+  void complain(Time now);
   void on_unattended_reply();
   void start_watching();
   bool watch(Time now);
@@ -74,9 +79,11 @@ class Peer {
   Time last_pinged_{};
   std::optional<Duration> pinged_since_;  // On the witnesses' clock.
   bool unreachable_ = false;
+  bool said_crawling_ = false;
   bool watched_ = false;
   Time probation_ends_ = Time::min();
   Duration probation_term_{};
+  Time last_complaint_ = Time::min();
   Duration piece_latency_{};
   const std::shared_ptr<void> overdue_ = std::make_shared<int>();
   Time crawled_at_ = Time::min();

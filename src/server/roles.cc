@@ -1,5 +1,7 @@
 #include "server/roles.h"
 
+#include "wire/reply.h"
+
 namespace shardkeep {
 namespace {
 
@@ -22,6 +24,7 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Store& sto
                [this](const Rack&, NodeId node) { return repair_.fitness(node); }),
       compactor_(runtime, catalog, membership_),
       holder_(runtime, store, as_holder(self)),
+      strain_(runtime),
       cache_(runtime, store, manifests_, membership_),
       collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_),
       repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address()) {
@@ -40,9 +43,15 @@ Bytes Roles::landing_for(const wire::Request& request, size_t size) {
 }
 
 void Roles::handle(const wire::Request& request, const Bytes& payload, Responder respond) {
+  if (!strain_.admit(request)) {
+    wire::Reply reply = reply_of(wire::Reply::UNAVAILABLE);
+    strain_.annotate(request, reply);
+    return respond(reply, {});
+  }
   if (repair_.handle(request, respond)) return;
   if (auto answer = holder_.answer(request, payload)) {
     repair_.overhear(request, *answer);
+    strain_.annotate(request, answer->reply);
     return respond(answer->reply, std::move(answer->payload));
   }
   if (request.has_gossip()) return membership_.handle(request.gossip(), std::move(respond));
@@ -51,6 +60,7 @@ void Roles::handle(const wire::Request& request, const Bytes& payload, Responder
   wire::Reply reply;
   if (request.has_ping()) {
     reply.set_free_bytes(store_.free_bytes());
+    strain_.annotate(request, reply);
   } else if (request.has_manifest_changed()) {
     const auto& hint = request.manifest_changed();
     if (!cache_.hear(hint)) collector_.suspect(hint.session());

@@ -8,6 +8,7 @@
 #include "holder/collector.h"
 #include "holder/holder.h"
 #include "holder/manifest_cache.h"
+#include "holder/strain.h"
 #include "repair/repair.h"
 
 namespace shardkeep {
@@ -32,6 +33,7 @@ class Roles {
   Gateway gateway_;
   HistoryCompactor compactor_;
   Holder holder_;
+  Strain strain_;
   ManifestCache cache_;
   Collector collector_;
   repair::Repair repair_;

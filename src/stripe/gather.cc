@@ -17,6 +17,7 @@ constexpr Duration kFastestTick = 4ms;
 constexpr Duration kNeverLateBefore = 15ms;
 // Those two shrink on a fast link, but not to where any busy host would seem late.
 constexpr double kMostHaste = 5;
+constexpr Duration kHopelessSilence = 200ms;
 constexpr int kMaxMismatches = 4;
 
 using Holder = Sources::Holder;
@@ -107,13 +108,23 @@ class Gather : public Operation, Throttle::Consumer {
     if ((covered | usable | row.slots_in(State::kLate)).count() < k_) return false;
     Holder* holder = quickest_holder(row, covered, now);
     if (!holder) return false;
+    // A piece that is late elsewhere is still likely to come sooner.
+    if (holder->peer->is_crawling() && has_hope_in_late_pieces(row, covered, now)) return false;
 
     // The other holder of the same slot may be late with a piece that would land in the same place.
     discard_if(row, [&](const Piece& piece) { return piece.holder->slot == holder->slot; });
     Piece& piece = row.add(*holder, inflow_.on_asked(plan_.priority, row.size()), runtime_.buffers);
+    if (holder->peer->is_crawling()) piece.overdue = holder->peer->count_overdue();
     piece.call = sources_.get(*holder, row.offset(), piece.bytes.span,
                               [this, &row, &piece](auto& reply) { on_piece(row, piece, reply); });
     return true;
+  }
+
+  bool has_hope_in_late_pieces(Row& row, SlotMask covered, Time now) const {
+    for (const Piece& piece : row.pieces()) {
+      if (piece.holder->peer->silence(now) < kHopelessSilence) covered.set(piece.holder->slot);
+    }
+    return covered.count() >= k_;
   }
 
   Holder* quickest_holder(Row& row, SlotMask covered, Time now) {
@@ -156,10 +167,11 @@ class Gather : public Operation, Throttle::Consumer {
     const Time now = runtime_.clock.now();
     piece.holder->peer->add_piece_latency(now - piece.flight.asked, now);
     if (piece.state == State::kAsked) {
-      piece.holder->slot == plan_.own_slot ? inflow_.on_given_up(piece.flight)
-                                           : inflow_.on_arrived(piece.flight, plan_.backlog_bytes);
+      piece.holder->slot == plan_.own_slot
+          ? inflow_.on_given_up(piece.flight)
+          : inflow_.on_arrived(piece.flight, plan_.backlog_bytes, reply.contended());
     }
-    if (piece.state == State::kLate) {
+    if (piece.overdue) {
       piece.holder->peer->on_overdue_arrived(now - piece.flight.asked, now);
       inflow_.unpark_all();
     }
@@ -200,9 +212,12 @@ class Gather : public Operation, Throttle::Consumer {
     const Latency& usual = inflow_.latency(plan_.priority);
     const Duration waited = now - piece.flight.asked;
     if (waited > 3 * usual.patience()) return true;
+    // A holder that is only busy goes on answering something.
+    const bool unheard = piece.holder->peer->silence(now) >= waited;
     const bool silent = piece.holder->peer->standing(now) == Standing::kSilent;
-    const bool late = waited > std::max(scaled(kNeverLateBefore), 4 * usual.mean()) ||
-                      (silent && waited > usual.patience() * 3 / 2);
+    const bool late =
+        waited > std::max(scaled(kNeverLateBefore), (unheard ? 2 : 4) * usual.mean()) ||
+        (silent && waited > usual.patience() * 3 / 2);
     return late && inflow_.is_overtaken(piece.flight) && inflow_.spend_on_hedge(piece.flight.bytes);
   }
 

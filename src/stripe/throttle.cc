@@ -9,11 +9,27 @@ namespace shardkeep {
 namespace {
 
 // A session that is working yields to nobody, and in return keeps its own queue short.
-constexpr Window::Manners kPacedReads{100ms, 7ms, 384 * kKiB, 64 * kKiB};
-constexpr Window::Manners kCriticalStreams{10ms, 16ms, 192 * kKiB, 64 * kKiB, true};
-constexpr Window::Manners kBulkStreams{5ms, 14ms, 64 * kKiB, 8 * kKiB};
+constexpr Window::Manners kPacedReads{.yields_at = 100ms,
+                                      .own_queue = 7ms,
+                                      .first_bytes = 384 * kKiB,
+                                      .floor_bytes = 64 * kKiB,
+                                      .crowded_ceiling_bytes = 640 * kKiB};
+constexpr Window::Manners kCriticalStreams{.yields_at = 14ms,
+                                           .own_queue = 16ms,
+                                           .first_bytes = 192 * kKiB,
+                                           .floor_bytes = 160 * kKiB,
+                                           .lowest_ceiling_bytes = 700 * kKiB,
+                                           .backlog_share = 1.0 / 100};
+constexpr Window::Manners kBulkStreams{.yields_at = 8ms,
+                                       .own_queue = 14ms,
+                                       .first_bytes = 64 * kKiB,
+                                       .floor_bytes = 64 * kKiB,
+                                       .backlog_share = 1.0 / 700};
 constexpr Window::Manners kBackground{600us, 0ms, 32 * kKiB, 8 * kKiB};
 constexpr Window::Manners kWrites{1s, 10ms, 768 * kKiB, 64 * kKiB};
+
+// Only some of a stream's holders may know of the more urgent one, and those answer often enough.
+constexpr Duration kGiveWayFor = 50ms;
 
 constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 constexpr size_t kPiecesPerWindow = 12;
@@ -74,7 +90,7 @@ Throttle::Flight Throttle::on_asked(wire::Priority priority, size_t bytes) {
   return {priority, bytes, runtime_.clock.now(), arrived_bytes_};
 }
 
-void Throttle::on_arrived(const Flight& flight, size_t backlog_bytes) {
+void Throttle::on_arrived(const Flight& flight, size_t backlog_bytes, bool contended) {
   const Time now = runtime_.clock.now();
   const Duration latency = std::max(now - flight.asked, Duration(1));
   arrived_bytes_ += flight.bytes;
@@ -84,10 +100,18 @@ void Throttle::on_arrived(const Flight& flight, size_t backlog_bytes) {
 
   Flow& own = flow(flight.priority);
   own.latency.add(latency);
-  const double least_bytes_per_s =
-      flight.priority == wire::REPAIR_NO_MARGIN ? kLeastBytesPerSWithNoMargin : 0;
-  own.window.adjust({flight.bytes, latency, own.due_bytes, backlog_bytes, least_bytes_per_s},
-                    path_);
+  if (contended) own.gives_way_until = now + kGiveWayFor;
+  const auto bytes_meanwhile = static_cast<double>(arrived_bytes_ - flight.arrived_before_bytes);
+  own.window.adjust(
+      {.piece_bytes = flight.bytes,
+       .latency = latency,
+       .in_flight_bytes = own.due_bytes,
+       .backlog_bytes = backlog_bytes,
+       .least_bytes_per_s =
+           flight.priority == wire::REPAIR_NO_MARGIN ? kLeastBytesPerSWithNoMargin : 0,
+       .bytes_per_s = bytes_meanwhile / std::chrono::duration<double>(latency).count(),
+       .gives_way = now < own.gives_way_until},
+      path_);
   if (const size_t window = own.window.bytes(); window < kSmallestPieceBytes) {
     const Duration rest = latency * static_cast<int64_t>(kSmallestPieceBytes - window) / window;
     own.resting_until = now + std::min(rest, kLongestRest);

@@ -51,7 +51,8 @@ class Throttle {
   size_t piece_bytes(wire::Priority priority) const;
 
   Flight on_asked(wire::Priority priority, size_t bytes);
-  void on_arrived(const Flight& flight, size_t backlog_bytes = 0);
+  // `contended` is the holder's word that it serves a more urgent stream too.
+  void on_arrived(const Flight& flight, size_t backlog_bytes = 0, bool contended = false);
   void on_given_up(const Flight& flight);
 
   double peak_bytes_per_s() const { return path_.peak_bytes_per_s; }
@@ -66,6 +67,7 @@ class Throttle {
   struct Flow {
     Window window;
     size_t due_bytes = 0;
+    Time gives_way_until = Time::min();
     Time resting_until = Time::min();
     Latency latency{20ms};
   };

@@ -5,38 +5,48 @@
 namespace shardkeep {
 namespace {
 
-constexpr double kGain = 0.7;
+constexpr double kGain = 1.1;
 constexpr double kFastestGrowth = 0.75;  // Both for each round trip.
 constexpr double kFastestShrinking = 0.55;
-// An estimate of the path's rate that was made while sharing it must not hold a window below this.
-constexpr double kLowestCeilingBytes = 384 * kKiB;
 constexpr double kHighestCeilingBytes = 8 * kMiB;
-// A storm ends with its longest stream, so that one pushes a little harder than the others.
-constexpr double kLongBacklogSeconds = 0.7;
-constexpr double kLongBacklogBonus = 0.4;
+constexpr Duration kToleratedWhenGivingWay = 750us;
+constexpr double kFloorWhenGivingWayBytes = 8 * kKiB;
+constexpr double kCrowdedBelow = 0.6;  // Of the path's peak rate.
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
 void Window::adjust(const Sample& sample, const Path& path) {
-  double tolerated_s = seconds(manners_.yields_at) / path.speed;
-  if (manners_.favours_backlog && path.peak_bytes_per_s > 0) {
-    const double backlog_s = static_cast<double>(sample.backlog_bytes) / path.peak_bytes_per_s;
-    tolerated_s *= 1 + kLongBacklogBonus * std::min(1.0, backlog_s / kLongBacklogSeconds);
-  }
+  const double tolerated_s =
+      seconds(sample.gives_way ? kToleratedWhenGivingWay : manners_.yields_at) / path.speed;
   const double wanted_s = seconds(path.least_latency) + tolerated_s;
   const double change = std::clamp(kGain * (wanted_s / seconds(sample.latency) - 1),
                                    -kFastestShrinking, kFastestGrowth);
   // A window that is mostly unused has not shown that it could be larger.
   if (change > 0 && bytes() >= 4 * sample.in_flight_bytes) return;
 
-  const double ceiling =
-      std::clamp(path.peak_bytes_per_s * seconds(path.least_latency + manners_.own_queue),
-                 kLowestCeilingBytes, kHighestCeilingBytes);
-  bytes_ += change * std::min(bytes_, static_cast<double>(sample.piece_bytes));
-  bytes_ = std::max(bytes_, sample.least_bytes_per_s * seconds(sample.latency));
-  bytes_ = std::clamp(bytes_, static_cast<double>(manners_.floor_bytes), ceiling);
+  const double step = std::min(bytes_, static_cast<double>(sample.piece_bytes));
+  const double highest = ceiling(sample, path);
+  // A ceiling that has come down is approached no faster than the window ever shrinks.
+  bytes_ = std::clamp(bytes_ + change * step, std::min(floor(sample, path), highest),
+                      std::max(highest, bytes_ - kFastestShrinking * step));
+}
+
+double Window::floor(const Sample& sample, const Path& path) const {
+  if (sample.gives_way) return kFloorWhenGivingWayBytes;
+  return std::max(
+      {static_cast<double>(manners_.floor_bytes),
+       sample.least_bytes_per_s * seconds(sample.latency),
+       manners_.backlog_share * static_cast<double>(sample.backlog_bytes) / path.speed});
+}
+
+double Window::ceiling(const Sample& sample, const Path& path) const {
+  const bool crowded = sample.bytes_per_s < kCrowdedBelow * path.peak_bytes_per_s;
+  const size_t lowest =
+      std::max(manners_.lowest_ceiling_bytes, crowded ? manners_.crowded_ceiling_bytes : 0);
+  return std::clamp(path.peak_bytes_per_s * seconds(path.least_latency + manners_.own_queue),
+                    static_cast<double>(lowest), kHighestCeilingBytes);
 }
 
 }  // namespace shardkeep

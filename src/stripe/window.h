@@ -25,7 +25,13 @@ class Window {
     Duration own_queue;  // The most that it causes by itself, on an otherwise idle path.
     size_t first_bytes;
     size_t floor_bytes;  // Less than a piece means pauses between pieces.
-    bool favours_backlog = false;
+    // An estimate of the path's rate that was made while sharing it must not hold it below this.
+    size_t lowest_ceiling_bytes = 384 * kKiB;
+    // If larger, it takes the place of that while others have much of the path.
+    size_t crowded_ceiling_bytes = 0;
+    // A storm ends with its longest stream, so this share of a stream's backlog never yields to its
+    // own class. Streams that meet then move in proportion to what they have left.
+    double backlog_share = 0;
   };
 
   explicit Window(const Manners& manners)
@@ -39,10 +45,16 @@ class Window {
     size_t in_flight_bytes = 0;
     size_t backlog_bytes = 0;      // What its stream has still to read.
     double least_bytes_per_s = 0;  // It yields no further, whatever the delay.
+    double bytes_per_s = 0;        // Of all classes, while the piece was on its way.
+    // A holder has just said that a more urgent stream is under way, so no queue is tolerable.
+    bool gives_way = false;
   };
   void adjust(const Sample& sample, const Path& path);
 
  private:
+  double floor(const Sample& sample, const Path& path) const;
+  double ceiling(const Sample& sample, const Path& path) const;
+
   Manners manners_;
   double bytes_;
 };

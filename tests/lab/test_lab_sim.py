@@ -2,6 +2,7 @@
 
 import pytest
 from drafts import PROJECT
+from drafts import PROJECT
 from test_lab_runs import run
 
 SIM = ("--sim", "--seed", "1")
@@ -38,3 +39,12 @@ def test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak(tmp
 
     peak = appended("peak", "duration=15s", "group.greedy.sessions=64", "group.greedy.append_rate=max")
     assert appended("twice", f"group.greedy.append_rate={2 * peak / 16:.1f}MB/s") >= 0.8 * peak
+
+
+def test_no_call_fails_when_sessions_cannot_do_without_a_crawling_node(tmp_path):
+    """With this seed, readers and the node's own host once buried its link for the whole fault."""
+    late = PROJECT / "workloads" / "storm-late.toml"
+    flags = ("--sim", "--seed", "2", "--threads", "1", "--set", "duration=48s")
+    report = run(late, tmp_path, *flags, exit_code=1)  # It misses its bounds on speed.
+    assert report["node_counters"]["holder.found_crawling"] > 0
+    assert report["errors"]["total"] == 0

@@ -1,0 +1,35 @@
+# A crawling node: let it say so
+
+**Problem.** storm-late.toml takes a zone away and slows one node to 10 Mbit. Calls failed as *unavailable*:
+7 in one measured run, and 8 on average in the simulator, on every seed. A trace of the crawler's link
+(simulated, seed 2) showed a collapse: its queue grew to 15 s, and under a tenth of what it sent was still
+wanted when it arrived.
+
+**Why.** Three things added up.
+
+1. Every process found out for itself, by asking for a window's worth of pieces, and again whenever its own
+   probation ran out. With 150 processes that was half of the link.
+2. Those with no choice (two slots in the dead zone, and the crawler among the other eight) asked for up to a
+   window at once, and asked again after 6 s.
+3. The sessions *on* the slow host saw all their fragments late, sent them to the spares too, and then again.
+
+| tried, in this order (simulated, seed 2) | the crawler's queue | failed calls |
+|---|---|---|
+| As it was | 15 s and growing | 18 |
+| Callers complain; a node with enough complaints declines pieces unless it is the last resort | 11 s and growing | about as many |
+| And nobody has more than two pieces due from such a node, or hedges onto it | 7 s and growing | about as many |
+| And a write that nothing overtakes is not late for 3 s | steady at 1 s | 0 |
+
+The first was expected to be enough. The third cause was not on the list until the pieces asked for added up
+to only half of the link. With all three, 32 seeds have no failed call. The other way for a node to find out,
+from its own sockets' backlog, was not built: one slow *caller* looks the same, and the core has no sockets.
+
+**Fewer sessions without a choice.** Zones were kept to two of the 14 slots, but the ten that hold bulk
+fragments had about 3.5 such pairs among them. Filling zones evenly leaves 2, the least that ten fragments in
+eight zones allow; with 14 zones or more, none.
+
+**What cannot be had.** A quarter of the sessions still lose two bulk slots, and a fifth of those have the
+crawler: about 4 working sessions and 2 resuming ones. Their reads need about 0.7 MB/s of its 1.2, its own
+host's appends 0.6, and the resumes some 30 MB. So on most seeds the link is overbooked for the whole 30 s,
+and the bounds on the full state and on others' reads cannot be met by any reader. Only a narrower code
+(6 + 2 in eight zones, at 1.33 bytes a byte) would avoid that. These figures are reasoned.
