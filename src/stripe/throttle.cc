@@ -33,8 +33,9 @@ constexpr Duration kGiveWayFor = 50ms;
 
 constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 constexpr size_t kPiecesPerWindow = 12;
-// Repair's window stays small on any link, and each piece costs both ends a message.
-constexpr size_t kPiecesPerBackgroundWindow = 3;
+// Repair's window stays small on any link, and each piece costs both ends a message. So all
+// that it has beyond this goes into one piece.
+constexpr size_t kFineGrainedBackgroundBytes = 128 * kKiB;
 // On starved processors every piece seems to have queued. Blocks with no margin cannot wait for
 // that.
 constexpr double kLeastBytesPerSWithNoMargin = 1e6;
@@ -78,9 +79,12 @@ void Throttle::unpark_all() {
 }
 
 size_t Throttle::piece_bytes(wire::Priority priority) const {
-  const size_t pieces = is_background(priority) ? kPiecesPerBackgroundWindow : kPiecesPerWindow;
+  const size_t window = flow(priority).window.bytes();
+  const size_t share = is_background(priority)
+                           ? window - std::min(window, kFineGrainedBackgroundBytes)
+                           : window / kPiecesPerWindow;
   const auto smallest = static_cast<size_t>(kSmallestPieceBytes * path_.speed);
-  return std::bit_floor(std::max(smallest, flow(priority).window.bytes() / pieces));
+  return std::bit_floor(std::max(smallest, share));
 }
 
 Throttle::Flight Throttle::on_asked(wire::Priority priority, size_t bytes) {

@@ -10,6 +10,8 @@ constexpr double kFastestGrowth = 0.75;  // Both for each round trip.
 constexpr double kFastestShrinking = 0.55;
 constexpr double kHighestCeilingBytes = 8 * kMiB;
 constexpr Duration kToleratedWhenGivingWay = 750us;
+// However fast the link, a large piece takes this much longer than a small one.
+constexpr Duration kLeastTolerated = 300us;
 constexpr double kFloorWhenGivingWayBytes = 8 * kKiB;
 constexpr double kCrowdedBelow = 0.6;  // Of the path's peak rate.
 
@@ -18,8 +20,8 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 }  // namespace
 
 void Window::adjust(const Sample& sample, const Path& path) {
-  const double tolerated_s =
-      seconds(sample.gives_way ? kToleratedWhenGivingWay : manners_.yields_at) / path.speed;
+  const Duration yields_at = sample.gives_way ? kToleratedWhenGivingWay : manners_.yields_at;
+  const double tolerated_s = std::max(seconds(yields_at) / path.speed, seconds(kLeastTolerated));
   const double wanted_s = seconds(path.least_latency) + tolerated_s;
   const double change = std::clamp(kGain * (wanted_s / seconds(sample.latency) - 1),
                                    -kFastestShrinking, kFastestGrowth);
