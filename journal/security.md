@@ -78,10 +78,12 @@ Those peaks were too low, as the machine had been short of CPU. Measured again o
 
 | MB/s | peak | offered | done before | done after |
 |---|---|---|---|---|
-| writes alone | 66.4 | 160 | 43.9 (66%) | not measured |
-| both | 72.7 | 160 | 52.3 (72%) | not measured |
+| writes alone | 66.4 | 160 | 43.9 (66%) | **63.0 (95%)** |
+| both | 72.7 | 160 | 52.3 (72%) | **85.0**, of which 65.7 reads |
 | writes alone, simulated | 65.9 | 160 | 47.0 (71%) | 61.4 (93%) |
 | both, simulated | 72.8 | 160 | 54.3 (75%) | 65.3 (90%) |
+
+Each is one run. The mixed load does more than its "peak" because reads take a larger part, and carry no parity.
 
 The guess was work lost at deadlines. It was hedges: 59,191 in a minute, against 1,710 at the peak. A fragment
 that counts as late leaves the window although it is still on the link, so with 16 blocks in the pipeline each
