@@ -75,3 +75,26 @@ def test_an_incoming_holder_counts_if_it_is_named_and_had_the_fragment(run, name
     run.line("victims", node="new9", faults=["kill"], fragments=["7/0/0/9"] * holds)
     run.look(range(7), silent=(7, 8), incoming=named, steady=False)
     assert losses_within_tolerance(run, owner) == within
+
+
+@pytest.mark.parametrize("seen_before", [True, False])
+def test_a_fragment_that_only_a_listing_shows_excuses_nothing_while_enough_are_left(
+    run, seen_before
+):
+    owner = run.create(1)
+    if seen_before:
+        run.look(SEEN)
+    run.wait(30)
+    run.strike("kill", 0, 8, 11, holding=(0, 8, 11))
+    run.look([1, 5, 6, 7, 9, 10, 12, 13], silent=(0, 8, 11))
+    assert losses_within_tolerance(run, owner) == 1
+
+
+def test_the_death_of_an_incoming_holder_excuses_nothing_while_the_old_one_serves(run):
+    owner = run.create(1)
+    run.look(range(10), incoming=[9])
+    run.strike("kill", 7, 8, holding=(7, 8))
+    run.line("faults", fault="kill", nodes=["new9"])
+    run.line("victims", node="new9", faults=["kill"], fragments=["7/0/0/9"])
+    run.look([*range(7), 9], silent=(7, 8), incoming=[9])
+    assert losses_within_tolerance(run, owner) == 1

@@ -82,14 +82,18 @@ def _why_not_by_looks(read, version, looks: list[dict], seen: Sightings, faults:
             whole_at = max(whole_at, look["t"])
     hit = seen.excused_slots(block["extent"], faults, whole_at, read.start, read.end)
     struck, unknown = seen.victims(block, faults, whole_at, read.start, read.end)
-    failed = struck | unknown
+    empty = hit - struck - unknown
     # What repair adds after the verdict, once a silent holder is back, was not the block's then.
     until = max(read.end, nearest["t"])
     if any(faults.returned(extent["nodes"][slot], read.end, until) for slot in hit):
         until = read.end
+    elif len(set(block["held"]) - hit) >= extent["k"]:
+        # Enough are in sight, so no trim has made the block depend on a holder that no look saw.
+        struck, unknown = set(), hit - empty
+    failed = struck | unknown
     sighted = [look["blocks"][read.index] for look in looks if whole_at <= look["t"] <= until]
     sighted = sighted or [block]
-    own = _own_slots(sighted, struck, unknown, hit - failed, full_count(extent, critical))
+    own = _own_slots(sighted, struck, unknown, empty, full_count(extent, critical))
     if len(own & failed) > tolerance_of(extent, critical):
         return ""
     # A record without a header could have overwritten this block (R9).
