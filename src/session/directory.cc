@@ -45,7 +45,8 @@ class Directory::Question : public Operation {
         clock_(directory.peers_.runtime().clock),
         request_(std::move(request)),
         done_(std::move(done)),
-        next_(directory.favourite_) {
+        followed_(directory.favourite_),
+        next_(followed_) {
     ask(next_gateway(clock_.now()), clock_.now());
     set_timer();
   }
@@ -88,6 +89,8 @@ class Directory::Question : public Operation {
   }
 
   void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
+    // Whoever gets as far as waiting for etcd has accepted the token.
+    if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
     const bool doubted = reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBelieved;
     if (doubted || !is_definite(reply)) {
       directory_.last_failure_ = reply.detail();
@@ -114,10 +117,12 @@ class Directory::Question : public Operation {
   }
 
   // If every question that waits did so, they would double the load of a busy cluster. So one goes
-  // ahead, and the others follow if it finds a gateway that answers.
+  // ahead, and the others follow if it finds a gateway that answers. Going back to a favourite that
+  // has failed this question would keep it from ever getting further.
   bool may_try_a_quicker_one(Time now) {
-    if (std::ranges::count(attempts_, directory_.favourite_, &Attempt::gateway) == 0) {
-      next_ = directory_.favourite_;
+    if (std::exchange(followed_, directory_.favourite_) != directory_.favourite_ &&
+        std::ranges::count(attempts_, followed_, &Attempt::gateway) == 0) {
+      next_ = followed_;
       return true;
     }
     if (now < directory_.next_trial_at_) return false;
@@ -140,6 +145,7 @@ class Directory::Question : public Operation {
   Clock& clock_;
   const wire::Request request_;
   ReplyHandler done_;
+  size_t followed_;
   size_t next_;
   int denials_ = 0;
   Duration backoff_ = kFirstBackoff;
