@@ -17,15 +17,15 @@ from pathlib import Path
 from .judge import PROMISES, Findings, judge
 from .record import load
 
-SCENES = ["storm", "beyond", "full", "catalog"]
+SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure"]
 VIOLATIONS_SHOWN = 4
 
 
 def play(scene: str, folder: Path, seed: str) -> None:
-    from . import limits, site, storm  # Judging alone does without the package.
+    from . import limits, network, site, storm  # Judging alone does without the package.
 
-    module = storm if scene == "storm" else limits
-    with site.Site(folder, seed, module.FLAGS) as cluster:
+    module = {"storm": storm, "partition": network, "secure": network}.get(scene, limits)
+    with site.Site(folder, seed, module.FLAGS, is_secure=scene == "secure") as cluster:
         asyncio.run(getattr(module, scene)(cluster))
 
 
@@ -63,7 +63,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="tools/audit", description=__doc__)
     parser.add_argument("--seed", type=int, default=secrets.randbits(31), help="default: a new one")
     parser.add_argument(
-        "--minutes", type=float, default=0, help="start new rounds, of about 4 each, for so long"
+        "--minutes", type=float, default=0, help="start new rounds, of about 7 each, for so long"
     )
     parser.add_argument("--scene", choices=SCENES, action="append", help="default: all")
     parser.add_argument("--out", type=Path, help="a new folder for the record")

@@ -55,8 +55,9 @@ class Process:
 
 
 class Site:
-    def __init__(self, folder: Path, seed: str, flags: list[str]):
+    def __init__(self, folder: Path, seed: str, flags: list[str], is_secure: bool):
         self.folder, self.flags = folder, flags
+        self.tls = folder / "tls" if is_secure else None
         self.dice = random.Random(seed)
         self.workers: list[Process] = []
         self.nodes: list[Process] = []
@@ -66,6 +67,11 @@ class Site:
         self.folder.mkdir(parents=True)
         self.record = Recorder(self.folder, "director")
         up = [PROGRAM, "up", "--detach", f"--dir={self.folder}", *self.flags]
+        if self.tls:
+            subprocess.run([PROGRAM, "certs", self.tls], check=True, stdout=subprocess.DEVNULL)
+            up.append(f"--tls={self.tls}")
+            os.environ["SHARDKEEP_TLS"] = str(self.tls / "ca.pem")
+            os.environ["SHARDKEEP_TOKEN"] = self.token("--admin")
         subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
         cluster = json.loads((self.folder / "cluster.json").read_text())
         self.seeds = cluster["seeds"]
@@ -81,9 +87,14 @@ class Site:
         subprocess.run(
             [PROGRAM, "down", f"--dir={self.folder}"], stdout=subprocess.DEVNULL, check=False
         )
+        if self.tls:
+            del os.environ["SHARDKEEP_TLS"], os.environ["SHARDKEEP_TOKEN"]
 
-    def witness(self, timeout_s: float = 30) -> Witness:
-        return Witness(self.seeds, self.record, timeout_s)
+    def token(self, bearer: str) -> str:
+        return subprocess.check_output([PROGRAM, "token", self.tls, bearer], text=True).strip()
+
+    def witness(self, timeout_s: float = 30, token: str | None = None) -> Witness:
+        return Witness(self.seeds, self.record, timeout_s, token)
 
     def ask(self, *arguments: str) -> str:
         """Runs the `shardkeep` program. Gives nothing if it fails."""

@@ -16,11 +16,15 @@ def digest(data) -> str:
     return hashlib.blake2b(data, digest_size=8).hexdigest()
 
 
+def outcome_of(error: shardkeep.Error) -> str:
+    return OUTCOMES.get(type(error), type(error).__name__.lower())
+
+
 class Witness:
     """`expect`, on any call, is a promise and the outcomes that would keep it."""
 
-    def __init__(self, seeds: str, record: Recorder, timeout_s: float):
-        self.client = shardkeep.aio.connect(seeds, timeout=timeout_s)
+    def __init__(self, seeds: str, record: Recorder, timeout_s: float, token: str | None = None):
+        self.client = shardkeep.aio.connect(seeds, timeout=timeout_s, token=token)
         self.record = record
 
     async def call(self, op: str, session: str, action, **fields) -> dict:
@@ -30,8 +34,7 @@ class Witness:
         try:
             await action(call, result)
         except shardkeep.Error as error:
-            outcome = OUTCOMES.get(type(error), type(error).__name__.lower())
-            result.update(outcome=outcome, message=str(error))
+            result.update(outcome=outcome_of(error), message=str(error))
             if isinstance(error, shardkeep.Lost):
                 result.update(lost=error.blocks, may_return=error.may_return)
         self.record.end(call, **result)
@@ -54,6 +57,15 @@ class Witness:
             await self.client.delete(name, **options)
 
         return await self.call("delete", name, action, expect=expect)
+
+    async def intrude(self, op: str, name: str, expect) -> None:
+        """A call that must have no effect, and so has no place among the session's own."""
+        call = self.record.begin(op, name=name, expect=expect)
+        try:
+            await getattr(self.client, op)(name)
+            self.record.end(call)
+        except shardkeep.Error as error:
+            self.record.end(call, outcome_of(error), message=str(error))
 
     async def look_for(self, name: str) -> dict:
         async def action(call, result):
