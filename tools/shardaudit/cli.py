@@ -17,14 +17,14 @@ from pathlib import Path
 from .judge import PROMISES, Findings, judge
 from .record import load
 
-SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure"]
+SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
 VIOLATIONS_SHOWN = 4
 
 
 def play(scene: str, folder: Path, seed: str) -> None:
-    from . import limits, network, site, storm  # Judging alone does without the package.
+    from . import limits, network, restore, site, storm  # Judging alone does without the package.
 
-    module = {"storm": storm, "partition": network, "secure": network}.get(scene, limits)
+    module = next(each for each in (storm, limits, network, restore) if hasattr(each, scene))
     with site.Site(folder, seed, module.FLAGS, is_secure=scene == "secure") as cluster:
         asyncio.run(getattr(module, scene)(cluster))
 

@@ -25,6 +25,7 @@ PROMISES = {
     "salvage": "After a crash of every node, only salvage opens a session",
     "full": "A full cluster refuses appends, evicts nothing, and can be resumed and truncated",
     "no-etcd": "Without etcd's majority sessions go on, but none is created or deleted",
+    "restore": "After etcd is restored, a session opens whole or says lost",
     "ttl": "A session never expires early",
     "alive": "No node or client dies by itself",
 }

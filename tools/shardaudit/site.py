@@ -24,8 +24,9 @@ ARENA_LABEL_BYTES = 64
 class Process:
     """Held by a descriptor, so that no signal can reach a later process with the same number."""
 
-    def __init__(self, name, command, log, pid=None, rack="", arena="", **rest):
+    def __init__(self, name, command, log, pid=None, rack="", arena="", address="", **rest):
         self.name, self.command, self.log, self.rack, self.arena = name, command, log, rack, arena
+        self.address = address
         self._child = None
         self._pidfd = os.pidfd_open(pid) if pid else None
 
