@@ -54,6 +54,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Lab, overload.toml: at twice the capacity, writes hedged one another until a third of the links' work was wasted ([security](security.md)). Test: `test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak`.
 - 4,000 creates at once on a busy machine threw away two extents for each that they kept, since every node seemed late and every gateway slow ([real machines](real-machines.md)). Tests: `Prepare.WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated`, `ManyQuestions.*`.
 - A review, not a test: a question that met a slow gateway went back to the favourite, even if that had just failed it. With a dead or refusing favourite and a next gateway cut off from etcd, it never reached a third; and one node with old keys could supply all three denials, which ends an owner's handle. Tests: `OddGateways.*`.
+- 4,000 creates at once on a busy machine threw away more extents than they kept, since every node seemed late and every gateway slow ([real machines](real-machines.md)). Tests: `Prepare.WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated`, `ManyQuestions.*`.
 
 ## Found by the fuzzers
 

@@ -70,7 +70,7 @@ A storm still hedges some 80 times for each resume, at the cost of 1.5% more byt
 between login sessions first. Given all 32, the same programs preloaded in 10 s. So the cause was the machine: the preload
 is some 250 core-seconds, with 400,000 sockets, and etcd's members compete with 800 other processes.
 
-But the nodes' counters showed that two thirds of the extents that they agreed to were thrown away. Fixed
+But the nodes' counters showed that three fifths of the slots that they agreed to were thrown away. Fixed
 waits, chosen for a quiet network, took every node for late when all were slow. Two changes:
 
 - A search for nodes waits three times as long as half of its first pings took, up to a second, and so
@@ -88,6 +88,6 @@ The preload alone, on 12 cores, two clusters side by side (`taskset`, `--seed 1 
 
 Half as many extents again are still begun as are needed, because a gateway whose ping is late is
 hedged at once; a resume needs that. On 8 cores, with the first change, a third of the sessions were still
-missing after 30 s. The workload needs 12 or more.
+missing after 30 s: there are not enough core-seconds in that time.
 
 The lab had a limit of its own: one process took 33 to 40 s to inspect 4,000 sessions. Ten now share them.
