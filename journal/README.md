@@ -13,7 +13,7 @@ are those of the day when it was written; the release's are in [docs/performance
 ## Moving bytes
 
 - [reading](reading.md): small pieces from the quickest holders, against whole fragments.
-| [crawling](crawling.md) | A slow node learns that from its callers, and tells the others |
+- [crawling](crawling.md): a slow node learns that from its callers, and tells the others.
 - [windows](windows.md): priorities over links that have none.
 - [transport](transport.md): Asio for readiness, and our own reads and writes.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages saved.

@@ -38,7 +38,7 @@ class Reader::Read : public Operation {
     const Version* version = log_.certain_version(request_.index);
     if (!version) return look_into_gaps();
     confirmed_ = true;
-    if (!is_under_way(*version)) fetch(*version);
+    if (!is_under_way(*version) && !is_going_well(*version)) fetch(*version);
     if (fetched_) on_fetched();
   }
 
@@ -52,7 +52,13 @@ class Reader::Read : public Operation {
     return (fetched_ && fetched_->ok()) || sources_ == sources_for(version);
   }
 
+  // Then it is not begun again just because repair has named other holders.
+  bool is_going_well(const Version& version) const {
+    return version_ && version_->place == version.place && !fetched_ && !is_short_;
+  }
+
   void fetch(const Version& version) {
+    is_short_ = false;
     gather_ = nullptr;
     reload_ = nullptr;
     fetched_.reset();
@@ -124,6 +130,7 @@ class Reader::Read : public Operation {
   // The version may have been superseded and freed, or repair may have moved its fragments. No need
   // to wait for the old holders to be given up on.
   void look_for_new_holders() {
+    is_short_ = true;
     if (confirmed_) confirm([this] { on_confirmed(); });
     reload_ = reader_.holders_.join([this](const Status& status) {
       if (status.is(ErrorCode::kDenied)) return end(status.error());
@@ -225,6 +232,7 @@ class Reader::Read : public Operation {
   const ReadRequest request_;
   Callback<Block> done_;
   bool confirmed_ = false;
+  bool is_short_ = false;  // The gather has lacked holders.
   std::optional<Version> version_;
   std::vector<Source> sources_;
   Block block_;

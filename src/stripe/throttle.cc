@@ -14,7 +14,7 @@ constexpr Window::Manners kPacedReads{.yields_at = 100ms,
                                       .first_bytes = 384 * kKiB,
                                       .floor_bytes = 64 * kKiB,
                                       .crowded_ceiling_bytes = 640 * kKiB};
-constexpr Window::Manners kCriticalStreams{.yields_at = 14ms,
+constexpr Window::Manners kCriticalStreams{.yields_at = 12ms,
                                            .own_queue = 16ms,
                                            .first_bytes = 192 * kKiB,
                                            .floor_bytes = 160 * kKiB,
@@ -26,7 +26,8 @@ constexpr Window::Manners kBulkStreams{.yields_at = 8ms,
                                        .floor_bytes = 64 * kKiB,
                                        .backlog_share = 1.0 / 700};
 constexpr Window::Manners kBackground{600us, 0ms, 32 * kKiB, 8 * kKiB};
-constexpr Window::Manners kWrites{1s, 10ms, 768 * kKiB, 64 * kKiB};
+// A process's first fragments each wait for TCP's slow start, so more of them go side by side.
+constexpr Window::Manners kWrites{1s, 10ms, 1536 * kKiB, 64 * kKiB};
 
 // Only some of a stream's holders may know of the more urgent one, and those answer often enough.
 constexpr Duration kGiveWayFor = 50ms;
