@@ -166,6 +166,7 @@ TEST_F(Rebuild, ARetiredHolderThatReturnsToARackWithAnotherSlotCountsForNothing)
   corrupt(*old[2]);
   old[0]->start();
   run_for(60s);
+  EXPECT_FALSE(names("s", *old[1]));
   EXPECT_EQ(fragment_bytes(*old[0]), 0);
   EXPECT_TRUE(is_whole("s"));
   expect_intact("s");
