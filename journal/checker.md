@@ -50,3 +50,12 @@ doctored random histories the old and the new model give the same verdicts.
 The inspector speaks through a small C++ relay, `tools/probe`, and not through Python's protobuf: that
 would have been one more dependency and a second copy of the framing. It shares the transport and the
 message definitions with the system, and none of its reasoning.
+
+## A second reading
+
+Listing the victims' arenas had made the *lost* rule more lenient in one respect. A fragment that only a
+listing showed, on a spare slot or an incoming holder, could excuse a block of which a look saw k fragments
+on healthy nodes. Three doctored records passed that the older rule caught; they are now the last tests of
+`test_victims.py`. The prunings of Porcupine and of the simulator's model were compared with their earlier
+versions on random histories. Porcupine gave the same verdict on all 20,000, of which 4,391 were illegal.
+Of 1.1 million answers, the model accepted none that it had refused, and refused 28 that it had accepted.
