@@ -8,10 +8,10 @@ namespace {
 
 constexpr Duration kMemory = 1s;
 // A node that is merely busy is overtaken now and then too, but serves far more than that.
-constexpr double kFewestComplaints = 2.5;
-constexpr double kPiecesPerComplaint = 50;
-constexpr Duration kFirstTerm = 1s;
-constexpr Duration kLongestTerm = 8s;
+constexpr double kFewestComplaints = 3.5;
+constexpr double kPiecesPerComplaint = 12;
+constexpr Duration kFirstTerm = 3s;
+constexpr Duration kLongestTerm = 20s;
 constexpr Duration kContendedFor = 20ms;
 
 bool is_piece(const wire::Request& request) { return request.get().length() > 0; }
@@ -48,7 +48,7 @@ void Strain::on_complaint(Time now) {
   if (++complaints_ < std::max(kFewestComplaints, pieces_ / kPiecesPerComplaint)) return;
   if (!is_crawling()) {
     const bool relapsed = crawling_until_ > now - kLongestTerm;
-    term_ = relapsed ? std::min(2 * term_, kLongestTerm) : kFirstTerm;
+    term_ = relapsed ? std::min(3 * term_, kLongestTerm) : kFirstTerm;
     runtime_.counters.add("holder.found_crawling");
   }
   crawling_until_ = now + term_;

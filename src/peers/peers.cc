@@ -12,6 +12,7 @@ constexpr Duration kFirstProbation = 500ms;
 constexpr Duration kLongestProbation = 30s;
 // Rare enough that no node is found to be crawling on the word of one process.
 constexpr Duration kComplaintInterval = 1s;
+constexpr Duration kCrawlingBelievedFor = 10s;
 constexpr Duration kCrawling = 100ms;
 constexpr Duration kLongestCrawl = 500ms;
 constexpr Duration kRelapseWithin = 5s;
@@ -132,7 +133,6 @@ void Peer::on_reply(const wire::Reply& reply) {
     return;
   }
   said_crawling_ = reply.crawling();
-  if (said_crawling_) probation_ends_ = std::max(probation_ends_, now + kFirstProbation);
   last_heard_ = now;
   pinged_since_.reset();
   peers_.witnessed_ +=
@@ -151,7 +151,8 @@ Standing Peer::standing(Time now) {
     start_watching();
     return Standing::kSilent;
   }
-  if (now < probation_ends_) return Standing::kOnProbation;
+  const bool crawls = said_crawling_ && now - last_heard_ < kCrawlingBelievedFor;
+  if (crawls || now < probation_ends_) return Standing::kOnProbation;
   return last_heard_ == Time::min() ? Standing::kUntried : Standing::kGood;
 }
 

@@ -33,11 +33,11 @@ class StrainTest : public testing::Test {
 };
 
 TEST_F(StrainTest, ANodeThatManyFindSlowServesOnlyThoseWithNoChoiceForAWhile) {
-  complain(3);
+  complain(4);
   EXPECT_TRUE(hints_for(piece()).crawling());
   EXPECT_FALSE(strain_.admit(piece()));
   EXPECT_TRUE(strain_.admit(piece(wire::PACED, true)));
-  world_.run_for(2s);
+  world_.run_for(4s);
   EXPECT_FALSE(hints_for(piece()).crawling());
   EXPECT_TRUE(strain_.admit(piece()));
 }
