@@ -151,8 +151,8 @@ Standing Peer::standing(Time now) {
     start_watching();
     return Standing::kSilent;
   }
-  const bool crawls = said_crawling_ && now - last_heard_ < kCrawlingBelievedFor;
-  if (crawls || now < probation_ends_) return Standing::kOnProbation;
+  if (said_crawling_ && now - last_heard_ < kCrawlingBelievedFor) return Standing::kCrawling;
+  if (now < probation_ends_) return Standing::kOnProbation;
   return last_heard_ == Time::min() ? Standing::kUntried : Standing::kGood;
 }
 

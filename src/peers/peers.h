@@ -14,7 +14,7 @@
 namespace shardkeep {
 
 // From best to worst.
-enum class Standing : uint8_t { kGood, kUntried, kOnProbation, kSilent };
+enum class Standing : uint8_t { kGood, kUntried, kOnProbation, kCrawling, kSilent };
 
 class Peers;
 

@@ -78,8 +78,8 @@ class Scatter : public Operation, Throttle::Consumer {
     }
     // Spares are for slots that have failed us, not for those that we have yet to hear from: the
     // more slots a session's blocks are on, the more ways there are for three racks to hurt it.
-    std::stable_partition(result.begin(), result.end(), [&](int slot) {
-      return slots_.peer(slot).standing(now) != Standing::kOnProbation;
+    std::ranges::stable_sort(result, {}, [&](int slot) {
+      return std::max(slots_.peer(slot).standing(now), Standing::kUntried);
     });
     return result;
   }
@@ -94,7 +94,7 @@ class Scatter : public Operation, Throttle::Consumer {
     // Otherwise it is: repair would have to read the whole block to add it.
     while (slots_.unfit(kDistrustSilenceOf).any() &&
            expected + std::ssize(chosen) > spread_.least && !chosen.empty() &&
-           slots_.peer(chosen.back()).standing(now) == Standing::kOnProbation) {
+           slots_.peer(chosen.back()).standing(now) >= Standing::kOnProbation) {
       chosen.pop_back();
     }
     return chosen;
