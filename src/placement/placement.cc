@@ -114,12 +114,9 @@ std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitne
                                  const wire::Manifest& manifest, const wire::Code& code,
                                  size_t spares) {
   const size_t width = width_of(code);
-  // A trial: every extent draws its racks afresh.
-  wire::Manifest afresh;
-  afresh.set_id(mix(manifest.id(), manifest.extents().empty() ? 0 : open_extent(manifest).id()));
-  RackPicker picker(topology, standings, afresh, code);
+  RackPicker picker(topology, standings, manifest, code);
   std::vector<std::optional<size_t>> kept(width + spares);
-  if (!afresh.extents().empty()) {
+  if (!manifest.extents().empty()) {
     const auto& slots = open_extent(manifest).slots();
     for (size_t slot = 0; slot < std::min<size_t>(width, slots.size()); ++slot) {
       const auto rack = topology.index_of(rack_of(slots[static_cast<int>(slot)]));

@@ -12,7 +12,7 @@ namespace shardkeep {
 // The bounds on what a client holds, and on what it lets a session grow to.
 struct Limits {
   // An extent is rolled once it reaches any of these.
-  size_t extent_bytes = 16 * kMiB;
+  size_t extent_bytes = 512 * kMiB;
   uint32_t extent_records = 4096;
   int extent_runs = 32;
 
