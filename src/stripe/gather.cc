@@ -180,9 +180,12 @@ class Gather : public Operation, Throttle::Consumer {
   }
 
   void complete(Row& row) {
-    // Being late happens to everybody. Losing to the hedge is evidence.
+    // Being late happens to everybody. Losing to the hedge is evidence, unless that was so hasty
+    // that any holder which had to wait for a core would have lost.
+    const Time long_ago = runtime_.clock.now() - kNeverLateBefore;
     for (const Piece& piece : row.pieces()) {
-      if (piece.state == State::kLate) piece.holder->peer->put_on_probation();
+      if (piece.state == State::kLate && piece.flight.asked < long_ago)
+        piece.holder->peer->put_on_probation();
     }
     discard_if(row, [](const Piece& piece) { return piece.state != State::kArrived; });
     checksum_ ^= row.decode(runtime_.buffers);
@@ -205,7 +208,8 @@ class Gather : public Operation, Throttle::Consumer {
   }
 
   Duration scaled(Duration delay) const {
-    return std::chrono::duration_cast<Duration>(delay / std::min(inflow_.speed(), kMostHaste));
+    const auto hasty = duration_cast<Duration>(delay / std::min(inflow_.speed(), kMostHaste));
+    return std::min(delay, hasty + 4 * inflow_.own_delay());
   }
 
   bool deserves_hedge(const Piece& piece, Time now) {

@@ -158,7 +158,12 @@ bool Throttle::has_room(wire::Priority priority) const {
 }
 
 void Throttle::pump_soon() {
-  if (!pump_ && !wanting_.empty()) pump_ = runtime_.clock.after({}, [this] { pump(); });
+  if (pump_ || wanting_.empty()) return;
+  pump_ = runtime_.clock.after({}, [this, since = runtime_.clock.now()] {
+    // A piece waits for one turn of the loop to be asked for, and for another to be read.
+    path_.own_delay += (2 * (runtime_.clock.now() - since) - path_.own_delay) / 8;
+    pump();
+  });
 }
 
 void Throttle::pump() {

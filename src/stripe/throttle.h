@@ -57,6 +57,7 @@ class Throttle {
 
   double peak_bytes_per_s() const { return path_.peak_bytes_per_s; }
   double speed() const { return path_.speed; }
+  Duration own_delay() const { return path_.own_delay; }
   const Latency& latency(wire::Priority priority) const { return flow(priority).latency; }
   // More has arrived since it left than is still due. If not, the delay is our own link's.
   bool is_overtaken(const Flight& flight) const;

@@ -21,7 +21,10 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 
 void Window::adjust(const Sample& sample, const Path& path) {
   const Duration yields_at = sample.gives_way ? kToleratedWhenGivingWay : manners_.yields_at;
-  const double tolerated_s = std::max(seconds(yields_at) / path.speed, seconds(kLeastTolerated));
+  // What waits in our own sockets is in nobody's way.
+  const double tolerated_s = std::max(
+      seconds(kLeastTolerated),
+      std::min(seconds(yields_at), seconds(yields_at) / path.speed + seconds(path.own_delay)));
   const double wanted_s = seconds(path.least_latency) + tolerated_s;
   const double change = std::clamp(kGain * (wanted_s / seconds(sample.latency) - 1),
                                    -kFastestShrinking, kFastestGrowth);

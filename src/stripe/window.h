@@ -16,6 +16,8 @@ struct Path {
   Duration least_latency = Duration::max();
   double peak_bytes_per_s = 0;
   double speed = 1;  // See speedometer.h.
+  // Spent waiting for this very thread, which is the bottleneck on a fast enough link.
+  Duration own_delay{};
 };
 
 class Window {
