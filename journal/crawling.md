@@ -24,6 +24,12 @@ The first was expected to be enough. The third cause was not on the list until t
 to only half of the link. With all three, 32 seeds have no failed call. The other way for a node to find out,
 from its own sockets' backlog, was not built: one slow *caller* looks the same, and the core has no sockets.
 
+**A verdict needs evidence.** At first three complaints in a second, and one for fifty pieces, made a node
+crawling. Under the lighter load of one-crawling.toml that condemned healthy nodes 120 times a minute, and others'
+read p99 rose to 1.85x, from 1.04x without any of this. It now takes four, and one for twelve. Appends stayed at
+1.7x until callers believed the node for 10 s and ranked it *below* those on their own probation: then 1.21x on
+average and 1.41x at worst, from 1.55x and 1.76x at the start (simulated, 6 to 8 seeds).
+
 **Fewer sessions without a choice.** Zones were kept to two of the 14 slots, but the ten that hold bulk
 fragments had about 3.5 such pairs among them. Filling zones evenly leaves 2, the least that ten fragments in
 eight zones allow; with 14 zones or more, none.

@@ -16,7 +16,16 @@ of any of its sets. The last two rows are scaled up from samples of 6,666 and 27
 | for each block | about 10,000 |
 
 The expected number of lost bytes is the same in all three. The price of one set is that a session
-reads from 14 racks, not from 200; that has not been measured here.
+reads from 14 racks, not from 200. That costs no speed. Simulated storm.toml with extents of 16 MiB, so that
+a session has 4 to 32 of them (4a2e8eb; `tools/lab run --sim --set duration=36s`, mean / worst of 8 seeds):
+
+| | resume p99 | p50 | full state | sessions whole |
+|---|---|---|---|---|
+| one set | 1.28 / 1.46 | 1.70 | 1.13 / 1.27 | 94% |
+| a set for each extent | 1.25 / 1.39 | 1.72 | 1.28 / 1.45 | 79% |
+
+Several sets were expected to win by evening out the senders. But a stream reads one extent at a time, so at
+any moment it has as few to choose from as before.
 
 ## Keeping the set together
 
@@ -25,7 +34,8 @@ Rolls and repairs run on different nodes, and do not talk. Both rank the racks a
 1. Good before poor (late to answer, or flapping).
 2. The least excess over a zone's limit, which is the bulk parity.
 3. A rack that this slot has in another of the session's extents; then one that any slot has.
-4. A hash of session and rack, divided by the rack's memory.
+4. The zone with the fewest slots so far ([crawling](crawling.md) says why).
+5. A hash of session and rack, divided by the rack's memory.
 
 The weight counts nodes that are down, or two nodes with different hints would rank differently.
 Dividing by the weight, where rendezvous hashing usually takes a logarithm, suits drawing 14 at once:

@@ -45,8 +45,58 @@ rows below are from that model, means of 16 to 32 seeds, each against its own re
 - That repair could not be too gentle. With a floor of an eighth of a piece it took 9 to 11 times its wire
   time in simulated power.toml; with half a piece, 5.4, and others' reads were no slower.
 
-**What is left.** The three bounds pull against each other through one figure, the critical class's delay:
-at 8.5 ms others' worst five seconds are near 3x and the median resume 1.7x; at 11 ms, 3.3x and 1.56x. 10 ms
-favours the resume. A paced read in the storm's first second needs about six round trips of 25 to 40 ms.
+**What was left.** The three bounds pulled against each other through one figure, the critical class's delay:
+at 8.5 ms others' worst five seconds were near 3x and the median resume 1.7x; at 11 ms, 3.3x and 1.56x.
+
+## Second round: weights, and a word from the holder
+
+**Problem.** The tail was 1.25x on average, and the full state 1.24x. A trace of every piece (simulated, seed 7)
+showed why. The senders' uplinks are the limit for the first second, and a threshold of delay is all or nothing:
+the *largest* stream happened to have the busiest holders, so it sat at its floor, at 5 MB/s, while small ones
+took the rest. Its bulk then spent nine seconds at a window of 10 to 26 KiB. And once the small streams went on
+to their bulk, 5 ms against 10 did not keep them out of its way.
+
+| simulated storm.toml, mean / worst | seeds | resume p99 | p50 | full state | others' worst 5 s |
+|---|---|---|---|---|---|
+| as it was | 12 | 1.25 / 1.40 | 1.63 | 1.23 / 1.36 | 2.75 |
+| a floor in proportion to the backlog | 12 | 1.24 / 1.40 | 1.70 | 1.15 / 1.28 | 3.38 |
+| the same, with the square of the backlog | 12 | 1.27 / 1.42 | 1.69 | 1.15 / 1.27 | 3.27 |
+| the floor, and no bulk at all (to see what there is to gain) | 16 | 1.15 / 1.28 | 1.67 | | |
+| the floor, and bulk gives way when a holder says that it serves a critical stream | 16 | 1.17 / 1.31 | 1.68 | 1.11 / 1.29 | 3.24 |
+| the same with a window that hardly yields (30 ms, 512 KiB) | 16 | 1.22 / 1.36 | 1.41 | 1.11 / 1.28 | 4.51 |
+
+So the floor is what helps the full state, and the holder's word gets nearly all that there is for the tail. That
+word is a bit in replies (`holder/strain.h`). It only lowers the delay that bulk tolerates, so idle links are
+still used. In trace.toml it takes the resume p99 from 1.84x to 1.35x, and costs the full state 1.17x to 1.32x.
+
+A random search over 17 constants (800 points, 8 to 12 seeds each) then found what else matters: a paced read
+may have a larger window while others have most of its path, and a holder that has said *nothing* since a piece
+was asked for is hedged at twice the usual latency, not four times. A larger paced window at all times cost
+appends 20% and repair 15%. Letting the critical class's tolerance rise slowly gained nothing.
+
+**The simulator's optimum was wrong.** It has no TCP. It wanted 24 ms for the critical class and a write window
+that yields, for 1.18x, 1.46x and 2.3x. On real processes that gave a median of **2.21x** and a worst five
+seconds of 4.7x. Every connection in a storm is new or has been idle, so each fragment takes five round trips
+of slow start: the first append, one fragment at a time, took up to 2 s, and a paced read costs five round trips
+whatever its window. Short queues are worth more there than the simulator knows. Measured, in storms cut short
+after the critical blocks, one run each:
+
+| critical class's delay | first window for writes | seed | p99 | p50 | median append, ms | fourth slowest read, ms |
+|---|---|---|---|---|---|---|
+| 24 ms | 768 KiB | 13 | 1.19 | 1.57 | 1,176 | 361 |
+| 16 ms | 768 KiB | 13 | 1.16 | 1.41 | 931 | 233 |
+| 12 ms | 768 KiB | 13 | 1.09 | 1.46 | 897 | 226 |
+| 20 ms | 1.5 MiB | 7 | 1.16 | 1.57 | 924 | 322 |
+| 14 ms | 1.5 MiB | 7 | 1.19 | 1.40 | 670 | 299 |
+| 14 ms | 3 MiB | 7 | 1.17 | 1.40 | 521 | 256 |
+| 10 ms | 1.5 MiB | 7 | 1.22 | 1.34 | 554 | 223 |
+
+12 ms and 1.5 MiB were kept. The queues dropped next to nothing in any of these.
+
+**What is left.** The wire time counts neither headers (4.6%) nor the fragments of everybody's first append, which
+take about 135 ms of each rack's link. So about 1.15x is the floor, and the tail is now close to it (reasoned).
+A session with three dead slots and the frozen node must roll before it can write, so if etcd's leader is dead
+too it waits for the election. At 500 Mbit that hides behind the longest stream; at 2 Gbit it made the p99 about
+3.5x on a quarter of 32 simulated seeds. Only a narrower code for that one record would avoid it.
 The delays are absolute, and suit queues of about 20 ms; switches with much shallower buffers would drop
 before any class yields, and that has not been measured.
