@@ -163,7 +163,7 @@ def test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_sh
     become(secure, "--admin")
     used = sum(int(node["memory"]["fragment_bytes"]) for node in secure.status()["nodes"])
     assert kept < used <= quota
-    assert used > quota / 4
+    assert used > quota * 0.7
 
 
 def test_a_node_is_not_exposed_by_accident(shell):
