@@ -7,7 +7,7 @@ shares. The first storm took 1.8x of wire time, 2.7x at the median, and other se
 were 5.4x their usual p99.
 
 **The design.** All bytes are pulled. Each class has a window that grows until its pieces queue for as long
-as that class tolerates (`stripe/window.h`): repair 0.75 ms, bulk 5 ms, critical 10 ms, paced reads without
+as that class tolerates (`stripe/window.h`): at first repair 0.75 ms, bulk 5 ms, critical 10 ms, paced reads without
 limit but with a small ceiling. Whoever tolerates less yields, on whatever link they meet.
 
 **Against a fixed window** (simulated storm.toml, mean / worst of 6 seeds; 8a4189a, `SHARDKEEP_WINDOW_KIB`):
@@ -98,5 +98,5 @@ take about 135 ms of each rack's link. So about 1.15x is the floor, and the tail
 A session with three dead slots and the frozen node must roll before it can write, so if etcd's leader is dead
 too it waits for the election. At 500 Mbit that hides behind the longest stream; at 2 Gbit it made the p99 about
 3.5x on a quarter of 32 simulated seeds. Only a narrower code for that one record would avoid it.
-The delays are absolute, and suit queues of about 20 ms; switches with much shallower buffers would drop
+Up to 1 Gbit/s the delays are absolute, and suit queues of about 20 ms; switches with much shallower buffers would drop
 before any class yields, and that has not been measured.
