@@ -28,6 +28,7 @@ class Slots {
   bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
   // What the last slot that was full said about it. Mostly nothing.
   const std::string& why_full() const { return why_full_; }
+  bool has_met_quota() const { return !why_full_.empty(); }
   void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
 
   // The slots that are gone, refuse our token, or have been silent for at least `silence`.

@@ -175,10 +175,11 @@ bool Writer::is_stuck() {
   Slots& slots = owner_.slots();
   // Even a full node takes a record without a payload: that is how a full cluster is emptied.
   const Duration silence = std::max(kSilenceBeforeStuck, 2 * context_.peers.patience());
-  const SlotMask unfit =
-      oldest->write.change.data.empty() ? slots.failed(silence) : slots.unfit(silence);
+  const bool is_empty = oldest->write.change.data.empty();
+  const SlotMask unfit = is_empty ? slots.failed(silence) : slots.unfit(silence);
   const int fit = slots.size() - static_cast<int>(unfit.count());
-  return fit < spread_of(oldest->plan, slots.extent().code()).least;
+  const Spread spread = spread_of(oldest->plan, slots.extent().code());
+  return fit < (is_empty ? spread.least : spread.needed_on(slots));
 }
 
 void Writer::on_interrupted() {

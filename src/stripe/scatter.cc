@@ -52,6 +52,8 @@ class Scatter : public Operation, Throttle::Consumer {
     Pending call;
   };
 
+  int needed() const { return has_payload_ ? spread_.needed_on(slots_) : spread_.least; }
+
   int count(State state) const {
     return static_cast<int>(std::ranges::count(puts_, state, &Put::state));
   }
@@ -92,9 +94,8 @@ class Scatter : public Operation, Throttle::Consumer {
     chosen.resize(std::min<size_t>(chosen.size(), spread_.target - expected));
     // In the midst of failures, a fragment beyond the promise is not worth waiting for a slow node.
     // Otherwise it is: repair would have to read the whole block to add it.
-    while (slots_.unfit(kDistrustSilenceOf).any() &&
-           expected + std::ssize(chosen) > spread_.least && !chosen.empty() &&
-           slots_.peer(chosen.back()).standing(now) >= Standing::kOnProbation) {
+    while (slots_.unfit(kDistrustSilenceOf).any() && expected + std::ssize(chosen) > needed() &&
+           !chosen.empty() && slots_.peer(chosen.back()).standing(now) >= Standing::kOnProbation) {
       chosen.pop_back();
     }
     return chosen;
@@ -147,7 +148,7 @@ class Scatter : public Operation, Throttle::Consumer {
     const int stored = static_cast<int>(mask.count());
     if (stored >= spread_.target) return end({.held = mask});
     if (!choose(now).empty()) return outflow_.want(ticket_, *this);
-    if (stored >= spread_.least && count(State::kSent) == 0) {
+    if (stored >= needed() && count(State::kSent) == 0) {
       runtime_.counters.add("write.short_of_target");
       end({.held = mask});
     }

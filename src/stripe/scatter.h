@@ -12,6 +12,9 @@ namespace shardkeep {
 struct Spread {
   int target = 0;
   int least = 0;
+
+  // Repair would add what a quota has refused, so at its quota a record gets all or nothing.
+  int needed_on(const Slots& slots) const { return slots.has_met_quota() ? target : least; }
 };
 
 Spread critical_spread(const wire::Code& code);
