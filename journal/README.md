@@ -44,7 +44,7 @@ are those of the day when it was written; the release's are in [docs/performance
 ## Testing and measuring
 
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
-- [The long fault campaigns](campaigns.md): what they showed, and the one flag that stands.
+- [campaigns](campaigns.md): what the long fault campaigns showed, and the one flag that stands.
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.
 - [fleet](fleet.md): simulating 4,000 nodes, and how etcd collapsed in them.

@@ -19,7 +19,7 @@ The interface to a member (`catalog/kv.h`) is one transaction and compaction. Ev
 - All keys lie under a random cluster id, which every transaction reads back. etcd's own cluster id
   is derived from its configuration, so it cannot be relied on to change when etcd is wiped.
 - A node has at most 8 calls to the leader in flight, 2 of them for background work, and fewer while
-  etcd is slow: see the last section.
+  etcd is slow: see [the second collapse](#with-60000-manifests-and-a-power-event-it-collapsed-again).
 
 ## One client, seven real members
 
