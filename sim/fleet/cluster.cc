@@ -9,12 +9,15 @@
 namespace shardkeep::fleet {
 namespace {
 
-constexpr size_t kHostsPerShard = 60;
+constexpr size_t kHostsPerShard = 20;
+// With fewer, threads would do little but wait for each other.
+constexpr size_t kFewestHostsToShare = 120;
 constexpr Duration kLongestWait = 10min;
 
 // Whole racks to a shard, and one more shard for etcd.
 size_t shards_for(const boost::json::object& order) {
-  return std::max<size_t>(1, order.at("hosts").as_array().size() / kHostsPerShard) + 1;
+  const size_t hosts = order.at("hosts").as_array().size();
+  return (hosts < kFewestHostsToShare ? 1 : hosts / kHostsPerShard) + 1;
 }
 
 ServerSettings settings_of(const boost::json::object& order) {
