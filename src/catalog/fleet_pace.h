@@ -15,7 +15,7 @@ inline Duration news_spread(size_t members) { return 400us * members; }
 // A session's place within the time in which etcd can change the manifests that a few lost racks
 // touch.
 inline Duration turn_at_the_catalog(size_t members, uint64_t session_id) {
-  return Duration(session_id % (Duration(4ms * members).count() + 1));
+  return Duration(session_id % (Duration(7ms * members).count() + 1));
 }
 
 // For how long a steward leaves a roll to the session's owner. If they race, etcd works twice; and

@@ -28,6 +28,12 @@ bool names_any(const wire::Manifest& manifest, Predicate matches) {
   });
 }
 
+ptrdiff_t holders_down(const wire::Extent& extent, const Membership& membership) {
+  return std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
+    return !membership.is_up(NodeId{slot.holder().node()});
+  });
+}
+
 }  // namespace
 
 std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership) {
@@ -132,11 +138,8 @@ bool Steward::alert(const wire::Alert& alert) {
 // Lost racks touch a fifth of all sessions, and each must change its manifest. Those that have
 // lost more than one slot of an extent go first.
 Time Steward::turn_of(const wire::Manifest& manifest) const {
-  const auto is_down = [&](const wire::Slot& slot) {
-    return !shop_.membership.is_up(NodeId{slot.holder().node()});
-  };
   for (const wire::Extent& extent : manifest.extents()) {
-    if (std::ranges::count_if(extent.slots(), is_down) > 1) return shop_.now();
+    if (holders_down(extent, shop_.membership) > 1) return shop_.now();
   }
   const size_t members = shop_.membership.roster().by_name().size();
   return shop_.now() + turn_at_the_catalog(members, manifest.id()) + owners_head_start(members);
@@ -168,8 +171,8 @@ void Steward::reconsider(const std::string& session) {
   Charge& charge = entry->second;
   if (is_new) {
     charge.dossier.session = SessionId{read->manifest->id()};
-    // Most likely it is ours because its last steward has failed, along with many others.
-    if (names_any(*read->manifest, [&](NodeId node) { return !shop_.membership.is_up(node); })) {
+    // Its last steward may have failed, along with many others. Once rolled, it has had its turn.
+    if (holders_down(open_extent(*read->manifest), shop_.membership) > 0) {
       charge.dossier.turn_at = turn_of(*read->manifest);
     }
     charge.dossier.routine_at =
