@@ -22,8 +22,10 @@ class Announcer {
  private:
   struct Call {
     Pending call;
-    Pending deadline;
+    Pending timer;  // Until it is sent, and then until it is given up.
   };
+
+  void send(uint64_t number, const Address& address, const wire::Request& request);
 
   Runtime runtime_;
   Transport& transport_;

@@ -8,6 +8,8 @@ namespace shardkeep::repair {
 namespace {
 
 constexpr Duration kTick = 50ms;
+// The listings of a long session, all at once, would hold up this node's reads for milliseconds.
+constexpr Duration kBetweenExtents = 1ms;
 // How long a node may be silent, if the member list has it as down and if it does not.
 constexpr Duration kPatienceWithTheDown = 500ms;
 constexpr Duration kPatience = 2s;
@@ -20,8 +22,9 @@ class TakeCensus : public Operation {
     census_.stamp = stamp;
     for (const wire::Extent& extent : manifest.extents()) {
       const auto from = scope.find(ExtentId{extent.id()});
-      if (from != scope.end()) ask_about(manifest, extent, from->second);
+      if (from != scope.end()) unasked_.emplace_back(&extent, from->second);
     }
+    if (!unasked_.empty()) ask_about_the_next(manifest);
     tick_after(kTick);
   }
 
@@ -34,6 +37,16 @@ class TakeCensus : public Operation {
     Pending call;
   };
   using QuestionAt = std::list<Question>::iterator;
+
+  void ask_about_the_next(const wire::Manifest& manifest) {
+    ask_about(manifest, *unasked_.back().first, unasked_.back().second);
+    unasked_.pop_back();
+    if (unasked_.empty()) return;
+    pause_ =
+        shop_.runtime.clock.after(kBetweenExtents, [&, this] { ask_about_the_next(manifest); });
+  }
+
+  bool is_complete() const { return questions_.empty() && unasked_.empty(); }
 
   void ask_about(const wire::Manifest& manifest, const wire::Extent& extent, uint32_t from) {
     const ExtentId id{extent.id()};
@@ -101,7 +114,7 @@ class TakeCensus : public Operation {
     question->stock.answer = answer;
     if (answer != Stock::Answer::kListed) question->stock.records.clear();
     questions_.erase(question);
-    if (questions_.empty()) tick_after({});
+    if (is_complete()) tick_after({});
   }
 
   // Time is counted in ticks, so a pause of this process does not pass for the holders' silence.
@@ -112,7 +125,7 @@ class TakeCensus : public Operation {
         question->waited += kTick;
         if (is_overdue(*question)) close(question, Stock::Answer::kSilent);
       }
-      if (!questions_.empty()) return tick_after(kTick);
+      if (!is_complete()) return tick_after(kTick);
       timer_ = nullptr;
       finish(done_, std::move(census_));
     });
@@ -128,8 +141,10 @@ class TakeCensus : public Operation {
   Workshop& shop_;
   std::function<void(Census)> done_;
   Census census_;
+  std::vector<std::pair<const wire::Extent*, uint32_t>> unasked_;  // And from which record on.
   std::list<Question> questions_;
   Pending timer_;
+  Pending pause_;
 };
 
 }  // namespace

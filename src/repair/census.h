@@ -58,7 +58,7 @@ struct Census {
 // The first record to ask about, in each extent that is to be asked about at all.
 using Scope = std::map<ExtentId, uint32_t>;
 
-// The slots remember the stamp, unless it is 0: see trim.h.
+// The slots remember the stamp, unless it is 0: see trim.h. The manifest must outlive the work.
 [[nodiscard]] Pending take_census(Workshop& shop, const wire::Manifest& manifest,
                                   const Scope& scope, uint64_t stamp,
                                   std::function<void(Census)> done);
