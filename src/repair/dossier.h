@@ -18,7 +18,9 @@ struct Dossier {
   Time short_visit_at = Time::max();
   Time quiet_at = Time::max();  // A last full visit, once the writes have stopped.
   Time routine_at = Time::max();
-  Time turn_at = Time::min();  // After a failure, work waits for this: see catalog/fleet_pace.h.
+  // After a failure, work waits for this (catalog/fleet_pace.h). It is kept until nothing is left
+  // to do.
+  std::optional<Time> turn_at;
   int fruitless_visits = 0;
 
   // Kept only while the session is being written.

@@ -67,9 +67,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     const auto ours = charges_.find(session);
     if (ours == charges_.end()) continue;
     Dossier& dossier = ours->second.dossier;
-    if (const Time turn = turn_of(*read.manifest); !dossier.busy || turn < dossier.turn_at) {
-      dossier.turn_at = turn;
-    }
+    dossier.turn_at = std::min(dossier.turn_at.value_or(Time::max()), turn_of(*read.manifest));
     visit_now(ours->second);
   }
   const size_t members = shop_.membership.roster().by_name().size();
@@ -149,7 +147,8 @@ void Steward::visit_now(Charge& charge) {
   if (charge.visit && charge.visit->runs_errands()) charge.visit = nullptr;
   charge.dossier.busy = true;
   charge.dossier.fruitless_visits = 0;
-  charge.dossier.visit_fully_by(std::max(shop_.now(), charge.dossier.turn_at));
+  charge.dossier.visit_fully_by(
+      std::max(shop_.now(), charge.dossier.turn_at.value_or(Time::min())));
 }
 
 void Steward::reconsider(const std::string& session) {

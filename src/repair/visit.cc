@@ -101,6 +101,7 @@ void Visit::note_agenda() {
     dossier_.blocks.clear();
     dossier_.bytes_left = agenda_.bytes_left;
     dossier_.busy = agenda_.has_work() || agenda_.unsure;
+    if (!dossier_.busy && dossier_.turn_at <= began_) dossier_.turn_at.reset();
     dossier_.waiting = agenda_.grace_ends.has_value();
     if (!agenda_.has_work() || !agenda_.obstacle.empty()) dossier_.obstacle = agenda_.obstacle;
   }
@@ -129,7 +130,7 @@ std::optional<Time> Visit::expiry() const {
 
 void Visit::act() {
   if (agenda_.has_work() && dossier_.turn_at > shop_.now()) {
-    dossier_.visit_fully_by(dossier_.turn_at);
+    dossier_.visit_fully_by(*dossier_.turn_at);
     return end();
   }
   if (!look_->is_full()) {

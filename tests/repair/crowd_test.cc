@@ -12,15 +12,17 @@ class Crowd : public RepairTest {
   static constexpr int kSessions = 20;
   static constexpr int kMembers = 4000;
 
-  // Twenty nodes are real. The others are only in the member list, which is what sets the pace.
+  virtual Shape shape() const { return {.racks = 20}; }
+
+  // A few nodes are real. The others are only in the member list, which is what sets the pace.
   void SetUp() override {
-    start();
+    start(shape());
     const KeySpace& keys = cluster().etcd().keys();
     const std::string key =
         keys.range({.key = "shardkeep/", .end = "shardkeep0"}, keys.revision()).entries[0].key;
     const std::string prefix = key.substr(0, key.find("members/"));
     KvTxn txn;
-    for (int number = 20; number < kMembers; ++number) {
+    for (size_t number = cluster().nodes().size(); number < kMembers; ++number) {
       wire::Member member;
       member.set_node(number);
       member.set_name(fmt::format("absent-{}", number));
@@ -88,6 +90,18 @@ TEST_F(Crowd, AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst) {
     for (Player& owner : owners) owner.append("more");
   });
   EXPECT_EQ(count("repair.rolls"), 0);
+}
+
+class CrowdInLargerRacks : public Crowd {
+  Shape shape() const override { return {.racks = 16, .nodes_per_rack = 3}; }
+};
+
+TEST_F(CrowdInLargerRacks, ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward) {
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  for (int session = 0; session < 2 * kSessions; ++session) leave(std::to_string(session), 1, 0);
+  holders("0")[0]->power_off();
+  run_for(40s);
+  EXPECT_TRUE(all_are_whole());
 }
 
 }  // namespace
