@@ -21,6 +21,20 @@ a real network card; that was not measured.
 **Clients copy**, although splicing saved 11% of a write. A write ends without waiting for its slowest slot, and
 the caller then has its buffer back. Whatever the application put there next could leave the machine.
 
+## Receiving in place
+
+Payloads go from the socket straight to the caller's buffer or the arena, which is why a cancelled call must be able to
+[take its memory back](transport.md). Is that worth it? Against a build that reads 320 KiB at a time into the connection's
+buffer and copies from there, [side by side on the Xeon](cheap-bytes.md#a-second-round-on-a-xeon), in CPU s/GiB:
+
+| | write | read |
+|---|---|---|
+| in place | 3.16, 3.50, 3.46 | 1.33, 1.57, 1.41 |
+| through a buffer | 3.39, 3.87, 3.76 | 1.58, 1.67, 1.55 |
+| in place, but without `sendfile` | | 1.54, 1.76, 1.58 |
+
+The copy would cost 7 to 10% of a write and 6 to 18% of a read, and every connection a large buffer.
+
 ## A cell that is reused while the kernel refers to it
 
 The kernel holds the arena's pages until the receiver has them, and on loopback until it has read them. No
