@@ -91,15 +91,29 @@ hedge made room for the next. Hedges against a slot that is slow but answers now
 a read's. In `--sim`, storm, power and flap-network give the same resume and append times as before (two seeds each), and
 storm-late hedges 40% less for the same resumes.
 
-## The fuzzers: far short of ten million
+## The fuzzers: ten million inputs each
 
-Each ran for two to four minutes on one core of the same swamped machine, under ASan and UBSan, with
-`-seed=1 -max_len=512`. None found anything, which at these counts says little about the last two.
+At first `requests` and `replies` started a simulated cluster for each input, and ran at 20 to 27 inputs a
+second. Random bytes never hit an id that exists, so both still alter fields of real traffic. But now a new
+client gets its replies from a tape of what real nodes said, and one cluster takes 500 requests, through real
+guards, from callers of five ranks. The price: a request's crash may need the inputs before it, which are kept.
+The largest cost was a surprise: libFuzzer's own entropic schedule took three quarters of the time.
 
-| frames | tokens | arena | manifests | requests | replies |
-|---|---|---|---|---|---|
-| 4,243,312 | 2,235,275 | 302,301 | 134,720 | 2,387 | 2,943 |
+Under ASan and UBSan, with the flags of `tests/fuzz/run`, on a busy machine. `make fuzz RUNS=10000000` does the
+like. Each count is a sum over processes with different seeds and one corpus.
 
-The last two start a simulated cluster for each input and alter fields of its real traffic, since random
-bytes never hit an id that exists. That reaches deep code, at ten inputs a second. No fuzzer covers the
-guard, the TLS stream or the HTTP server.
+| | inputs | processes | inputs a second, each | edges reached: 3,000 old inputs, 2 million new |
+|---|---|---|---|---|
+| frames | 10,000,000 | 1 | 52,600 | |
+| tokens | 10,620,540 | 2, the second with `-max_len=96` | 12,700 and 24,600 | |
+| http | 10,000,000 | 8 | 44,000 | |
+| manifests | 10,000,000 | 1 | 6,900 | |
+| arena | 10,068,127 | 2 | 3,000 and 3,600 | |
+| requests | 10,005,176 | 6 | 750 to 1,100 | 5,684, 7,584 in src/ |
+| replies | 10,010,646 | 5 | 650 to 1,000 | 2,340, 2,889 in the client's core |
+
+These runs found no fault in the system; a short one before them found [a bitmap of 512 MiB](bugs.md). One process of
+`requests` failed as it exited, because the fuzzer's last cluster outlived the logger; the fuzzer is mended.
+Three others, with 97% of its inputs, were stopped when the sum was reached, and so made no check for leaks.
+The runs came before the hedge budget for writes, and the later work on windows. No fuzzer covers the TLS stream,
+the status pages behind the HTTP parser, or etcd's replies.

@@ -2,6 +2,7 @@
 //
 // Starting a cluster costs as much as hundreds of requests, so one cluster takes many inputs, and a
 // crash may need those before it. They are left in requests-PID.scene, which is itself an input.
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -112,6 +113,7 @@ class Scene {
 }  // namespace shardkeep::fuzz
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  spdlog::default_logger_raw();  // Made first, so that it outlives the last scene.
   static std::unique_ptr<shardkeep::fuzz::Scene> scene;
   if (!scene) scene = std::make_unique<shardkeep::fuzz::Scene>();
   scene->play({reinterpret_cast<const char*>(data), size});
