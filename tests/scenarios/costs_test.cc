@@ -39,14 +39,17 @@ TEST(Cost, ADeadRackHoldsUpOneReadAndNotOneForEachExtent) {
   Scenario s({.racks = 14, .nodes_per_rack = 4, .limits = {.extent_records = 1}});
   Player a = s.create("a");
   const std::string rack = open_extent(*s.manifest(kName)).slots(0).holder().rack();
-  for (int i = 0; i < kExtents; ++i) ASSERT_TRUE(a.append("block").ok());
+  for (int i = 0; i < kExtents; ++i) {
+    ASSERT_TRUE(a.append("block").ok());
+    ASSERT_TRUE(s.until_rolled_to(i + 1));
+  }
   s.wait(1s);
   for (Node& node : s.nodes()) {
     if (node.rack() == rack) node.power_off();
   }
   for (int i = 0; i < kExtents; ++i) {
     EXPECT_EQ(*a.read(i), "block");
-    s.wait(50ms);
+    s.wait(500ms);
   }
   EXPECT_EQ(s.world().count("read.hedges"), 1);
 }
