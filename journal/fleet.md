@@ -23,9 +23,9 @@ gain next to nothing.
 
 A message costs 2.5 µs at each end and a payload byte 0.31 ns, from the measured [transport](transport.md)
 (the sender's share was assumed equal). Checksums at 0.03 ns a byte are from ISA-L's 35 GB/s; coding,
-parsing and dialling are estimates. etcd's 600 µs a write and about 300 µs a read are from the measured
-[4,000 clients](etcd-client.md) on a busy machine, and err on the slow side: a quiet machine later
-took 3,000 to 4,000 writes a second. Its queues never drop work
+parsing and dialling are estimates. etcd's 200 µs a look-up are from the measured [4,000 clients](etcd-client.md) over
+gRPC. Those also took 190 µs a write, and the model takes 300, for slack. For the JSON gateway, and so up to the first
+run of the second round below, it was 300 and 600. Its queues never drop work
 that a client has given up on, which is harsh too.
 
 ## What the profiles found in the system
@@ -63,3 +63,39 @@ have 4,000 members in their list, `AColdClientLeavesItsLookUpWithOneGatewayThatW
 
 The audit reported 1,576 blocks lost within tolerance. It looked for a slot's failed node in `holder`,
 and repair had meanwhile begun to move it to `incoming` when it reverses a slot.
+
+## The second round: it was not only etcd
+
+Resumes were at 1.83 times the wire time, and etcd had the blame. But 400 nodes, with a tenth of the look-ups, gave 1.72.
+
+**Every delay had been chosen at 500 Mbit/s.** At 25 Gbit/s the largest window is 2.7 ms long, so bulk never
+met the 5 ms at which it yields, and took its full share from critical blocks. A hedge waited for ten times a whole read.
+A storm on 120 nodes, seed 1, with fleet.toml's links and resumes:
+
+| | slowest 5% of resumes, over wire | others' worst 5 s |
+|---|---|---|
+| delays as they were | 2.15 | 11.2 |
+| divided by the peak rate over 250 MB/s, at most by 10 | 1.34 | 4.0 |
+| **divided by the rate of the last 8 MiB over 1 Gbit/s, at most by 12** | 1.27 | 3.6 |
+| the same, at most by 16 | 1.27 | 3.1 |
+
+The peak rate was dropped because a process that has stood still reads its sockets at any speed, and would take a slow link
+for a fast one (reasoned). In every row a reader also pings a late holder's rack: a session has another node of it in each extent,
+and was finding them dead one read at a time. On real loopback the first form of this cost a third of a stream's rate (measured),
+as the shorter delays took a busy thread for a queue; they now allow for the thread's own delay.
+
+**Then the full fleet**, once for 22 s and once for its 60, before the run in the docs:
+
+| found | cure |
+|---|---|
+| 11,000 reads a second at etcd as the 60 dead were noticed, and every node asked again and again whether they had stopped cleanly. Then the rolls came all at once, and others' worst 5 s were at 296 ms | A node gathers such news for longer in a larger fleet |
+| Owner and steward had the same turn, and raced to roll: 3,500 lost swaps. A read that finds its extent rolled takes 5 ms for 1.3 | The owner has a head start |
+| A dead steward's heir did not wait for its turn | It does. The first cure made *every* heir wait, and since a roll nearly always changes the steward, repair took two turns: 47 s |
+| Repair moved in small pieces, at a message each | Whole fragments on fast links, two at a time |
+| The collector went through all of a node's sessions every 5 s, which took 4 ms (measured in the simulator's process) | 32 at a time. It had also held up all of the simulator's threads |
+| A steward listed, and a writer announced to, a hundred nodes in one go | A few each millisecond. Reasoned from the model's costs, and not tried by itself |
+
+The turn is 28 s, not the 16 that etcd could take. By the accident above, the second run showed what reads make of repair at
+620 GB/s: a p99 of 2.4 to 3.0 ms against 2.3. One turn of 16 s would have doubled that rate, for time that the bound does not ask for.
+
+Not built: copies of the manifests on nodes chosen by the session's name, which would take etcd's queue out of a resume.

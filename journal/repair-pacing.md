@@ -18,7 +18,7 @@ floor was 2 KiB.
 | window, yields at 1.25 ms | 6.0 to 7.2 | 1.29 to 1.34 | 1.42 to 1.69 |
 | window, yields at 0.75 ms | 9.1 to 11.4 | 1.23 to 1.33 | 1.40 to 1.64 |
 
-The default is 0.75 ms with a floor of 8 KiB, which came later: 5.4 times the wire time, reads at 1.33 and
+The default was then 0.75 ms with a floor of 8 KiB, which came later: 5.4 times the wire time, reads at 1.33 and
 appends at 1.53 (simulated, means of seeds 1 to 4). [docs/performance.md](../docs/performance.md) has it measured.
 
 **No row meets all three bounds, and neither does doing nothing.** With repair paused the p99 is already at
@@ -41,8 +41,27 @@ session, and each read still has a window of its own.
 **On a starved machine** it is too gentle. One run of power.toml (seed 1, 55 s, the
 0.75 ms window) shared its 32 cores with a load average of 140 to 200, and reads took seconds before anything had
 failed. It had no violation, lost no critical block and ended with none degraded. But repair took every delay
-for a queue and moved almost nothing until the load ended, even for blocks with no margin.
+for a queue and moved almost nothing until the load ended, even for blocks with no margin. Those now get 1 MB/s at each node, whatever
+the delay. That has a unit test, and has not been tried on a starved machine.
 
 **A window sees queues, not busy cores.** On machines with one core and fast links, repair at 1.3 GB/s took
 others' read p99 from 15 ms to over 200 ms (25 virtual machines, an earlier form of the window). The cap is
-the remedy there.
+the remedy there. The window now grows no further than 384 KiB, which at their 2 ms is about 200 MB/s a node (reasoned).
+
+## Once the work was shared evenly
+
+[Choosing the reader late](repair.md#who-reads-the-block) gave time to spend on gentleness, but there is little to buy.
+Simulated power.toml at `bf952d3`, 60 s, means of seeds 1 to 12 with the worst in brackets:
+
+| yields at, floor | repair over wire | read p99 | append p99 |
+|---|---|---|---|
+| **0.6 ms, 8 KiB** | 4.6 (5.6) | 1.35 (1.46) | 1.9 (2.8) |
+| 0.6 ms, 4 KiB | 5.6 (6.9) | 1.33 (1.42) | 1.7 (2.7) |
+| 0.4 ms, 8 KiB | 5.9 (7.4) | 1.31 (1.41) | 1.7 (2.7) |
+| 0.3 ms, 8 KiB | 7.2 (8.7) | 1.28 (1.37) | 1.6 (2.2) |
+| paused (the first 16 s) | | 1.23 (1.38) | 1.7 (2.7) |
+
+Only the first row keeps repair's own bound on every seed, and none keeps the other two. On real processes the reads'
+p99 is mostly set before repair begins: in one run that was looked into, some 15 of the reads that were due within
+250 ms of the failure took 130 to 280 ms, while the displaced sessions resumed. A quicker repair makes them a
+larger share of *during*.

@@ -45,6 +45,12 @@ Session sizes are Pareto, so without help a few nodes worked on alone for half o
 more bytes. Handing fragments on by pushing was dropped before it was built: it would have needed a second
 kind of pacing, where a pull reuses the reader's, and is the same code as a drain's copy.
 
+That first form of help was planned for each extent by itself, in bytes, and took no notice of which nodes were
+busy: repair's rate fell by half towards its end. Now the steward chooses the reader as it sends each order, and a
+helper uses its own fragment. Simulated power.toml (60 s, seeds 1 to 8, the window yielding at 0.75 ms) went from
+5.9 times the wire time (5.5 to 6.2) to 4.4 (4.1 to 4.8), and others' read p99 from 1.28 to 1.32 times what it was.
+Real processes agree on the time: [docs/scaling.md](../docs/scaling.md#how-well-the-model-agrees).
+
 ## What went wrong
 
 - **Late twelfths.** A writer left out the twelfth fragment whenever the best slot left was on probation.
