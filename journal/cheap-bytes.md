@@ -34,7 +34,7 @@ are what is dear.
 ## A second round, on a Xeon
 
 That machine's host was busy, and the same build gave 2.7 and 3.6 s/GiB a quarter of an hour apart. So variants
-ran *side by side*, four labs at once, in three rounds; compare within a column of three, not between rows.
+ran *side by side*, four labs at once, in three rounds; of two lists of figures, compare the first with the first.
 
     tools/lab run workloads/write-cost.toml --quick --seed 1 --set duration=6s \
       --set cluster.node_memory=192MiB --set group.0.sessions=4          # or read-cost.toml
@@ -66,7 +66,7 @@ ran *side by side*, four labs at once, in three rounds; compare within a column 
 - **Marks to a majority** cut a write from 30 messages to 26. I expected 10%. But small messages share wake-ups, and
   waiting for a given 8 is slower than waiting for any 8 of 14.
 - **The window for writes was suspected** of a run in which writes fell from 6.5 to 4.4 GiB/s and the slowest resume rose
-  from 130 to 276 ms. It was not that: one build with it gave both 6.5 and 4.5 GiB/s within six minutes, and the slowest
+  from 130 to 276 ms. It was not that: one build with it gave 6.5 GiB/s, the next 4.9 with less CPU a byte, and the slowest
   resume was 163 and 177 ms with it, 173 and 306 without.
 
 ## Haste that cost a quarter

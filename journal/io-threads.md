@@ -41,4 +41,4 @@ A node has one. Two threads that share nothing would be much like two nodes in i
 
 Two cost 8 and 22% more CPU, probably because each finds less to do when it wakes. The rates are within that machine's noise.
 A session spreads over at least eight nodes, so a client's thread fills up long before a node's; a host with a faster link
-than one thread can fill runs several nodes.
+than one thread can fill could run several nodes.

@@ -23,7 +23,7 @@ stream waits for one turn of their loops.
 ## Then the caller's thread was the limit
 
 On 8 GiB, with every byte compared as it arrives, `tools/peers` still gave 21 Gbit/s, and `perf` showed no thread
-more than 60% busy. The caller spent 0.47 ms comparing a block, and then 0.33 ms in `next`, waiting for its turn on the
+more than 60% busy. The caller spent about 0.5 ms comparing a block, and so the other 0.3 ms in `next`, waiting for its turn on the
 client's thread although the block had long arrived. With `--tests stream --stream-size 4GiB` on the busy Xeon, one run each:
 
 | | Gbit/s | cores |
