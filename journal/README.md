@@ -47,7 +47,7 @@ are those of the day when it was written; the release's are in [docs/performance
 - [campaigns](campaigns.md): what the long fault campaigns showed, and the one flag that stands.
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.
-- [fleet](fleet.md): simulating 4,000 nodes, and how etcd collapsed in them.
+- [fleet](fleet.md): simulating 4,000 nodes: how etcd collapsed in them, and what 25 Gbit/s broke.
 - [checker](checker.md): checking histories without a search.
 - [lab](lab.md): shaped links that do not flatter.
 - [real-machines](real-machines.md): runs without a coordinator, and what 200 machines showed.
