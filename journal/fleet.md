@@ -98,8 +98,9 @@ as the shorter delays took a busy thread for a queue; they now allow for the thr
 The turn is 28 s, not the 16 that etcd could take. By the accident above, the second run showed what reads make of repair at
 620 GB/s: a p99 of 2.4 to 3.0 ms against 2.3. One turn of 16 s would have doubled that rate, for time that the bound does not ask for.
 
-The run in the docs ended repair's last trickle at 55 s, where the second run had none. It also had some 55 more full visits a
-second, from before the failure on. That looks like stewards who took the last news of the cold start for new nodes, and were
-evening out memory; it is a guess.
+The run in the docs ended with a trickle of repair, at 55 s. The first guess was balancing, set off by the cold start; but that
+waits five minutes at this size, and a calm fleet made no such visit. The times fit another cause, which has not been tested.
+The paused node returns at 20 s, that is noticed some 2 s later, and any change in a holder gives a session a new turn, of up to 32 s.
+One node does not need a turn that is made for three racks: it should grow with the number of nodes that changed.
 
 Not built: copies of the manifests on nodes chosen by the session's name, which would take etcd's queue out of a resume.
