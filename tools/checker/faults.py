@@ -57,18 +57,18 @@ class Faults:
 
     def excuses(self, node: str, whole_at: float, start: float, end: float) -> bool:
         """Whether a fragment that the node had at `whole_at` may be out of reach in [start, end]."""
-        return bool(self._excusing(node, whole_at, start, end))
+        return bool(self.excusing(node, whole_at, start, end))
 
     def struck(self, node: str, fragment: str, whole_at, start, end) -> bool | None:
         """Whether a fault that excuses the node found this fragment on it. None if nobody knows."""
-        faults = self._excusing(node, whole_at, start, end)
+        faults = self.excusing(node, whole_at, start, end)
         if any(fragment in (fault.fragments or ()) for fault in faults):
             return True
         if any(fault.fragments is None or fault.may_hide_more(start, end) for fault in faults):
             return None
         return False
 
-    def _excusing(self, node: str, whole_at: float, start: float, end: float) -> list[Fault]:
+    def excusing(self, node: str, whole_at: float, start: float, end: float) -> list[Fault]:
         faults = self._by_node.get(node, [])
         return [f for f in faults if f.destroys(whole_at, end) or f.silences(start, end)]
 

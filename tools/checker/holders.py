@@ -61,6 +61,9 @@ class Sightings:
                     unknown.add(slot)
         return struck, unknown - struck
 
+    def nodes_since(self, extent: str, time) -> set[str]:
+        return {node for layout in self._layouts_since(extent, time) for node in layout["nodes"]}
+
     def _layouts_since(self, extent: str, whole_at) -> list[dict]:
         lines = [line for line in self.layouts if extent in line["extents"]]
         first = max((i for i, line in enumerate(lines) if line["t"] <= whole_at), default=0)

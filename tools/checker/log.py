@@ -8,7 +8,7 @@ lives of one name form a single log.
 
 from bisect import bisect_left
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 
 from .history import NEVER, WRITES, Call, Source, Violation, before, between, skew_between
@@ -24,6 +24,8 @@ class Version:
     gone_at: float = NEVER  # The position that surely replaced or cut it.
     critical_until: float = NEVER  # The time from which it may be bulk.
     pinned: bool = False
+    # Truncations that brought it back into the critical window, for which it may be stored again.
+    promoted_at: list[int] = field(default_factory=list)
 
 
 class Frontier:
@@ -205,6 +207,9 @@ class Log:
                 self._put(version, in_window=index < first or index >= longest - last)
         if entry.kind == "append":
             self._unless_pinned(longest - last - 1, first, entry)
+        elif entry.kind == "truncate":
+            for kept in self._live.keys() & range(entry.blocks - last, entry.blocks):
+                self._live[kept].promoted_at.append(position)
         elif index in self._live and entry.kind == "demote":
             self._live[index].pinned = False
             self._unless_pinned(index, 0, entry)

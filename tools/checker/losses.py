@@ -1,23 +1,30 @@
-"""*Lost* only beyond the tolerance, counted among the block's own holders."""
+"""*Lost* only beyond the tolerance, counted among the holders of the version that was asked for."""
 
+from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 
 from .faults import Faults
-from .history import NEVER, Call, Violation, before
+from .history import NEVER, Call, Violation
 from .holders import Sightings, condition_of, full_count, tolerance_of
 from .log import Log, Version
+from .places import Places
+
+# No look can show that an unseen version was repaired, so older damage is taken to have been.
+REPAIRED_WITHIN_NS = 60_000_000_000
 
 
 def check_lost_blocks(log: Log, seen: Sightings, faults: Faults) -> list[Violation]:
     """One violation for each block, however often it was reported."""
     found = {}
+    places = Places(log, seen)
     for read in _verdicts(log, faults):
         if read.kind != "read":
             continue
-        version = log.version_at(read.index, log.frontier.at_call_of(read))
+        version = _version_answered(read, log)
         if (read.index, version) in found:
             continue
-        if reason := _why_not_excused(read, version, log, seen, faults):
+        if reason := _why_not_excused(read, log, places, seen, faults):
             message = f"{read} was answered lost, but {reason}"
             found[read.index, version] = Violation("lost", log.session, message)
     return list(found.values())
@@ -45,32 +52,29 @@ def _nearest(lines: list[dict], call: Call) -> dict:
     return min(lines, key=lambda line: abs(line["t"] - call.end), default={})
 
 
-def _why_not_excused(read, version, log: Log, seen: Sightings, faults: Faults) -> str:
-    looks = _looks_at(read, version, log, seen)
-    reason = _why_not_by_looks(read, version, looks, seen, faults)
-    # While an overwrite is under way, the block may still be the version that came before it.
-    if reason and version and version.gone_at != NEVER:
-        overwrite = log.entries[version.gone_at]
-        old = _looks_at_old_record(looks, read.index, overwrite)
-        if overwrite.end > read.end and not _why_not_by_looks(read, version, old, seen, faults):
-            return ""
+def _why_not_excused(read, log: Log, places: Places, seen: Sightings, faults: Faults) -> str:
+    version = _version_answered(read, log)
+    if looks := places.looks_at(read.index, version):
+        reason = _why_not_by_looks(read, version, looks, seen, faults)
+    else:
+        reason = _why_not_unseen(read, version, places, seen, faults)
+    # A successor that is still being written may have taken effect already.
+    for newer in log.versions_of.get(read.index, []) if reason else []:
+        if newer is not version and newer.write.start <= read.end < newer.write.end:
+            looks = places.looks_at(read.index, newer)
+            if looks and not _why_not_by_looks(read, newer, looks, seen, faults):
+                return ""
     return reason
 
 
-def _looks_at_old_record(looks: list[dict], index: int, overwrite: Call) -> list[dict]:
-    """Those from before the overwrite, and later ones that still show it: repair goes on."""
-    earlier = [look["blocks"][index] for look in looks if look["t"] <= overwrite.start]
-    return [
-        look
-        for look in looks
-        if any(_is_same_record(look["blocks"][index], block) for block in earlier)
-    ]
+def _version_answered(read: Call, log: Log) -> Version | None:
+    """The latest that was known to be written when the answer came, unless it had been cut off."""
+    at_answer = log.version_at(read.index, log.frontier.at_call_of(replace(read, start=read.end)))
+    return at_answer or log.version_at(read.index, log.frontier.at_call_of(read))
 
 
 def _why_not_by_looks(read, version, looks: list[dict], seen: Sightings, faults: Faults) -> str:
     critical = version is not None and version.critical_until > read.end
-    if not looks:
-        return _why_not_by_layout(read, version, critical, seen, faults)
     nearest = _nearest(looks, read)
     block = nearest["blocks"][read.index]
     extent = nearest["extents"][block["extent"]]
@@ -91,9 +95,10 @@ def _why_not_by_looks(read, version, looks: list[dict], seen: Sightings, faults:
         # Enough are in sight, so no trim has made the block depend on a holder that no look saw.
         struck, unknown = set(), hit - empty
     failed = struck | unknown
-    sighted = [look["blocks"][read.index] for look in looks if whole_at <= look["t"] <= until]
-    sighted = sighted or [block]
-    own = _own_slots(sighted, struck, unknown, empty, full_count(extent, critical))
+    looks = [look for look in looks if whole_at <= look["t"] <= until] or [nearest]
+    sighted = [look["blocks"][read.index] for look in looks]
+    left = _handed_over(looks, nearest, block["extent"]) - set(block["held"]) - hit
+    own = _own_slots(sighted, struck, unknown, empty, left, full_count(extent, critical))
     if len(own & failed) > tolerance_of(extent, critical):
         return ""
     # A record without a header could have overwritten this block (R9).
@@ -106,54 +111,74 @@ def _why_not_by_looks(read, version, looks: list[dict], seen: Sightings, faults:
     return f"the block is {tier}, on slots {sorted(own)}, of which {sorted(own & failed)} failed"
 
 
-def _own_slots(sighted: list[dict], struck: set, unknown: set, empty: set, count: int) -> set[int]:
+def _handed_over(looks: list[dict], nearest: dict, extent: str) -> set[int]:
+    """The slots that have another node now than at one of the looks."""
+    return {
+        slot
+        for look in looks
+        for slot, node in enumerate(look["extents"][extent]["nodes"])
+        if node != nearest["extents"][extent]["nodes"][slot]
+    }
+
+
+def _own_slots(sighted, struck: set, unknown: set, empty: set, left: set, count: int) -> set[int]:
     """A failed slot's arena had the fragment (`struck`) or not (`empty`). If that is `unknown`, it
-    is taken for a holder only as far as the others fall short of what an acknowledgement needs."""
+    is taken for a holder only as far as the others fall short of what an acknowledgement needs.
+    A slot that the block has `left` yields only to one that is known to have held it."""
     own = struck | {slot for block in sighted for slot in block["held"]}
     own |= {slot for block in sighted for slot in block["freed"] if slot < count} - unknown
     own -= empty
     own |= set(sorted(unknown - own)[: max(0, count - len(own))])
-    return set(sorted(own)[:count])  # A demotion frees the higher slots.
-
-
-def _looks_at(read: Call, version: Version | None, log: Log, seen: Sightings) -> list[dict]:
-    """Those that can have seen the version that the read asked for."""
-    first = version.write.start if version else -NEVER
-    last = NEVER
-    if version and version.gone_at != NEVER and before(read, log.entries[version.gone_at]):
-        last = log.entries[version.gone_at].start
-    return [
-        look
-        for look in seen.looks
-        if first <= look["t"] <= last
-        and read.index < len(look["blocks"])
-        and look["blocks"][read.index]["extent"] is not None
-    ]
+    # A demotion frees the higher slots.
+    return set(sorted(own)[:count]) | (struck & set(sorted(own - left)[:count]))
 
 
 def _is_same_record(a: dict, b: dict) -> bool:
     return (a["extent"], a["record"]) == (b["extent"], b["record"])
 
 
-def _why_not_by_layout(read, version, critical: bool, seen: Sightings, faults: Faults) -> str:
-    """Nobody saw the block, so it is excused only if it would be in whichever extent it was."""
+def _why_not_unseen(read, version, places: Places, seen: Sightings, faults: Faults) -> str:
+    """It is excused only if it would be in whichever place it can have had."""
     nearest = _nearest(seen.layouts, read)
     if not nearest:
         return "the inspector never saw the session"
+    critical = version is not None and version.critical_until > read.end
     whole_at = version.write.start if version else -NEVER
-    # The open extent may have been placed since, to get away from the very nodes that failed.
-    names = [name for name in nearest["extents"] if not _is_newer(name, version, seen)]
+    low, high = places.bounds(version, read) if version else ((-NEVER, 0), (NEVER, 0))
+    ranks = {name: places.rank(name) for name in nearest["extents"]}
+    names = [name for name, rank in ranks.items() if low[0] <= rank and (rank, 0) <= high]
+    taken = places.of_other_blocks(read.index)
+    is_struck, is_listed = False, version is not None and not nearest.get("gaps")
     for name in nearest.get("gaps") or names:
         extent = nearest["extents"][name]
+        counts = []
+        if is_listed:
+            struck, is_listed = _struck_records(name, version.write, read, seen, faults)
+            at = {(ranks[name], record): len(slots) for record, slots in struck.items()}
+            counts = [at[place] for place in at.keys() - taken if low <= place <= high]
         failed = seen.excused_slots(name, faults, whole_at, read.start, read.end)
         usual = failed & set(range(full_count(extent, critical)))
-        if len(usual) <= tolerance_of(extent, critical):
+        if min(counts, default=0) > tolerance_of(extent, critical):
+            is_struck = True
+        elif len(usual) <= tolerance_of(extent, critical):
             return f"its holders were not seen, and in extent {name} only {sorted(usual)} failed"
-    return "" if names else "its holders were not seen"
+    if is_struck or (names and not is_listed):
+        return ""
+    return "its holders were not seen, and the victims held too little of a record that fits"
 
 
-def _is_newer(extent: str, version: Version | None, seen: Sightings) -> bool:
-    """Whether a manifest from after the write was acknowledged did not have the extent yet."""
-    return version is not None and any(
-        line["t"] > version.write.end and extent not in line["extents"] for line in seen.layouts
-    )
+def _struck_records(extent: str, write: Call, read: Call, seen: Sightings, faults: Faults):
+    """The slots on which faults found each record, and whether every fault has a listing. A record
+    that no silent node holds may have been freed since, so it is left out if there are others."""
+    slots, current, is_complete = defaultdict(set), set(), True
+    since = max(write.start, read.start - REPAIRED_WITHIN_NS)
+    for node in seen.nodes_since(extent, since):
+        for fault in faults.excusing(node, since, read.start, read.end):
+            is_complete &= fault.fragments is not None
+            found = fault.fragments if fault.fragments and fault.start > write.start else ()
+            for name, record, _, slot in (fragment.split("/") for fragment in found):
+                if name == extent:
+                    slots[int(record)].add(int(slot))
+                    if fault.silences(read.start, read.end):
+                        current.add(int(record))
+    return {record: slots[record] for record in current or slots}, is_complete
