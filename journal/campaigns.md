@@ -27,4 +27,18 @@ violation and no error.
 **With the victims' arenas listed**, the hour's seed again, `--duration 300s`: no violation. A run of 1,200 s
 was ended at 908 s by [a fault of the lab's](bugs.md); its 146,745 calls, of which 108 were told *lost*, pass the checker.
 
+**A second hour**, at c987221: `tools/lab soak --seed 838565892`, on a busy machine. 272 faults and 594,163
+calls. No wrong or stale byte, no error, and at the end no block degraded; 16 bulk blocks were counted as lost.
+**The run failed**: its checker flagged 7 *lost* answers as within the tolerance. The victims' arenas show three
+failed holders of a bulk record for each, so all were [faults of the checker](bugs.md). Six of the blocks
+had been replaced before any look saw them, so there the record is inferred from its neighbours in the log.
+The same record passes [the rule that was written afterwards](checker.md#judging-records-not-indexes), which
+is weaker evidence than a run that passes a rule written before it.
+Porcupine passes 1,133 of the 1,134 sessions. It gives up on `pinned-6` (19,182 calls) even after 150 s, so
+that one has the checker's own verdict alone.
+
+One of the seven rests on slow repair. A holder lost power, and 40 s later its slot had a new node but
+still not the old fragments; then two more holders were silent. That is beyond the tolerance, but why repair took so
+long was not looked into.
+
 **The outside audit**, at 64fa65d: `make audit`, seed 253602936. 71,051 calls, and all 16 promises held.

@@ -59,3 +59,30 @@ on healthy nodes. Three doctored records passed that the older rule caught; they
 `test_victims.py`. The prunings of Porcupine and of the simulator's model were compared with their earlier
 versions on random histories. Porcupine gave the same verdict on all 20,000, of which 4,391 were illegal.
 Of 1.1 million answers, the model accepted none that it had refused, and refused 28 that it had accepted.
+
+## Judging records, not indexes
+
+[An hour's soak](campaigns.md) gave 7 false alarms in 1,348 *lost* answers. Six had one cause: the rule asked
+what a look showed at the block's index, and the application had replaced the block by then. Now
+`places.py` says which record a version is. Writes take records in the order of the log, so one that no
+look saw lies between its neighbours that were seen, and the victims' arenas say what became of the records
+there. For the six this left one record that fits, or a few that had all lost three fragments.
+
+With one of the three faults taken out of that record, or its listing emptied, the very reads are flagged:
+in 34 of 42 trials (seven reads, three faults, two ways). In the other 8 a power loss under a minute earlier had struck the same record, and no look had
+seen it repaired. Without that too they are flagged, but for one where the emptied listing is of a node that was only cut off.
+
+To compare the rules for unseen versions, blocks that a look did see were hidden one at a time, and
+given a *lost* answer (a throwaway script, a sample from the moments of real verdicts):
+
+| the hidden look showed | blocks | old rule excuses | new rule excuses |
+|---|---|---|---|
+| fewer than k, beyond the tolerance | 719 | 212 | 637 |
+| k or more, within it | 1,354 | 181 | 172 |
+
+So it is as strict in sum, but not case by case: 99 of the 172 are new, and 108 old ones are gone. In most
+of those that were read, the right record had been struck three times and repaired in between, which only the
+hidden look could tell. A first draft that counted damage of any age, and took any record that fits, let clearly more through. Compaction moves records
+without a trace in the history, which can still cause a false alarm.
+
+The first soak's unexplained *lost* is still flagged.
