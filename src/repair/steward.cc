@@ -17,6 +17,8 @@ constexpr Duration kUntilReady = 250ms;
 // A node that has just started meets every member for the first time.
 constexpr Duration kSettlesWithin = 10s;
 constexpr int kMaxTroubles = 100;
+// A holder's return costs etcd at most one write for a session, and its failure three.
+constexpr int kSoonerAfterReturn = 3;
 
 template <typename Predicate>
 bool names_any(const wire::Manifest& manifest, Predicate matches) {
@@ -67,7 +69,14 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     const auto ours = charges_.find(session);
     if (ours == charges_.end()) continue;
     Dossier& dossier = ours->second.dossier;
-    dossier.turn_at = std::min(dossier.turn_at.value_or(Time::max()), turn_of(*read.manifest));
+    Time turn_at = turn_of(*read.manifest);
+    const auto has_left = [&](NodeId node) {
+      return nodes.contains(node) && !shop_.membership.is_up(node);
+    };
+    if (!names_any(*read.manifest, has_left)) {
+      turn_at = shop_.now() + (turn_at - shop_.now()) / kSoonerAfterReturn;
+    }
+    dossier.turn_at = std::min(dossier.turn_at.value_or(Time::max()), turn_at);
     visit_now(ours->second);
   }
   const size_t members = shop_.membership.roster().by_name().size();
