@@ -89,6 +89,7 @@ void Writer::pump() {
 bool Writer::has_room_for(const Write& write) const {
   const Limits& limits = context_.limits;
   const size_t bytes = write.change.data.size();
+  if (is_trying_for_room_) return records_.empty();
   return records_.empty() || (records_.size() < limits.pipeline_records &&
                               record_bytes_ + bytes <= limits.pipeline_bytes &&
                               context_.pipeline_bytes + bytes <= limits.client_pipeline_bytes);
@@ -183,6 +184,7 @@ bool Writer::is_stuck() {
 }
 
 void Writer::on_interrupted() {
+  met_quota_ = owner_.slots().has_met_quota();
   for (Record& record : records_) record.scatter = nullptr;
   roller_.on_interrupted();
   watch_ = nullptr;
@@ -207,6 +209,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
     records_.pop_front();
   }
   if (records_.size() == in_flight) return;
+  is_trying_for_room_ = false;
   roller_.on_acknowledged();
   releaser_.release(superseded);
   pump_soon();
@@ -214,6 +217,7 @@ void Writer::on_chosen(std::vector<Version> truncated) {
 }
 
 void Writer::on_open() {
+  is_trying_for_room_ = met_quota_;
   while (!records_.empty()) {
     context_.runtime.counters.add("write.sent_again");
     if (!records_.back().given_up) queue_.push_front(std::move(records_.back().write));

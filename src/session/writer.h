@@ -88,6 +88,10 @@ class Writer : Owner::Listener {
   // Shared with the outbox, whose callbacks may destroy this.
   std::shared_ptr<uint64_t> failures_told_ = std::make_shared<uint64_t>(0);
   Pending promotion_;
+  // After a quota has ended an extent, one record tries the next alone. If that has a full slot
+  // too, a pipeline would use up the other slots' shares for nothing, and they would pass for full.
+  bool met_quota_ = false;
+  bool is_trying_for_room_ = false;
   Pending pump_;
   Pending watch_;
 };
