@@ -92,6 +92,19 @@ TEST_F(Crowd, AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst) {
   EXPECT_EQ(count("repair.rolls"), 0);
 }
 
+TEST_F(Crowd, WorkThatAHoldersReturnMakesPossibleDoesNotWaitForAWholeTurn) {
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  for (int session = 0; session < 4 * kSessions; ++session) leave(std::to_string(session), 0, 1);
+  const std::vector<Node*> victims = holders("0");
+  victims[0]->power_off();
+  for (const int slot : {1, 2}) victims[slot]->process().pause();
+  run_for(80s);
+  ASSERT_FALSE(all_are_whole()) << "blocks that all three held cannot be rebuilt yet";
+  for (const int slot : {1, 2}) victims[slot]->process().resume();
+  run_for(18s);
+  EXPECT_TRUE(all_are_whole());
+}
+
 class CrowdInLargerRacks : public Crowd {
   Shape shape() const override { return {.racks = 16, .nodes_per_rack = 3}; }
 };
