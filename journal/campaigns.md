@@ -5,6 +5,9 @@ about 2,250 simulated hours. Of a second batch from seed 1,000,001, 92,400 passe
 1,058,800 was stopped after 100 s without a verdict. Seed 1,053,631 was stuck in the model, not in the system;
 with that cured the whole range passes. Earlier campaigns found what is in [bugs.md](bugs.md).
 
+Again at 8497e1f from seed 2,000,001, and after the last change to `src/`, at 8a731a1, from seed 3,000,001: 100,800
+seeds each, and no failure.
+
 **An hour on real processes**, at 6c270ed: `tools/lab soak --seed 838565892`, on a machine that was badly
 overloaded for much of it. 272 faults and 607,436 calls. No wrong or stale byte, no acknowledged write missing, no
 error, and at the end no block lost or degraded. Porcupine gave up on 19 of the 1,134 sessions then, and passes all of them now.

@@ -33,20 +33,20 @@ left behind like any bad node, and there is no new path through the protocol.
 
 ## What TLS costs the storm
 
-`chrt -r 1 tools/lab run workloads/storm.toml --seed 1 --quick --set duration=40s`, with and without
-`--tls` (an administrator's token, and plain HTTP to etcd), in this order. The 32 cores were swamped by
-other work, so take the differences as rough, and the tails as noise.
+`tools/lab run workloads/storm.toml --quick --set duration=32s --seed N`, with and without `--tls` (an
+administrator's token, and no TLS to etcd), alternately, at 8497e1f. Other work ran beside it at a lower priority.
 
-| | load average | resume p50 | resume p99 | whole session p99 | read p50 before | cores, MiB for a node |
-|---|---|---|---|---|---|---|
-| plain | 196 | 1.22 s | 2.30 s | 15.2 s | 42 ms | 0.107, 35 |
-| TLS | 250 | 1.39 s | 2.99 s | 17.5 s | 38 ms | 0.126, 45 |
-| plain | 166 | 1.15 s | 2.29 s | 15.7 s | 38 ms | 0.111, 35 |
-| TLS | 177 | 1.41 s | 2.58 s | 17.1 s | 41 ms | 0.124, 44 |
-| TLS | 181 | 1.48 s | 7.09 s | 14.9 s | 39 ms | 0.127, 44 |
+| seed | | resume p99 over wire | p50 | median time to fence | others' worst 5 s | cores, MiB for a node | the lab's lag, p99 |
+|---|---|---|---|---|---|---|---|
+| 697509 | plain | 1.01 | 1.42 | 22 ms | 3.0 | 0.093, 35 | 3.6 ms |
+| | TLS | 1.46 | 2.12 | 354 ms | 5.5 | 0.127, 46 | 4.6 ms |
+| 207150 | plain | 1.22 | 1.34 | 27 ms | 3.6 | 0.099, 39 | 1.8 ms |
+| | TLS | 1.56 | 2.34 | 471 ms | 8.7 | 0.119, 44 | 8.4 ms |
 
-About 0.24 s (20%) on the median resume, which starts with cold connections, 15% of a node's CPU, and
-10 MiB for its 330 connections.
+So TLS adds 0.7 to 0.85 s to the slowest resume, and the storm misses its bounds with it. About half of that is spent
+before the first byte is asked for. The handshakes of 54 cold clients and 42 nodes all share 32 cores here, which
+real machines would not; how much that explains was not profiled. A read on warm connections is under 1 ms slower.
+An earlier comparison on a swamped machine had shown only 20% at the median.
 
 All three runs with TLS, and neither without, had the checker report blocks *lost within the tolerance*
 (16, 9 and 22). The third run's records were kept. Each of its 22 blocks had been written to a spare slot,
