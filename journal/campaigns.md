@@ -44,4 +44,7 @@ One of the seven rests on slow repair. A holder lost power, and 40 s later its s
 still not the old fragments; then two more holders were silent. That is beyond the tolerance, but why repair took so
 long was not looked into.
 
-**The outside audit**, at 64fa65d: `make audit`, seed 253602936. 71,051 calls, and all 16 promises held.
+**The outside audit**, at 8a731a1: `make audit`, seed 1729643411, one round of all seven scenes on a busy machine.
+136,605 calls, and all 20 promises held. It does not measure latency during repair, count the bytes that a
+flapping rack costs, or try quotas. An earlier round, at 64fa65d with seed 253602936, had 71,051 calls, and the 16
+promises that it then knew held.
