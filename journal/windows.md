@@ -93,8 +93,13 @@ after the critical blocks, one run each:
 
 12 ms and 1.5 MiB were kept. The queues dropped next to nothing in any of these.
 
+**The gain in the tail did not survive a fair comparison.** In whole storms on a quiet machine, old and new alternately
+on three seeds, the p99 was 1.10, 1.27 and 1.42 before and 1.23, 1.39 and 1.27 after. The full state did improve, from
+1.15–1.20 to 1.09–1.12, and the median a little. The constants were chosen from single runs whose noise, about 0.1, is as large as the
+differences; and with nearly the final ones the simulator itself gives only 1.21 over 64 seeds. The next step is a simulator that knows slow start.
+
 **What is left.** The wire time counts neither headers (4.6%) nor the fragments of everybody's first append, which
-take about 135 ms of each rack's link. So about 1.15x is the floor, and the tail is now close to it (reasoned).
+take about 135 ms of each rack's link. So about 1.15x is the floor on average (reasoned).
 A session with three dead slots and the frozen node must roll before it can write, so if etcd's leader is dead
 too it waits for the election. At 500 Mbit that hides behind the longest stream; at 2 Gbit it made the p99 about
 3.5x on a quarter of 32 simulated seeds. Only a narrower code for that one record would avoid it.
