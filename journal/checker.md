@@ -86,3 +86,18 @@ hidden look could tell. A first draft that counted damage of any age, and took a
 without a trace in the history, which can still cause a false alarm.
 
 The first soak's unexplained *lost* is still flagged.
+
+**A second reader** worked four of the seven out again from the raw files, and found three failed holders
+for each. Three doctored records fooled the new rule, though; they are the last tests of `test_unseen.py`.
+Damage of the last minute counted even when a look showed its other victims repaired. And a fitting record
+that was within the tolerance was passed over if another extent had one beyond it. With both closed the soak's
+record still passes. The trial again, with a larger sample:
+
+| the hidden look showed | blocks | by index | by record | now |
+|---|---|---|---|---|
+| fewer than k, beyond the tolerance: excused | 1,511 | 536 | 1,165 | 1,130 |
+| k or more, within it: excused | 2,718 | 722 | 408 | 260 |
+| of those, not excused by index | | | 184 | 98 |
+
+Of those 98, 70 had more failed nodes with a fragment than their class tolerates, and had kept a surplus or been
+repaired at once. 17 had that many within the minute. In 7 a failed node had no listing, and 4 were mistaken for a neighbour.

@@ -7,11 +7,11 @@ BULK = range(10)
 
 
 def look(run, *blocks, extents="7", lasting_s=0, new_at=()) -> None:
-    """Each block is (extent, record, held). Only extent 7 is on the nodes that the tests fail."""
+    """Each block is (extent, record, held). Extent 8 is not on the nodes that the tests fail."""
     layouts = {
         name: CODE
         | {
-            "nodes": [f"n{s}" if name == "7" and s not in new_at else f"new{s}" for s in range(14)],
+            "nodes": [f"n{s}" if name != "8" and s not in new_at else f"new{s}" for s in range(14)],
             "racks": [f"r{slot}" for slot in range(14)],
             "silent": [],
         }
@@ -143,4 +143,35 @@ def test_a_slot_that_was_handed_over_empty_makes_room_for_a_holder_that_a_listin
     strike(run, "cut", {6: [0], 9: [0], 12: spare_holds})
     run.read(owner, 0, error="lost")
     look(run, ("7", 0, left + held_later), new_at=new_at)
+    assert losses(run) == within
+
+
+@pytest.mark.parametrize("repaired, within", [([], 0), ([0], 1), ([10], 1)])
+def test_recent_damage_does_not_excuse_an_unseen_version_once_its_neighbour_is_seen_repaired(
+    run, repaired, within
+):
+    look(run)
+    owner = run.create(1, 2)
+    strike(run, "power_off", {0: [0, 1]})
+    run.undo("power_off", 0)
+    run.wait(30)
+    strike(run, "kill", {1: [0, 1], 2: [0, 1]})
+    run.read(owner, 1, error="lost")
+    run.truncate(owner, 1)
+    look(run, ("7", 0, [*repaired, *range(3, 10)]))
+    assert losses(run) == within
+
+
+@pytest.mark.parametrize("third_holds, within", [([0, 1], 0), ([0], 1)])
+def test_a_record_that_fits_and_was_spared_outweighs_one_that_was_struck_in_another_extent(
+    run, third_holds, within
+):
+    owner = run.create(1, 2)
+    run.fault("kill", 0, 1, 2)
+    for slot, records in enumerate([[0, 1], [0, 1], third_holds]):
+        fragments = [f"7/{record}/0/{slot}" for record in records] + [f"9/0/0/{slot}"]
+        run.line("victims", node=f"n{slot}", faults=["kill"], fragments=fragments)
+    run.read(owner, 1, error="lost")
+    run.truncate(owner, 1)
+    look(run, ("7", 0, range(3, 10)), extents="79")
     assert losses(run) == within

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
-from .faults import Faults
+from .faults import Fault, Faults
 from .history import NEVER, Call, Violation
 from .holders import Sightings, condition_of, full_count, tolerance_of
 from .log import Log, Version
@@ -143,7 +143,7 @@ def _why_not_unseen(read, version, places: Places, seen: Sightings, faults: Faul
     if not nearest:
         return "the inspector never saw the session"
     critical = version is not None and version.critical_until > read.end
-    whole_at = version.write.start if version else -NEVER
+    whole_at = _damaged_since(version.write, read) if version else -NEVER
     low, high = places.bounds(version, read) if version else ((-NEVER, 0), (NEVER, 0))
     ranks = {name: places.rank(name) for name in nearest["extents"]}
     names = [name for name, rank in ranks.items() if low[0] <= rank and (rank, 0) <= high]
@@ -152,10 +152,13 @@ def _why_not_unseen(read, version, places: Places, seen: Sightings, faults: Faul
     for name in nearest.get("gaps") or names:
         extent = nearest["extents"][name]
         counts = []
-        if is_listed:
-            struck, is_listed = _struck_records(name, version.write, read, seen, faults)
+        if version and not nearest.get("gaps"):
+            struck, unlisted = _struck_records(name, version.write, read, seen, faults)
+            is_listed &= not unlisted
             at = {(ranks[name], record): len(slots) for record, slots in struck.items()}
             counts = [at[place] for place in at.keys() - taken if low <= place <= high]
+            if counts and min(counts) + len(unlisted) <= tolerance_of(extent, critical):
+                return f"its holders were not seen, and a record that fits lost only {min(counts)}"
         failed = seen.excused_slots(name, faults, whole_at, read.start, read.end)
         usual = failed & set(range(full_count(extent, critical)))
         if min(counts, default=0) > tolerance_of(extent, critical):
@@ -168,17 +171,46 @@ def _why_not_unseen(read, version, places: Places, seen: Sightings, faults: Faul
 
 
 def _struck_records(extent: str, write: Call, read: Call, seen: Sightings, faults: Faults):
-    """The slots on which faults found each record, and whether every fault has a listing. A record
+    """The slots on which faults found each record, and the failed nodes with no listing. A record
     that no silent node holds may have been freed since, so it is left out if there are others."""
-    slots, current, is_complete = defaultdict(set), set(), True
-    since = max(write.start, read.start - REPAIRED_WITHIN_NS)
+    current, earlier, unlisted = defaultdict(set), [], set()
+    since = _damaged_since(write, read)
     for node in seen.nodes_since(extent, since):
         for fault in faults.excusing(node, since, read.start, read.end):
-            is_complete &= fault.fragments is not None
-            found = fault.fragments if fault.fragments and fault.start > write.start else ()
-            for name, record, _, slot in (fragment.split("/") for fragment in found):
-                if name == extent:
-                    slots[int(record)].add(int(slot))
-                    if fault.silences(read.start, read.end):
-                        current.add(int(record))
-    return {record: slots[record] for record in current or slots}, is_complete
+            if fault.fragments is None:
+                unlisted.add(node)
+            found = _slots_by_record(fault, extent) if fault.start > write.start else {}
+            if fault.silences(read.start, read.end):
+                for record, slots in found.items():
+                    current[record] |= slots
+            else:
+                earlier.append((fault, found))
+    struck = defaultdict(set, {record: set(slots) for record, slots in current.items()})
+    for fault, found in earlier:
+        look = _nearest([look for look in seen.looks if look["t"] > fault.start], read)
+        is_repaired = _shows_repaired(look, extent, found.keys(), current)
+        for record, slots in found.items():
+            struck[record] |= set() if is_repaired else slots
+    return {record: struck[record] for record in current or struck}, unlisted
+
+
+def _damaged_since(write: Call, read: Call) -> int:
+    return max(write.start, read.start - REPAIRED_WITHIN_NS)
+
+
+def _slots_by_record(fault: Fault, extent: str) -> dict[int, set[int]]:
+    slots = defaultdict(set)
+    for name, record, _, slot in (fragment.split("/") for fragment in fault.fragments or ()):
+        if name == extent:
+            slots[int(record)].add(int(slot))
+    return slots
+
+
+def _shows_repaired(look: dict, extent: str, records, silent: dict[int, set[int]]) -> bool:
+    """Whether it has some of the records, and each would be whole but for its `silent` slots."""
+    blocks = [b for b in look.get("blocks", []) if b["extent"] == extent and b["record"] in records]
+    return bool(blocks) and all(
+        len(silent.get(block["record"], set()) | set(block["held"]))
+        >= full_count(look["extents"][extent], block["critical"])
+        for block in blocks
+    )
