@@ -33,13 +33,27 @@ class StrainTest : public testing::Test {
 };
 
 TEST_F(StrainTest, ANodeThatManyFindSlowServesOnlyThoseWithNoChoiceForAWhile) {
-  complain(4);
+  complain(3);
+  EXPECT_FALSE(hints_for(piece()).crawling());
+  complain(1);
   EXPECT_TRUE(hints_for(piece()).crawling());
   EXPECT_FALSE(strain_.admit(piece()));
   EXPECT_TRUE(strain_.admit(piece(wire::PACED, true)));
-  world_.run_for(4s);
+  world_.run_for(2s);
+  EXPECT_FALSE(strain_.admit(piece()));
+  world_.run_for(2s);
   EXPECT_FALSE(hints_for(piece()).crawling());
   EXPECT_TRUE(strain_.admit(piece()));
+}
+
+TEST_F(StrainTest, EachRelapseIsBelievedForLongerUpToALimit) {
+  for (const Duration term : {3s, 9s, 20s, 20s}) {
+    complain(4);
+    world_.run_for(term - 100ms);
+    EXPECT_FALSE(strain_.admit(piece()));
+    world_.run_for(200ms);
+    EXPECT_TRUE(strain_.admit(piece()));
+  }
 }
 
 TEST_F(StrainTest, OneCallerThatKeepsComplainingIsNotBelieved) {
