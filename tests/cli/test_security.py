@@ -174,10 +174,10 @@ def test_a_critical_write_does_not_leave_to_repair_what_a_quota_refused(secure):
         secure.run("put", f"bulk-{blocks}", "-", *small, stdin=DATA[: blocks << 17])
     assert "quota" in secure.run("put", "s", "-", "--critical", *small, stdin=DATA * 11, code=FULL)
     become(secure, "--admin")
-    counters = [node["counters"] for node in secure.status()["nodes"]]
+    held = [int(node["memory"]["fragment_bytes"]) for node in secure.status()["nodes"]]
     fragments_kept = len(secure.run("get", "alice/s")) // 2
-    total = sum(int(each["holder.stored_bytes"]) for each in counters)
-    assert total >= 3 * (62 << 16) + 4 * fragments_kept, "every critical block went to all four"
+    assert sum(held) >= 3 * (62 << 16) + 4 * fragments_kept, "every critical block is on all four"
+    assert max(held) <= quota / 4, "and not because repair has put it there"
 
 
 def test_a_node_is_not_exposed_by_accident(shell):
