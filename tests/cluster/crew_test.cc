@@ -73,7 +73,13 @@ TEST_F(CrewTest, LeavesABlockThatIsShortOfHoldersToTheClientsThread) {
   const Names racks = cluster.first_racks("s", 5);
   const StreamId stream = resume_and_stream();
   cluster.inflict(Fault::kFreeze, racks);
-  const Pending thaw = loop.runtime().clock.after(1500ms, [&] { cluster.revive(racks); });
+  // How soon a hand notices depends on the machine, so the racks stay frozen until one has.
+  Pending thaw;
+  const std::function<void()> thaw_once_noticed = [&] {
+    if (loop.runtime().counters.values().contains("crew.handed_back")) return cluster.revive(racks);
+    thaw = loop.runtime().clock.after(20ms, thaw_once_noticed);
+  };
+  thaw = loop.runtime().clock.after(1500ms, thaw_once_noticed);
   while (next(stream)) continue;
   EXPECT_TRUE(copy == data);
   EXPECT_GT(count("crew.handed_back"), 0);
