@@ -98,7 +98,7 @@ as the shorter delays took a busy thread for a queue; they now allow for the thr
 The turn is 28 s, not the 16 that etcd could take. By the accident above, the second run showed what reads make of repair at
 620 GB/s: a p99 of 2.4 to 3.0 ms against 2.3. One turn of 16 s would have doubled that rate, for time that the bound does not ask for.
 
-The run in the docs ended with a trickle of repair, at 55 s. The first guess was balancing, set off by the cold start; but that
+The full run at 5eb7fe5 ended with a trickle of repair, at 55 s. The first guess was balancing, set off by the cold start; but that
 waits five minutes at this size, and a calm fleet made no such visit. The cause was the paused node.
 It returns at 20 s, that is noticed some 2 s later, and any change in a holder gave a session a new turn, of up to 32 s.
 A return costs etcd one write where a failure costs three, so it now waits a third of a turn. On 4,000 nodes with 60,000
@@ -109,7 +109,7 @@ lighter sessions (`--set group.G.size=`, 0.2 MB/s of reads and 0.1 of appends), 
 | a whole turn | 52.2 s | 46.5 s | 52.5 s |
 | **a third** | 38.2 s | 38.5 s | 39.0 s |
 
-A turn that grows with the number of nodes that changed was not built: news of sixty nodes comes a few at a time, and the
+The full fleet.toml then ended its repair at 41.5 s. A turn that grows with the number of nodes that changed was not built: news of sixty nodes comes a few at a time, and the
 early ones would all get short turns.
 
 Not built: copies of the manifests on nodes chosen by the session's name, which would take etcd's queue out of a resume.
