@@ -60,7 +60,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - 4,000 creates at once on a busy machine threw away more extents than they kept, since every node seemed late and every gateway slow ([real machines](real-machines.md)). Tests: `Prepare.WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated`, `ManyQuestions.*`.
 - `test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_share` failed once in about 180 runs, with 1.21 times the quota in use. A critical write makes do without the slot whose share is used up, and repair, which no quota stops, then adds that fragment: 15 shares became 20. A write that meets a quota now needs all its fragments.
 - The same test then failed the other way on a busy machine, with half of the quota unused: when a new extent had one full slot, the pipeline filled the others with records that could not be completed, and those nodes were taken for full. Holding such records back, and counting afresh after a release, did not cure it (4 and 2 of 40 runs still at 0.48). One record now tries the extent alone: the lowest of 48 runs on overloaded cores was 0.73, and 45 were above 0.9.
-- `CrewTest.LeavesABlockThatIsShortOfHoldersToTheClientsThread` failed once under ASan on a busy machine, with the right bytes: no block was handed back within the 1.5 s of its freeze. That asserted a speed. The freeze now lasts at least as long, and until a block has been handed back.
+- `CrewTest.LeavesABlockThatIsShortOfHoldersToTheClientsThread` failed once under ASan on a busy machine, with the right bytes: no block was handed back within the 1.5 s of its freeze. Probably it was only slow; 24 more runs did not show it again. The freeze now lasts at least as long, and until a block has been handed back; and the hand must have done so because it was short, not because it gave up.
 - The simulated fleet: a session whose steward had died did not wait for its turn at etcd, and nor did one whose steward had met the silent holder before gossip did. Test: `Crowd.AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst`.
 - The first cure for that made a session wait twice, and the fleet's repair took 47 s. Test: `CrowdInLargerRacks.ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward`.
 

@@ -34,6 +34,7 @@ class Crew::Hand {
       };
       plan.on_late = nullptr;  // It belongs to the client's thread.
       plan.on_short = [this, errand, end] {
+        loop_->runtime().counters.add("crew.short");
         gathers_[errand].abort = loop_->runtime().clock.after({}, [end] { end(false); });
       };
       gathers_[errand].work =

@@ -83,6 +83,9 @@ TEST_F(CrewTest, LeavesABlockThatIsShortOfHoldersToTheClientsThread) {
   while (next(stream)) continue;
   EXPECT_TRUE(copy == data);
   EXPECT_GT(count("crew.handed_back"), 0);
+  std::map<std::string, uint64_t> hands;
+  crew.add_counters_to(hands);
+  EXPECT_GT(hands["crew.short"], 0) << "a hand must not wait until it takes the block for lost";
 }
 
 TEST_F(CrewTest, TouchesNoBufferOnceTheStreamIsClosed) {
