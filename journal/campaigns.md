@@ -5,7 +5,7 @@ about 2,250 simulated hours. Of a second batch from seed 1,000,001, 92,400 passe
 1,058,800 was stopped after 100 s without a verdict. Seed 1,053,631 was stuck in the model, not in the system;
 with that cured the whole range passes. Earlier campaigns found what is in [bugs.md](bugs.md).
 
-Again at 8497e1f from seed 2,000,001, and after the last change to `src/`, at 8a731a1, from seed 3,000,001: 100,800
+Again at 8497e1f from seed 2,000,001, and after the last change to the core, at 8a731a1, from seed 3,000,001: 100,800
 seeds each, and no failure.
 
 **An hour on real processes**, at 6c270ed: `tools/lab soak --seed 838565892`, on a machine that was badly
@@ -44,7 +44,18 @@ One of the seven rests on slow repair. A holder lost power, and 40 s later its s
 still not the old fragments; then two more holders were silent. That is beyond the tolerance, but why repair took so
 long was not looked into.
 
+**A third hour**, at 8497e1f, with the same seed on a busy machine. 272 faults and 603,077 calls. No wrong or stale
+byte, no acknowledged write missing, no block degraded at the end, and Porcupine passes every session. 63 calls ended as
+*unavailable*, all within twenty seconds; why was not looked into. **It failed too**: today's checker flags 4 *lost* answers,
+in two sessions that were deleted before any look saw them. The victims' arenas show three failed holders for the records that
+they most likely are, but the record is inferred, and the rule was not loosened again to pass them.
+
+**So no hour has been clean yet.** Looks that sample cannot say which record a short-lived version was. The cure is evidence,
+not another rule: the victims' listings should carry each fragment's session, index and checksum, and the lab should keep every manifest.
+
 **The outside audit**, at 8a731a1: `make audit`, seed 1729643411, one round of all seven scenes on a busy machine.
 136,605 calls, and all 20 promises held. It does not measure latency during repair, count the bytes that a
 flapping rack costs, or try quotas. An earlier round, at 64fa65d with seed 253602936, had 71,051 calls, and the 16
 promises that it then knew held.
+
+Once more at af75c42, which only adds a counter to `src/`: all 20 promises held.
