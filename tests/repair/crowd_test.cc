@@ -61,6 +61,17 @@ class Crowd : public RepairTest {
     pass(30);
     EXPECT_EQ(open_on_victim(), 0);
   }
+
+  void expect_owners_to_roll_first() {
+    std::vector<Player> owners;
+    for (int session = 0; session < kSessions; ++session) {
+      owners.push_back(fill(std::to_string(session), 1, 0));
+    }
+    expect_a_failure_to_be_met_in_turns([&] {
+      for (Player& owner : owners) owner.append("more");
+    });
+    EXPECT_EQ(count("repair.rolls"), 0);
+  }
 };
 
 TEST_F(Crowd, StewardsSpreadTheRollsThatOneFailureCallsFor) {
@@ -69,27 +80,11 @@ TEST_F(Crowd, StewardsSpreadTheRollsThatOneFailureCallsFor) {
   expect_a_failure_to_be_met_in_turns([] {});
 }
 
-TEST_F(Crowd, OwnersSpreadTheRollsThatOneFailureCallsFor) {
-  std::vector<Player> owners;
-  for (int session = 0; session < kSessions; ++session) {
-    owners.push_back(fill(std::to_string(session), 1, 0));
-  }
-  expect_a_failure_to_be_met_in_turns([&] {
-    for (Player& owner : owners) owner.append("more");
-  });
-  EXPECT_EQ(count("repair.rolls"), 0);
-}
+TEST_F(Crowd, OwnersSpreadTheRollsThatOneFailureCallsFor) { expect_owners_to_roll_first(); }
 
 TEST_F(Crowd, AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst) {
   steer([](wire::Steer& s) { s.set_eager(true); });
-  std::vector<Player> owners;
-  for (int session = 0; session < kSessions; ++session) {
-    owners.push_back(fill(std::to_string(session), 1, 0));
-  }
-  expect_a_failure_to_be_met_in_turns([&] {
-    for (Player& owner : owners) owner.append("more");
-  });
-  EXPECT_EQ(count("repair.rolls"), 0);
+  expect_owners_to_roll_first();
 }
 
 TEST_F(Crowd, WorkThatAHoldersReturnMakesPossibleDoesNotWaitForAWholeTurn) {
