@@ -17,6 +17,8 @@ struct FragmentLocation {
   uint64_t offset = 0;  // From the start of the arena.
   uint32_t size = 0;
   uint32_t block_size = 0;  // Of the whole block that it is a fragment of.
+  uint64_t block_checksum = 0;
+  uint32_t tier = 0;  // A wire::RecordHeader::Class.
 };
 
 // The stored fragments that are not empty. Those that come or go meanwhile may be listed or not.

@@ -8,5 +8,5 @@ add_executable(shardkeep-load
   traffic.cc)
 target_link_libraries(shardkeep-load PRIVATE sk_load_content sk_client Boost::json)
 
-add_executable(shardkeep-arena arena_main.cc)
-target_link_libraries(shardkeep-arena PRIVATE sk_store)
+add_executable(shardkeep-arena arena_main.cc ledger.cc mapped_file.cc)
+target_link_libraries(shardkeep-arena PRIVATE sk_store Boost::json)

@@ -1,29 +1,17 @@
 // shardkeep-arena: looks at a node's arena from outside, and damages it for the `corrupt` event.
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
-
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <iostream>
 #include <random>
 
+#include "ledger.h"
+#include "mapped_file.h"
 #include "store/inspect.h"
 
 namespace shardkeep {
 namespace {
 
 constexpr size_t kBytesFlipped = 4;
-
-// Empty if it cannot be done; errno then says why.
-ByteSpan map_file(const std::string& path) {
-  const int file = open(path.c_str(), O_RDWR);
-  struct stat status {};
-  if (file < 0 || fstat(file, &status) != 0) return {};
-  void* start = mmap(nullptr, status.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-  if (start == MAP_FAILED) return {};
-  return {static_cast<ByteSpan::pointer>(start), static_cast<size_t>(status.st_size)};
-}
 
 void corrupt(ByteSpan fragment, std::mt19937_64& random) {
   const size_t flipped = std::min(kBytesFlipped, fragment.size());
@@ -33,7 +21,8 @@ void corrupt(ByteSpan fragment, std::mt19937_64& random) {
 }
 
 int run(const std::string& path, size_t to_corrupt, uint64_t seed) {
-  const ByteSpan arena = map_file(path);
+  const load::MappedFile file(path);
+  const ByteSpan arena = file.bytes();
   if (arena.empty()) {
     std::perror(path.c_str());
     return EXIT_FAILURE;
@@ -61,13 +50,16 @@ int run(const std::string& path, size_t to_corrupt, uint64_t seed) {
 }  // namespace shardkeep
 
 int main(int argc, char** argv) {
-  std::string path;
+  std::vector<std::string> paths;
+  std::string ledger;
   size_t to_corrupt = 0;
   uint64_t seed = 0;
   CLI::App app("Lists an arena's fragments, one a line: record, bytes, block's bytes, slot.");
-  app.add_option("arena", path, "The arena's file")->required();
+  app.add_option("arena", paths, "The arena's file; with --ledger, any number")->required();
+  app.add_option("--ledger", ledger, "Until killed, add to this file what comes and goes");
   app.add_option("--corrupt", to_corrupt, "Flip bytes in so many fragments, and list only those");
   app.add_option("--seed", seed, "Chooses them");
   CLI11_PARSE(app, argc, argv);
-  return shardkeep::run(path, to_corrupt, seed);
+  if (!ledger.empty()) return shardkeep::load::keep_ledger(paths, ledger);
+  return shardkeep::run(paths.front(), to_corrupt, seed);
 }

@@ -1,11 +1,14 @@
 #include "owner.h"
 
+#include "coding/checksum.h"
+
 namespace shardkeep::load {
 
 Fresh make_fresh(Context& context, size_t bytes) {
   const ContentId id = context.ids.next(bytes);
   Fresh fresh{id, context.buffers.take(size_of(id))};
   fill(id, *fresh.bytes);
+  fresh.checksum = checksum(*fresh.bytes);
   return fresh;
 }
 
@@ -15,7 +18,8 @@ Owner::Owner(Context& context, Handle handle, uint32_t largest_block_bytes)
 }
 
 void Owner::append(Fresh block, bool pinned, Reason reason, Done done) {
-  boost::json::object keys{{"content", block.id}, {"bytes", block.bytes->size()}};
+  boost::json::object keys{
+      {"content", block.id}, {"bytes", block.bytes->size()}, {"checksum", block.checksum}};
   WriteOptions options;
   if (pinned) {
     options.critical = true;
@@ -39,8 +43,11 @@ void Owner::append(Fresh block, bool pinned, Reason reason, Done done) {
 }
 
 void Owner::overwrite(uint32_t index, Fresh block, Reason reason, Done done) {
-  const CallId call = begin(
-      "write", reason, {{"index", index}, {"content", block.id}, {"bytes", block.bytes->size()}});
+  const CallId call = begin("write", reason,
+                            {{"index", index},
+                             {"content", block.id},
+                             {"bytes", block.bytes->size()},
+                             {"checksum", block.checksum}});
   planned_sizes_.at(index) = block.bytes->size();
   ++writes_in_flight_;
   handle_.session.write_async(

@@ -11,6 +11,7 @@ namespace shardkeep::load {
 struct Fresh {
   ContentId id = 0;
   Buffer bytes;
+  uint64_t checksum = 0;  // By which its fragments are known in the arenas.
 };
 Fresh make_fresh(Context& context, size_t bytes);
 

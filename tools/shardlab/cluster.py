@@ -64,6 +64,9 @@ class Cluster:
     def addresses(self) -> list[str]:
         return [self.address(host) for host in self._layout.hosts]
 
+    def member_addresses(self) -> list[str]:
+        return list(map(self._member_address, range(len(self._layout.member_hosts))))
+
     def arena(self, host) -> Path:
         return self._arena_dir / host.name
 
@@ -74,7 +77,6 @@ class Cluster:
         return self.serves(host) and self._knows_everyone(host)
 
     def start_node(self, host):
-        members = range(len(self._layout.member_hosts))
         flags = {
             "name": host.name,
             "rack": f"rack{host.rack}",
@@ -82,7 +84,7 @@ class Cluster:
             "dir": self._disk(host),
             "arena": self.arena(host),
             "memory": f"{self._scenario.workload.cluster.node_memory}B",
-            "etcd": ",".join(map(self._member_address, members)),
+            "etcd": ",".join(self.member_addresses()),
         }
         if host.zone is not None:
             flags["zone"] = f"zone{host.zone}"

@@ -37,7 +37,8 @@ class Faults:
             for host in fault.hosts:
                 self.await_restart(host)
                 self._log_return(host)
-            self._log("fault", fault.kind, fault.node_hosts, members=fault.members)
+            cut = {"from": [host.name for host in fault.cut_from]} if fault.kind == "cut" else {}
+            self._log("fault", fault.kind, fault.node_hosts, members=fault.members, **cut)
         self._active = self._active + [fault for fault in faults if fault.kind != "corrupt"]
         unpowered = [host for fault in faults if fault.kind == "power_off" for host in fault.hosts]
         self._network.unplug(unpowered)

@@ -11,6 +11,7 @@ from pathlib import Path
 from .clients import Clients
 from .cluster import Cluster, check_room
 from .errors import LabError
+from .evidence import Evidence
 from .fabric import Fabric
 from .faults import Faults
 from .histories import surviving_sessions
@@ -81,6 +82,7 @@ class _Run:
         self._monitor = Monitor(cluster, self._faults.can_answer, programs, run_dir)
         stack.callback(self._monitor.close)
         self._inspector = Inspector(processes, programs, run_dir, addresses)
+        self._evidence = Evidence(processes, programs, run_dir)
 
     def run(self):
         self._prepare()
@@ -99,6 +101,7 @@ class _Run:
         scenario = self._scenario
         self._say(f"starting {len(scenario.layout.hosts)} nodes and the metadata store")
         self._cluster.start()
+        self._evidence.watch_catalog(self._cluster.member_addresses())
         self._run_dir.note("run", settled_s=time.monotonic() - self._began_s)
         mebibytes = sum(plan.preload_bytes for plan in scenario.sessions) >> 20
         self._say(f"preloading {len(scenario.sessions)} sessions, {mebibytes} MiB")
@@ -111,6 +114,7 @@ class _Run:
         self._clients.keep_standbys(self._forecast(_STANDBY_HORIZON_S), wait=True)
         self._network.shape()
         self._inspector.follow()
+        self._evidence.watch_arenas(map(self._cluster.arena, scenario.layout.hosts))
         time.sleep(_CALM_S)
         self._cluster.take_copies(self._rollback_hosts())
 
@@ -178,6 +182,7 @@ class _Run:
             self._clients.read_back(surviving_sessions(self._run_dir), hosts, _READ_BACK_LIMIT_S)
             self._run_dir.note("run", read_back=True)
         self._inspector.stop_following()
+        self._evidence.stop()
 
     def _await_repair(self):
         began_s = time.monotonic()

@@ -1,0 +1,29 @@
+"""Runs the two recorders by which *lost* answers are judged: of the arenas, and of the catalog."""
+
+import os
+import signal
+import sys
+
+from .programs import TOOLS
+
+
+class Evidence:
+    def __init__(self, processes, programs, run_dir):
+        self._processes, self._programs, self._path = processes, programs, run_dir.path
+        self._recorders = []
+
+    def watch_arenas(self, arenas):
+        self._start(self._programs.arena, "--ledger", self._path / "arenas.jsonl", *arenas)
+
+    def watch_catalog(self, members):
+        self._start(sys.executable, "-m", "checker.etcd", self._path / "catalog.jsonl", *members)
+
+    def stop(self):
+        for recorder in self._recorders:
+            recorder.killed = recorder.exit_code() is None
+            recorder.signal(signal.SIGTERM)
+            recorder.wait()
+
+    def _start(self, *command):
+        env = os.environ | {"PYTHONPATH": str(TOOLS)}
+        self._recorders.append(self._processes.start("inspector", list(command), env=env))
