@@ -4,6 +4,8 @@ namespace shardkeep {
 namespace {
 
 constexpr Duration kFullFor = 500ms;
+// Long enough for a waiting record to be refused again several times.
+constexpr Duration kAtQuotaFor = 4 * kFullFor;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ void Slots::note(int slot, const wire::Reply& reply) {
     case wire::Reply::FULL:
       full_until_[slot] = peers_.runtime().clock.now() + kFullFor;
       why_full_ = reply.detail();
+      if (!why_full_.empty()) quota_refused_at_ = peers_.runtime().clock.now();
       break;
     case wire::Reply::DENIED:
       denied_[slot] = true;
@@ -34,6 +37,10 @@ void Slots::note(int slot, const wire::Reply& reply) {
     default:
       break;
   }
+}
+
+bool Slots::is_at_quota() const {
+  return quota_refused_at_ > peers_.runtime().clock.now() - kAtQuotaFor;
 }
 
 SlotMask Slots::failed(Duration silence) {

@@ -28,7 +28,9 @@ class Slots {
   bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
   // What the last slot that was full said about it. Mostly nothing.
   const std::string& why_full() const { return why_full_; }
-  bool has_met_quota() const { return !why_full_.empty(); }
+  bool has_met_quota() const { return quota_refused_at_ != Time::min(); }
+  // Lately, that is. The slot that refused may have got room since, or failed.
+  bool is_at_quota() const;
   void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
 
   // The slots that are gone, refuse our token, or have been silent for at least `silence`.
@@ -46,6 +48,7 @@ class Slots {
   SlotMask denied_;
   std::vector<Time> full_until_;
   std::string why_full_;
+  Time quota_refused_at_ = Time::min();
 };
 
 }  // namespace shardkeep

@@ -14,7 +14,7 @@ struct Spread {
   int least = 0;
 
   // Repair would add what a quota has refused, so at its quota a record gets all or nothing.
-  int needed_on(const Slots& slots) const { return slots.has_met_quota() ? target : least; }
+  int needed_on(const Slots& slots) const { return slots.is_at_quota() ? target : least; }
 };
 
 Spread critical_spread(const wire::Code& code);

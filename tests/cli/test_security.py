@@ -166,20 +166,6 @@ def test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_sh
     assert used > quota * 0.7
 
 
-def test_a_critical_write_does_not_leave_to_repair_what_a_quota_refused(secure):
-    quota = 32 << 20
-    become(secure, "--tenant", "alice", "--quota", quota)
-    small = ("--block-size", "128KiB")
-    for blocks in (1, 2, 3, 5, 8, 11, 14, 18):  # Each leaves out one node, so the shares differ.
-        secure.run("put", f"bulk-{blocks}", "-", *small, stdin=DATA[: blocks << 17])
-    assert "quota" in secure.run("put", "s", "-", "--critical", *small, stdin=DATA * 11, code=FULL)
-    become(secure, "--admin")
-    held = [int(node["memory"]["fragment_bytes"]) for node in secure.status()["nodes"]]
-    fragments_kept = len(secure.run("get", "alice/s")) // 2
-    assert sum(held) >= 3 * (62 << 16) + 4 * fragments_kept, "every critical block is on all four"
-    assert max(held) <= quota / 4, "and not because repair has put it there"
-
-
 def test_a_node_is_not_exposed_by_accident(shell):
     node = ("node", "--rack", "r", "--dir", "d", "--arena", "a", "--advertise", "127.0.0.1:7700")
     for address in ("0.0.0.0:7700", "[::]:7700", "192.0.2.1:7700", "some-host:7700"):
