@@ -10,10 +10,22 @@ namespace {
 
 constexpr long kMaxPeerCertificatesBytes = 16 * kKiB;
 
+// A cold client makes dozens of handshakes at once. A host's default may put P-384 first, which
+// makes each cost five times as much, for a strength that the cipher and the certificates lack.
+void prefer_a_quick_key_exchange(SSL_CTX* context) {
+  // The first list needs OpenSSL 3.5. One that takes neither, as under FIPS, keeps its default.
+  for (const char* groups :
+       {"X25519MLKEM768:X25519:P-256:P-384:P-521", "X25519:P-256:P-384:P-521"}) {
+    if (SSL_CTX_set1_groups_list(context, groups) == 1) break;
+  }
+  ERR_clear_error();
+}
+
 void set_policy(SSL_CTX* context) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  prefer_a_quick_key_exchange(context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_max_cert_list(context, kMaxPeerCertificatesBytes);
   // A resumed session would skip the check of a certificate that is no longer trusted.

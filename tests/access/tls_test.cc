@@ -116,6 +116,33 @@ TEST_F(TlsTest, TakesUpNewCertificatesButNotHalfOfThem) {
   EXPECT_EQ(ask_with(before).status(), Reply::UNREACHABLE);
 }
 
+// The key exchange that the two agree on, or nothing.
+std::string shake_hands(const TlsSession& caller, const TlsSession& server) {
+  BIO* near = nullptr;
+  BIO* far = nullptr;
+  BIO_new_bio_pair(&near, 0, &far, 0);
+  SSL_set_bio(caller.get(), near, near);
+  SSL_set_bio(server.get(), far, far);
+  SSL_do_handshake(caller.get());
+  SSL_do_handshake(server.get());
+  // One round trip must do.
+  if (SSL_do_handshake(caller.get()) != 1 || SSL_do_handshake(server.get()) != 1) return "";
+  return SSL_group_to_name(caller.get(), SSL_get_negotiated_group(caller.get()));
+}
+
+TEST_F(TlsTest, ExchangesKeysByX25519WhateverTheHostPrefers) {
+  EXPECT_THAT(shake_hands(client_of(ours_).tls->start_calling(kNodeName), tls_->start_serving()),
+              testing::ContainsRegex("^[xX]25519"));
+}
+
+TEST_F(TlsTest, ServesACallerThatHasOnlyNistCurves) {
+  for (const char* curve : {"secp256r1", "secp384r1", "secp521r1"}) {
+    const TlsSession caller = client_of(ours_).tls->start_calling(kNodeName);
+    ASSERT_EQ(SSL_set1_groups_list(caller.get(), curve), 1);
+    EXPECT_EQ(shake_hands(caller, tls_->start_serving()), curve);
+  }
+}
+
 TEST_F(TlsTest, ReadsLongHeadersOnlyFromThoseWhomItKnows) {
   wire::Request request;
   request.mutable_lookup()->set_session(std::string(kMaxStrangerHeaderBytes, 'x'));
