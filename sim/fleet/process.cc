@@ -10,6 +10,10 @@ Duration cost_of(size_t header_bytes, size_t payload_bytes) {
          nanoseconds_for(payload_bytes, kCpuNsPerPayloadByte);
 }
 
+size_t connection_for(const Host& to, const wire::Request& request, const CallBuffers& buffers) {
+  return 3 * to.index + (is_background(request.priority()) ? 2 : buffers.payload.empty() ? 0 : 1);
+}
+
 // A task that crosses no link.
 class Chore : public Task {
  public:
@@ -64,32 +68,6 @@ class Process::Wake final : public Event {
   Process& process_;
 };
 
-class Process::Call final : public Operation {
- public:
-  Call(Process& process, size_t landing_bytes, ReplyHandler on_reply)
-      : landing_bytes(landing_bytes), on_reply(std::move(on_reply)), process_(process) {
-    if (process.free_places_.empty()) {
-      process.free_places_.push_back(process.calls_.size());
-      process.calls_.emplace_back();
-    }
-    const uint32_t place = process.free_places_.back();
-    process.free_places_.pop_back();
-    process.calls_[place].call = this;
-    id = {place, process.calls_[place].use};
-  }
-  ~Call() override {
-    process_.calls_[id.place] = {nullptr, id.use + 1};
-    process_.free_places_.push_back(id.place);
-  }
-
-  CallId id;
-  size_t landing_bytes;
-  ReplyHandler on_reply;
-
- private:
-  Process& process_;
-};
-
 // A request, its reply, or the news that the other end is unreachable.
 class Process::Message final : public Task {
  public:
@@ -121,6 +99,35 @@ class Process::Message final : public Task {
   bool refused = false;
   std::string header;
   size_t payload_bytes = 0;
+  size_t ahead_bytes = 0;  // Of the payload, or of the reply's.
+};
+
+class Process::Call final : public Operation {
+ public:
+  Call(Process& process, size_t landing_bytes, ReplyHandler on_reply)
+      : landing_bytes(landing_bytes), on_reply(std::move(on_reply)), process_(process) {
+    if (process.free_places_.empty()) {
+      process.free_places_.push_back(process.calls_.size());
+      process.calls_.emplace_back();
+    }
+    const uint32_t place = process.free_places_.back();
+    process.free_places_.pop_back();
+    process.calls_[place].call = this;
+    id = {place, process.calls_[place].use};
+  }
+  ~Call() override {
+    process_.calls_[id.place] = {nullptr, id.use + 1};
+    process_.free_places_.push_back(id.place);
+  }
+
+  CallId id;
+  size_t landing_bytes;
+  ReplyHandler on_reply;
+  std::unique_ptr<Message> unsent;
+  Pending transfer;
+
+ private:
+  Process& process_;
 };
 
 Process::Process(Network& network, Host& host, uint64_t seed)
@@ -128,6 +135,7 @@ Process::Process(Network& network, Host& host, uint64_t seed)
       network_(network),
       host_(host),
       connected_(3 * network.size()),
+      slow_start_(network, host),
       random_(seed),
       runtime_{*this, random_, counters_, buffers_} {}
 
@@ -155,10 +163,27 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   }
   request.SerializeToString(&message.header);
   message.payload_bytes = buffers.payload.size();
-  message.dialled = dials(*callee, request, buffers);
-  if (message.dialled) message.hold_up(2 * kLatency);
-  send(std::move(owned), *callee, message.header.size(), message.payload_bytes);
+  const size_t connection = connection_for(*callee, request, buffers);
+  message.dialled = dials(connection);
+  const size_t bytes = std::max(buffers.payload.size(), buffers.landing.size());
+  if (bytes == 0 || callee == &host_) {
+    send_request(std::move(owned));
+    return call;
+  }
+  call->unsent = std::move(owned);
+  const SlowStart::Route route{callee, connection, buffers.payload.empty()};
+  call->transfer = slow_start_.transfer(route, bytes, [this, &call = *call](size_t ahead_bytes) {
+    call.unsent->ahead_bytes = ahead_bytes;
+    send_request(std::move(call.unsent));
+  });
   return call;
+}
+
+void Process::send_request(std::unique_ptr<Message> owned) {
+  Message& message = *owned;
+  if (message.dialled) message.hold_up(2 * kLatency);
+  send(std::move(owned), *message.callee, message.header.size(), message.payload_bytes,
+       message.ahead_bytes);
 }
 
 void Process::hand(Host& to, std::shared_ptr<const wire::Request> request) {
@@ -178,21 +203,21 @@ void Process::hand(Host& to, std::shared_ptr<const wire::Request> request) {
               std::make_unique<Handed>(*to.node, std::move(request)));
 }
 
-bool Process::dials(const Host& to, const wire::Request& request, const CallBuffers& buffers) {
-  const size_t kind = is_background(request.priority()) ? 2 : buffers.payload.empty() ? 0 : 1;
-  if (connected_[3 * to.index + kind]) return false;
-  connected_[3 * to.index + kind] = true;
+bool Process::dials(size_t connection) {
+  if (connected_[connection]) return false;
+  connected_[connection] = true;
   counters_.add("net.dials");
   charge(kCpuPerDial);
   return true;
 }
 
 void Process::send(std::unique_ptr<Packet> packet, Host& to, size_t header_bytes,
-                   size_t payload_bytes) {
+                   size_t payload_bytes, size_t ahead_bytes) {
   ++messages_sent_;
   // The first bytes leave while the rest are being copied.
   charge(cost_of(header_bytes, 0));
-  Packet::send(std::move(packet), host_, to, header_bytes + payload_bytes, busy_until_);
+  const size_t bytes = header_bytes + payload_bytes - std::min(payload_bytes, ahead_bytes);
+  Packet::send(std::move(packet), host_, to, bytes, busy_until_);
   charge(nanoseconds_for(payload_bytes, kCpuNsPerPayloadByte));
 }
 
@@ -204,14 +229,14 @@ void Process::on_request(Message& message) {
   request.ParseFromString(message.header);
   Bytes payload;
   if (message.payload_bytes > 0) payload = service_->landing_for(request, message.payload_bytes);
-  auto respond = [this, &caller = message.caller, id = message.id](const wire::Reply& reply,
-                                                                   const Bytes& bytes) {
+  auto respond = [this, &caller = message.caller, id = message.id,
+                  ahead_bytes = message.ahead_bytes](const wire::Reply& reply, const Bytes& bytes) {
     auto owned = std::make_unique<Message>(caller, &host_, id);
     Message& answer = *owned;
     answer.is_reply = true;
     reply.SerializeToString(&answer.header);
     answer.payload_bytes = bytes.size();
-    send(std::move(owned), caller.host_, answer.header.size(), bytes.size());
+    send(std::move(owned), caller.host_, answer.header.size(), bytes.size(), ahead_bytes);
   };
   service_->handle(request, std::move(payload), respond);
 }
@@ -232,6 +257,7 @@ void Process::on_reply(Message& message) {
   if (reply.status() == wire::Reply::OK && message.payload_bytes != place.call->landing_bytes) {
     reply.set_status(wire::Reply::INVALID);
   }
+  place.call->transfer = nullptr;
   finish(place.call->on_reply, reply);
 }
 

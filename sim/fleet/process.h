@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sim/fleet/network.h"
+#include "sim/fleet/slow_start.h"
 #include "wire/transport.h"
 
 namespace shardkeep::fleet {
@@ -40,8 +41,9 @@ class Process final : public Clock, public Transport {
 
   // Runs it once the process is awake and has done all that came before.
   void take(std::unique_ptr<Task> task);
-  // Sends it once the process has done what it is doing.
-  void send(std::unique_ptr<Packet> packet, Host& to, size_t header_bytes, size_t payload_bytes);
+  // Sends it once the process has done what it is doing. `ahead_bytes` of it have crossed already.
+  void send(std::unique_ptr<Packet> packet, Host& to, size_t header_bytes, size_t payload_bytes,
+            size_t ahead_bytes = 0);
 
   void set_paused(bool paused);
   void kill();  // After all that used it is destroyed.
@@ -65,7 +67,8 @@ class Process final : public Clock, public Transport {
   void wake_when_free();
   void wake();
   void charge(Duration cpu);
-  bool dials(const Host& to, const wire::Request& request, const CallBuffers& buffers);
+  bool dials(size_t connection);
+  void send_request(std::unique_ptr<Message> message);
   void on_request(Message& message);
   void on_reply(Message& message);
 
@@ -82,6 +85,7 @@ class Process final : public Clock, public Transport {
   std::vector<CallPlace> calls_;
   std::vector<uint32_t> free_places_;
   std::vector<bool> connected_;  // Three for each host.
+  SlowStart slow_start_;
   uint64_t messages_sent_ = 0;
   uint64_t bytes_received_ = 0;
   Counters counters_;
