@@ -13,7 +13,8 @@ void draw_cluster(Random& random, Shape& shape) {
   const int k = tolerance == 3 ? one_of(random, {3, 3, 4, 8}) : between(random, 1, 3);
   shape.server.founding.set_tolerance(tolerance);
   shape.server.founding.set_max_k(chance(random, 0.8) ? k : 8);
-  shape.racks = k + 2 * tolerance + one_of(random, {0, 1, 2, 3});
+  // From tolerance + 2 on, extents have an extra slot until some rack fails.
+  shape.racks = k + 2 * tolerance + one_of(random, {0, 1, 2, 3, tolerance + 2, tolerance + 3});
   shape.nodes_per_rack = shape.racks < 8 && chance(random, 0.3) ? 2 : 1;
   shape.zones = chance(random, 0.15) ? between(random, 2, shape.racks) : 0;
   shape.etcd_members = one_of(random, {1, 3, 3, 5});

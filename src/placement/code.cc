@@ -22,6 +22,14 @@ uint32_t min_k_of(const wire::ClusterSettings& settings) {
   return std::min(max_k_of(settings), tolerance_of(settings) < kDefaultTolerance ? 1U : 3U);
 }
 
+// With these, a session can be written through as many failures as its critical blocks can be read
+// through, with no roll and so no etcd. They never take the racks that repair would need then.
+uint32_t extra_slots_for(const wire::Code& code, int racks) {
+  const auto failures = static_cast<int>(code.critical_parity());
+  const int room = std::min(racks - failures, kMaxSlots) - width_of(code);
+  return std::clamp(room, 0, failures - static_cast<int>(code.tolerance()));
+}
+
 }  // namespace
 
 Status validate(const wire::ClusterSettings& settings) {
@@ -56,6 +64,7 @@ std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int ra
   // A bulk record's header must outlive the tolerance even if its bytes do not, or the gap that it
   // leaves makes the critical blocks before it read lost (R9). With k = 1 that takes one more copy.
   code.set_bulk_parity(code.k() == 1 ? tolerance : std::max(1U, tolerance - 1));
+  code.set_extra_slots(extra_slots_for(code, racks));
   return code;
 }
 

@@ -11,7 +11,7 @@ namespace shardkeep {
 inline constexpr int kMaxSlots = 32;
 
 inline int width_of(const wire::Code& code) {
-  return static_cast<int>(code.k() + 2 * code.tolerance());
+  return static_cast<int>(code.k() + 2 * code.tolerance() + code.extra_slots());
 }
 inline int majority_of(const wire::Extent& extent) { return extent.slots_size() / 2 + 1; }
 

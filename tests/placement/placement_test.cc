@@ -33,6 +33,15 @@ TEST(Code, ALowerToleranceFitsThreeOrFiveMachines) {
   EXPECT_EQ(describe(1, 3), "1+2/1");
 }
 
+TEST(Code, AnExtraSlotIsTakenOnlyFromRacksThatRepairCanDoWithout) {
+  EXPECT_EQ(width_of(*code_for({}, 18)), 14);
+  EXPECT_EQ(width_of(*code_for({}, 19)), 15);
+  EXPECT_EQ(width_of(*code_for({}, 200)), 15);
+  wire::ClusterSettings widest;
+  widest.set_max_k(kMaxSlots - 2 * kDefaultTolerance);
+  EXPECT_EQ(width_of(*code_for(widest, 200)), kMaxSlots);
+}
+
 TEST(Code, SettingsThatBreakThePromiseOrTheWidthAreInvalid) {
   wire::ClusterSettings settings;
   settings.set_max_k(12);

@@ -66,6 +66,18 @@ TEST(Cost, AColdClientLeavesItsLookUpWithOneGatewayThatWaitsForABusyEtcd) {
   EXPECT_TRUE(b.ok());
 }
 
+TEST(Cost, FourSilentSlotsNeedNoRollWhereRacksAllowAnExtraOne) {
+  Scenario s({.racks = 19});
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("old", kCritical).ok());
+  const GatePtr silent = s.hold(to(s.slots(0, 4)));
+  const GatePtr no_rolls = s.hold(requests(Request::kPrepare));
+  Player b = *s.resume("b");
+  EXPECT_EQ(*b.read(0), "old");
+  EXPECT_TRUE(b.append("new", kCritical).ok());
+  EXPECT_EQ(s.position(), 0);
+}
+
 TEST(Cost, AReaderThatAsksForTwiceWhatItsLinkCarriesStillGetsMostOfThat) {
   constexpr size_t kBlockBytes = 100'000;
   constexpr int kReads = 1800;  // 20 a second, of which the link carries 10.
