@@ -1,5 +1,5 @@
-// TCP's slow start. In a storm every connection is new or has been idle, and every queue is long, so
-// the round trips that a transfer needs matter as much as its bytes.
+// TCP's slow start. In a storm every connection is new or has been idle, and every queue is long,
+// so the round trips that a transfer needs matter as much as its bytes.
 //
 // The caller keeps the window for both directions. What does not fit is sent ahead in bursts, each
 // a real round trip over the links, and the call itself carries the rest.

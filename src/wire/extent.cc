@@ -12,8 +12,7 @@ namespace {
 bool is_well_formed(const wire::Code& code) {
   return code.k() >= 1 && code.k() <= kMaxSlots && code.tolerance() <= kMaxSlots &&
          code.extra_slots() <= kMaxSlots && width_of(code) <= kMaxSlots &&
-         code.bulk_parity() <= code.tolerance() &&
-         code.tolerance() <= code.critical_parity() &&
+         code.bulk_parity() <= code.tolerance() && code.tolerance() <= code.critical_parity() &&
          code.critical_parity() <= 2 * code.tolerance();
 }
 

@@ -49,7 +49,7 @@ TEST_F(Prepare, AtTheInstantOfAStormItReplacesTheSilentRacksAndOnlyThose) {
     if (silent.empty()) continue;
     const wire::Extent next = prepare(1, silent).prepared().extent();
     EXPECT_LT(took, 60ms);
-    ASSERT_EQ(next.slots_size(), 14);
+    ASSERT_EQ(next.slots_size(), 15);
     EXPECT_TRUE(all_running(next));
     EXPECT_EQ(racks_changed(old, next),
               silent.size() - std::ranges::count(silent, nodes[20]->self.node()));
@@ -63,7 +63,7 @@ TEST_F(Prepare, ASilentNodeDelaysOnlyTheFirstPlacement) {
   node(first.slots(3).holder().node()).process.pause();
   EXPECT_TRUE(all_running(prepare(1).prepared().extent()));
   EXPECT_GT(took, 50ms);
-  EXPECT_EQ(prepare(1).prepared().extent().slots_size(), 14);
+  EXPECT_EQ(prepare(1).prepared().extent().slots_size(), 15);
   EXPECT_LT(took, 20ms);
 }
 
@@ -82,7 +82,7 @@ TEST_F(Prepare, WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated) {
   const auto probes = world.count("gateway.probes");
   nodes[0]->process.host().extra_delay = 150ms;
   const wire::Extent next = prepare(1).prepared().extent();
-  ASSERT_EQ(next.slots_size(), 14);
+  ASSERT_EQ(next.slots_size(), 15);
   EXPECT_EQ(racks_changed(first, next), 0);
   EXPECT_EQ(world.count("gateway.probes"), 2 * probes);
   EXPECT_EQ(world.count("gateway.agreement_failed"), 0);
@@ -101,7 +101,7 @@ TEST_F(Prepare, ANodeThatFallsSilentBetweenPingAndAgreeIsReplaced) {
   });
   const wire::Extent next = prepare(1).prepared().extent();
   EXPECT_EQ(world.count("gateway.agreement_failed"), 1);
-  ASSERT_EQ(next.slots_size(), 14);
+  ASSERT_EQ(next.slots_size(), 15);
   EXPECT_TRUE(all_running(next));
 }
 

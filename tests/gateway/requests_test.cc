@@ -13,7 +13,7 @@ TEST_F(Requests, ACreatedSessionIsFoundWithAContactForEveryHolder) {
   EXPECT_EQ(lookup().status(), Reply::NOT_FOUND);
   const wire::Extent extent = create();
   const wire::SessionView view = lookup().view();
-  ASSERT_EQ(extent.slots_size(), 14);
+  ASSERT_EQ(extent.slots_size(), 15);
   for (const auto& slot : extent.slots()) {
     const TestNode& holder = node(slot.holder().node());
     EXPECT_EQ(address_of(view, holder.id()), holder.self.address());

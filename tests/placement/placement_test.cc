@@ -115,7 +115,7 @@ struct Placement : testing::Test {
   }
 
   Random random{1};
-  wire::Code code = *code_for({}, 200);
+  wire::Code code = *code_for({}, 14);
   std::optional<Topology> topology;
   std::vector<Fitness> standings;
 };

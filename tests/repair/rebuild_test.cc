@@ -105,9 +105,9 @@ TEST_F(Rebuild, HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder) {
   owner.client().crash();
   const auto old = holders("s");
   for (size_t first = 0; first < old.size(); first += 2) {
-    power_off(old, first, 2);
-    ASSERT_TRUE(
-        within(15s, [&] { return !names("s", *old[first]) && !names("s", *old[first + 1]); }));
+    const size_t last = std::min(first + 1, old.size() - 1);
+    power_off(old, first, last - first + 1);
+    ASSERT_TRUE(within(15s, [&] { return !names("s", *old[first]) && !names("s", *old[last]); }));
   }
   expect_intact("s");
 }
