@@ -79,3 +79,20 @@ every later write. This was documented at first; it is a wrong answer, and is no
 | **Slots note which marks were closed at the time of the restore** | Nothing in etcd. A successor exists only if a majority held the closed mark, so every majority hears of it |
 
 The price: a roll that really was half done at that instant answers *lost* too, and has to be salvaged.
+
+## A swap that straddles a restore
+
+The alarm is raised by a reply, and so after the write that it answers. A swap usually reads first, but one that
+[starts from a remembered value](etcd-client.md#making-each-call-cheaper-and-making-fewer) did not, for 20 s. Two tests showed
+that such a write lands in a restored etcd. What follows from it is reasoned:
+
+- **The revision has been given to another value.** The swap overwrote that one, which may have been a seal, and no alarm
+  went off. Every swap now also compares the first 66 bytes, where the random tokens of the latest swaps
+  have been moved. Comparing the whole value would have doubled what etcd logs, and left no room for a large manifest.
+- **The key is back at the remembered value.** No compare on the key can tell. For repair's swaps that is harmless. But a seal that had lost its
+  race would put an empty extent in the place of the winner's, and the session would open shorter. Swaps
+  that somebody waits for now trust a remembered value for only 3 s, as long as a call may take anyway.
+
+What remains: a seal that is still being tried, through a node that has seen no revision beyond the snapshot. A steward
+tries for 15 s, so [the procedure](../docs/operations.md#restoring-etcd) now leaves etcd down for a minute. A node that is paused
+right across the restore is not covered.

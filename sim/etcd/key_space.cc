@@ -58,9 +58,13 @@ Revision KeySpace::revision_of(const std::string& key, Revision revision) const 
 
 bool KeySpace::conditions_hold(const KvTxn& txn, Revision revision) const {
   return std::ranges::all_of(txn.conditions, [&](const KvCondition& condition) {
+    using Is = KvCondition::Is;
     const Revision actual = revision_of(condition.key, revision);
-    return condition.is == KvCondition::Is::kAt ? actual == condition.revision
-                                                : actual < condition.revision;
+    if (condition.is == Is::kAt) return actual == condition.revision;
+    if (condition.is == Is::kBelow) return actual < condition.revision;
+    if (actual == 0) return false;
+    const std::string& value = *version_at(keys_.at(condition.key), revision)->value;
+    return condition.is == Is::kValueAbove ? value > condition.value : value < condition.value;
   });
 }
 

@@ -17,6 +17,15 @@ namespace {
 
 constexpr int kTokensKept = 8;
 constexpr int kMaxSwapTries = 32;
+constexpr size_t kHeadBytes =
+    2 + kTokensKept * sizeof(uint64_t);  // The tokens, as they are stored.
+
+// A swap that starts from a guess skips the read that would notice a restored etcd. Repair's swaps
+// can do no harm there. A seal can, so it skips the read only for as long as a call may take
+// anyway.
+Duration lifetime_of_guess(Urgency urgency) {
+  return urgency == Urgency::kForeground ? KvClient::kDeadline : 20s;
+}
 
 Error unavailable(std::string why) { return {ErrorCode::kUnavailable, std::move(why)}; }
 
@@ -40,6 +49,13 @@ std::string end_of(std::string prefix) {
   while (prefix.back() == '\xff') prefix.pop_back();
   prefix.back() = static_cast<char>(static_cast<unsigned char>(prefix.back()) + 1);
   return prefix;
+}
+
+// How a value begins, which tells it from any other of its key. It is shorter than the value.
+std::string head_of(const KvPage& page) {
+  if (page.entries.empty() || page.entries.front().value.empty()) return {};
+  const std::string& value = page.entries.front().value;
+  return value.substr(0, std::min(kHeadBytes, value.size() - 1));
 }
 
 Result<Catalog::Item> unwrap(const KvEntry& entry, Revision as_of, wire::Stored& stored) {
@@ -113,9 +129,12 @@ class Catalog::Update : public Operation {
   }
 
  private:
+  using Is = KvCondition::Is;
+
   // Only a swap that writes a value can be sure to notice that the guess was stale.
   void guess() {
-    const auto* recent = catalog_.recent_.find(key_, catalog_.runtime_.clock.now());
+    const Time now = catalog_.runtime_.clock.now();
+    const auto* recent = catalog_.recent_.find(key_, now - lifetime_of_guess(urgency_));
     if (recent && take(recent->page, recent->as_of)) {
       if (auto change = edit_(item_); change && change->value) return swap(*std::move(change));
     }
@@ -126,6 +145,7 @@ class Catalog::Update : public Operation {
     auto item = item_in(page, as_of, stored_);
     if (!item) return item.error();
     item_ = *std::move(item);
+    head_ = head_of(page);
     return Ok{};
   }
 
@@ -151,16 +171,25 @@ class Catalog::Update : public Operation {
     deleting_ = !change.value;
     KvTxn txn{.conditions = std::move(change.also_if), .writes = std::move(change.also_write)};
     txn.conditions.push_back({.key = key_, .revision = compared_});
+    // A restored etcd gives its revisions out again, to other values.
+    compared_head_ = head_;
+    if (!head_.empty()) {
+      txn.conditions.push_back({.key = key_, .is = Is::kValueAbove, .value = head_});
+      txn.conditions.push_back({.key = key_, .is = Is::kValueBelow, .value = end_of(head_)});
+    }
     txn.writes.push_back({key_, deleting_ ? std::nullopt : std::optional(wrap(*change.value))});
     run(std::move(txn), [this](bool succeeded) { on_swapped(succeeded); });
   }
 
+  // The tokens go first, to be the head. Protobuf reads two messages in a row as one.
   std::string wrap(std::string& value) {
-    stored_.set_value(std::move(value));
+    stored_.clear_value();
     auto& tokens = *stored_.mutable_tokens();
     if (tokens.size() >= kTokensKept) tokens.erase(tokens.begin());
     tokens.Add(token_);
-    return stored_.SerializeAsString();
+    wire::Stored body;
+    body.set_value(std::move(value));
+    return stored_.SerializeAsString() + body.SerializeAsString();
   }
 
   void on_swapped(bool succeeded) {
@@ -170,7 +199,11 @@ class Catalog::Update : public Operation {
       catalog_.runtime_.counters.add("catalog.own_write_recognised");
       return end(true);
     }
-    if (item_.changed_at == compared_) return end(false);
+    if (item_.changed_at == compared_) {
+      if (head_ == compared_head_) return end(false);
+      return finish(done_, catalog_.went_back(fmt::format(
+                               "etcd went back: it has used revision {} twice", compared_)));
+    }
     catalog_.runtime_.counters.add("catalog.swap_lost");
     edit();
   }
@@ -183,10 +216,12 @@ class Catalog::Update : public Operation {
   Urgency urgency_;
   Callback<Outcome> done_;
   Item item_;
+  std::string head_;
   wire::Stored stored_;
   int tries_ = 0;
   uint64_t token_ = 0;
   Revision compared_ = 0;
+  std::string compared_head_;
   bool deleting_ = false;
   Pending step_;
 };

@@ -18,10 +18,13 @@ namespace shardkeep {
 using Revision = int64_t;
 
 struct KvCondition {
-  enum class Is : uint8_t { kAt, kBelow };
+  // Two are about the key's revision. The others compare its value as unsigned bytes, and fail if
+  // it has none.
+  enum class Is : uint8_t { kAt, kBelow, kValueAbove, kValueBelow };
   std::string key;
   Is is = Is::kAt;
   Revision revision = 0;
+  std::string value = {};
 };
 
 struct KvWrite {

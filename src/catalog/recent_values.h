@@ -14,8 +14,6 @@ class RecentValues {
  public:
   static constexpr size_t kMaxCount = 64;
   static constexpr size_t kMaxValueBytes = 16 * kKiB;
-  // A revision names one value only for as long as etcd has not been restored from a snapshot.
-  static constexpr Duration kLifetime = 20s;
 
   struct Value {
     std::string key;
@@ -32,9 +30,9 @@ class RecentValues {
     values_.push_back(std::move(value));
   }
 
-  const Value* find(const std::string& key, Time now) const {
+  const Value* find(const std::string& key, Time noted_since) const {
     const auto found = std::ranges::find(values_, key, &Value::key);
-    return found != values_.end() && now - found->noted < kLifetime ? &*found : nullptr;
+    return found != values_.end() && found->noted > noted_since ? &*found : nullptr;
   }
 
  private:

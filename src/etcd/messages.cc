@@ -8,11 +8,18 @@ namespace {
 using Request = etcd::TxnRequest;
 
 void fill(Request::Compare& compare, const KvCondition& condition) {
+  using Is = KvCondition::Is;
   compare.set_key(condition.key);
-  compare.set_target(Request::Compare::MOD_REVISION);
-  compare.set_relation(condition.is == KvCondition::Is::kAt ? Request::Compare::EQUAL
-                                                            : Request::Compare::LESS);
-  compare.set_mod_revision(condition.revision);
+  compare.set_relation(condition.is == Is::kAt           ? Request::Compare::EQUAL
+                       : condition.is == Is::kValueAbove ? Request::Compare::GREATER
+                                                         : Request::Compare::LESS);
+  if (condition.is == Is::kAt || condition.is == Is::kBelow) {
+    compare.set_target(Request::Compare::MOD_REVISION);
+    compare.set_mod_revision(condition.revision);
+  } else {
+    compare.set_target(Request::Compare::VALUE);
+    compare.set_value(condition.value);
+  }
 }
 
 void fill(Request::Step& step, const KvWrite& write) {

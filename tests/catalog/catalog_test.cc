@@ -234,6 +234,37 @@ TEST_F(CatalogTest, ARevisionThatWentBackIsAnAlarmThatOutlastsCatchingUp) {
   EXPECT_FALSE(append());
 }
 
+TEST_F(CatalogTest, ASwapDoesNotOverwriteAnotherValueThatARestoredEtcdGaveTheSameRevision) {
+  const auto put = [&](int node, const std::string& value) {
+    const auto edit = [&](const Catalog::Item&) { return Catalog::Change{value}; };
+    return await<Catalog::Outcome>(
+        [&](auto done) { return catalog(node).update("key", edit, Urgency::kBackground, done); });
+  };
+  const Revision backup = etcd.keys().revision();
+  const Revision forgotten = put(0, std::string(1000, 'x') + "a")->item.changed_at;
+  etcd.restore_backup(backup);
+  const std::string confirmed = std::string(1000, 'x') + "b";
+  ASSERT_EQ(put(1, confirmed)->item.changed_at, forgotten);
+
+  EXPECT_FALSE(put(0, "late"));
+  EXPECT_NE(catalog(0).alarm(), "");
+  EXPECT_TRUE(get(Consistency::kAnyCopy)->front().value == confirmed);
+}
+
+// A seal that lost its race must not win it after all, once etcd has forgotten the winner.
+TEST_F(CatalogTest, AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdAlone) {
+  ASSERT_TRUE(append(1));
+  const Revision backup = etcd.keys().revision();
+  for (int i = 0; i < 100; ++i) etcd.commit({.writes = {{"other", "1"}}});
+  ASSERT_TRUE(get(Consistency::kLinearizable));
+  ASSERT_TRUE(append(1));
+  world.run_for(KvClient::kDeadline + 1s);
+  etcd.restore_backup(backup);
+
+  EXPECT_FALSE(append(0));
+  EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
+}
+
 TEST_F(CatalogTest, AStopTokenIsSpentOnlyOnce) {
   EXPECT_FALSE(*spend(StopToken{5}));
   ASSERT_TRUE(leave(StopToken{5}));

@@ -89,6 +89,20 @@ TYPED_TEST(KvContract, ReadsSeeTheWritesOfTheirOwnTransaction) {
   EXPECT_EQ(reply.pages.at(1).entries.at(0).revision, reply.revision);
 }
 
+TYPED_TEST(KvContract, ValuesCompareAsUnsignedBytesAndAMissingOneFailsBothWays) {
+  this->put("a", "v\x80");
+  const auto holds = [&](const char* key, Is is, const char* value) {
+    return this->holds({.key = key, .is = is, .value = value});
+  };
+  EXPECT_TRUE(holds("a", Is::kValueAbove, "v"));
+  EXPECT_TRUE(holds("a", Is::kValueAbove, "v\x7f"));
+  EXPECT_FALSE(holds("a", Is::kValueAbove, "v\x80"));
+  EXPECT_FALSE(holds("a", Is::kValueBelow, "v\x80"));
+  EXPECT_TRUE(holds("a", Is::kValueBelow, "w"));
+  EXPECT_FALSE(holds("absent", Is::kValueAbove, "v"));
+  EXPECT_FALSE(holds("absent", Is::kValueBelow, "v"));
+}
+
 TYPED_TEST(KvContract, AKeyThatDoesNotExistIsAtRevisionZero) {
   EXPECT_TRUE(this->holds({"a", Is::kAt, 0}));
   EXPECT_TRUE(this->holds({"a", Is::kBelow, 1}));
