@@ -40,6 +40,8 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Lab, a client on a 2 Mbit link: the same verdict, from replies queued on its own link. Its headers and its votes could be missed in the same way. Test: `AResumerOnASlowLinkCallsNeitherTheSessionNorItsBlocksLost`.
 - Not a fault of the system: the Python test of `Lost` killed three racks just after its bulk blocks had been demoted, when they still had their critical parity, and so lost none (0 of 40 sessions, against 14 of 40 three seconds later). It and the checkpointer's test now use blocks that are bulk from the start.
 - Trying the procedure for a restored etcd: a node that distrusted etcd could not leave its clean-stop token, so the very restart that its alarm asked for cost every node its votes, and every session the end of its log. Test: `test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise`.
+- [The third hour's soak](campaigns.md): with reads queued for 20 s, one whose block was overwritten meanwhile went to the back of the queue, and timed out while later ones were served. Test: `AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten`.
+- Likewise: a truncation under a window stood in that queue once for each block that it promoted, timed out, and took the writes behind it along. Test: `ATruncationUnderAWindowDoesNotWaitBehindQueuedReads`.
 
 ## In repair
 

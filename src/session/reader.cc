@@ -14,7 +14,11 @@ namespace shardkeep {
 class Reader::Read : public Operation {
  public:
   Read(Reader& reader, ReadRequest request, Callback<Block> done)
-      : reader_(reader), log_(reader.log_), request_(std::move(request)), done_(std::move(done)) {
+      : reader_(reader),
+        log_(reader.log_),
+        request_(std::move(request)),
+        waiting_since_(request_.waiting_since.value_or(reader.context_.runtime.clock.now())),
+        done_(std::move(done)) {
     if (const Version* version = log_.certain_version(request_.index)) fetch(*version);
     if (request_.confirmed) {
       step_ = reader.context_.runtime.clock.after({}, [this] { on_confirmed(); });
@@ -101,6 +105,7 @@ class Reader::Read : public Operation {
                     .priority = request_.priority,
                     .backlog_bytes = request_.backlog_bytes,
                     .longest_wait = request_.longest_wait,
+                    .waiting_since = waiting_since_,
                     .into = block_.data,
                     .on_short = [this] { look_for_new_holders(); },
                     .on_late = [this](int slot) { doubt_rack_of(slot); }};
@@ -230,6 +235,8 @@ class Reader::Read : public Operation {
   Reader& reader_;
   const Log& log_;
   const ReadRequest request_;
+  // Kept when it starts over, or a block that is often overwritten would never get its turn.
+  const Time waiting_since_;
   Callback<Block> done_;
   bool confirmed_ = false;
   bool is_short_ = false;  // The gather has lacked holders.

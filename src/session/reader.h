@@ -15,9 +15,10 @@ struct ReadRequest {
   std::function<ByteSpan(const BlockInfo&)> place;
   // The log has been confirmed since the caller's own call began, so need not be again.
   bool confirmed = false;
-  // These two are GatherPlan's.
+  // These three are GatherPlan's.
   size_t backlog_bytes = 0;
   std::optional<Duration> longest_wait;
+  std::optional<Time> waiting_since;
 };
 
 class Reader {

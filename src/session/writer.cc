@@ -107,7 +107,9 @@ bool Writer::promotes_first(Write& truncation) {
   if (truncation.to_promote->empty()) return false;
   const uint32_t index = truncation.to_promote->back();
   const LogPlace place = log_.table().version(index)->place;
-  promotion_ = reader_.read({.index = index}, [this, index, place](Result<Block> block) {
+  // Every later write waits for this, so it goes ahead of the reads that are queued.
+  const ReadRequest request{.index = index, .waiting_since = Time::min()};
+  promotion_ = reader_.read(request, [this, index, place](Result<Block> block) {
     const Pending finished = std::move(promotion_);
     const auto waiting = std::ranges::find_if(queue_, [](auto& w) { return !!w.to_promote; });
     waiting->to_promote->pop_back();

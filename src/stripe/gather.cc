@@ -42,7 +42,7 @@ class Gather : public Operation, Throttle::Consumer {
         plan_(std::move(plan)),
         k_(plan_.k),
         fragment_bytes_(fragment_size(plan_.into.size(), plan_.k)),
-        ticket_(inflow.ticket(plan_.priority)),
+        ticket_(inflow.ticket(plan_.priority, plan_.waiting_since)),
         sources_(peers, plan_.sources, plan_.likely, get_request(plan_), [this] { on_news(); }),
         done_(std::move(done)) {
     if (plan_.into.empty()) {

@@ -25,6 +25,8 @@ struct GatherPlan {
   // Optional. If its turn has not come by then, it ends with kUnavailable. An overloaded reader
   // that began every block just before its deadline would finish none.
   std::optional<Duration> longest_wait;
+  // Optional. It takes the place in the queue that it would have had if it had come then.
+  std::optional<Time> waiting_since;
   ByteSpan into;  // Of exactly the block's size.
   // Added to every source's slot. With it, one fragment can be read as a block whose k is 1.
   int first_slot = 0;

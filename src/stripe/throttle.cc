@@ -170,11 +170,11 @@ void Throttle::pump() {
   const Time now = runtime_.clock.now();
   Time wake = Time::max();
   for (auto next = wanting_.begin(); next != wanting_.end();) {
-    const wire::Priority priority = next->first.first;
+    const wire::Priority priority = next->first.priority;
     const Time rested = flow(priority).resting_until;
     if (now < rested) wake = std::min(wake, rested);
     if (now < rested || !has_room(priority)) {
-      next = wanting_.upper_bound({priority, UINT64_MAX});
+      next = wanting_.upper_bound({priority, Time::max(), UINT64_MAX});
     } else if (!next->second->pull()) {
       next = wanting_.erase(next);
     }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "peers/latency.h"
@@ -25,7 +26,12 @@ class Throttle {
   };
 
   // A consumer's place in the order.
-  using Ticket = std::pair<wire::Priority, uint64_t>;
+  struct Ticket {
+    wire::Priority priority;
+    Time waiting_since;
+    uint64_t number;
+    auto operator<=>(const Ticket&) const = default;
+  };
 
   // A piece on its way. Each ends in exactly one `on_arrived` or `on_given_up`.
   struct Flight {
@@ -37,7 +43,9 @@ class Throttle {
 
   Throttle(Runtime& runtime, Direction direction);
 
-  Ticket ticket(wire::Priority priority) { return {priority, next_ticket_++}; }
+  Ticket ticket(wire::Priority priority, std::optional<Time> waiting_since = {}) {
+    return {priority, waiting_since.value_or(runtime_.clock.now()), next_ticket_++};
+  }
   // It will be pulled from, as room allows, until it wants no more or withdraws.
   void want(Ticket ticket, Consumer& consumer);
   void withdraw(Ticket ticket);

@@ -163,6 +163,37 @@ TEST(Regression, OnlyTheFirstReadOfALostBlockWaitsSecondsForTheVerdict) {
   EXPECT_EQ(second.outcome(), "lost");
 }
 
+// Reads of block 0, which keep the player's link busy for a quarter of a second each.
+Later<std::string> queue_reads(Player& player, int count) {
+  player.host().in.set_rate(256 * kKiB);
+  while (--count > 0) player.read(0);
+  return player.read(0);
+}
+
+TEST(Regression, AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
+  Scenario s;
+  Player a = s.create("a");
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
+  queue_reads(a, 20);
+  const Later<std::string> hot = a.read(1);
+  s.wait(100ms);
+  const Later<std::string> later = queue_reads(a, 20);
+  ASSERT_TRUE(a.write(1, "new").ok());
+  EXPECT_EQ(*hot, "new");
+  EXPECT_FALSE(later.is_ready());
+}
+
+TEST(Regression, ATruncationUnderAWindowDoesNotWaitBehindQueuedReads) {
+  Scenario s;
+  Player a = s.create("a", {.critical_last = 2});
+  for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
+  const Later<std::string> last = queue_reads(a, 40);
+  s.wait(100ms);
+  EXPECT_EQ(a.truncate(4).outcome(), "ok");
+  EXPECT_EQ(s.world().count("write.promotions"), 2);
+  EXPECT_FALSE(last.is_ready());
+}
+
 TEST(Regression, AResumerThatWasCutOffWaitsForTheHeaders) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
