@@ -45,6 +45,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 
 ## In repair
 
+- [The second hour's soak](campaigns.md#the-repair-that-crawled): on busy machines repair all but stopped for blocks that still had a margin. Test: `Order.BlocksThatHaveAMarginAreRebuiltOnMachinesThatAreLateWithEveryPacket`.
 - A rack that kept flapping was only partly drained, since its own nodes never see it go down ([repair](repair.md)). Test: `Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying`.
 - `status` forgot that etcd was out of reach as soon as fragments had been rebuilt on spare slots. Test: `Rebuild.WithoutEtcdItRestoresRedundancyOnTheSpareSlots`.
 - Lab, power.toml: in a session with a lost block, rebuilt fragments stayed for good on nodes that readers ask last. Test: `Rebuild.AHolderWhoseReturnWouldBringABlockBackIsNotRetired`.

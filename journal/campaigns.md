@@ -41,12 +41,12 @@ Porcupine passes 1,133 of the 1,134 sessions. It gives up on `pinned-6` (19,182 
 that one has the checker's own verdict alone.
 
 One of the seven rests on slow repair. A holder lost power, and 40 s later its slot had a new node but
-still not the old fragments; then two more holders were silent. That is beyond the tolerance, but why repair took so
-long was not looked into.
+still not the old fragments; then two more holders were silent. That is beyond the tolerance, but repair should have been
+quicker ([why it was not](#the-repair-that-crawled)).
 
 **A third hour**, at 8497e1f, with the same seed on a busy machine. 272 faults and 603,077 calls. No wrong or stale
 byte, no acknowledged write missing, no block degraded at the end, and Porcupine passes every session. 63 calls ended as
-*unavailable*, all within twenty seconds; why was not looked into. **It failed too**: today's checker flags 4 *lost* answers,
+*unavailable*, all within twenty seconds ([why](#the-calls-that-timed-out)). **It failed too**: today's checker flags 4 *lost* answers,
 in two sessions that were deleted before any look saw them. The victims' arenas show three failed holders for the records that
 they most likely are, but the record is inferred, and the rule was not loosened again to pass them.
 
@@ -59,3 +59,26 @@ flapping rack costs, or try quotas. An earlier round, at 64fa65d with seed 25360
 promises that it then knew held.
 
 Once more at af75c42, which only adds a counter to `src/`: all 20 promises held.
+
+## The calls that timed out
+
+The third hour's 63 errors were in two of the forty sessions, and all were timeouts after 30 s, or writes behind one.
+
+- **The faults were within the tolerance:** two nodes came back with old memory while a third lost 5% of its packets. The
+  second hour had the same faults, and no error.
+- **The machine was starved,** as at no other time of the hour, from 10 s before those faults. From 1,104 to 1,122 s the
+  generators made their calls 10 ms late at the median (0.16 ms over the hour), and the median read of all sessions took 5.6 s (7 ms before).
+  Those two got about a quarter of what they asked for, or less (a reader's window takes such delays for a queue), and their reads queued for 20 s.
+- **Two [bugs](bugs.md#in-the-sessions-code) made errors of that.** 19 were reads of two blocks that were overwritten while they waited, and so
+  queued again. 44 were two truncations, whose promotions queued behind the reads one after another, and the writes behind them.
+
+Both are reproduced in the simulator and fixed. Whether those very calls would then have been in time is not known. A client
+that gets less than it asks for, for long enough, still times out.
+
+## The repair that crawled
+
+Of the second hour's 40 s, 23 were the grace: one node was silent, and its blocks had a margin of one. It came back empty, and within a
+second its slot had a successor. But in the 13 s until the next two holders failed, the whole cluster moved 17 MB for repair, where other
+power losses of that hour saw up to 1,041 MB. This session's new holder got none of it. The machine was busy (the median read took 116 ms, and 8 ms
+half a minute before), and repair's window took that for a full link. [That is reproduced and mended](repair-pacing.md#on-busy-machines).
+At the new least rate, that block would probably still not have been rebuilt within those 13 s.

@@ -65,3 +65,21 @@ Only the first row keeps repair's own bound on every seed, and none keeps the ot
 p99 is mostly set before repair begins: in one run that was looked into, some 15 of the reads that were due within
 250 ms of the failure took 130 to 280 ms, while the displaced sessions resumed. A quicker repair makes them a
 larger share of *during*.
+
+## On busy machines
+
+[A soak](campaigns.md#the-repair-that-crawled) showed that blocks with a margin of one cannot wait for a quiet machine either. Delay alone
+reproduces it. Simulated: 20 nodes on idle links, of which one loses 26 MB of fragments, while each host adds up to so much to every
+packet (`extra_delay`). The times are until 95% is rebuilt, one run each; without delay it takes 1 s. The last column is
+the mean `read_during` of `tools/lab run workloads/storm.toml --sim`, seeds 1 to 24.
+
+| least rate of a node, for blocks with a margin | 10 ms | 30 ms | 100 ms | others' read p99 in a storm |
+|---|---|---|---|---|
+| none | 62 s | 213 s | 548 s | 1.196 |
+| 0.25 MB/s | 62 s | 76 s | 359 s | |
+| 0.5 MB/s | 45 s | 40 s | 253 s | |
+| 1 MB/s | 20 s | 22 s | 52 s | 1.222 |
+| **1 MB/s while pieces take over 50 ms** | 62 s | 23 s | 52 s | 1.199 |
+
+A storm's queues are mostly shorter than 50 ms, so there repair yields as before. Drains and balancing always do. The price is paid by a node
+whose own link is slower than about 10 Mbit: repair can fill it. None of this has been measured on real processes.

@@ -37,9 +37,10 @@ constexpr size_t kPiecesPerWindow = 12;
 // Repair's window stays small on any link, and each piece costs both ends a message. So all
 // that it has beyond this goes into one piece.
 constexpr size_t kFineGrainedBackgroundBytes = 128 * kKiB;
-// On starved processors every piece seems to have queued. Blocks with no margin cannot wait for
-// that.
-constexpr double kLeastBytesPerSWithNoMargin = 1e6;
+// On starved processors every piece seems to have queued. Blocks that lack fragments cannot wait
+// for that. Those with a margin still yield to a delay that a busy link would explain.
+constexpr double kLeastRebuildBytesPerS = 1e6;
+constexpr Duration kLongestLinkQueue = 50ms;
 constexpr Duration kLongestRest = 250ms;
 
 // Shapers and network cards let about this much through at once, which says nothing of their rate.
@@ -48,6 +49,12 @@ constexpr double kPeakForgottenAfterBytes = 256 * kMiB;
 
 constexpr size_t kMaxHedgeBudgetBytes = 2 * kMiB;
 constexpr size_t kBytesPerHedgedByte = 32;
+
+double least_bytes_per_s(wire::Priority priority, Duration latency) {
+  if (!is_background(priority) || priority == wire::MAINTENANCE) return 0;
+  const bool insists = priority == wire::REPAIR_NO_MARGIN || latency > kLongestLinkQueue;
+  return insists ? kLeastRebuildBytesPerS : 0;
+}
 
 }  // namespace
 
@@ -112,8 +119,7 @@ void Throttle::on_arrived(const Flight& flight, size_t backlog_bytes, bool conte
        .latency = latency,
        .in_flight_bytes = own.due_bytes,
        .backlog_bytes = backlog_bytes,
-       .least_bytes_per_s =
-           flight.priority == wire::REPAIR_NO_MARGIN ? kLeastBytesPerSWithNoMargin : 0,
+       .least_bytes_per_s = least_bytes_per_s(flight.priority, latency),
        .bytes_per_s = bytes_meanwhile / std::chrono::duration<double>(latency).count(),
        .gives_way = now < own.gives_way_until},
       path_);

@@ -109,6 +109,19 @@ TEST_F(Order, ABlockThatTakesMinutesToFetchIsRebuiltAllTheSame) {
   EXPECT_THAT(copies("s"), testing::ElementsAre(kBulkCopies));
 }
 
+TEST_F(Order, BlocksThatHaveAMarginAreRebuiltOnMachinesThatAreLateWithEveryPacket) {
+  constexpr size_t kBlocks = 64;
+  start({.racks = 14, .arena_bytes = 32 * kMiB});
+  Player owner = fill("s", 0, 0);
+  for (size_t i = 0; i < kBlocks; ++i) ASSERT_TRUE(owner.append(text_of("b", kMiB)).ok());
+  ASSERT_THAT(owner.blocks(), testing::SizeIs(kBlocks));
+  Node& victim = *holders("s")[0];
+  for (Node& node : cluster().nodes()) node.host().extra_delay = 40ms;
+  victim.power_off();
+  victim.power_on();
+  EXPECT_TRUE(within(1min, [&] { return count("repair.bytes_rebuilt") >= kBlocks * kMiB / 8; }));
+}
+
 TEST_F(Order, ANewHolderWithASlowLinkLeavesMostOfTheReadingToTheOtherHolders) {
   constexpr size_t kBlocks = 40;
   start({.racks = 14, .arena_bytes = 8 * kMiB});

@@ -74,7 +74,7 @@ TEST(Throttle, BurstsAfterStallsDoNotPassForAFastLink) {
   }
 }
 
-TEST(Throttle, OnlyBlocksWithNoMarginKeepMovingWhenEveryPieceIsLate) {
+TEST(Throttle, RebuildsKeepMovingWhenEveryPieceIsLateAndMaintenanceYields) {
   const auto bytes_per_s = [](wire::Priority priority) {
     Download repair(priority, 60e6);
     repair.bytes_in(100ms);
@@ -83,7 +83,8 @@ TEST(Throttle, OnlyBlocksWithNoMarginKeepMovingWhenEveryPieceIsLate) {
     return repair.bytes_in(10s) / 10;
   };
   EXPECT_GT(bytes_per_s(wire::REPAIR_NO_MARGIN), 900'000);
-  EXPECT_LT(bytes_per_s(wire::REPAIR_BULK), 100'000);
+  EXPECT_GT(bytes_per_s(wire::REPAIR_BULK), 900'000);
+  EXPECT_LT(bytes_per_s(wire::MAINTENANCE), 100'000);
 }
 
 }  // namespace
