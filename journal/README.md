@@ -40,6 +40,7 @@ are those of the day when it was written; the release's are in [docs/performance
 - [checkpointer](checkpointer.md): LangGraph's index lives in block names.
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread.
 - [security](security.md): a guard in front of the node, and what TLS costs.
+- [handshakes](handshakes.md): most of that cost was the host's choice of key exchange.
 
 ## Testing and measuring
 

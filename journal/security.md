@@ -45,7 +45,7 @@ administrator's token, and no TLS to etcd), alternately, at 8497e1f. Other work 
 
 So TLS adds 0.7 to 0.85 s to the slowest resume, and the storm misses its bounds with it. About half of that is spent
 before the first byte is asked for. The handshakes of 54 cold clients and 42 nodes all share 32 cores here, which
-real machines would not; how much that explains was not profiled. A read on warm connections is under 1 ms slower.
+real machines would not; [a later profile](handshakes.md) found the cause, and most of the cost is gone. A read on warm connections is under 1 ms slower.
 An earlier comparison on a swamped machine had shown only 20% at the median.
 
 All three runs with TLS, and neither without, had the checker report blocks *lost within the tolerance*

@@ -1,0 +1,87 @@
+# Where TLS's time went: the key exchange
+
+With TLS the storm's slowest resume took [1.46 and 1.56 times its wire time](security.md#what-tls-costs-the-storm),
+and fencing took 350 to 470 ms. We guessed at OpenSSL 3.0's slow decoding of certificates, at round trips, and at copies.
+It was mostly none of them.
+
+## The profile
+
+`perf record -a -k mono` during a short storm (below). For 0.4 s all 32 cores were busy, and 8.2 of those 12.8 core-seconds
+were in OpenSSL, much of it in generic big numbers, which neither X25519 nor P-256 uses. We had named no key exchange,
+so the host chose, and this host's `openssl.cnf` puts P-384 first. A host with OpenSSL's own default would not have shown it.
+
+## The options
+
+CPU for one handshake, in µs: a loop of 500 over a pair of memory BIOs, with our certificates and settings. OpenSSL 3.0.22 on
+a busy Xeon; the least and the most of three runs.
+
+| | caller | server | |
+|---|---|---|---|
+| P-384, as it was | 2,204 to 2,921 | 1,891 to 2,468 | |
+| P-256 | 544 to 680 | 263 to 312 | |
+| **X25519** | 493 to 676 | 198 to 270 | chosen |
+| the same, with one group, one signature scheme and no middlebox padding | 533 to 621 | 215 to 242 | no gain |
+| resumed by ticket, P-384 | 1,787 to 2,165 | 1,807 to 2,152 | a resumed session still exchanges keys |
+| resumed by ticket, X25519 | 184 to 197 | 199 to 207 | see below |
+| between nodes, P-384 | 2,234 to 2,429 | 2,210 to 2,394 | |
+| between nodes, X25519 | 585 to 909 | 575 to 890 | |
+
+**X25519 first**, then P-256, P-384 and P-521, so a peer that has only those is served in one round trip too. That overrides
+the host's list, as our list of ciphers already did. P-384 is the stronger curve, 192 bits against 128, but it guarded AES-128 under
+P-256 certificates, so a connection is as strong as it was. Where OpenSSL has the post-quantum hybrid, that goes
+first, lest our list take it away; we had no such OpenSSL to try.
+
+**Tickets: no.** A cold client meets each node for the first time, so all nodes would have to share a ticket key: one more secret to
+rotate, and a way past the check of a certificate. It would save a client 0.3 to 0.5 ms for each node, or 4 to 7 ms of a fence
+(reasoned, for 14 nodes). Without a fresh key exchange it would save more, and lose forward secrecy.
+
+**Threads for handshakes: no** (not built). They add no cores, and a client's handshake now holds a node's thread for a quarter of a millisecond.
+
+**Fewer calls for each record: no.** We tried not asking a socket again after a short read, and clearing OpenSSL's errors once a
+batch. CPU for a call, in µs at the caller, between two event loops on loopback; three runs:
+
+| | plain | TLS | with those changes |
+|---|---|---|---|
+| no payload | 3.5 to 3.7 | 6.2 to 7.2 | 5.9 to 7.0 |
+| 256 KiB | 16 to 24 | 130 to 193 | 102 to 183 |
+| 256 KiB at 500 Mbit/s | 169 to 209 | 346 to 550 | 332 to 430 |
+
+That is within the noise: in a quieter minute the second row's TLS was 81 to 95, and 77 to 95 with the changes. AES-GCM alone
+takes 50 µs for that much (`openssl speed`), so there is little to win.
+
+**Left alone.** Loading the authority costs a process 2.4 to 6 ms, once. A token is one HMAC for each connection.
+
+## The storm, before and after
+
+```sh
+tools/lab run workloads/storm.toml --quick --seed $seed --tls --set duration=4s --set event.2.read=critical \
+  --set event.0.at=1.5s --set event.1.at=1.5s --set event.2.at=1.5s \
+  --set cluster.node_memory=448MiB --set group.working.size=16MiB
+```
+
+Before, after and plain in turn, with and without this one change. Other work ran beside it at a lower priority, with load averages of 38 to 80.
+
+| seeds 697509, 207150, 440236 | TLS before | TLS after | plain |
+|---|---|---|---|
+| resume p99 over wire time | 1.33, 1.52, 1.29 | 1.01, 1.26, 1.16 | 1.13, 1.10, 1.08 |
+| resume p50 over wire time | 2.06, 2.38, 2.76 | 1.51, 1.66, 1.64 | 1.47, 1.47, 1.51 |
+| median time to fence, ms | 318, 395, 455 | 78, 114, 120 | 24, 35, 30 |
+| median first append, ms | 849, 954, 1,080 | 718, 648, 780 | 562, 690, 770 |
+| others' reads in the first 1.5 s, p90, ms | 246, 446, 469 | 203, 204, 220 | 198, 185, 208 |
+| others' worst 5 s, p99, ms | 312, 593, 624 | 333, 1,714, 2,012 | 1,013, 222, 275 |
+| the lab's lag, p99, ms | 10.7, 12.4, 36.6 | 3.1, 7.1, 5.0 | 4.1, 4.0, 3.5 |
+
+The worst 5 s say little in so short a run. Reads of 1 to 3 s came in all three columns, and most of those that succeeded ended
+just after the paused node woke; whether the p99 is one of them depends on their number.
+
+An earlier round, whose inspector did not match its lab and two of whose runs before the change were cut short, gave
+a p99 of 1.06, 1.23 and 1.05 after it, a p50 of 1.64, 1.66 and 1.62, and fences of 97, 154 and 92 ms.
+
+One run had the storm's own sizes and read everything (seed 207150, `--quick`, the events at 8 s of 23, as busy a machine).
+It **missed three bounds**: p99 1.34, p50 1.71, and the whole state 1.30. Its median fence took 104 ms.
+
+## What remains
+
+OpenSSL now takes 2.6 core-seconds of the first 0.4 s, and about three cores while the bytes flow. A fence is still
+55 to 90 ms slower than without TLS. A client's 15 handshakes explain 10 ms of that; the cores are still all but full for 0.2 s,
+so the rest is probably a wait for one, which separate machines would not have. That was not measured.
