@@ -57,7 +57,7 @@ class Watcher {
     for (const auto& [key, fragment] : contents_) {
       if (!before.contains(key)) came[name_of(fragment)] = {fragment.block_checksum, fragment.tier};
     }
-    if (gone.empty() && came.empty()) return;
+    if (since_ns != 0 && gone.empty() && came.empty()) return;  // The first line voids older ones.
     const std::string node = std::filesystem::path(arena_).filename();
     ledger << boost::json::object{{"t", now_ns()},
                                   {"since", since_ns},

@@ -4,7 +4,11 @@ import os
 import signal
 import sys
 
+from .errors import LabError
+from .processes import wait_until
 from .programs import TOOLS
+
+_START_TIMEOUT_S = 60
 
 
 class Evidence:
@@ -17,6 +21,16 @@ class Evidence:
 
     def watch_catalog(self, members):
         self._start(sys.executable, "-m", "checker.etcd", self._path / "catalog.jsonl", *members)
+
+    def await_first_round(self, arena_count):
+        def has_lines(kind, count):
+            path = self._path / f"{kind}.jsonl"
+            return path.exists() and path.read_bytes().count(b"\n") >= count
+
+        if not wait_until(
+            lambda: has_lines("catalog", 1) and has_lines("arenas", arena_count), _START_TIMEOUT_S
+        ):
+            raise LabError(f"the recorders did not start:\n{self._recorders[0].last_words()}")
 
     def stop(self):
         for recorder in self._recorders:

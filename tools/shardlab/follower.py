@@ -20,6 +20,7 @@ from checker.inspector import Inspector, Unreachable
 from . import bare, orders
 from .cluster import Cluster
 from .errors import LabError
+from .evidence import Evidence
 from .faults import note_damage
 from .histories import surviving_sessions
 from .monitor import Monitor
@@ -90,6 +91,7 @@ class _Follower:
         stack.callback(cluster.close)
         self._monitor = Monitor(cluster, lambda host: True, programs, self._run_dir)
         stack.callback(self._monitor.close)
+        self._evidence = Evidence(processes, programs, self._run_dir)
 
     def run(self):
         plan, duration_s = self._plan, self._scenario.workload.duration_s
@@ -98,6 +100,7 @@ class _Follower:
         if self._now_s() < -self._machine.lead_s:
             self._try_bare_tcp()
         self._start_servers()
+        self._gather_evidence()
         clients = [self._launch(part) for part in plan.parts if self._is_to_play(part)]
         if self._reach(-_LOOK_LEAD_S):
             self._look("before", surviving_sessions(self._run_dir), skip=())
@@ -158,6 +161,15 @@ class _Follower:
             if not wait_until(lambda: self._cluster.is_ready(self._host), -began_s, gap_s=0.1):
                 raise LabError(f"the cluster was not whole at the start time:\n{node.last_words()}")
             self._run_dir.note("run", settled_s=self._now_s() - began_s)
+
+    def _gather_evidence(self):
+        """The recorders use this machine's clock, which a reboot sets anew."""
+        for kind in ("arenas", "catalog"):
+            self._run_dir.note(kind, offset_ns=self._run_dir.offset_ns)
+        self._evidence.watch_arenas([self._cluster.arena(self._host)])
+        addresses = self._cluster.member_addresses()
+        if members := self._scenario.layout.members_on([self._host]):
+            self._evidence.watch_catalog([addresses[member] for member in members])
 
     def _play(self, duration_s):
         self._reach(0)

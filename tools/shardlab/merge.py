@@ -33,6 +33,7 @@ def merge(folders, merged, faults_early_s=0) -> Scenario:
     survivors = [own for own in facts if own["host"] not in failed]
     _merge_looks(parts, survivors, merged, plan)
     _merge_samples(parts, merged)
+    _merge_evidence(parts, merged)
     merged.note("run", **_merged_facts(plan, facts, survivors, merged.notes("bare")))
     return Scenario.from_facts(merged.facts())
 
@@ -57,6 +58,29 @@ def _merge_looks(parts, survivors, merged, plan):
     # An inspection that some machine did not finish would hide degraded blocks.
     if all(own.get("looked_end") for own in survivors):
         merged.note("holders", t=plan.start_ns, inspected="end", when="end")
+
+
+def _merge_evidence(parts, merged):
+    def in_common_time(kind):
+        lines = [line for part in parts for line in _shifted(part.notes(kind))]
+        return sorted(lines, key=lambda line: line["t"])
+
+    for line in in_common_time("arenas"):
+        merged.note("arenas", **line)
+    changes = {}  # Each member's machine has them all. The first to hear of one dates it.
+    for line in in_common_time("catalog"):
+        changes.setdefault((line["revision"], line["key"]), line)
+    for key in sorted(changes):
+        merged.note("catalog", **changes[key])
+
+
+def _shifted(lines):
+    offset_ns = 0
+    for line in lines:
+        if "offset_ns" in line:
+            offset_ns = line["offset_ns"]
+        else:
+            yield line | {key: line[key] + offset_ns for key in ("t", "since") if line.get(key)}
 
 
 def _merge_samples(parts, merged):

@@ -116,6 +116,7 @@ class _Run:
         self._inspector.follow()
         self._evidence.watch_arenas(map(self._cluster.arena, scenario.layout.hosts))
         time.sleep(_CALM_S)
+        self._evidence.await_first_round(len(scenario.layout.hosts))
         self._cluster.take_copies(self._rollback_hosts())
 
     def _rollback_hosts(self):
