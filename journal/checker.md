@@ -25,7 +25,8 @@ the first draft:
 With `SESSIONS = 6000` there is now no false alarm. Of 1,647 doctored histories that Porcupine rejects,
 the checker alone misses one, which was not looked into. So without Go a run is checked a little less well.
 
-**Whose failure excuses a loss.** Only the block's own holders count, but a dead node cannot be asked
+**Whose failure excuses a loss.** (This and the two next sections are about rules that [the ledger](#evidence-in-place-of-inference)
+has replaced, with their files.) Only the block's own holders count, but a dead node cannot be asked
 what it held, and repair soon takes it out of the manifest. Having clients record the holders would
 mean trusting the system under test. Listing everything every few seconds would disturb the latencies
 being measured. So the inspector lists everything before and after the timed part, and in between reads
@@ -101,3 +102,42 @@ record still passes. The trial again, with a larger sample:
 
 Of those 98, 70 had more failed nodes with a fragment than their class tolerates, and had kept a surplus or been
 repaired at once. 17 had that many within the minute. In 7 a failed node had no listing, and 4 were mistaken for a neighbour.
+
+## Evidence in place of inference
+
+Three hours failed on *lost* answers that their records could not settle, and each repair of the rule added a guess.
+So the lab now records what the rule had to guess, and the guessing is deleted.
+
+**What to record.** Listing the victims at each fault, and the survivors after each answer, would still miss what repair
+and trimming did in between, and a version that its owner replaces on hearing *lost*. An arena's table can be read from
+outside at any time, so one process reads them all, about eight times a second, and notes the changes. A write and its
+fragments are tied by the block's checksum, which the load generator now computes. Arenas also hold fragments that no
+manifest names any more, so a watch on all of etcd's members notes every manifest. In the soak the first takes a quarter of
+a core and 3.5 MB a minute, and the second under 2% of one. The longest wait for a round in a trial of 90 s was 1.06 s.
+
+**The rule** is in [history.md](../docs/history.md#what-is-checked): fewer than k slots serve, and those that serve and
+those that faults took make up the promised number. The second half does the work of several older rules. A record that was
+never finished, or was freed, or was trimmed too far, does not add up, and so excuses nothing. It is stricter than before:
+outages must overlap, a partial cut counts only for clients beyond it, a wrong trim is reported however many holders fail
+afterwards, and a missing header takes ten failed slots, not four.
+
+**Trials,** on a soak made harsher for the purpose (three or four racks in every episode, 2 to 8 s of calm, seed 5, 420 s,
+2,395 *lost* answers), with throwaway scripts. They changed the rule twice:
+
+- The first draft gave the ledger's uncertainty to the system on both sides. For one round, a fragment that came or went was
+  there and yet not serving, which excused a read with no fault at all. Turning good reads into *lost* ones showed it.
+- It flagged 60 blocks of which repair had given up a silent holder. In each, faults had already destroyed so much that
+  the holder could not have brought the block back. The rule now allows just that, and still reports a holder that could have.
+
+| doctoring of that record | cases | reported |
+|---|---|---|
+| none | 2,395 | 0 |
+| of a block with 7 slots serving and 3 failed, one failed holder's faults struck out | 3,648 | 3,648 |
+| of such a block, one serving fragment trimmed 0.2 s before the faults | 8,512 | 8,290 |
+| a good read turned into *lost* | 20,000 | 19,843 |
+
+The trims that were not reported, as far as they were looked at, left 6 slots serving and 4 to 6 failed at another moment of the read. Of the
+157 good reads, 123 fell into the 5 s that an outage is still allowed after its end. Of the rest a dozen were read, and all had
+begun during an outage beyond the tolerance, and waited for its end.
+
+Records from before the ledger cannot be judged by this rule: every *lost* block in them is reported.

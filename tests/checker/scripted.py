@@ -8,6 +8,10 @@ import checker
 CODE = {"k": 8, "tolerance": 3, "critical_parity": 4, "bulk_parity": 2}
 
 
+def checksum_of(content: int) -> int:
+    return 2**64 - content
+
+
 class Run:
     def __init__(self, folder: Path):
         self.folder = folder
@@ -26,6 +30,7 @@ class Run:
 
     def begin(self, call: str, **keys) -> int:
         self._last_id += 1
+        keys |= {"checksum": checksum_of(keys["content"])} if "content" in keys else {}
         self.note(id=self._last_id, call=call, **keys)
         return self._last_id
 
@@ -68,16 +73,8 @@ class Run:
             self.note(of=stream, index=index, content=content)
         self.answer(stream)
 
-    def fault(self, kind: str, *slots: int) -> None:
-        self.line("faults", fault=kind, nodes=[f"n{slot}" for slot in slots])
-
-    def strike(self, kind: str, *slots: int, holding) -> None:
-        """A fault whose victims' arenas were listed. Those in `holding` had the block's fragment."""
-        self.fault(kind, *slots)
-        for slot in slots:
-            others = [f"7/1/0/{slot}", f"7/0/9/{slot}", f"8/0/0/{slot}"]
-            fragments = others + [f"7/0/0/{slot}"] * (slot in holding)
-            self.line("victims", node=f"n{slot}", faults=[kind], fragments=fragments)
+    def fault(self, kind: str, *slots: int, **keys) -> None:
+        self.line("faults", fault=kind, nodes=[f"n{slot}" for slot in slots], **keys)
 
     def undo(self, kind: str, *slots: int) -> None:
         self.line("faults", undone=kind, nodes=[f"n{slot}" for slot in slots])
@@ -85,18 +82,11 @@ class Run:
     def wait(self, seconds: int) -> None:
         self.now += seconds * 1_000_000_000
 
-    def look(
-        self, held, critical=False, silent=(), moved=(), racks=range(14), incoming=(), **keys
-    ) -> None:
-        """A look at a session of one block. Slot j is on node nj, unless repair has `moved` it."""
-        extent = CODE | {
-            "nodes": [f"new{slot}" if slot in moved else f"n{slot}" for slot in range(14)],
-            "racks": [f"r{rack}" for rack in racks],
-            "silent": list(silent),
-            "incoming": {slot: f"new{slot}" for slot in incoming},
-        }
-        name = {"extent": "7", "record": 0, "ballot": "0"}
-        block = name | {"critical": critical, "held": list(held), "freed": []}
+    def look(self, held, critical=False, racks=range(14), **keys) -> None:
+        """A look at a session of one block. Slot j is on node nj."""
+        nodes, racks = [f"n{slot}" for slot in range(14)], [f"r{rack}" for rack in racks]
+        extent = CODE | {"nodes": nodes, "racks": racks, "silent": []}
+        block = {"extent": "7", "record": 0, "critical": critical, "held": list(held)}
         look = {"extents": {"7": extent}, "blocks": [block], "gaps": [], "steady": True}
         self.line("holders", session="s", until=self.now + 1_000_001, **look | keys)
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from drafts import PROJECT
+from ledgers import assert_the_ledger_agrees_with_the_first_look
 from shardlab.layout import Host
 from shardlab.loopback import Loopback
 from shardlab.machines import scaled_to
@@ -62,6 +63,7 @@ def test_merged_records_give_the_whole_report(folders, tmp_path):
     assert report["blocks_degraded_at_end"] is not None
     assert 1.2 < report["memory_ratio"] < 3
     assert report["per_node"]["messages_per_s_mean"] > 0
+    assert_the_ledger_agrees_with_the_first_look(tmp_path / "run")
 
 
 def test_a_merge_without_some_machine_is_refused(folders, tmp_path):

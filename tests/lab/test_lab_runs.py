@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from drafts import PROJECT
+from ledgers import assert_the_ledger_agrees_with_the_first_look
 from shardlab.processes import wait_until
 from shardlab.rundir import RunDir
 
@@ -37,16 +38,7 @@ def test_sessions_resume_through_a_storm(tmp_path):
     assert report["resume_ms"]["max"] is not None
     assert report["client_counters"]["owner.fenced"] > 0
     assert report["repair"]["bytes_failed"] > 0
-    # The victims' arenas name fragments as the inspector does.
-    records = RunDir(tmp_path / "run")
-    seen = {
-        f"{block['extent']}/{block['record']}/{block['ballot']}/{slot}"
-        for look in records.notes("holders")
-        for block in look.get("blocks", ())
-        for slot in block["held"]
-    }
-    victims = records.notes("victims")
-    assert victims and all(seen & set(victim["fragments"]) for victim in victims)
+    assert_the_ledger_agrees_with_the_first_look(tmp_path / "run")
 
 
 def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):

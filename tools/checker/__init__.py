@@ -1,5 +1,6 @@
 """Tests the record of a run against each promise. docs/history.md describes the record."""
 
+from collections import Counter
 from dataclasses import asdict
 from pathlib import Path
 
@@ -8,8 +9,9 @@ from .faults import Faults
 from .handles import check_existence, check_fencing
 from .history import BadHistory, Violation
 from .holders import check_placement, condition_of, load_sightings
+from .ledger import load_records
 from .log import Log
-from .losses import check_lost_blocks, check_lost_sessions
+from .losses import check_lost_blocks, check_lost_sessions, lost_reads
 from .reads import check_reads, check_sizes, check_streams
 
 __all__ = ["BadHistory", "check"]
@@ -25,7 +27,7 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
     faults = Faults(run)
     sightings, last_looks = load_sightings(run)
     violations: list[Violation] = []
-    lost = {}
+    reads = {}
     for name, calls in sorted(sessions.items()):
         log = Log(name, calls)
         violations += log.violations
@@ -33,9 +35,10 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
             violations += check_log(log)
         violations += check_placement(name, sightings[name], faults)
         violations += check_lost_sessions(log, sightings[name], faults)
-        if blocks := check_lost_blocks(log, sightings[name], faults):
-            lost[name] = len(blocks)
-            violations += blocks
+        reads |= lost_reads(log, sightings[name], faults)
+    checksums = {version.checksum for versions in reads.values() for version in versions}
+    blocks = check_lost_blocks(reads, load_records(run, checksums), faults)
+    violations += blocks
 
     second_opinion, illegal = linearizable.check(sessions) if porcupine else ("skipped", [])
     violations += illegal
@@ -43,8 +46,8 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
     return {
         "violations": len(violations),
         "details": [asdict(violation) for violation in violations[:MAX_DETAILS]],
-        "blocks_lost_within_tolerance": sum(lost.values()),
-        "lost_within_tolerance_by_session": lost,
+        "blocks_lost_within_tolerance": len(blocks),
+        "lost_within_tolerance_by_session": dict(Counter(block.session for block in blocks)),
         "blocks_degraded_at_end": None if last_looks is None else sum(degraded.values()),
         "degraded_by_session": degraded,
         "operations": sum(map(len, sessions.values())),

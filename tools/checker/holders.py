@@ -13,8 +13,8 @@ def full_count(extent: dict, critical: bool) -> int:
     return extent["k"] + extent["critical_parity" if critical else "bulk_parity"]
 
 
-def tolerance_of(extent: dict, critical: bool) -> int:
-    return extent["tolerance" if critical else "bulk_parity"]
+def promised_count(extent: dict, critical: bool) -> int:
+    return extent["k"] + extent["tolerance" if critical else "bulk_parity"]
 
 
 def racks_holding(block: dict, extent: dict) -> int:
@@ -37,37 +37,15 @@ class Sightings:
     layouts: list[dict] = field(default_factory=list)  # Every line: each has the manifest.
     looks: list[dict] = field(default_factory=list)  # Those that have the blocks too.
 
-    def excused_slots(self, extent: str, faults: Faults, whole_at, start, end) -> set[int]:
-        """The slots to which a fault has happened, on any node that held them since `whole_at`."""
+    def excused_slots(self, extent: str, faults: Faults, start: float, end: float) -> set[int]:
+        """The slots to which a fault has happened, on any node that was seen to hold them."""
         return {
             slot
-            for layout in self._layouts_since(extent, whole_at)
-            for slot, node in enumerate(layout["nodes"])
-            if faults.excuses(node, whole_at, start, end)
+            for line in self.layouts
+            if extent in line["extents"]
+            for slot, node in enumerate(line["extents"][extent]["nodes"])
+            if faults.excuses(node, start, end)
         }
-
-    def victims(self, block: dict, faults: Faults, whole_at, start, end) -> tuple[set, set]:
-        """The slots whose arenas had the block's fragment when they failed, and the failed slots
-        about which that is not known."""
-        struck, unknown = set(), set()
-        record = f"{block['extent']}/{block['record']}/{block.get('ballot')}"
-        for layout in self._layouts_since(block["extent"], whole_at):
-            incoming = [(int(slot), node) for slot, node in layout.get("incoming", {}).items()]
-            for slot, node in (*enumerate(layout["nodes"]), *incoming):
-                found = faults.struck(node, f"{record}/{slot}", whole_at, start, end)
-                if found:
-                    struck.add(slot)
-                elif found is None and node == layout["nodes"][slot]:
-                    unknown.add(slot)
-        return struck, unknown - struck
-
-    def nodes_since(self, extent: str, time) -> set[str]:
-        return {node for layout in self._layouts_since(extent, time) for node in layout["nodes"]}
-
-    def _layouts_since(self, extent: str, whole_at) -> list[dict]:
-        lines = [line for line in self.layouts if extent in line["extents"]]
-        first = max((i for i, line in enumerate(lines) if line["t"] <= whole_at), default=0)
-        return [line["extents"][extent] for line in lines[first:]]
 
 
 def load_sightings(run: Path) -> tuple[dict[str, Sightings], list[dict] | None]:
@@ -103,8 +81,7 @@ def check_placement(session: str, seen: Sightings, faults: Faults) -> Iterator[V
 
 def _short_blocks(look: dict, seen: Sightings, faults: Faults) -> Iterator[tuple[int, str]]:
     excused = {
-        name: seen.excused_slots(name, faults, -NEVER, -NEVER, look["until"])
-        | set(extent["silent"])
+        name: seen.excused_slots(name, faults, -NEVER, look["until"]) | set(extent["silent"])
         for name, extent in look["extents"].items()
     }
     for index, block in enumerate(look["blocks"]):
@@ -114,7 +91,7 @@ def _short_blocks(look: dict, seen: Sightings, faults: Faults) -> Iterator[tuple
                 yield index, f"no node has a header for block {index}"
             continue
         racks = racks_holding(block, extent)
-        promised = extent["k"] + tolerance_of(extent, block["critical"])
+        promised = promised_count(extent, block["critical"])
         if racks + len(excused[block["extent"]] - set(block["held"])) < promised:
             yield (
                 index,

@@ -24,8 +24,12 @@ class Version:
     gone_at: float = NEVER  # The position that surely replaced or cut it.
     critical_until: float = NEVER  # The time from which it may be bulk.
     pinned: bool = False
-    # Truncations that brought it back into the critical window, for which it may be stored again.
-    promoted_at: list[int] = field(default_factory=list)
+    # Each [from, until] for which a truncation brought it back into the critical window.
+    promotions: list[list] = field(default_factory=list)
+
+    @property
+    def checksum(self) -> int | None:
+        return self.write.options.get("checksum")
 
 
 class Frontier:
@@ -68,6 +72,7 @@ class Log:
         self.lengths: list[tuple[int, int]] = []  # Least and greatest, after each position.
         self.versions: dict[int, Version] = {}  # By content.
         self.versions_of: dict[int, list[Version]] = defaultdict(list)  # By index; sure ones only.
+        self.doubtful_of: dict[int, list[Version]] = defaultdict(list)  # By each possible index.
         self._live: dict[int, Version] = {}
         self._top = 0  # Above every index in `_live`.
         self._replay()
@@ -203,13 +208,18 @@ class Log:
         if entry.content is not None:
             self.versions[entry.content] = version = Version(entry, position, index)
             is_valid = index is not None and index < shortest
+            indexes = range(self.lengths[position - 1][0], longest) if index is None else [index]
+            self._classify(version, all(i < first or i >= longest - last for i in indexes))
             if self.happened(entry) or (entry in self._overtaken and is_valid):
-                self._put(version, in_window=index < first or index >= longest - last)
+                self._put(version)
+            else:
+                for possible in indexes:
+                    self.doubtful_of[possible].append(version)
         if entry.kind == "append":
             self._unless_pinned(longest - last - 1, first, entry)
         elif entry.kind == "truncate":
             for kept in self._live.keys() & range(entry.blocks - last, entry.blocks):
-                self._live[kept].promoted_at.append(position)
+                self._live[kept].promotions.append([entry.start, NEVER])
         elif index in self._live and entry.kind == "demote":
             self._live[index].pinned = False
             self._unless_pinned(index, 0, entry)
@@ -218,22 +228,26 @@ class Log:
             if index < longest - last:
                 self._unless_pinned(index, first, entry)
 
-    def _put(self, version: Version, in_window: bool) -> None:
+    def _classify(self, version: Version, in_window: bool) -> None:
         old = self._live.get(version.index)
-        if old:
-            old.gone_at = version.position
         kept = version.write.kind == "write" and old is not None and old.pinned
         asked = version.write.options.get("critical")
         version.pinned = kept if asked is None else asked
         if not version.pinned and not in_window:
             version.critical_until = -NEVER
+
+    def _put(self, version: Version) -> None:
+        if old := self._live.get(version.index):
+            old.gone_at = version.position
         self._live[version.index] = version
         self.versions_of[version.index].append(version)
 
     def _unless_pinned(self, index: int, first: int, cause: Call) -> None:
-        version = self._live.get(index)
-        if version and index >= first and not version.pinned:
-            version.critical_until = min(version.critical_until, cause.start)
+        for version in (self._live.get(index), *self.doubtful_of.get(index, [])):
+            if version and index >= first and not version.pinned:
+                version.critical_until = min(version.critical_until, cause.start)
+                for promotion in version.promotions:
+                    promotion[1] = min(promotion[1], cause.start)
 
     def _frontier(self) -> Frontier:
         facts = [(entry, position) for position, entry in enumerate(self.entries) if entry.ok]

@@ -61,8 +61,8 @@ def _inspect(run: Path, inspection: int, inspector: Inspector, names: list) -> C
 
 
 class Follower:
-    """Gathers the evidence on a *lost* verdict before repair or a deletion removes it: the manifests
-    whenever a fault begins, and a session's listings as soon as a history has such a verdict."""
+    """Notes the manifests whenever a fault begins, and a session's listings as soon as a history
+    says *lost*: only those show that a header is missing."""
 
     def __init__(self, run: Path, inspector: Inspector):
         self._run = run

@@ -60,13 +60,12 @@ class Faults:
                     job.result()
 
     def weigh(self, faults):
-        """Notes what each host held when it failed. Its return waits for that."""
-        failing = [fault for fault in faults if fault.kind in _FAILING]
-        for host in {host for fault in failing for host in fault.node_hosts}:
-            kinds = sorted({fault.kind for fault in failing if host in fault.node_hosts})
-            is_first = host not in self._has_failed
-            self._restarts[host] = self._submit(self._weigh, host, kinds, is_first)
-            self._has_failed.add(host)
+        """Notes what each host held when it first failed. Its return waits for that."""
+        failing = {host for fault in faults if fault.kind in _FAILING for host in fault.node_hosts}
+        for host in failing - self._has_failed:
+            call = note_damage, self._cluster, self._programs, self._run_dir, host
+            self._restarts[host] = self._submit(*call)
+        self._has_failed |= failing
 
     def undo(self, faults):
         active = list(self._active)
@@ -177,38 +176,21 @@ class Faults:
             rate = min((event.link for event in events if event.link), default=None)
             self._network.slow_down(host, rate, max((event.loss for event in events), default=0))
 
-    def _weigh(self, host, kinds, is_first):
-        if is_first:
-            fragments = note_damage(self._cluster, self._programs, self._run_dir, host)
-        else:
-            try:
-                fragments = _list_arena(self._cluster, self._programs, host)
-            except LabError:
-                return  # It is on its way back from a power loss, and has no arena yet.
-        self._note_victim(host, kinds, fragments)
-
     def _corrupt(self, host, flags):
         fragments = note_damage(self._cluster, self._programs, self._run_dir, host, flags)
-        self._note_victim(host, ["corrupt"], fragments)
-
-    def _note_victim(self, host, kinds, fragments):
         names = [f"{record}/{slot}" for record, _, _, slot in fragments]
-        self._run_dir.note("victims", node=host.name, faults=kinds, fragments=names)
+        self._run_dir.note("victims", node=host.name, faults=["corrupt"], fragments=names)
 
     def _submit(self, *call):
         self._jobs.append(job := self._pool.submit(*call))
         return job
 
 
-def _list_arena(cluster, programs, host, flags=()) -> list[list[str]]:
-    listing = run_tool(programs.arena, cluster.arena(host), *flags)
-    return [line.split() for line in listing.splitlines()]
-
-
 def note_damage(cluster, programs, run_dir, host, corrupting_flags=()) -> list[list[str]]:
     """Notes and returns all that the host holds, or what the flags have corrupted."""
     try:
-        fragments = _list_arena(cluster, programs, host, corrupting_flags)
+        listing = run_tool(programs.arena, cluster.arena(host), *corrupting_flags)
+        fragments = [line.split() for line in listing.splitlines()]
     except LabError:
         if not corrupting_flags or cluster.serves(host):
             raise
