@@ -52,6 +52,10 @@ they most likely are, but the record is inferred, and the rule was not loosened 
 
 **So no hour has been clean yet.** Looks that sample cannot say which record a short-lived version was. The cure is evidence,
 not another rule: the victims' listings should carry each fragment's session, index and checksum, and the lab should keep every manifest.
+[It now does more than that](checker.md#evidence-in-place-of-inference).
+
+**A fourth hour**, at 37877b6 and the first with that evidence, is void. After 510 s something outside the lab sent SIGKILL to
+every etcd on the machine, those of other test runs included, and the run was stopped at 730 s. Its 105,519 calls show no violation, and none was told *lost*.
 
 **The outside audit**, at 8a731a1: `make audit`, seed 1729643411, one round of all seven scenes on a busy machine.
 136,605 calls, and all 20 promises held. It does not measure latency during repair, count the bytes that a
