@@ -14,23 +14,25 @@ constexpr Window::Manners kPacedReads{.yields_at = 100ms,
                                       .first_bytes = 384 * kKiB,
                                       .floor_bytes = 64 * kKiB,
                                       .crowded_ceiling_bytes = 640 * kKiB};
-constexpr Window::Manners kCriticalStreams{.yields_at = 12ms,
-                                           .own_queue = 16ms,
+constexpr Window::Manners kCriticalStreams{.yields_at = 8ms,
+                                           .own_queue = 10ms,
                                            .first_bytes = 192 * kKiB,
                                            .floor_bytes = 160 * kKiB,
                                            .lowest_ceiling_bytes = 700 * kKiB,
                                            .backlog_share = 1.0 / 100};
-constexpr Window::Manners kBulkStreams{.yields_at = 8ms,
+constexpr Window::Manners kBulkStreams{.yields_at = 5ms,
                                        .own_queue = 14ms,
                                        .first_bytes = 64 * kKiB,
                                        .floor_bytes = 64 * kKiB,
-                                       .backlog_share = 1.0 / 700};
+                                       .backlog_share = 1.0 / 700,
+                                       .gives_way_at = 16ms};
 constexpr Window::Manners kBackground{600us, 0ms, 32 * kKiB, 8 * kKiB};
 // A process's first fragments each wait for TCP's slow start, so more of them go side by side.
-constexpr Window::Manners kWrites{1s, 10ms, 1536 * kKiB, 64 * kKiB};
+constexpr Window::Manners kWrites{1s, 8ms, 1536 * kKiB, 64 * kKiB};
 
-// Only some of a stream's holders may know of the more urgent one, and those answer often enough.
-constexpr Duration kGiveWayFor = 50ms;
+// Only one of a stream's holders may know of the more urgent one, and a stream that gives way asks
+// each of them seldom.
+constexpr Duration kGiveWayFor = 200ms;
 
 constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 constexpr size_t kPiecesPerWindow = 12;
@@ -117,6 +119,7 @@ void Throttle::on_arrived(const Flight& flight, size_t backlog_bytes, bool conte
   own.window.adjust(
       {.piece_bytes = flight.bytes,
        .latency = latency,
+       .usual_latency = own.latency.mean(),
        .in_flight_bytes = own.due_bytes,
        .backlog_bytes = backlog_bytes,
        .least_bytes_per_s = least_bytes_per_s(flight.priority, latency),
