@@ -24,8 +24,7 @@ constexpr Window::Manners kBulkStreams{.yields_at = 5ms,
                                        .own_queue = 14ms,
                                        .first_bytes = 64 * kKiB,
                                        .floor_bytes = 64 * kKiB,
-                                       .backlog_share = 1.0 / 700,
-                                       .gives_way_at = 16ms};
+                                       .backlog_share = 1.0 / 700};
 constexpr Window::Manners kBackground{600us, 0ms, 32 * kKiB, 8 * kKiB};
 // A process's first fragments each wait for TCP's slow start, so more of them go side by side.
 constexpr Window::Manners kWrites{1s, 8ms, 1536 * kKiB, 64 * kKiB};
@@ -119,7 +118,6 @@ void Throttle::on_arrived(const Flight& flight, size_t backlog_bytes, bool conte
   own.window.adjust(
       {.piece_bytes = flight.bytes,
        .latency = latency,
-       .usual_latency = own.latency.mean(),
        .in_flight_bytes = own.due_bytes,
        .backlog_bytes = backlog_bytes,
        .least_bytes_per_s = least_bytes_per_s(flight.priority, latency),

@@ -17,17 +17,15 @@ constexpr double kCrowdedBelow = 0.6;  // Of the path's peak rate.
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-// Of a piece that meets such a queue. What waits in our own sockets is in nobody's way.
-Duration latency_with(Duration queue, const Path& path) {
-  const Duration scaled = duration_cast<Duration>(queue / path.speed) + path.own_delay;
-  return path.least_latency + std::max(kLeastTolerated, std::min(queue, scaled));
-}
-
 }  // namespace
 
 void Window::adjust(const Sample& sample, const Path& path) {
   const Duration yields_at = sample.gives_way ? kToleratedWhenGivingWay : manners_.yields_at;
-  const double wanted_s = seconds(latency_with(yields_at, path));
+  // What waits in our own sockets is in nobody's way.
+  const double tolerated_s = std::max(
+      seconds(kLeastTolerated),
+      std::min(seconds(yields_at), seconds(yields_at) / path.speed + seconds(path.own_delay)));
+  const double wanted_s = seconds(path.least_latency) + tolerated_s;
   const double change = std::clamp(kGain * (wanted_s / seconds(sample.latency) - 1),
                                    -kFastestShrinking, kFastestGrowth);
   // A window that is mostly unused has not shown that it could be larger.
@@ -41,9 +39,7 @@ void Window::adjust(const Sample& sample, const Path& path) {
 }
 
 double Window::floor(const Sample& sample, const Path& path) const {
-  if (sample.gives_way || sample.usual_latency > latency_with(manners_.gives_way_at, path)) {
-    return kFloorWhenGivingWayBytes;
-  }
+  if (sample.gives_way) return kFloorWhenGivingWayBytes;
   return std::max(
       {static_cast<double>(manners_.floor_bytes),
        sample.least_bytes_per_s * seconds(sample.latency),

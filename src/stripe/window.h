@@ -34,8 +34,6 @@ class Window {
     // A storm ends with its longest stream, so this share of a stream's backlog never yields to its
     // own class. Streams that meet then move in proportion to what they have left.
     double backlog_share = 0;
-    // A queue that stays longer than this is the work of a more urgent class. Then no floor holds.
-    Duration gives_way_at = 1h;
   };
 
   explicit Window(const Manners& manners)
@@ -46,7 +44,6 @@ class Window {
   struct Sample {
     size_t piece_bytes = 0;
     Duration latency{};
-    Duration usual_latency{};  // Of the last few pieces.
     size_t in_flight_bytes = 0;
     size_t backlog_bytes = 0;      // What its stream has still to read.
     double least_bytes_per_s = 0;  // It yields no further, whatever the delay.
