@@ -14,8 +14,14 @@ constexpr Duration kRetryAfter = 100ms;
 constexpr Duration kLateWithoutYardstick = 500ms;
 constexpr Duration kLateOnOurOwnLink = 3s;
 constexpr Duration kTrustedFor = 100ms;
+constexpr Duration kFirstAnswerDue = 3ms;
 constexpr Duration kResendAfter = 3s;
 constexpr Duration kDistrustSilenceOf = 1s;
+
+// Not yet silent, since patience grows with a storm's queues. But it has never answered at all.
+bool is_doubtful(Peer& peer, Time now) {
+  return peer.standing(now) == Standing::kUntried && peer.silence(now) > kFirstAnswerDue;
+}
 
 class Scatter : public Operation, Throttle::Consumer {
  public:
@@ -78,12 +84,15 @@ class Scatter : public Operation, Throttle::Consumer {
         result.push_back(slot);
       }
     }
-    // Spares are for slots that have failed us, not for those that we have yet to hear from: the
-    // more slots a session's blocks are on, the more ways there are for three racks to hurt it.
-    std::ranges::stable_sort(result, {}, [&](int slot) {
-      return std::max(slots_.peer(slot).standing(now), Standing::kUntried);
-    });
+    std::ranges::stable_sort(result, {}, [&](int slot) { return rank(slots_.peer(slot), now); });
     return result;
+  }
+
+  // Spares are for slots that have failed us, not for those that we have only just asked: the more
+  // slots a session's blocks are on, the more ways there are for three racks to hurt it.
+  static Standing rank(Peer& peer, Time now) {
+    return is_doubtful(peer, now) ? Standing::kOnProbation
+                                  : std::max(peer.standing(now), Standing::kUntried);
   }
 
   // The slots that are still to get a fragment, best first.
@@ -104,14 +113,17 @@ class Scatter : public Operation, Throttle::Consumer {
   bool pull() override {
     if (!timer_) set_timer();
     const Time now = runtime_.clock.now();
-    const std::vector<int> chosen = choose(now);
+    std::vector<int> chosen = choose(now);
     if (chosen.empty()) return false;
     fragments_.prepare(chosen);
     if (has_payload_ && !block_checksum_) {
       block_checksum_ = fragments_.block_checksum();
       request_.mutable_put()->mutable_header()->mutable_block()->set_checksum(*block_checksum_);
     }
-    // One that owes us an answer goes last: by then we know more.
+    // A fragment for a dead node holds its part of the window until it is late. So one that owes us
+    // an answer goes last, when we know more, and a doubtful one must answer first.
+    std::erase_if(chosen, [&](int slot) { return is_doubtful(slots_.peer(slot), now); });
+    if (chosen.empty()) return false;
     send(*std::ranges::min_element(chosen, {},
                                    [&](int slot) { return slots_.peer(slot).silence(now); }));
     return true;

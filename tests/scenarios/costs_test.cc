@@ -78,6 +78,19 @@ TEST(Cost, FourSilentSlotsNeedNoRollWhereRacksAllowAnExtraOne) {
   EXPECT_EQ(s.position(), 0);
 }
 
+TEST(Cost, AResumerSendsNoFragmentToASlotThatHasNeverAnswered) {
+  Scenario s;
+  s.create("a");
+  const auto dead = s.slots(0, 3);
+  const GatePtr silent = s.hold(to(dead));
+  Player b = *s.resume("b");
+  s.wait(5ms);
+  const auto wasted = count(s, requests(Request::kPut) & from(b.host()) & to(dead));
+  EXPECT_TRUE(b.append("new", kCritical).ok());
+  EXPECT_EQ(*wasted, 0);
+  EXPECT_EQ(s.world().count("write.hedges"), 0);
+}
+
 TEST(Cost, AReaderThatAsksForTwiceWhatItsLinkCarriesStillGetsMostOfThat) {
   constexpr size_t kBlockBytes = 100'000;
   constexpr int kReads = 1800;  // 20 a second, of which the link carries 10.
