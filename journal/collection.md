@@ -94,5 +94,5 @@ that such a write lands in a restored etcd. What follows from it is reasoned:
   that somebody waits for now trust a remembered value for only 3 s, as long as a call may take anyway.
 
 What remains: a seal that is still being tried, through a node that has seen no revision beyond the snapshot. A steward
-tries for 15 s, so [the procedure](../docs/operations.md#restoring-etcd) now leaves etcd down for a minute. A node that is paused
-right across the restore is not covered.
+tries for 15 s, so [the procedure](../docs/operations.md#restoring-etcd) now leaves etcd down for a minute. It also has a frozen node
+woken or killed first: one that slept right across the restore could still carry out a seal that waited in its socket.

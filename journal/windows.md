@@ -105,3 +105,32 @@ too it waits for the election. At 500 Mbit that hides behind the longest stream;
 3.5x on a quarter of 32 simulated seeds. Only a narrower code for that one record would avoid it.
 Up to 1 Gbit/s the delays are absolute, and suit queues of about 20 ms; switches with much shallower buffers would drop
 before any class yields, and that has not been measured.
+
+## Third round: a simulator that knows slow start
+
+`sim/fleet/slow_start.h` sends what does not fit a connection's window ahead, in bursts that are real round trips. A first idea, to delay
+a reply by so many of its own latencies, was dropped on paper: it would leave a link idle whose only queue is the caller's own. With the three seeds
+that had been measured, the model now gives a p99 of 1.23, 1.18 and 1.30 (measured: 1.23, 1.39, 1.27), and a median of 1.35, 1.35 and 1.40 (1.32, 1.48, 1.41).
+
+**Where the tail comes from.** In a real storm the lab's own counters showed the slowest session's rack receiving at its full rate from the first
+100 ms to the last. So no order among its streams can help, and only what *else* crosses that link matters. In the six slowest of 32 simulated seeds, that was:
+
+- working sessions' reads, at about twice their mean rate by bad luck. The yardstick allows for the mean. Nothing to be done, short of making them wait.
+- everybody's first append: 10 to 13 MB for each rack.
+- in the worst one (1.65x), 74 MB of a neighbour's *bulk*. It had given way on a holder's word, but then asked so seldom that the
+  word's 50 ms ran out (the last step is inferred from the cure).
+
+144 random settings of 17 constants, 24 seeds each, were fitted with a line. No constant moves the p99 by more than 0.02 when doubled: it is at its floor.
+The critical class's delay trades others' worst five seconds against the median, and the median had room.
+
+| simulated storm.toml, 48 seeds, `--quick`, 40 s | p99: mean / ninth decile / worst | p50 | full state | others' worst 5 s, ms |
+|---|---|---|---|---|
+| 12 ms for critical, 8 for bulk, a word that lasts 50 ms | 1.19 / 1.38 / 1.65 | 1.53 | 1.11 | 271 |
+| **8 ms, 5 ms and 200 ms** | 1.16 / 1.31 / 1.37 | 1.56 | 1.11 | 254 |
+| and bulk loses its floor under a queue of 16 ms (0c7cbc4) | 1.16 / 1.29 / 1.37 | 1.55 | 1.12 | 244 |
+| the second row, on 144 seeds that the search had not seen | 1.16 / 1.29 / 1.52 | 1.54 | 1.10 | 252 |
+
+The second and third rows also differ from the first by [the first write's rule](first-write.md), and by small changes that were not kept.
+The third needs no common holder, and is a little better. It lost because a stream cannot tell whose queue it meets: behind another
+program's traffic, or on a starved host, it would crawl for as long as that lasted (reasoned). Judging a link's speed after 1 MiB, not 8,
+took the median at 5 Gbit from 1.57 to 1.52, and was left out because a stall can fool so short a look.
