@@ -27,9 +27,10 @@ class Stocking {
     plan_headers();
     for (const LiveRecord& record : state_.live) {
       const int missing = record.wanted - static_cast<int>(record.held.count());
-      agenda_.blocks.emplace_back(
-          record.header->block().index(),
-          BlockState{static_cast<int8_t>(record.margin), record.margin >= 0 && missing > 0});
+      agenda_.blocks.emplace_back(record.header->block().index(),
+                                  BlockState{.margin = static_cast<int8_t>(record.margin),
+                                             .degraded = record.margin >= 0 && missing > 0,
+                                             .seen = true});
       plan_copies(record);
       if (record.margin < 0 || missing <= 0) continue;
       agenda_.bytes_left += missing * size_of(record);

@@ -46,7 +46,7 @@ struct Surplus {
 struct BlockState {
   int8_t margin = 0;  // Fragments beyond k on nodes that answer. Below 0 the block is lost.
   bool degraded = false;
-  bool seen = true;
+  bool seen = false;
 };
 
 struct Agenda {

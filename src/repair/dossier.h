@@ -4,8 +4,8 @@
 
 #include <optional>
 #include <string>
-#include <vector>
 
+#include "base/sparse_array.h"
 #include "repair/agenda.h"
 
 namespace shardkeep::repair {
@@ -35,8 +35,12 @@ struct Dossier {
   std::optional<Time> closed_since;
   Time contested_at = Time::min();  // Somebody asked our own slot for a promise.
   bool gave_way = false;
+  // Prepared in vain to follow `open`. Their slots stay until another takes the position (R13).
+  int wasted_extents = 0;
+  Time roll_tried_at{};
 
-  std::vector<BlockState> blocks;  // By index.
+  SparseArray<BlockState> blocks;
+  uint32_t untraced_blocks = 0;  // Lost too: nobody can say which records hold them.
   uint64_t bytes_left = 0;
   bool busy = true;
   bool waiting = false;

@@ -123,8 +123,9 @@ class ChangeSlots : public Operation {
 
 class Roll : public Operation {
  public:
-  Roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid, Callback<Ok> done)
-      : shop_(shop), view_(std::move(view)), done_(std::move(done)) {
+  Roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid, Callback<Ok> done,
+       int* wasted)
+      : shop_(shop), view_(std::move(view)), done_(std::move(done)), wasted_(wasted) {
     const Shunned shunned{.avoid = avoid, .even_if_full = true};
     step_ =
         shop.context.directory.prepare(view_.manifest(), shunned, [this](Result<Preparation> next) {
@@ -135,16 +136,23 @@ class Roll : public Operation {
 
  private:
   void close(const wire::Extent& next) {
+    count_as_wasted(1);  // Until it is closed: a visit that runs out of patience cancels this.
     const Intent intent{Intent::Kind::kClose};
     step_ = find_log_end(shop_.context, view_, intent, [this, next](Result<LogEnd> found) {
       if (!found) return finish(done_, found.error());
+      count_as_wasted(-1);
       if (!found->mark.closed()) return end(found->view);
       shop_.runtime.counters.add("repair.rolls");
       step_ = shop_.context.directory.seal(view_.manifest(), found->mark, next,
                                            [this](Result<wire::SessionView> view) {
+                                             if (view.is(ErrorCode::kInvalid)) count_as_wasted(1);
                                              view ? end(*view) : finish(done_, view.error());
                                            });
     });
+  }
+
+  void count_as_wasted(int extents) {
+    if (wasted_) *wasted_ += extents;
   }
 
   void end(const wire::SessionView& view) {
@@ -155,6 +163,7 @@ class Roll : public Operation {
   Workshop& shop_;
   const wire::SessionView view_;
   Callback<Ok> done_;
+  int* const wasted_;
   Pending step_;
 };
 
@@ -234,8 +243,8 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
 }
 
 Pending roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid,
-             Callback<Ok> done) {
-  return std::make_unique<Roll>(shop, std::move(view), avoid, std::move(done));
+             Callback<Ok> done, int* wasted) {
+  return std::make_unique<Roll>(shop, std::move(view), avoid, std::move(done), wasted);
 }
 
 Pending expire(Workshop& shop, wire::SessionView view, wire::Mark idle, Callback<Ok> done) {

@@ -16,9 +16,10 @@ namespace shardkeep::repair {
 
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random);
 
-// Seals the view's open extent, closed already or not, and publishes the next (R6).
+// Seals the view's open extent, closed already or not, and publishes the next (R6). `wasted` grows
+// by one if an extent is prepared, and then the session itself stands in the way, and not etcd.
 [[nodiscard]] Pending roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid,
-                           Callback<Ok> done);
+                           Callback<Ok> done, int* wasted = nullptr);
 
 // Closes the open extent, and deletes the session unless it has been used since the mark `idle`.
 [[nodiscard]] Pending expire(Workshop& shop, wire::SessionView view, wire::Mark idle,

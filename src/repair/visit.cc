@@ -17,6 +17,7 @@ constexpr Duration kRetryTrimAfter = 10s;
 constexpr Duration kFirstBackoff = 5ms;
 constexpr Duration kLongestBackoff = 30s;
 constexpr int kFruitlessAfterSetback = 7;
+constexpr int kWastedExtentsForgiven = 4;
 constexpr uint64_t kLongestTtlMs = uint64_t{1} << 41;  // 70 years. A Time holds no more than 290.
 
 constexpr const char* kEndLost =
@@ -24,9 +25,19 @@ constexpr const char* kEndLost =
     "unknown: open it with `salvage`, or delete it with `force`";
 constexpr const char* kEndUnreachable =
     "most nodes of its open extent do not answer: bring them back";
+constexpr const char* kCannotRoll =
+    "its open extent could not be closed or sealed several times, so tries are ever rarer";
 constexpr const char* kNoRoom = "nodes are too full to take its fragments: free or add memory";
 constexpr const char* kNoProgress =
     "nodes keep failing to rebuild its fragments: check the network between them";
+
+// A sealed extent that claims records, and has not even the first. No quota holds a steward back,
+// so a client that kept closing such marks would get any number of slots for nothing.
+bool has_hollow_extent(const Log& log) {
+  return std::ranges::any_of(log.manifest().extents(), [&](const wire::Extent& extent) {
+    return extent.mark().closed() && log.first_unseen(ExtentId{extent.id()}) == 0;
+  });
+}
 
 }  // namespace
 
@@ -82,7 +93,7 @@ void Visit::note_mark() {
   };
   const ExtentId open{open_extent(look_->view().manifest()).id()};
   if (look_->end() == Look::End::kKnown && !dossier_.knows(open, look_->mark())) {
-    dossier_.open = open;
+    if (std::exchange(dossier_.open, open) != open) dossier_.wasted_extents = 0;
     dossier_.mark = look_->mark();
     dossier_.used_at = now;
     dossier_.strays_since = dossier_.closed_since = std::nullopt;
@@ -90,7 +101,8 @@ void Visit::note_mark() {
   dossier_.strays_since = since(agenda_.has_strays, dossier_.strays_since);
   dossier_.closed_since = since(look_->mark().closed(), dossier_.closed_since);
   // Whoever closed it gets a moment to finish the roll.
-  if (dossier_.closed_since && now - *dossier_.closed_since >= kPatienceWithClosed) {
+  if (dossier_.closed_since && now - *dossier_.closed_since >= kPatienceWithClosed &&
+      !has_hollow_extent(look_->findings().log)) {
     agenda_.roll = true;
   }
 }
@@ -98,7 +110,8 @@ void Visit::note_mark() {
 void Visit::note_agenda() {
   const Log& log = look_->findings().log;
   if (look_->is_full()) {
-    dossier_.blocks.clear();
+    dossier_.blocks = {};
+    dossier_.untraced_blocks = 0;
     dossier_.bytes_left = agenda_.bytes_left;
     dossier_.busy = agenda_.has_work() || agenda_.unsure;
     if (!dossier_.busy && dossier_.turn_at <= began_) dossier_.turn_at.reset();
@@ -110,15 +123,21 @@ void Visit::note_agenda() {
     dossier_.obstacle = lost ? kEndLost : kEndUnreachable;
     // Its length may never have been known here, and somebody must be paged all the same.
     const uint32_t blocks = std::max({log.table().size(), dossier_.mark.blocks(), 1U});
-    if (lost) dossier_.blocks.assign(blocks, {-1});
+    if (lost) dossier_.untraced_blocks = blocks;
     return;
   }
-  dossier_.blocks.resize(log.table().size(), {.seen = false});
+  dossier_.blocks.erase_from(log.table().size());
   for (const auto& [index, state] : agenda_.blocks) dossier_.blocks[index] = state;
-  if (!log.last_gap()) return;
-  for (uint32_t index = 0; index < log.table().size(); ++index) {
-    if (!log.certain_version(index)) dossier_.blocks[index] = {-1};
-  }
+  const std::optional<LogPlace> gap = log.last_gap();
+  dossier_.untraced_blocks = gap ? log.table().size() : 0;
+  if (!gap) return;
+  SparseArray<BlockState> certain;
+  log.table().for_each_version([&](const Version& version) {
+    if (version.place < *gap) return;
+    certain[version.index] = dossier_.blocks[version.index];
+    --dossier_.untraced_blocks;
+  });
+  dossier_.blocks = std::move(certain);
 }
 
 // With a little to spare, for clocks that run at different rates.
@@ -145,13 +164,24 @@ void Visit::act() {
       return end();
     }
     dossier_.gave_way = false;
-    return change_manifest(roll(shop_, look_->view(), {}, on_changed));
+    return try_to_roll();
   }
   if (shop_.settings().paused()) {
     std::erase_if(agenda_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
   }
   if (agenda_.changes.empty()) return send_errands();
   change_manifest(change_slots(shop_, look_->view().manifest(), agenda_.changes, on_changed));
+}
+
+// A client can keep its extent from being closed or sealed for ever, and each try costs slots.
+void Visit::try_to_roll() {
+  const int doublings = std::min(dossier_.wasted_extents - kWastedExtentsForgiven, 20);
+  if (doublings >= 0 && shop_.now() < dossier_.roll_tried_at + 1min * (1 << doublings)) {
+    return on_changed(Error{ErrorCode::kUnavailable, kCannotRoll});
+  }
+  dossier_.roll_tried_at = shop_.now();
+  const auto on_rolled = [this](const Status& status) { on_changed(status); };
+  change_manifest(roll(shop_, look_->view(), {}, on_rolled, &dossier_.wasted_extents));
 }
 
 void Visit::change_manifest(Pending change) {

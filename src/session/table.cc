@@ -31,13 +31,12 @@ wire::RecordHeader Version::header() const {
 
 std::vector<Version> Table::resize(uint32_t blocks) {
   std::vector<Version> removed;
-  for (uint32_t index = blocks; index < size(); ++index) {
+  if (std::exchange(size_, blocks) <= blocks) return removed;
+  versions_.for_each(blocks, [&](uint32_t index, const Version& /*version*/) {
     if (auto version = replace(index, {}, {})) removed.push_back(*version);
-  }
+  });
+  versions_.erase_from(blocks);
   last_demotions_.erase(last_demotions_.lower_bound(blocks), last_demotions_.end());
-  // The first append to a long table would otherwise double its memory.
-  if (blocks > versions_.capacity()) versions_.reserve(size_t{blocks} + blocks / 8);
-  versions_.resize(blocks);
   return removed;
 }
 
@@ -70,7 +69,8 @@ std::optional<Version> Table::replace(uint32_t index, const Version& version,
 }
 
 const Version* Table::version(uint32_t index) const {
-  return index < size() && versions_[index].extent != ExtentId{} ? &versions_[index] : nullptr;
+  const Version* found = versions_.find(index);
+  return found && found->extent != ExtentId{} ? found : nullptr;
 }
 
 std::optional<LogPlace> Table::demotion(uint32_t index) const {

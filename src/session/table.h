@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/sparse_array.h"
 #include "peers/slots.h"
 #include "shardkeep/types.h"
 
@@ -45,7 +46,7 @@ class Table {
  public:
   using Class = wire::RecordHeader::Class;
 
-  uint32_t size() const { return versions_.size(); }
+  uint32_t size() const { return size_; }
   // Gives the versions that fall off the end.
   std::vector<Version> resize(uint32_t blocks);
 
@@ -55,6 +56,14 @@ class Table {
 
   // The latest record known for the block; null if there is none.
   const Version* version(uint32_t index) const;
+  // Calls `see` with each of them, by index. A false mark may claim millions of blocks beyond
+  // those.
+  template <typename See>
+  void for_each_version(See see) const {
+    versions_.for_each(0, [&](uint32_t /*index*/, const Version& version) {
+      if (version.extent != ExtentId{}) see(version);
+    });
+  }
   // The record that made it bulk, if one did.
   std::optional<LogPlace> demotion(uint32_t index) const;
   Class class_of(uint32_t index) const;
@@ -65,7 +74,8 @@ class Table {
  private:
   std::optional<Version> replace(uint32_t index, const Version& version, const std::string& name);
 
-  std::vector<Version> versions_;  // Without an extent where none is known.
+  uint32_t size_ = 0;
+  SparseArray<Version> versions_;  // Without an extent where none is known.
   std::map<uint32_t, LogPlace> last_demotions_;
   std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;
