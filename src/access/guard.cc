@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "access/rules.h"
+#include "access/vouchers.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -11,14 +12,12 @@ namespace {
 using wire::Reply;
 using wire::Request;
 
+constexpr const char* kOutOfSlots =
+    "the tenant's quota allows no more sessions or extents: delete sessions, or get a token with a "
+    "larger `--quota`";
+
 bool has_expired(const Claims& claims) {
   return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<uint64_t>(time(nullptr));
-}
-
-// Repair acts with a node's rights on whatever a manifest names. So a tenant may publish only an
-// extent that was made for that session, or it could have another's data copied into its own.
-std::string was_made_for(const std::string& session, const wire::Extent& extent) {
-  return fmt::format("{:016x}.{}", extent.id(), session);
 }
 
 }  // namespace
@@ -47,6 +46,7 @@ class Guard::GuardedVisit final : public Visit {
     if (request.has_hello()) return respond(greet(request.hello()), {});
     if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
     if (!claims_ || claims_->tenant.empty()) {
+      if (request.has_slot_limit()) return place(request, std::move(respond));
       return guard_.node_.handle(request, std::move(payload), std::move(respond));
     }
     if (request.has_prepare()) return prepare(request, std::move(respond));
@@ -96,7 +96,8 @@ class Guard::GuardedVisit final : public Visit {
     const Rank rank = this->rank();
     if (rank < demand.rank) return reply_of(Reply::DENIED, why_not(rank, demand.rank));
     if (rank != Rank::kTenant) return std::nullopt;
-    if (request.has_put() && has_quota() && !guard_.quotas_.knows_shares()) {
+    if ((request.has_put() || request.has_prepare()) && has_quota() &&
+        !guard_.quotas_.knows_shares()) {
       return reply_of(Reply::UNAVAILABLE, "this node is still learning the member list");
     }
     const std::string* session = demand.session;
@@ -125,33 +126,44 @@ class Guard::GuardedVisit final : public Visit {
     respond(reply, {});
   }
 
-  void prepare(const Request& request, Responder respond) {
-    guard_.node_.handle(request, {},
-                        [&keys = guard_.keys_, session = request.prepare().session(),
-                         respond = std::move(respond)](Reply reply, const Bytes& /*payload*/) {
-                          if (reply.has_prepared()) {
-                            wire::Extent& extent = *reply.mutable_prepared()->mutable_extent();
-                            extent.set_voucher(keys.vouch_for(was_made_for(session, extent)));
-                          }
-                          respond(reply, {});
-                        });
+  // A Ping or an Agree that a gateway sends on a tenant's behalf.
+  void place(const Request& request, Responder respond) {
+    if (!guard_.quotas_.has_slot_left(request.slot_limit())) {
+      guard_.runtime_.counters.add("access.over_quota");
+      return respond(reply_of(Reply::FULL, kOutOfSlots), {});
+    }
+    if (request.has_agree()) guard_.quotas_.charge_slot(request.slot_limit());
+    guard_.node_.handle(request, {}, std::move(respond));
+  }
+
+  // Never one of the tenant's own making, which could name another tenant.
+  void set_slot_limit(Request& request) const {
+    request.clear_slot_limit();
+    if (!has_quota()) return;
+    const bool for_a_roll = request.prepare().position() > 0;
+    *request.mutable_slot_limit() = guard_.quotas_.slot_limit(*claims_, for_a_roll);
+  }
+
+  void prepare(Request request, Responder respond) {
+    set_slot_limit(request);
+    auto on_reply = [&keys = guard_.keys_, prepare = request.prepare(), limited = has_quota(),
+                     respond = std::move(respond)](Reply reply, const Bytes& /*payload*/) {
+      if (reply.has_prepared()) add_voucher(keys, prepare, *reply.mutable_prepared());
+      // A resume must not fail for a quota. It asks again, until the steward has finished the roll.
+      if (limited && prepare.even_if_full() && reply.status() == Reply::FULL) {
+        reply.set_status(Reply::UNAVAILABLE);
+      }
+      respond(reply, {});
+    };
+    guard_.node_.handle(request, {}, std::move(on_reply));
   }
 
   void publish(Request request, Responder respond) {
-    const std::string session = *demand_of(request).session;
-    const auto redeem = [&](wire::Extent& extent) {
-      const bool good =
-          guard_.keys_.is_vouched_for(was_made_for(session, extent), extent.voucher());
-      extent.clear_voucher();
-      return good;
-    };
-    const bool good =
-        request.has_seal()
-            ? redeem(*request.mutable_seal()->mutable_next())
-            : std::ranges::all_of(*request.mutable_create()->mutable_manifest()->mutable_extents(),
-                                  redeem);
+    set_slot_limit(request);
+    const bool good = request.has_seal() ? redeem_voucher(guard_.keys_, *request.mutable_seal())
+                                         : redeem_vouchers(guard_.keys_, *request.mutable_create());
     if (good) return guard_.node_.handle(request, {}, std::move(respond));
-    refuse(reply_of(Reply::DENIED, "that extent was not prepared for this session"), respond);
+    refuse(reply_of(Reply::DENIED, "that is not what was prepared for this session"), respond);
   }
 
   Guard& guard_;

@@ -7,9 +7,21 @@ namespace {
 constexpr uint64_t kRecordBytes = 256;
 constexpr uint64_t kHoldingBytes = 1024;
 
+// Far more than a slot takes in the arena: it also brings a manifest, on the node and in etcd.
+constexpr uint64_t kShareBytesPerSlot = 16 * kKiB;
+constexpr uint64_t kFewestSlots = 64;
+
 constexpr uint64_t kSlackBytes = 256 * kKiB;
 constexpr Duration kShortestCountPeriod = 100ms;
 constexpr Duration kLongestCountPeriod = 10s;  // Repair adds to a tenant's bytes unseen.
+
+uint64_t bytes_of(const Holding& holding) {
+  uint64_t bytes = kHoldingBytes + holding.entry.size();
+  for (const auto& [id, record] : holding.records) {
+    bytes += kRecordBytes + record.header_entry.size() + record.fragment.size();
+  }
+  return bytes;
+}
 
 }  // namespace
 
@@ -31,46 +43,54 @@ Pending Quotas::reserve(const Claims& claims, uint64_t bytes) {
 }
 
 bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t fragment_bytes) {
-  uint64_t bytes = 0;
-  if (request.has_put()) bytes = kRecordBytes + request.put().header().ByteSizeLong();
-  // An ordinary mark is paid for with its holding.
-  if (request.has_accept() && request.ByteSizeLong() > kHoldingBytes)
-    bytes = request.ByteSizeLong();
-  if (bytes == 0) return true;
+  if (!request.has_put()) return true;
+  const uint64_t bytes = kRecordBytes + request.put().header().ByteSizeLong();
   if (fragment_bytes == 0 && !fits(claims, bytes, kSlackBytes)) return false;
   accounts_[claims.tenant].held_bytes += bytes + fragment_bytes;
   return true;
 }
 
+// New sessions get only half, so that those that exist can still roll.
+wire::SlotLimit Quotas::slot_limit(const Claims& claims, bool for_a_roll) const {
+  const uint64_t slots = std::max(share_of(claims) / kShareBytesPerSlot, kFewestSlots);
+  wire::SlotLimit limit;
+  limit.set_tenant(claims.tenant);
+  limit.set_slots(for_a_roll ? 2 * slots : slots);
+  return limit;
+}
+
+bool Quotas::has_slot_left(const wire::SlotLimit& limit) {
+  const Account& account = accounts_[limit.tenant()];
+  recount_if_due(limit.tenant(), account.slots >= limit.slots());
+  return account.slots < limit.slots();
+}
+
 bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
-  Account& account = accounts_[claims.tenant];
-  const uint64_t share = claims.quota_bytes / std::max<size_t>(fleet_size_(), 1);
+  const Account& account = accounts_[claims.tenant];
   const auto within = [&] {
     const uint64_t total = account.held_bytes + account.arriving_bytes + bytes;
-    return total - std::min(total, slack_bytes) <= share;
+    return total - std::min(total, slack_bytes) <= share_of(claims);
   };
-  const Time now = clock_.now();
-  if (now >= account.counted_at + (within() ? kLongestCountPeriod : kShortestCountPeriod)) {
-    account.held_bytes = count(claims.prefix());
-    account.counted_at = now;
-  }
+  recount_if_due(claims.tenant, !within());
   return within();
 }
 
-uint64_t Quotas::count(const std::string& prefix) const {
-  uint64_t bytes = 0;
+uint64_t Quotas::share_of(const Claims& claims) const {
+  return claims.quota_bytes / std::max<size_t>(fleet_size_(), 1);
+}
+
+void Quotas::recount_if_due(const std::string& tenant, bool is_in_the_way) {
+  Account& account = accounts_[tenant];
+  const Duration period = is_in_the_way ? kShortestCountPeriod : kLongestCountPeriod;
+  if (clock_.now() < account.counted_at + period) return;
+  account = {.arriving_bytes = account.arriving_bytes, .counted_at = clock_.now()};
+  const std::string prefix = Claims{tenant}.prefix();
   const auto& sessions = store_.sessions();
   for (auto at = sessions.lower_bound(prefix); at != sessions.end(); ++at) {
     if (!at->first.starts_with(prefix)) break;
-    for (const HoldingKey key : at->second) {
-      const Holding& holding = *store_.find(key);
-      bytes += kHoldingBytes + holding.entry.size();
-      for (const auto& [id, record] : holding.records) {
-        bytes += kRecordBytes + record.header_entry.size() + record.fragment.size();
-      }
-    }
+    account.slots += at->second.size();
+    for (const HoldingKey key : at->second) account.held_bytes += bytes_of(*store_.find(key));
   }
-  return bytes;
 }
 
 }  // namespace shardkeep

@@ -25,21 +25,28 @@ class Quotas {
 
   // Room for a fragment that is on its way, for as long as the result lives. Null if there is none.
   [[nodiscard]] Pending reserve(const Claims& claims, uint64_t bytes);
-  // Charges for a request that has arrived, with its fragment if any. Marks, and records without
-  // bytes, may go a little beyond the share, because truncating is a way back below it.
+  // Charges for a request that has arrived, with its fragment if any. Records without bytes may go
+  // a little beyond the share, because truncating is a way back below it. Marks are never refused.
   [[nodiscard]] bool charge(const Claims& claims, const wire::Request& request,
                             uint64_t fragment_bytes);
+
+  // Slots have a limit apart from bytes, so that a session can roll when the share is used up.
+  wire::SlotLimit slot_limit(const Claims& claims, bool for_a_roll) const;
+  bool has_slot_left(const wire::SlotLimit& limit);
+  void charge_slot(const wire::SlotLimit& limit) { ++accounts_[limit.tenant()].slots; }
 
  private:
   struct Account {
     uint64_t held_bytes = 0;
     uint64_t arriving_bytes = 0;
+    uint64_t slots = 0;
     Time counted_at = Time::min();
   };
   class Reservation;
 
   bool fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes);
-  uint64_t count(const std::string& prefix) const;
+  uint64_t share_of(const Claims& claims) const;
+  void recount_if_due(const std::string& tenant, bool is_in_the_way);
 
   const Clock& clock_;
   const Store& store_;

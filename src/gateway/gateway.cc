@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/new_extent.h"
+#include "gateway/slot_check.h"
 #include "mark/mark.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
@@ -120,7 +121,7 @@ void Gateway::start(Job& job) {
     case Request::kPrepare:
       return prepare(job);
     case Request::kCreate:
-      return create(job);
+      return job.request.has_slot_limit() ? create_if_counted(job) : create(job);
     case Request::kSeal:
       return seal(job);
     case Request::kDrop:
@@ -166,12 +167,26 @@ void Gateway::prepare(Job& job) {
 }
 
 void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
+  const uint64_t follows = manifest.extents().empty() ? 0 : open_extent(manifest).id();
   Placer placer{runtime_, transport_, membership_, silences_, standing_of_, topology_.get()};
-  job.step = new_extent(std::move(placer), job.request.prepare(), std::move(manifest),
-                        [this, &job, as_of](Reply reply) {
-                          if (reply.has_prepared()) reply.mutable_prepared()->set_revision(as_of);
+  job.step = new_extent(std::move(placer), job.request, std::move(manifest),
+                        [this, &job, as_of, follows](Reply reply) {
+                          if (reply.has_prepared()) {
+                            reply.mutable_prepared()->set_revision(as_of);
+                            reply.mutable_prepared()->set_follows(follows);
+                          }
                           answer(job, reply);
                         });
+}
+
+// A quota counts sessions by their slots, and nodes free those that wait too long to be published.
+// An earlier copy of the request may have got through, so the outcome stays open.
+void Gateway::create_if_counted(Job& job) {
+  const wire::Extent& extent = open_extent(job.request.create().manifest());
+  job.step = check_slots(runtime_, transport_, membership_, extent, [this, &job](bool held) {
+    if (held) return create(job);
+    answer(job, reply_of(Reply::UNAVAILABLE, "the new session's nodes do not confirm its slots"));
+  });
 }
 
 void Gateway::create(Job& job) {

@@ -35,6 +35,7 @@ class Gateway {
   void lookup(Job& job, Consistency consistency);
   void prepare(Job& job);
   void place(Job& job, wire::Manifest manifest, Revision as_of);
+  void create_if_counted(Job& job);
   void create(Job& job);
   void seal(Job& job);
   void drop(Job& job);

@@ -17,9 +17,12 @@ constexpr int kMaxRounds = 5;
 // extent.
 class NewExtent : public Operation {
  public:
-  NewExtent(Placer placer, const wire::Prepare& prepare, wire::Manifest manifest,
+  NewExtent(Placer placer, const wire::Request& request, wire::Manifest manifest,
             std::function<void(wire::Reply)> done)
       : placer_(std::move(placer)), manifest_(std::move(manifest)), done_(std::move(done)) {
+    const wire::Prepare& prepare = request.prepare();
+    if (request.has_slot_limit())
+      wishes_.slot_limit = *request_.mutable_slot_limit() = request.slot_limit();
     wire::Agree& agree = *request_.mutable_agree();
     agree.set_session(prepare.session());
     agree.set_session_id(prepare.session_id());
@@ -115,9 +118,9 @@ class NewExtent : public Operation {
 
 }  // namespace
 
-Pending new_extent(Placer placer, const wire::Prepare& prepare, wire::Manifest manifest,
+Pending new_extent(Placer placer, const wire::Request& request, wire::Manifest manifest,
                    std::function<void(wire::Reply)> done) {
-  return std::make_unique<NewExtent>(std::move(placer), prepare, std::move(manifest),
+  return std::make_unique<NewExtent>(std::move(placer), request, std::move(manifest),
                                      std::move(done));
 }
 

@@ -152,15 +152,22 @@ void NodeSearch::probe(size_t rack, NodeId node) {
   placer_.runtime.counters.add("gateway.probes");
   wire::Request ping;
   ping.mutable_ping();
-  probe.call =
-      placer_.transport.call(member.address(), ping, {},
-                             [this, &probe, capacity_bytes = member.capacity_bytes()](
-                                 wire::Reply& reply) { on_reply(probe, capacity_bytes, reply); });
+  if (wishes_.slot_limit) *ping.mutable_slot_limit() = *wishes_.slot_limit;
+  probe.call = placer_.transport.call(
+      member.address(), ping, {},
+      [this, node, &probe, capacity_bytes = member.capacity_bytes()](wire::Reply& reply) {
+        on_reply(node, probe, capacity_bytes, reply);
+      });
 }
 
-void NodeSearch::on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply) {
+void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
+                          const wire::Reply& reply) {
   if (2 * ++answered_ >= first_wave_ && !half_answered_at_) half_answered_at_ = now();
-  if (reply.status() != wire::Reply::OK) {
+  if (reply.status() == wire::Reply::FULL) {  // It would not agree, not even just to vote.
+    probe.state = Probe::State::kFailed;
+    wishes_.full.insert(node);
+    why_full_ = reply.detail();
+  } else if (reply.status() != wire::Reply::OK) {
     probe.state = Probe::State::kFailed;
   } else if (needs_room_ && !has_room(reply.free_bytes(), capacity_bytes)) {
     probe.state = Probe::State::kFull;
@@ -204,6 +211,7 @@ wire::Reply NodeSearch::refusal(int usable_racks) const {
         "the cluster is full: new data needs room in {} racks, and {} have none; delete or "
         "truncate sessions, or add nodes",
         needed, full_racks));
+    if (!why_full_.empty()) reply.set_detail(why_full_);
   } else {
     reply.set_status(wire::Reply::TOO_FEW_RACKS);
     reply.set_detail(fmt::format(

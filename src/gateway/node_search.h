@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "catalog/membership.h"
@@ -30,6 +31,7 @@ class NodeSearch : public Operation {
     std::set<NodeId> full;
     std::set<NodeId> failed;
     bool even_if_full = false;
+    std::optional<wire::SlotLimit> slot_limit;
   };
   struct Findings {
     wire::Code code;
@@ -65,7 +67,7 @@ class NodeSearch : public Operation {
   bool is_late(const Probe& probe) const;
   void probe_rack(size_t rack);
   void probe(size_t rack, NodeId node);
-  void on_reply(Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply);
+  void on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply);
   std::optional<NodeId> choice_in(size_t rack) const;
   wire::Reply refusal(int usable_racks) const;
   void end(Findings findings);
@@ -85,6 +87,7 @@ class NodeSearch : public Operation {
   std::optional<Time> half_answered_at_;  // Of the first wave.
   bool last_resort_ = false;              // Hints and wishes no longer put a node out.
   bool needs_room_ = true;
+  std::string why_full_;  // In the words of a node that is at the slot limit.
   std::vector<RackProbes> probes_;
   Pending timer_;
 };

@@ -24,8 +24,8 @@ class Roller {
   // The owner must be open, and may have begun to roll when this returns.
   void consider(bool stuck, bool drained);
 
-  // The next extent is ready and waits for the pipeline to drain.
-  bool holds_writes() const { return next_.has_value(); }
+  // The next extent is ready and waits for the pipeline to drain, or this one can take no more.
+  bool holds_writes() const { return next_ || owner_.proposed().runs_size() >= kMaxRuns; }
 
  private:
   bool is_due() const;

@@ -4,10 +4,14 @@
 #include <set>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {
 namespace {
+
+// Room for kMaxRuns, and for fields that a later version may add.
+constexpr size_t kMaxMarkBytes = 6 * kKiB;
 
 bool is_well_formed(const wire::Code& code) {
   return code.k() >= 1 && code.k() <= kMaxSlots && code.tolerance() <= kMaxSlots &&
@@ -65,7 +69,8 @@ bool is_well_formed(const wire::Mark& mark) {
     if (run.end() <= end || run.ballot() > mark.ballot()) return false;
     end = run.end();
   }
-  return mark.blocks() <= kMaxBlocks;
+  return mark.blocks() <= kMaxBlocks && mark.runs_size() <= kMaxRuns &&
+         mark.ByteSizeLong() <= kMaxMarkBytes;
 }
 
 bool is_well_formed(const wire::RecordHeader& header) {

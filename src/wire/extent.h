@@ -9,6 +9,8 @@
 namespace shardkeep {
 
 inline constexpr int kMaxSlots = 32;
+// Of a mark. With a bound on its size, no mark has to be refused for a quota.
+inline constexpr int kMaxRuns = 256;
 
 inline int width_of(const wire::Code& code) {
   return static_cast<int>(code.k() + 2 * code.tolerance() + code.extra_slots());

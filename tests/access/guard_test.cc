@@ -6,6 +6,7 @@
 #include "holder/holder.h"
 #include "sim/world/world.h"
 #include "tests/access/folder.h"
+#include "wire/extent.h"
 
 namespace shardkeep {
 namespace {
@@ -250,17 +251,28 @@ TEST_F(GuardTest, AllowsOnlyItsEvenShareOfAQuota) {
 TEST_F(GuardTest, CountsWhatATenantHidesInMarksAgainstItsQuota) {
   const auto alice = as({"alice", 64 * kKiB});
   Request request;
-  for (uint32_t end = 1; end <= 10'000; ++end) {
-    request.mutable_accept()->mutable_mark()->add_runs()->set_end(end);
+  for (uint32_t end = 1; end <= kMaxRuns; ++end) {
+    request.mutable_accept()->mutable_mark()->add_runs()->set_end(end << 22 | 1U << 31);
   }
-  uint64_t extent = 100;
-  do {
-    hold(++extent, "alice/s");
+  for (uint64_t extent = 100; extent < 116; ++extent) {
+    hold(extent, "alice/s");
     request.mutable_accept()->mutable_slot()->set_extent(extent);
-    world_.run_for(1min);
-  } while (extent < 112 && ask(*alice, request).status() == Reply::OK);
-  EXPECT_GT(extent, 102);
-  EXPECT_LT(extent, 112);
+    EXPECT_EQ(ask(*alice, request).status(), Reply::OK);
+  }
+  EXPECT_EQ(put(*alice, kAlicesExtent, 30 * kKiB), Reply::FULL);
+  EXPECT_EQ(put(*alice, kAlicesExtent, 4 * kKiB), Reply::OK);
+}
+
+TEST_F(GuardTest, LetsNoTenantChargeSlotsToAnotherOrLearnHowManyItHas) {
+  Request request;
+  request.mutable_slot_limit()->set_tenant("bob");
+  request.mutable_ping();
+  EXPECT_EQ(ask(*as({"alice"}), request).status(), Reply::OK);
+  request.mutable_prepare()->set_session("alice/s");
+  for (const uint64_t quota_bytes : {size_t{0}, kMiB}) {
+    ask(*as({"alice", quota_bytes}), request);
+    EXPECT_NE(inside_.seen.back().slot_limit().tenant(), "bob");
+  }
 }
 
 TEST_F(GuardTest, LetsATenantAtItsQuotaTruncateButNotWithoutEnd) {
