@@ -125,7 +125,7 @@ void Call::reach_server() {
 
 void Call::receive_payload() {
   if (in_flight_.empty()) return serve();
-  server_memory_ = server_->service_->landing_for(request_, in_flight_.size());
+  server_memory_ = server_->service_for_(*from).landing_for(request_, in_flight_.size());
   check(server_memory_.size() == 0 || server_memory_.size() == in_flight_.size(),
         "a landing has the size of the payload");
   World& world = caller_.world();
@@ -139,10 +139,11 @@ void Call::receive_payload() {
 void Call::serve() {
   if (server_memory_.size() != 0) std::ranges::copy(in_flight_, server_memory_.span.begin());
   in_flight_.clear();
-  server_->service_->handle(request_, std::exchange(server_memory_, {}),
-                            [self = shared_from_this()](const wire::Reply& answer, Bytes payload) {
-                              self->respond(answer, std::move(payload));
-                            });
+  server_->service_for_(*from).handle(
+      request_, std::exchange(server_memory_, {}),
+      [self = shared_from_this()](const wire::Reply& answer, Bytes payload) {
+        self->respond(answer, std::move(payload));
+      });
 }
 
 void Call::respond(const wire::Reply& answer, Bytes payload) {

@@ -23,7 +23,7 @@ Process::Process(World& world, Host& host, int64_t skew_ppm)
 void Process::listen(Service& service) {
   check(host_.listener == nullptr, "one process listens on a host");
   host_.listener = this;
-  service_ = &service;
+  service_for_ = [&service](const Host& /*caller*/) -> Service& { return service; };
 }
 
 void Process::pause() {

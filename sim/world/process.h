@@ -27,6 +27,9 @@ class Process final : public Clock, public Transport {
 
   // Serves requests at the host's address until the process is killed.
   void listen(Service& service);
+  // From now on each caller gets a service of its own, as it does behind a guard.
+  using ServiceFor = std::function<Service&(const Host& caller)>;
+  void serve_by_caller(ServiceFor service_for) { service_for_ = std::move(service_for); }
 
   // Like SIGSTOP and SIGCONT. Pauses nest.
   void pause();
@@ -58,7 +61,7 @@ class Process final : public Clock, public Transport {
   bool alive_ = true;
   int pauses_ = 0;
   std::vector<std::function<void()>> after_pause_;
-  Service* service_ = nullptr;
+  ServiceFor service_for_;
   // Calls that have reached this process, and whose reply has not left it.
   std::map<uint64_t, std::shared_ptr<Call>> serving_;
   uint64_t calls_served_ = 0;

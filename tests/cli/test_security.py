@@ -153,6 +153,22 @@ def test_a_tenant_at_its_quota_is_told_full_while_others_go_on(secure):
     secure.run("put", "s", "-", stdin=DATA)
 
 
+def test_empty_sessions_end_at_the_quota_and_those_that_exist_go_on(secure):
+    become(secure, "--tenant", "alice", "--quota", "4MiB")  # 64 slots on each of the four nodes.
+    for made in range(100):
+        child = secure.start("put", f"s{made}", "/dev/null")
+        errors = child.communicate(timeout=200)[1].decode()
+        if child.returncode != 0:
+            break
+    assert child.returncode == FULL and "quota" in errors
+    assert 32 < made < 70
+    secure.run("put", "s0", "-", stdin=b"more")
+    assert secure.run("get", "s0") == b"more"
+    secure.run("rm", "s0")
+    become(secure, "--tenant", "bob", "--quota", "4MiB")
+    secure.run("put", "s", "/dev/null")
+
+
 @pytest.mark.parametrize("secure", [4], indirect=True)  # An extent is on 4 of the 16 nodes.
 def test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_share(secure):
     quota = 32 << 20
