@@ -31,6 +31,41 @@ left behind like any bad node, and there is no new path through the protocol.
 
 **No `sendfile` under TLS**, even were it in the kernel: a cell reused meanwhile could be another tenant's.
 
+## A tenant with a good token
+
+At first a quota bounded only bytes. The attacks are in `tests/access/tenant_test.cc`, on 16 simulated nodes behind
+real guards; "before" is the same test on the code of 24634cb.
+
+| attack | before | after |
+|---|---|---|
+| a mark that claims four million blocks | 300 MiB of the steward's heap | under 4 MiB |
+| 200 empty sessions, with a limit of 80 slots | 182 slots on a node | 80 |
+| 320 extents, prepared and never published | 321 slots | 160 |
+| ten closed marks that claim a record, each rolled by the steward | 11 extents | 2 |
+| a closed mark at the highest ballot, for 20 minutes | 32 slots, one for each try | at most 10, and the pause doubles |
+
+**A false length.** A slot cannot refuse such a mark: it need not hold the records that a true one names. So the
+table and the steward's notes became sparse, in pages of 16, and cost what exists.
+
+**Slots have their own limit.** Charging them with the bytes looked simpler, but then a full share, or one that repair
+had overfilled, would stop rolls. A gateway cannot judge by its own store, since the tenant chooses the gateway and the
+nodes to avoid. So the limit travels with the request, and each holder counts. It goes with the gateway's pings too:
+a round that some nodes refuse leaves slots on the others for ten minutes. A count of the tenant's keys in etcd would
+have missed unpublished extents. The price of 16 KiB is a guess at what leaves room for small sessions and spares etcd.
+
+**Counting slots bounds etcd only if every manifest has its slots.** Reading the collector showed four ways to keep
+a manifest and lose them: another session id, other holders, a voucher used again after a deletion, and a Create
+after the slots were freed. The voucher now covers the first three. For the last, the gateway peeks at the slots
+before a Create, which costs a tenant with a quota one round trip. A slot freed between the two is missed; to gain by
+that, a tenant would have to hit the moment on most of the nodes at once.
+
+**Marks are capped, and no longer refused.** A mark over 1 KiB used to be refused beyond the quota, and the test
+showed that this stopped a resume. A cap that holds for everybody cannot: a resumer only writes back what some slot
+took. The price is that an owner which cannot roll stops writing at 256 runs, eight times where it first tries to.
+
+**The steward** finishes a roll that the tenant has no slots for, which keeps resumes working and is also the way
+round the limit. The two quick ways are closed. docs/security.md lists the slower ones that are left.
+
 ## What TLS costs the storm
 
 `tools/lab run workloads/storm.toml --quick --set duration=32s --seed N`, with and without `--tls` (an
@@ -115,5 +150,5 @@ like. Each count is a sum over processes with different seeds and one corpus.
 These runs found no fault in the system; a short one before them found [a bitmap of 512 MiB](bugs.md). One process of
 `requests` failed as it exited, because the fuzzer's last cluster outlived the logger; the fuzzer is mended.
 Three others, with 97% of its inputs, were stopped when the sum was reached, and so made no check for leaks.
-The runs came before the hedge budget for writes, and the later work on windows. No fuzzer covers the TLS stream,
+The runs came before the hedge budget for writes, the limits on slots and marks, and the later work on windows. No fuzzer covers the TLS stream,
 the status pages behind the HTTP parser, or etcd's replies.
