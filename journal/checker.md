@@ -119,7 +119,7 @@ a core and 3.5 MB a minute, and the second under 2% of one. The longest wait for
 those that faults took make up the promised number. The second half does the work of several older rules. A record that was
 never finished, or was freed, or was trimmed too far, does not add up, and so excuses nothing. It is stricter than before:
 outages must overlap, a partial cut counts only for clients beyond it, a wrong trim is reported however many holders fail
-afterwards, and a missing header takes ten failed slots, not four.
+afterwards, and a missing header takes ten slots out at once, not four that ever failed.
 
 **Trials,** on a soak made harsher for the purpose (three or four racks in every episode, 2 to 8 s of calm, seed 5, 420 s,
 2,395 *lost* answers), with throwaway scripts. They changed the rule twice:
@@ -139,5 +139,8 @@ afterwards, and a missing header takes ten failed slots, not four.
 The trims that were not reported, as far as they were looked at, left 6 slots serving and 4 to 6 failed at another moment of the read. Of the
 157 good reads, 123 fell into the 5 s that an outage is still allowed after its end. Of the rest a dozen were read, and all had
 begun during an outage beyond the tolerance, and waited for its end.
+
+Another such soak (seed 6) then passed with 2,950 *lost* answers. It showed one more hole: looks that are not steady
+see gaps that are none, and in a long run every node has once lost its memory, so 100 answers were excused unexamined. Hence the ten at once. They pass when examined.
 
 Records from before the ledger cannot be judged by this rule: every *lost* block in them is reported.

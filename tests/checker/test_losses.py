@@ -328,6 +328,14 @@ def test_a_header_is_lost_only_with_all_the_slots_that_must_have_had_it(run, gap
     assert lose(run, owner) == within
 
 
+def test_a_gap_is_not_explained_by_failures_that_are_long_over(run, arenas):
+    owner = run.create(1)
+    for node in BULK:
+        arenas.wipe(node)
+    run.look([], gaps=["7"], steady=False)
+    assert lose(run, owner) == 1
+
+
 def test_a_watcher_that_starts_again_voids_what_it_had_listed(run, arenas, owner):
     run.fault("power_off", 0)
     run.line("arenas", since=0, node="n0", gone=[], came={})

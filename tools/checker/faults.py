@@ -59,13 +59,14 @@ class Faults:
     def on(self, node: str) -> list[Fault]:
         return self._by_node.get(node, [])
 
+    def silences(self, node: str, start: float, end: float) -> bool:
+        faults = (fault for fault in self.on(node) if fault.kind not in ("slow", "corrupt"))
+        return any(fault.start <= end and fault.silent_until >= start for fault in faults)
+
     def excuses(self, node: str, start: float, end: float) -> bool:
         """Whether the node was silent in [start, end], or had lost some of its memory by then."""
-        return any(
-            fault.kind in DESTROYS or (fault.kind in SILENCES and fault.silent_until >= start)
-            for fault in self.on(node)
-            if fault.start <= end
-        )
+        has_lost = any(fault.kind in DESTROYS and fault.start <= end for fault in self.on(node))
+        return has_lost or self.silences(node, start, end)
 
     def is_cut(self, host: str, start: float, end: float) -> bool:
         return any(

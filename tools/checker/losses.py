@@ -59,9 +59,9 @@ def _is_behind_a_gap(read: Call, seen: Sightings, faults: Faults) -> bool:
     """A record of which no header is left could have overwritten the block (R9)."""
     look = _nearest(seen.looks, read)
     return any(
-        len(seen.excused_slots(gap, faults, read.start, read.end))
-        >= promised_count(look["extents"][gap], critical=False)
-        for gap in look.get("gaps", [])
+        sum(faults.silences(node, read.start, read.end) for node in extent["nodes"])
+        >= promised_count(extent, critical=False)
+        for extent in (look["extents"][gap] for gap in look.get("gaps", []))
     )
 
 
