@@ -4,6 +4,7 @@
 - After etcd was restored from a snapshot, a session that had rolled since opened without error and lacked its later writes ([collection](collection.md)). Test: `test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter`.
 - By reading: a swap that started from a remembered manifest could overwrite another one that a restored etcd had given the same revision, with no alarm ([collection](collection.md#a-swap-that-straddles-a-restore)). Test: `ASwapDoesNotOverwriteAnotherValueThatARestoredEtcdGaveTheSameRevision`.
 - Likewise: a seal that had lost its race could win it up to 20 s later, in an etcd that had forgotten the winner. Test: `AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdAlone`.
+- The same, by a steward that rolled again before the restore had been noted ([collection](collection.md)). Tests: `NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen`, `SaysOfAClosedMarkThatEtcdWentBackFromTheMomentThatItKnows`.
 - storm-late.toml: calls failed as *unavailable*, because readers and its own host's writers buried a crawling node that some sessions could not do without ([crawling](crawling.md)). Test: `test_no_call_fails_when_sessions_cannot_do_without_a_crawling_node`.
 - On five machines with a tolerance of 2, losing two racks made *critical* blocks read lost. A bulk record had two copies, so its header went with them, and the gap could have been an overwrite (R9). A bulk record now always has more fragments than the tolerance. Test: `FewRacks.KeepThePromiseOfTheirTolerance/5Tolerating2`.
 - A nearly full cluster never answered *full*: nodes with less room than a fragment still looked usable to the gateway, so the owner rolled until its deadline. The owner now names the nodes that refused the write. Test: `BadInput.AFullClusterRefusesAppendsKeepsItsDataAndCanBeEmptied`.

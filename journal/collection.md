@@ -80,6 +80,12 @@ every later write. This was documented at first; it is a wrong answer, and is no
 
 The price: a roll that really was half done at that instant answers *lost* too, and has to be salvaged.
 
+With nodes that stall for up to 80 ms, its test still got a shorter session in 5 runs of 376. Two nodes' audits
+had brought the revision back up before the steward looked. It took the old manifest for news, and rolled the
+extent again within the second that the others took to write their notes. Now a node notes its closed marks
+before it answers anything else, and any read that lacks a change which the node knows of raises the alarm,
+not only a proof. What remains: a steward that never heard of the roll, while no holder has noticed yet.
+
 ## A swap that straddles a restore
 
 The alarm is raised by a reply, and so after the write that it answers. A swap usually reads first, but one that

@@ -107,16 +107,19 @@ Pending Manifests::prove(const std::vector<std::string>& names, std::vector<Revi
     for (size_t i = 0; i < seen.size(); ++i) {
       const Catalog::Item& manifest = (*items)[2 * i];
       const Catalog::Item& grave = (*items)[2 * i + 1];
-      if ((manifest.value ? manifest : grave).changed_at < seen[i]) {
-        return done(catalog_.went_back(
-            fmt::format("etcd went back: it has lost the change at revision {}", seen[i])));
-      }
+      const Revision changed_at = (manifest.value ? manifest : grave).changed_at;
+      if (changed_at < seen[i]) return done(lost_change(seen[i]));
       auto read = parse(manifest);
       if (!read) return done(read.error());
       reads.push_back(*std::move(read));
     }
     done(std::move(reads));
   });
+}
+
+Error Manifests::lost_change(Revision changed_at) {
+  return catalog_.went_back(
+      fmt::format("etcd went back: it has lost the change at revision {}", changed_at));
 }
 
 Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,

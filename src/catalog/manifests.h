@@ -44,6 +44,9 @@ class Manifests {
   [[nodiscard]] Pending prove(const std::vector<std::string>& names, std::vector<Revision> seen,
                               Callback<std::vector<ManifestRead>> done);
 
+  // Raises the catalog's alarm, for a caller that has read a state without that change.
+  Error lost_change(Revision changed_at);
+
   // Not applied if the name is taken, or may have been deleted since `prepared_at`.
   [[nodiscard]] Pending create(wire::Manifest manifest, Revision prepared_at,
                                Callback<ManifestOutcome> done);

@@ -40,7 +40,13 @@ Pending ManifestCache::on_change(std::function<void(const std::string&)> changed
 
 void ManifestCache::learn(const std::string& session, const ManifestRead& read) {
   if (!store_.sessions().contains(session)) return;
-  latest_changes_[session] = std::max(latest_change(session), read.changed_at);
+  // Only a restored etcd says this. A steward that believed it would roll an extent a second time.
+  const Revision latest = latest_change(session);
+  if (read.manifest && read.changed_at < latest && latest <= read.as_of) {
+    std::ignore = manifests_.lost_change(latest);
+    return;
+  }
+  latest_changes_[session] = std::max(latest, read.changed_at);
   const auto [entry, first] = known_.try_emplace(session);
   ManifestRead& known = entry->second;
   if (read.as_of < known.as_of) return;

@@ -74,6 +74,11 @@ class Server::Parts {
   Roles* roles() { return roles_ ? &*roles_ : nullptr; }
   const Store& store() const { return *store_; }
 
+  // A steward that has not noticed the restore may ask for our vote at any moment.
+  void note_a_new_alarm() {
+    if (catalog_.stamp().went_back && !std::exchange(alarm_noted_, true)) note_restore(*store_);
+  }
+
   Pending stop(std::function<void()> done) {
     const bool served = roles_.has_value();
     step_.reset();
@@ -158,6 +163,7 @@ class Server::Parts {
   std::optional<Roles> roles_;
   Pending step_;
   bool stopped_ = false;
+  bool alarm_noted_ = false;
 };
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
@@ -197,6 +203,7 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
   if (request.has_node_status()) {
     *reply.mutable_report() = report();
   } else if (serving()) {
+    parts_->note_a_new_alarm();
     return parts_->roles()->handle(request, payload, std::move(respond));
   } else {
     reply.set_status(wire::Reply::UNAVAILABLE);

@@ -252,6 +252,29 @@ TEST(Regression, AnAppendThatRacesWithAFailureDoesNotTakeItsPlace) {
   EXPECT_EQ(*a.append("a0"), 0);
 }
 
+TEST(Regression, NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen) {
+  Scenario s(with_extents_of(2));
+  Player a = s.create("a");
+  const Revision backup = s.etcd().commit({}).revision;
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_rolled_to(1));
+  ASSERT_TRUE(a.append("a2").ok());
+  s.wait(10s);
+  a.client().process().pause();
+
+  s.etcd().restore_backup(backup);
+  for (int i = 0; i < 100; ++i) s.etcd().commit({.writes = {{"filler", "1"}}});
+  s.wait(1min);
+  EXPECT_EQ(s.position(), 0);
+  for (Node& node : s.nodes()) node.stop_cleanly();
+  s.wait(10s);
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = true;
+    node.start();
+  }
+  s.wait(10s);
+  EXPECT_EQ(s.resume("b").outcome(), "lost");
+}
+
 TEST(Regression, AFullClusterCanBeTruncatedUnderAWindow) {
   Scenario s(Shape{.racks = 14, .arena_bytes = 64 * kKiB});
   Player a = s.create("a", {.critical_last = 1});

@@ -267,6 +267,24 @@ TEST_F(ServerTest, RemembersThatEtcdWentBackUntilToldToTrustIt) {
   EXPECT_THAT(first().server->report().alarms(), testing::IsEmpty());
 }
 
+TEST_F(ServerTest, SaysOfAClosedMarkThatEtcdWentBackFromTheMomentThatItKnows) {
+  const Revision backup = etcd_.commit({}).revision;
+  create_session();
+  Request request;
+  *request.mutable_accept()->mutable_slot() = slot_;
+  wire::Mark& mark = *request.mutable_accept()->mutable_mark();
+  mark.add_runs()->set_end(1);
+  mark.set_closed(true);
+  ASSERT_EQ(ask(request).status(), Reply::OK);
+  etcd_.restore_backup(backup);
+  request.mutable_lookup()->set_session("s");
+  request.mutable_lookup()->set_linearizable(true);
+  ask(request);
+  ASSERT_TRUE(world_.run_until([&] { return !first().server->report().alarms().empty(); }));
+  *request.mutable_peek()->mutable_slot() = slot_;
+  EXPECT_TRUE(ask(request).vote().closed_before_restore());
+}
+
 TEST_F(ServerTest, FreesNothingWhenEtcdLosesAChangeThatTheNodeOnlyHeardOf) {
   const Revision backup = etcd_.commit({}).revision;
   create_session();
