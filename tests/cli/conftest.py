@@ -49,6 +49,10 @@ class Shell:
     def status(self, *flags):
         return json.loads(self.run("status", "--json", *flags))
 
+    def until_holding(self, fragments):
+        """A write that meets a slow node leaves too few or too many, until repair has looked."""
+        self.until(lambda: self.status()["memory"]["fragments"] == fragments)
+
     def start_other(self, *words):
         """Any other program, ended with the test."""
         with open(self.home / "others.log", "ab") as log:
@@ -57,8 +61,12 @@ class Shell:
         return self.children[-1]
 
     def stop(self, process, how=signal.SIGTERM):
-        os.kill(process["pid"], how)
-        self.until(lambda: not Path(f"/proc/{process['pid']}/fd/0").exists())
+        self.stop_all([process], how)
+
+    def stop_all(self, processes, how=signal.SIGTERM):
+        for process in processes:
+            os.kill(process["pid"], how)
+        self.until(lambda: not any(Path(f"/proc/{p['pid']}/fd/0").exists() for p in processes))
 
     @staticmethod
     def fetch(address, path, **options):

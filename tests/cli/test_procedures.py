@@ -15,6 +15,7 @@ DATA = os.urandom(3 << 20)
 def up(shell, racks, *flags):
     cluster = shell.up("--racks", racks, "--tolerance", 1, *flags)
     shell.run("put", "s", "-", "--critical", stdin=DATA)
+    shell.until_holding(2 * racks)  # Two blocks, each in every rack.
     return cluster
 
 
@@ -46,13 +47,14 @@ def test_restarting_every_rack_in_turn_loses_and_moves_nothing(shell):
 
 
 def test_three_machines_grow_to_six_and_new_data_takes_less_memory(shell):
-    def memory_for(name):
-        before = shell.status()["memory"]["fragment_bytes"]
+    def memory_for(name, fragments):
+        before = shell.status()["memory"]
         shell.run("put", name, "-", "--critical", stdin=DATA)
-        return shell.status()["memory"]["fragment_bytes"] - before
+        shell.until_holding(before["fragments"] + fragments)
+        return shell.status()["memory"]["fragment_bytes"] - before["fragment_bytes"]
 
     (etcd,) = shell.up("--racks", 3, "--tolerance", 1)["etcd"]
-    on_three = memory_for("old")
+    on_three = memory_for("old", 2 * 3)
     for name in ("d", "e", "f"):
         new = [f"--name={name}", f"--rack={name}", f"--dir={name}", f"--arena={name}.arena"]
         new += ["--memory=16MiB", "--listen", shell.free_address(), "--etcd", etcd["address"]]
@@ -60,7 +62,7 @@ def test_three_machines_grow_to_six_and_new_data_takes_less_memory(shell):
     six = 'shardkeep_members{state="up"} 6'
     nodes = shell.record()["nodes"]
     shell.until(lambda: all(six in shell.fetch(node["http"], "/metrics")[1] for node in nodes))
-    assert memory_for("new") < on_three
+    assert memory_for("new", 2 * 6) < on_three
     assert (shell.run("get", "old"), shell.run("get", "new")) == (DATA, DATA)
 
 
@@ -208,12 +210,12 @@ def test_a_lost_block_is_named_and_returns_with_its_nodes(shell):
     nodes = shell.up("--racks", 9)["nodes"]
     shell.run("put", "s", "-", "--critical", stdin=b"plan")
     shell.run("put", "s", "-", stdin=DATA[: 1 << 20])
+    shell.until_holding(7 + 5)
     shell.run("repair", "--grace", "off")
     fullest = sorted(shell.status()["nodes"], key=lambda node: -node["memory"]["fragment_bytes"])
     holders = [each["name"] for each in fullest if each["memory"]["fragment_bytes"] > 100_000]
-    gone = [node for node in nodes if node["name"] in holders[2:]][:4]
-    for node in gone:
-        shell.stop(node)
+    gone = [node for node in nodes if node["name"] in holders[2:]]
+    shell.stop_all(gone)  # One by one, repair could make up for each in time.
     shell.until(lambda: b"LOST    s: 1 blocks" in shell.run("status"))
     shell.run("get", "s", code=5)
     assert shell.run("get", "s", "--critical") == b"plan"

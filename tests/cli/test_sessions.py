@@ -54,6 +54,7 @@ def test_each_kind_of_failure_has_its_exit_code_and_changes_nothing(shell):
 def test_a_lost_session_leaves_the_old_copy_of_the_file_alone(shell):
     cluster = shell.up("--racks", 14)
     shell.run("put", "job", "-", stdin=os.urandom(MIB))
+    shell.until_holding(10)
     (shell.home / "copy").write_text("old")
     held = {node["name"]: node["memory"]["fragment_bytes"] for node in shell.status()["nodes"]}
     holders = [node for node in cluster["nodes"] if held[node["name"]] > 0]
