@@ -66,11 +66,12 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - 4,000 creates at once on a busy machine threw away more extents than they kept, since every node seemed late and every gateway slow ([real machines](real-machines.md)). Tests: `Prepare.WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated`, `ManyQuestions.*`.
 - `test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_share` failed once in about 180 runs, with 1.21 times the quota in use. A critical write makes do without the slot whose share is used up, and repair, which no quota stops, then adds that fragment: 15 shares became 20. A write that meets a quota now needs all its fragments.
 - The same test then failed the other way on a busy machine, with half of the quota unused: when a new extent had one full slot, the pipeline filled the others with records that could not be completed, and those nodes were taken for full. Holding such records back, and counting afresh after a release, did not cure it (4 and 2 of 40 runs still at 0.48). One record now tries the extent alone: the lowest of 48 runs on overloaded cores was 0.73, and 45 were above 0.9.
-- Not a fault of the system: the real-process test of that first cure asked for every critical block on all four nodes, and once found six fragments missing. A node that stalls for 20 ms is silent, and blocks rightly do without it. 160 runs on overloaded cores passed; with one node stopped for 80 ms, 5 of 64 failed, and repair then put what was missing on that node. The test now runs on the simulator's clock: the `Quota` suite.
+- Not a fault of the system: the real-process test of that first cure asked for every critical block on all four nodes, and once found six fragments missing. A node that stalls for 20 ms is silent, and blocks rightly do without it. 160 runs on overloaded cores passed; with one node stopped for 80 ms, 5 of 64 failed, and repair then put what was missing on that node. The test now runs on the simulator's clock: the `Quota` suite. A second look traced 96 runs on two busy cores: 80 blocks were acknowledged short, up to six in a run, each for a late node and none after a refusal.
 - By reading: one refusal by a quota made critical writes need all 12 fragments for the rest of the extent, so with three racks and etcd down they timed out. It now counts for 2 s unless it is repeated. Test: `Quota.AnOldRefusalDoesNotStopWritesWhenThreeRacksAndEtcdFail`.
 - `CrewTest.LeavesABlockThatIsShortOfHoldersToTheClientsThread` failed once under ASan on a busy machine, with the right bytes: no block was handed back within the 1.5 s of its freeze. Probably it was only slow; 24 more runs did not show it again. The freeze now lasts at least as long, and until a block has been handed back; and the hand must have done so because it was short, not because it gave up.
 - The simulated fleet: a session whose steward had died did not wait for its turn at etcd, and nor did one whose steward had met the silent holder before gossip did. Test: `Crowd.AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst`.
 - The first cure for that made a session wait twice, and the fleet's repair took 47 s. Test: `CrowdInLargerRacks.ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward`.
+- By reading: with fifteen slots and eight zones, the loss of one zone left the other seven one place short, and repair or a roll could put three of the ten bulk slots in one zone. The placement tests missed it because they were held to 14 slots. Now the crowded zone is that of the fifteenth slot. Test: `Placement.OnceAZoneIsLostOnlyTheExtraSlotCrowdsAnother`.
 
 ## Found by the fuzzers
 

@@ -30,8 +30,10 @@ class RackPicker {
       : racks_(topology.racks()),
         standings_(standings),
         zone_limit_(std::max(code.bulk_parity(), 1U)),
+        first_extra_slot_(width_of(code) - code.extra_slots()),
         states_(racks_.size()),
-        in_zone_(racks_.size()) {
+        in_zone_(racks_.size()),
+        extra_in_zone_(racks_.size()) {
     for (size_t i = 0; i < racks_.size(); ++i) {
       states_[i].draw = draw(manifest.id(), racks_[i].hash, racks_[i].capacity_bytes);
     }
@@ -44,12 +46,14 @@ class RackPicker {
   }
 
   bool is_flawless(size_t rack) const {
-    return !states_[rack].taken && standings_[rack] == Fitness::kGood && crowding(rack) == 0;
+    return !states_[rack].taken && standings_[rack] == Fitness::kGood &&
+           crowding(rack) == Crowding{};
   }
 
-  void take(size_t rack) {
+  void take(size_t rack, size_t slot) {
     states_[rack].taken = true;
     ++in_zone_[racks_[rack].zone];
+    if (slot >= first_extra_slot_) ++extra_in_zone_[racks_[rack].zone];
   }
 
   void rule_out(size_t rack) { states_[rack].taken = true; }
@@ -73,9 +77,15 @@ class RackPicker {
     bool taken = false;
   };
 
-  // How far beyond the limit its zone would be.
-  uint32_t crowding(size_t rack) const {
-    return std::max(in_zone_[racks_[rack].zone] + 1, zone_limit_) - zone_limit_;
+  // How far beyond the limit its zone would be: without the extra slots, and with them. They hardly
+  // ever hold a fragment, so if some zone must have too many slots, it is theirs.
+  using Crowding = std::pair<uint32_t, uint32_t>;
+  Crowding crowding(size_t rack) const {
+    const auto beyond = [&](uint32_t slots) {
+      return std::max(slots + 1, zone_limit_) - zone_limit_;
+    };
+    const size_t zone = racks_[rack].zone;
+    return {beyond(in_zone_[zone] - extra_in_zone_[zone]), beyond(in_zone_[zone])};
   }
 
   Bond bond(size_t rack, size_t slot) const {
@@ -87,7 +97,7 @@ class RackPicker {
 
   // Zones are filled evenly: one that holds all of a block's parity leaves it no margin, and its
   // readers no way around a slow holder.
-  std::tuple<Fitness, uint32_t, Bond, uint32_t, double> cost(size_t rack, size_t slot) const {
+  std::tuple<Fitness, Crowding, Bond, uint32_t, double> cost(size_t rack, size_t slot) const {
     return {standings_[rack], crowding(rack), bond(rack, slot), in_zone_[racks_[rack].zone],
             states_[rack].draw};
   }
@@ -95,8 +105,10 @@ class RackPicker {
   const std::vector<Rack>& racks_;
   std::span<const Fitness> standings_;
   uint32_t zone_limit_;
+  size_t first_extra_slot_;
   std::vector<State> states_;
   std::vector<uint32_t> in_zone_;
+  std::vector<uint32_t> extra_in_zone_;
 };
 
 }  // namespace
@@ -121,7 +133,7 @@ std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitne
     for (size_t slot = 0; slot < std::min<size_t>(width, slots.size()); ++slot) {
       const auto rack = topology.index_of(rack_of(slots[static_cast<int>(slot)]));
       if (rack && picker.is_flawless(*rack)) {
-        picker.take(*rack);
+        picker.take(*rack, slot);
         kept[slot] = rack;
       } else if (rack) {
         picker.set_aside(*rack, slot);
@@ -133,7 +145,7 @@ std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitne
   for (size_t slot = 0; slot < kept.size(); ++slot) {
     const auto rack = kept[slot] ? kept[slot] : picker.best_for(slot);
     if (!rack) break;
-    if (!kept[slot]) picker.take(*rack);
+    if (!kept[slot]) picker.take(*rack, slot);
     racks.push_back(*rack);
   }
   check(racks.size() >= width, "there are enough racks for the code");
@@ -175,7 +187,7 @@ std::vector<NodeId> choose_replacement(const Topology& topology, const StandingO
   for (int other = 0; other < extent.slots_size(); ++other) {
     if (other == slot) continue;
     const wire::Slot& taken = extent.slots(other);
-    if (const auto rack = topology.index_of(rack_of(taken))) picker.take(*rack);
+    if (const auto rack = topology.index_of(rack_of(taken))) picker.take(*rack, other);
     if (const auto rack = topology.index_of(taken.holder().rack())) picker.rule_out(*rack);
   }
   auto rack = topology.index_of(holder.rack());

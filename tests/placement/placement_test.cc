@@ -72,6 +72,7 @@ struct Placement : testing::Test {
     }
     topology.emplace(pointers);
     standings.assign(racks, Fitness::kGood);
+    code = *code_for({}, racks);
   }
 
   wire::Manifest new_session() {
@@ -115,7 +116,7 @@ struct Placement : testing::Test {
   }
 
   Random random{1};
-  wire::Code code = *code_for({}, 14);
+  wire::Code code;
   std::optional<Topology> topology;
   std::vector<Fitness> standings;
 };
@@ -124,7 +125,7 @@ TEST_F(Placement, ASlotKeepsItsRackAndALostRackIsReplacedForGood) {
   build(200);
   wire::Manifest manifest = new_session();
   std::vector<size_t> racks = roll(manifest);
-  EXPECT_EQ(std::set(racks.begin(), racks.end()).size(), 14);
+  EXPECT_EQ(std::set(racks.begin(), racks.end()).size(), 15);
   EXPECT_EQ(roll(manifest), racks);
 
   const size_t lost = racks[4];
@@ -139,7 +140,7 @@ TEST_F(Placement, ASlotKeepsItsRackAndALostRackIsReplacedForGood) {
 
 TEST_F(Placement, RepairAndARollChooseTheSameReplacementWithoutTalking) {
   build(200);
-  for (int slot = 0; slot < 14; ++slot) {
+  for (int slot = 0; slot < 15; ++slot) {
     wire::Manifest manifest = new_session();
     standings[roll(manifest)[slot]] = Fitness::kOut;
     const auto repaired = repair(manifest, slot);
@@ -190,10 +191,41 @@ TEST_F(Placement, NoZoneHoldsMoreThanBulkParityWherePossible) {
     wire::Manifest manifest = new_session();
     const auto racks = roll(manifest);
     EXPECT_EQ(most_in_one_zone(racks), 2);
-    standings[racks[i % 14]] = Fitness::kOut;
+    standings[racks[i % 15]] = Fitness::kOut;
     EXPECT_EQ(most_in_one_zone(roll(manifest)), 2);
-    standings[racks[i % 14]] = Fitness::kGood;
+    standings[racks[i % 15]] = Fitness::kGood;
   }
+}
+
+// Seven zones have room for 14 slots. The fifteenth is the last to get a fragment.
+TEST_F(Placement, OnceAZoneIsLostOnlyTheExtraSlotCrowdsAnother) {
+  for (int i = 0; i < 200; ++i) {
+    build(24, 3);
+    wire::Manifest repaired = new_session();
+    std::vector<size_t> racks = roll(repaired);
+    wire::Manifest rolled = repaired;
+    std::fill_n(standings.begin() + i % 8 * 3, 3, Fitness::kOut);
+    for (int slot = 0; slot < 15; ++slot) {
+      if (standings[racks[slot]] != Fitness::kOut) continue;
+      racks[slot] = *repair(repaired, slot);
+      repaired.mutable_extents(0)->mutable_slots(slot)->mutable_incoming()->set_rack(
+          topology->racks()[racks[slot]].name);
+    }
+    const std::vector<size_t> after_roll = roll(rolled);
+    ASSERT_EQ(most_in_one_zone({racks.begin(), racks.begin() + 14}), 2);
+    ASSERT_EQ(most_in_one_zone({after_roll.begin(), after_roll.begin() + 14}), 2);
+    ASSERT_EQ(roll(rolled), after_roll);
+  }
+}
+
+TEST_F(Placement, ExtentsOfTwoWidthsShareTheirRacks) {
+  build(19);
+  wire::Manifest manifest = new_session();
+  const auto wide = roll(manifest);
+  code = *code_for({}, 18);
+  EXPECT_EQ(roll(manifest), std::vector(wide.begin(), wide.end() - 1));
+  code = *code_for({}, 19);
+  EXPECT_EQ(roll(manifest), wide);
 }
 
 TEST_F(Placement, NoZoneGetsASecondSlotWhileAnotherHasNone) {
