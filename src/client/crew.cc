@@ -34,8 +34,10 @@ class Crew::Hand {
       };
       plan.on_late = nullptr;  // It belongs to the client's thread.
       plan.on_short = [this, errand, end] {
-        loop_->runtime().counters.add("crew.short");
-        gathers_[errand].abort = loop_->runtime().clock.after({}, [end] { end(false); });
+        gathers_[errand].abort = loop_->runtime().clock.after({}, [this, end] {
+          loop_->runtime().counters.add("crew.short");
+          end(false);
+        });
       };
       gathers_[errand].work =
           gather(peers_, inflow_, std::move(plan), [end](const Status& s) { end(s.ok()); });
