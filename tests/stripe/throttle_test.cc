@@ -74,17 +74,25 @@ TEST(Throttle, BurstsAfterStallsDoNotPassForAFastLink) {
   }
 }
 
+uint64_t bytes_per_s_behind(Duration others_queue, wire::Priority priority) {
+  Download repair(priority, 60e6);
+  repair.bytes_in(100ms);
+  repair.others_queue = others_queue;
+  repair.bytes_in(5s);
+  return repair.bytes_in(10s) / 10;
+}
+
 TEST(Throttle, RebuildsKeepMovingWhenEveryPieceIsLateAndMaintenanceYields) {
-  const auto bytes_per_s = [](wire::Priority priority) {
-    Download repair(priority, 60e6);
-    repair.bytes_in(100ms);
-    repair.others_queue = 200ms;
-    repair.bytes_in(5s);
-    return repair.bytes_in(10s) / 10;
-  };
-  EXPECT_GT(bytes_per_s(wire::REPAIR_NO_MARGIN), 900'000);
-  EXPECT_GT(bytes_per_s(wire::REPAIR_BULK), 900'000);
-  EXPECT_LT(bytes_per_s(wire::MAINTENANCE), 100'000);
+  EXPECT_GT(bytes_per_s_behind(200ms, wire::REPAIR_NO_MARGIN), 900'000);
+  EXPECT_GT(bytes_per_s_behind(200ms, wire::REPAIR_BULK), 900'000);
+  EXPECT_LT(bytes_per_s_behind(200ms, wire::MAINTENANCE), 100'000);
+}
+
+TEST(Throttle, OnlyBlocksWithNoMarginInsistOnABusyLink) {
+  EXPECT_GT(bytes_per_s_behind(45ms, wire::REPAIR_NO_MARGIN), 900'000);
+  for (const auto priority : {wire::REPAIR_RESUMED, wire::REPAIR_CRITICAL, wire::REPAIR_BULK}) {
+    EXPECT_LT(bytes_per_s_behind(45ms, priority), 200'000);
+  }
 }
 
 }  // namespace
