@@ -26,6 +26,10 @@ The last four rows each add to the third, but the last includes the one before. 
 holders in a manifest. It would also cost repair a rack, so it is taken only when four stay free: from 19 racks on. Smaller
 clusters still roll, and the simulator's campaign draws both kinds.
 
+**On real processes**, old (24634cb) and new (a47e215) in turn on a busy machine: storm.toml cut down to sessions of 16 to 96 MiB and their
+critical blocks, at 1 Gbit, with etcd's leader among the dead; seeds 11 to 14. The p99 went from 2.20, 2.14, 2.08 and 1.76 times the wire time to 1.48,
+1.52, 1.59 and 1.44. The median stayed near 2.3, or 270 ms, of which the first append alone takes about 190. The new version also has [shorter queues](windows.md).
+
 Not built: a narrower code for that one record, which needs a second k in one extent; and acknowledging on ten fragments, which breaks the promise.
 
 **Waiting for the answer** applies only to a slot that has owed it for 3 ms. Otherwise the first write to a fresh extent would pay a round
