@@ -204,12 +204,10 @@ Answer Holder::list(const wire::List& request) {
     }
     id = at->first;
     const bool held = at->second.has_fragment();
-    const bool never_held = at->second.never_held;
     if (auto header = store_.header(key, id)) {
       auto& entry = *listing.add_entries();
       *entry.mutable_header() = std::move(*header);
       entry.set_held(held);
-      entry.set_never_held(never_held);
       page_bytes += entry.ByteSizeLong();
     }
   }

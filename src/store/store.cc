@@ -94,7 +94,6 @@ bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& f
   HeldRecord& record = holdings_.at(key).records.at(id);
   record.fragment_entry = *entry;
   record.fragment = *place;
-  record.never_held = false;
   ++fragment_count_;
   return true;
 }
@@ -105,7 +104,7 @@ bool Store::put_header(HoldingKey key, const wire::RecordHeader& header, Purpose
   wire::StoredEntry entry = entry_of(key);
   *entry.mutable_header() = header;
   const auto place = arena_.add_entry(entry, purpose);
-  if (place) records[id_of(header)] = {.header_entry = *place, .never_held = true};
+  if (place) records[id_of(header)] = {.header_entry = *place};
   return place.has_value();
 }
 

@@ -26,7 +26,6 @@ struct HeldRecord {
   Place header_entry;
   Place fragment_entry;
   Place fragment;
-  bool never_held = false;  // Not kept in the arena.
 
   // Headers outlive their fragments (R9). An empty fragment is still a fragment.
   bool has_fragment() const { return !fragment_entry.empty(); }

@@ -29,17 +29,8 @@ def test_a_block_is_its_latest_record_within_the_marks():
     }
     blocks, gaps = blocks_of(manifest(mark(1, (0, 1))), mark(1, (5, 1)), listings)
     name = {"extent": "e1", "record": 0, "ballot": "5"}
-    assert blocks == [name | {"critical": False, "held": [2], "freed": [3]}]
+    assert blocks == [name | {"critical": False, "held": [2]}]
     assert gaps == []
-
-
-def test_a_header_that_came_alone_is_no_freed_fragment():
-    listings = {
-        ("e0", 0): [entry(0, 0, held=False) | {"never_held": True}],
-        ("e0", 1): [entry(0, 0, held=False) | {"never_held": False}],
-    }
-    (block,), _ = blocks_of(manifest(), mark(1, (0, 1)), listings)
-    assert (block["held"], block["freed"]) == ([], [1])
 
 
 def test_a_block_is_critical_until_it_is_demoted():

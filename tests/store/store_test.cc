@@ -132,18 +132,6 @@ TEST(Store, TakesOneHugeFragmentAfterItWasFullOfTinyOnes) {
 }
 
 // The code costs 1.285 bytes a byte, and all together may cost 1.32.
-TEST(Store, TellsAHeaderThatCameAloneFromOneWhoseFragmentWasFreed) {
-  Rig rig(20 * kMiB);
-  const auto never_held = [&] { return rig.store->find(kKey)->records.at(record(0)).never_held; };
-  ASSERT_TRUE(rig.store->adopt(kKey, state_of("s")));
-  ASSERT_TRUE(rig.store->put_header(kKey, header_of(0, 1000), Purpose::kRepair));
-  EXPECT_TRUE(never_held());
-  const Bytes landing = rig.store->landing(1000, Purpose::kRepair);
-  ASSERT_TRUE(rig.store->put(kKey, header_of(0, 1000), landing, 0, Purpose::kRepair));
-  rig.store->drop_fragment(kKey, record(0));
-  ASSERT_TRUE(rig.store->put_header(kKey, header_of(0, 1000), Purpose::kRepair));
-  EXPECT_FALSE(never_held());
-}
 
 TEST(Store, SpendsLittleOnHeadersAndIndexes) {
   for (const size_t size : {8 * kKiB, 256 * kKiB}) {

@@ -21,17 +21,13 @@ def blocks_of(manifest: dict, open_mark: dict, listings: dict) -> tuple[list[dic
     `listings` has the entries of each (extent id, slot) that answered.
     """
     headers = {}
-    slots = defaultdict(lambda: {"held": [], "freed": []})
+    held = defaultdict(list)
     for (extent, slot), entries in sorted(listings.items()):
         for entry in entries:
             record = extent, entry["header"]["number"], entry["header"]["ballot"]
             headers[record] = entry["header"]
             if entry["held"]:
-                slots[record]["held"].append(slot)
-            elif not entry.get(
-                "never_held"
-            ):  # Repair copies headers to slots that had no fragment.
-                slots[record]["freed"].append(slot)
+                held[record].append(slot)
 
     latest, tiers, gaps = {}, {}, []
     for extent in manifest["extents"]:
@@ -54,5 +50,5 @@ def blocks_of(manifest: dict, open_mark: dict, listings: dict) -> tuple[list[dic
         in_window = not manifest["critical_first"] <= index < length - manifest["critical_last"]
         critical = tiers.get(index) == "PINNED" or (tiers.get(index) == "WINDOW" and in_window)
         name = {"extent": extent, "record": number, "ballot": ballot}
-        blocks.append(name | {"critical": critical, **slots[record]})
+        blocks.append(name | {"critical": critical, "held": held[record]})
     return blocks, sorted(set(gaps))

@@ -14,7 +14,6 @@ namespace shardkeep::fleet {
 struct HeldRecord {
   enum class State : uint8_t { kErased, kHeaderOnly, kHeld, kCorrupt };
   static constexpr uint32_t kNone = UINT32_MAX;
-  static constexpr bool never_held = false;  // Only the inspector asks, and there is none here.
   struct Fragment {
     uint32_t bytes = 0;
     size_t size() const { return bytes; }
