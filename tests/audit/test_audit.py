@@ -28,6 +28,7 @@ def honest() -> dict[str, dict]:
         "a": {"op": "create", "critical_last": 1},
         "first": put("append", "a", "x", index=0, batch=1),
         "second": put("append", "a", "yy", index=1, batch=1),
+        "scales": {"op": "weigh", "sessions": ["s"], "between": [3, 3]},
         "overwrite": put("write", "a", "z", index=0),
         "doubtful": put("append", "a", "ddd", outcome="in_doubt", batch=2),
         "behind": put("append", "a", "eeee", outcome="in_doubt", batch=2),
@@ -55,7 +56,7 @@ def broken(script: dict[str, dict]) -> set[str]:
         for n, (name, call) in enumerate(script.items(), 1)
     ]
     for call in calls:
-        if call["op"] in ("damage", "fault", "death"):
+        if call["op"] in ("damage", "fault", "death", "weigh"):
             del call["session"]
     findings = Findings()
     judge(calls, findings)
@@ -85,6 +86,8 @@ DOCTORED = {
     "critical lost to three": ("loss", {"index": 2, "lost": [2]}, "tolerance"),
     "the end lost to three": ("loss", {"lost": []}, "tolerance"),
     "bytes of a lost block": ("loss", {"left_bytes": True}, "lost"),
+    "a quota is exceeded": ("scales", {"between": [0, 2]}, "quota"),
+    "a quota bites early": ("scales", {"between": [4, 9]}, "quota"),
     "an early expiry": ("mortal", {"ttl": 5}, "ttl"),
     "a crash": ("kill", {"op": "death"}, "alive"),
 }

@@ -18,14 +18,18 @@ from .judge import PROMISES, Findings, judge
 from .record import load
 
 SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
+SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota"]
+UNDER_TLS = {"secure", "quota"}
 VIOLATIONS_SHOWN = 4
 
 
 def play(scene: str, folder: Path, seed: str) -> None:
-    from . import limits, network, restore, site, storm  # Judging alone does without the package.
+    # Judging alone does without the package.
+    from . import limits, network, outage, restore, site, storm, tenants
 
-    module = next(each for each in (storm, limits, network, restore) if hasattr(each, scene))
-    with site.Site(folder, seed, module.FLAGS, is_secure=scene == "secure") as cluster:
+    modules = (storm, limits, network, restore, outage, tenants)
+    module = next(each for each in modules if hasattr(each, scene))
+    with site.Site(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
         asyncio.run(getattr(module, scene)(cluster))
 
 

@@ -20,11 +20,13 @@ PROMISES = {
     "slow-link": "With a node that crawls, sessions resume and read",
     "partition": "With 2 racks cut off and a third crawling, sessions resume and read",
     "access": "Under TLS, a session opens to no forged or other tenant's token",
+    "quota": "A tenant is stopped at about its quota, keeps its data, and stops nobody else",
     "repair": "Repair finishes",
     "clean-restart": "A clean restart of every node loses nothing",
     "salvage": "After a crash of every node, only salvage opens a session",
     "full": "A full cluster refuses appends, evicts nothing, and can be resumed and truncated",
     "no-etcd": "Without etcd's majority sessions go on, but none is created or deleted",
+    "spare-slot": "On 19 racks, critical writes outlast 3 racks, a frozen node and etcd at once",
     "restore": "After etcd is restored, a session opens whole or says lost",
     "ttl": "A session never expires early",
     "alive": "No node or client dies by itself",
@@ -56,6 +58,8 @@ def judge(calls: list[dict], findings: Findings) -> None:
         if "listed" in call:
             is_whole = [index for index, _ in call["blocks"]] == call["listed"]
             findings.check("resume", is_whole, call, "the stream differs from the list of blocks")
+        if call["op"] == "weigh":
+            judge_weight(call, calls, findings)
         if "session" in call:
             during = [d for d in damage if d["start"] < call["end"] and call["start"] < d["end"]]
             racks = max((d["racks"] for d in during), default=0)
@@ -68,6 +72,19 @@ def judge(calls: list[dict], findings: Findings) -> None:
             judge_fencing(session, findings)
             judge_losses(session, findings)
             judge_order(session, findings)
+
+
+def judge_weight(weighing: dict, calls: list[dict], findings: Findings) -> None:
+    """Of sessions that were only appended to: 10 eighths for a bulk byte, 11 for a critical one."""
+    weight = sum(
+        call["size"] * (11 if call.get("critical") else 10) // 8
+        for call in calls
+        if (call["op"], call["outcome"]) == ("append", "ok")
+        and call["session"] in weighing["sessions"]
+        and call["end"] < weighing["start"]
+    )
+    least, most = weighing["between"]
+    findings.check("quota", least <= weight <= most, weighing, f"they hold {weight} bytes")
 
 
 def judge_expiry(calls: list[dict], findings: Findings) -> None:

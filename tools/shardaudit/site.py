@@ -91,8 +91,8 @@ class Site:
         if self.tls:
             del os.environ["SHARDKEEP_TLS"], os.environ["SHARDKEEP_TOKEN"]
 
-    def token(self, bearer: str) -> str:
-        return subprocess.check_output([PROGRAM, "token", self.tls, bearer], text=True).strip()
+    def token(self, *flags: str) -> str:
+        return subprocess.check_output([PROGRAM, "token", self.tls, *flags], text=True).strip()
 
     def witness(self, timeout_s: float = 30, token: str | None = None) -> Witness:
         return Witness(self.seeds, self.record, timeout_s, token)
