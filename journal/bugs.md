@@ -72,6 +72,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The simulated fleet: a session whose steward had died did not wait for its turn at etcd, and nor did one whose steward had met the silent holder before gossip did. Test: `Crowd.AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst`.
 - The first cure for that made a session wait twice, and the fleet's repair took 47 s. Test: `CrowdInLargerRacks.ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward`.
 - By reading: with fifteen slots and eight zones, the loss of one zone left the other seven one place short, and repair or a roll could put three of the ten bulk slots in one zone. The placement tests missed it because they were held to 14 slots. Now the crowded zone is that of the fifteenth slot. Test: `Placement.OnceAZoneIsLostOnlyTheExtraSlotCrowdsAnother`.
+- By reading: an owner whose mark had all of its 256 runs held every write for a roll, but did not ask again if that was refused, and did not take full nodes. In a full cluster it could not even truncate. Test: `AWriteThatWaitsForRoomInTheMarkGetsARollEvenInAFullCluster`.
 
 ## Found by the fuzzers
 

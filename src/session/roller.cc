@@ -86,7 +86,9 @@ void Roller::prepare() {
     context_.runtime.counters.add("owner.stuck");
     note_full_slots();
   }
-  step_ = context_.directory.prepare(log_.manifest(), {nodes_to_avoid(), found_full_},
+  // With a full mark, not even a truncation can do without the roll (R12).
+  const Shunned shunned{nodes_to_avoid(), found_full_, is_mark_full()};
+  step_ = context_.directory.prepare(log_.manifest(), shunned,
                                      [this](auto result) { on_prepared(std::move(result)); });
 }
 

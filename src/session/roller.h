@@ -25,9 +25,10 @@ class Roller {
   void consider(bool stuck, bool drained);
 
   // The next extent is ready and waits for the pipeline to drain, or this one can take no more.
-  bool holds_writes() const { return next_ || owner_.proposed().runs_size() >= kMaxRuns; }
+  bool holds_writes() const { return next_ || is_mark_full(); }
 
  private:
+  bool is_mark_full() const { return owner_.proposed().runs_size() >= kMaxRuns; }
   bool is_due() const;
   void prepare();
   void on_prepared(Result<Preparation> result);

@@ -81,8 +81,9 @@ void Writer::pump() {
   }
   if (!owner_.is_open()) return;
   const bool drained = records_.empty() || records_.back().proposed;
-  watch_ = drained ? nullptr
-                   : context_.runtime.clock.after(context_.peers.patience(), [this] { pump(); });
+  const bool idle = drained && (queue_.empty() || !roller_.holds_writes());
+  watch_ =
+      idle ? nullptr : context_.runtime.clock.after(context_.peers.patience(), [this] { pump(); });
   roller_.consider(is_stuck(), drained);
 }
 

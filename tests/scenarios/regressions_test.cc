@@ -275,6 +275,27 @@ TEST(Regression, NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen)
   EXPECT_EQ(s.resume("b").outcome(), "lost");
 }
 
+TEST(Regression, AWriteThatWaitsForRoomInTheMarkGetsARollEvenInAFullCluster) {
+  Scenario s;
+  s.create("a");
+  bool too_few_racks = true;
+  s.network().tap([&](const Packet& packet) {
+    if (!replies(Request::kPrepare)(packet)) return;
+    if (!too_few_racks && packet.request->prepare().even_if_full()) return;
+    auto& reply = const_cast<wire::Reply&>(*packet.reply);
+    reply.Clear();
+    reply.set_status(too_few_racks ? wire::Reply::TOO_FEW_RACKS : wire::Reply::FULL);
+  });
+  for (int run = 0; run < kMaxRuns; ++run) ASSERT_TRUE((*s.resume("a")).append("x").ok());
+  Player b = *s.resume("b");
+  const auto truncation = b.truncate(1);
+  s.wait(1s);
+  ASSERT_FALSE(truncation.is_ready());
+  too_few_racks = false;
+  EXPECT_EQ(truncation.outcome(), "ok");
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("x"));
+}
+
 TEST(Regression, AFullClusterCanBeTruncatedUnderAWindow) {
   Scenario s(Shape{.racks = 14, .arena_bytes = 64 * kKiB});
   Player a = s.create("a", {.critical_last = 1});
