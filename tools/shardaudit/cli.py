@@ -67,7 +67,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="tools/audit", description=__doc__)
     parser.add_argument("--seed", type=int, default=secrets.randbits(31), help="default: a new one")
     parser.add_argument(
-        "--minutes", type=float, default=0, help="start new rounds, of about 7 each, for so long"
+        "--minutes", type=float, default=0, help="start new rounds, of about 10 each, for so long"
     )
     parser.add_argument("--scene", choices=SCENES, action="append", help="default: all")
     parser.add_argument("--out", type=Path, help="a new folder for the record")

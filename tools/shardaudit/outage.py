@@ -86,6 +86,7 @@ async def overtaken(site: Site) -> None:
     """A crash has repair roll the extents of idle handles, and only then does etcd fail."""
     witness = site.witness()
     writer, reader, deposed = [await fill(site, witness, f"idle-{n}") for n in range(3)]
+    watcher = await site.witness().take("open", reader.session.name)
     site.declare_damage(2)
     site.stop(crashed := site.dice.sample(site.nodes, 2))
     site.start(crashed)
@@ -96,6 +97,7 @@ async def overtaken(site: Site) -> None:
     await asyncio.gather(
         writer.put(site.dice, 1000, critical=True, expect=kept),
         reader.read(0, kept),
+        watcher.read(0, kept),
         deposed.read(0, ["fencing", ["fenced", "unavailable"]]),
     )
     if successor := await site.witness().take("resume", writer.session.name, kept):
