@@ -27,8 +27,10 @@ class Stocking {
     plan_headers();
     for (const LiveRecord& record : state_.live) {
       const int missing = record.wanted - static_cast<int>(record.held.count());
+      // Without a surplus, which this very visit may free.
+      const int margin = std::min(record.margin, record.wanted - state_.k());
       agenda_.blocks.emplace_back(record.header->block().index(),
-                                  BlockState{.margin = static_cast<int8_t>(record.margin),
+                                  BlockState{.margin = static_cast<int8_t>(margin),
                                              .degraded = record.margin >= 0 && missing > 0,
                                              .seen = true});
       plan_copies(record);

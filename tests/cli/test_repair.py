@@ -51,15 +51,27 @@ def test_three_waves_of_three_racks_out_of_thirty_lose_no_critical_block(shell):
     assert shell.run("get", "s") == data
 
 
+def put_two_that_share_nodes(shell):
+    """The data of "vital", and three nodes with a part of every block of "bulky" and some of it."""
+    for _ in range(10):  # Writes pass over slow nodes, which can leave no such three.
+        put(shell, "bulky")
+        shell.until(lambda: is_whole(shell, {"2": BLOCKS}, 10 * BLOCKS))
+        names = {node["name"] for node in holders(shell) if node["memory"]["fragments"] == BLOCKS}
+        data = put(shell, "vital", "--critical")
+        shell.until(lambda: shell.status()["memory"]["fragments"] <= (10 + 12) * BLOCKS)
+        three = [node for node in holders(shell) if node["name"] in names][:3]
+        if len(three) == 3 and three[0]["memory"]["fragments"] > BLOCKS:
+            return data, three
+        for session in ("bulky", "vital"):
+            shell.run("rm", session)
+        shell.until_holding(0)
+    raise AssertionError("the two sessions never shared a node")
+
+
 def test_status_shows_a_paused_repair_and_what_is_lost_and_repair_goes_on_with_the_rest(shell):
     shell.up()
     shell.run("repair", "--pause", "--cap", "100MB")
-    put(shell, "bulky")
-    shell.until(lambda: is_whole(shell, {"2": BLOCKS}, 10 * BLOCKS))
-    doomed = [node for node in holders(shell) if node["memory"]["fragments"] == BLOCKS]
-    data = put(shell, "vital", "--critical")
-    # Those that hold the most hold a part of every block of both.
-    doomed = [node for node in holders(shell) if node["name"] in {n["name"] for n in doomed}][:3]
+    data, doomed = put_two_that_share_nodes(shell)
     power_off(shell, doomed)
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] == BLOCKS)
     shell.until(lambda: shell.status()["repair"]["degraded_blocks"] > 0)

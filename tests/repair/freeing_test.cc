@@ -42,6 +42,9 @@ TEST_F(Freeing, AHedgedWriteIsTrimmedToItsN) {
   ASSERT_THAT(copies("s"), ElementsAre(kBulkCopies + 1));
   run_for(3s);
   EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies));
+  const wire::RepairReport report = status();
+  ASSERT_EQ(report.margins_size(), 1);
+  EXPECT_EQ(report.margins(0).margin(), 2) << "it must not count what it has freed";
 }
 
 TEST_F(Freeing, DemotingABlockThatHasNineFragmentsLeftFreesNone) {
