@@ -31,6 +31,11 @@ def counted(shell, counter):
     return sum(node["counters"].get(counter, 0) for node in shell.status()["nodes"])
 
 
+def says(shell, *phrases):
+    text = shell.run("status").decode()
+    return all(phrase in text for phrase in phrases)
+
+
 def is_whole(shell, margins, fragments):
     status = shell.status()
     repair = status["repair"]
@@ -75,8 +80,8 @@ def test_status_shows_a_paused_repair_and_what_is_lost_and_repair_goes_on_with_t
     power_off(shell, doomed)
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] == BLOCKS)
     shell.until(lambda: shell.status()["repair"]["degraded_blocks"] > 0)
-    text = shell.run("status").decode()
-    assert "PAUSED" in text and "capped at" in text and f"bulky: {BLOCKS} blocks" in text
+    # A roll can give a session another steward, which says nothing of it until it has looked.
+    shell.until(lambda: says(shell, "PAUSED", "capped at", f"bulky: {BLOCKS} blocks"))
 
     shell.run("repair", "--resume")
     shell.until(lambda: shell.status()["repair"]["blocks_by_margin"] == {"4": BLOCKS})
