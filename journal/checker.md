@@ -144,3 +144,51 @@ Another such soak (seed 6) then passed with 2,950 *lost* answers. It showed one 
 see gaps that are none, and in a long run every node has once lost its memory, so 100 answers were excused unexamined. Hence the ten at once. They pass when examined.
 
 Records from before the ledger cannot be judged by this rule: every *lost* block in them is reported.
+
+## A review of the ledger's rule
+
+A reader who had not written it asked whether it is as strict as the rule of 24634cb. In sum it was far stricter.
+Case by case it was not: scripted records got a wrong *lost* past it in these ways, each now closed, with a test.
+
+| what passed | now |
+|---|---|
+| a fragment freed just before a fault, or at any time while the ledger stalled | the ledger must have seen it after the fault began |
+| a repair that the ledger or the catalog had missed left the slot failed for ever | a look that finds a fragment which they lack fails the answer |
+| a lost overwrite in doubt, or second record, that never took effect; or a lost record that had been replaced | reads and looks rule them out |
+| a critical block judged as bulk, because an append in doubt might have demoted it | a later look says which it is |
+| a watcher's restart let any earlier power loss explain what went | only one after the copy came |
+| a promotion that was never made (the old rule missed this too) | it is owed if the block could be read |
+| a *lost* resume, excused by faults older than the extent (likewise) | only later ones count, and only in the open extent |
+
+**Good reads turned into *lost*,** every third at random, in the first half of an hour's soak and in the harsh one
+above. The old rule is at a disadvantage here, as no look follows a doctored answer.
+
+| period | reads | old rule excuses | ledger excuses, before and after the review |
+|---|---|---|---|
+| no node out | 38,380 | 771 | 0 |
+| some node out | 38,052 | 3,423 | 178 |
+
+Of the 178, 21 are by clients on a cut host, and 96 owe it to the 5 s after an outage. The other 61 overlapped an
+outage that left fewer than k slots. The old rule reports 38 of the 178. For the soak's 55 that are not by cut clients,
+31 of those 38 among them, the lab's separate listings of the victims show three holders out, as they do for its 155 real *lost* answers.
+
+**Planted bugs,** in real runs of `tests/lab/runs/storm.toml` (10 s, faults at 4 s):
+
+| the build | blocks answered *lost* | old rule reports | ledger reports |
+|---|---|---|---|
+| as it is | 79 | 0 | 0 |
+| acknowledges bulk writes on 9 slots | 78 | 21 | 78 |
+| trims one fragment too many | 293 | 175 | 289 |
+| never reads slot 9 | 181 | 155 | 155 |
+
+Those not reported had 3 or 4 failed holders and at most 7 serving. Two earlier attempts at the last bug gave no
+answer that either rule reports, nor any with 8 slots serving.
+
+**False alarms.** The tightened rule reports none of the 2,550 real *lost* answers of the two soaks. A first draft of the
+comparison with looks did raise some on doctored reads: a new record's surplus can be shorter-lived than a round,
+so only looks at records older than 5 s count. Then none of 7,258 records differs. A look with a stale manifest
+called two demoted blocks critical, so looks settle only demotions that are in doubt. Of 2,944 promotions owed, all
+were in the ledger with their promised number 0.1 s later but two, of which no fragment was left by then. No real
+record had a *lost* resume, so that change is tried by scripted tests alone.
+
+The deleted tests have equals, or were about guesses that are gone. Three had none, and are back.

@@ -152,6 +152,43 @@ def test_damage_that_was_repaired_does_not_cover_for_a_later_trim(run, arenas, o
     assert lose(run, owner) == 1
 
 
+@pytest.mark.parametrize("first, within", [("power_off", 0), ("kill", 1)])
+def test_a_fragment_that_a_second_fault_does_not_find_is_excused_only_if_the_first_destroyed_it(
+    run, arenas, owner, first, within
+):
+    if first == "power_off":
+        arenas.wipe(9)
+    else:
+        run.fault(first, 9)
+        run.undo(first, 9)
+        run.wait(10)
+        arenas.free([9])
+    run.fault(first, 7, 8, 9)
+    assert lose(run, owner) == within
+
+
+def test_an_overwrite_under_way_does_not_hide_that_the_block_was_repaired(run, arenas, owner):
+    arenas.wipe(0, 1)
+    run.begin("write", handle=owner, index=0, content=2)
+    for slot in (0, 1):
+        arenas.name(slot, 20 + slot)
+        arenas.store([slot], on=20 + slot)
+    run.fault("power_off", 2)
+    assert lose(run, owner) == 1
+
+
+@pytest.mark.parametrize("named, holds, within", [(1, 1, 0), (1, 0, 1), (0, 1, 1)])
+def test_an_incoming_holder_counts_if_it_is_named_and_had_the_fragment(
+    run, arenas, named, holds, within
+):
+    owner = run.create(1)
+    arenas.store(range(9))
+    arenas.name(9, 9, *[20] * named)
+    arenas.store([9] * holds, on=20)
+    run.fault("kill", 7, 8, 20)
+    assert lose(run, owner) == within
+
+
 def test_a_fragment_that_came_as_its_node_returned_was_not_destroyed(run, arenas, owner):
     run.fault("power_off", 0)
     arenas.free([0])
@@ -302,8 +339,10 @@ def test_the_history_says_whether_a_block_is_critical(run, arenas, left_the_wind
     assert lose(run, owner) == (not left_the_window)
 
 
-@pytest.mark.parametrize("promoted, left_again, within", [(0, 0, 0), (1, 0, 1), (1, 1, 0)])
-def test_a_truncation_makes_a_block_critical_if_it_was_stored_anew(
+@pytest.mark.parametrize(
+    "promoted, left_again, within", [(0, 0, 1), (0, 1, 0), (1, 0, 1), (1, 1, 0)]
+)
+def test_a_truncation_makes_a_block_critical_whether_or_not_it_was_stored_anew(
     run, arenas, promoted, left_again, within
 ):
     owner = run.create(1, critical_last=1)
@@ -318,6 +357,90 @@ def test_a_truncation_makes_a_block_critical_if_it_was_stored_anew(
         run.append(owner, 3, index=1)
     run.fault("kill", 0, 1, 2)
     assert lose(run, owner) == within
+
+
+@pytest.mark.parametrize("was_lost, answer", [(True, {}), (False, {"error": "in_doubt"})])
+def test_a_block_that_was_lost_stays_bulk_and_so_may_one_whose_truncation_is_in_doubt(
+    run, arenas, was_lost, answer
+):
+    owner = run.create(1, critical_last=1)
+    arenas.store(BULK, tier=WINDOW)
+    run.append(owner, 2, index=1)
+    run.fault("kill", 0, 1, *[2] * was_lost)
+    run.truncate(owner, 1, **answer)
+    run.fault("kill", 2)
+    assert lose(run, owner) == 0
+
+
+@pytest.mark.parametrize("still_critical", [True, False])
+@pytest.mark.parametrize("answer", [{"error": "in_doubt"}, {"index": 1}])
+def test_a_look_settles_whether_an_append_demoted_a_block_only_if_that_is_in_doubt(
+    run, arenas, still_critical, answer
+):
+    owner = run.create(1, critical_last=1)
+    arenas.store(BULK, tier=WINDOW)
+    run.append(owner, 2, **answer)
+    run.fault("kill", 0, 1, 2)
+    run.read(owner, 0, error="lost")
+    run.look(range(3, 10), critical=still_critical, steady=False)
+    assert flagged(run) == (still_critical and "error" in answer)
+
+
+@pytest.mark.parametrize("kind", ["power_off", "rollback", "kill", "pause", "cut"])
+@pytest.mark.parametrize("stalled_s", [0, 60])
+def test_a_fault_excuses_no_fragment_that_was_last_seen_before_it(
+    run, arenas, owner, kind, stalled_s
+):
+    since = run.now
+    run.wait(stalled_s)
+    run.fault(kind, 7, 8, 9)
+    run.line("arenas", since=since, node="n9", gone=["7/0/0/9"], came={})
+    assert lose(run, owner) == 1
+
+
+@pytest.mark.parametrize("blind", ["ledger", "catalog", None])
+def test_a_repair_that_only_a_look_saw_fails_the_record(run, arenas, owner, blind):
+    arenas.wipe(0)
+    arenas.store([0] * (blind == "catalog"), on=20)
+    run.fault("kill", 1, 2)
+    run.read(owner, 0, error="lost")
+    run.look([*[0] * bool(blind), *range(3, 10)], steady=False)
+    assert flagged(run) == bool(blind)
+
+
+@pytest.mark.parametrize("witness", ["read", "look"])
+def test_an_overwrite_in_doubt_excuses_nothing_if_it_never_took_effect(run, arenas, owner, witness):
+    run.write(owner, 0, 2, error="in_doubt")
+    arenas.store(range(3, 13), content=2, record=1)
+    run.fault("kill", 10, 11, 12)
+    owner = run.resume(blocks=1)
+    assert lose(run, owner) == 0
+    run.read(owner, 0, content=1) if witness == "read" else run.look(BULK)
+    assert flagged(run) == 1
+
+
+def test_a_second_record_excuses_nothing_if_it_never_took_effect(run, arenas, owner):
+    arenas.store(range(3, 13), record=1)
+    run.fault("kill", 10, 11, 12)
+    assert lose(run, owner) == 0
+    run.look(BULK)
+    assert flagged(run) == 1
+
+
+def test_a_look_excuses_nothing_that_the_ledger_does_not(run, arenas, owner):
+    arenas.store(range(3, 13), record=1)
+    run.fault("kill", 0, 1, 2)
+    run.read(owner, 0, error="lost")
+    run.look(range(3, 10))
+    assert flagged(run) == 1
+
+
+def test_a_replaced_record_does_not_cover_for_a_trim_of_its_successor(run, arenas, owner):
+    arenas.store(range(3, 13), record=1)
+    run.look(range(3, 13), record=1)
+    arenas.free([10, 11, 12], record=1)
+    run.fault("kill", 0, 1, 2)
+    assert lose(run, owner) == 1
 
 
 @pytest.mark.parametrize("gaps, failed, within", [(["7"], 10, 0), (["7"], 9, 1), ([], 10, 1)])
@@ -343,6 +466,22 @@ def test_a_watcher_that_starts_again_voids_what_it_had_listed(run, arenas, owner
     run.wait(10)
     run.fault("kill", 1, 2)
     assert lose(run, owner) == 0
+
+
+def test_a_watcher_that_starts_again_does_not_void_an_earlier_outage(run, arenas, owner):
+    run.fault("pause", 0, 1, 2)
+    run.read(owner, 0, error="lost")
+    run.line("arenas", since=0, node="n0", gone=[], came={})
+    assert flagged(run) == 0
+
+
+def test_a_watcher_that_starts_again_blames_no_earlier_fault(run, arenas):
+    arenas.wipe(0)
+    owner = run.create(1)
+    arenas.store(BULK)
+    run.line("arenas", since=0, node="n0", gone=[], came={})
+    run.fault("kill", 1, 2)
+    assert lose(run, owner) == 1
 
 
 def test_a_loss_without_evidence_is_reported_once(run):

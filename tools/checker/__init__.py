@@ -37,7 +37,7 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
         violations += check_lost_sessions(log, sightings[name], faults)
         reads |= lost_reads(log, sightings[name], faults)
     checksums = {version.checksum for versions in reads.values() for version in versions}
-    blocks = check_lost_blocks(reads, load_records(run, checksums), faults)
+    blocks = check_lost_blocks(reads, load_records(run, checksums), sightings, faults)
     violations += blocks
 
     second_opinion, illegal = linearizable.check(sessions) if porcupine else ("skipped", [])

@@ -1,7 +1,7 @@
 """What had become of a record's fragments at any moment, as one client would find them."""
 
 from .faults import DESTROYS, Fault, Faults
-from .history import NEVER
+from .history import NEVER, Call
 from .ledger import Copy, Record
 
 
@@ -44,6 +44,10 @@ class Fate:
             if whole_until <= then <= time
         )
 
+    def is_whole_during(self, call: Call) -> bool:
+        times = [call.start, *(time for time in self.changes if call.start < time <= call.end)]
+        return all(len(self.serving(time)) >= self.promised for time in times)
+
     def _adds_up(self, time: float, for_good: bool) -> bool:
         return len(self.serving(time, for_good) | self.failed(time, for_good)) >= self.promised
 
@@ -60,8 +64,16 @@ def _outages(copy: Copy, faults: Faults, client_host: str) -> list[tuple[float, 
     return [
         (fault.start, NEVER if _destroyed(fault, copy) else fault.silent_until)
         for fault in faults.on(copy.node)
-        if fault.start < copy.went and fault.takes(copy.fragment, client_host)
+        if _found(fault, copy) and fault.takes(copy.fragment, client_host)
     ]
+
+
+def _found(fault: Fault, copy: Copy) -> bool:
+    """A copy that was not seen after the fault began may have been freed just before. But the lab
+    lists what it corrupts, and a real machine's watcher loses power with its node."""
+    if fault.kind == "corrupt" or copy.outlived_watcher:
+        return fault.start < copy.went
+    return fault.start <= copy.last_seen
 
 
 def _destroyed(fault: Fault, copy: Copy) -> bool:

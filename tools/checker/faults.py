@@ -63,9 +63,10 @@ class Faults:
         faults = (fault for fault in self.on(node) if fault.kind not in ("slow", "corrupt"))
         return any(fault.start <= end and fault.silent_until >= start for fault in faults)
 
-    def excuses(self, node: str, start: float, end: float) -> bool:
-        """Whether the node was silent in [start, end], or had lost some of its memory by then."""
-        has_lost = any(fault.kind in DESTROYS and fault.start <= end for fault in self.on(node))
+    def excuses(self, node: str, start: float, end: float, since: float) -> bool:
+        """Whether the node was silent in [start, end], or lost memory between `since` and `end`."""
+        wipes = (fault for fault in self.on(node) if fault.kind in DESTROYS)
+        has_lost = any(fault.start <= end and fault.silent_until >= since for fault in wipes)
         return has_lost or self.silences(node, start, end)
 
     def is_cut(self, host: str, start: float, end: float) -> bool:

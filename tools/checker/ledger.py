@@ -21,6 +21,7 @@ class Copy:
     came: float
     went: float = NEVER
     last_seen: float = NEVER
+    outlived_watcher: bool = False  # Then it went at some time before the next one began.
 
     def within(self, start: float, end: float) -> "Copy":
         came, went = max(start, self.came), min(end, self.went)
@@ -60,7 +61,8 @@ def _copies(run: Path, checksums: set[int]) -> list[tuple[Copy, int, int, int]]:
         # A watcher's first line lists everything.
         for fragment in held.keys() & line["gone"] if line["since"] else list(held):
             copy = held.pop(fragment)
-            copy.last_seen, copy.went = line["since"], line["t"]
+            copy.last_seen, copy.went = max(copy.came, line["since"]), line["t"]
+            copy.outlived_watcher = not line["since"]
         for fragment, (checksum, tier) in line["came"].items():
             if checksum in checksums:
                 slot = int(fragment.rpartition("/")[2])

@@ -14,6 +14,15 @@ from itertools import accumulate, pairwise
 from .history import NEVER, WRITES, Call, Source, Violation, before, between, skew_between
 
 
+@dataclass(slots=True)
+class Promotion:
+    """A truncation brought a block back into the critical window."""
+
+    cause: Call
+    is_sure: bool  # It was acknowledged, and had blocks to cut.
+    until: float = NEVER
+
+
 @dataclass(eq=False, slots=True)
 class Version:
     """What one write put in a block."""
@@ -23,9 +32,9 @@ class Version:
     index: int | None  # Unknown for an append in doubt that nobody has read.
     gone_at: float = NEVER  # The position that surely replaced or cut it.
     critical_until: float = NEVER  # The time from which it may be bulk.
+    surely_bulk_from: float = NEVER
     pinned: bool = False
-    # Each [from, until] for which a truncation brought it back into the critical window.
-    promotions: list[list] = field(default_factory=list)
+    promotions: list[Promotion] = field(default_factory=list)
 
     @property
     def checksum(self) -> int | None:
@@ -218,8 +227,9 @@ class Log:
         if entry.kind == "append":
             self._unless_pinned(longest - last - 1, first, entry)
         elif entry.kind == "truncate":
+            is_sure = entry.ok and entry.blocks < self.lengths[position - 1][0]
             for kept in self._live.keys() & range(entry.blocks - last, entry.blocks):
-                self._live[kept].promotions.append([entry.start, NEVER])
+                self._live[kept].promotions.append(Promotion(entry, is_sure))
         elif index in self._live and entry.kind == "demote":
             self._live[index].pinned = False
             self._unless_pinned(index, 0, entry)
@@ -246,8 +256,10 @@ class Log:
         for version in (self._live.get(index), *self.doubtful_of.get(index, [])):
             if version and index >= first and not version.pinned:
                 version.critical_until = min(version.critical_until, cause.start)
+                if cause.ok:
+                    version.surely_bulk_from = min(version.surely_bulk_from, cause.end)
                 for promotion in version.promotions:
-                    promotion[1] = min(promotion[1], cause.start)
+                    promotion.until = min(promotion.until, cause.start)
 
     def _frontier(self) -> Frontier:
         facts = [(entry, position) for position, entry in enumerate(self.entries) if entry.ok]

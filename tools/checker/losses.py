@@ -5,10 +5,11 @@ from dataclasses import replace
 
 from .fate import Fate
 from .faults import Faults
-from .history import Call, Violation
+from .history import Call, Violation, before
 from .holders import Sightings, promised_count
 from .ledger import Record
 from .log import Log, Version
+from .looks import Looks
 
 
 def lost_reads(log: Log, seen: Sightings, faults: Faults) -> dict[Call, list[Version]]:
@@ -21,12 +22,20 @@ def lost_reads(log: Log, seen: Sightings, faults: Faults) -> dict[Call, list[Ver
 
 
 def check_lost_blocks(
-    reads: dict[Call, list[Version]], records: dict[int, list[Record]], faults: Faults
+    reads: dict[Call, list[Version]],
+    records: dict[int, list[Record]],
+    sightings: dict[str, Sightings],
+    faults: Faults,
 ) -> list[Violation]:
     """One violation for each block, however often it was reported."""
     found = {}
     for read, versions in reads.items():
-        reasons = [_why_not_lost(read, v, records.get(v.checksum, []), faults) for v in versions]
+        looks = Looks(read, sightings[read.session].looks)
+        reasons = [
+            _why_not_lost(read, version, records.get(version.checksum, []), looks, faults)
+            or _why_not_lost(read, version, possible, looks, faults)
+            for version, possible in _possible_records(versions, records, looks)
+        ]
         if all(reasons):
             reason = reasons[0] if reasons else "there was no such block"
             violation = Violation("lost", read.session, f"{read} was answered lost, but {reason}")
@@ -35,11 +44,12 @@ def check_lost_blocks(
 
 
 def check_lost_sessions(log: Log, seen: Sightings, faults: Faults) -> Iterator[Violation]:
-    """The end of the log is lost only with more of an extent's slots than a critical block bears."""
+    """The end of the log is lost only with more of the open extent's slots than a critical block
+    bears."""
     for call in _verdicts(log, faults):
         if call.kind in ("resume", "open", "refresh") and not any(
-            len(seen.excused_slots(name, faults, call.start, call.end)) > extent["tolerance"]
-            for name, extent in _nearest(seen.layouts, call).get("extents", {}).items()
+            _failed_slots(name, call, log, seen, faults) > extent["tolerance"]
+            for name, extent in [*_nearest(seen.layouts, call).get("extents", {}).items()][-1:]
         ):
             yield Violation("lost", log.session, f"{call} was answered lost within the tolerance")
 
@@ -53,6 +63,12 @@ def _verdicts(log: Log, faults: Faults) -> Iterator[Call]:
 
 def _nearest(lines: list[dict], call: Call) -> dict:
     return min(lines, key=lambda line: abs(line["t"] - call.end), default={})
+
+
+def _failed_slots(extent: str, call: Call, log: Log, seen: Sightings, faults: Faults) -> int:
+    """What a node lost before the extent was made is not the extent's."""
+    made_after = max(seen.last_without(extent), min(other.start for other in log.calls))
+    return len(seen.excused_slots(extent, faults, call.start, call.end, made_after))
 
 
 def _is_behind_a_gap(read: Call, seen: Sightings, faults: Faults) -> bool:
@@ -76,15 +92,49 @@ def _versions_asked_for(read: Call, log: Log) -> list[Version]:
         for version in log.versions_of.get(read.index, []) + log.doubtful_of.get(read.index, [])
         if version.write.start <= read.end
         if version.position > (known.position if known else -1) and version.gone_at > at_answer
+        if not _was_passed_over(version, read, log)
     ]
     return [known, *successors] if known else successors
 
 
-def _why_not_lost(read: Call, version: Version, records: list[Record], faults: Faults) -> str:
+def _was_passed_over(version: Version, read: Call, log: Log) -> bool:
+    """Whether the block was still read as an older version after the answer."""
+    return any(
+        later.index == read.index and log.versions[later.content].position < version.position
+        for later in log.reads
+        if later.content in log.versions and before(read, later)
+    )
+
+
+def _possible_records(
+    versions: list[Version], records: dict[int, list[Record]], looks: Looks
+) -> Iterator[tuple[Version, list[Record]]]:
+    """Each version with its records, less those that a look shows too old or too new."""
+    for version in sorted(versions, key=lambda version: version.position):
+        possible = []
+        for record in records.get(version.checksum, []):
+            possible = [record] if looks.had_taken_effect(record) else [*possible, record]
+            if looks.was_not_replaced(record):
+                yield version, possible
+                return
+        yield version, possible
+
+
+def _why_not_lost(
+    read: Call, version: Version, records: list[Record], looks: Looks, faults: Faults
+) -> str:
     """Empty if at some moment of the read it was lost, and to faults alone."""
+    is_owed = _is_owed_a_promotion(version, records, read, faults)
     fates = []
     for record in reversed(records):
-        promised = promised_count(record.code, _is_critical(version, record, read.end))
+        if missed := looks.missed_by_the_ledger(record):
+            return f"the ledger lacks record {record.name} on slots {sorted(missed)}"
+        is_critical = (
+            is_owed
+            or _is_critical(version, record, read.end)
+            or looks.was_still_critical(record, until=version.surely_bulk_from)
+        )
+        promised = promised_count(record.code, is_critical)
         fates.append(Fate(record, promised, faults, read.source.host))
     if not fates:
         return "no arena was seen to hold it"
@@ -97,9 +147,22 @@ def _why_not_lost(read: Call, version: Version, records: list[Record], faults: F
 
 
 def _is_critical(version: Version, record: Record, time: float) -> bool:
-    """A truncation makes a block critical again only if it could be stored anew."""
-    is_promoted = any(start <= record.seen_at <= time < end for start, end in version.promotions)
+    """By the history, or because it was stored anew for a truncation."""
+    is_promoted = any(p.cause.start <= record.seen_at <= time < p.until for p in version.promotions)
     return version.critical_until > time or (is_promoted and record.written_as_critical)
+
+
+def _is_owed_a_promotion(
+    version: Version, records: list[Record], read: Call, faults: Faults
+) -> bool:
+    """A truncation may leave a block in the window as bulk only if it could not be read."""
+    return any(
+        Fate(record, record.code["k"], faults, p.cause.source.host).is_whole_during(p.cause)
+        for p in version.promotions
+        if p.is_sure and before(p.cause, read) and read.end < p.until
+        if not faults.is_cut(p.cause.source.host, p.cause.start, p.cause.end)
+        for record in records
+    )
 
 
 def _describe(fate: Fate, time: float) -> str:
