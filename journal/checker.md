@@ -170,7 +170,8 @@ above. The old rule is at a disadvantage here, as no look follows a doctored ans
 
 Of the 178, 21 are by clients on a cut host, and 96 owe it to the 5 s after an outage. The other 61 overlapped an
 outage that left fewer than k slots. The old rule reports 38 of the 178. For the soak's 55 that are not by cut clients,
-31 of those 38 among them, the lab's separate listings of the victims show three holders out, as they do for its 155 real *lost* answers.
+31 of those 38 among them, the lab's separate listings of the victims show three holders out, as they do for 630 of its 632 real *lost* answers
+so far. The other two had two holders cut off and one corrupt.
 
 **Planted bugs,** in real runs of `tests/lab/runs/storm.toml` (10 s, faults at 4 s):
 
@@ -184,7 +185,7 @@ outage that left fewer than k slots. The old rule reports 38 of the 178. For the
 Those not reported had 3 or 4 failed holders and at most 7 serving. Two earlier attempts at the last bug gave no
 answer that either rule reports, nor any with 8 slots serving.
 
-**False alarms.** The tightened rule reports none of the 2,550 real *lost* answers of the two soaks. A first draft of the
+**False alarms.** The tightened rule reports none of the 5,973 real *lost* answers of those soaks and of seed 6's. A first draft of the
 comparison with looks did raise some on doctored reads: a new record's surplus can be shorter-lived than a round,
 so only looks at records older than 5 s count. Then none of 7,258 records differs. A look with a stale manifest
 called two demoted blocks critical, so looks settle only demotions that are in doubt. Of 2,944 promotions owed, all
