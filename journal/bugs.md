@@ -49,6 +49,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - [The second hour's soak](campaigns.md#the-repair-that-crawled): on busy machines repair all but stopped for blocks that still had a margin. Test: `Order.BlocksThatHaveAMarginAreRebuiltOnMachinesThatAreLateWithEveryPacket`.
 - A rack that kept flapping was only partly drained, since its own nodes never see it go down ([repair](repair.md)). Test: `Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying`.
 - With nodes stalled at random: after a hedged write, `status` counted in a block's margin the fragments that the same visit had trimmed, for up to ten minutes. Test: `Freeing.AHedgedWriteIsTrimmedToItsN`.
+- Not fixed: with the same stalls, one new session in about 200 kept surplus fragments for over 90 s. Probably its writes came before its steward took charge and a hedge landed after the first look, which leaves it to the routine visit, ten minutes later.
 - `status` forgot that etcd was out of reach as soon as fragments had been rebuilt on spare slots. Test: `Rebuild.WithoutEtcdItRestoresRedundancyOnTheSpareSlots`.
 - Lab, power.toml: in a session with a lost block, rebuilt fragments stayed for good on nodes that readers ask last. Test: `Rebuild.AHolderWhoseReturnWouldBringABlockBackIsNotRetired`.
 - Campaign, seed 15079: an append of 50 bytes was told *full* because four slots had refused a large block a moment before. A write now finds out for itself, unless it is pipelined behind the large one. Test: `SlotsThatRefusedALargeBlockAreStillOfferedASmallOne`.

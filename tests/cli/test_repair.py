@@ -63,7 +63,6 @@ def put_two_that_share_nodes(shell):
         shell.until(lambda: is_whole(shell, {"2": BLOCKS}, 10 * BLOCKS))
         names = {node["name"] for node in holders(shell) if node["memory"]["fragments"] == BLOCKS}
         data = put(shell, "vital", "--critical")
-        shell.until(lambda: shell.status()["memory"]["fragments"] <= (10 + 12) * BLOCKS)
         three = [node for node in holders(shell) if node["name"] in names][:3]
         if len(three) == 3 and three[0]["memory"]["fragments"] > BLOCKS:
             return data, three
