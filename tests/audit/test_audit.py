@@ -149,6 +149,13 @@ def test_an_outcome_that_a_script_did_not_expect_is_caught(promise):
     assert broken(script) == {promise}
 
 
+@pytest.mark.parametrize("message, verdict", [("quota used up", set()), ("too late", {"quota"})])
+def test_an_error_that_does_not_give_the_expected_cause_is_caught(message, verdict):
+    script = honest()
+    script["refused"] |= {"expect": ["quota", ["full"], "quota"], "message": message}
+    assert broken(script) == verdict
+
+
 def test_a_record_that_tests_nothing_does_not_pass(tmp_path):
     (tmp_path / "scene").mkdir()
     Recorder(tmp_path / "scene", "director").note("create", session="s")

@@ -51,8 +51,7 @@ def judge(calls: list[dict], findings: Findings) -> None:
         if call["op"] in ("fault", "death"):
             findings.check("alive", call["op"] == "fault", call, "it was dead already")
         if call.get("expect") and call["outcome"] != "unfinished":
-            promise, outcomes = call["expect"]
-            findings.check(promise, call["outcome"] in outcomes, call, f"expected {outcomes}")
+            judge_expectation(call, findings)
         if "left_bytes" in call:
             findings.check("lost", not call["left_bytes"], call, "a failed read left bytes behind")
         if "listed" in call:
@@ -72,6 +71,14 @@ def judge(calls: list[dict], findings: Findings) -> None:
             judge_fencing(session, findings)
             judge_losses(session, findings)
             judge_order(session, findings)
+
+
+def judge_expectation(call: dict, findings: Findings) -> None:
+    promise, outcomes, *words = call["expect"]
+    findings.check(promise, call["outcome"] in outcomes, call, f"expected {outcomes}")
+    if words and call["outcome"] != "ok":
+        says_why = any(word in call["message"] for word in words)
+        findings.check(promise, says_why, call, f"the error says none of {words}")
 
 
 def judge_weight(weighing: dict, calls: list[dict], findings: Findings) -> None:

@@ -13,7 +13,10 @@ QUOTA_MIB = 8 * NODES
 SLACK_BYTES = NODES * (256 << 10)
 SLOTS_OF_A_SMALL_SHARE = 64
 KEPT = ok("quota")
-STOPPED = ["quota", ["full"]]
+STOPPED = ["quota", ["full"], "quota"]
+MAY_STOP = ["quota", ["ok", "full"], "quota"]
+# Without etcd nobody knows that no other node has room, but the error must still give the cause.
+MAY_STALL = ["quota", ["ok", "full", "unavailable"], "quota", "full"]
 
 
 def tenant(site: Site, name: str, *flags: str) -> Witness:
@@ -28,7 +31,7 @@ async def quota(site: Site) -> None:
     handles = [await glutton.take("create", name, KEPT) for name in names]
     site.declare_damage(2)
     crashed, frozen = site.dice.sample(site.nodes, 2)
-    gorging = asyncio.gather(*(gorge(site, handle) for handle in handles))
+    gorging = asyncio.gather(*(gorge(site, handle, MAY_STOP) for handle in handles))
     await asyncio.sleep(0.5)
     site.send([frozen], SIGSTOP)
     site.stop([crashed])
@@ -45,7 +48,7 @@ async def quota(site: Site) -> None:
     site.record.end(damage)
     handles = [await glutton.take("resume", name, KEPT) for name in names]
     site.stop(majority := site.dice.sample(site.etcd, 2))
-    await asyncio.gather(*(gorge(site, handle) for handle in handles if handle))
+    await asyncio.gather(*(gorge(site, handle, MAY_STALL) for handle in handles if handle))
     most_bytes = (QUOTA_MIB << 20) + SLACK_BYTES
     site.record.note("weigh", sessions=names, between=[QUOTA_MIB << 19, most_bytes])
     await neighbour.put(site.dice, 2_000_000, critical=True, expect=KEPT)
@@ -56,9 +59,8 @@ async def quota(site: Site) -> None:
     await outlive_token(site)
 
 
-async def gorge(site: Site, handle: Handle) -> None:
+async def gorge(site: Site, handle: Handle, expect: list) -> None:
     """Appends until refused, or until this session alone has the whole quota."""
-    expect = ["quota", ["ok", "full"]]
     for _ in range(QUOTA_MIB):
         batch = site.dice.getrandbits(48)
         calls = [
@@ -87,7 +89,7 @@ async def hoard_sessions(site: Site) -> None:
     hoarder = tenant(site, "hoarder", f"--quota={NODES}MiB")
     first = await hoarder.take("create", "empty-0", KEPT)
     for n in range(1, SLOTS_OF_A_SMALL_SHARE):
-        await hoarder.take("create", f"empty-{n}", ["quota", ["ok", "full"]] if n > 56 else KEPT)
+        await hoarder.take("create", f"empty-{n}", MAY_STOP if n > 56 else KEPT)
     await hoarder.take("create", "one-too-many", STOPPED)
     if heir := await hoarder.take("resume", "empty-0", KEPT):
         await heir.put(site.dice, 1000, critical=True, expect=KEPT)

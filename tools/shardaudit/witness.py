@@ -21,7 +21,10 @@ def outcome_of(error: shardkeep.Error) -> str:
 
 
 class Witness:
-    """`expect`, on any call, is a promise and the outcomes that would keep it."""
+    """`expect`, on any call, is a promise and the outcomes that would keep it.
+
+    If words follow those, an error must have one of them in its text.
+    """
 
     def __init__(self, seeds: str, record: Recorder, timeout_s: float, token: str | None = None):
         self.client = shardkeep.aio.connect(seeds, timeout=timeout_s, token=token)
