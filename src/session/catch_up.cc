@@ -47,17 +47,18 @@ class FillGaps : public Operation {
   void reload() {
     looked_ = true;
     const bool last_look = waited_ >= kSilenceBeforeLost;
-    reload_ = context_.directory.reload(
-        log_.manifest(), Freshness::kLinearizable, [this, last_look](auto view) {
+    reload_ = context_.directory.refresh(
+        log_.manifest(), log_.newest_revision(), [this, last_look](auto refreshed) {
           const Pending finished = std::move(reload_);
-          if (!view) return end(view.error());
-          log_.update_holders(*view);
-          if (view->revision() > log_.view().revision() && differs_in_extents(*view)) {
-            return end(GapsFilled{.newer_view = *std::move(view)});
+          if (!refreshed) return end(refreshed.error());
+          wire::SessionView& view = refreshed->view;
+          log_.update_holders(view);
+          if (view.revision() > log_.view().revision() && differs_in_extents(view)) {
+            return end(GapsFilled{.newer_view = std::move(view)});
           }
-          const bool has_new_holders =
-              std::exchange(revision_, view->revision()) != view->revision();
-          if (last_look && (has_new_holders || awaits_live_holder(*view))) {
+          const bool has_new_holders = std::exchange(revision_, view.revision()) != view.revision();
+          const bool proves_nothing = refreshed->freshness == Freshness::kMaybeStale;
+          if (last_look && (proves_nothing || has_new_holders || awaits_live_holder(view))) {
             waited_ = kSilenceBeforeLost / 2;
           } else if (last_look) {
             context_.runtime.counters.add("table.gaps_left");

@@ -21,6 +21,7 @@ constexpr Duration kSlowAfter = 1s;
 constexpr int kDenialsBelieved = 3;
 constexpr Duration kFirstBackoff = 10ms;
 constexpr Duration kLongestBackoff = 500ms;
+constexpr Duration kAskForACopyAfter = 1s;
 
 bool is_definite(const wire::Reply& reply) {
   if (reply.has_view() && !is_well_formed(reply.view().manifest())) return false;
@@ -153,6 +154,47 @@ class Directory::Question : public Operation {
   Pending timer_;
 };
 
+class Directory::Refresh : public Operation {
+ public:
+  Refresh(Directory& directory, const wire::Manifest& known, int64_t seen_revision,
+          Callback<Refreshed> done)
+      : directory_(directory), seen_revision_(seen_revision), done_(std::move(done)) {
+    known_.set_name(known.name());
+    known_.set_id(known.id());
+    current_ = directory.reload(known_, Freshness::kLinearizable, [this](auto view) {
+      view ? end(Refreshed{*std::move(view), Freshness::kLinearizable}) : end(view.error());
+    });
+    ask_for_a_copy_later();
+  }
+
+ private:
+  // Later each time, as the majority may only be busy.
+  void ask_for_a_copy_later() {
+    Runtime& runtime = directory_.peers_.runtime();
+    copy_ = runtime.clock.after(runtime.random.around(++copies_ * kAskForACopyAfter), [this] {
+      copy_ = directory_.reload(known_, Freshness::kMaybeStale, [this](auto view) {
+        if (!view || view->revision() <= seen_revision_) return ask_for_a_copy_later();
+        directory_.peers_.runtime().counters.add("directory.made_do_with_a_copy");
+        end(Refreshed{*std::move(view), Freshness::kMaybeStale});
+      });
+    });
+  }
+
+  void end(Result<Refreshed> result) {
+    current_ = nullptr;
+    copy_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Directory& directory_;
+  wire::Manifest known_;
+  const int64_t seen_revision_;
+  Callback<Refreshed> done_;
+  int copies_ = 0;
+  Pending current_;
+  Pending copy_;
+};
+
 Directory::Directory(Peers& peers, std::vector<Address> seeds)
     : peers_(peers),
       gateways_(std::move(seeds)),
@@ -194,6 +236,11 @@ Pending Directory::lookup(const std::string& name, Freshness freshness,
 Pending Directory::reload(const wire::Manifest& known, Freshness freshness,
                           Callback<wire::SessionView> done) {
   return ask_for_view(lookup_request(known.name(), freshness), known.id(), std::move(done));
+}
+
+Pending Directory::refresh(const wire::Manifest& known, int64_t seen_revision,
+                           Callback<Refreshed> done) {
+  return std::make_unique<Refresh>(*this, known, seen_revision, std::move(done));
 }
 
 Pending Directory::prepare(const wire::Manifest& manifest, const Shunned& shunned,

@@ -13,6 +13,11 @@ namespace shardkeep {
 
 enum class Freshness : uint8_t { kMaybeStale, kLinearizable };
 
+struct Refreshed {
+  wire::SessionView view;
+  Freshness freshness;
+};
+
 // Either the new extent, or the view in which its position is taken already.
 struct Preparation {
   std::optional<wire::Prepared> prepared;
@@ -35,6 +40,10 @@ class Directory {
   // As lookup, but a later session of the same name is kNotFound.
   [[nodiscard]] Pending reload(const wire::Manifest& known, Freshness freshness,
                                Callback<wire::SessionView> done);
+  // A linearizable reload. But etcd may have no majority, so if that takes long it makes do with a
+  // member's copy that is newer than `seen`. Such a copy is news, and proves no absence of news.
+  [[nodiscard]] Pending refresh(const wire::Manifest& known, int64_t seen_revision,
+                                Callback<Refreshed> done);
 
   // For the extent after the manifest's last one, or for its first if it has none yet.
   [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const Shunned& shunned,
@@ -50,6 +59,7 @@ class Directory {
 
  private:
   class Question;
+  class Refresh;
 
   Pending ask_for_view(wire::Request request, uint64_t session_id,
                        Callback<wire::SessionView> done);

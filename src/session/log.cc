@@ -18,6 +18,7 @@ std::vector<Version> Log::advance(const LogEnd& end) {
     if (passed && extent.mark().closed() && !find_extent(manifest(), id)) dropped.push_back(id);
   }
   view_ = end.view;
+  if (newest_view_.revision() > view_.revision()) update_holders(wire::SessionView(newest_view_));
   forget_extents(dropped);
   std::erase_if(seen_, [&](const auto& entry) { return !find_extent(manifest(), entry.first); });
   return advance(end.mark);
@@ -29,7 +30,8 @@ std::vector<Version> Log::advance(const wire::Mark& mark) {
 }
 
 void Log::update_holders(const wire::SessionView& newer) {
-  if (newer.revision() < view_.revision()) return;
+  if (newer.revision() < newest_revision()) return;
+  newest_view_ = newer;
   for (wire::Extent& extent : *view_.mutable_manifest()->mutable_extents()) {
     const wire::Extent* same = find_extent(newer.manifest(), ExtentId{extent.id()});
     // In the extent that we take for open, the slots are the voters and must stay as they agreed.

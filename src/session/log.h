@@ -27,6 +27,7 @@ class Log {
 
   // Takes from a newer view only where things are, not what is in the log.
   void update_holders(const wire::SessionView& newer);
+  int64_t newest_revision() const { return std::max(view_.revision(), newest_view_.revision()); }
   void forget_extents(const std::vector<ExtentId>& dropped);
   // The mark must have been confirmed since that view was read, for the same reason as in
   // `advance`.
@@ -61,6 +62,7 @@ class Log {
                                SlotMask held);
 
   wire::SessionView view_;
+  wire::SessionView newest_view_;  // So that an older one never brings old holders back.
   wire::Mark mark_;
   Table table_;
   std::map<ExtentId, Seen> seen_;

@@ -164,20 +164,24 @@ class FindLogEnd : public Operation {
     reload([this, mark] { only_reads() ? end(LogEnd{view_, mark}) : finish_roll(mark); });
   }
 
-  // Reads the manifest linearizably, and runs `if_same` only if it has nothing new to try.
-  void reload(std::function<void()> if_same) {
-    reload_ = context_.directory.reload(
-        view_.manifest(), Freshness::kLinearizable,
-        [this, if_same = std::move(if_same)](Result<wire::SessionView> view) {
+  // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.
+  void reload(std::function<void()> if_same, int64_t seen_revision = 0) {
+    reload_ = context_.directory.refresh(
+        view_.manifest(), std::max(seen_revision, view_.revision()),
+        [this, if_same = std::move(if_same)](Result<Refreshed> refreshed) {
           const Pending finished = std::move(reload_);
-          if (!view) return end(view.error());
-          if (sources_of(*view, open_extent(view->manifest())) ==
-                  sources_of(view_, slots_->extent()) &&
-              open_extent(view->manifest()).id() == slots_->extent().id()) {
-            *view_.mutable_contacts() = view->contacts();
-            return if_same();
+          if (!refreshed) return end(refreshed.error());
+          wire::SessionView& view = refreshed->view;
+          const wire::Extent& open = open_extent(view.manifest());
+          if (open.id() != slots_->extent().id()) return move_to(std::move(view));
+          if (refreshed->freshness == Freshness::kMaybeStale) {
+            return reload(if_same, view.revision());
           }
-          move_to(*std::move(view));
+          if (sources_of(view, open) != sources_of(view_, slots_->extent())) {
+            return move_to(std::move(view));
+          }
+          *view_.mutable_contacts() = view.contacts();
+          if_same();
         });
   }
 

@@ -137,7 +137,7 @@ class Reader::Read : public Operation {
   void look_for_new_holders() {
     is_short_ = true;
     if (confirmed_) confirm([this] { on_confirmed(); });
-    reload_ = reader_.holders_.join([this](const Status& status) {
+    reload_ = reader_.holders_.join([this](const Result<Freshness>& status) {
       if (status.is(ErrorCode::kDenied)) return end(status.error());
       if (status && confirmed_) confirm([this] { on_confirmed(); });
     });
@@ -152,10 +152,11 @@ class Reader::Read : public Operation {
 
   // Lost only if the manifest and the mark, read again, name the same record and holders (R11).
   void make_sure_it_is_lost() {
-    step_ = reader_.holders_.join([this](const Status& reloaded) {
+    step_ = reader_.holders_.join([this](const Result<Freshness>& reloaded) {
       confirm([this, reloaded] {
         if (!reloaded) return end(reloaded.error());
         if (!is_still_wanted()) return try_again();
+        if (*reloaded == Freshness::kMaybeStale) return make_sure_it_is_lost();
         const bool may_return = fetched_->error().may_return;
         if (!may_return || !has_doubts()) return end(lost(may_return));
         reader_.context_.runtime.counters.add("read.verdicts_doubted");
@@ -263,13 +264,13 @@ Pending Reader::read(ReadRequest request, Callback<Block> done) {
   return std::make_unique<Read>(*this, std::move(request), std::move(done));
 }
 
-Pending Reader::reload_holders(Callback<Ok> done) {
-  return context_.directory.reload(log_.manifest(), Freshness::kLinearizable,
-                                   [this, done = std::move(done)](auto view) {
-                                     if (!view) return done(view.error());
-                                     log_.update_holders(*view);
-                                     done(Ok{});
-                                   });
+Pending Reader::reload_holders(Callback<Freshness> done) {
+  return context_.directory.refresh(log_.manifest(), log_.newest_revision(),
+                                    [this, done = std::move(done)](auto refreshed) {
+                                      if (!refreshed) return done(refreshed.error());
+                                      log_.update_holders(refreshed->view);
+                                      done(refreshed->freshness);
+                                    });
 }
 
 Error no_such_block(uint32_t index, uint32_t blocks) {

@@ -37,12 +37,12 @@ class Reader {
  private:
   class Read;
 
-  Pending reload_holders(Callback<Ok> done);
+  Pending reload_holders(Callback<Freshness> done);
 
   Context& context_;
   Log& log_;
   Confirm confirm_;
-  Coalescer<Ok> holders_;
+  Coalescer<Freshness> holders_;
   Coalescer<GapsFilled> gaps_;
 };
 

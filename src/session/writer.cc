@@ -54,8 +54,16 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
 void Writer::arm(Write& write) {
   if (write.deadline || !write.timeout) return;
   write.deadline = context_.runtime.clock.after(*write.timeout, [this, id = write.id] {
-    fail_from(id, {ErrorCode::kUnavailable, "too few of the session's nodes answered in time"});
+    fail_from(id, {ErrorCode::kUnavailable, why_late()});
   });
+}
+
+// Only a roll can show that the other nodes are full too, and that takes etcd.
+std::string Writer::why_late() {
+  Slots& slots = owner_.slots();
+  if (slots.unfit() == slots.failed()) return "too few of the session's nodes answered in time";
+  return "no other nodes were found in time (is etcd down?), and " +
+         (slots.why_full().empty() ? "the session's own are full" : slots.why_full());
 }
 
 Outlook Writer::outlook() const {

@@ -55,6 +55,7 @@ class Writer : Owner::Listener {
 
   Outlook outlook() const;
   void arm(Write& write);
+  std::string why_late();
   void pump_soon();
   void pump();
   bool has_room_for(const Write& write) const;

@@ -275,6 +275,45 @@ TEST(Regression, NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen)
   EXPECT_EQ(s.resume("b").outcome(), "lost");
 }
 
+void take_etcds_majority(Scenario& s) {
+  for (int member = 1; member < s.etcd().size(); ++member) s.etcd().stop(member);
+}
+
+TEST(Regression, IdleHandlesFollowAStewardsRollWithoutEtcdsMajority) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  Player reader = *s.open("r");
+  Node& restarted = *s.holders()[13];
+  restarted.crash();
+  restarted.start();
+  ASSERT_TRUE(s.until_rolled_to(1));
+  s.wait(10s);
+  take_etcds_majority(s);
+
+  EXPECT_TRUE(a.append("a1").ok());
+  EXPECT_THAT(a.blocks(), ElementsAre("a0", "a1"));
+  EXPECT_EQ(*reader.read(1), "a1");
+}
+
+TEST(Regression, AnIdleHandleFindsNewHoldersWithoutEtcdsMajority) {
+  Scenario s({.racks = 18, .limits = {.extent_records = 1}});
+  Player a = s.create("a");
+  const std::vector<Node*> first_holders = s.holders();
+  ASSERT_TRUE(a.append("a0").ok() && s.until_rolled_to(1));
+  s.wait(1s);
+  Player reader = *s.open("r");
+  a.client().crash();
+  for (size_t slot = 0; slot < 3; ++slot) {
+    first_holders[slot]->power_off();
+    s.wait(1min);
+  }
+  Player later = *s.open("l");
+  ASSERT_EQ(*later.read(0), "a0");
+  take_etcds_majority(s);
+  EXPECT_EQ(*reader.read(0), "a0");
+}
+
 TEST(Regression, AWriteThatWaitsForRoomInTheMarkGetsARollEvenInAFullCluster) {
   Scenario s;
   s.create("a");
