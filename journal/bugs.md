@@ -83,3 +83,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Setting up in a bare Debian tree: without systemd, `tools/setup` stopped the new etcd service with its init script, which killed every etcd on the machine, a running soak's among them. It now stops only the process in the service's pid file. Tried by hand; no test, as it needs a machine without the package.
 - By the tests of a hostile tenant: beyond its quota, a tenant could not resume a session whose mark was over 1 KiB. Test: `TenantTest.ALongMarkIsFencedFarBeyondTheQuota`.
 - The audit: an idle handle whose extent a steward had rolled could neither read nor write while etcd had no majority, though a fresh resume could. It asked only for a linearizable manifest. It now makes do with a member's copy that is newer than its own. Test: `Regression.IdleHandlesFollowAStewardsRollWithoutEtcdsMajority`.
+- By reading: a steward that had seen nothing beyond the snapshot could roll an extent again in a restored etcd ([collection](collection.md)). Test: `ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewId`.

@@ -84,7 +84,9 @@ With nodes that stall for up to 80 ms, its test still got a shorter session in 5
 had brought the revision back up before the steward looked. It took the old manifest for news, and rolled the
 extent again within the second that the others took to write their notes. Now a node notes its closed marks
 before it answers anything else, and any read that lacks a change which the node knows of raises the alarm,
-not only a proof. What remains: a steward that never heard of the roll, while no holder has noticed yet.
+not only a proof. That still left a steward that never heard of the roll, while no holder had noticed yet. Every cure so far
+depended on what some node happened to have seen. One does not: a restore under a new token changes the id that etcd puts in every reply. So the
+procedure now asks for a new token, and a node's first answer from that etcd raises the alarm. The older checks stay for an operator who forgets.
 
 ## A swap that straddles a restore
 
@@ -101,4 +103,4 @@ that such a write lands in a restored etcd. What follows from it is reasoned:
 
 What remains: a seal that is still being tried, through a node that has seen no revision beyond the snapshot. A steward
 tries for 15 s, so [the procedure](../docs/operations.md#restoring-etcd) now leaves etcd down for a minute. It also has a frozen node
-woken or killed first: one that slept right across the restore could still carry out a seal that waited in its socket.
+woken or killed first: one that slept right across the restore could otherwise carry out a seal that waited in its socket, if the token was not changed.

@@ -100,7 +100,7 @@ void Etcd::restore_backup(Revision revision) {
 
 void Etcd::replace_with_empty_cluster() {
   restore_backup(1);
-  cluster_id_ = random_.next() | 1;
+  renew_id();
 }
 
 KvReply Etcd::commit(const KvTxn& txn) {

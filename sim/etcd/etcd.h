@@ -50,6 +50,7 @@ class Etcd {
 
   // Operators' accidents (R13).
   void restore_backup(Revision revision);
+  void renew_id() { cluster_id_ = random_.next() | 1; }
   void replace_with_empty_cluster();
 
   // The truth, for tests to look at or to meddle with.

@@ -328,6 +328,9 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
 // `floor` is a revision that etcd had reached before the transaction was sent.
 Status Catalog::vet(const KvReply& reply, bool wrote, Revision floor) {
   const bool ours = cluster_in(reply.pages.back()) == stamp_.cluster;
+  // This shows a restore even to a node that has seen no revision beyond the snapshot.
+  const uint64_t last_id = ours ? std::exchange(etcd_id_, reply.cluster_id) : 0;
+  if (last_id != 0 && last_id != etcd_id_) return went_back("etcd went back: it has a new id");
   const Revision before = reply.revision - (wrote && reply.succeeded ? 1 : 0);
   if (ours && before >= floor) {
     stamp_.revision = std::max(stamp_.revision, reply.revision);
@@ -352,6 +355,7 @@ Error Catalog::went_back(std::string what) {
 void Catalog::overlook_going_back() {
   audit_ = nullptr;
   recent_ = {};
+  etcd_id_ = 0;
   if (stamp_.went_back) alarm_.clear();
   stamp_ = {stamp_.cluster};
 }

@@ -113,6 +113,7 @@ class Catalog {
   KvClient client_;
   std::string root_;
   CatalogStamp stamp_;
+  uint64_t etcd_id_ = 0;  // Its own, which a restore under a new token changes.
   RecentValues recent_;
   std::string alarm_;
   Pending audit_;

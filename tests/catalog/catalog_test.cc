@@ -265,6 +265,20 @@ TEST_F(CatalogTest, AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdA
   EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
 }
 
+TEST_F(CatalogTest, ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewId) {
+  ASSERT_TRUE(append(0));
+  const Revision backup = etcd.keys().revision();
+  etcd.commit({.writes = {{"unheard of", "1"}}});
+  world.run_for(KvClient::kDeadline + 1s);
+  etcd.restore_backup(backup);
+  etcd.renew_id();
+
+  EXPECT_FALSE(append(0));
+  EXPECT_FALSE(append(0));
+  EXPECT_TRUE(catalog(0).stamp().went_back);
+  EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
+}
+
 TEST_F(CatalogTest, AStopTokenIsSpentOnlyOnce) {
   EXPECT_FALSE(*spend(StopToken{5}));
   ASSERT_TRUE(leave(StopToken{5}));
