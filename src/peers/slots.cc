@@ -1,5 +1,7 @@
 #include "peers/slots.h"
 
+#include <algorithm>
+
 namespace shardkeep {
 namespace {
 
@@ -41,6 +43,10 @@ void Slots::note(int slot, const wire::Reply& reply) {
 
 bool Slots::is_at_quota() const {
   return quota_refused_at_ > peers_.runtime().clock.now() - kAtQuotaFor;
+}
+
+bool Slots::is_short_of_room() const {
+  return std::ranges::max(full_until_) > peers_.runtime().clock.now() - kFullFor;
 }
 
 SlotMask Slots::failed(Duration silence) {

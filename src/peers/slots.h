@@ -31,6 +31,8 @@ class Slots {
   bool has_met_quota() const { return quota_refused_at_ != Time::min(); }
   // Lately, that is. The slot that refused may have got room since, or failed.
   bool is_at_quota() const;
+  // Some slot is full, or was until just now and has yet to be asked again.
+  bool is_short_of_room() const;
   void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
 
   // The slots that are gone, refuse our token, or have been silent for at least `silence`.

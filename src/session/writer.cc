@@ -61,7 +61,7 @@ void Writer::arm(Write& write) {
 // Only a roll can show that the other nodes are full too, and that takes etcd.
 std::string Writer::why_late() {
   Slots& slots = owner_.slots();
-  if (slots.unfit() == slots.failed()) return "too few of the session's nodes answered in time";
+  if (!slots.is_short_of_room()) return "too few of the session's nodes answered in time";
   return "no other nodes were found in time (is etcd down?), and " +
          (slots.why_full().empty() ? "the session's own are full" : slots.why_full());
 }

@@ -119,6 +119,19 @@ TEST(Quota, ARefusalStandsForAsLongAsItIsRepeated) {
   EXPECT_FALSE(a.append("one fragment short", kCritical).ok());
 }
 
+TEST(Quota, WithoutEtcdAWriteNamesTheQuotaWheneverItsTimeRunsOut) {
+  for (std::chrono::milliseconds timeout = 5s; timeout < 6s; timeout += 37ms) {
+    Scenario s;
+    Shares shares(s);
+    Player a = s.create("a");
+    s.stop_etcd();
+    shares.use_up(s.slots(0, 14));
+    const Later<uint32_t> append = a.append("refused", {.timeout = timeout});
+    ASSERT_EQ(append.outcome(), "unavailable");
+    EXPECT_THAT(append.wait().error().message, testing::HasSubstr(kWhy));
+  }
+}
+
 TEST(Quota, AnOldRefusalDoesNotStopWritesWhenThreeRacksAndEtcdFail) {
   for (const size_t first_to_fail : {0, 1}) {  // With and without the node that refused.
     Scenario s;
