@@ -69,7 +69,7 @@ async def interrupted(site: Site) -> None:
     site.send(frozen, SIGCONT)
     await asyncio.sleep(WAIT_FOR_STRAGGLERS_S)
 
-    await restore(site, snapshot)
+    await restore(site, snapshot, "--initial-cluster-token=restored")
     witness = site.witness()
     site.declare_damage(len(site.racks))
     await witness.intrude("open", "latecomer", ["restore", ["not_found"]])
@@ -98,13 +98,13 @@ async def outgrow_extent(site: Site, handle: Handle) -> None:
         await asyncio.gather(*(handle.put(site.dice, 64, index=i) for i in range(4)))
 
 
-async def restore(site: Site, snapshot: str) -> None:
+async def restore(site: Site, snapshot: str, *options: str) -> None:
     (member,) = site.etcd
     site.stop([member])
     flags = {word.split("=")[0]: word for word in member.command}
     shutil.rmtree(flags["--data-dir"].split("=", 1)[1])
     kept = ("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls")
-    etcdctl(member, "snapshot", "restore", snapshot, *(flags[flag] for flag in kept))
+    etcdctl(member, "snapshot", "restore", snapshot, *(flags[flag] for flag in kept), *options)
     site.start([member])
     await asyncio.sleep(8)
     site.stop(site.nodes, SIGTERM)
