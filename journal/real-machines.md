@@ -50,13 +50,13 @@ right. The first look of each run showed their holders.
 - A paused holder came back and repair added a fragment, which the nearest look then counted: 2 in one
   run. A look after such a return no longer adds holders.
 
-## What limits a resume now
+## What limited a resume then
 
 Moving the bytes, on one core that also runs the network's tunnel, a node, and the generator that checks
 every byte. The take-over is a tenth of the time or less, and bare TCP has as long a tail. The median is
 about twice bare TCP's, and reading flat out gives less than half of its rate. No profile was taken there.
 
-A storm still hedges some 80 times for each resume, at the cost of 1.5% more bytes. In one preload on
+A storm still hedged some 80 times for each resume, at the cost of 1.5% more bytes. In one preload on
 25 healthy machines, a few hedged writes made an owner roll to an extent with k = 6. Both were left.
 
 ## 4,000 sessions on one machine: a busy cluster made itself busier
@@ -91,3 +91,55 @@ hedged at once; a resume needs that. On 8 cores, with the first change, a third 
 missing after 30 s: there are not enough core-seconds in that time.
 
 The lab had a limit of its own: one process took 33 to 40 s to inspect 4,000 sessions. Ten now share them.
+
+## The same runs on a later build
+
+The windows, the fifteenth slot, gRPC to etcd and the ledger had all come since, so the runs were repeated, at `a8fad8d`.
+These had been the figures, as recorded in `e65f785`:
+
+| machines | seed | resume p50 | resume p99 | bare TCP p99 | slowest take-over | all read p99 | bare TCP p99 |
+|---|---|---|---|---|---|---|---|
+| 25 | 1 | 433 | **1,531** | 956 | 52 | 3,857 | 1,855 |
+| 25 | 2 | 317 | **1,325** | 713 | 121 | 4,426 | 1,900 |
+| 25 | 3 | 464 | **1,029** | 506 | 111 | 3,776 | 1,696 |
+| 100 | 1 | 285 | **685** | 593 | 93 | 2,959 | 1,817 |
+| 100 | 2 | 300 | **1,197** | 1,164 | 73 | 3,542 | 2,277 |
+| 100 | 3 | 291 | **778** | 505 | 102 | 4,837 | 1,639 |
+| 193 | 1 | 325 | **811** | 638 | 96 | 3,118 | 1,818 |
+| 193 | 2 | 290 | **738** | 951 | 70 | 3,128 | 1,843 |
+| 193 | 3 | 306 | **744** | 490 | 127 | 2,887 | 1,725 |
+
+**No promise was broken.** Sixteen runs with 610,000 calls had no violation and no error, and Porcupine found an order in each. The ledger
+worked on separate clocks as it was, for 2% of a core. To see that it could object, one of the three failed machines was struck
+from a run's fault log: all 82 lost blocks became violations.
+
+**But the first three storms were slow.** The median resume took 640 to 700 ms, and a median session's whole state 5 to 6 s, where it had taken 2.
+The first guess was the windows alone. But `e65f785`, built again and run on those machines, was slow too, though bare TCP had lost only a seventh.
+On one machine in mid-storm, the tunnel had nearly 40% of the core and the node 10%.
+
+To tell the rest apart, storms were cut short to 9 s, with the four nodes only stopped, and run in turn on those 25 machines. The variants
+were a throw-away patch of `stripe/throttle.cc`. Up to four calls in each had not ended by then. Seed 1, a figure for each run:
+
+| | resume p50, ms | resume p99 | whole state p50, s | frames received, thousands | hedges |
+|---|---|---|---|---|---|
+| `e65f785` | 710, 656 | 1,512, 950 | 5.3, 4.1 | 156, 152 | 3,247, 3,610 |
+| `8ead4d5` | 757, 761 | 964, 1,127 | 7.4, 6.0 | 184, 187 | 4,247, 4,796 |
+| the same, never giving way, and with no speedometer | 740 | 1,513 | 5.7 | 163 | 4,269 |
+| 6 pieces to a window, not 12 | 694 | 848 | 5.1 | 134 | 2,139 |
+| 3 pieces | 599, 539 | 773, 764 | 4.8, 3.5 | 89, 77 | 1,348, 979 |
+
+So most of it was the machines, and the time roughly follows the number of frames. A window takes a busy core for a queue and shrinks, its
+pieces shrink with it, and smaller pieces cost more of the core (the loop is inferred; the last two rows are the evidence). The newer windows yield sooner.
+A pair of whole storms on the second set of machines, side by side, points the same way: a median of 395 ms for the old build and 423 for the new, and 2.4 and 2.8 s for the
+whole state. There the old build left 1,821 blocks degraded, and the new one 74.
+
+**Three pieces were not taken.** Where the links are the limit they do harm: in simulated storm.toml (`--quick`, 40 s, means of seeds 1 to 4)
+the median went from 1.58 to 1.67 times the wire time, and others' worst five seconds from 3.2 to 3.9 times. The cure would be pieces that grow only when the
+processor is the limit. That has not been tried.
+
+**Not explained:** flat out, 200 machines read 57 MB/s each, where older builds had read 69 and 75. Frames averaged 50 KiB against 68 at 25 machines, and hedges were twice as
+frequent, which fits the same loop; but the old build was not run on these 200.
+
+**A cut takes time.** Cutting three or six machines off from 200 took 1.4 to 2.8 s, so four storms that began it 0.7 s ahead had their
+resumes under way first. The last fragment in a failed machine's ledger shows that better than its last sample. The later runs began it 1.9 s
+ahead, which gave the other clients up to that long to notice. The tables have both kinds.
