@@ -64,6 +64,21 @@ promises that it then knew held.
 
 Once more at af75c42, which only adds a counter to `src/`: all 20 promises held.
 
+**A second auditor** added five scenes and two promises. At 0402365 the seven old scenes held (seed 1900495846), and two new ones did not:
+
+- `overtaken`: an idle handle whose extent had been rolled could neither read nor write without etcd's majority. That was a bug, fixed in f530562.
+- `quota`: without etcd's majority, a tenant at its quota waited out its deadline and was told that too few nodes had answered, where
+  the documents said *full*. Here the promise was narrowed, since nobody can then know that no other node has room: the answer stays
+  *unavailable*, and now names the cause. The check was replaced to match, was reviewed by someone other than its author, and still failed before that change.
+
+The new checks can fail. `outage` did on 18 racks (18 of 24 sessions stopped writing), `stranded` with 300 takeovers, `quota` with
+tokens that had no quota and no end (670 MB against a bound of 121), and `interrupted` when etcd was only restarted, by a session that should have been gone.
+That a session which opens shorter is caught is shown only by doctored records.
+
+**After the last fix**, at b37a619: `make audit`, seed 1433513365, one round of all twelve scenes on a busy machine, run once.
+141,787 calls, and all 22 promises held. It does not measure latency during repair, the bytes that a flapping rack costs, or the
+nodes' memory, and does not aim at a roll that is half done when etcd fails.
+
 ## The calls that timed out
 
 The third hour's 63 errors were in two of the forty sessions, and all were timeouts after 30 s, or writes behind one.
