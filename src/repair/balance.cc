@@ -18,12 +18,16 @@ constexpr double kGapOfSource = 0.1;
 
 class Balance : public Operation {
  public:
-  Balance(Workshop& shop, wire::SessionView view, const Census& census, Callback<bool> done)
+  Balance(Workshop& shop, wire::SessionView view, const Census& census, std::set<NodeId> full,
+          Callback<bool> done)
       : shop_(shop),
         topology_(shop.health.topology()),
         view_(std::move(view)),
+        full_(std::move(full)),
         done_(std::move(done)) {
     for (const wire::Extent& extent : view_.manifest().extents()) weigh(extent, census);
+    for (const NodeId node : full_) bytes_.try_emplace(node);
+    if (!full_.empty()) std::erase_if(bytes_, [&](auto& of) { return !full_.contains(of.first); });
     std::set<NodeId> nodes = targets_ = draw_targets();
     for (const auto& [node, bytes] : bytes_) nodes.insert(node);
     step_ = ask_for_room(shop, nodes, [this](const FreeBytes& room) { on_room(room); });
@@ -62,7 +66,9 @@ class Balance : public Operation {
         if (!source || !target || !room.contains(source_id) || !room.contains(target_id)) continue;
         const auto moved = static_cast<double>(bytes);
         const double left =
-            fill_of(source->member(), static_cast<double>(room.at(source_id)) + moved);
+            !full_.empty()
+                ? 1
+                : fill_of(source->member(), static_cast<double>(room.at(source_id)) + moved);
         const double taken =
             fill_of(target->member(), static_cast<double>(room.at(target_id)) - moved);
         const double gap = left * (1 - kGapOfSource) - kGapOfCapacity - taken;
@@ -148,6 +154,7 @@ class Balance : public Operation {
   Workshop& shop_;
   const std::shared_ptr<const Topology> topology_;
   wire::SessionView view_;
+  const std::set<NodeId> full_;  // If any, only these are sources, and they count as filled up.
   Callback<bool> done_;
   std::map<NodeId, uint64_t> bytes_;  // Of this session.
   std::set<NodeId> in_open_extent_;
@@ -165,7 +172,22 @@ Duration balancing_pause(Workshop& shop) {
 }
 
 Pending balance(Workshop& shop, wire::SessionView view, const Census& census, Callback<bool> done) {
-  return std::make_unique<Balance>(shop, std::move(view), census, std::move(done));
+  return std::make_unique<Balance>(shop, std::move(view), census, std::set<NodeId>{},
+                                   std::move(done));
+}
+
+Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Census& census,
+                         Callback<bool> done) {
+  std::set<NodeId> full;
+  for (const wire::Extent& extent : view.manifest().extents()) {
+    for (const wire::Slot& slot : extent.slots()) {
+      if (slot.has_incoming()) return shop.runtime.clock.after({}, [done] { done(false); });
+      const NodeId node{slot.holder().node()};
+      if (shop.health.is_shunned(node)) full.insert(node);
+    }
+  }
+  if (full.empty()) return shop.runtime.clock.after({}, [done] { done(false); });
+  return std::make_unique<Balance>(shop, std::move(view), census, std::move(full), std::move(done));
 }
 
 }  // namespace shardkeep::repair

@@ -11,6 +11,11 @@ namespace shardkeep::repair {
 [[nodiscard]] Pending balance(Workshop& shop, wire::SessionView view, const Census& census,
                               Callback<bool> done);
 
+// The same, for a session whose repair is stuck on holders without room. Those may even seem to
+// have some, if it lies in small holes. It waits for moves that are under way.
+[[nodiscard]] Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Census& census,
+                                       Callback<bool> done);
+
 // Drawn so that all stewards together look at about a hundred sessions a second.
 Duration balancing_pause(Workshop& shop);
 

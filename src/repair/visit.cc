@@ -224,8 +224,15 @@ void Visit::end_after_errands(ErrandResults results) {
     dossier_.obstacle = agenda_.obstacle;
   } else if (results.failed > 0 && dossier_.fruitless_visits >= kFruitlessAfterSetback) {
     dossier_.obstacle = results.met_full_node ? kNoRoom : kNoProgress;
+    if (results.met_full_node) return look_for_room();
   }
   come_back_soon();
+}
+
+void Visit::look_for_room() {
+  limit([this] { come_back_soon(); });
+  step_ = leave_full_nodes(shop_, look_->view(), look_->findings().census,
+                           [this](const Result<bool>&) { come_back_soon(); });
 }
 
 void Visit::end_at_rest() {

@@ -37,6 +37,7 @@ class Visit : public Operation {
   void end_after_errands(ErrandResults results);
   void end_at_rest();
   void even_out();
+  void look_for_room();
   void come_back_soon();
   void end();
 

@@ -259,6 +259,22 @@ TEST_F(Rebuild, WithoutEtcdItRestoresRedundancyOnTheSpareSlots) {
   EXPECT_TRUE(within(60s, [&] { return status().troubles().empty() && is_whole("s"); }));
 }
 
+TEST_F(Rebuild, ASessionLeavesAHolderThatHasNoRoomForItsFragment) {
+  Shape shape{.racks = 5, .arena_bytes = kMiB};
+  shape.server.founding.set_tolerance(1);
+  shape.server.founding.set_max_k(1);  // So a critical block needs all three slots.
+  start(shape);
+  Player owner = *Player::create(cluster().client("owner"), "s");
+  ASSERT_TRUE(owner.append(std::string(100'000, 'x'), {.critical = true}).ok());
+  Node& shrunk = *holders("s")[0];
+  shrunk.crash();
+  shrunk.set_memory(Memory(64 * kKiB));
+  shrunk.start();
+  run_for(5s);
+  ASSERT_EQ(status().degraded_blocks(), 1);
+  EXPECT_TRUE(within(5min, [&] { return !names("s", shrunk) && status().degraded_blocks() == 0; }));
+}
+
 TEST_F(Rebuild, WithTooLittleMemoryItSaysSoAndFinishesWhenThereIsRoom) {
   start({.racks = 14, .arena_bytes = 128 * kKiB, .server = {.repair_reserve = 0}});
   leave("s", 4, 0);
