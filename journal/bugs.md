@@ -84,3 +84,5 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By the tests of a hostile tenant: beyond its quota, a tenant could not resume a session whose mark was over 1 KiB. Test: `TenantTest.ALongMarkIsFencedFarBeyondTheQuota`.
 - The audit: an idle handle whose extent a steward had rolled could neither read nor write while etcd had no majority, though a fresh resume could. It asked only for a linearizable manifest. It now makes do with a member's copy that is newer than its own. Test: `Regression.IdleHandlesFollowAStewardsRollWithoutEtcdsMajority`.
 - By reading: a steward that had seen nothing beyond the snapshot could roll an extent again in a restored etcd ([collection](collection.md)). Test: `ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewId`.
+- Seed 4055146: a create took effect twice. Its answer was lost, another client resumed and deleted the session, and the retry made a new one. A create that went out more than once and then meets a rival or a deletion now ends *in doubt*. Test: `Regression.ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice`.
+- Seed 4022626: a critical block stayed one fragment short for good. Its only other slot was on a node that answered *full* although half of it was free, and only sessions at rest were ever moved for room. A stuck one now leaves such a node. Test: `Rebuild.ASessionLeavesAHolderThatHasNoRoomForItsFragment`.

@@ -153,6 +153,7 @@ class Catalog::Update : public Operation {
     txn.reads = {{.key = key_}};
     step_ = catalog_.run(std::move(txn), urgency_, [this, then](Result<KvReply> reply) {
       if (!reply) return finish(done_, reply.error());
+      was_resent_ |= tries_ > 0 && reply->was_resent;
       const Status taken = take(reply->pages[0], reply->revision);
       taken ? then(reply->succeeded) : finish(done_, taken.error());
     });
@@ -208,7 +209,7 @@ class Catalog::Update : public Operation {
     edit();
   }
 
-  void end(bool applied) { finish(done_, Outcome{applied, std::move(item_)}); }
+  void end(bool applied) { finish(done_, Outcome{applied, std::move(item_), was_resent_}); }
 
   Catalog& catalog_;
   std::string key_;
@@ -223,6 +224,7 @@ class Catalog::Update : public Operation {
   Revision compared_ = 0;
   std::string compared_head_;
   bool deleting_ = false;
+  bool was_resent_ = false;
   Pending step_;
 };
 

@@ -63,7 +63,8 @@ class Catalog {
   };
   struct Outcome {
     bool applied = false;
-    Item item;  // Linearizable, and no older than the change.
+    Item item;                // Linearizable, and no older than the change.
+    bool was_resent = false;  // Then it may have been applied all the same, and deleted since.
   };
   using Edit = std::function<std::optional<Change>(const Item&)>;
 

@@ -65,6 +65,7 @@ struct KvReply {
   Revision revision = 0;      // Of the copy that answered, after the writes.
   bool succeeded = false;     // All conditions held.
   std::vector<KvPage> pages;  // One for each read.
+  bool was_resent = false;    // By KvClient, so another copy may have fared otherwise.
 };
 
 // Every error is kUnavailable, and leaves the outcome open. A member that is frozen, or that passed

@@ -134,6 +134,7 @@ class KvClient::LeaderCall : public Operation {
   }
 
   void send(size_t member) {
+    ++copies_;
     member_ = member;
     sent_in_term_ = client_.term_;
     sent_at_ = clock().now();
@@ -191,6 +192,7 @@ class KvClient::LeaderCall : public Operation {
       client_.favourite_ = member;
       client_.term_ = std::max(client_.term_, reply->term);
       client_.note_leader_time(clock().now() - sent_at_, ticket_.first);
+      reply->was_resent = copies_ > 1;
       return end(std::move(reply));
     }
     last_error_ = reply.error().message;
@@ -211,6 +213,7 @@ class KvClient::LeaderCall : public Operation {
   Ticket ticket_;
   Callback<KvReply> done_;
   bool has_turn_ = false;
+  int copies_ = 0;
   size_t member_ = 0;  // That got the latest copy.
   uint64_t sent_in_term_ = 0;
   Time sent_at_;

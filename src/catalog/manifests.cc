@@ -166,7 +166,7 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
       if (now->manifest) nodes.merge(nodes_of(*now->manifest));
       announcer_.announce(hint_of(name, *now), nodes);
     }
-    done(ManifestOutcome{outcome->applied, *std::move(now)});
+    done(ManifestOutcome{outcome->applied, *std::move(now), outcome->was_resent});
   };
   return catalog_.update(key_of(name), std::move(edit), urgency, std::move(on_outcome));
 }

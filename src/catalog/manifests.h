@@ -19,7 +19,8 @@ wire::Request hint_of(const std::string& name, const ManifestRead& read);
 
 struct ManifestOutcome {
   bool applied = false;
-  ManifestRead now;  // Linearizable, and no older than the change.
+  ManifestRead now;         // Linearizable, and no older than the change.
+  bool was_resent = false;  // As in Catalog.
 };
 
 // Errors are as in Catalog, and kInvalid for a manifest that is malformed or too large.

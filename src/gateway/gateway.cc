@@ -195,7 +195,9 @@ void Gateway::create(Job& job) {
     if (!outcome || is_session(outcome->now, create.manifest().id())) {
       return answer(job, view_after(outcome, create.manifest().id()));
     }
-    answer(job, reply_of(outcome->now.manifest ? Reply::EXISTS : Reply::CONFLICT));
+    Reply refusal = reply_of(outcome->now.manifest ? Reply::EXISTS : Reply::CONFLICT);
+    refusal.set_was_resent(outcome->was_resent);
+    answer(job, refusal);
   };
   job.step = manifests_.create(create.manifest(), create.prepared_at(), on_outcome);
 }

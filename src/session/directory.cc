@@ -82,6 +82,7 @@ class Directory::Question : public Operation {
   }
 
   void ask(size_t gateway, Time now) {
+    ++asked_;
     if (attempts_.size() == kMaxAttemptsOut) attempts_.pop_front();
     const auto attempt = attempts_.insert(attempts_.end(), {gateway, now, nullptr});
     peer(gateway).ping();  // Tells a dead gateway from one that waits for etcd.
@@ -103,6 +104,7 @@ class Directory::Question : public Operation {
     directory_.learn_gateways(reply.view());
     attempts_.clear();
     timer_ = nullptr;
+    if (asked_ > 1) reply.set_was_resent(true);
     finish(done_, reply);
   }
 
@@ -148,6 +150,7 @@ class Directory::Question : public Operation {
   ReplyHandler done_;
   size_t followed_;
   size_t next_;
+  int asked_ = 0;
   int denials_ = 0;
   Duration backoff_ = kFirstBackoff;
   std::list<Attempt> attempts_;

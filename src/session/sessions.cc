@@ -93,7 +93,14 @@ class Create : public Chain<std::unique_ptr<Handle>> {
     request.mutable_create()->set_prepared_at(prepared.revision());
     from_now_on_in_doubt();
     step_ = context_.directory.ask(std::move(request), [this](const wire::Reply& reply) {
-      if (reply.status() == wire::Reply::CONFLICT) return retry(kRetryAfter);
+      const bool raced = reply.status() == wire::Reply::CONFLICT;
+      // Trying again could create it a second time.
+      if (reply.was_resent() && (raced || reply.status() == wire::Reply::EXISTS)) {
+        return end(Error{ErrorCode::kInDoubt,
+                         "another client created or deleted a session of that name meanwhile, and "
+                         "this one may have existed before that: resume it, or create it again"});
+      }
+      if (raced) return retry(kRetryAfter);
       if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
       auto handle = std::make_unique<Handle>(context_);
       handle->start_as_creator(reply.view(), manifest_.extents(0));

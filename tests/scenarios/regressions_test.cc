@@ -275,6 +275,28 @@ TEST(Regression, NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen)
   EXPECT_EQ(s.resume("b").outcome(), "lost");
 }
 
+TEST(Regression, ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice) {
+  for (const bool etcds_answer : {false, true}) {
+    Scenario s;
+    GatePtr answers = s.hold(etcds_answer ? etcd_write_replies() : replies(Request::kCreate));
+    const Later<Player> created = Player::create(s.client("a"), kName, {});
+    ASSERT_TRUE(s.world().run_until([&] { return s.manifest(kName) && !answers->held().empty(); }));
+    const Host* trier = answers->held().back()->to;
+    answers->break_off();
+    answers.reset();
+    GatePtr second_try = s.hold(etcds_answer ? etcd_writes() : requests(Request::kCreate));
+    ASSERT_TRUE(s.until_held(second_try));
+    const Later<Ok> removed = Player::remove(s.client("b"), kName);
+    for (int i = 0; i < 500 && s.manifest(kName); ++i) {
+      second_try->release([&](const Packet& packet) { return packet.from != trier; });
+      s.wait(1ms);
+    }
+    second_try.reset();
+    EXPECT_EQ(created.outcome(), "in_doubt");
+    EXPECT_FALSE(s.manifest(kName));
+  }
+}
+
 void take_etcds_majority(Scenario& s) {
   for (int member = 1; member < s.etcd().size(); ++member) s.etcd().stop(member);
 }
