@@ -179,14 +179,16 @@ Pending balance(Workshop& shop, wire::SessionView view, const Census& census, Ca
 Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Census& census,
                          Callback<bool> done) {
   std::set<NodeId> full;
+  bool is_settled = true;
   for (const wire::Extent& extent : view.manifest().extents()) {
+    is_settled &= census.extents.contains(ExtentId{extent.id()});
     for (const wire::Slot& slot : extent.slots()) {
-      if (slot.has_incoming()) return shop.runtime.clock.after({}, [done] { done(false); });
+      is_settled &= !slot.has_incoming();
       const NodeId node{slot.holder().node()};
       if (shop.health.is_shunned(node)) full.insert(node);
     }
   }
-  if (full.empty()) return shop.runtime.clock.after({}, [done] { done(false); });
+  if (full.empty() || !is_settled) return shop.runtime.clock.after({}, [done] { done(false); });
   return std::make_unique<Balance>(shop, std::move(view), census, std::move(full), std::move(done));
 }
 
