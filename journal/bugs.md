@@ -86,3 +86,5 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By reading: a steward that had seen nothing beyond the snapshot could roll an extent again in a restored etcd ([collection](collection.md)). Test: `ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewId`.
 - Seed 4055146: a create took effect twice. Its answer was lost, another client resumed and deleted the session, and the retry made a new one. A create that went out more than once and then meets a rival or a deletion now ends *in doubt*. Test: `Regression.ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice`.
 - Seed 4022626: a critical block stayed one fragment short for good. Its only other slot was on a node that answered *full* although half of it was free, and only sessions at rest were ever moved for room. A stuck one now leaves such a node. Test: `Rebuild.ASessionLeavesAHolderThatHasNoRoomForItsFragment`.
+- Seed 5076709: the cure for 4022626 crashed a steward whose census lacked the open extent, because its end could not be found. It now waits. That seed is the test.
+- Seed 5055494 was the referee's mistake. A node lost its memory, and the cluster was too full to rebuild the fragment. A drain then gave that node another fragment of the same block, and it lost power. That is two fragments, which the referee counted as one rack. It now counts what each destruction really took of that record.

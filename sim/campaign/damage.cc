@@ -1,5 +1,7 @@
 #include "sim/campaign/damage.h"
 
+#include "store/inspect.h"
+
 namespace shardkeep::sim {
 namespace {
 
@@ -34,7 +36,25 @@ bool Damage::was_upset(Duration since) const {
   return upsets_ > 0 || upset_until_ >= since - kSlack;
 }
 
+void Damage::note_destroyed(Node& node) {
+  destroyed_.insert(node.rack());
+  const auto fragments = list_fragments(node.memory());
+  if (!fragments) return;
+  for (const FragmentLocation& fragment : *fragments) {
+    taken_slots_[{fragment.extent, fragment.record}][node.rack()].insert(fragment.slot);
+  }
+}
+
+int Damage::taken_again(ExtentId extent, RecordId record) const {
+  const auto found = taken_slots_.find({extent, record});
+  if (found == taken_slots_.end()) return 0;
+  int again = 0;
+  for (const auto& [rack, slots] : found->second) again += static_cast<int>(slots.size()) - 1;
+  return again;
+}
+
 void Damage::forgive() {
+  taken_slots_.clear();
   destroyed_.clear();
   restarted_.clear();
 }

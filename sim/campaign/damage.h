@@ -16,7 +16,7 @@ class Damage {
   explicit Damage(Cluster& cluster);
 
   // Some of the node's fragments are gone for good.
-  void note_destroyed(const Node& node) { destroyed_.insert(node.rack()); }
+  void note_destroyed(Node& node);
   // It may have a new incarnation, and so its votes may not count.
   void note_restarted(const Node& node) { restarted_.insert(node.rack()); }
   // It will never be back. That counts as destruction, until repair has made up for it.
@@ -34,6 +34,9 @@ class Damage {
   // Those that `client` may have had to do without, at some moment from `since` until now.
   Racks without_fragments(const Host& client, Duration since) const;
   Racks without_votes(const Host& client, Duration since) const;
+  // A rack that is destroyed, is given another slot and is destroyed again takes two of a record's
+  // fragments. These are the ones beyond each rack's first.
+  int taken_again(ExtentId extent, RecordId record) const;
   bool was_upset(Duration since) const;
 
  private:
@@ -43,6 +46,7 @@ class Damage {
   Cluster& cluster_;
   Racks destroyed_;
   Racks restarted_;
+  std::map<std::pair<ExtentId, RecordId>, std::map<std::string, std::set<uint32_t>>> taken_slots_;
   // By the hosts' indexes.
   std::set<size_t> retired_;
   std::map<size_t, Duration> silent_at_;

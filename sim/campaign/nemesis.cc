@@ -342,7 +342,7 @@ bool Nemesis::may_restart(const Node& node) {
   return true;
 }
 
-bool Nemesis::may_destroy(const Node& node) {
+bool Nemesis::may_destroy(Node& node) {
   if (!fits(damage_.destroyed(), node, mix_.racks_to_destroy) || !may_restart(node)) return false;
   damage_.note_destroyed(node);
   return true;

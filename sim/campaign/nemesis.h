@@ -50,7 +50,7 @@ class Nemesis {
 
   // These say whether the round's allowance covers it, and if so enter it in the ledger.
   bool may_restart(const Node& node);
-  bool may_destroy(const Node& node);
+  bool may_destroy(Node& node);
   bool is_free(const Node& node) const { return !taken_down_.contains(node.host().index); }
   void keep_down(Node& node, Duration length, std::function<void()> bring_back);
 

@@ -147,7 +147,10 @@ void Referee::judge_lost_block(const Call& call, uint32_t index) {
     return index < state.blocks.size() && !state.blocks[index].critical;
   });
   const Racks racks = court_.damage.without_fragments(call.client.host(), call.since);
-  require(std::ssize(racks) > court_.tolerance(critical), call,
+  const auto handle = call.tenure ? call.tenure->handle.lock() : nullptr;
+  const Version* version = handle ? handle->log().certain_version(index) : nullptr;
+  const int again = version ? court_.damage.taken_again(version->extent, version->record()) : 0;
+  require(std::ssize(racks) + again > court_.tolerance(critical), call,
           fmt::format("{} block {} is lost, with only {} racks out", critical ? "critical" : "bulk",
                       index, racks.size()));
 }
