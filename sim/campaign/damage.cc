@@ -15,6 +15,11 @@ bool happened(const std::map<Key, Duration>& times, const Key& key, Duration sin
   return found != times.end() && found->second >= since - kSlack;
 }
 
+std::vector<FragmentLocation> fragments_of(Node& node) {
+  const auto fragments = list_fragments(node.memory());
+  return fragments ? *fragments : std::vector<FragmentLocation>{};
+}
+
 }  // namespace
 
 Damage::Damage(Cluster& cluster) : cluster_(cluster) {
@@ -36,25 +41,36 @@ bool Damage::was_upset(Duration since) const {
   return upsets_ > 0 || upset_until_ >= since - kSlack;
 }
 
+// Fragments that shared the rack at one time count once, since they should not have.
 void Damage::note_destroyed(Node& node) {
   destroyed_.insert(node.rack());
-  const auto fragments = list_fragments(node.memory());
-  if (!fragments) return;
-  for (const FragmentLocation& fragment : *fragments) {
-    taken_slots_[{fragment.extent, fragment.record}][node.rack()].insert(fragment.slot);
+  Takings& takings = takings_[node.rack()];
+  std::set<Record> taken;
+  for (const FragmentLocation& fragment : fragments_of(node)) {
+    const Record record{fragment.extent, fragment.record};
+    if (!takings[record].slots.contains(fragment.slot)) taken.insert(record);
+  }
+  for (const Record& record : taken) ++takings[record].times;
+  for (Node& neighbour : cluster_.nodes()) {
+    if (neighbour.rack() != node.rack()) continue;
+    for (const FragmentLocation& fragment : fragments_of(neighbour)) {
+      const Record record{fragment.extent, fragment.record};
+      if (taken.contains(record)) takings[record].slots.insert(fragment.slot);
+    }
   }
 }
 
 int Damage::taken_again(ExtentId extent, RecordId record) const {
-  const auto found = taken_slots_.find({extent, record});
-  if (found == taken_slots_.end()) return 0;
   int again = 0;
-  for (const auto& [rack, slots] : found->second) again += static_cast<int>(slots.size()) - 1;
+  for (const auto& [rack, takings] : takings_) {
+    const auto found = takings.find({extent, record});
+    if (found != takings.end()) again += found->second.times - 1;
+  }
   return again;
 }
 
 void Damage::forgive() {
-  taken_slots_.clear();
+  takings_.clear();
   destroyed_.clear();
   restarted_.clear();
 }

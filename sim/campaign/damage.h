@@ -40,13 +40,20 @@ class Damage {
   bool was_upset(Duration since) const;
 
  private:
+  using Record = std::pair<ExtentId, RecordId>;
+  struct Taking {
+    int times = 0;
+    std::set<uint32_t> slots;  // That were anywhere in the rack at those times.
+  };
+  using Takings = std::map<Record, Taking>;
+
   void watch();
   Racks with_silent(Racks racks, const Host& client, Duration since) const;
 
   Cluster& cluster_;
   Racks destroyed_;
   Racks restarted_;
-  std::map<std::pair<ExtentId, RecordId>, std::map<std::string, std::set<uint32_t>>> taken_slots_;
+  std::map<std::string, Takings> takings_;  // By rack.
   // By the hosts' indexes.
   std::set<size_t> retired_;
   std::map<size_t, Duration> silent_at_;
