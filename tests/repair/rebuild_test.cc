@@ -275,6 +275,25 @@ TEST_F(Rebuild, ASessionLeavesAHolderThatHasNoRoomForItsFragment) {
   EXPECT_TRUE(within(5min, [&] { return !names("s", shrunk) && status().degraded_blocks() == 0; }));
 }
 
+TEST_F(Rebuild, ASessionWhoseEndIsUnknownWaitsToLeaveAFullHolder) {
+  Shape shape{.racks = 5, .arena_bytes = kMiB};
+  shape.server.founding.set_tolerance(1);
+  shape.server.founding.set_max_k(1);
+  start(shape);
+  Player owner = *Player::create(cluster().client("owner"), "s");
+  ASSERT_TRUE(owner.append(std::string(100'000, 'x'), {.critical = true}).ok());
+  Node& shrunk = *holders("s")[0];
+  shrunk.crash();
+  shrunk.set_memory(Memory(64 * kKiB));
+  shrunk.start();
+  ASSERT_TRUE(cluster().world().run_until([&] { return manifest("s").extents_size() > 1; }, 1min));
+  GatePtr votes = cluster().network().hold(requests(Request::kPeek) | requests(Request::kPromise));
+  run_for(3min);
+  EXPECT_TRUE(names("s", shrunk));
+  votes = nullptr;
+  EXPECT_TRUE(within(5min, [&] { return !names("s", shrunk) && status().degraded_blocks() == 0; }));
+}
+
 TEST_F(Rebuild, WithTooLittleMemoryItSaysSoAndFinishesWhenThereIsRoom) {
   start({.racks = 14, .arena_bytes = 128 * kKiB, .server = {.repair_reserve = 0}});
   leave("s", 4, 0);
