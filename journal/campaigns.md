@@ -75,9 +75,12 @@ The new checks can fail. `outage` did on 18 racks (18 of 24 sessions stopped wri
 tokens that had no quota and no end (670 MB against a bound of 121), and `interrupted` when etcd was only restarted, by a session that should have been gone.
 That a session which opens shorter is caught is shown only by doctored records.
 
-**After the last fix**, at b37a619: `make audit`, seed 1433513365, one round of all twelve scenes on a busy machine, run once.
+**After those fixes**, at b37a619: `make audit`, seed 1433513365, one round of all twelve scenes on a busy machine, run once.
 141,787 calls, and all 22 promises held. It does not measure latency during repair, the bytes that a flapping rack costs, or the
 nodes' memory, and does not aim at a roll that is half done when etcd fails.
+
+**After the last fix**, at 92c0a66, which answers three more failed seeds of the simulator: `make audit`, seed 376607204, one round
+of all twelve scenes, run once by someone who wrote none of those changes. 164,533 calls, and all 22 promises held.
 
 ## The calls that timed out
 
