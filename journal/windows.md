@@ -134,3 +134,8 @@ The second and third rows also differ from the first by [the first write's rule]
 The third needs no common holder, and is a little better. It lost because a stream cannot tell whose queue it meets: behind another
 program's traffic, or on a starved host, it would crawl for as long as that lasted (reasoned). Judging a link's speed after 1 MiB, not 8,
 took the median at 5 Gbit from 1.57 to 1.52, and was left out because a stall can fool so short a look.
+
+**Measured afterwards, the gain does not show.** On real processes and a quiet machine, `24634cb` (`--quick`, 37 s) and `b37a619` (in full) played
+storm.toml in turn, under three fresh seeds. The p99 was 1.22, 1.10 and 1.27 before, and 1.07, 1.20 and 1.31 after. The full state went from 1.17, 1.14 and 1.17 to
+0.95, 1.26 and 1.23, and others' worst five seconds from 3.8, 3.0 and 6.6 times to 4.5, 2.9 and 4.6. The model's 0.03 is far less than runs differ by, so three
+neither confirm nor refute it. [The tables](../docs/performance.md#against-the-version-before) have the rest.
