@@ -46,7 +46,7 @@ are those of the day when it was written; the release's are in [docs/performance
 ## Testing and measuring
 
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
-- [campaigns](campaigns.md): what the long fault campaigns showed, and the one flag that stands.
+- [campaigns](campaigns.md): what the long fault campaigns and the audits showed.
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.
 - [fleet](fleet.md): simulating 4,000 nodes: how etcd collapsed in them, and what 25 Gbit/s broke.

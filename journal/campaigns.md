@@ -5,8 +5,12 @@ about 2,250 simulated hours. Of a second batch from seed 1,000,001, 92,400 passe
 1,058,800 was stopped after 100 s without a verdict. Seed 1,053,631 was stuck in the model, not in the system;
 with that cured the whole range passes. Earlier campaigns found what is in [bugs.md](bugs.md).
 
-Again at 8497e1f from seed 2,000,001, and after the last change to the core, at 8a731a1, from seed 3,000,001: 100,800
-seeds each, and no failure.
+Again at 8497e1f from seed 2,000,001, and at 8a731a1 from seed 3,000,001: 100,800 seeds each, and no failure.
+
+At b37a619, two of 100,800 seeds from 4,000,001 failed, both through bugs of the system. With those mended, two of the next 100,800, from 5,000,001,
+failed: one through the cure, and one through the referee. All four are in [bugs.md](bugs.md). **After the last change to `src/`**, at 92c0a66, both
+ranges and a new one from 6,000,001 pass: 302,400 seeds, and about 7,000 simulated hours. The referee was made stricter once more after that, and 3,000
+seeds were run with it. Since each new range has lately found about two failures, more are to be expected.
 
 **An hour on real processes**, at 6c270ed: `tools/lab soak --seed 838565892`, on a machine that was badly
 overloaded for much of it. 272 faults and 607,436 calls. No wrong or stale byte, no acknowledged write missing, no
@@ -50,12 +54,22 @@ byte, no acknowledged write missing, no block degraded at the end, and Porcupine
 in two sessions that were deleted before any look saw them. The victims' arenas show three failed holders for the records that
 they most likely are, but the record is inferred, and the rule was not loosened again to pass them.
 
-**So no hour has been clean yet.** Looks that sample cannot say which record a short-lived version was. The cure is evidence,
+**So none of those hours was clean.** Looks that sample cannot say which record a short-lived version was. The cure is evidence,
 not another rule: the victims' listings should carry each fragment's session, index and checksum, and the lab should keep every manifest.
 [It now does more than that](checker.md#evidence-in-place-of-inference).
 
-**A fourth hour**, at 37877b6 and the first with that evidence, is void. After 510 s something outside the lab sent SIGKILL to
+**A fourth hour**, at 37877b6 and the first with that evidence, is void. After 510 s [`tools/setup`](bugs.md), run in a bare tree, sent SIGKILL to
 every etcd on the machine, those of other test runs included, and the run was stopped at 730 s. Its 105,519 calls show no violation, and none was told *lost*.
+
+**Hours with the ledger**, all on a busy machine, each run once and judged by the rule of a8fad8d:
+
+| commit | seed | faults | calls | violations | errors | degraded at the end | Porcupine |
+|---|---|--:|--:|--:|--:|--:|---|
+| bb537fe | 838565892 | 272 | 607,979 | 0 | 0 | 0 | passes |
+| 0402365 | 1871203344 | 277 | 618,988 | 0 | 0 | 0 | passes |
+
+Those two began before the rule was fixed. The first still had the old rule, which flagged one answer: it knew of ten holders, of which two were cut off. The ledger
+shows that one of them had been corrupted and replaced 43 s earlier, by a slot that was cut off too. So three were out.
 
 **The outside audit**, at 8a731a1: `make audit`, seed 1729643411, one round of all seven scenes on a busy machine.
 136,605 calls, and all 20 promises held. It does not measure latency during repair, count the bytes that a
