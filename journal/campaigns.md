@@ -68,8 +68,9 @@ every etcd on the machine, those of other test runs included, and the run was st
 | bb537fe | 838565892 | 272 | 607,979 | 0 | 0 | 0 | passes |
 | 0402365 | 1871203344 | 277 | 618,988 | 0 | 0 | 0 | passes |
 | b37a619 | 838565892 | 272 | 608,564 | 0 | 0 | 0 | passes |
+| **92c0a66**, the release | 838565892 | 272 | 607,954 | 0 | 0 | 0 | passes |
 
-The second and third ended with 15 and 6 bulk blocks lost, beyond the tolerance. The first two began before the rule was fixed. The first still had the old rule, which flagged one answer: it knew of ten holders, of which two were cut off. The ledger
+The last three ended with 15, 6 and 25 bulk blocks lost, beyond the tolerance. The first two began before the rule was fixed. The first still had the old rule, which flagged one answer: it knew of ten holders, of which two were cut off. The ledger
 shows that one of them had been corrupted and replaced 43 s earlier, by a slot that was cut off too. So three were out.
 
 **The outside audit**, at 8a731a1: `make audit`, seed 1729643411, one round of all seven scenes on a busy machine.
