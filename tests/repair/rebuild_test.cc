@@ -259,39 +259,40 @@ TEST_F(Rebuild, WithoutEtcdItRestoresRedundancyOnTheSpareSlots) {
   EXPECT_TRUE(within(60s, [&] { return status().troubles().empty() && is_whole("s"); }));
 }
 
-TEST_F(Rebuild, ASessionLeavesAHolderThatHasNoRoomForItsFragment) {
-  Shape shape{.racks = 5, .arena_bytes = kMiB};
-  shape.server.founding.set_tolerance(1);
-  shape.server.founding.set_max_k(1);  // So a critical block needs all three slots.
-  start(shape);
-  Player owner = *Player::create(cluster().client("owner"), "s");
-  ASSERT_TRUE(owner.append(std::string(100'000, 'x'), {.critical = true}).ok());
-  Node& shrunk = *holders("s")[0];
-  shrunk.crash();
-  shrunk.set_memory(Memory(64 * kKiB));
-  shrunk.start();
+// One holder comes back with too little memory for its fragment.
+struct FullHolder : RepairTest {
+  void SetUp() override {
+    Shape shape{.racks = 5, .arena_bytes = kMiB};
+    shape.server.founding.set_tolerance(1);
+    shape.server.founding.set_max_k(1);  // So a critical block needs all three slots.
+    start(shape);
+    owner.emplace(*Player::create(cluster().client("owner"), "s"));
+    ASSERT_TRUE(owner->append(std::string(100'000, 'x'), {.critical = true}).ok());
+    shrunk = holders("s")[0];
+    shrunk->crash();
+    shrunk->set_memory(Memory(64 * kKiB));
+    shrunk->start();
+  }
+
+  std::optional<Player> owner;
+  Node* shrunk = nullptr;
+};
+
+TEST_F(FullHolder, IsLeftByTheSession) {
   run_for(5s);
   ASSERT_EQ(status().degraded_blocks(), 1);
-  EXPECT_TRUE(within(5min, [&] { return !names("s", shrunk) && status().degraded_blocks() == 0; }));
+  EXPECT_TRUE(
+      within(5min, [&] { return !names("s", *shrunk) && status().degraded_blocks() == 0; }));
 }
 
-TEST_F(Rebuild, ASessionWhoseEndIsUnknownWaitsToLeaveAFullHolder) {
-  Shape shape{.racks = 5, .arena_bytes = kMiB};
-  shape.server.founding.set_tolerance(1);
-  shape.server.founding.set_max_k(1);
-  start(shape);
-  Player owner = *Player::create(cluster().client("owner"), "s");
-  ASSERT_TRUE(owner.append(std::string(100'000, 'x'), {.critical = true}).ok());
-  Node& shrunk = *holders("s")[0];
-  shrunk.crash();
-  shrunk.set_memory(Memory(64 * kKiB));
-  shrunk.start();
+TEST_F(FullHolder, IsNotLeftWhileTheEndOfTheLogIsUnknown) {
   ASSERT_TRUE(cluster().world().run_until([&] { return manifest("s").extents_size() > 1; }, 1min));
   GatePtr votes = cluster().network().hold(requests(Request::kPeek) | requests(Request::kPromise));
   run_for(3min);
-  EXPECT_TRUE(names("s", shrunk));
+  EXPECT_TRUE(names("s", *shrunk));
   votes = nullptr;
-  EXPECT_TRUE(within(5min, [&] { return !names("s", shrunk) && status().degraded_blocks() == 0; }));
+  EXPECT_TRUE(
+      within(5min, [&] { return !names("s", *shrunk) && status().degraded_blocks() == 0; }));
 }
 
 TEST_F(Rebuild, WithTooLittleMemoryItSaysSoAndFinishesWhenThereIsRoom) {
