@@ -20,6 +20,11 @@ bool is_valid(const KvTxn& txn) {
          std::max(txn.conditions.size(), txn.writes.size() + txn.reads.size()) <= kMaxOperations;
 }
 
+bool has_put(const KvTxn& txn) {
+  return std::ranges::any_of(txn.writes,
+                             [](const KvWrite& write) { return write.value.has_value(); });
+}
+
 Match writes_under(std::string prefix, bool answered) {
   return [prefix = std::move(prefix), answered](const Packet& packet) {
     const auto* exchange = dynamic_cast<const EtcdExchange*>(&packet);
@@ -161,6 +166,9 @@ void Etcd::serve(int member, const ExchangePtr& exchange) {
 
 void Etcd::commit_when_possible(int member, const ExchangePtr& exchange, Duration since) {
   if (has_quorum(member)) {
+    if (fills_ > 0 && has_put(exchange->txn())) {
+      return exchange->answer(Error{ErrorCode::kFull, "etcdserver: mvcc: database space exceeded"});
+    }
     KvReply reply = commit(exchange->txn());
     if (members_[member].copy_holds == 0) members_[member].copy = reply.revision;
     return answer(*exchange, std::move(reply));

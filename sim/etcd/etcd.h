@@ -43,6 +43,10 @@ class Etcd {
   void thaw(int member) { process(member).resume(); }
   void stop(int member) { ++members_[member].stops; }
   void start(int member) { --members_[member].stops; }
+  // A full etcd refuses every transaction that contains a put, as under its NOSPACE alarm. These
+  // nest too.
+  void fill() { ++fills_; }
+  void make_room() { --fills_; }
   // Nothing commits for that long, and then the term is higher.
   void hold_election(Duration length);
   // The member's copy stays as it is until the result is destroyed. It takes part in all else.
@@ -86,6 +90,7 @@ class Etcd {
   KeySpace keys_;
   uint64_t cluster_id_;
   uint64_t term_ = 2;
+  int fills_ = 0;
   Duration election_ends_{};
   std::vector<Member> members_;
   std::vector<std::function<void(const KvTxn&)>> taps_;

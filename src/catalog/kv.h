@@ -68,9 +68,12 @@ struct KvReply {
   bool was_resent = false;    // By KvClient, so another copy may have fared otherwise.
 };
 
-// Every error is kUnavailable, and leaves the outcome open. A member that is frozen, or that passed
-// the request to a leader that died, may never answer; and a write may commit long after it was
-// cancelled. Deadlines and retries are KvClient's job.
+// Every error leaves the outcome open. It is kFull if etcd has reached its quota, and otherwise
+// kUnavailable. A full etcd refuses each transaction that contains a put, whatever its conditions,
+// and still carries out reads, deletions and compactions.
+//
+// A member that is frozen, or that passed the request to a leader that died, may never answer; and
+// a write may commit long after it was cancelled. Deadlines and retries are KvClient's job.
 class Kv {
  public:
   virtual ~Kv() = default;

@@ -34,7 +34,9 @@ class EtcdMember : public Kv {
 
  private:
   Error named(const Error& error) const {
-    return {ErrorCode::kUnavailable, fmt::format("{}: {}", name_, error.message)};
+    const bool full = error.message.ends_with("database space exceeded");
+    return {full ? ErrorCode::kFull : ErrorCode::kUnavailable,
+            fmt::format("{}: {}", name_, error.message)};
   }
 
   std::string name_;

@@ -36,9 +36,10 @@ struct StandIn {
 
 template <typename Store>
 struct KvContract : testing::Test {
-  KvReply run(const KvTxn& txn) {
-    return *store.template await<KvReply>([&](auto done) { return store.kv->txn(txn, done); });
+  Result<KvReply> attempt(const KvTxn& txn) {
+    return store.template await<KvReply>([&](auto done) { return store.kv->txn(txn, done); });
   }
+  KvReply run(const KvTxn& txn) { return *attempt(txn); }
   Status compact(Revision before) {
     return store.template await<Ok>([&](auto done) { return store.kv->compact(before, done); });
   }
@@ -142,6 +143,24 @@ TYPED_TEST(KvContract, CompactionKeepsThePresentAndMayBeRepeated) {
   EXPECT_TRUE(this->compact(first));
   EXPECT_FALSE(this->compact(last + 100));
   EXPECT_EQ(this->read({"a"}).entries.at(0).revision, first);
+}
+
+TYPED_TEST(KvContract, AFullStoreRefusesEveryTransactionWithAPutAndNothingElse) {
+  const Revision at = this->put("a");
+  this->store.etcd.fill();
+  const auto is_refused = [&](const KvTxn& txn) { return this->attempt(txn).is(ErrorCode::kFull); };
+  EXPECT_TRUE(is_refused({.writes = {{"a", "new"}}}));
+  EXPECT_TRUE(is_refused({.conditions = {{"a", Is::kAt, at + 1}}, .writes = {{"b", "new"}}}));
+  EXPECT_TRUE(is_refused({.writes = {{"a", std::nullopt}, {"b", "new"}}}));
+  EXPECT_EQ(this->read({"a"}).entries.at(0).revision, at);
+  EXPECT_EQ(this->run({.reads = {{"a"}}, .serializable = true}).revision, at);
+
+  const KvTxn deletion{.conditions = {{"a", Is::kAt, at}}, .writes = {{"a", std::nullopt}}};
+  EXPECT_EQ(this->run(deletion).revision, at + 1);
+  EXPECT_TRUE(this->compact(at + 1));
+  EXPECT_TRUE(is_refused({.writes = {{"a", "new"}}}));
+  this->store.etcd.make_room();
+  EXPECT_EQ(this->put("a"), at + 2);
 }
 
 TYPED_TEST(KvContract, ACancelledCallNeverAnswersAndDisturbsNoOther) {

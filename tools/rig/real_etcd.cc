@@ -113,6 +113,17 @@ void RealEtcd::signal(int member, int number) {
   waitid(P_PID, pids_[member], &info, state | WNOWAIT);
 }
 
+void RealEtcd::set_full(bool full) {
+  etcd::AlarmRequest request;
+  request.set_action(full ? etcd::AlarmRequest::ACTIVATE : etcd::AlarmRequest::DEACTIVATE);
+  request.set_type(etcd::AlarmRequest::NOSPACE);
+  GrpcClient grpc(loop_.io(), {own_host(), std::to_string(client_ports_[0])});
+  const auto answer = await<std::string>([&](auto done) {
+    return grpc.call("/etcdserverpb.Maintenance/Alarm", request.SerializeAsString(), done);
+  });
+  check(answer.ok(), "etcd sets its alarm");
+}
+
 void RealEtcd::run_until(const std::function<bool()>& done, Duration limit) {
   bool expired = false;
   const Pending timer = loop_.runtime().clock.after(limit, [&] { expired = true; });

@@ -23,6 +23,9 @@ class RealEtcd {
   std::unique_ptr<Kv> connect(int member);
   int leader();
   void signal(int member, int number);
+  // Raise and disarm the NOSPACE alarm, which is the state that etcd enters at its quota.
+  void fill() { set_full(true); }
+  void make_room() { set_full(false); }
 
   // Runs the loop until the operation that `begin` starts has finished, or `limit` has passed.
   template <typename T>
@@ -35,6 +38,8 @@ class RealEtcd {
   void run_until(const std::function<bool()>& done, Duration limit);
 
  private:
+  void set_full(bool full);
+
   EventLoop loop_;
   std::filesystem::path folder_;
   std::vector<uint16_t> client_ports_;
