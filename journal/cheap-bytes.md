@@ -3,7 +3,7 @@
 Unless they say otherwise, the figures here and in [zero-copy.md](zero-copy.md) and [io-threads.md](io-threads.md)
 are from an idle virtual machine with 32 AMD EPYC cores, in three alternating rounds of
 
-    tools/peers --systems shardkeep --tests write read --set write:duration=3s --set read:duration=3s
+    tools/lab compare --systems shardkeep --tests write read --set write:duration=3s --set read:duration=3s
 
 ## The problem
 

@@ -5,7 +5,7 @@ can take exponential time and needs memory quadratic in a session's calls, and a
 failure is "illegal". It also knows nothing of *lost*, racks or streams.
 
 **The choice.** The order is nearly known: one owner at a time, each with its writes in call order, and
-unique content in every block. So `tools/checker/log.py` builds that order directly, keeps the few
+unique content in every block. So `lab/check/log.py` builds that order directly, keeps the few
 lengths that writes in doubt allow, and tests each read against how far the log was known to have come
 when the read was called. It names the call that is wrong. Porcupine stays as a second opinion, with a
 model of its own.
@@ -48,7 +48,7 @@ content, or an owner, until all the calls that saw it are placed, which every le
 The soak's 1,134 sessions took 32 s with 19 undecided, and now take 4 s with none. On 6,000 honest and 6,000
 doctored random histories the old and the new model give the same verdicts.
 
-The inspector speaks through a small C++ relay, `tools/probe`, and not through Python's protobuf: that
+The inspector speaks through a small C++ relay, `lab/check/programs`, and not through Python's protobuf: that
 would have been one more dependency and a second copy of the framing. It shares the transport and the
 message definitions with the system, and none of its reasoning.
 

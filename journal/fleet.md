@@ -5,7 +5,7 @@ Results are in [docs/scaling.md](../docs/scaling.md). All is simulated unless it
 ## Making it fit
 
 fleet.toml has 68 million blocks, 700 million fragments, and 3 million calls a second before any fault.
-The [correctness simulator](simulator.md) has one thread and real bytes, so sim/fleet is a second world
+The [correctness simulator](simulator.md) has one thread and real bytes, so lab/fleet is a second world
 around the same core.
 
 | problem | answer |

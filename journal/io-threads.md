@@ -19,7 +19,7 @@ of that are switches of threads, which io_uring has too.
 
 ## Threads: one for a node, and up to three for a client
 
-`tools/peers --tests stream --stream-clients N` reads 8 GiB in one process, split among N clients and sessions.
+`tools/lab compare --tests stream --stream-clients N` reads 8 GiB in one process, split among N clients and sessions.
 One run each, of three reads:
 
 | clients, each with its thread | Gbit/s | cores, with the check of every byte |

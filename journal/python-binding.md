@@ -16,7 +16,7 @@ The C++ client cannot cancel one call. If a write is interrupted and its buffer 
 would fail its own checksum, and might replace a good one. So an interruption closes the handle, unless the
 buffer is `bytes`.
 
-**Throughput** on 2 MiB blocks: `build/venv/bin/python python/bench/throughput.py build/shardkeep-throughput`.
+**Throughput** on 2 MiB blocks: `build/venv/bin/python bench/python/throughput.py build/shardkeep-throughput`.
 14 nodes on loopback, on 32 cores that other work kept at a load of about 50. Three rounds:
 
 | call | C++, MB/s | Python, MB/s | ratios |

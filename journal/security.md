@@ -86,7 +86,7 @@ An earlier comparison on a swamped machine had shown only 20% at the median.
 All three runs with TLS, and neither without, had the checker report blocks *lost within the tolerance*
 (16, 9 and 22). The third run's records were kept. Each of its 22 blocks had been written to a spare slot,
 and three of its ten holders had failed, so *lost* was right. Once the paused holder was back, repair
-filled a lower slot, and `_own_slots` in tools/checker/losses.py counted that one in place of a failed one.
+filled a lower slot, and `_own_slots` in lab/check/losses.py counted that one in place of a failed one.
 The checker now judges a block by the holders that it had. Why TLS brought it out is a guess:
 handshakes make the first writes late, and so hedged.
 

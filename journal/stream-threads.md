@@ -1,7 +1,7 @@
 # A fast stream gets two more threads
 
 **Problem.** One client should read a session at 25 Gbit/s on at most 4 cores. With everything on the
-client's thread, `tools/peers` measured 20.6 Gbit/s with that thread saturated: the kernel's copy out of
+client's thread, `tools/lab compare` measured 20.6 Gbit/s with that thread saturated: the kernel's copy out of
 the sockets, then the checksum. The transport alone, with nothing left for checksums, reached 20 to 26.
 
 **Tried.**
@@ -22,7 +22,7 @@ stream waits for one turn of their loops.
 
 ## Then the caller's thread was the limit
 
-On 8 GiB, with every byte compared as it arrives, `tools/peers` still gave 21 Gbit/s, and `perf` showed no thread
+On 8 GiB, with every byte compared as it arrives, `tools/lab compare` still gave 21 Gbit/s, and `perf` showed no thread
 more than 60% busy. The caller spent about 0.5 ms comparing a block, and so the other 0.3 ms in `next`, waiting for its turn on the
 client's thread although the block had long arrived. With `--tests stream --stream-size 4GiB` on the busy Xeon, one run each:
 

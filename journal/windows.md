@@ -108,7 +108,7 @@ before any class yields, and that has not been measured.
 
 ## Third round: a simulator that knows slow start
 
-`sim/fleet/slow_start.h` sends what does not fit a connection's window ahead, in bursts that are real round trips. A first idea, to delay
+`lab/fleet/slow_start.h` sends what does not fit a connection's window ahead, in bursts that are real round trips. A first idea, to delay
 a reply by so many of its own latencies, was dropped on paper: it would leave a link idle whose only queue is the caller's own. With the three seeds
 that had been measured, the model now gives a p99 of 1.23, 1.18 and 1.30 (measured: 1.23, 1.39, 1.27), and a median of 1.35, 1.35 and 1.40 (1.32, 1.48, 1.41).
 

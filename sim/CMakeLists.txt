@@ -14,5 +14,3 @@ simulator_layer(campaign sim_cluster sim_model)
 
 add_executable(shardkeep-sim main.cc)
 target_link_libraries(shardkeep-sim PRIVATE sim_campaign CLI11::CLI11)
-
-add_subdirectory(fleet)

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
-from shardaudit.cli import report
-from shardaudit.judge import PROMISES, Findings, judge
-from shardaudit.record import Recorder
+from audit.cli import report
+from audit.promises import PROMISES, Findings, judge
+from audit.record import Recorder
 
 LOST = {"outcome": "lost", "lost": [0]}
 

@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-import checker
+from lab import check as checker
 
 CODE = {"k": 8, "tolerance": 3, "critical_parity": 4, "bulk_parity": 2}
 

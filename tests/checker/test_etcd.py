@@ -3,7 +3,7 @@
 import io
 import json
 
-from checker.etcd import Recorder
+from lab.check.etcd import Recorder
 
 
 def events(*revisions: int) -> list[dict]:

@@ -1,7 +1,8 @@
 """Doctored histories. Each is honest up to a point, and then breaks one promise."""
 
 import pytest
-from checker import BadHistory
+
+from lab.check import BadHistory
 
 
 @pytest.mark.parametrize("content", [0, 2, 99], ids=["garbled", "another block", "foreign"])

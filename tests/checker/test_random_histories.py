@@ -7,9 +7,10 @@ import json
 import random
 from collections import deque
 
-import checker
 import pytest
-from checker import history, linearizable
+
+from lab import check as checker
+from lab.check import history, linearizable
 
 SESSIONS = 400
 STEPS = 300

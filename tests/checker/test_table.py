@@ -1,6 +1,6 @@
 """The inspector's own reading of marks and listings."""
 
-from checker.table import blocks_of
+from lab.check.table import blocks_of
 
 
 def mark(blocks: int, *runs: tuple[int, int]) -> dict:

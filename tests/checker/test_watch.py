@@ -5,8 +5,9 @@ from contextlib import nullcontext
 from functools import partial
 
 import pytest
-from checker import watch
-from checker.inspector import Unreachable
+
+from lab.check import watch
+from lab.check.inspector import Unreachable
 
 NAMES = [f"s{number}" for number in range(3 * watch.SESSIONS_PER_WORKER + 1)]
 

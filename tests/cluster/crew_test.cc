@@ -7,7 +7,7 @@
 
 #include "client/seeds.h"
 #include "session/sessions.h"
-#include "tools/rig/cluster.h"
+#include "tests/rig/cluster.h"
 
 namespace shardkeep::rig {
 namespace {

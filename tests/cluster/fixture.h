@@ -5,8 +5,8 @@
 
 #include <optional>
 
-#include "tools/rig/cluster.h"
-#include "tools/rig/content.h"
+#include "tests/rig/cluster.h"
+#include "tests/rig/content.h"
 
 namespace shardkeep::rig {
 

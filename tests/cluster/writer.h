@@ -9,7 +9,7 @@
 #include <csignal>
 #include <optional>
 
-#include "tools/rig/cluster.h"
+#include "tests/rig/cluster.h"
 
 namespace shardkeep::rig {
 

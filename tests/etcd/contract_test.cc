@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/etcd/etcd.h"
-#include "tools/rig/real_etcd.h"
+#include "tests/rig/real_etcd.h"
 
 namespace shardkeep {
 namespace {

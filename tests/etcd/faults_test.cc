@@ -9,7 +9,7 @@
 #include "etcd/api.pb.h"
 #include "etcd/etcd.h"
 #include "etcd/messages.h"
-#include "tools/rig/real_etcd.h"
+#include "tests/rig/real_etcd.h"
 
 namespace shardkeep {
 namespace {

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from shardlab.scenario import Scenario
+from lab.scenario.scenario import Scenario
 
 PROJECT = Path(__file__).resolve().parents[2]
 

@@ -1,8 +1,8 @@
 """Compares two accounts of a run that have nothing in common but the nodes."""
 
-from checker import history
-from checker.ledger import load_records
-from shardlab.rundir import RunDir
+from lab.check import history
+from lab.check.ledger import load_records
+from lab.rundir import RunDir
 
 
 def assert_the_ledger_agrees_with_the_first_look(run):

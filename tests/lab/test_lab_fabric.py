@@ -9,8 +9,9 @@ import sys
 
 import pytest
 from drafts import scenario
-from shardlab.fabric import Fabric
-from shardlab.linkcheck import transfer_s
+
+from lab.backends.local.fabric import Fabric
+from lab.backends.local.linkcheck import transfer_s
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 

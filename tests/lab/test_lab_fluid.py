@@ -1,7 +1,8 @@
 import math
 
 import pytest
-from shardlab.fluid import Flow, simulate
+
+from lab.report.fluid import Flow, simulate
 
 
 def flow(host, critical, bulk=0, start_s=0, rack=0, uplink=math.inf):

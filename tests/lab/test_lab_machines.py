@@ -11,10 +11,11 @@ from pathlib import Path
 import pytest
 from drafts import PROJECT
 from ledgers import assert_the_ledger_agrees_with_the_first_look
-from shardlab.layout import Host
-from shardlab.loopback import Loopback
-from shardlab.machines import scaled_to
-from shardlab.workload import parse, read_document
+
+from lab.backends.local.loopback import Loopback
+from lab.backends.machines.plan import scaled_to
+from lab.scenario.layout import Host
+from lab.scenario.workload import parse, read_document
 
 WORKLOAD = Path(__file__).parent / "runs" / "machines.toml"
 BUILD = Path(os.environ.get("SHARDKEEP_BUILD", PROJECT / "build"))

@@ -5,13 +5,14 @@ import json
 
 import pytest
 from drafts import scenario
-from shardlab import expectations
-from shardlab.errors import LabError
-from shardlab.records import Records
-from shardlab.report import Report
-from shardlab.rundir import RunDir
-from shardlab.spread import spread
-from shardlab.summary import summarize
+
+from lab.errors import LabError
+from lab.report import expectations
+from lab.report.percentiles import spread
+from lab.report.records import Records
+from lab.report.report import Report
+from lab.report.summary import summarize
+from lab.rundir import RunDir
 
 MB = 1_000_000
 

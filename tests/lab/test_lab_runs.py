@@ -11,8 +11,9 @@ from pathlib import Path
 import pytest
 from drafts import PROJECT
 from ledgers import assert_the_ledger_agrees_with_the_first_look
-from shardlab.processes import wait_until
-from shardlab.rundir import RunDir
+
+from lab.backends.processes import wait_until
+from lab.rundir import RunDir
 
 RUNS = Path(__file__).parent / "runs"
 BUILD = Path(os.environ.get("SHARDKEEP_BUILD", PROJECT / "build"))

@@ -2,7 +2,6 @@
 
 import pytest
 from drafts import PROJECT
-from drafts import PROJECT
 from test_lab_runs import run
 
 SIM = ("--sim", "--seed", "1")
@@ -37,7 +36,9 @@ def test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak(tmp
         report = run(PROJECT / "workloads/overload.toml", tmp_path / name, *SIM, "--quick", *flags)
         return report["throughput_MBps"]["append"]
 
-    peak = appended("peak", "duration=15s", "group.greedy.sessions=64", "group.greedy.append_rate=max")
+    peak = appended(
+        "peak", "duration=15s", "group.greedy.sessions=64", "group.greedy.append_rate=max"
+    )
     assert appended("twice", f"group.greedy.append_rate={2 * peak / 16:.1f}MB/s") >= 0.8 * peak
 
 

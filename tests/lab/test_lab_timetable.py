@@ -2,8 +2,9 @@ import collections
 
 import pytest
 from drafts import event, scenario
-from shardlab.errors import LabError
-from shardlab.targets import Observed
+
+from lab.errors import LabError
+from lab.scenario.targets import Observed
 
 SEEDS = range(30)
 

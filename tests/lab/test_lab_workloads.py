@@ -5,11 +5,12 @@ import tomllib
 
 import pytest
 from drafts import PROJECT, document, event, scenario
-from shardlab import soak, workload
-from shardlab.errors import LabError
-from shardlab.scenario import Scenario
-from shardlab.targets import Observed
-from shardlab.units import MiB
+
+from lab.errors import LabError
+from lab.scenario import soak, workload
+from lab.scenario.scenario import Scenario
+from lab.scenario.targets import Observed
+from lab.scenario.units import MiB
 
 WORKLOADS = PROJECT / "workloads"
 

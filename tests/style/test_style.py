@@ -70,11 +70,12 @@ def test_the_core_has_no_socket_no_clock_no_thread_and_no_dice_of_its_own():
 
 def test_there_are_no_coroutines_because_gcc_12_miscompiles_them():
     pattern = re.compile(r"\bco_(await|return|yield)\b")
-    assert [path for path in sources("src", "sim") if pattern.search(path.read_text())] == []
+    files = sources("lab", "sim", "src")
+    assert [path for path in files if pattern.search(path.read_text())] == []
 
 
 def test_files_stay_short():
-    files = sources("include", "sim", "src", "tests", "tools")
+    files = sources("bench", "examples", "include", "lab", "sim", "src", "tests")
     assert [path for path in files if path.read_text().count("\n") > MAX_FILE_LINES] == []
 
 

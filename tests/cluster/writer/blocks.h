@@ -1,7 +1,7 @@
 // What the writer program appends: known to the test without being told.
 #pragma once
 
-#include "tools/rig/content.h"
+#include "tests/rig/content.h"
 
 namespace shardkeep::rig {
 

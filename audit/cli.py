@@ -1,0 +1,82 @@
+"""Fails a real cluster under load, records what its clients see, and judges each promise.
+
+It needs the Python package (`pip install .`), 8 cores and 4 GB. The exit code is 0 if every
+promise was tested and held, and 1 otherwise. The seed fixes the dice, but not the timing.
+"""
+
+import argparse
+import asyncio
+import itertools
+import secrets
+import signal
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+from .promises import PROMISES, Findings, judge
+from .record import load
+
+SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
+SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota"]
+UNDER_TLS = {"secure", "quota"}
+VIOLATIONS_SHOWN = 4
+
+
+def play(scene: str, folder: Path, seed: str) -> None:
+    # Judging alone does without the package.
+    from . import limits, network, outage, restore, storm, tenants
+    from .cluster import Site
+
+    modules = (storm, limits, network, restore, outage, tenants)
+    module = next(each for each in modules if hasattr(each, scene))
+    with Site(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
+        asyncio.run(getattr(module, scene)(cluster))
+
+
+def play_rounds(scenes: list[str], out: Path, seed: int, minutes: float) -> None:
+    deadline = time.monotonic() + minutes * 60
+    for number in itertools.count(1):
+        for scene in scenes:
+            print(f"round {number}: {scene}", flush=True)
+            play(scene, out / f"{number}-{scene}", f"{seed}/{number}/{scene}")
+        if time.monotonic() >= deadline:
+            return
+
+
+def report(out: Path, is_complete: bool) -> int:
+    findings = Findings()
+    for folder in sorted(path for path in out.iterdir() if path.is_dir()):
+        calls = [dict(call, scene=folder.name) for call in load(folder)]
+        judge(calls, findings)
+        outcomes = Counter(call["outcome"] for call in calls if "session" in call)
+        print(f"{folder.name}:", ", ".join(f"{n} {name}" for name, n in outcomes.most_common()))
+    for promise, text in PROMISES.items():
+        checks, violations = findings.checks[promise], findings.violations[promise]
+        verdict = f"BROKEN {len(violations)}x" if violations else "held" if checks else "UNTESTED"
+        print(f"{verdict:11}{checks:8} checks  {promise:19}{text}")
+        for complaint, call in violations[:VIOLATIONS_SHOWN]:
+            what = f"{call['op']} {call.get('session', '')} -> {call['outcome']}"
+            print(
+                f"    {call['scene']} {call['id']} {what}: {complaint}. {call.get('message', '')}"
+            )
+    is_untested = is_complete and any(not findings.checks[promise] for promise in PROMISES)
+    return int(is_untested or any(findings.violations.values()))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="tools/audit", description=__doc__)
+    parser.add_argument("--seed", type=int, default=secrets.randbits(31), help="default: a new one")
+    parser.add_argument(
+        "--minutes", type=float, default=0, help="start new rounds, of about 10 each, for so long"
+    )
+    parser.add_argument("--scene", choices=SCENES, action="append", help="default: all")
+    parser.add_argument("--out", type=Path, help="a new folder for the record")
+    parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge an earlier record")
+    args = parser.parse_args()
+    out = (args.judge or args.out or Path(tempfile.mkdtemp(prefix="shardkeep-audit-"))).resolve()
+    if not args.judge:
+        print(f"seed {args.seed}; the record is in {out}", flush=True)
+        signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is ended.
+        play_rounds(args.scene or SCENES, out, args.seed, args.minutes)
+    return report(out, is_complete=not args.scene)

@@ -1,0 +1,238 @@
+"""Holds a record against the promises."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from .linearization import first_unexplained
+from .record import UNDECIDED, WRITES
+
+PROMISES = {
+    "exact": "A read returns exactly the latest acknowledged bytes",
+    "resume": "A resume shows every acknowledged write, in order, and no write that failed",
+    "order": "Writes, creations and deletions take effect in one order",
+    "pipeline": "A pipeline leaves no hole",
+    "fencing": "A deposed owner can neither write nor read, and nobody else is fenced",
+    "tolerance": "Bulk blocks survive 2 racks, and critical blocks 3",
+    "racks": "With too few racks, no write is acknowledged",
+    "lost": "Beyond the tolerance it says lost, serves nothing, and recovers if holders return",
+    "no-wait-for-repair": "With 3 racks gone and repair paused, sessions resume and read",
+    "slow-link": "With a node that crawls, sessions resume and read",
+    "partition": "With 2 racks cut off and a third crawling, sessions resume and read",
+    "access": "Under TLS, a session opens to no forged or other tenant's token",
+    "quota": "A tenant is stopped at about its quota, keeps its data, and stops nobody else",
+    "repair": "Repair finishes",
+    "clean-restart": "A clean restart of every node loses nothing",
+    "salvage": "After a crash of every node, only salvage opens a session",
+    "full": "A full cluster refuses appends, evicts nothing, and can be resumed and truncated",
+    "no-etcd": "Without etcd's majority sessions go on, but none is created or deleted",
+    "spare-slot": "On 19 racks, critical writes outlast 3 racks, a frozen node and etcd at once",
+    "restore": "After etcd is restored, a session opens whole or says lost",
+    "ttl": "A session never expires early",
+    "alive": "No node or client dies by itself",
+}
+
+
+class Findings:
+    def __init__(self):
+        self.checks = Counter()
+        self.violations = defaultdict(list)
+
+    def check(self, promise: str, holds: bool, call: dict, complaint: str) -> None:
+        self.checks[promise] += 1
+        if not holds:
+            self.violations[promise].append((complaint, call))
+
+
+def judge(calls: list[dict], findings: Findings) -> None:
+    damage = [call for call in calls if call["op"] == "damage"]
+    sessions = defaultdict(list)
+    for call in calls:
+        if call["op"] in ("fault", "death"):
+            findings.check("alive", call["op"] == "fault", call, "it was dead already")
+        if call.get("expect") and call["outcome"] != "unfinished":
+            judge_expectation(call, findings)
+        if "left_bytes" in call:
+            findings.check("lost", not call["left_bytes"], call, "a failed read left bytes behind")
+        if "listed" in call:
+            is_whole = [index for index, _ in call["blocks"]] == call["listed"]
+            findings.check("resume", is_whole, call, "the stream differs from the list of blocks")
+        if call["op"] == "weigh":
+            judge_weight(call, calls, findings)
+        if "session" in call:
+            during = [d for d in damage if d["start"] < call["end"] and call["start"] < d["end"]]
+            racks = max((d["racks"] for d in during), default=0)
+            sessions[call["session"]].append(dict(call, racks=racks))
+    for session in sessions.values():
+        if any(call.get("ttl") for call in session):
+            judge_expiry(session, findings)
+        else:
+            judge_pipelines(session, findings)
+            judge_fencing(session, findings)
+            judge_losses(session, findings)
+            judge_order(session, findings)
+
+
+def judge_expectation(call: dict, findings: Findings) -> None:
+    promise, outcomes, *words = call["expect"]
+    findings.check(promise, call["outcome"] in outcomes, call, f"expected {outcomes}")
+    if words and call["outcome"] != "ok":
+        says_why = any(word in call["message"] for word in words)
+        findings.check(promise, says_why, call, f"the error says none of {words}")
+
+
+def judge_weight(weighing: dict, calls: list[dict], findings: Findings) -> None:
+    """Of sessions that were only appended to: 10 eighths for a bulk byte, 11 for a critical one."""
+    weight = sum(
+        call["size"] * (11 if call.get("critical") else 10) // 8
+        for call in calls
+        if (call["op"], call["outcome"]) == ("append", "ok")
+        and call["session"] in weighing["sessions"]
+        and call["end"] < weighing["start"]
+    )
+    least, most = weighing["between"]
+    findings.check("quota", least <= weight <= most, weighing, f"they hold {weight} bytes")
+
+
+def judge_expiry(calls: list[dict], findings: Findings) -> None:
+    ttl_s = calls[0]["ttl"]
+    touches = [
+        c for c in calls if c["op"] in WRITES | {"create", "resume"} and c["outcome"] == "ok"
+    ]
+    for call in calls:
+        if call["outcome"] in ("not_found", "fenced") or call.get("found") is False:
+            is_due = call["end"] >= max(touch["start"] for touch in touches) + ttl_s
+            findings.check("ttl", is_due, call, "gone before its time")
+
+
+def judge_pipelines(calls: list[dict], findings: Findings) -> None:
+    """Also tells each append which one it `follows`, for the search to hold it to."""
+    latest = {}
+    for call in calls:
+        if call.get("batch") is not None:
+            if before := latest.get((call["handle"], call["batch"])):
+                is_hole = call["outcome"] == "ok" and before["outcome"] not in UNDECIDED | {"ok"}
+                findings.check("pipeline", not is_hole, call, f"{before['id']} before it failed")
+                if not is_hole:
+                    call["follows"] = before["number"]
+            latest[call["handle"], call["batch"]] = call
+
+
+def judge_fencing(calls: list[dict], findings: Findings) -> None:
+    takers = [call for call in calls if call["op"] in ("resume", "delete")]
+    owners = {call["id"]: call for call in calls if call["op"] in ("create", "resume")}
+    deposed_at = {
+        name: min(
+            (t["end"] for t in takers if t["outcome"] == "ok" and t["start"] > owner["end"]),
+            default=math.inf,
+        )
+        for name, owner in owners.items()
+    }
+    for call in calls:
+        if not (owner := owners.get(call.get("handle"))):
+            continue
+        if call["start"] > deposed_at[owner["id"]]:
+            got_through = call.get("blocks") if call["op"] == "scan" else call["outcome"] == "ok"
+            findings.check("fencing", not got_through, call, "a deposed owner got through")
+        elif call["outcome"] == "fenced":
+            has_rival = any(t is not owner and may_fall_between(owner, t, call) for t in takers)
+            findings.check("fencing", has_rival, call, "fenced by nobody")
+            deposed_at[owner["id"]] = min(deposed_at[owner["id"]], call["end"])
+
+
+def may_fall_between(first: dict, call: dict, last: dict) -> bool:
+    if call["outcome"] == "not_found":
+        return False
+    is_over = call["outcome"] == "ok" and call["end"] < first["start"]
+    return call["start"] < last["end"] and not is_over
+
+
+def blocks_in(call: dict) -> list:
+    """What a call said of blocks: each index with its digest, or with None if it is lost."""
+    if call["op"] == "read" and call["outcome"] == "ok":
+        return [[call["index"], call["digest"]]]
+    return call.get("blocks", []) + [[index, None] for index in call.get("lost", [])]
+
+
+def judge_losses(calls: list[dict], findings: Findings) -> None:
+    """Whether a block that was lost with three racks was bulk is for the search to say."""
+    for call in calls:
+        if call["outcome"] == "lost" and not call["lost"]:
+            findings.check("tolerance", call["racks"] > 3, call, "the end of the log is lost")
+        for index, digest in blocks_in(call):
+            if digest is None or call["racks"]:
+                is_excused = digest is not None or call["racks"] > 2
+                findings.check("tolerance", is_excused, call, f"block {index} is lost")
+
+
+def judge_order(calls: list[dict], findings: Findings) -> None:
+    steps = list(steps_of(calls))
+    culprit = first_unexplained(steps)
+    for step in steps:
+        if not step.get("optional") and (not culprit or step["end"] <= culprit["end"]):
+            complaint = (
+                f"no order explains it ({step.get('seen', 'change')} {step.get('index', '')})"
+            )
+            findings.check(promise_of(step), step is not culprit, step, complaint)
+
+
+def promise_of(step: dict) -> str:
+    if step.get("seen") == "bulk lost":
+        return "tolerance"
+    return {"read": "exact", "scan": "exact", "resume": "resume", "open": "resume"}.get(
+        step["op"], "order"
+    )
+
+
+def steps_of(calls: list[dict]) -> Iterator[dict]:
+    by_id = {call["id"]: call for call in calls}
+    full_from = min((c["start"] for c in calls if c["outcome"] == "full"), default=math.inf)
+    deletions = [call for call in calls if call["op"] == "delete"]
+    for call in calls:
+        op, outcome = call["op"], call["outcome"]
+        if op in ("read", "scan"):
+            handle = by_id[call["handle"]]
+            owner = None if handle["op"] == "open" else handle["id"]
+            yield from sights_of(call, owner)
+            if (op, outcome) == ("read", "not_found"):
+                sight = dict(call, seen="no block", as_owner=owner)
+                # After a deletion, it is the handle's session that is not found.
+                if any(may_fall_between(handle, deletion, call) for deletion in deletions):
+                    sight["or_deleted_for"] = creations_since(handle, calls)
+                yield sight
+        elif op == "truncate" and outcome in UNDECIDED | {"ok"}:
+            may_not_promote = full_from < call["end"] or call["racks"] > 2
+            yield dict(call, optional=outcome != "ok", may_not_promote=may_not_promote)
+        elif outcome == "ok" and op == "list":
+            yield dict(call, seen="presence" if call["found"] else "absence")
+        elif outcome == "ok" and op == "delete":
+            others = (other for other in deletions if other is not call)
+            yield dict(call, races=any(may_fall_between(call, other, call) for other in others))
+        elif outcome == "ok":
+            yield dict(call, seen="table") if op == "open" else call
+        elif op in WRITES:
+            if outcome in UNDECIDED:
+                yield dict(call, optional=True)
+        elif outcome in ("exists", "not_found"):
+            yield dict(call, seen="presence" if outcome == "exists" else "absence")
+        elif op in ("create", "delete"):
+            yield dict(call, optional=True)
+
+
+def creations_since(handle: dict, calls: list[dict]) -> set[str]:
+    """Those that may have given the name to another session than the handle's."""
+    return {
+        call["id"]
+        for call in calls
+        if call["op"] == "create"
+        and call is not handle
+        and (call["outcome"] != "ok" or call["end"] > handle["start"])
+    }
+
+
+def sights_of(call: dict, owner: str | None) -> Iterator[dict]:
+    for index, digest in blocks_in(call):
+        if digest is not None:
+            yield dict(call, seen="block", index=index, digest=digest, as_owner=owner)
+        elif call["racks"] == 3:
+            yield dict(call, seen="bulk lost", index=index)

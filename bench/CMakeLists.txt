@@ -1,0 +1,4 @@
+# Micro-benchmarks, each of one part of the system.
+add_subdirectory(catalog)
+add_subdirectory(python)
+add_subdirectory(wire)

@@ -1,0 +1,57 @@
+"""What the lab tells a load generator, and how much memory one should have ready."""
+
+from lab.scenario.layout import dice, shuffled
+from lab.scenario.units import MiB
+
+_READ_AHEAD_BYTES = 64 * MiB  # The library's default, in StreamOptions.
+_SPARE_BLOCKS = 4
+
+
+def preload(plans, host, seeds) -> dict:
+    return {"do": "preload", "sessions": [plan.order() for plan in plans]} | _whereabouts(
+        host, seeds
+    )
+
+
+def start(start_ns, duration_s) -> dict:
+    return {"do": "start", "start_ns": start_ns, "duration_s": duration_s}
+
+
+def resume(plan, move, seeds) -> dict:
+    order = {"do": "resume", "session": plan.order(), "read_all": move.read_all}
+    return order | _whereabouts(move.host, seeds)
+
+
+def depose(move) -> dict:
+    return {"do": "depose", "session": move.session, "zombie": move.zombie}
+
+
+def read_back(names, host, seeds) -> dict:
+    return {"do": "read_back", "sessions": names} | _whereabouts(host, seeds)
+
+
+def _whereabouts(host, seeds):
+    return {"host": host.name, "seeds": ",".join(seeds)}
+
+
+def seeds_for(addresses, seed, process_name) -> list[str]:
+    """Every node, dead or alive, in an order of the process's own."""
+    return shuffled(addresses, dice(seed, "seeds", process_name))
+
+
+def load_buffer_bytes(plan) -> int:
+    group = plan.group
+    largest_turn = max((total - kept for _, kept, total in plan.turns), default=0)
+    return (_SPARE_BLOCKS + group.burst) * group.block[1] + largest_turn
+
+
+def resume_buffer_bytes(plan, move, at_s) -> int:
+    """All critical blocks stay in memory; bulk blocks are checked and their buffers used again."""
+    critical, block_bytes = plan.group.critical, plan.group.block[1]
+    grown = plan.paced_append_rate(at_s + 1) * at_s
+    critical_bytes = critical.share * plan.preload_bytes
+    critical_bytes += (critical.first + critical.last + 1) * block_bytes
+    bulk_bytes = _READ_AHEAD_BYTES + block_bytes if move.read_all else 0
+    held = min(critical_bytes + bulk_bytes, plan.preload_bytes + grown + block_bytes)
+    rounding = 1 if plan.group.block[0] == block_bytes else 1.5  # Buffers are powers of two.
+    return int(held * rounding) + load_buffer_bytes(plan)

@@ -1,0 +1,1 @@
+"""Runs a workload on real processes on this machine, over loopback or shaped links."""

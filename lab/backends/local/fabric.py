@@ -1,0 +1,205 @@
+"""A network of namespaces: one for each host, and the lab's own for the switches.
+
+    host: eth0 ---- h<index> [rack<r>] up<r> ---- down<r> [core] (the lab's own address)
+
+Each end of a cable has a queue for what it sends. All forwarding and all neighbours are static, so
+that a silent host causes neither flooding nor "no route to host".
+"""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from lab.backends.processes import run_tool
+
+from .namespaces import Namespace, leave_the_machines_network
+
+QUEUE_S = 0.020
+_FRAME_BYTES = 1514
+_OFFLOADED_PACKET_BYTES = 72 << 10  # 64 KiB, and the headers of the frames that it stands for.
+_LAB_IP, _LAB_MAC = "10.0.0.1", "02:00:00:00:00:01"
+_LOSS_SCALE = 1_000_000
+
+
+def queue(rate) -> str:
+    """A FIFO that drains at `rate` bytes a second.
+
+    Its burst passes for free, so it is as small as can be without the kernel having to split
+    offloaded packets on a fast link, or to wake up more than 10,000 times a second.
+    """
+    burst = min(max(rate * 0.002, 2 * _FRAME_BYTES), max(_OFFLOADED_PACKET_BYTES, rate * 0.0001))
+    limit = max(rate * QUEUE_S, 2 * _FRAME_BYTES)
+    return f"root tbf rate {rate * 8:.0f}bit burst {burst:.0f} limit {limit:.0f}"
+
+
+def _batch(tool, lines):
+    if lines:
+        run_tool(tool, "-batch", "-", script="\n".join(lines) + "\n")
+
+
+def _plain_ethernet():
+    """No IPv6 chatter, and no detour of bridged frames through the IP firewall."""
+    for setting, value in (
+        ("ipv6/conf/default/disable_ipv6", "1"),
+        ("bridge/bridge-nf-call-iptables", "0"),
+    ):
+        with contextlib.suppress(FileNotFoundError):
+            Path("/proc/sys/net", setting).write_text(value)
+
+
+def _mac(host):
+    return f"02:00:00:01:{host.index >> 8:02x}:{host.index & 255:02x}"
+
+
+class Fabric:
+    """Moves the calling process into the switches' namespace. Nothing is made outside it."""
+
+    def __init__(self, layout, cluster):
+        self._layout, self._cluster = layout, cluster
+        self._shaped = False
+        self._rates = {}  # Of the hosts whose link has a queue now.
+        self._losses = {}
+        leave_the_machines_network()
+        _plain_ethernet()
+        self._namespaces = {}
+        self._build_switches()
+        self._plug_in(layout.hosts)
+
+    def ip(self, host) -> str:
+        return f"10.1.{host.index // 250}.{host.index % 250 + 1}"
+
+    def namespace_path(self, host) -> str:
+        return self._namespaces[host].path
+
+    def inside(self, host):
+        return self._namespaces[host].entered()
+
+    def shape(self):
+        self._shaped = True
+        if uplink := self._cluster.rack_uplink:
+            _batch("tc", [f"qdisc add dev {end} {queue(uplink)}" for end in self._uplink_ends()])
+        self._for_each(self._layout.hosts, self.slow_down)
+
+    def lift_shaping(self):
+        self._shaped = False
+        if self._cluster.rack_uplink:
+            _batch("tc", [f"qdisc del dev {end} root" for end in self._uplink_ends()])
+        self._for_each(self._layout.hosts, self.slow_down)
+
+    def unplug(self, hosts):
+        _batch("bridge", [f"link set dev h{host.index} state 0" for host in hosts])
+
+    def reboot(self, host):
+        """A fresh namespace, so that no connection of the last life can say goodbye."""
+        _batch("ip", [f"link del h{host.index}"])
+        self._namespaces[host].close()
+        self._rates.pop(host, None)
+        self._losses.pop(host, None)
+        self._plug_in([host])
+        self.slow_down(host)
+
+    def set_cuts(self, cuts):
+        """Replaces the list of (senders, receivers) between which nothing gets through."""
+        rules = [
+            f"ip saddr {self._ip_set(senders)} ip daddr {self._ip_set(receivers)} drop"
+            for senders, receivers in cuts
+            if senders and receivers
+        ]
+        _replace_rules("bridge cuts", "hook forward", rules)
+
+    def slow_down(self, host, rate=None, loss=0):
+        """Sets the host's link, both ways. With neither a rate nor a loss, restores it."""
+        rate = rate or (self._cluster.link if self._shaped else None)
+        self._set_end(f"h{host.index}", host, rate, loss)
+        with self.inside(host):
+            self._set_end("eth0", host, rate, loss)
+        self._rates[host], self._losses[host] = rate, loss
+
+    def _set_end(self, device, host, rate, loss):
+        if rate != self._rates.get(host):
+            change = f"replace dev {device} {queue(rate)}" if rate else f"del dev {device} root"
+            _batch("tc", [f"qdisc {change}"])
+        if loss != self._losses.get(host, 0):
+            # Frames are lost one by one, not an offloaded packet's worth at a time.
+            _batch("ip", [f"link set {device} gso_max_segs {1 if loss else 65535}"])
+            rule = f"numgen random mod {_LOSS_SCALE} <= {round(loss * _LOSS_SCALE) - 1} drop"
+            hook = f"hook ingress device {device}"
+            _replace_rules(f"netdev loss_{device}", hook, [rule] if loss else [])
+
+    def _build_switches(self):
+        links = [
+            "link set lo up",
+            f"link add core address {_LAB_MAC} up type bridge mcast_snooping 0",
+            f"address add {_LAB_IP}/8 dev core",
+        ]
+        forwarding = []
+        for r, rack in enumerate(self._layout.racks):
+            links += [
+                f"link add rack{r} up type bridge mcast_snooping 0",
+                f"link add up{r} type veth peer name down{r}",
+                f"link set up{r} master rack{r} up",
+                f"link set down{r} master core up",
+            ]
+            # Whatever a rack does not know goes up: the uplink is its only port that floods.
+            forwarding += [
+                f"link set dev up{r} learning off",
+                f"link set dev down{r} learning off flood off",
+            ]
+            forwarding += [f"fdb add {_mac(host)} dev down{r} master static" for host in rack]
+        _batch("ip", links + self._neighbours("core"))
+        _batch("bridge", forwarding)
+
+    def _plug_in(self, hosts):
+        links, forwarding = [], []
+        for host in hosts:
+            self._namespaces[host] = namespace = Namespace()
+            with namespace.entered():
+                _plain_ethernet()
+            port = f"h{host.index}"
+            links += [
+                f"link add {port} type veth peer name eth0 address {_mac(host)}"
+                f" netns {namespace.path}",
+                f"link set {port} master rack{host.rack} up",
+            ]
+            forwarding += [
+                f"link set dev {port} learning off flood off",
+                f"fdb replace {_mac(host)} dev {port} master static",
+            ]
+        _batch("ip", links)
+        self._for_each(hosts, self._configure)
+        _batch("bridge", forwarding)
+
+    def _configure(self, host):
+        """Once eth0 is up, its answer to a stray packet may make a neighbour before we do."""
+        own = ["link set lo up", f"address add {self.ip(host)}/8 dev eth0", "link set eth0 up"]
+        lab = f"neighbour replace {_LAB_IP} lladdr {_LAB_MAC} dev eth0 nud permanent"
+        with self.inside(host):
+            _batch("ip", [*own, lab, *self._neighbours("eth0")])
+
+    def _neighbours(self, device):
+        return [
+            f"neighbour replace {self.ip(host)} lladdr {_mac(host)} dev {device} nud permanent"
+            for host in self._layout.hosts
+        ]
+
+    def _uplink_ends(self):
+        return [f"{end}{r}" for r in range(len(self._layout.racks)) for end in ("up", "down")]
+
+    def _ip_set(self, hosts):
+        return "{ " + ", ".join(map(self.ip, hosts)) + " }"
+
+    @staticmethod
+    def _for_each(hosts, action):
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(action, hosts))
+
+
+def _replace_rules(table, hook, rules):
+    script = [f"add table {table}", f"delete table {table}"]
+    if rules:
+        script += [
+            f"add table {table}",
+            f"add chain {table} drops {{ type filter {hook} priority 0; }}",
+        ]
+        script += [f"add rule {table} drops {rule}" for rule in rules]
+    run_tool("nft", "-f", "-", script="\n".join(script) + "\n")

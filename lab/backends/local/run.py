@@ -1,0 +1,230 @@
+"""One run of a workload on this machine, from an empty network to the final read-back."""
+
+import contextlib
+import resource
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from lab.backends.clients import Clients
+from lab.backends.cluster import Cluster, check_room
+from lab.backends.inspector import Inspector
+from lab.backends.monitor import Monitor
+from lab.backends.processes import Processes, wait_until
+from lab.backends.recorders import Evidence
+from lab.errors import LabError
+from lab.report.histories import surviving_sessions
+from lab.scenario.targets import Observed
+from lab.scenario.units import NS_PER_S
+
+from .fabric import Fabric
+from .faults import Faults
+from .loopback import Loopback
+
+_SHARED_MEMORY = "/dev/shm"
+_CALM_S = 1  # Between the preload and the timed part.
+_LEAD_S = 0.3  # A step's targets are drawn this long ahead of it.
+_STANDBY_HORIZON_S = 120
+_DRAIN_S = 120
+_REPAIR_LIMIT_S = 900
+_READ_BACK_LIMIT_S = 900
+_PROGRESS_GAP_S = 10
+
+
+@dataclass(frozen=True)
+class Options:
+    node_flags: tuple[str, ...]
+    commands_before: tuple[list[str], ...]
+    quick: bool
+    patience_s: float  # How long to await a repair that makes no progress.
+
+
+def run_workload(scenario, programs, run_dir, options):
+    """Leaves its records in `run_dir`, and maybe this process in another network namespace."""
+    scenario.timetable().forecast(Observed())  # An impossible event fails now, not in an hour.
+    check_room(scenario.workload, _SHARED_MEMORY)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    sys.setswitchinterval(0.001)  # The monitor's thread must not make a fault late.
+    with contextlib.ExitStack() as stack:
+        _Run(scenario, programs, run_dir, options, stack).run()
+
+
+def _network_for(scenario):
+    cluster, events = scenario.workload.cluster, scenario.workload.events
+    if cluster.link or cluster.rack_uplink or any(e.do in ("cut", "slow") for e in events):
+        return Fabric(scenario.layout, cluster)
+    return Loopback()
+
+
+class _Run:
+    def __init__(self, scenario, programs, run_dir, options, stack):
+        self._scenario, self._run_dir, self._options = scenario, run_dir, options
+        self._began_s = time.monotonic()
+        self._timetable = scenario.timetable()
+        self._leader = 0
+        self._start_ns = None
+        self._next_progress_s = _PROGRESS_GAP_S
+        self._network = network = _network_for(scenario)
+        disks = Path(tempfile.mkdtemp(prefix="shardkeep-lab-"))
+        arenas = Path(tempfile.mkdtemp(prefix="shardkeep-lab-", dir=_SHARED_MEMORY))
+        self._processes = processes = Processes(run_dir.logs, [disks, arenas])
+        stack.callback(processes.close)
+        self._cluster = cluster = Cluster(
+            scenario, network, processes, programs, disks, arenas, options.node_flags
+        )
+        stack.callback(cluster.close)
+        addresses = cluster.addresses()
+        self._clients = Clients(scenario, network, processes, programs, run_dir, addresses)
+        self._faults = Faults(scenario, network, cluster, self._clients, programs, run_dir)
+        stack.callback(self._faults.close)
+        self._monitor = Monitor(cluster, self._faults.can_answer, programs, run_dir)
+        stack.callback(self._monitor.close)
+        self._inspector = Inspector(processes, programs, run_dir, addresses)
+        self._evidence = Evidence(processes, programs, run_dir)
+
+    def run(self):
+        self._prepare()
+        self._play()
+        self._wind_down()
+        self._monitor.stop()
+        self._run_dir.note(
+            "run",
+            **self._monitor.facts(),
+            node_starts=sum(p.name.startswith("node-") for p in self._processes.all),
+            crashes={p.name: p.last_words() for p in self._processes.crashed()},
+        )
+        self._say("cleaning up")
+
+    def _prepare(self):
+        scenario = self._scenario
+        self._say(f"starting {len(scenario.layout.hosts)} nodes and the metadata store")
+        self._cluster.start()
+        self._evidence.watch_catalog(self._cluster.member_addresses())
+        self._run_dir.note("run", settled_s=time.monotonic() - self._began_s)
+        mebibytes = sum(plan.preload_bytes for plan in scenario.sessions) >> 20
+        self._say(f"preloading {len(scenario.sessions)} sessions, {mebibytes} MiB")
+        self._clients.preload()
+        for words in self._options.commands_before:
+            self._say(self._cluster.operate(words).strip())
+        self._say("inspecting, and starting the processes that will resume")
+        self._inspector.look("before")
+        self._monitor.start()
+        self._clients.keep_standbys(self._forecast(_STANDBY_HORIZON_S), wait=True)
+        self._network.shape()
+        self._inspector.follow()
+        self._evidence.watch_arenas(map(self._cluster.arena, scenario.layout.hosts))
+        time.sleep(_CALM_S)
+        self._evidence.await_first_round(len(scenario.layout.hosts))
+        self._cluster.take_copies(self._rollback_hosts())
+
+    def _rollback_hosts(self):
+        faults = [fault for step in self._forecast(float("inf")) for fault in step.begun]
+        hosts = {host for fault in faults if fault.kind == "rollback" for host in fault.node_hosts}
+        might_be_any = hosts and self._scenario.depends_on_observation()
+        return self._scenario.layout.hosts if might_be_any else hosts
+
+    def _play(self):
+        duration_s = self._scenario.workload.duration_s
+        self._start_ns = time.monotonic_ns() + int(_LEAD_S * NS_PER_S)
+        self._run_dir.note("run", start_ns=self._start_ns)
+        self._clients.start(self._start_ns)
+        self._say(f"the timed part begins: {duration_s:g} s")
+        cpu_before_s = self._cpu_s()
+        self._monitor.begin_footprints()
+        while (at_s := self._timetable.next_time_s()) is not None and at_s < duration_s:
+            self._pass_time(at_s - _LEAD_S)
+            self._take_step(self._timetable.advance(self._observe()))
+        self._pass_time(duration_s)
+        self._run_dir.note("run", cpu_s=self._cpu_s() - cpu_before_s)
+        self._monitor.note_footprints()
+        while self._timetable.next_time_s() is not None:
+            self._take_step(self._timetable.advance(Observed()))
+
+    def _take_step(self, step):
+        # A host that returns at this very instant cannot be named in an order before it has.
+        move = None if step.undone else self._clients.prepare_moves(step)
+        self._sleep_until(step.at_s)
+        self._faults.undo(step.undone)
+        for host in {move.host for move in step.moves}:
+            self._faults.await_restart(host)
+        move = move or self._clients.prepare_moves(step)
+        self._faults.begin(step.begun)
+        move()
+        self._faults.weigh(step.begun)
+        for line in step.describe():
+            self._say(line)
+
+    def _pass_time(self, until_s):
+        while (left_s := until_s - self._now_s()) > 0:
+            if self._now_s() >= self._next_progress_s:
+                self._next_progress_s += _PROGRESS_GAP_S
+                self._say_progress()
+                if left_s > 1:
+                    self._clients.reap()
+                    self._clients.keep_standbys(self._forecast(self._now_s() + _STANDBY_HORIZON_S))
+            self._sleep_until(min(until_s, self._next_progress_s))
+
+    def _wind_down(self):
+        self._say("waiting for the last calls")
+        self._clients.finish(_DRAIN_S)
+        self._faults.settle()
+        try:
+            if not self._options.quick:
+                self._await_repair()
+            self._inspector.look("end", self._faults.failed_hosts())
+        except LabError as error:  # A workload may leave the metadata store without a majority.
+            self._say(f"{error}\nIt stays unknown how many blocks are degraded.")
+        if not self._options.quick:
+            self._say("reading every block back")
+            self._network.lift_shaping()
+            hosts = self._timetable.healthy_hosts() or self._scenario.layout.hosts
+            self._clients.read_back(surviving_sessions(self._run_dir), hosts, _READ_BACK_LIMIT_S)
+            self._run_dir.note("run", read_back=True)
+        self._inspector.stop_following()
+        self._evidence.stop()
+
+    def _await_repair(self):
+        began_s = time.monotonic()
+
+        def is_over():
+            degraded = self._inspector.look("end", self._faults.failed_hosts())["degraded"]
+            quiet_s = time.monotonic() - self._monitor.repair_seen_s
+            if degraded:
+                self._say(f"awaiting repair: {degraded} blocks are degraded")
+                return min(quiet_s, time.monotonic() - began_s) > self._options.patience_s
+            return quiet_s > 1
+
+        wait_until(is_over, _REPAIR_LIMIT_S, gap_s=2)
+
+    def _forecast(self, until_s):
+        return self._timetable.forecast(self._observe(), until_s)
+
+    def _observe(self):
+        if any(event.pick == "metadata_leader" for event in self._scenario.workload.events):
+            up = [m for m in self._cluster.members if self._faults.kinds_on_member(m) <= {"slow"}]
+            leader = self._cluster.leader(up)
+            self._leader = self._leader if leader is None else leader
+        return Observed(self._leader, dict(self._monitor.fragment_bytes))
+
+    def _cpu_s(self):
+        return sum(p.cpu_s() for p in self._processes.all if p.name != "inspector")
+
+    def _now_s(self):
+        return (time.monotonic_ns() - self._start_ns) / NS_PER_S
+
+    def _sleep_until(self, time_s):
+        time.sleep(max(0, time_s - self._now_s()))
+
+    def _say_progress(self):
+        held, repaired = sum(self._monitor.fragment_bytes.values()), self._monitor.repair_bytes
+        crashes = "".join(f"; {process.name} CRASHED" for process in self._processes.crashed())
+        self._say(
+            f"at {self._now_s():.0f} s: {held >> 20} MiB of fragments, "
+            f"{repaired >> 20} MiB of repair{crashes}"
+        )
+
+    def _say(self, text):
+        print(f"[{time.monotonic() - self._began_s:6.1f}] {text}", file=sys.stderr, flush=True)

@@ -1,0 +1,1 @@
+"""Runs a workload on many real machines, each of which plays its own part."""

@@ -1,0 +1,241 @@
+"""One real machine's part in a run: its node, its metadata members, and its clients.
+
+It goes by the clock alone, tells no other machine what to do, and ends by itself.
+"""
+
+import contextlib
+import json
+import resource
+import shutil
+import socket
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from lab.backends import commands
+from lab.backends.cluster import Cluster
+from lab.backends.local.faults import note_damage
+from lab.backends.monitor import Monitor
+from lab.backends.processes import Processes, wait_until
+from lab.backends.recorders import Evidence
+from lab.check.inspector import Inspector, Unreachable
+from lab.errors import LabError
+from lab.report.histories import surviving_sessions
+from lab.rundir import RunDir
+from lab.scenario.units import NS_PER_S, MiB
+
+from . import bare_tcp
+
+_FLAT_OUT_BYTES = 128 * MiB
+_BARE_TRIAL_S = 4
+_LOOK_LEAD_S = 4  # The preload must be over this long before the timed part.
+_WEIGH_LEAD_S = 3
+_LAST_CALLS_S = 8
+_CLOSING_S = 20  # For the last calls, the last look and the read-back.
+
+
+@dataclass(frozen=True)
+class Machine:
+    index: int
+    addresses: list[str]  # Of all machines: names or IPs.
+    disk: Path
+    skew_s: float
+    lead_s: float  # From the first trial of bare TCP to the timed part.
+    settle_s: float  # From the end of the timed part to the last look.
+    node_flags: tuple[str, ...]
+
+
+def follow(plan, machine, programs, out):
+    """What should have begun already is left out, so a machine can run it again after a reboot."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with contextlib.ExitStack() as stack:
+        _Follower(plan, machine, programs, out, stack).run()
+
+
+class _Addresses:
+    """Stands where a lab on one machine has its Fabric."""
+
+    def __init__(self, names):
+        try:
+            self._ips = [socket.gethostbyname(name) for name in names]
+        except OSError as error:
+            raise LabError(f"--machines should be names or IPv4 addresses: {error}") from None
+
+    def ip(self, host) -> str:
+        return self._ips[host.index]
+
+    def inside(self, host):
+        return contextlib.nullcontext()
+
+
+class _Follower:
+    def __init__(self, plan, machine, programs, out, stack):
+        self._plan, self._scenario, self._machine = plan, plan.scenario, machine
+        self._programs = programs
+        self._hosts = plan.scenario.layout.hosts
+        self._host = self._hosts[machine.index]
+        self._run_dir = RunDir(out, offset_ns=time.time_ns() - time.monotonic_ns())
+        for folder in (self._run_dir.history, self._run_dir.logs, machine.disk):
+            folder.mkdir(parents=True, exist_ok=True)
+        arenas = Path(tempfile.mkdtemp(prefix="shardkeep-lab-", dir="/dev/shm"))
+        stack.callback(shutil.rmtree, arenas, ignore_errors=True)
+        self._network = network = _Addresses(machine.addresses)
+        self._processes = processes = Processes(self._run_dir.logs, [arenas])
+        stack.callback(processes.close)
+        self._cluster = cluster = Cluster(
+            self._scenario, network, processes, programs, machine.disk, arenas, machine.node_flags
+        )
+        stack.callback(cluster.close)
+        self._monitor = Monitor(cluster, lambda host: True, programs, self._run_dir)
+        stack.callback(self._monitor.close)
+        self._evidence = Evidence(processes, programs, self._run_dir)
+
+    def run(self):
+        plan, duration_s = self._plan, self._scenario.workload.duration_s
+        facts = {"start_ns": plan.start_ns, "host": self._host.index}
+        self._run_dir.note("run", **self._scenario.facts(), **facts)
+        if self._now_s() < -self._machine.lead_s:
+            self._try_bare_tcp()
+        self._start_servers()
+        self._gather_evidence()
+        clients = [self._launch(part) for part in plan.parts if self._is_to_play(part)]
+        if self._reach(-_LOOK_LEAD_S):
+            self._look("before", surviving_sessions(self._run_dir), skip=())
+        self._reach(-1)
+        self._monitor.start()
+        self._play(duration_s)
+        self._reach(duration_s + self._machine.settle_s)
+        wait_until(lambda: all(client.exit_code() is not None for client in clients), _LAST_CALLS_S)
+        for client in clients:
+            client.kill()
+        if self._host not in plan.failed_for_good():
+            self._look_and_read_back()
+        self._monitor.stop()
+        crashes = {process.name: process.last_words() for process in self._processes.crashed()}
+        self._run_dir.note("run", **self._monitor.facts(), crashes=crashes)
+        self._reach(duration_s + self._machine.settle_s + _CLOSING_S)  # Others read from us.
+        if crashes:
+            raise LabError(f"{', '.join(crashes)} failed: see {self._run_dir.logs}")
+
+    def _try_bare_tcp(self):
+        """First all machines pull at once; then the first wave of resumes is rehearsed."""
+        seed, began_s = self._scenario.seed, -self._machine.lead_s
+        waves = [step for step in self._plan.steps if step.moves][:1]
+        with bare_tcp.serving(self._network.ip(self._host)), ThreadPoolExecutor(64) as pool:
+            self._reach(began_s)
+            sources = bare_tcp.ring_sources(self._hosts, self._host, seed)
+            if ends_s := self._pull(sources, [_FLAT_OUT_BYTES]):
+                self._run_dir.note("bare", rate=_FLAT_OUT_BYTES / ends_s[0])
+            self._reach(began_s + _BARE_TRIAL_S)
+            for step in waves:
+                moves = [move for move in step.moves if move.host == self._host]
+                list(pool.map(lambda move: self._rehearse(move, step.at_s), moves))
+            self._reach(began_s + 2 * _BARE_TRIAL_S)
+
+    def _rehearse(self, move, at_s):
+        sources = bare_tcp.drawn_sources(self._hosts, self._host, self._scenario.seed, move.session)
+        sizes = bare_tcp.resume_sizes(self._scenario.by_name[move.session], move, at_s)
+        if ends_s := self._pull(sources, sizes):
+            keys = {"session": move.session, "wave_s": move.wave_s}
+            self._run_dir.note("bare", **keys, critical_s=ends_s[0], all_s=ends_s[1])
+
+    def _pull(self, sources, sizes):
+        try:
+            return bare_tcp.pull([self._network.ip(source) for source in sources], sizes)
+        except OSError as error:
+            # One dead link must not cost the whole run: the store has to live with it too.
+            print(f"lab: bare TCP from {[s.name for s in sources]}: {error}", file=sys.stderr)
+            return None
+
+    def _start_servers(self):
+        began_s = self._now_s()
+        for member in self._scenario.layout.members_on([self._host]):
+            self._cluster.start_member(member)
+        self._cluster.start_node(self._host)
+        node = self._cluster.nodes[self._host]
+        (self._run_dir.path / "node.pid").write_text(f"{node.popen.pid}\n")
+        if began_s < 0:
+            if not wait_until(lambda: self._cluster.is_ready(self._host), -began_s, gap_s=0.1):
+                raise LabError(f"the cluster was not whole at the start time:\n{node.last_words()}")
+            self._run_dir.note("run", settled_s=self._now_s() - began_s)
+
+    def _gather_evidence(self):
+        """The recorders use this machine's clock, which a reboot sets anew."""
+        for kind in ("arenas", "catalog"):
+            self._run_dir.note(kind, offset_ns=self._run_dir.offset_ns)
+        self._evidence.watch_arenas([self._cluster.arena(self._host)])
+        addresses = self._cluster.member_addresses()
+        if members := self._scenario.layout.members_on([self._host]):
+            self._evidence.watch_catalog([addresses[member] for member in members])
+
+    def _play(self, duration_s):
+        self._reach(0)
+        self._monitor.begin_footprints()
+        failure_s = self._plan.first_failure_s(self._host)
+        if failure_s is not None and self._now_s() < failure_s:
+            self._reach(failure_s - _WEIGH_LEAD_S)
+            note_damage(self._cluster, self._programs, self._run_dir, self._host)
+        self._reach(duration_s)
+        self._monitor.note_footprints()
+
+    def _look_and_read_back(self):
+        owners, plan_of = self._plan.last_owners, self._scenario.plan_of
+        names = surviving_sessions(self._run_dir)
+        names = [name for name in names if owners[plan_of(name).name].host == self._host]
+        self._look("end", names, skip=self._plan.failed_for_good())
+        writer = len(self._plan.parts) + self._host.index
+        order = commands.read_back(names, self._host, self._seeds(f"final-{writer}"))
+        reader = self._start_client(f"final-{writer}", writer, 0, [order])
+        wait_until(lambda: reader.exit_code() is not None, _CLOSING_S)
+        self._run_dir.note("run", read_back=reader.exit_code() == 0)
+
+    def _look(self, when, names, skip):
+        with self._programs.start_probe() as probe:
+            own_address = self._cluster.address(self._host)
+            inspector = Inspector(probe, [own_address], {host.name for host in skip})
+            try:
+                inspector.find_nodes()
+                for look in inspector.looks(names, linearizable=True):
+                    until_ns = look["until"] + self._run_dir.offset_ns
+                    self._run_dir.note("holders", **look | {"until": until_ns, "inspection": when})
+            except Unreachable as error:
+                raise LabError(f"the look {when} failed: {error}") from None
+        self._run_dir.note("run", **{f"looked_{when}": True})
+
+    def _is_to_play(self, part):
+        return part.host == self._host and self._now_s() < (part.begins_s or 0)
+
+    def _launch(self, part):
+        start_ns = self._plan.start_ns - self._run_dir.offset_ns
+        start = commands.start(start_ns, self._scenario.workload.duration_s)
+        first = part.first_order(self._seeds(part.name))
+        opening = [first, start] if part.begins_s is None else [start, first]
+        script = opening + part.later_orders
+        return self._start_client(part.name, part.writer, part.buffer_bytes, script)
+
+    def _start_client(self, name, writer, buffer_bytes, script):
+        history = self._run_dir.history / f"{name}.jsonl"
+        clock = {"clock": self._host.name, "offset_ns": self._run_dir.offset_ns}
+        clock["skew_ns"] = round(self._machine.skew_s * NS_PER_S)
+        history.write_text(json.dumps(clock) + "\n")
+        flags = ["--history", history, "--writer", writer, "--buffer-bytes", buffer_bytes]
+        process = self._processes.start(name, [self._programs.load, *flags], piped=True)
+        with process.popen.stdin as stdin:
+            stdin.write("".join(json.dumps(order) + "\n" for order in script).encode())
+        return process
+
+    def _seeds(self, process_name):
+        return commands.seeds_for(self._cluster.addresses(), self._scenario.seed, process_name)
+
+    def _now_s(self):
+        return (time.monotonic_ns() + self._run_dir.offset_ns - self._plan.start_ns) / NS_PER_S
+
+    def _reach(self, time_s) -> bool:
+        """Sleeps until then, and says whether it was still to come."""
+        left_s = time_s - self._now_s()
+        time.sleep(max(0, left_s))
+        return left_s > 0

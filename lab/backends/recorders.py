@@ -1,0 +1,44 @@
+"""Runs the two recorders by which *lost* answers are judged: of the arenas, and of the catalog."""
+
+import os
+import signal
+import sys
+
+from lab.errors import LabError
+from lab.programs import PROJECT
+
+from .processes import wait_until
+
+_START_TIMEOUT_S = 60
+
+
+class Evidence:
+    def __init__(self, processes, programs, run_dir):
+        self._processes, self._programs, self._path = processes, programs, run_dir.path
+        self._recorders = []
+
+    def watch_arenas(self, arenas):
+        self._start(self._programs.arena, "--ledger", self._path / "arenas.jsonl", *arenas)
+
+    def watch_catalog(self, members):
+        self._start(sys.executable, "-m", "lab.check.etcd", self._path / "catalog.jsonl", *members)
+
+    def await_first_round(self, arena_count):
+        def has_lines(kind, count):
+            path = self._path / f"{kind}.jsonl"
+            return path.exists() and path.read_bytes().count(b"\n") >= count
+
+        if not wait_until(
+            lambda: has_lines("catalog", 1) and has_lines("arenas", arena_count), _START_TIMEOUT_S
+        ):
+            raise LabError(f"the recorders did not start:\n{self._recorders[0].last_words()}")
+
+    def stop(self):
+        for recorder in self._recorders:
+            recorder.killed = recorder.exit_code() is None
+            recorder.signal(signal.SIGTERM)
+            recorder.wait()
+
+    def _start(self, *command):
+        env = os.environ | {"PYTHONPATH": str(PROJECT)}
+        self._recorders.append(self._processes.start("inspector", list(command), env=env))

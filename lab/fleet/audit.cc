@@ -1,0 +1,95 @@
+#include "lab/fleet/audit.h"
+
+#include "stripe/scatter.h"
+#include "wire/cluster.pb.h"
+
+namespace shardkeep::fleet {
+namespace {
+
+bool is_bulk(const Log& log, uint32_t index) {
+  return log.table().class_of(index) == wire::RecordHeader::BULK;
+}
+
+int fragments_wanted(const wire::Code& code, bool bulk) {
+  return (bulk ? bulk_spread(code) : critical_spread(code)).target;
+}
+
+using SlotRecords = std::vector<std::pair<uint32_t, const Records*>>;
+
+// An incoming holder counts, as readers ask it too.
+SlotRecords records_of(const Cluster& cluster, const wire::Extent& extent) {
+  SlotRecords found;
+  for (uint32_t slot = 0; const wire::Slot& named : extent.slots()) {
+    for (const wire::Holder* holder : {&named.holder(), &named.incoming()}) {
+      if (holder->node() == 0) continue;
+      const Node& node = cluster.node_of(*holder);
+      const auto holding = node.memory().holdings.find({ExtentId{extent.id()}, slot});
+      if (node.is_failed || holding == node.memory().holdings.end()) continue;
+      found.emplace_back(slot, &holding->second.records);
+    }
+    ++slot;
+  }
+  return found;
+}
+
+int intact_fragments(const SlotRecords& holdings, RecordId id) {
+  SlotMask slots;
+  for (const auto& [slot, records] : holdings) {
+    const auto record = records->find(id);
+    if (record && record->state == HeldRecord::State::kHeld) slots.set(slot);
+  }
+  return static_cast<int>(slots.count());
+}
+
+}  // namespace
+
+std::map<std::string, std::string> stored_manifests(const Cluster& cluster) {
+  constexpr std::string_view kFolder = "/sessions/";
+  const sim::KeySpace& keys = cluster.etcd->keys();
+  std::map<std::string, std::string> manifests;
+  for (const KvEntry& entry : keys.range({"\x01", "\x7f"}, keys.revision()).entries) {
+    wire::Stored stored;
+    const size_t folder = entry.key.find(kFolder);
+    if (folder == std::string::npos || !stored.ParseFromString(entry.value)) continue;
+    manifests[entry.key.substr(folder + kFolder.size())] = stored.value();
+  }
+  return manifests;
+}
+
+Finding audit(const Cluster& cluster, const Log& log, const wire::Manifest& manifest) {
+  std::map<ExtentId, SlotRecords> holdings;
+  for (const wire::Extent& extent : manifest.extents()) {
+    holdings[ExtentId{extent.id()}] = records_of(cluster, extent);
+  }
+  Finding finding;
+  for (uint32_t index = 0; index < log.table().size(); ++index) {
+    const Version* version = log.table().version(index);
+    const wire::Extent* extent = version ? find_extent(manifest, version->extent) : nullptr;
+    const int intact = extent ? intact_fragments(holdings[version->extent], version->record()) : 0;
+    if (extent && intact >= static_cast<int>(extent->code().k())) {
+      finding.degraded += intact < fragments_wanted(extent->code(), is_bulk(log, index));
+      continue;
+    }
+    ++(version && is_bulk(log, index) ? finding.lost_bulk : finding.lost_critical);
+    if (!is_beyond_tolerance(cluster, log, index)) finding.lost_within_tolerance.insert(index);
+  }
+  return finding;
+}
+
+bool is_beyond_tolerance(const Cluster& cluster, const Log& log, uint32_t index) {
+  const Version* version = log.table().version(index);
+  const wire::Extent* extent = version ? find_extent(log.manifest(), version->extent) : nullptr;
+  if (!extent) return false;
+  const wire::Code& code = extent->code();
+  const bool bulk = is_bulk(log, index);
+  uint32_t failed = 0;
+  for (int slot = 0; slot < extent->slots_size(); ++slot) {
+    const bool held = slot < fragments_wanted(code, bulk) || version->held[slot];
+    const wire::Slot& named = extent->slots(slot);
+    const wire::Holder& first = named.reversed() ? named.incoming() : named.holder();
+    failed += held && cluster.node_of(first).has_failed;
+  }
+  return failed > (bulk ? code.bulk_parity() : code.tolerance());
+}
+
+}  // namespace shardkeep::fleet

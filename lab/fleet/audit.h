@@ -1,0 +1,25 @@
+// In place of the read-back: counts each block's fragments in the memory of the nodes that the
+// catalog names for it. Which blocks there are is taken from the session's last owner.
+#pragma once
+
+#include "lab/fleet/cluster.h"
+#include "session/log.h"
+
+namespace shardkeep::fleet {
+
+struct Finding {
+  size_t lost_critical = 0;
+  size_t lost_bulk = 0;
+  size_t degraded = 0;
+  std::set<uint32_t> lost_within_tolerance;
+};
+
+// Between runs. The manifests are by name, as etcd has them now.
+std::map<std::string, std::string> stored_manifests(const Cluster& cluster);
+Finding audit(const Cluster& cluster, const Log& log, const wire::Manifest& manifest);
+
+// Whether more of the block's holders have ever failed than its class tolerates. That excuses more
+// than the checker does, which counts from when the block was last whole.
+bool is_beyond_tolerance(const Cluster& cluster, const Log& log, uint32_t index);
+
+}  // namespace shardkeep::fleet

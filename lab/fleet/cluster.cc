@@ -1,0 +1,78 @@
+#include "lab/fleet/cluster.h"
+
+#include <boost/json/value.hpp>
+#include <stdexcept>
+
+#include "base/hash.h"
+#include "lab/fleet/costs.h"
+
+namespace shardkeep::fleet {
+namespace {
+
+constexpr size_t kHostsPerShard = 20;
+// With fewer, threads would do little but wait for each other.
+constexpr size_t kFewestHostsToShare = 120;
+constexpr Duration kLongestWait = 10min;
+
+// Whole racks to a shard, and one more shard for etcd.
+size_t shards_for(const boost::json::object& order) {
+  const size_t hosts = order.at("hosts").as_array().size();
+  return (hosts < kFewestHostsToShare ? 1 : hosts / kHostsPerShard) + 1;
+}
+
+ServerSettings settings_of(const boost::json::object& order) {
+  const boost::json::object& given = order.at("repair").as_object();
+  ServerSettings settings;
+  wire::RepairSettings& repair = *settings.founding.mutable_repair();
+  repair.set_paused(given.at("pause").as_bool());
+  repair.set_cap_bytes_per_s(number<uint64_t>(given, "cap"));
+  repair.set_unpaced(text(given, "pacing") == "off");
+  repair.set_eager(text(given, "grace") == "off");
+  return settings;
+}
+
+}  // namespace
+
+Cluster::Cluster(const boost::json::object& order)
+    : seed(number<uint64_t>(order, "seed")),
+      calls_per_sample(number<uint64_t>(order, "calls_per_sample")),
+      engine(shards_for(order), std::min(number<size_t>(order, "threads"), shards_for(order) - 1),
+             kLatencyInPreload) {
+  const size_t shards = shards_for(order) - 1;
+  std::vector<Switch*> racks(number<size_t>(order, "racks"));
+  for (size_t i = 0; i < racks.size(); ++i) {
+    racks[i] = &network.add_rack(engine.shard(i * shards / racks.size()),
+                                 number<double>(order, "rack_uplink"));
+  }
+  const auto& hosts = order.at("hosts").as_array();
+  for (const auto& host : hosts) {
+    network.add_host(*racks.at(number<size_t>(host.as_object(), "rack")),
+                     number<double>(order, "link"));
+  }
+  std::vector<Host*> members;
+  for (const auto& index : order.at("member_hosts").as_array()) {
+    members.push_back(&network.host(index.to_number<size_t>()));
+  }
+  etcd.emplace(network, network.add_host(network.add_rack(engine.shard(shards), 0), 0), members);
+
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    const boost::json::object& host = hosts[i].as_object();
+    const NodeIdentity identity{.node = NodeId{mix(seed, i) | 1},
+                                .name = text(host, "name"),
+                                .address = Network::address_of(network.host(i)),
+                                .rack = "rack" + std::to_string(number<size_t>(host, "rack")),
+                                .zone = text(host, "zone")};
+    by_id_[raw(identity.node)] =
+        &nodes.emplace_back(network, network.host(i), *etcd, identity, settings_of(order),
+                            number<uint64_t>(order, "node_memory"));
+  }
+}
+
+void Cluster::await(std::string_view what, const std::function<bool()>& is_so) {
+  for (const Time limit = engine.now() + kLongestWait; !is_so();) {
+    if (engine.now() > limit) throw std::runtime_error("gave up waiting for " + std::string(what));
+    engine.run_until(engine.now() + 100ms);
+  }
+}
+
+}  // namespace shardkeep::fleet

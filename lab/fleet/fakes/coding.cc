@@ -1,0 +1,62 @@
+// In place of src/coding: it computes nothing, and charges the CPU that the real thing takes. A
+// checksum is a length, so a block passes only if its pieces cover it exactly.
+#include "coding/checksum.h"
+#include "coding/reed_solomon.h"
+#include "lab/fleet/costs.h"
+
+namespace shardkeep {
+namespace {
+
+void charge_coding(size_t k, size_t wanted, size_t piece_bytes) {
+  fleet::cpu_owed += fleet::nanoseconds_for(k * wanted * piece_bytes, fleet::kCpuNsPerCodedByte);
+}
+
+}  // namespace
+
+uint64_t checksum(ByteView bytes, uint64_t seed) {
+  fleet::cpu_owed += fleet::nanoseconds_for(bytes.size(), fleet::kCpuNsPerChecksumByte);
+  return seed + bytes.size();
+}
+
+uint64_t share_of_whole(uint64_t part_checksum, size_t bytes_after) {
+  return (part_checksum + bytes_after) ^ bytes_after;
+}
+
+uint64_t fragment_checksum(ExtentId /*extent*/, int /*slot*/, RecordId /*record*/,
+                           ByteView fragment) {
+  return checksum(fragment);
+}
+
+uint64_t fragment_checksum(ExtentId /*extent*/, int /*slot*/, RecordId /*record*/,
+                           uint64_t bytes_checksum, size_t /*size*/) {
+  return bytes_checksum;
+}
+
+void reconstruct(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted) {
+  charge_coding(known.size(), wanted.size(), known.front().bytes.size());
+}
+
+Fragments::Fragments(ByteView block, int k, BufferPool& buffers)
+    : block_(block), size_(fragment_size(block.size(), k)), buffers_(buffers), data_(k) {}
+
+void Fragments::prepare(std::span<const int> slots) {
+  for (const int slot : slots) {
+    if (checksums_.contains(slot)) continue;
+    checksums_[slot] = checksum(buffers_.take(size_).span);
+    if (slot >= std::ssize(data_)) charge_coding(data_.size(), 1, size_);
+  }
+}
+
+ByteView Fragments::of(int slot) {
+  if (slot >= std::ssize(data_)) prepare({&slot, 1});
+  return buffers_.take(size_).span;
+}
+
+uint64_t Fragments::checksum_of(int slot) {
+  prepare({&slot, 1});
+  return checksums_.at(slot);
+}
+
+uint64_t Fragments::block_checksum() { return block_.size(); }
+
+}  // namespace shardkeep

@@ -1,0 +1,48 @@
+#include "lab/fleet/node.h"
+
+#include "base/hash.h"
+
+namespace shardkeep::fleet {
+
+Node::Node(Network& network, Host& host, Etcd& etcd, NodeIdentity identity, ServerSettings settings,
+           uint64_t capacity_bytes)
+    : network_(network),
+      host_(host),
+      etcd_(etcd),
+      identity_(std::move(identity)),
+      settings_(std::move(settings)),
+      memory_{.capacity_bytes = capacity_bytes} {}
+
+void Node::start() {
+  if (server_) return;
+  Process& process = lives_.emplace_back(network_, host_, mix(raw(identity_.node), lives_.size()));
+  connections_ = etcd_.connect(process);
+  server_ = *Server::open(process.runtime(), process, pointers_to(connections_), settings_,
+                          identity_, memory_.as_arena());
+  process.serve(*server_);
+}
+
+void Node::kill() {
+  if (!server_) return;
+  server_ = nullptr;
+  lives_.back().kill();
+}
+
+void Node::set_paused(bool paused) {
+  if (server_) lives_.back().set_paused(paused);
+}
+
+void Node::wipe() {
+  kill();
+  memory_ = {.capacity_bytes = memory_.capacity_bytes};
+}
+
+std::map<std::string_view, uint64_t> Node::counters() const {
+  std::map<std::string_view, uint64_t> sums;
+  for (const Process& life : lives_) {
+    for (const auto& [name, value] : life.counters()) sums[name] += value;
+  }
+  return sums;
+}
+
+}  // namespace shardkeep::fleet

@@ -1,0 +1,50 @@
+// A host's node through all its lives: the production server on a store of sizes.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "lab/fleet/etcd.h"
+#include "server/server.h"
+#include "store/store.h"
+
+namespace shardkeep::fleet {
+
+class Node {
+ public:
+  Node(Network& network, Host& host, Etcd& etcd, NodeIdentity identity, ServerSettings settings,
+       uint64_t capacity_bytes);
+
+  // Each does nothing if it is so already.
+  void start();
+  void kill();
+  void set_paused(bool paused);
+  void wipe();
+  void keep_copy() { copy_ = memory_; }
+  void roll_back() { memory_ = copy_.value(); }
+
+  const NodeIdentity& identity() const { return identity_; }
+  Host& host() const { return host_; }
+  Memory& memory() { return memory_; }
+  const Memory& memory() const { return memory_; }
+  const Server* server() const { return server_.get(); }
+  // Of all its lives.
+  std::map<std::string_view, uint64_t> counters() const;
+
+  bool has_failed = false;  // Ever.
+  bool is_failed = false;
+
+ private:
+  Network& network_;
+  Host& host_;
+  Etcd& etcd_;
+  const NodeIdentity identity_;
+  const ServerSettings settings_;
+  Memory memory_;
+  std::optional<Memory> copy_;
+  std::deque<Process> lives_;
+  std::vector<std::unique_ptr<Kv>> connections_;
+  std::unique_ptr<Server> server_;
+};
+
+}  // namespace shardkeep::fleet

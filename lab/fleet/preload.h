@@ -1,0 +1,40 @@
+// The preload without its appends: sessions are placed by the production rules, and their blocks
+// put straight into the nodes' memory.
+#pragma once
+
+#include "catalog/manifests.h"
+#include "lab/fleet/cluster.h"
+#include "lab/loadgen/plan.h"
+
+namespace shardkeep::fleet {
+
+struct PreloadedSession {
+  load::SessionPlan plan;
+  size_t host = 0;
+  wire::Manifest manifest;
+  std::deque<PreloadedExtent> extents;  // The nodes' records point here.
+};
+
+// Every node is ready. Sessions take their turns extent by extent, as if they all grew at once.
+void preload(Cluster& cluster, std::deque<PreloadedSession>& sessions);
+
+// Enters preloaded sessions into the catalog, as a gateway would.
+class Publisher {
+ public:
+  Publisher(Cluster& cluster, Process& process, std::function<void()> ready);
+
+  // One at a time.
+  void create(wire::Manifest manifest, std::function<void()> done);
+  void announce(const wire::SessionView& view);
+
+ private:
+  Network& network_;
+  Process& process_;
+  std::vector<std::unique_ptr<Kv>> connections_;
+  Catalog catalog_;
+  Membership nobody_;
+  Manifests manifests_;
+  Pending step_;
+};
+
+}  // namespace shardkeep::fleet

@@ -1,0 +1,97 @@
+// One life of a process: a thread that does one thing at a time, its timers and its calls. Events
+// point to it, so it is kept after its death, until the end of the world.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "lab/fleet/network.h"
+#include "lab/fleet/slow_start.h"
+#include "wire/transport.h"
+
+namespace shardkeep::fleet {
+
+// Something for a process to do, which may have crossed the network.
+class Task : public Packet {
+ public:
+  virtual void run() = 0;
+};
+
+// A call that a process has made, and whose answer it may still want.
+struct CallId {
+  uint32_t place = 0;
+  uint32_t use = 0;
+};
+
+class Process final : public Clock, public Transport {
+ public:
+  Process(Network& network, Host& host, uint64_t seed);
+
+  Host& host() const { return host_; }
+  Runtime& runtime() { return runtime_; }
+  void serve(Service& service);
+
+  Time now() const override { return shard_.now(); }
+  Pending after(Duration delay, std::function<void()> fire) override;
+  Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
+               ReplyHandler on_reply) override;
+
+  // For the preload, while no node fails: a request that costs nothing and gets no reply.
+  void hand(Host& to, std::shared_ptr<const wire::Request> request);
+
+  // Runs it once the process is awake and has done all that came before.
+  void take(std::unique_ptr<Task> task);
+  // Sends it once the process has done what it is doing. `ahead_bytes` of it have crossed already.
+  void send(std::unique_ptr<Packet> packet, Host& to, size_t header_bytes, size_t payload_bytes,
+            size_t ahead_bytes = 0);
+
+  void set_paused(bool paused);
+  void kill();  // After all that used it is destroyed.
+
+  // The runtime's, and those of the transport and the thread.
+  std::map<std::string_view, uint64_t> counters() const;
+
+ private:
+  class Timer;
+  class Alarm;
+  class Wake;
+  class Call;
+  class Message;
+
+  struct CallPlace {
+    Call* call = nullptr;
+    uint32_t use = 0;
+  };
+
+  void run(Task& task);
+  void wake_when_free();
+  void wake();
+  void charge(Duration cpu);
+  bool dials(size_t connection);
+  void send_request(std::unique_ptr<Message> message);
+  void on_request(Message& message);
+  void on_reply(Message& message);
+
+  Shard& shard_;
+  Network& network_;
+  Host& host_;
+  Service* service_ = nullptr;
+  bool alive_ = true;
+  bool paused_ = false;
+  bool waking_ = false;
+  Time busy_until_{};
+  Duration cpu_used_{};
+  std::deque<std::unique_ptr<Task>> tasks_;
+  std::vector<CallPlace> calls_;
+  std::vector<uint32_t> free_places_;
+  std::vector<bool> connected_;  // Three for each host.
+  SlowStart slow_start_;
+  uint64_t messages_sent_ = 0;
+  uint64_t bytes_received_ = 0;
+  Counters counters_;
+  BufferPool buffers_;
+  Random random_;
+  Runtime runtime_;
+};
+
+}  // namespace shardkeep::fleet

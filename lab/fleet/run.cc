@@ -1,0 +1,267 @@
+#include "lab/fleet/run.h"
+
+#include <boost/json/value.hpp>
+#include <mutex>
+
+#include "lab/fleet/audit.h"
+#include "lab/fleet/costs.h"
+#include "lab/fleet/tenant.h"
+
+namespace shardkeep::fleet {
+namespace {
+
+using Json = Run::Json;
+
+constexpr Duration kTakeUpOver = 3s;
+// For the stewards to make their first visits.
+constexpr Duration kCalm = 2s;
+
+std::set<size_t> indexes(const boost::json::value& list) {
+  std::set<size_t> set;
+  for (const auto& index : list.as_array()) set.insert(index.to_number<size_t>());
+  return set;
+}
+
+void add_to(Json& sums, std::string_view key, uint64_t amount) {
+  auto& sum = sums[key];
+  sum = amount + (sum.is_null() ? 0 : sum.to_number<uint64_t>());
+}
+
+}  // namespace
+
+Json Run::obey(const Json& order) {
+  const std::string what = text(order, "do");
+  if (what == "start_nodes") return start_nodes();
+  if (what == "preload") return preload(order);
+  if (what == "start") return start(order);
+  if (what == "advance") return advance(order);
+  if (what == "weigh") return weigh(order);
+  if (what == "corrupt") return corrupt(order);
+  if (what == "set_faults") return set_faults(order);
+  if (what == "move") return move(order);
+  if (what == "footprints") return footprints();
+  if (what == "audit") return audit();
+  if (what == "finish") return finish(order);
+  throw std::runtime_error("unknown order: " + what);
+}
+
+Json Run::start_nodes() {
+  for (Node& node : cluster_.nodes) node.start();
+  cluster_.await("the nodes to start", [this] {
+    return std::ranges::all_of(cluster_.nodes, [](auto& node) { return node.server()->ready(); });
+  });
+  cluster_.engine.run_until(cluster_.engine.now() + kCalm);
+  return {};
+}
+
+Json Run::preload(const Json& order) {
+  std::map<size_t, std::vector<PreloadedSession*>> by_host;
+  for (const auto& json : order.at("sessions").as_array()) {
+    const auto host = number<size_t>(json.as_object(), "host");
+    sessions_.push_back({load::parse_plan(json.as_object()), host});
+    by_host[host].push_back(&sessions_.back());
+  }
+  fleet::preload(cluster_, sessions_);
+  for (const auto& [host, sessions] : by_host) {
+    Client& client = clients_.emplace_back(cluster_, host, "host-" + std::to_string(host));
+    client.take_up(sessions, kTakeUpOver);
+    for (PreloadedSession* one : sessions) owners_[one->plan.name] = {&one->plan, &client};
+  }
+  cluster_.await("the preload",
+                 [this] { return std::ranges::none_of(clients_, &Client::is_taking_up); });
+  cluster_.engine.run_until(cluster_.engine.now() + kCalm);
+  cluster_.engine.set_latency(kLatency);
+  cluster_.engine.run_until(cluster_.engine.now() + 1s);
+  return {};
+}
+
+Json Run::start(const Json& order) {
+  cluster_.start = cluster_.engine.now();
+  cluster_.end = cluster_.start + from_seconds(number<double>(order, "duration_s"));
+  cluster_.etcd->start_charging();
+  for (const size_t host : indexes(order.at("copies"))) cluster_.nodes.at(host).keep_copy();
+  for (Client& client : clients_) client.start();
+  return {{"start_ns", to_ns(cluster_.start)}};
+}
+
+Json Run::advance(const Json& order) {
+  cluster_.engine.run_until(cluster_.start + from_seconds(number<double>(order, "to_s")));
+  Json sample{{"t", to_ns(cluster_.engine.now())}, {"leader", cluster_.etcd->leader()}};
+  std::map<std::string_view, uint64_t> sums = cluster_.etcd->counters().values();
+  boost::json::array fragment_bytes;
+  for (const Node& node : cluster_.nodes) {
+    for (const auto& [name, value] : node.counters()) sums[name] += value;
+    const Memory& memory = node.memory();
+    fragment_bytes.push_back(memory.fragment_bytes);
+    add_to(sample, "memory_bytes",
+           memory.fragment_bytes + memory.header_bytes() + memory.index_bytes());
+  }
+  uint64_t live_bytes = 0;
+  bool idle = true;
+  for (const Client& client : clients_) {
+    for (const auto& [name, tenant] : client.tenants()) {
+      if (tenant->is_deposed()) continue;
+      idle &= tenant->is_idle();
+      live_bytes += tenant->traffic() ? tenant->traffic()->live_bytes() : 0;
+    }
+  }
+  sample["live_bytes"] = live_bytes;
+  sample["idle"] = idle;
+  sample["fragment_bytes"] = std::move(fragment_bytes);
+  sample["counters"] = Json(sums.begin(), sums.end());
+  return sample;
+}
+
+// A block counts once, however many of its holders fail.
+void Run::add_damage(HoldingKey key, RecordId id, const HeldRecord& record, Json& damage) {
+  add_to(damage, "fragment_bytes", record.fragment.size());
+  std::vector<bool>& seen = damaged_[key.extent];
+  seen.resize(std::max<size_t>(seen.size(), id.number + 1));
+  if (!seen[id.number]) add_to(damage, "new_block_bytes", record.block_bytes);
+  seen[id.number] = true;
+}
+
+Json Run::weigh(const Json& order) {
+  Json damage{{"fragment_bytes", 0}, {"new_block_bytes", 0}};
+  const Node& node = cluster_.nodes.at(number<size_t>(order, "host"));
+  for (const auto& [key, holding] : node.memory().holdings) {
+    for (auto at = holding.records.begin(); at; at = holding.records.upper_bound(at->first)) {
+      if (at->second.has_fragment()) add_damage(key, at->first, at->second, damage);
+    }
+  }
+  return damage;
+}
+
+Json Run::corrupt(const Json& order) {
+  Node& node = cluster_.nodes.at(number<size_t>(order, "host"));
+  std::vector<std::pair<HoldingKey, RecordId>> held;
+  for (const auto& [key, holding] : node.memory().holdings) {
+    for (auto at = holding.records.begin(); at; at = holding.records.upper_bound(at->first)) {
+      if (at->second.fragment.size() > 0) held.emplace_back(key, at->first);
+    }
+  }
+  std::ranges::shuffle(held, Random(cluster_.seed + to_ns(cluster_.engine.now())).engine());
+  held.resize(std::min(held.size(), number<size_t>(order, "count")));
+  Json damage{{"fragment_bytes", 0}, {"new_block_bytes", 0}};
+  for (const auto& [key, id] : held) {
+    Records& records = node.memory().holdings.at(key).records;
+    HeldRecord record = records.at(id);
+    record.state = HeldRecord::State::kCorrupt;
+    records.set(id, record);
+    add_damage(key, id, record, damage);
+  }
+  node.has_failed = true;
+  return damage;
+}
+
+Json Run::set_faults(const Json& order) {
+  for (const auto& state : order.at("hosts").as_array()) set_host(state.as_object());
+  std::vector<Network::Cut> cuts;
+  for (const auto& cut : order.at("cuts").as_array()) {
+    cuts.push_back({indexes(cut.at(0)), indexes(cut.at(1))});
+  }
+  cluster_.network.set_cuts(std::move(cuts));
+  for (size_t member = 0; const auto& state : order.at("members").as_array()) {
+    cluster_.etcd->set_state(member++, state == "frozen"    ? Etcd::State::kFrozen
+                                       : state == "stopped" ? Etcd::State::kStopped
+                                                            : Etcd::State::kRunning);
+  }
+  cluster_.etcd->hold_election_if_needed();
+  return {};
+}
+
+void Run::set_host(const Json& state) {
+  Node& node = cluster_.nodes.at(number<size_t>(state, "host"));
+  Host& host = node.host();
+  host.powered = state.at("powered").as_bool();
+  host.loss = number<double>(state, "loss");
+  Network::set_rate(host, number<double>(state, "link"));
+  node.is_failed = state.at("failed").as_bool();
+  node.has_failed |= node.is_failed;
+  if (!host.powered) {
+    for (Client& client : clients_) {
+      if (&client.process.host() == &host) client.kill();
+    }
+    return node.wipe();
+  }
+  if (state.at("node") == "stopped") return node.kill();
+  if (state.at("roll_back").as_bool()) node.roll_back();
+  node.start();
+  node.set_paused(state.at("node") == "frozen");
+}
+
+Json Run::move(const Json& order) {
+  for (const auto& json : order.at("moves").as_array()) {
+    const Json& move = json.as_object();
+    auto& [plan, owner] = owners_.at(text(move, "session"));
+    owner->depose(plan->name, move.at("zombie").as_bool());
+    owner = &clients_.emplace_back(cluster_, number<size_t>(move, "host"), text(move, "process"));
+    owner->resume(*plan, move.at("read_all").as_bool());
+  }
+  return {};
+}
+
+// What each host has done so far. Connections are those that it has dialled.
+Json Run::footprints() {
+  std::vector<Json> hosts(cluster_.nodes.size());
+  const auto add = [&](const Host& host, const std::string& part, auto counters) {
+    for (const char* name :
+         {"net.dials", "net.accepted", "net.messages_sent", "cpu.microseconds"}) {
+      add_to(hosts[host.index], part + name, counters[name]);
+    }
+  };
+  for (const Node& node : cluster_.nodes) add(node.host(), "node.", node.counters());
+  for (const Client& one : clients_) add(one.process.host(), "clients.", one.process.counters());
+  cluster_.engine.for_each(hosts.size(), [&](size_t i) {
+    const Server* server = cluster_.nodes[i].server();
+    const wire::NodeReport report = server ? server->report() : wire::NodeReport();
+    hosts[i]["index_bytes"] = report.memory().index_bytes();
+    hosts[i]["alarms"] = boost::json::array(report.alarms().begin(), report.alarms().end());
+  });
+  return {{"hosts", boost::json::array(hosts.begin(), hosts.end())}};
+}
+
+// Only sessions with something wrong are in the answer.
+Json Run::audit() {
+  const std::map<std::string, std::string> manifests = stored_manifests(cluster_);
+  const std::vector owners(owners_.begin(), owners_.end());
+  Json findings;
+  std::mutex mutex;
+  cluster_.engine.for_each(owners.size(), [&](size_t i) {
+    const auto& [plan, client] = owners[i].second;
+    const Traffic* traffic = client->tenants().at(plan->name)->traffic();
+    Json line{{"unopened", true}};
+    if (wire::Manifest manifest; traffic && manifests.contains(traffic->session()) &&
+                                 manifest.ParseFromString(manifests.at(traffic->session()))) {
+      const Finding found = fleet::audit(cluster_, traffic->handle().log(), manifest);
+      if (found.degraded + found.lost_critical + found.lost_bulk == 0) return;
+      const auto& within = found.lost_within_tolerance;
+      line = {{"degraded", found.degraded},
+              {"critical", found.lost_critical},
+              {"bulk", found.lost_bulk},
+              {"within_tolerance", boost::json::array(within.begin(), within.end())}};
+    }
+    const std::lock_guard lock(mutex);
+    findings[plan->name] = std::move(line);
+  });
+  return findings;
+}
+
+Json Run::finish(const Json& order) {
+  Json moved{{"read", 0}, {"append", 0}};
+  boost::json::array lost;
+  for (Client& client : clients_) {
+    auto counters = client.process.counters();
+    counters["load.bytes_read"] = client.bytes_read;
+    client.history.counters(client.now(), counters);
+    client.history.write_into(text(order, "histories"));
+    add_to(moved, "read", client.bytes_read_in_time);
+    add_to(moved, "append", client.bytes_appended_in_time);
+    for (const auto& [session, blocks] : client.lost_within_tolerance) {
+      for (const uint32_t index : blocks) lost.push_back(boost::json::array{session, index});
+    }
+  }
+  return {{"bytes_moved", moved}, {"told_lost_within_tolerance", lost}};
+}
+
+}  // namespace shardkeep::fleet
