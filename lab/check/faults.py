@@ -8,6 +8,7 @@ from .history import NEVER, BadHistory, Lines
 
 DESTROYS = ("power_off", "rollback", "corrupt")
 SILENCES = ("kill", "pause", "cut")
+_SLOWS = ("slow", "delay", "busy")  # These excuse nothing. The last two name no nodes.
 # After a fault is undone, its peers may still be waiting out a retransmission timer.
 SETTLE_NS = 5_000_000_000
 
@@ -35,7 +36,7 @@ class Faults:
     def __init__(self, run: Path):
         self._by_node: dict[str, list[Fault]] = defaultdict(list)
         for line in Lines(run / "faults.jsonl"):
-            if "fault" in line and line["fault"] not in (*DESTROYS, *SILENCES, "slow"):
+            if "fault" in line and line["fault"] not in (*DESTROYS, *SILENCES, *_SLOWS):
                 raise BadHistory(f"faults.jsonl: unknown fault in {line}")
             for node in line.get("nodes", []):
                 self._take(line, self._by_node[node])

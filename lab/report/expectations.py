@@ -18,7 +18,7 @@ class Expectation:
     key: str
     bound: dict
     value: float | None
-    result: str  # "met", "MISSED" or "not run"
+    result: str  # "met", "MISSED", "not run", or "empty" for a ratio of empty spreads
 
 
 def judge(expect, figures) -> list[Expectation]:
@@ -29,6 +29,8 @@ def judge(expect, figures) -> list[Expectation]:
             result = "not run"
         elif key in _NEED_REAL_PROCESSES and figures.get("simulated"):
             result = "not run"
+        elif key.removeprefix("ratios.") in figures["empty_ratios"]:
+            result = "empty"
         elif value is not None and bound.get("min", value) <= value <= bound.get("max", value):
             result = "met"
         else:

@@ -4,6 +4,7 @@ import collections
 from dataclasses import dataclass
 
 from lab.scenario.units import NS_PER_S
+from lab.scenario.workload import CONDITIONS
 
 from .histories import NEVER, read_histories
 
@@ -30,6 +31,10 @@ class Records:
         self.resumed = {move["session"] for move in self.moves}
         self.fault_spans = self._fault_spans()
         self.first_fault_s = min((span.start_s for _, _, span in self.fault_spans), default=None)
+        self.first_targeted_fault_s = min(
+            (span.start_s for kind, _, span in self.fault_spans if kind not in CONDITIONS),
+            default=None,
+        )
         self._hampered = collections.defaultdict(list)
         for kind, host, span in self.fault_spans:
             if kind in ("cut", "slow"):
@@ -51,7 +56,7 @@ class Records:
         return any(span.start_s <= ended_s and due_s < span.end_s for span in spans)
 
     def _fault_spans(self):
-        """(kind, host name, span). For metadata members alone, their numbers stand for the host."""
+        """(kind, host name, span). A fault that hits no node has its members in place of a host."""
         open_since, spans = collections.defaultdict(collections.deque), []
         for line in self.faults:
             kind, now_s = line.get("fault") or line["undone"], self.seconds(line["t"])

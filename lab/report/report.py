@@ -6,6 +6,7 @@ import statistics
 from .histories import NEVER
 from .outcomes import ERROR_KINDS, Outcomes, sort_outcomes
 from .percentiles import ratio, spread, worst_window
+from .ratios import empty_ratios, spread_ratios
 from .records import Span
 from .resources import memory_figures, node_figures, repair_figures, traffic_figures
 from .resumes import measure_resumes
@@ -29,7 +30,7 @@ class Phases:
         ends = [span.end_s for _, _, span in records.fault_spans]
         last_s = max((end_s for end_s in ends if end_s != NEVER), default=first_s)
         if repair["finished_s"] is not None:
-            last_s = max(last_s, first_s + repair["finished_s"])
+            last_s = max(last_s, records.first_targeted_fault_s + repair["finished_s"])
         elif NEVER in ends or (ends and degraded_at_end != 0):
             last_s = NEVER  # Nothing has put an end to the fault's effects.
         self.during = Span(first_s, last_s)
@@ -85,6 +86,7 @@ class Report:
             **traffic_figures(self.records),
             **node_figures(self.records),
             "ratios": self._ratios(shared),
+            "empty_ratios": empty_ratios(shared),
             "groups": {name: self._of_groups([name], self._by_group[name]) for name in groups},
             "violation_details": verdict.get("details", [])[:100],
             "porcupine": verdict.get("porcupine"),
@@ -149,20 +151,8 @@ class Report:
         }
 
     def _ratios(self, figures):
-        def over_wire(name, percentile):
-            return ratio(figures[f"{name}_ms"][percentile], figures[f"{name}_wire_ms"][percentile])
-
-        def over_before(name, phase):
-            return ratio(figures[name][phase]["p99"], figures[name]["before"]["p99"])
-
         repair = self._repair
-        return {
-            "resume_over_wire": over_wire("resume", "p99"),
-            "resume_p50_over_wire": over_wire("resume", "p50"),
-            "resume_all_over_wire": over_wire("resume_all", "p99"),
-            "read_during": over_before("read_ms", "during"),
-            "read_worst_5s": over_before("read_ms", "worst_5s"),
-            "append_during": over_before("append_ms", "during"),
+        return spread_ratios(figures) | {
             "read_over_wire": ratio(figures["read_ms"]["before"]["p50"], self._block_wire_ms()),
             "repair_over_wire": ratio(repair["span_s"], repair["wire_s"]),
             "rebuilt_over_failed": ratio(repair["bytes_rebuilt"], repair["bytes_failed"]),

@@ -15,7 +15,7 @@ def repair_figures(records, degraded_at_end) -> dict:
     samples = records.samples
     last = samples[-1] if samples else {}
     totals = [(sample["rebuilt"] or 0) + (sample["moved"] or 0) for sample in samples]
-    first_fault_s = records.first_fault_s
+    first_fault_s = records.first_targeted_fault_s
     busy = [  # From the sample before repair did something, to the one after.
         [max(0, records.seconds(samples[j]["t"]) - first_fault_s) for j in (i - 1, i)]
         for i in range(1, len(samples))

@@ -108,4 +108,7 @@ def _expectations(expectations):
         [e.key, e.value, ", ".join(f"{side} {limit}" for side, limit in e.bound.items()), e.result]
         for e in expectations
     ]
-    return rows and _table([["expected", "value", "bound", ""], *rows])
+    lines = rows and _table([["expected", "value", "bound", ""], *rows])
+    if any(e.result == "empty" for e in expectations):
+        lines.append("An empty ratio had no calls to compare, and says nothing: add another seed.")
+    return lines

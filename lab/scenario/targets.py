@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from lab.errors import LabError
 
 from .layout import METADATA_MEMBERS, Host, shuffled
-from .workload import Event
+from .workload import CONDITIONS, Event
 
 _ON_PROCESSES = ("kill", "rollback", "pause")
 _HARMLESS_TO_MEMBERS = ("slow", "corrupt")
@@ -43,11 +43,13 @@ class Fault:
 
     def describe(self) -> str:
         names = [host.name for host in self.node_hosts] + [f"etcd-{m}" for m in self.members]
-        return f"{self.kind} of {' '.join(names)}"
+        return f"{self.kind} of {' '.join(names)}" if names else self.kind
 
 
 def draw_fault(event, layout, draw, observed, active, previous, spare_leader) -> Fault:
     """With `spare_leader`, the leader is left to another event of the same instant."""
+    if event.do in CONDITIONS:
+        return Fault(event, hosts=(), members=())
     if event.pick == "previous":
         return _fault(event, _again(event, layout, draw, previous), layout, draw)
     leader = layout.member_hosts[observed.leader]

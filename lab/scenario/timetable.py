@@ -107,7 +107,9 @@ class Timetable:
             self._drawn[number] = draw_fault(
                 event, self._layout, draw, observed, active, self._previous, spare_leader
             )
-        self._previous = fault = self._drawn[number]
+        fault = self._drawn[number]
+        if fault.hosts:
+            self._previous = fault
         if event.do != "corrupt":
             until = event.for_s and min(_instant(now + event.for_s), self._workload.duration_s)
             self._active.append((until, fault))

@@ -29,4 +29,4 @@ def link(text) -> float:
 
 
 def seconds(text) -> float:
-    return _quantity(text, {"ms": 1e-3, "s": 1}, "20s")
+    return _quantity(text, {"us": 1e-6, "ms": 1e-3, "s": 1}, "20s")

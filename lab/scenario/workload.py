@@ -10,10 +10,12 @@ from .tables import Table, positive
 
 FLAT_OUT = "max"
 FAULTS = ("power_off", "kill", "rollback", "pause", "cut", "slow", "corrupt")
+CONDITIONS = ("delay", "busy")  # Faults of the whole cluster, which have no targets.
 PICKS = ("random", "adjacent", "busiest", "metadata_leader", "previous")
 UNITS = ("racks", "nodes", "metadata_members")
 MIN_BLOCK_BYTES = 8  # A block begins with its content id.
 MAX_BLOCK_BYTES = 16 * units.MiB
+DEFAULT_QUEUE_S = 0.020
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,9 @@ class Cluster:
     link: float | None  # Bytes a second, as all rates.
     rack_uplink: float | None
     racks_per_zone: int | None
+    queue_s: float = DEFAULT_QUEUE_S  # What each queue of a link holds, at the link's rate.
+    priorities: bool = False
+    zone_round_trip_s: float = 0
 
 
 @dataclass(frozen=True)
@@ -73,6 +78,8 @@ class Event:
     link: float | None = None
     loss: float = 0
     count: int = 0
+    round_trip_s: float = 0
+    threads_per_core: int = 0
     # Of a resume:
     group: str | None = None
     over_s: float = 0
@@ -159,14 +166,20 @@ def parse(document) -> Workload:
 
 def _cluster(values):
     with Table("cluster", values) as table:
-        return Cluster(
+        cluster = Cluster(
             racks=table.get("racks", tables.count),
             nodes_per_rack=table.get("nodes_per_rack", tables.count),
             node_memory=table.get("node_memory", positive(units.size)),
             link=table.get("link", positive(units.link), None),
             rack_uplink=table.get("rack_uplink", positive(units.link), None),
             racks_per_zone=table.get("racks_per_zone", tables.count, None),
+            queue_s=table.get("queue", positive(units.seconds), DEFAULT_QUEUE_S),
+            priorities=table.get("priorities", tables.flag, False),
+            zone_round_trip_s=table.get("zone_round_trip", units.seconds, 0),
         )
+    if cluster.zone_round_trip_s and not cluster.racks_per_zone:
+        raise LabError("cluster: zone_round_trip needs zones; set racks_per_zone")
+    return cluster
 
 
 def _group(where, values):
@@ -229,7 +242,7 @@ def _trace(values):
 
 def _event(where, values):
     with Table(where, values) as table:
-        do = table.get("do", tables.one_of(*FAULTS, "resume"))
+        do = table.get("do", tables.one_of(*FAULTS, *CONDITIONS, "resume"))
         if do is tables.REQUIRED:
             raise LabError(f"{where}: 'do' is missing")
         event = Event(
@@ -237,16 +250,29 @@ def _event(where, values):
             do=do,
             every_s=table.get("every", positive(units.seconds), None),
             times=table.get("times", tables.count, 1),
-            **(_resume_keys(table) if do == "resume" else _fault_keys(table, do)),
+            **_keys_of_kind(table, do),
         )
     if ("every" in values) != ("times" in values):
         raise LabError(f"{where}: every and times go together")
     units_given = sum(unit in values for unit in UNITS)
-    if do != "resume" and (units_given > 1 or not units_given and event.pick != "previous"):
+    if do in FAULTS and (units_given > 1 or not units_given and event.pick != "previous"):
         raise LabError(f"{where}: give one of {', '.join(UNITS)}")
     if do == "slow" and not (event.link or event.loss):
         raise LabError(f"{where}: slow needs link or loss")
     return event
+
+
+def _keys_of_kind(table, do):
+    if do == "resume":
+        return _resume_keys(table)
+    return _condition_keys(table, do) if do in CONDITIONS else _fault_keys(table, do)
+
+
+def _condition_keys(table, do):
+    keys = {"for_s": table.get("for", positive(units.seconds), None)}
+    if do == "delay":
+        return keys | {"round_trip_s": table.get("round_trip", positive(units.seconds))}
+    return keys | {"threads_per_core": table.get("threads_per_core", tables.count)}
 
 
 def _resume_keys(table):

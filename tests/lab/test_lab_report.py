@@ -71,6 +71,10 @@ class Script:
         if until_s:
             self.run_dir.note("faults", t=ns(until_s), undone=kind, nodes=[node])
 
+    def condition(self, kind, at_s, until_s):
+        self.run_dir.note("faults", t=ns(at_s), fault=kind, nodes=[], members=[])
+        self.run_dir.note("faults", t=ns(until_s), undone=kind, nodes=[], members=[])
+
     def sample(self, time_s, memory=0, repaired=None):
         keys = {"memory_bytes": memory, "overhead_bytes": 0, "rebuilt": repaired}
         self.run_dir.note("samples", t=ns(time_s), moved=repaired and 8 * repaired, **keys)
@@ -182,6 +186,47 @@ def test_repair_counts_from_the_first_fault_and_is_unfinished_while_blocks_are_d
     assert figures["read_ms"]["during"]["n"] == 1
     unfinished = script.figures(degraded=1)
     assert unfinished["repair"]["finished_s"] is None and unfinished["read_ms"]["during"]["n"] == 2
+
+
+@pytest.mark.parametrize("kind", ["delay", "busy"])
+def test_a_fault_without_targets_ends_before_excuses_nobody_and_starts_no_repair(script, kind):
+    script.condition(kind, 5, 12)
+    script.fault("power_off", "r7n0", 10)
+    for time_s, repaired in ((12, None), (13, 50), (16, 110), (17, 110)):
+        script.sample(time_s, repaired=repaired)
+    for due_s in (4, 6, 15, 17):
+        script.read(due_s, 1)
+    script.read(7, 1, error="unavailable")
+    figures = script.figures()
+    assert [figures["read_ms"][phase]["n"] for phase in ("before", "during", "after")] == [1, 3, 1]
+    assert (figures["repair"]["started_s"], figures["repair"]["finished_s"]) == (3, 6)
+    assert figures["errors"]["total"] == 1
+
+
+@pytest.mark.parametrize(
+    "after, settled",
+    [
+        ({"ms": 50}, 3),
+        ({"ms": 200}, 1.5),
+        ({"ms": 1, "error": "unavailable"}, None),
+        (None, 3),
+    ],
+)
+def test_a_settled_ratio_goes_by_the_slower_of_before_and_after(script, after, settled):
+    script.fault("pause", "r7n0", 10, 30)
+    script.read(5, 100)
+    script.read(20, 300)
+    if after:
+        script.read(40, **after)
+    assert script.figures()["ratios"]["read_during_settled"] == settled
+
+
+def test_a_ratio_of_empty_spreads_neither_meets_nor_misses_a_bound(script):
+    script.fault("pause", "r7n0", 10, 30)
+    script.read(5, 100)
+    keys = ("read_during", "resume_all_over_wire", "read_worst_5s")
+    results = expectations.judge({f"ratios.{key}": {"max": 2} for key in keys}, script.figures())
+    assert [(r.value, r.result) for r in results] == [(None, "empty"), (None, "empty"), (1, "met")]
 
 
 def test_memory_is_held_against_the_bytes_that_are_live_before_the_first_fault(script):

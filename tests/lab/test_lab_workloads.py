@@ -25,7 +25,7 @@ def test_every_key_in_the_format_is_understood():
     example = tomllib.loads(text)
     del example["group"][0]["trace"]
     parsed = workload.parse(example)
-    assert parsed.cluster == workload.Cluster(24, 2, 512 * MiB, 62.5e6, 93.75e6, 3)
+    assert parsed.cluster == workload.Cluster(24, 2, 512 * MiB, 62.5e6, 93.75e6, 3, 0.002, True, 0.002)
     (group,), (fault,) = parsed.groups, parsed.events
     assert (group.size, group.append_rate, group.lifetime_s) == ((16 * MiB, 128 * MiB), 8e5, 40)
     assert (fault.at_s, fault.unit, fault.targets, fault.for_s) == (20, "racks", 3, 15)
@@ -49,6 +49,9 @@ def test_every_key_in_the_format_is_understood():
         (document(event(1, "kill", racks=1, every="2s")), "every and times go together"),
         (document(event(1, "slow", racks=1)), "needs link or loss"),
         (document(event(1, "corrupt", racks=1)), "'count' is missing"),
+        (document(event(1, "delay")), "'round_trip' is missing"),
+        (document(event(1, "busy", threads_per_core=1, racks=1)), "unknown key 'racks'"),
+        (document(cluster={"zone_round_trip": "1ms"}), "set racks_per_zone"),
         (document(event(1, "resume", group="h")), "no group is called 'h'"),
         (document(event(60, "resume", group="g")), "within the duration"),
         (document() | {"expect": {"violations": {"most": 0}}}, "unknown key 'most'"),
@@ -57,6 +60,20 @@ def test_every_key_in_the_format_is_understood():
 def test_a_mistake_is_named(draft, complaint):
     with pytest.raises(LabError, match=re.escape(complaint)):
         workload.parse(draft)
+
+
+def test_delay_and_busy_have_no_targets_and_previous_looks_past_them():
+    drawn = scenario(
+        event(1, "pause", 1, racks=1),
+        event(3, "delay", 5, round_trip="1500us"),
+        event(3, "busy", threads_per_core=2),
+        event(4, "kill", pick="previous"),
+    )
+    steps = drawn.timetable().forecast(Observed())
+    pause, delay, busy, kill = (fault for step in steps for fault in step.begun)
+    assert (delay.event.round_trip_s, busy.event.threads_per_core) == (0.0015, 2)
+    assert delay.hosts == busy.hosts == () and kill.hosts == pause.hosts
+    assert (steps[-1].at_s, steps[-1].undone) == (8, [delay])
 
 
 def test_overrides_reach_groups_by_name_and_events_by_number():
