@@ -1,14 +1,12 @@
-# The production core with sizes for bytes. fakes/ takes the place of coding/ and of the buffer
-# pool when linking, and of store/store.h when compiling: so the store's users are compiled again.
+# The production core with sizes in place of bytes. Each file in fakes/ defines all the functions
+# of one source file of the core, so the linker leaves that file out of the libraries.
 find_library(JEMALLOC_LIBRARY jemalloc)
 
-set(core ${PROJECT_SOURCE_DIR}/src)
-file(GLOB sources CONFIGURE_DEPENDS *.cc fakes/*.cc
-  ${core}/holder/*.cc ${core}/repair/*.cc ${core}/server/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc fakes/*.cc)
 add_executable(shardkeep-fleet ${sources} ../loadgen/plan.cc
   ${PROJECT_SOURCE_DIR}/sim/etcd/key_space.cc)
-target_include_directories(shardkeep-fleet BEFORE PRIVATE fakes ${PROJECT_SOURCE_DIR})
-target_link_libraries(shardkeep-fleet PRIVATE sk_session sk_gateway Boost::json Threads::Threads)
+target_include_directories(shardkeep-fleet PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(shardkeep-fleet PRIVATE sk_server sk_session Boost::json Threads::Threads)
 if(JEMALLOC_LIBRARY AND NOT SHARDKEEP_SANITIZE)
   target_link_libraries(shardkeep-fleet PRIVATE ${JEMALLOC_LIBRARY})
 endif()

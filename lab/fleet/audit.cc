@@ -36,7 +36,7 @@ int intact_fragments(const SlotRecords& holdings, RecordId id) {
   SlotMask slots;
   for (const auto& [slot, records] : holdings) {
     const auto record = records->find(id);
-    if (record && record->state == HeldRecord::State::kHeld) slots.set(slot);
+    if (record && record->state == FakeRecord::State::kHeld) slots.set(slot);
   }
   return static_cast<int>(slots.count());
 }

@@ -17,8 +17,9 @@ void Node::start() {
   if (server_) return;
   Process& process = lives_.emplace_back(network_, host_, mix(raw(identity_.node), lives_.size()));
   connections_ = etcd_.connect(process);
-  server_ = *Server::open(process.runtime(), process, pointers_to(connections_), settings_,
-                          identity_, memory_.as_arena());
+  server_ = *Server::open(
+      process.runtime(), process, pointers_to(connections_), settings_, identity_,
+      std::make_unique<FakeStorage>(process.runtime(), memory_, settings_.repair_reserve));
   process.serve(*server_);
 }
 

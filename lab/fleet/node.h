@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "lab/fleet/etcd.h"
+#include "lab/fleet/fake_storage.h"
 #include "server/server.h"
-#include "store/store.h"
 
 namespace shardkeep::fleet {
 

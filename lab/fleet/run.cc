@@ -113,7 +113,7 @@ Json Run::advance(const Json& order) {
 }
 
 // A block counts once, however many of its holders fail.
-void Run::add_damage(HoldingKey key, RecordId id, const HeldRecord& record, Json& damage) {
+void Run::add_damage(HoldingKey key, RecordId id, const FakeRecord& record, Json& damage) {
   add_to(damage, "fragment_bytes", record.fragment.size());
   std::vector<bool>& seen = damaged_[key.extent];
   seen.resize(std::max<size_t>(seen.size(), id.number + 1));
@@ -145,8 +145,8 @@ Json Run::corrupt(const Json& order) {
   Json damage{{"fragment_bytes", 0}, {"new_block_bytes", 0}};
   for (const auto& [key, id] : held) {
     Records& records = node.memory().holdings.at(key).records;
-    HeldRecord record = records.at(id);
-    record.state = HeldRecord::State::kCorrupt;
+    FakeRecord record = records.at(id);
+    record.state = FakeRecord::State::kCorrupt;
     records.set(id, record);
     add_damage(key, id, record, damage);
   }

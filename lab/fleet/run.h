@@ -26,7 +26,7 @@ class Run {
   Json finish(const Json& order);
 
   void set_host(const Json& state);
-  void add_damage(HoldingKey key, RecordId id, const HeldRecord& record, Json& damage);
+  void add_damage(HoldingKey key, RecordId id, const FakeRecord& record, Json& damage);
 
   std::deque<PreloadedSession> sessions_;
   Cluster cluster_;

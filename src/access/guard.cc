@@ -177,7 +177,7 @@ class Guard::GuardedVisit final : public Visit {
   bool over_quota_ = false;  // It got none.
 };
 
-Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const Store& store,
+Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const Storage& store,
                                            FleetSize fleet_size,
                                            const std::filesystem::path& keys_file) {
   std::unique_ptr<Guard> guard(new Guard(runtime, node, store, std::move(fleet_size), keys_file));
@@ -187,7 +187,7 @@ Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const
   return guard;
 }
 
-Guard::Guard(Runtime runtime, Service& node, const Store& store, FleetSize fleet_size,
+Guard::Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
              const std::filesystem::path& keys_file)
     : runtime_(runtime),
       node_(node),

@@ -15,7 +15,7 @@ namespace shardkeep {
 class Guard final : public Door {
  public:
   // `store` is the one behind `node`. The keys are loaded again whenever their file changes.
-  static Result<std::unique_ptr<Guard>> open(Runtime runtime, Service& node, const Store& store,
+  static Result<std::unique_ptr<Guard>> open(Runtime runtime, Service& node, const Storage& store,
                                              FleetSize fleet_size,
                                              const std::filesystem::path& keys_file);
 
@@ -25,13 +25,13 @@ class Guard final : public Door {
  private:
   class GuardedVisit;
 
-  Guard(Runtime runtime, Service& node, const Store& store, FleetSize fleet_size,
+  Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
         const std::filesystem::path& keys_file);
   void refresh_keys();
 
   Runtime runtime_;
   Service& node_;
-  const Store& store_;
+  const Storage& store_;
   std::filesystem::path keys_file_;
   WatchedFiles watch_;
   TokenKeys keys_;

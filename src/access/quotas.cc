@@ -15,12 +15,9 @@ constexpr uint64_t kSlackBytes = 256 * kKiB;
 constexpr Duration kShortestCountPeriod = 100ms;
 constexpr Duration kLongestCountPeriod = 10s;  // Repair adds to a tenant's bytes unseen.
 
-uint64_t bytes_of(const Holding& holding) {
-  uint64_t bytes = kHoldingBytes + holding.entry.size();
-  for (const auto& [id, record] : holding.records) {
-    bytes += kRecordBytes + record.header_entry.size() + record.fragment.size();
-  }
-  return bytes;
+uint64_t bytes_of(const HoldingView& holding) {
+  const HoldingView::Usage usage = holding.usage();
+  return kHoldingBytes + kRecordBytes * usage.records + usage.bytes;
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "store/store.h"
+#include "store/storage.h"
 #include "trust/token.h"
 #include "wire/message.pb.h"
 
@@ -18,7 +18,7 @@ using FleetSize = std::function<size_t()>;
 // is in the way or has grown old.
 class Quotas {
  public:
-  Quotas(const Clock& clock, const Store& store, FleetSize fleet_size)
+  Quotas(const Clock& clock, const Storage& store, FleetSize fleet_size)
       : clock_(clock), store_(store), fleet_size_(std::move(fleet_size)) {}
 
   bool knows_shares() const { return fleet_size_() > 0; }
@@ -49,7 +49,7 @@ class Quotas {
   void recount_if_due(const std::string& tenant, bool is_in_the_way);
 
   const Clock& clock_;
-  const Store& store_;
+  const Storage& store_;
   FleetSize fleet_size_;
   std::map<std::string, Account> accounts_;  // As many as there are tenants with a signed token.
 };

@@ -8,8 +8,8 @@ namespace shardkeep {
 namespace {
 
 // Nobody votes or writes in an extent before it is in the manifest.
-bool has_been_used(const Holding& holding) {
-  return holding.state.has_vote() || !holding.records.empty();
+bool has_been_used(const HoldingView& holding) {
+  return holding.state.has_vote() || holding.record_from({});
 }
 
 bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
@@ -20,7 +20,7 @@ bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
 
 }  // namespace
 
-Collector::Collector(Runtime runtime, NodeId self, Store& store, ManifestCache& cache,
+Collector::Collector(Runtime runtime, NodeId self, Storage& store, ManifestCache& cache,
                      Manifests& manifests, const Membership& membership)
     : runtime_(runtime),
       self_(self),
@@ -118,7 +118,7 @@ void Collector::collect(const std::string& session, const std::vector<Claim>& cl
     return;
   }
   for (const Claim& claim : claims) {
-    const Holding* holding = store_.find(claim.key);
+    const HoldingView* holding = store_.find(claim.key);
     if (!holding || !is_garbage(claim, proof)) continue;
     if (holding->tenure != claim.tenure || has_been_used(*holding) != claim.used) {
       runtime_.counters.add("collector.outdated_proofs");
@@ -135,7 +135,7 @@ std::vector<Collector::Claim> Collector::claims_of(const std::string& session) c
   const auto held = store_.sessions().find(session);
   if (held == store_.sessions().end()) return claims;
   for (const HoldingKey key : held->second) {
-    const Holding& holding = *store_.find(key);
+    const HoldingView& holding = *store_.find(key);
     const bool overdue = runtime_.clock.now() - holding.adopted_at > kPatienceForCreation;
     claims.push_back({key, holding.tenure, has_been_used(holding), overdue});
   }

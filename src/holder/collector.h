@@ -20,8 +20,8 @@ class Collector {
   // How long the first extent of a session waits for the session to be created.
   static constexpr Duration kPatienceForCreation = 10min;
 
-  Collector(Runtime runtime, NodeId self, Store& store, ManifestCache& cache, Manifests& manifests,
-            const Membership& membership);
+  Collector(Runtime runtime, NodeId self, Storage& store, ManifestCache& cache,
+            Manifests& manifests, const Membership& membership);
 
   // Asks for a proof about the session soon, whatever the cache says.
   void suspect(const std::string& session);
@@ -49,7 +49,7 @@ class Collector {
 
   Runtime runtime_;
   NodeId self_;
-  Store& store_;
+  Storage& store_;
   ManifestCache& cache_;
   Manifests& manifests_;
   const Membership& membership_;

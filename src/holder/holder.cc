@@ -54,7 +54,7 @@ Answer piece_of(const Bytes& fragment, const wire::Get& request) {
   return answer;
 }
 
-Holder::Holder(Runtime runtime, Store& store, wire::Holder self)
+Holder::Holder(Runtime runtime, Storage& store, wire::Holder self)
     : runtime_(runtime), store_(store), self_(std::move(self)) {}
 
 Bytes Holder::landing_for(const wire::Request& request, size_t size) {
@@ -186,28 +186,25 @@ Answer Holder::get(const wire::Get& request) {
 
 Answer Holder::list(const wire::List& request) {
   const HoldingKey key = key_of(request.slot());
-  const Holding* holding = store_.find(key);
+  const HoldingView* holding = store_.find(key);
   if (!holding) return plain(Reply::NO_SLOT);
 
   Answer answer;
   wire::Listing& listing = *answer.reply.mutable_listing();
   listing.set_incarnation(self_.incarnation());
   if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
-  const auto& records = holding->records;
   size_t page_bytes = 0;
   RecordId id{request.from()};
-  // Looked up afresh each time, because reading a damaged header erases it.
-  for (auto at = records.lower_bound(id); at != records.end(); at = records.upper_bound(id)) {
-    if (page_bytes >= kListingPageBytes && at->first.number != id.number) {
-      listing.set_next(at->first.number);
+  for (auto at = holding->record_from(id); at; at = holding->record_after(id)) {
+    if (page_bytes >= kListingPageBytes && at->id.number != id.number) {
+      listing.set_next(at->id.number);
       break;
     }
-    id = at->first;
-    const bool held = at->second.has_fragment();
+    id = at->id;
     if (auto header = store_.header(key, id)) {
       auto& entry = *listing.add_entries();
       *entry.mutable_header() = std::move(*header);
-      entry.set_held(held);
+      entry.set_held(at->has_fragment);
       page_bytes += entry.ByteSizeLong();
     }
   }
@@ -229,7 +226,7 @@ Answer Holder::release(const wire::Release& request) {
 }
 
 std::optional<Answer> Holder::turn_away(const wire::SlotRef& slot) {
-  const Holding* holding = store_.find(key_of(slot));
+  const HoldingView* holding = store_.find(key_of(slot));
   if (!holding) return plain(Reply::NO_SLOT);
   if (holding->state.incarnation() != self_.incarnation() ||
       slot.incarnation() != self_.incarnation()) {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/runtime.h"
-#include "store/store.h"
+#include "store/storage.h"
 #include "wire/message.pb.h"
 
 namespace shardkeep {
@@ -22,7 +22,7 @@ Answer piece_of(const Bytes& fragment, const wire::Get& request);
 class Holder {
  public:
   // `self` names this node and its present incarnation.
-  Holder(Runtime runtime, Store& store, wire::Holder self);
+  Holder(Runtime runtime, Storage& store, wire::Holder self);
 
   Bytes landing_for(const wire::Request& request, size_t size);
 
@@ -47,7 +47,7 @@ class Holder {
   Answer full();
 
   Runtime runtime_;
-  Store& store_;
+  Storage& store_;
   wire::Holder self_;
 };
 

@@ -17,7 +17,7 @@ class ManifestCache::Subscription : public Operation {
   uint64_t number_;
 };
 
-ManifestCache::ManifestCache(Runtime runtime, const Store& store, Manifests& manifests,
+ManifestCache::ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
                              const Membership& membership)
     : runtime_(runtime), store_(store), manifests_(manifests), membership_(membership) {
   sweep_after(500ms);

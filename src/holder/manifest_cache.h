@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "catalog/manifests.h"
-#include "store/store.h"
+#include "store/storage.h"
 
 namespace shardkeep {
 
@@ -20,7 +20,7 @@ class ManifestCache {
   static constexpr Duration kPausePerMember = 10ms;
   static constexpr Duration kPauseBetweenSweeps = 3s;
 
-  ManifestCache(Runtime runtime, const Store& store, Manifests& manifests,
+  ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
                 const Membership& membership);
 
   // Null until the first news of the session. Without a manifest, it did not exist then.
@@ -54,7 +54,7 @@ class ManifestCache {
   void tell(const std::string& session);
 
   Runtime runtime_;
-  const Store& store_;
+  const Storage& store_;
   Manifests& manifests_;
   const Membership& membership_;
   std::map<std::string, ManifestRead> known_;

@@ -34,9 +34,9 @@ void Lookout::raise(const std::string& session) {
 void Lookout::find_strays() {
   std::erase_if(last_put_, [&](const auto& entry) {
     if (shop_.now() - entry.second < kMarkExpectedWithin) return false;
-    const Holding* holding = shop_.store.find(entry.first);
-    if (holding && !holding->records.empty() &&
-        !includes(holding->state.vote().mark(), holding->records.rbegin()->first)) {
+    const HoldingView* holding = shop_.store.find(entry.first);
+    const auto last = holding ? holding->last_record() : std::nullopt;
+    if (last && !includes(holding->state.vote().mark(), *last)) {
       raise(holding->state.session());
     }
     return true;

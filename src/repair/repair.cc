@@ -14,7 +14,8 @@ const wire::SlotRef* slot_written_by(const wire::Request& request) {
 }  // namespace
 
 Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membership& membership,
-               Manifests& manifests, ManifestCache& cache, Store& store, const Address& own_address)
+               Manifests& manifests, ManifestCache& cache, Storage& store,
+               const Address& own_address)
     : runtime_(runtime),
       context_(runtime_, transport, {own_address}),
       health_(runtime, catalog, membership, [this](const auto& nodes) { on_health(nodes); }),

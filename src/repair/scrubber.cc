@@ -7,7 +7,7 @@ constexpr size_t kRecordCostsBytes = 8 * kKiB;  // Parsing its entries takes abo
 
 }  // namespace
 
-Scrubber::Scrubber(Runtime& runtime, Store& store) : runtime_(runtime), store_(store) {
+Scrubber::Scrubber(Runtime& runtime, Storage& store) : runtime_(runtime), store_(store) {
   step_after(kPauseBetweenRounds);
 }
 
@@ -17,16 +17,13 @@ void Scrubber::step_after(Duration pause) {
 
 void Scrubber::step() {
   size_t bytes = 0;
-  const auto& holdings = store_.holdings();
-  for (auto holding = holdings.lower_bound(key_); holding != holdings.end(); ++holding) {
-    if (std::exchange(key_, holding->first) != holding->first) record_ = {};
-    const auto& records = holding->second.records;
-    // Looked up afresh each time, because a damaged header erases its record.
-    for (auto at = records.lower_bound(record_); at != records.end();
-         at = records.upper_bound(record_)) {
-      record_ = at->first;
+  for (auto key = store_.holding_from(key_); key; key = store_.holding_after(key_)) {
+    if (std::exchange(key_, *key) != *key) record_ = {};
+    const HoldingView& holding = *store_.find(key_);
+    for (auto at = holding.record_from(record_); at; at = holding.record_after(record_)) {
+      record_ = at->id;
       if (bytes >= kBytesPerStep) return step_after(kPauseBetweenSteps);
-      bytes += scrub(key_, record_);
+      bytes += scrub(key_, record_, at->fragment_bytes);
     }
   }
   runtime_.counters.add("scrub.rounds");
@@ -35,8 +32,7 @@ void Scrubber::step() {
   step_after(kPauseBetweenRounds);
 }
 
-size_t Scrubber::scrub(HoldingKey key, RecordId id) {
-  const size_t size = store_.find(key)->records.at(id).fragment.size();
+size_t Scrubber::scrub(HoldingKey key, RecordId id, size_t size) {
   if (store_.header(key, id)) store_.verify(key, id);
   runtime_.counters.add("scrub.bytes", size);
   return size + kRecordCostsBytes;

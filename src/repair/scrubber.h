@@ -2,7 +2,7 @@
 // corrupt, and the lookout tells the steward.
 #pragma once
 
-#include "store/store.h"
+#include "store/storage.h"
 
 namespace shardkeep::repair {
 
@@ -13,15 +13,15 @@ class Scrubber {
   static constexpr Duration kPauseBetweenSteps = 125ms;
   static constexpr Duration kPauseBetweenRounds = 30s;
 
-  Scrubber(Runtime& runtime, Store& store);
+  Scrubber(Runtime& runtime, Storage& store);
 
  private:
   void step_after(Duration pause);
   void step();
-  size_t scrub(HoldingKey key, RecordId id);
+  size_t scrub(HoldingKey key, RecordId id, size_t size);
 
   Runtime& runtime_;
-  Store& store_;
+  Storage& store_;
   HoldingKey key_;  // Where the next step begins.
   RecordId record_;
   Pending timer_;

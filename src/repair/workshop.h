@@ -13,7 +13,7 @@ struct Workshop {
   Membership& membership;
   Manifests& manifests;
   ManifestCache& cache;
-  Store& store;
+  Storage& store;
   Health& health;
 
   Time now() const { return runtime.clock.now(); }

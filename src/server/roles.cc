@@ -15,7 +15,7 @@ wire::Holder as_holder(const wire::Member& member) {
 
 }  // namespace
 
-Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Store& store,
+Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
              const wire::Member& self)
     : store_(store),
       membership_(runtime, transport, catalog),

@@ -16,7 +16,7 @@ namespace shardkeep {
 class Roles {
  public:
   // The catalog is open, and `self` carries the incarnation.
-  Roles(Runtime runtime, Transport& transport, Catalog& catalog, Store& store,
+  Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
         const wire::Member& self);
 
   bool ready() const { return membership_.ready(); }
@@ -27,7 +27,7 @@ class Roles {
   void handle(const wire::Request& request, const Bytes& payload, Responder respond);
 
  private:
-  Store& store_;
+  Storage& store_;
   Membership membership_;
   Manifests manifests_;
   Gateway gateway_;

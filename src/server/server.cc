@@ -42,13 +42,13 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity)
 }
 
 // False if some holding had no room for the note.
-bool note_restore(Store& store) {
+bool note_restore(Storage& store) {
   bool noted = true;
-  for (const auto& [key, holding] : store.holdings()) {
-    if (!holding.state.vote().mark().closed()) continue;
-    wire::Vote vote = holding.state.vote();
+  for (auto key = store.holding_from({}); key; key = store.holding_after(*key)) {
+    wire::Vote vote = store.find(*key)->state.vote();
+    if (!vote.mark().closed()) continue;
     vote.set_closed_before_restore(true);
-    noted &= store.set_vote(key, vote);
+    noted &= store.set_vote(*key, vote);
   }
   return noted;
 }
@@ -59,7 +59,8 @@ bool note_restore(Store& store) {
 class Server::Parts {
  public:
   Parts(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
-        const ServerSettings& settings, const NodeIdentity& identity, std::unique_ptr<Store> store)
+        const ServerSettings& settings, const NodeIdentity& identity,
+        std::unique_ptr<Storage> store)
       : runtime_(runtime),
         transport_(transport),
         after_restore_(settings.trust_catalog),
@@ -72,7 +73,7 @@ class Server::Parts {
   }
 
   Roles* roles() { return roles_ ? &*roles_ : nullptr; }
-  const Store& store() const { return *store_; }
+  const Storage& store() const { return *store_; }
 
   // A steward that has not noticed the restore may ask for our vote at any moment.
   void note_a_new_alarm() {
@@ -158,7 +159,7 @@ class Server::Parts {
   Transport& transport_;
   const bool after_restore_;
   wire::Member self_;
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<Storage> store_;
   Catalog catalog_;
   std::optional<Roles> roles_;
   Pending step_;
@@ -173,9 +174,17 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
   auto store =
       Store::open(runtime, arena, {identity.node, identity.cluster}, settings.repair_reserve);
   if (!store) return store.error();
-  if (settings.trust_catalog) (*store)->set_anchor({});
+  return open(runtime, transport, std::move(etcd), settings, identity, std::move(*store));
+}
+
+Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
+                                             std::vector<Kv*> etcd, const ServerSettings& settings,
+                                             const NodeIdentity& identity,
+                                             std::unique_ptr<Storage> store) {
+  if (Status valid = check_input(settings, identity); !valid) return valid.error();
+  if (settings.trust_catalog) store->set_anchor({});
   return std::unique_ptr<Server>(new Server(std::make_unique<Parts>(
-      runtime, transport, std::move(etcd), settings, identity, std::move(*store))));
+      runtime, transport, std::move(etcd), settings, identity, std::move(store))));
 }
 
 Server::Server(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -192,7 +201,7 @@ Pending Server::stop(std::function<void()> done) { return parts_->stop(std::move
 
 wire::NodeReport Server::report() const { return parts_->report(); }
 
-const Store& Server::store() const { return parts_->store(); }
+const Storage& Server::store() const { return parts_->store(); }
 
 Bytes Server::landing_for(const wire::Request& request, size_t size) {
   return serving() ? parts_->roles()->landing_for(request, size) : Bytes{};

@@ -13,7 +13,7 @@
 
 namespace shardkeep {
 
-class Store;
+class Storage;
 
 struct NodeIdentity {
   NodeId node{};
@@ -43,6 +43,11 @@ class Server : public Service {
   static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
                                               std::vector<Kv*> etcd, const ServerSettings& settings,
                                               const NodeIdentity& identity, ByteSpan arena);
+  // The same, on storage that is open already.
+  static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
+                                              std::vector<Kv*> etcd, const ServerSettings& settings,
+                                              const NodeIdentity& identity,
+                                              std::unique_ptr<Storage> store);
 
   // Without `stop`, as good as a crash: it writes nothing and sends nothing.
   ~Server() override;
@@ -59,7 +64,7 @@ class Server : public Service {
   [[nodiscard]] Pending stop(std::function<void()> done);
 
   wire::NodeReport report() const;
-  const Store& store() const;
+  const Storage& store() const;
 
   Bytes landing_for(const wire::Request& request, size_t size) override;
   void handle(const wire::Request& request, Bytes payload, Responder respond) override;

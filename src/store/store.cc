@@ -29,7 +29,33 @@ wire::StoredEntry fragment_entry(HoldingKey key, RecordId id, Place place, uint6
   return entry;
 }
 
+RecordInfo info_of(const std::pair<RecordId, HeldRecord>& entry) {
+  return {entry.first, entry.second.has_fragment(), entry.second.fragment.size()};
+}
+
 }  // namespace
+
+std::optional<RecordInfo> Holding::record_from(RecordId id) const {
+  const auto found = records.lower_bound(id);
+  return found == records.end() ? std::nullopt : std::optional(info_of(*found));
+}
+
+std::optional<RecordInfo> Holding::record_after(RecordId id) const {
+  const auto found = records.upper_bound(id);
+  return found == records.end() ? std::nullopt : std::optional(info_of(*found));
+}
+
+std::optional<RecordId> Holding::last_record() const {
+  return records.empty() ? std::nullopt : std::optional(records.rbegin()->first);
+}
+
+Holding::Usage Holding::usage() const {
+  Usage usage{records.size(), entry.size()};
+  for (const auto& [id, record] : records) {
+    usage.bytes += record.header_entry.size() + record.fragment.size();
+  }
+  return usage;
+}
 
 Store::Store(Runtime runtime, ByteSpan memory, double repair_reserve)
     : runtime_(runtime), arena_(memory, repair_reserve) {}
@@ -39,11 +65,18 @@ const Holding* Store::find(HoldingKey key) const {
   return found == holdings_.end() ? nullptr : &found->second;
 }
 
+std::optional<HoldingKey> Store::holding_from(HoldingKey key) const {
+  const auto found = holdings_.lower_bound(key);
+  return found == holdings_.end() ? std::nullopt : std::optional(found->first);
+}
+
 bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
   if (!holdings_.contains(key)) {
     const auto entry = arena_.add_entry(holding_entry(key, state), Purpose::kControl);
     if (!entry) return false;
-    holdings_.emplace(key, Holding{.state = state, .entry = *entry});
+    Holding& holding = holdings_[key];
+    holding.state = state;
+    holding.entry = *entry;
   }
   begin_tenure(key, holdings_.at(key));
   return true;

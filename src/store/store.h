@@ -12,15 +12,9 @@
 
 #include "base/runtime.h"
 #include "store/arena.h"
-#include "wire/status.pb.h"
+#include "store/storage.h"
 
 namespace shardkeep {
-
-struct HoldingKey {
-  ExtentId extent{};
-  uint32_t slot = 0;
-  auto operator<=>(const HoldingKey&) const = default;
-};
 
 struct HeldRecord {
   Place header_entry;
@@ -31,70 +25,60 @@ struct HeldRecord {
   bool has_fragment() const { return !fragment_entry.empty(); }
 };
 
-struct Holding {
-  wire::StoredHolding state;
+struct Holding final : HoldingView {
+  std::optional<RecordInfo> record_from(RecordId id) const override;
+  std::optional<RecordInfo> record_after(RecordId id) const override;
+  std::optional<RecordId> last_record() const override;
+  Usage usage() const override;
+
   boost::container::flat_map<RecordId, HeldRecord> records;
-  // Changes whenever the holding is adopted, which voids every earlier proof that it is garbage.
-  uint64_t tenure = 0;
-  Time adopted_at;     // Or when this process started.
-  uint64_t stamp = 0;  // Of the last steward that listed it. Not kept in the arena.
   Place entry;
   uint64_t version = 0;
 };
 
-class Store {
+// storage.h says what each call does.
+class Store final : public Storage {
  public:
   // Reads the table and none of the fragments. Fails, changing nothing, if the memory is neither
   // blank nor `owner`'s arena.
   static Result<std::unique_ptr<Store>> open(Runtime runtime, ByteSpan memory,
                                              const ArenaOwner& owner, double repair_reserve);
 
-  const Holding* find(HoldingKey key) const;
+  const Holding* find(HoldingKey key) const override;
+  std::optional<HoldingKey> holding_from(HoldingKey key) const override;
   const std::map<HoldingKey, Holding>& holdings() const { return holdings_; }
-  // By the session's name, under which there may be holdings of deleted sessions too.
-  const std::map<std::string, std::set<HoldingKey>>& sessions() const { return sessions_; }
+  const std::map<std::string, std::set<HoldingKey>>& sessions() const override { return sessions_; }
 
-  // Here and below, false means that there is no room, and that nothing changed.
-  // Begins a new tenure: of a new holding with this state, or of an existing one as it is.
-  [[nodiscard]] bool adopt(HoldingKey key, const wire::StoredHolding& state);
+  [[nodiscard]] bool adopt(HoldingKey key, const wire::StoredHolding& state) override;
 
-  // The calls that follow need a holding that exists. They ignore records that do not.
-  void erase(HoldingKey key);
-  [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote);
-  void set_stamp(HoldingKey key, uint64_t stamp) { holdings_.at(key).stamp = stamp; }
+  void erase(HoldingKey key) override;
+  [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote) override;
+  void set_stamp(HoldingKey key, uint64_t stamp) override { holdings_.at(key).stamp = stamp; }
 
-  // Memory that put() takes without a copy, or none.
-  Bytes landing(size_t size, Purpose purpose) { return arena_.landing(size, purpose); }
-  // Each adds only what is not there yet. The caller has verified `checksum`.
+  Bytes landing(size_t size, Purpose purpose) override { return arena_.landing(size, purpose); }
   [[nodiscard]] bool put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
-                         uint64_t checksum, Purpose purpose);
-  [[nodiscard]] bool put_header(HoldingKey key, const wire::RecordHeader& header, Purpose purpose);
+                         uint64_t checksum, Purpose purpose) override;
+  [[nodiscard]] bool put_header(HoldingKey key, const wire::RecordHeader& header,
+                                Purpose purpose) override;
 
-  // A record whose header turns out to be damaged is erased.
-  std::optional<wire::RecordHeader> header(HoldingKey key, RecordId id);
-  bool has_fragment(HoldingKey key, RecordId id) const;
-  // In place and unchecked. The bytes stay as they are for as long as they have an owner.
-  std::optional<Bytes> fragment(HoldingKey key, RecordId id);
-  // Whether the fragment is there and intact. A damaged one is dropped.
-  bool verify(HoldingKey key, RecordId id);
-  // The sessions of which something was dropped as damaged since the last call.
-  std::set<std::string> take_damaged() { return std::exchange(damaged_, {}); }
+  std::optional<wire::RecordHeader> header(HoldingKey key, RecordId id) override;
+  bool has_fragment(HoldingKey key, RecordId id) const override;
+  std::optional<Bytes> fragment(HoldingKey key, RecordId id) override;
+  bool verify(HoldingKey key, RecordId id) override;
+  std::set<std::string> take_damaged() override { return std::exchange(damaged_, {}); }
 
-  void drop_fragment(HoldingKey key, RecordId id);
-  void erase_record(HoldingKey key, RecordId id);
+  void drop_fragment(HoldingKey key, RecordId id) override;
+  void erase_record(HoldingKey key, RecordId id) override;
 
-  // The token that the last life left (R4), if all that it held was found again. Erase it before
-  // changing any holding, and change none after leaving one.
-  const std::optional<wire::CleanStop>& clean_stop() const { return clean_stop_; }
-  void erase_clean_stop();
-  [[nodiscard]] bool leave_clean_stop(Incarnation incarnation, uint64_t token);
+  const std::optional<wire::CleanStop>& clean_stop() const override { return clean_stop_; }
+  void erase_clean_stop() override;
+  [[nodiscard]] bool leave_clean_stop(Incarnation incarnation, uint64_t token) override;
 
-  const wire::CatalogAnchor& anchor() const { return anchor_; }
-  // Kept in this process even if the arena has no room for it.
-  void set_anchor(const wire::CatalogAnchor& anchor);
+  const wire::CatalogAnchor& anchor() const override { return anchor_; }
+  void set_anchor(const wire::CatalogAnchor& anchor) override;
 
-  uint64_t free_bytes() const { return arena_.free_bytes(Purpose::kNewData); }
-  wire::MemoryUse memory_use() const;
+  uint64_t free_bytes() const override { return arena_.free_bytes(Purpose::kNewData); }
+  wire::MemoryUse memory_use() const override;
 
  private:
   class Recovery;

@@ -5,6 +5,7 @@
 #include "coding/checksum.h"
 #include "holder/holder.h"
 #include "sim/world/world.h"
+#include "store/store.h"
 #include "tests/access/folder.h"
 #include "wire/extent.h"
 

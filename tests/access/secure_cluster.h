@@ -41,7 +41,8 @@ class SecureCluster : public Cluster {
 
   size_t most_slots_on_a_node() {
     size_t most = 0;
-    for (Node& node : nodes()) most = std::max(most, node.server().store().holdings().size());
+    for (Node& node : nodes())
+      most = std::max<size_t>(most, node.server().store().memory_use().holdings());
     return most;
   }
 

@@ -1,11 +1,11 @@
-#include "lab/fleet/fakes/records.h"
+#include "lab/fleet/records.h"
 
 #include "base/check.h"
 #include "coding/reed_solomon.h"
 
 namespace shardkeep::fleet {
 
-HeldRecord HeldRecord::of(const wire::RecordHeader& header) {
+FakeRecord FakeRecord::of(const wire::RecordHeader& header) {
   check(header.block().name().empty(), "a workload's blocks have no names");
   return {.index = header.has_block() ? header.block().index() : kNone,
           .block_bytes = header.block().size(),
@@ -13,7 +13,7 @@ HeldRecord HeldRecord::of(const wire::RecordHeader& header) {
           .tier = static_cast<uint8_t>(header.block().tier())};
 }
 
-wire::RecordHeader HeldRecord::header(RecordId id) const {
+wire::RecordHeader FakeRecord::header(RecordId id) const {
   wire::RecordHeader header;
   header.set_number(id.number);
   header.set_ballot(raw(id.ballot));
@@ -27,23 +27,23 @@ wire::RecordHeader HeldRecord::header(RecordId id) const {
   return header;
 }
 
-std::optional<HeldRecord> Records::preloaded(uint32_t number) const {
+std::optional<FakeRecord> Records::preloaded(uint32_t number) const {
   if (!preloaded_ || number >= preloaded_->blocks.size()) return std::nullopt;
   const PreloadedExtent::Block block = preloaded_->blocks[number];
   const bool bulk = block.tier == wire::RecordHeader::BULK;
   if (slot_ >= (bulk ? preloaded_->bulk_slots : preloaded_->critical_slots)) return std::nullopt;
   const size_t bytes = fragment_size(block.bytes, static_cast<int>(preloaded_->k));
-  return HeldRecord{.fragment = {static_cast<uint32_t>(bytes)},
+  return FakeRecord{.fragment = {static_cast<uint32_t>(bytes)},
                     .index = preloaded_->first_index + number,
                     .block_bytes = block.bytes,
                     .tier = static_cast<uint8_t>(block.tier),
-                    .state = HeldRecord::State::kHeld};
+                    .state = FakeRecord::State::kHeld};
 }
 
-std::optional<HeldRecord> Records::find(RecordId id) const {
+std::optional<FakeRecord> Records::find(RecordId id) const {
   const auto found = changed_.find(id);
   if (found == changed_.end()) return id.ballot == Ballot{} ? preloaded(id.number) : std::nullopt;
-  if (found->second.state == HeldRecord::State::kErased) return std::nullopt;
+  if (found->second.state == FakeRecord::State::kErased) return std::nullopt;
   return found->second;
 }
 
@@ -61,19 +61,19 @@ Records::Cursor Records::lower_bound(RecordId id) const {
   const Cursor old = first_preloaded(id);
   const auto changed = changed_.lower_bound(id);
   if (changed == changed_.end() || (old && old->first < changed->first)) return old;
-  if (changed->second.state == HeldRecord::State::kErased) return upper_bound(changed->first);
+  if (changed->second.state == FakeRecord::State::kErased) return upper_bound(changed->first);
   return std::pair(changed->first, changed->second);
 }
 
-Records::Cursor Records::rbegin() const {
+Records::Cursor Records::last() const {
   const auto newest = changed_.rbegin();
   const bool is_last = newest != changed_.rend() &&
-                       newest->second.state != HeldRecord::State::kErased &&
+                       newest->second.state != FakeRecord::State::kErased &&
                        !first_preloaded(newest->first);
   if (is_last) return std::pair(newest->first, newest->second);
-  Cursor last;
-  for (Cursor at = begin(); at; at = upper_bound(at->first)) last = at;
-  return last;
+  Cursor found;
+  for (Cursor at = begin(); at; at = upper_bound(at->first)) found = at;
+  return found;
 }
 
 }  // namespace shardkeep::fleet

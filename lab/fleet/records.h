@@ -11,7 +11,7 @@
 
 namespace shardkeep::fleet {
 
-struct HeldRecord {
+struct FakeRecord {
   enum class State : uint8_t { kErased, kHeaderOnly, kHeld, kCorrupt };
   static constexpr uint32_t kNone = UINT32_MAX;
   struct Fragment {
@@ -19,7 +19,7 @@ struct HeldRecord {
     size_t size() const { return bytes; }
   };
 
-  static HeldRecord of(const wire::RecordHeader& header);
+  static FakeRecord of(const wire::RecordHeader& header);
   wire::RecordHeader header(RecordId id) const;
   bool has_fragment() const { return state >= State::kHeld; }
 
@@ -45,34 +45,32 @@ struct PreloadedExtent {
   std::vector<Block> blocks;
 };
 
-// As much of a sorted map as the users of the real store need.
+// A sorted map from record ids to records.
 class Records {
  public:
-  using Cursor = std::optional<std::pair<RecordId, HeldRecord>>;
+  using Cursor = std::optional<std::pair<RecordId, FakeRecord>>;
 
   Records() = default;
   Records(const PreloadedExtent& preloaded, uint32_t slot) : preloaded_(&preloaded), slot_(slot) {}
 
-  std::optional<HeldRecord> find(RecordId id) const;
-  HeldRecord at(RecordId id) const { return find(id).value(); }
-  void set(RecordId id, HeldRecord record) { changed_[id] = record; }
+  std::optional<FakeRecord> find(RecordId id) const;
+  FakeRecord at(RecordId id) const { return find(id).value(); }
+  void set(RecordId id, FakeRecord record) { changed_[id] = record; }
 
   Cursor begin() const { return lower_bound({}); }
   Cursor lower_bound(RecordId id) const;
   Cursor upper_bound(RecordId id) const {
     return lower_bound({id.number, Ballot{raw(id.ballot) + 1}});
   }
-  Cursor rbegin() const;
-  static std::nullopt_t end() { return std::nullopt; }
-  bool empty() const { return !begin(); }
+  Cursor last() const;
 
  private:
-  std::optional<HeldRecord> preloaded(uint32_t number) const;
+  std::optional<FakeRecord> preloaded(uint32_t number) const;
   Cursor first_preloaded(RecordId from) const;
 
   const PreloadedExtent* preloaded_ = nullptr;
   uint32_t slot_ = 0;
-  boost::container::flat_map<RecordId, HeldRecord> changed_;
+  boost::container::flat_map<RecordId, FakeRecord> changed_;
 };
 
 }  // namespace shardkeep::fleet
