@@ -43,6 +43,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Trying the procedure for a restored etcd: a node that distrusted etcd could not leave its clean-stop token, so the very restart that its alarm asked for cost every node its votes, and every session the end of its log. Test: `test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise`.
 - [The third hour's soak](campaigns.md): with reads queued for 20 s, one whose block was overwritten meanwhile went to the back of the queue, and timed out while later ones were served. Test: `AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten`.
 - Likewise: a truncation under a window stood in that queue once for each block that it promoted, timed out, and took the writes behind it along. Test: `ATruncationUnderAWindowDoesNotWaitBehindQueuedReads`.
+- From outside: an append landed behind an overwrite that had failed in the same `gather`. Truncations, demotions, an `extend` with a bad block size, and bad arguments in Python left holes too ([pipelines](pipelines.md)). Tests: `AWriteOfAnyKindThatCannotBeMadeFailsThoseQueuedBehindIt`, `test_a_failed_write_of_any_kind_takes_the_rest_of_its_gather_with_it`.
 
 ## In repair
 

@@ -4,6 +4,11 @@
 // call has a blocking form and one that ends in `_async`, whose callback runs exactly once, on the
 // client's own thread: it must be quick, and must not make a blocking call. Buffers are used in
 // place and must stay untouched until the call has ended; after a failed read they hold no data.
+//
+// The writes are `append`, `extend`, `write`, `truncate` and `demote`. To pipeline them, make the
+// next without waiting. If one fails, for any reason, so do those made before its callback runs,
+// with the same error code. As that can be at any moment, set `options.pipelined` on all but the
+// first: then the pipeline cannot leave a hole.
 #pragma once
 
 #include <memory>
@@ -42,9 +47,7 @@ class Session {
   struct Impl;
   explicit Session(std::shared_ptr<Impl> impl);
 
-  // Adds a block and gives its index. To pipeline, call `append_async` again without waiting. If an
-  // append fails, so do the writes made before its callback runs. As that can be at any moment, set
-  // `options.pipelined` on all but the first: then the pipeline cannot leave a hole.
+  // Adds a block and gives its index.
   Result<uint32_t> append(std::span<const std::byte> data, WriteOptions options = {});
   void append_async(std::span<const std::byte> data, WriteOptions options, Callback<uint32_t> done);
 
@@ -63,12 +66,12 @@ class Session {
 
   // Keeps the first `blocks` blocks. It works on a full cluster too, where blocks that it brings
   // back into the critical window stay bulk. So do those that are lost.
-  Status truncate(uint32_t blocks, Timeout timeout = {});
-  void truncate_async(uint32_t blocks, Timeout timeout, Callback<Ok> done);
+  Status truncate(uint32_t blocks, EditOptions options = {});
+  void truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done);
 
   // Makes a block bulk, even inside the window. To make it critical again, write it again.
-  Status demote(uint32_t index, Timeout timeout = {});
-  void demote_async(uint32_t index, Timeout timeout, Callback<Ok> done);
+  Status demote(uint32_t index, EditOptions options = {});
+  void demote_async(uint32_t index, EditOptions options, Callback<Ok> done);
 
   // The latest acknowledged write of a block, in the library's memory or in `into`.
   Result<Block> read(uint32_t index, Timeout timeout = {});

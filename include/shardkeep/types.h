@@ -56,6 +56,12 @@ struct WriteOptions {
   bool pipelined = false;
 };
 
+// For the writes that carry no data: `truncate` and `demote`.
+struct EditOptions {
+  Timeout timeout;
+  bool pipelined = false;  // As in WriteOptions.
+};
+
 struct BlockInfo {
   uint32_t index = 0;
   uint32_t size = 0;

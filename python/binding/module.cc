@@ -150,15 +150,15 @@ Call write(BoundSession& session, uint32_t index, nb::handle data, std::optional
   return call;
 }
 
-Call truncate(BoundSession& session, uint32_t blocks, TimeoutMs timeout) {
+Call truncate(BoundSession& session, uint32_t blocks, TimeoutMs timeout, bool pipelined) {
   Call call;
-  session->truncate_async(blocks, timeout_of(timeout), call.ending<Ok>(to_none));
+  session->truncate_async(blocks, {timeout_of(timeout), pipelined}, call.ending<Ok>(to_none));
   return call;
 }
 
-Call demote(BoundSession& session, uint32_t index, TimeoutMs timeout) {
+Call demote(BoundSession& session, uint32_t index, TimeoutMs timeout, bool pipelined) {
   Call call;
-  session->demote_async(index, timeout_of(timeout), call.ending<Ok>(to_none));
+  session->demote_async(index, {timeout_of(timeout), pipelined}, call.ending<Ok>(to_none));
   return call;
 }
 

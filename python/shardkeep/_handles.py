@@ -203,10 +203,14 @@ class SessionBase:
         )
 
     def _truncate(self, blocks: int, timeout: Seconds | None) -> Call[None]:
-        return self._native.truncate(check.count(blocks, "blocks"), check.timeout(timeout))
+        return self._native.truncate(
+            check.count(blocks, "blocks"), check.timeout(timeout), bool(self._pipeline)
+        )
 
     def _demote(self, index: int, timeout: Seconds | None) -> Call[None]:
-        return self._native.demote(check.count(index, "index"), check.timeout(timeout))
+        return self._native.demote(
+            check.count(index, "index"), check.timeout(timeout), bool(self._pipeline)
+        )
 
     def _read(self, index: int, timeout: Seconds | None) -> Call[bytes]:
         return self._native.read(check.count(index, "index"), check.timeout(timeout))

@@ -4,18 +4,21 @@
     async with client.create("agent-42") as session:
         await asyncio.gather(*(session.append(block) for block in blocks))
 
-Writes take effect in the order in which they start, so those of one `gather` are a pipeline.
+Writes take effect in the order in which they start, so those of one `gather` are a pipeline: if
+one of them fails, for any reason, so do those behind it.
 `len`, `find`, `info`, `list` and `close` do not ask the cluster, and are not awaited.
 """
 
 from __future__ import annotations
 
+import asyncio
 from collections.abc import Callable, Coroutine, Generator, Sequence
 from os import PathLike
 from typing import Any, Self
 
 from . import _native
 from ._arguments import Buffer, Seconds
+from ._errors import Invalid
 from ._handles import BlocksBase, ClientBase, SessionBase, T, connect_native
 from ._waiting import Waiter
 
@@ -136,6 +139,7 @@ class Session(SessionBase):
     def __init__(self, native: _native.Session, waiter: Waiter):
         super().__init__(native)
         self._waiter = waiter
+        self._bad_argument: Exception | None = None  # Of a write that has not raised it yet.
 
     async def __aenter__(self) -> Self:
         return self
@@ -155,8 +159,7 @@ class Session(SessionBase):
 
         `critical=True` keeps it critical until it is demoted. `name` is unique in the session.
         """
-        with self._lending(data, self._append(data, critical, name, timeout)) as call:
-            return await self._wait_in_pipeline(call)
+        return await self._in_pipeline(data, lambda: self._append(data, critical, name, timeout))
 
     async def extend(
         self,
@@ -172,8 +175,9 @@ class Session(SessionBase):
         `name` goes to the first block, and `timeout` is for each. After a failure, some of the
         first blocks may be there.
         """
-        with self._lending(data, self._extend(data, critical, name, block_bytes, timeout)) as call:
-            return await self._wait_in_pipeline(call)
+        return await self._in_pipeline(
+            data, lambda: self._extend(data, critical, name, block_bytes, timeout)
+        )
 
     async def write(
         self,
@@ -185,16 +189,17 @@ class Session(SessionBase):
         timeout: Seconds | None = None,
     ) -> None:
         """Replaces a block, which keeps its class and its name unless others are given."""
-        with self._lending(data, self._write(index, data, critical, name, timeout)) as call:
-            return await self._wait_in_pipeline(call)
+        return await self._in_pipeline(
+            data, lambda: self._write(index, data, critical, name, timeout)
+        )
 
     async def truncate(self, blocks: int, *, timeout: Seconds | None = None) -> None:
         """Keeps only the first `blocks` blocks."""
-        return await self._waiter.wait(self._truncate(blocks, timeout))
+        return await self._in_pipeline(None, lambda: self._truncate(blocks, timeout))
 
     async def demote(self, index: int, *, timeout: Seconds | None = None) -> None:
         """Makes a block bulk. To make it critical again, write it again."""
-        return await self._waiter.wait(self._demote(index, timeout))
+        return await self._in_pipeline(None, lambda: self._demote(index, timeout))
 
     async def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
         """The latest acknowledged write of a block."""
@@ -236,17 +241,37 @@ class Session(SessionBase):
         """Like `blocks`, for those that are not critical."""
         return Blocks(self, _native.Blocks.BULK, skip_lost, copy, timeout)
 
-    async def _wait_in_pipeline(self, call: _native.Call[T]) -> T:
-        """Until a write's failure has been raised, those that start after it fail with it."""
+    async def _in_pipeline(self, buffer: Buffer | None, start: Callable[[], _native.Call[T]]) -> T:
+        """Makes a write. Until its failure has been raised, those that start after it fail too."""
+        if cause := self._bad_argument:
+            raise Invalid(f"an earlier write of the pipeline failed: {cause}") from cause
+        try:
+            call = start()
+        except Exception as error:
+            await self._refuse_the_rest(error)
+            raise
         self._pipeline.add(call)
         try:
-            return await self._waiter.wait(call)
-        except BaseException:
+            with self._lending(buffer, call):
+                return await self._waiter.wait(call)
+        except Exception:  # Not a cancellation, which leaves the write in its place.
             if call in self._pipeline:
                 self._pipeline.clear()
             raise
         finally:
             self._pipeline.discard(call)
+
+    async def _refuse_the_rest(self, error: Exception) -> None:
+        """Holds back the error of a write that never reached the library.
+
+        Raised at once, it would be over before the next write of its `gather` had started. A timer,
+        like the library's answer, comes only after the tasks that are ready have run.
+        """
+        self._bad_argument = error
+        try:
+            await asyncio.sleep(1e-9)
+        finally:
+            self._bad_argument = None
 
 
 class Blocks(BlocksBase):

@@ -74,6 +74,65 @@ def test_no_gathered_append_takes_the_place_of_one_that_failed_at_once(cluster, 
     asyncio.run(main())
 
 
+WRITES = {
+    "append": lambda session: session.append(b"new"),
+    "extend": lambda session: session.extend(b"new", block_bytes=1),
+    "write": lambda session: session.write(1, b"new"),
+    "truncate": lambda session: session.truncate(1),
+    "demote": lambda session: session.demote(0),
+}
+WRONG_WRITES = {
+    "append, name taken": lambda session: session.append(b"new", name="a"),
+    "append, wrong type": lambda session: session.append("text"),
+    "extend, name taken": lambda session: session.extend(b"new", name="a", block_bytes=1),
+    "extend, empty blocks": lambda session: session.extend(b"new", block_bytes=0),
+    "write, name taken": lambda session: session.write(1, b"new", name="a"),
+    "write, no such block": lambda session: session.write(9, b"new"),
+    "write, negative index": lambda session: session.write(-1, b"new"),
+    "truncate, too long": lambda session: session.truncate(9),
+    "truncate, wrong type": lambda session: session.truncate(None),
+    "demote, no such block": lambda session: session.demote(9),
+}
+
+
+@pytest.mark.parametrize("wrong", WRONG_WRITES)
+def test_a_failed_write_of_any_kind_takes_the_rest_of_its_gather_with_it(cluster, name, wrong):
+    async def late(write):
+        time.sleep(0.05)  # The client's thread may have refused the wrong one by now.
+        return await write
+
+    async def main():
+        session = await aio.connect(cluster.seeds).create(name)
+        await session.append(b"old", name="a", critical=True)
+        await session.append(b"old")
+        before = session.list()
+        for write in WRITES.values():
+            for start in (lambda call: call, late, lambda call: asyncio.wait_for(call, 60)):
+                calls = session.write(1, b"old"), WRONG_WRITES[wrong](session), start(write(session))
+                ahead, failed, behind = await asyncio.gather(*calls, return_exceptions=True)
+                assert ahead is None and isinstance(failed, shardkeep.Error | TypeError)
+                assert isinstance(behind, shardkeep.Error) and "an earlier write" in str(behind)
+        assert (session.list(), await session.read(1)) == (before, b"old")
+        assert await session.append(b"afresh") == 2
+
+    asyncio.run(main())
+
+
+def test_a_cancelled_write_does_not_end_its_pipeline(cluster, name):
+    async def main():
+        session = await aio.connect(cluster.seeds).create(name)
+        cancelled = asyncio.create_task(session.append(b"first"))
+        wrong = asyncio.create_task(session.demote(9))
+        await asyncio.sleep(0)
+        cancelled.cancel()
+        behind = asyncio.create_task(session.append(b"hole"))
+        time.sleep(0.3)  # The client's thread refuses the wrong one meanwhile.
+        results = await asyncio.gather(wrong, behind, return_exceptions=True)
+        assert [type(result) for result in results] == [shardkeep.NotFound] * 2
+
+    asyncio.run(main())
+
+
 def test_a_client_serves_one_event_loop_after_another(cluster, name):
     client = aio.connect(cluster.seeds)
     session = asyncio.run(client.create(name))

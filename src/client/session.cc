@@ -26,14 +26,15 @@ void launch(const Shared& session, const char* kind, Timeout timeout, Callback<T
 }
 
 // A write goes ahead only if there has been no failure but these.
-uint64_t failures_known_to(Session::Impl& session, const WriteOptions& options) {
-  if (!options.pipelined) session.failures_before_pipeline = session.failures_told.load();
+uint64_t failures_known_to(Session::Impl& session, bool pipelined) {
+  if (!pipelined) session.failures_before_pipeline = session.failures_told.load();
   return session.failures_before_pipeline;
 }
 
-void submit(const Shared& session, Change change, Timeout timeout, Callback<uint32_t> done) {
-  if (!change.failures_known) change.failures_known = session->failures_told;
-  launch(session, "write", timeout, std::move(done),
+template <typename Options>
+void submit(const Shared& session, Change change, const Options& options, Callback<uint32_t> done) {
+  change.failures_known = failures_known_to(*session, options.pipelined);
+  launch(session, "write", options.timeout, std::move(done),
          [change = std::move(change)](Handle& handle, Duration limit, auto end) {
            handle.change(change, limit, std::move(end));
          });
@@ -62,9 +63,11 @@ void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, s
                    uint64_t failures_known, Duration timeout, Callback<uint32_t> done) {
   const size_t blocks = block_bytes == 0 ? 0 : (data.size() + block_bytes - 1) / block_bytes;
   if (block_bytes == 0 || block_bytes > kMaxBlockBytes || blocks > kMaxBlocks) {
-    return done(Error{ErrorCode::kInvalid,
-                      fmt::format("blocks have 1 to {} bytes, and a session has at most {}",
-                                  kMaxBlockBytes, kMaxBlocks)});
+    const Error invalid{ErrorCode::kInvalid,
+                        fmt::format("blocks have 1 to {} bytes, and a session has at most {}",
+                                    kMaxBlockBytes, kMaxBlocks)};
+    return handle.change({.failures_known = failures_known, .refusal = invalid}, timeout,
+                         std::move(done));
   }
   const auto extension = std::make_shared<Extension>(Extension{std::max<size_t>(blocks, 1), done});
   for (size_t number = 0; number < std::max<size_t>(blocks, 1); ++number) {
@@ -117,13 +120,12 @@ Session::Session(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 void Session::append_async(ByteView data, WriteOptions options, Callback<uint32_t> done) {
   Change change{Kind::kAppend, 0, data, options.critical, std::move(options.name)};
-  change.failures_known = failures_known_to(*impl_, options);
-  submit(impl_, std::move(change), options.timeout, std::move(done));
+  submit(impl_, std::move(change), options, std::move(done));
 }
 
 void Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
                            Callback<uint32_t> done) {
-  const uint64_t failures_known = failures_known_to(*impl_, options);
+  const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
   launch(impl_, "extend", options.timeout, std::move(done),
          [=](Handle& handle, Duration limit, auto end) {
            submit_blocks(handle, data, options, block_bytes, failures_known, limit, std::move(end));
@@ -132,16 +134,15 @@ void Session::extend_async(ByteView data, WriteOptions options, size_t block_byt
 
 void Session::write_async(uint32_t index, ByteView data, WriteOptions options, Callback<Ok> done) {
   Change change{Kind::kOverwrite, index, data, options.critical, std::move(options.name)};
-  change.failures_known = failures_known_to(*impl_, options);
-  submit(impl_, std::move(change), options.timeout, without_index(std::move(done)));
+  submit(impl_, std::move(change), options, without_index(std::move(done)));
 }
 
-void Session::truncate_async(uint32_t blocks, Timeout timeout, Callback<Ok> done) {
-  submit(impl_, {Kind::kTruncate, blocks}, timeout, without_index(std::move(done)));
+void Session::truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done) {
+  submit(impl_, {Kind::kTruncate, blocks}, options, without_index(std::move(done)));
 }
 
-void Session::demote_async(uint32_t index, Timeout timeout, Callback<Ok> done) {
-  submit(impl_, {Kind::kDemote, index}, timeout, without_index(std::move(done)));
+void Session::demote_async(uint32_t index, EditOptions options, Callback<Ok> done) {
+  submit(impl_, {Kind::kDemote, index}, options, without_index(std::move(done)));
 }
 
 void Session::read_async(uint32_t index, Timeout timeout, Callback<Block> done) {
@@ -177,12 +178,12 @@ Status Session::write(uint32_t index, ByteView data, WriteOptions options) {
   return impl_->client->wait<Ok>([&](auto done) { write_async(index, data, options, done); });
 }
 
-Status Session::truncate(uint32_t blocks, Timeout timeout) {
-  return impl_->client->wait<Ok>([&](auto done) { truncate_async(blocks, timeout, done); });
+Status Session::truncate(uint32_t blocks, EditOptions options) {
+  return impl_->client->wait<Ok>([&](auto done) { truncate_async(blocks, options, done); });
 }
 
-Status Session::demote(uint32_t index, Timeout timeout) {
-  return impl_->client->wait<Ok>([&](auto done) { demote_async(index, timeout, done); });
+Status Session::demote(uint32_t index, EditOptions options) {
+  return impl_->client->wait<Ok>([&](auto done) { demote_async(index, options, done); });
 }
 
 Result<Block> Session::read(uint32_t index, Timeout timeout) {

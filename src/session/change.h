@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "session/table.h"
+#include "shardkeep/result.h"
 
 namespace shardkeep {
 
@@ -32,6 +33,9 @@ struct Change {
   // Handle::failures_told() as the caller knew it, if the change comes from another thread. It
   // fails if there has been a failure since, or it would take the place of the write that failed.
   std::optional<uint64_t> failures_known;
+  // Set if the call is already known to be wrong. It still goes to the writer, which fails the rest
+  // of its pipeline too.
+  std::optional<Error> refusal;
   LogPlace place;
   std::shared_ptr<void> keep_alive;
 };

@@ -40,10 +40,12 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
     context_.runtime.counters.add("write.behind_a_failure");
     return outbox_.post(std::move(done), last_failure_);
   }
-  if (queue_.size() >= context_.limits.queued_writes && !change.chained) {
-    const Error crowded{ErrorCode::kUnavailable, "too many writes are queued: wait for some"};
-    if (timeout) note_failure(crowded);
-    return outbox_.post(std::move(done), crowded);
+  if (queue_.size() >= context_.limits.queued_writes && !change.chained && !change.refusal) {
+    change.refusal = {ErrorCode::kUnavailable, "too many writes are queued: wait for some"};
+  }
+  if (change.refusal) {
+    if (timeout) note_failure(*change.refusal);
+    return outbox_.post(std::move(done), *change.refusal);
   }
   Write& write =
       queue_.emplace_back(Write{next_id_++, std::move(change), timeout, std::move(done)});
@@ -137,12 +139,13 @@ bool Writer::promotes_first(Write& truncation) {
 
 void Writer::start_next() {
   Result<std::optional<Plan>> plan = outlook().plan(queue_.front().change);
-  if (!plan && queue_.front().change.kind == Change::Kind::kAppend) {
-    return fail(records_.size(), 0, plan.error());
-  }
   Write write = std::move(queue_.front());
   queue_.pop_front();
-  if (!plan) return outbox_.post(std::move(write.done), plan.error());
+  if (!plan) {
+    note_failure(plan.error());
+    outbox_.post(std::move(write.done), plan.error());
+    return fail_queued(0, last_failure_);
+  }
   if (!*plan) return outbox_.post(std::move(write.done), write.change.index);
   send(std::move(write), **std::move(plan));
 }
@@ -246,6 +249,14 @@ void Writer::on_fenced() {
   context_.pipeline_bytes -= std::exchange(record_bytes_, 0);
 }
 
+void Writer::fail_queued(size_t first, const Error& error) {
+  for (size_t i = first; i < queue_.size(); ++i) {
+    if (queue_[i].to_promote) promotion_ = nullptr;
+    outbox_.post(std::move(queue_[i].done), error);
+  }
+  queue_.resize(first);
+}
+
 // No mark may ever include it.
 void Writer::drop_last_record() {
   const Record& record = records_.back();
@@ -270,6 +281,7 @@ void Writer::on_full(const Error& full) {
 // Until its caller has been told, later writes count as queued behind the one that failed.
 void Writer::note_failure(const Error& error) {
   last_failure_ = error;
+  last_failure_.message = "an earlier write of the pipeline failed: " + error.message;
   outbox_.post<Ok>([told = failures_told_, count = ++failures_](auto) { *told = count; }, Ok{});
 }
 
@@ -290,11 +302,7 @@ void Writer::fail(size_t first_record, size_t first_queued, const Error& error) 
     record.write.deadline = nullptr;
     record.given_up = true;
   }
-  for (size_t i = first_queued; i < queue_.size(); ++i) {
-    if (queue_[i].to_promote) promotion_ = nullptr;
-    outbox_.post(std::move(queue_[i].done), error);
-  }
-  queue_.resize(first_queued);
+  fail_queued(first_queued, error);
 
   const size_t in_flight = records_.size();
   while (records_.size() > first_record && !records_.back().proposed) drop_last_record();

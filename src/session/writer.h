@@ -1,5 +1,6 @@
 // The owner's pipeline. A change waits in the queue, becomes a record, is scattered over the slots,
 // enters the mark once all earlier records have, and is acknowledged when that mark is chosen (R2).
+// A caller's write that fails, of whatever kind and for whatever reason, fails all those behind it.
 #pragma once
 
 #include <deque>
@@ -69,6 +70,7 @@ class Writer : Owner::Listener {
   void note_failure(const Error& error);
   void fail_from(uint64_t id, const Error& error);
   void fail(size_t first_record, size_t first_queued, const Error& error);
+  void fail_queued(size_t first, const Error& error);
   void drop_last_record();
 
   Context& context_;
@@ -85,7 +87,7 @@ class Writer : Owner::Listener {
   size_t record_bytes_ = 0;
   uint64_t callers_writes_ = 0;
   uint64_t failures_ = 0;
-  Error last_failure_;
+  Error last_failure_;  // As it is told to the writes behind it.
   // Shared with the outbox, whose callbacks may destroy this.
   std::shared_ptr<uint64_t> failures_told_ = std::make_shared<uint64_t>(0);
   Pending promotion_;

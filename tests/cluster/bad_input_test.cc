@@ -57,6 +57,31 @@ TEST_F(BadInput, EachWrongCallGetsItsOwnErrorAndChangesNothing) {
   expect_whole(resume());
 }
 
+TEST_F(BadInput, AWrongWriteOfAnyKindFailsEveryKindOfWriteInItsPipeline) {
+  Session session = start();
+  append_mixed(session, 3);
+  must(session.write(0, content(written[0].seed, written[0].size), {.name = "taken"}));
+  const Content small(10);
+  const auto expect_the_rest_to_fail = [&](const auto& wrong) {
+    ASSERT_FALSE(wrong.ok());
+    const ErrorCode code = wrong.error().code;
+    EXPECT_THAT(session.append(small, {.pipelined = true}), FailsWith(code));
+    EXPECT_THAT(session.extend(small, {.pipelined = true}), FailsWith(code));
+    EXPECT_THAT(session.write(1, small, {.pipelined = true}), FailsWith(code));
+    EXPECT_THAT(session.truncate(1, {.pipelined = true}), FailsWith(code));
+    EXPECT_THAT(session.demote(0, {.pipelined = true}), FailsWith(code));
+  };
+  expect_the_rest_to_fail(session.append(small, {.name = "taken"}));
+  expect_the_rest_to_fail(session.extend(small, {}, 0));
+  expect_the_rest_to_fail(session.write(1, small, {.name = "taken"}));
+  expect_the_rest_to_fail(session.write(3, small));
+  expect_the_rest_to_fail(session.truncate(4));
+  expect_the_rest_to_fail(session.demote(3));
+
+  append(session, 10);
+  expect_whole(resume());
+}
+
 TEST_F(BadInput, MalformedOversizedAndEmptyRequestsHarmNoNode) {
   Session session = start();
   append_mixed(session, 3);

@@ -252,6 +252,18 @@ TEST(Regression, AnAppendThatRacesWithAFailureDoesNotTakeItsPlace) {
   EXPECT_EQ(*a.append("a0"), 0);
 }
 
+TEST(Regression, AWriteOfAnyKindThatCannotBeMadeFailsThoseQueuedBehindIt) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0", {.name = "taken"}).ok() && a.append("a1").ok());
+  const auto outcome_behind = [&](const Later<uint32_t>&) { return a.append("hole").outcome(); };
+  EXPECT_EQ(outcome_behind(a.write(1, "new", {.name = "taken"})), "exists");
+  EXPECT_EQ(outcome_behind(a.write(9, "new")), "not_found");
+  EXPECT_EQ(outcome_behind(a.truncate(9)), "invalid");
+  EXPECT_EQ(outcome_behind(a.demote(9)), "not_found");
+  EXPECT_EQ(*a.append("a2"), 2);
+}
+
 TEST(Regression, NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen) {
   Scenario s(with_extents_of(2));
   Player a = s.create("a");
