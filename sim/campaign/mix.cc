@@ -93,6 +93,12 @@ void draw_sizes(Random& random, Mix& mix) {
   }
 }
 
+void draw_pipelines(Random& random, Mix& mix) {
+  if (!chance(random, 0.25)) return;
+  mix.deeds.insert(mix.deeds.end(), one_of(random, {2, 10}), Deed::kPipeline);
+  if (chance(random, 0.3)) mix.shape.limits.queued_writes = 3;
+}
+
 }  // namespace
 
 Mix draw_mix(uint64_t seed) {
@@ -104,6 +110,7 @@ Mix draw_mix(uint64_t seed) {
   draw_faults(random, mix);
   draw_workload(random, mix);
   draw_sizes(random, mix);
+  draw_pipelines(random, mix);
   return mix;
 }
 

@@ -47,6 +47,7 @@ enum class Deed : uint8_t {
   kOpen,
   kClose,
   kRemove,
+  kPipeline,  // Several writes of any kind at once, of which some are made to fail.
 };
 
 struct Mix {

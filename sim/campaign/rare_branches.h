@@ -51,6 +51,7 @@ inline constexpr std::array kRareBranches{
     "store.corrupt_headers",
     "table.gaps_left",
     "table.stale_manifests",
+    "write.behind_a_failure",
     "write.hedges",
     "write.housekeeping_given_up",
     "write.promotions",

@@ -147,14 +147,18 @@ void Referee::write(const TenurePtr& tenure, Edit change, Duration timeout, Then
   writes_by_size_.emplace(change.size, call->number);
   const auto bytes =
       std::make_shared<Memory>(contents_of(contents_seed_, call->number, change.size));
-  tenure->handle.lock()->change(for_the_system(change, *bytes), timeout,
-                                [=, this](const Result<uint32_t>& index) {
-                                  call->note_answer(index);
-                                  judge_write(*call, change, *bytes, index);
-                                  // The buffer is the caller's again.
-                                  Memory().swap(*bytes);
-                                  call->end(index, then);
-                                });
+  const HandlePtr handle = tenure->handle.lock();
+  if (!change.pipelined) tenure->failures_before_pipeline = handle->failures_told();
+  Change request = for_the_system(change, *bytes);
+  request.failures_known = tenure->failures_before_pipeline;
+  tenure->pipeline.begin(call->number, change.pipelined);
+  handle->change(std::move(request), timeout, [=, this](const Result<uint32_t>& index) {
+    call->note_answer(index);
+    judge_write(*call, change, *bytes, index);
+    // The buffer is the caller's again.
+    Memory().swap(*bytes);
+    call->end(index, then);
+  });
 }
 
 void Referee::read(const TenurePtr& tenure, uint32_t index, size_t own_memory_bytes,

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "sim/campaign/damage.h"
+#include "sim/campaign/pipeline_check.h"
 #include "sim/campaign/receipts.h"
 #include "sim/campaign/verdict.h"
 #include "sim/model/model.h"
@@ -35,8 +36,8 @@ struct Tenure {
   std::set<CallNumber> creators;  // Of the sessions that had the name while it was being made.
   CallNumber last_acknowledged = number;  // Of its writes.
   CallNumber fenced_before = UINT32_MAX;  // Calls from this one on began after it was told so.
-  CallNumber refused_before = 0;  // Writes before this one were queued behind a refused append...
-  CallNumber refused_append = 0;  // ...and after this one.
+  PipelineCheck pipeline;
+  uint64_t failures_before_pipeline = 0;  // What the library keeps for `pipelined` writes.
 };
 using TenurePtr = std::shared_ptr<Tenure>;
 

@@ -66,22 +66,20 @@ void Referee::judge_view(const Call& call, const Handle& handle) {
 void Referee::judge_write(const Call& call, const Edit& change, ByteView bytes,
                           const Result<uint32_t>& index) {
   if (index.is(ErrorCode::kInDoubt) || index.is(ErrorCode::kUnavailable)) judge_timeout(call);
-  if (index.is(ErrorCode::kInDoubt)) return;
   Tenure& tenure = *call.tenure;
+  using Outcome = PipelineCheck::Outcome;
+  const Outcome failure = index.is(ErrorCode::kInDoubt) ? Outcome::kInDoubt : Outcome::kRefused;
+  require(tenure.pipeline.end(call.number, index ? Outcome::kAcknowledged : failure), call,
+          "its pipeline has a hole");
+  if (index.is(ErrorCode::kInDoubt)) return;
   const bool is_append = change.kind == Edit::Kind::kAppend;
   if (!index) {
     require(model_.refused(call.number), call, "it failed for sure, and has been seen");
-    if (is_append && call.number >= tenure.refused_before) {
-      tenure.refused_append = call.number;
-      tenure.refused_before = latest_call_ + 1;
-    }
     if (index.is(ErrorCode::kFenced) || is_lost_end(index.error()))
       judge_error(call, index.error());
     return;
   }
   require(call.number < tenure.fenced_before, call, "the handle had been fenced for good");
-  require(call.number < tenure.refused_append || call.number >= tenure.refused_before, call,
-          "it was queued behind an append that failed");
   require(model_.acknowledged(call.number, is_append ? std::optional(*index + 1) : std::nullopt),
           call, fmt::format("it was acknowledged, with index {}", *index));
   tenure.last_acknowledged = call.number;

@@ -15,7 +15,7 @@ constexpr size_t kMaxUnsettledForNames = 3;
 
 bool is_write(Deed deed) {
   return deed == Deed::kAppend || deed == Deed::kOverwrite || deed == Deed::kTruncate ||
-         deed == Deed::kDemote;
+         deed == Deed::kDemote || deed == Deed::kPipeline;
 }
 
 }  // namespace
@@ -88,6 +88,8 @@ void Workload::act_through(Session& session, const TenurePtr& tenure, Deed deed)
       return write(session, tenure, Edit::Kind::kTruncate);
     case Deed::kDemote:
       return write(session, tenure, Edit::Kind::kDemote);
+    case Deed::kPipeline:
+      return write_pipeline(session, tenure);
     case Deed::kRead:
       return referee.read(tenure, random_.below(blocks + 1),
                           chance(random_, 0.2) ? mix_.max_block_bytes : 0, draw_timeout(), nullptr);
@@ -104,16 +106,52 @@ void Workload::act_through(Session& session, const TenurePtr& tenure, Deed deed)
 
 void Workload::write(Session& session, const TenurePtr& tenure, Edit::Kind kind) {
   if (session.referee.model().unsettled() >= kMaxUnsettledForWrites) return;
+  const Edit edit = draw_edit(tenure->handle.lock()->log(), kind);
+  session.referee.write(tenure, edit, draw_timeout(), nullptr);
+}
+
+// Sometimes it continues the handle's last pipeline, whose failure may have been told already.
+void Workload::write_pipeline(Session& session, const TenurePtr& tenure) {
+  using Kind = Edit::Kind;
+  const Log& log = tenure->handle.lock()->log();
+  const Kind growth = log.table().size() < mix_.max_blocks ? Kind::kAppend : Kind::kOverwrite;
+  const int writes = between(random_, 2, 5);
+  for (int i = 0; i < writes && session.referee.model().unsettled() < kMaxUnsettledForWrites; ++i) {
+    const Kind kind =
+        one_of(random_, {growth, growth, Kind::kOverwrite, Kind::kTruncate, Kind::kDemote});
+    Edit edit = draw_edit(log, kind);
+    edit.pipelined = i > 0 || chance(random_, 0.3);
+    if (chance(random_, 0.2)) spoil(log, edit);
+    const Duration timeout =
+        chance(random_, 0.1) ? spread(random_, 1us, 8 * mix_.weather.delay) : draw_timeout();
+    session.referee.write(tenure, edit, timeout, nullptr);
+  }
+}
+
+// Gives it an index beyond the end, a name that is too long, or the name of some block.
+void Workload::spoil(const Log& log, Edit& edit) {
+  const uint32_t blocks = log.table().size();
+  const bool has_block = edit.kind == Edit::Kind::kAppend || edit.kind == Edit::Kind::kOverwrite;
+  if (!has_block || (edit.kind == Edit::Kind::kOverwrite && chance(random_, 0.3))) {
+    edit.index = blocks + between(random_, 1, 3);
+    return;
+  }
+  // Behind a gap, the handle cannot know which names are taken.
+  edit.name = blocks == 0 || log.last_gap() ? "" : log.table().name_of(random_.below(blocks));
+  if (edit.name.empty()) edit.name.assign(kMaxNameBytes + 1, 'n');
+}
+
+Edit Workload::draw_edit(const Log& log, Edit::Kind kind) {
   Edit edit{.kind = kind};
-  edit.index = random_.below(std::max(1U, tenure->handle.lock()->log().table().size()));
+  edit.index = random_.below(std::max(1U, log.table().size()));
   if (kind == Edit::Kind::kAppend || kind == Edit::Kind::kOverwrite) {
     edit.size = random_.below(chance(random_, 0.05) ? 3 : mix_.max_block_bytes);
     if (chance(random_, 0.4)) edit.critical = chance(random_, 0.6);
     // A block behind a gap has no name to keep.
-    const bool has_gap = tenure->handle.lock()->log().last_gap().has_value();
+    const bool has_gap = log.last_gap().has_value();
     if (has_gap || chance(random_, 0.2)) edit.name = fmt::format("n{}", ++names_given_);
   }
-  session.referee.write(tenure, edit, draw_timeout(), nullptr);
+  return edit;
 }
 
 void Workload::close(Session& session, const TenurePtr& tenure) {

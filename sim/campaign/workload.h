@@ -34,6 +34,9 @@ class Workload {
   void act(Session& session, Deed deed);
   void act_through(Session& session, const TenurePtr& tenure, Deed deed);
   void write(Session& session, const TenurePtr& tenure, Edit::Kind kind);
+  void write_pipeline(Session& session, const TenurePtr& tenure);
+  Edit draw_edit(const Log& log, Edit::Kind kind);
+  void spoil(const Log& log, Edit& edit);
   void close(Session& session, const TenurePtr& tenure);
   Referee::ThenWithHandle keep(Session& session);
   TenurePtr pick_tenure(Session& session, bool owner);

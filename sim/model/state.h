@@ -50,7 +50,8 @@ struct Edit {
   uint32_t size = 0;
   std::string name;
   std::optional<bool> critical;
-  Window window;  // For a creation.
+  Window window;           // For a creation.
+  bool pipelined = false;  // As in WriteOptions.
 
   bool is_write() const { return kind != Kind::kCreate && kind != Kind::kRemove; }
 };

@@ -18,6 +18,15 @@ plant(HalfIsAMajority campaign mark/rounds.cc
 plant(AWriteWhoseMarkWasSentFailsForSure campaign session/writer.cc
   [[record.proposed ? in_doubt(error) : error]] [[error]])
 
+# Pipelines
+plant(OnlyAFailedAppendFailsItsPipeline campaign session/writer.cc
+  [[return fail_queued(0, last_failure_);]]
+  [[return fail_queued(write.change.kind == Change::Kind::kAppend ? 0 : queue_.size(), last_failure_);]])
+plant(AWriteRefusedOnArrivalLeavesAHole campaign session/writer.cc
+  [[if (timeout) note_failure(*change.refusal);]] [[]])
+plant(APipelineGoesOnOnceItsFailureIsTold campaign session/writer.cc
+  [[change.failures_known.value_or(*failures_told_)]] [[*failures_told_]])
+
 # R3 and R4
 plant(AnyIncarnationVotes campaign holder/holder.cc
   [[  if (holding->state.incarnation() != self_.incarnation() ||]] [[  if (false &&]])
