@@ -30,7 +30,7 @@ from lab.scenario.units import seconds
 from lab.scenario.workload import read_document
 
 from .errors import LabError
-from .programs import find_programs, find_simulator
+from .programs import find_condition_programs, find_programs, find_simulator
 from .report import expectations
 from .rundir import RunDir
 from .scenario import soak
@@ -79,7 +79,11 @@ def _parser():
     add("--print", action="store_true", help="print the workload instead of running it")
     add = command("report", _report, "report on the records of a run", _report_options)
     add("folder", help="as left by --keep, or merged from several machines")
-    command("links", _links, "measure a workload's links with bare TCP", _workload_options)
+    help = "measure a workload's network, and its storm, with bare TCP"
+    add = command("links", _links, help, _workload_options)
+    add("--storm", action="store_true", help="play only the storm")
+    add("--json", metavar="OUT", type=Path, help="write the storm's times there")
+    add("--build", metavar="DIR", help="use the programs there as they are")
     help = "print the faults that a run on real machines calls for"
     command("timetable", _timetable, help, _workload_options, _machines_option)
     help = "play one machine's part in a run on real machines"
@@ -242,7 +246,10 @@ def _publish(scenario, run_dir, json_path):
 
 
 def _links(arguments):
-    check_links(_scenario(arguments))
+    scenario = _scenario(arguments)
+    programs = find_condition_programs(scenario.workload, arguments.build)
+    print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
+    check_links(scenario, programs, arguments.storm, arguments.json)
 
 
 def _plot_machines(arguments):

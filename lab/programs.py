@@ -16,7 +16,7 @@ from .errors import LabError
 PROJECT = Path(__file__).resolve().parent.parent
 TOOLS = PROJECT / "tools"
 _HELPERS = ("shardkeep-load", "shardkeep-arena", "shardkeep-probe")
-_TARGETS = ("shardkeep-program", *_HELPERS)
+_TARGETS = ("shardkeep-program", *_HELPERS, "shardkeep-delay", "shardkeep-spin")
 _SIMULATOR = "shardkeep-fleet"
 
 
@@ -40,6 +40,31 @@ def find_programs(build_dir=None) -> Programs:
     if not build_dir:
         _build(PROJECT / "build", _TARGETS)
     return Programs(*map(_runnable, paths))
+
+
+@dataclass(frozen=True)
+class ConditionPrograms:
+    """Each is None if the workload does not need it."""
+
+    delay: Path | None
+    spin: Path | None
+
+
+def find_condition_programs(workload, build_dir=None) -> ConditionPrograms:
+    """They belong to the lab, so if the build under test lacks them the project's own are used."""
+    kinds = {event.do for event in workload.events}
+
+    def find(name):
+        if build_dir and (path := Path(build_dir).resolve() / name).exists():
+            return _runnable(path)
+        _build(PROJECT / "build", [name])
+        return _runnable(PROJECT / "build" / name)
+
+    has_delay = "delay" in kinds or workload.cluster.zone_round_trip_s
+    return ConditionPrograms(
+        find("shardkeep-delay") if has_delay else None,
+        find("shardkeep-spin") if "busy" in kinds else None,
+    )
 
 
 def find_simulator(build_dir=None) -> Path:

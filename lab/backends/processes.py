@@ -150,6 +150,12 @@ def run_tool(*command, script=None) -> str:
     return result.stdout
 
 
+def run_batch(tool, commands):
+    """Runs many commands of ip, tc or bridge in one process."""
+    if commands:
+        run_tool(tool, "-batch", "-", script="\n".join(commands) + "\n")
+
+
 def wait_until(is_done, timeout_s, gap_s=0.05) -> bool:
     deadline = time.monotonic() + timeout_s
     while not is_done():

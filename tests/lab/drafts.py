@@ -1,10 +1,12 @@
 """Small workloads for the lab's tests."""
 
+import os
 from pathlib import Path
 
 from lab.scenario.scenario import Scenario
 
 PROJECT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("SHARDKEEP_BUILD", PROJECT / "build"))
 
 
 def document(*events, cluster=None, **group):

@@ -1,36 +1,18 @@
 """What the network's faults do to packets. Each check runs in a child, which it takes elsewhere."""
 
 import contextlib
-import multiprocessing
 import os
 import socket
 import subprocess
 import sys
 
 import pytest
-from drafts import scenario
+from fabrics import fabric_test
 
-from lab.backends.local.fabric import Fabric
-from lab.backends.local.linkcheck import transfer_s
+from lab.backends.local.probes import transfer_s
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
-
-
-def in_a_fabric(check):
-    def build_and_check():
-        cluster = {"racks": 2, "link": "80Mbit", "rack_uplink": "120Mbit"}
-        drawn = scenario(cluster=cluster)
-        fabric = Fabric(drawn.layout, drawn.workload.cluster)
-        fabric.shape()
-        check(fabric, *drawn.layout.hosts)
-
-    def test():
-        child = multiprocessing.get_context("fork").Process(target=build_and_check)
-        child.start()
-        child.join()
-        assert child.exitcode == 0
-
-    return test
+in_a_fabric = fabric_test(racks=2, link="80Mbit", rack_uplink="120Mbit")
 
 
 def arrivals(fabric, sender, receiver, datagrams=1):

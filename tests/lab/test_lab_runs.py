@@ -9,14 +9,13 @@ import sys
 from pathlib import Path
 
 import pytest
-from drafts import PROJECT
+from drafts import BUILD, PROJECT
 from ledgers import assert_the_ledger_agrees_with_the_first_look
 
 from lab.backends.processes import wait_until
 from lab.rundir import RunDir
 
 RUNS = Path(__file__).parent / "runs"
-BUILD = Path(os.environ.get("SHARDKEEP_BUILD", PROJECT / "build"))
 LAB = [sys.executable, PROJECT / "tools" / "lab"]
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
@@ -56,6 +55,15 @@ def test_nothing_is_lost_to_faults_of_the_network(tmp_path):
     report = run("network.toml", tmp_path)
     assert report["blocks_degraded_at_end"] == 0
     assert report["ratios"]["resume_all_over_wire"] > 0.9  # Or the links are not what they seem.
+
+
+@needs_root
+def test_nothing_is_lost_to_faults_on_a_distant_busy_network_with_priorities(tmp_path):
+    report = run("conditions.toml", tmp_path)
+    assert report["blocks_degraded_at_end"] == 0
+    assert report["resume_ms"]["p50"] > 10  # Or the delay is not what it seems.
+    log = RunDir(tmp_path / "run").notes("faults")
+    assert {line.get("undone") for line in log} >= {"delay", "busy"}
 
 
 def test_a_missed_bound_fails_the_run_and_its_records_give_the_same_report_again(tmp_path):

@@ -25,7 +25,9 @@ def test_every_key_in_the_format_is_understood():
     example = tomllib.loads(text)
     del example["group"][0]["trace"]
     parsed = workload.parse(example)
-    assert parsed.cluster == workload.Cluster(24, 2, 512 * MiB, 62.5e6, 93.75e6, 3, 0.002, True, 0.002)
+    assert parsed.cluster == workload.Cluster(
+        24, 2, 512 * MiB, 62.5e6, 93.75e6, 3, 0.002, True, 0.002
+    )
     (group,), (fault,) = parsed.groups, parsed.events
     assert (group.size, group.append_rate, group.lifetime_s) == ((16 * MiB, 128 * MiB), 8e5, 40)
     assert (fault.at_s, fault.unit, fault.targets, fault.for_s) == (20, "racks", 3, 15)

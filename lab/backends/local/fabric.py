@@ -2,39 +2,24 @@
 
     host: eth0 ---- h<index> [rack<r>] up<r> ---- down<r> [core] (the lab's own address)
 
-Each end of a cable has a queue for what it sends. All forwarding and all neighbours are static, so
-that a silent host causes neither flooding nor "no route to host".
+Each end of a cable has a queue for what it sends (queues.py), and frames between racks may pass a
+delay line before the core (delay.py). All forwarding and all neighbours are static, so that a
+silent host causes neither flooding nor "no route to host".
 """
 
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lab.backends.processes import run_tool
+from lab.backends.processes import run_batch, run_tool
 
+from . import queues
+from .delay import DelayLines
 from .namespaces import Namespace, leave_the_machines_network
 
-QUEUE_S = 0.020
-_FRAME_BYTES = 1514
-_OFFLOADED_PACKET_BYTES = 72 << 10  # 64 KiB, and the headers of the frames that it stands for.
+_HOSTS_NETWORK = "10.1.0.0/16"
 _LAB_IP, _LAB_MAC = "10.0.0.1", "02:00:00:00:00:01"
 _LOSS_SCALE = 1_000_000
-
-
-def queue(rate) -> str:
-    """A FIFO that drains at `rate` bytes a second.
-
-    Its burst passes for free, so it is as small as can be without the kernel having to split
-    offloaded packets on a fast link, or to wake up more than 10,000 times a second.
-    """
-    burst = min(max(rate * 0.002, 2 * _FRAME_BYTES), max(_OFFLOADED_PACKET_BYTES, rate * 0.0001))
-    limit = max(rate * QUEUE_S, 2 * _FRAME_BYTES)
-    return f"root tbf rate {rate * 8:.0f}bit burst {burst:.0f} limit {limit:.0f}"
-
-
-def _batch(tool, lines):
-    if lines:
-        run_tool(tool, "-batch", "-", script="\n".join(lines) + "\n")
 
 
 def _plain_ethernet():
@@ -52,9 +37,13 @@ def _mac(host):
 
 
 class Fabric:
-    """Moves the calling process into the switches' namespace. Nothing is made outside it."""
+    """Moves the calling process into the switches' namespace. Nothing is made outside it.
 
-    def __init__(self, layout, cluster):
+    With a `delay_program` it has delay lines. Distance between zones applies from the start, so
+    that no process learns a round trip which the cluster does not have.
+    """
+
+    def __init__(self, layout, cluster, delay_program=None):
         self._layout, self._cluster = layout, cluster
         self._shaped = False
         self._rates = {}  # Of the hosts whose link has a queue now.
@@ -64,6 +53,18 @@ class Fabric:
         self._namespaces = {}
         self._build_switches()
         self._plug_in(layout.hosts)
+        self._delay_lines = delay_program and DelayLines(
+            delay_program, layout, cluster.zone_round_trip_s, self.ip, _HOSTS_NETWORK
+        )
+
+    def check(self):
+        """Raises an error if the network has not been what the workload says."""
+        if self._delay_lines:
+            self._delay_lines.check()
+
+    def close(self):
+        if self._delay_lines:
+            self._delay_lines.close()
 
     def ip(self, host) -> str:
         return f"10.1.{host.index // 250}.{host.index % 250 + 1}"
@@ -76,22 +77,26 @@ class Fabric:
 
     def shape(self):
         self._shaped = True
-        if uplink := self._cluster.rack_uplink:
-            _batch("tc", [f"qdisc add dev {end} {queue(uplink)}" for end in self._uplink_ends()])
+        self._set_uplinks(self._cluster.rack_uplink, old_rate=None)
         self._for_each(self._layout.hosts, self.slow_down)
 
     def lift_shaping(self):
         self._shaped = False
-        if self._cluster.rack_uplink:
-            _batch("tc", [f"qdisc del dev {end} root" for end in self._uplink_ends()])
+        self._set_uplinks(None, old_rate=self._cluster.rack_uplink)
         self._for_each(self._layout.hosts, self.slow_down)
+        if self._delay_lines:
+            self._delay_lines.lift()
+
+    def set_delay(self, round_trip_s):
+        """Between all racks, on top of what lies between zones."""
+        self._delay_lines.set_round_trip(round_trip_s)
 
     def unplug(self, hosts):
-        _batch("bridge", [f"link set dev h{host.index} state 0" for host in hosts])
+        run_batch("bridge", [f"link set dev h{host.index} state 0" for host in hosts])
 
     def reboot(self, host):
         """A fresh namespace, so that no connection of the last life can say goodbye."""
-        _batch("ip", [f"link del h{host.index}"])
+        run_batch("ip", [f"link del h{host.index}"])
         self._namespaces[host].close()
         self._rates.pop(host, None)
         self._losses.pop(host, None)
@@ -116,12 +121,10 @@ class Fabric:
         self._rates[host], self._losses[host] = rate, loss
 
     def _set_end(self, device, host, rate, loss):
-        if rate != self._rates.get(host):
-            change = f"replace dev {device} {queue(rate)}" if rate else f"del dev {device} root"
-            _batch("tc", [f"qdisc {change}"])
+        run_batch("tc", queues.set_rate(device, self._cluster, rate, self._rates.get(host)))
         if loss != self._losses.get(host, 0):
             # Frames are lost one by one, not an offloaded packet's worth at a time.
-            _batch("ip", [f"link set {device} gso_max_segs {1 if loss else 65535}"])
+            run_batch("ip", [f"link set {device} gso_max_segs {1 if loss else 65535}"])
             rule = f"numgen random mod {_LOSS_SCALE} <= {round(loss * _LOSS_SCALE) - 1} drop"
             hook = f"hook ingress device {device}"
             _replace_rules(f"netdev loss_{device}", hook, [rule] if loss else [])
@@ -146,8 +149,8 @@ class Fabric:
                 f"link set dev down{r} learning off flood off",
             ]
             forwarding += [f"fdb add {_mac(host)} dev down{r} master static" for host in rack]
-        _batch("ip", links + self._neighbours("core"))
-        _batch("bridge", forwarding)
+        run_batch("ip", links + self._neighbours("core"))
+        run_batch("bridge", forwarding)
 
     def _plug_in(self, hosts):
         links, forwarding = [], []
@@ -165,16 +168,16 @@ class Fabric:
                 f"link set dev {port} learning off flood off",
                 f"fdb replace {_mac(host)} dev {port} master static",
             ]
-        _batch("ip", links)
+        run_batch("ip", links)
         self._for_each(hosts, self._configure)
-        _batch("bridge", forwarding)
+        run_batch("bridge", forwarding)
 
     def _configure(self, host):
         """Once eth0 is up, its answer to a stray packet may make a neighbour before we do."""
         own = ["link set lo up", f"address add {self.ip(host)}/8 dev eth0", "link set eth0 up"]
         lab = f"neighbour replace {_LAB_IP} lladdr {_LAB_MAC} dev eth0 nud permanent"
         with self.inside(host):
-            _batch("ip", [*own, lab, *self._neighbours("eth0")])
+            run_batch("ip", [*own, lab, *self._neighbours("eth0")])
 
     def _neighbours(self, device):
         return [
@@ -182,8 +185,10 @@ class Fabric:
             for host in self._layout.hosts
         ]
 
-    def _uplink_ends(self):
-        return [f"{end}{r}" for r in range(len(self._layout.racks)) for end in ("up", "down")]
+    def _set_uplinks(self, rate, old_rate):
+        ends = [f"{end}{r}" for r in range(len(self._layout.racks)) for end in ("up", "down")]
+        changes = (queues.set_rate(end, self._cluster, rate, old_rate) for end in ends)
+        run_batch("tc", [command for change in changes for command in change])
 
     def _ip_set(self, hosts):
         return "{ " + ", ".join(map(self.ip, hosts)) + " }"

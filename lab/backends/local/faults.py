@@ -17,10 +17,10 @@ _RETURN_TIMEOUT_S = 120
 
 
 class Faults:
-    def __init__(self, scenario, network, cluster, clients, programs, run_dir):
+    def __init__(self, scenario, network, conditions, cluster, clients, programs, run_dir):
         self._layout, self._seed = scenario.layout, scenario.seed
         self._network, self._cluster, self._clients = network, cluster, clients
-        self._programs, self._run_dir = programs, run_dir
+        self._conditions, self._programs, self._run_dir = conditions, programs, run_dir
         self._active = []
         self._has_failed = set()
         self._owed = {}  # Host -> kinds undone whose effect on its memory is still to come.
@@ -52,6 +52,7 @@ class Faults:
                 elif fault.kind in _ENDING:
                     process.kill()
         self._set_links(faults)
+        self._conditions.set(self._active)
         for fault in faults:
             if fault.kind == "corrupt":
                 flags = ["--corrupt", fault.event.count, "--seed", self._seed + len(self._jobs)]
@@ -74,6 +75,7 @@ class Faults:
         for host in {host for fault in faults for host in fault.hosts}:
             self.await_restart(host)
         self._active = active
+        self._conditions.set(active)
         for fault in faults:
             for host in fault.hosts:
                 self._owed.setdefault(host, set())

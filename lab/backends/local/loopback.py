@@ -29,6 +29,12 @@ class Loopback:
     def inside(self, host):
         return contextlib.nullcontext()
 
+    def check(self):
+        pass
+
+    def close(self):
+        pass
+
     def shape(self):
         pass
 

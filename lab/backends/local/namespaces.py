@@ -15,8 +15,8 @@ _libc = ctypes.CDLL(None, use_errno=True)
 def _check(result):
     if result != 0:
         raise LabError(
-            f"cannot make a network namespace ({os.strerror(ctypes.get_errno())}). Links, and the "
-            "events cut and slow, need one: run as root, or leave them out of the workload"
+            f"cannot make a network namespace ({os.strerror(ctypes.get_errno())}). Links, delays, "
+            "cut and slow need one: run as root, or leave them out of the workload"
         )
 
 

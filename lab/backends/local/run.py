@@ -15,10 +15,12 @@ from lab.backends.monitor import Monitor
 from lab.backends.processes import Processes, wait_until
 from lab.backends.recorders import Evidence
 from lab.errors import LabError
+from lab.programs import find_condition_programs
 from lab.report.histories import surviving_sessions
 from lab.scenario.targets import Observed
 from lab.scenario.units import NS_PER_S
 
+from .conditions import Conditions
 from .fabric import Fabric
 from .faults import Faults
 from .loopback import Loopback
@@ -52,10 +54,11 @@ def run_workload(scenario, programs, run_dir, options):
         _Run(scenario, programs, run_dir, options, stack).run()
 
 
-def _network_for(scenario):
+def _network_for(scenario, delay_program):
     cluster, events = scenario.workload.cluster, scenario.workload.events
-    if cluster.link or cluster.rack_uplink or any(e.do in ("cut", "slow") for e in events):
-        return Fabric(scenario.layout, cluster)
+    has_links = cluster.link or cluster.rack_uplink
+    if has_links or delay_program or any(e.do in ("cut", "slow") for e in events):
+        return Fabric(scenario.layout, cluster, delay_program)
     return Loopback()
 
 
@@ -67,7 +70,10 @@ class _Run:
         self._leader = 0
         self._start_ns = None
         self._next_progress_s = _PROGRESS_GAP_S
-        self._network = network = _network_for(scenario)
+        helpers = find_condition_programs(scenario.workload, programs.node.parent)
+        self._network = network = _network_for(scenario, helpers.delay)
+        stack.callback(network.close)
+        self._conditions = conditions = Conditions(network, helpers.spin)
         disks = Path(tempfile.mkdtemp(prefix="shardkeep-lab-"))
         arenas = Path(tempfile.mkdtemp(prefix="shardkeep-lab-", dir=_SHARED_MEMORY))
         self._processes = processes = Processes(run_dir.logs, [disks, arenas])
@@ -78,8 +84,11 @@ class _Run:
         stack.callback(cluster.close)
         addresses = cluster.addresses()
         self._clients = Clients(scenario, network, processes, programs, run_dir, addresses)
-        self._faults = Faults(scenario, network, cluster, self._clients, programs, run_dir)
+        self._faults = Faults(
+            scenario, network, conditions, cluster, self._clients, programs, run_dir
+        )
         stack.callback(self._faults.close)
+        stack.callback(conditions.close)
         self._monitor = Monitor(cluster, self._faults.can_answer, programs, run_dir)
         stack.callback(self._monitor.close)
         self._inspector = Inspector(processes, programs, run_dir, addresses)
@@ -90,6 +99,7 @@ class _Run:
         self._play()
         self._wind_down()
         self._monitor.stop()
+        self._network.check()
         self._run_dir.note(
             "run",
             **self._monitor.facts(),
@@ -179,6 +189,7 @@ class _Run:
             self._say(f"{error}\nIt stays unknown how many blocks are degraded.")
         if not self._options.quick:
             self._say("reading every block back")
+            self._conditions.set([])
             self._network.lift_shaping()
             hosts = self._timetable.healthy_hosts() or self._scenario.layout.hosts
             self._clients.read_back(surviving_sessions(self._run_dir), hosts, _READ_BACK_LIMIT_S)

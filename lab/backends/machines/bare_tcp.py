@@ -1,4 +1,4 @@
-"""Bare TCP between real machines: what their network gives with no store in the way.
+"""Bare TCP between hosts: what their network gives with no store in the way.
 
 Each thread makes a few blocking calls, so that the kernel does the work and not the interpreter.
 """
@@ -100,7 +100,9 @@ def drawn_sources(hosts, host, seed, session) -> list:
 def resume_sizes(plan, move, at_s) -> list[int]:
     """About how many critical bytes a resume will read, and how many others."""
     critical, block_bytes = plan.group.critical, mean_block_bytes(plan.group.block)
-    total = plan.preload_bytes + plan.paced_append_rate(at_s + 1) * at_s
+    replayed = [size for turn_s, _, size in plan.turns if turn_s <= at_s]
+    grown = 0 if plan.group.trace else plan.paced_append_rate(at_s + 1) * at_s
+    total = replayed[-1] if replayed else plan.preload_bytes + grown
     pinned = math.ceil(critical.share * plan.preload_bytes / block_bytes)
     critical_bytes = min(total, (pinned + critical.first + critical.last) * block_bytes)
     return [round(critical_bytes), round(total - critical_bytes) if move.read_all else 0]
