@@ -1,4 +1,5 @@
 # Micro-benchmarks, each of one part of the system.
 add_subdirectory(catalog)
 add_subdirectory(python)
+add_subdirectory(resume)
 add_subdirectory(wire)
