@@ -25,7 +25,7 @@ async def fill(site: Site, witness: Witness, name: str) -> Handle:
 
 
 async def beyond(site: Site) -> None:
-    """Too many racks fall silent and return; then all crash; then too many lose their memory."""
+    """Too many racks fall silent and return; then all crash; then all get old memory, or none."""
     witness = site.witness()
     handle = await fill(site, witness, "doomed")
     reader = await witness.take("open", "doomed")
@@ -44,6 +44,18 @@ async def beyond(site: Site) -> None:
 
     site.declare_damage(14)
     site.stop(site.nodes)
+    site.start(site.nodes)
+    await asyncio.sleep(6)
+    handle = await witness.take("resume", "doomed", ok("crash"))
+    await handle.scan(expect=ok("crash"))
+
+    # The resume changes every vote and no block, so salvage must still find each block.
+    for node in site.nodes:
+        site.copy_arena(node)
+    await witness.take("resume", "doomed", ok("crash"))
+    site.stop(site.nodes)
+    for node in site.nodes:
+        site.restore_arena(node)
     site.start(site.nodes)
     await asyncio.sleep(6)
     await witness.take("resume", "doomed", ["salvage", ["lost"]])

@@ -26,6 +26,7 @@ are those of the day when it was written; the release's are in [docs/performance
 ## Nodes and the catalog
 
 - [arena](arena.md): a layout that survives SIGKILL at any instruction.
+- [witness](witness.md): how a node proves after a crash that its memory is unbroken.
 - [membership](membership.md): etcd keeps the list, and nodes tell each other the news.
 - [etcd-client](etcd-client.md): telling a frozen member from a busy one.
 - [collection](collection.md): freeing whole holdings, and only on proof.

@@ -77,7 +77,7 @@ AS_BUILT = [
     freeing("as built: a trim and a move", "Trim", "Replace", "Inspect", "Fail", AS_BUILT=1),
     freeing("as built: two moves", "Replace", "Replace", "Abandon", "Collect", AS_BUILT=1),
 ]
-TOKEN = Search("a node stops cleanly and is rolled back", "stop_token.pml", {"STARTS": 4})
+WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
 
 QUICK = [
     ROLL,
@@ -99,7 +99,7 @@ QUICK = [
     TRIM_MOVE,
     MOVES,
     COLLECT,
-    TOKEN,
+    WITNESS,
 ]
 
 PLANTED = [
@@ -131,10 +131,12 @@ PLANTED = [
     COLLECT.planted("BUG_COPY_BEFORE_NAMING", "a fragment is rebuilt before it is named"),
     COLLECT.planted("BUG_PROOF_OUTLIVES_ADOPTION", "an old proof frees a slot that has come since"),
     MOVES.planted("BUG_RETIRE_COMPARES_NODE_ONLY", "the second swap checks only who is incoming"),
-    TOKEN.planted("BUG_ARENA_TOKEN_SUFFICES", "the token in the arena suffices"),
-    TOKEN.planted("BUG_SERVES_BEFORE_SPENDING", "a node serves before it has spent the token"),
-    TOKEN.planted("BUG_SPENT_TAKEN_FOR_OWN", "a spent token is taken for one's own doing"),
-    TOKEN.planted("BUG_SWAP_WITHOUT_COMPARE", "the token is left without a compare"),
+    WITNESS.planted("BUG_ANY_ARENA_WILL_DO", "a witness matches any arena"),
+    WITNESS.planted("BUG_ONLY_THE_FINISHED_DIGEST_MATCHES", "a half-made change voids the witness"),
+    WITNESS.planted("BUG_DIGEST_BEFORE_INCARNATION", "the witness takes the old arena's digest"),
+    WITNESS.planted("BUG_START_LEAVES_TWO_DIGESTS", "both digests still match after a start"),
+    WITNESS.planted("BUG_ARENA_BEFORE_WITNESS", "the arena changes before the witness"),
+    WITNESS.planted("BUG_ANSWERS_BEFORE_THE_WITNESS_KNOWS", "a node answers ahead of its witness"),
 ]
 
 LARGE = [

@@ -70,11 +70,6 @@ class FakeStorage final : public Storage {
   void drop_fragment(HoldingKey key, RecordId id) override;
   void erase_record(HoldingKey key, RecordId id) override;
 
-  // No workload stops a node cleanly.
-  const std::optional<wire::CleanStop>& clean_stop() const override { return clean_stop_; }
-  void erase_clean_stop() override {}
-  [[nodiscard]] bool leave_clean_stop(Incarnation, uint64_t) override { return false; }
-
   const wire::CatalogAnchor& anchor() const override { return memory_.anchor; }
   void set_anchor(const wire::CatalogAnchor& anchor) override { memory_.anchor = anchor; }
 
@@ -93,7 +88,6 @@ class FakeStorage final : public Storage {
   mutable boost::unordered_flat_map<uint64_t, FakeHolding*> shortcuts_;
   std::set<std::string> damaged_;
   uint64_t tenures_ = 0;
-  std::optional<wire::CleanStop> clean_stop_;
 };
 
 }  // namespace shardkeep::fleet

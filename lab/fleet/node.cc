@@ -17,9 +17,12 @@ void Node::start() {
   if (server_) return;
   Process& process = lives_.emplace_back(network_, host_, mix(raw(identity_.node), lives_.size()));
   connections_ = etcd_.connect(process);
+  const bool kept = witness_.begin(0, process.runtime().random.id<Incarnation>());
+  process.runtime().counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
   server_ = *Server::open(
       process.runtime(), process, pointers_to(connections_), settings_, identity_,
-      std::make_unique<FakeStorage>(process.runtime(), memory_, settings_.repair_reserve));
+      std::make_unique<FakeStorage>(process.runtime(), memory_, settings_.repair_reserve),
+      witness_);
   process.serve(*server_);
 }
 
@@ -36,6 +39,13 @@ void Node::set_paused(bool paused) {
 void Node::wipe() {
   kill();
   memory_ = {.capacity_bytes = memory_.capacity_bytes};
+  witness_ = {};
+}
+
+// The fake storage has no digest, so the witness is voided here.
+void Node::roll_back() {
+  memory_ = copy_.value();
+  witness_ = {};
 }
 
 std::map<std::string_view, uint64_t> Node::counters() const {

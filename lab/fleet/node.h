@@ -21,7 +21,7 @@ class Node {
   void set_paused(bool paused);
   void wipe();
   void keep_copy() { copy_ = memory_; }
-  void roll_back() { memory_ = copy_.value(); }
+  void roll_back();
 
   const NodeIdentity& identity() const { return identity_; }
   Host& host() const { return host_; }
@@ -41,6 +41,7 @@ class Node {
   const NodeIdentity identity_;
   const ServerSettings settings_;
   Memory memory_;
+  Witness witness_;
   std::optional<Memory> copy_;
   std::deque<Process> lives_;
   std::vector<std::unique_ptr<Kv>> connections_;

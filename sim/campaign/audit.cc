@@ -40,7 +40,12 @@ void Audit::after_round() {
 
 void Audit::look_after(Session& session) {
   // A read-only handle changes nothing, so that repair must manage without any client's help.
-  const Result<TenurePtr> observer = get_handle(session, false);
+  Result<TenurePtr> observer = get_handle(session, false);
+  if (observer.is(ErrorCode::kLost) && observer.error().may_return) {
+    // Every node that will return has done so. Ask again when their silence is no excuse.
+    run_until([] { return false; }, kCallTimeout);
+    observer = get_handle(session, false);
+  }
   if (observer.is(ErrorCode::kLost)) return salvage(session);
   if (!observer) return;
   await(kTimeToRepair, [&] { return shortfall(session, *observer); });

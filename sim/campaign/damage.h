@@ -17,7 +17,8 @@ class Damage {
 
   // Some of the node's fragments are gone for good.
   void note_destroyed(Node& node);
-  // It may have a new incarnation, and so its votes may not count.
+  // It may have a new incarnation, and so its votes may not count. A restart with the memory and
+  // the witness intact is not noted here, because it excuses nothing (R4).
   void note_restarted(const Node& node) { restarted_.insert(node.rack()); }
   // It will never be back. That counts as destruction, until repair has made up for it.
   void note_retired(const Node& node) { retired_.insert(node.host().index); }

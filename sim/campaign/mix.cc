@@ -119,7 +119,7 @@ std::string describe(const Mix& mix) {
   return fmt::format(
       "{} racks of {} with {} KiB each, {}, {} etcd members; {} clients, {} sessions, extents of "
       "{} "
-      "records; {} rounds of {}, in which {} racks may restart and {} lose memory",
+      "records; {} rounds of {}, in which {} racks may lose votes and {} lose memory",
       shape.racks, shape.nodes_per_rack, shape.arena_bytes / kKiB,
       shape.server.founding.ShortDebugString(), shape.etcd_members, mix.clients, mix.sessions,
       shape.limits.extent_records, mix.rounds,

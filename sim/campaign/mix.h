@@ -13,7 +13,9 @@ enum class Fault : uint8_t {
   kCrash,         // The memory stays intact.
   kCrashToEmpty,  // Sometimes another machine takes the node's name.
   kCrashToOld,    // The memory goes back to what it was earlier.
+  kCrashWithoutWitness,
   kCleanRestart,
+  kRestartOfAll,  // With their memory intact: at once or in turn, and perhaps while etcd is frozen.
   kPowerLoss,
   kRackFlap,
   kPause,
@@ -64,7 +66,7 @@ struct Mix {
   Duration fault_gap{};
   Duration longest_fault{};
   double ambush_chance = 0;  // Of a fault at a delicate step of the protocol.
-  // How many racks may lose memory, and how many may restart, in one round.
+  // How many racks may lose memory, and how many may lose their votes, in one round.
   size_t racks_to_destroy = 0;
   size_t racks_to_restart = 0;
 

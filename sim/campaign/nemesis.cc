@@ -104,11 +104,14 @@ void Nemesis::strike(Fault fault, Host* target) {
       return cause_disaster();
     case Fault::kCrash:
     case Fault::kCrashToEmpty:
+    case Fault::kCrashWithoutWitness:
       return crash(*node, fault);
     case Fault::kCrashToOld:
       return roll_back(*node);
     case Fault::kCleanRestart:
       return restart_cleanly(*node);
+    case Fault::kRestartOfAll:
+      return restart_all();
     case Fault::kPowerLoss:
       return cut_power(node->rack(), draw_length());
     case Fault::kRackFlap:
@@ -155,12 +158,17 @@ void Nemesis::crash(Node& node, Fault how) {
   if (!is_free(node)) return;
   const auto old = old_memories_.find(node.host().index);
   if (how == Fault::kCrashToOld && old->second.first != node.id()) return;
-  if (!(how == Fault::kCrash ? may_restart(node) : may_destroy(node))) return;
+  const bool allowed = how == Fault::kCrash                 ? may_restart_intact(node)
+                       : how == Fault::kCrashWithoutWitness ? may_restart(node)
+                                                            : may_destroy(node);
+  if (!allowed) return;
   trace_.say("FAULT {} crashes, and its memory is {}", node.name(),
-             how == Fault::kCrash        ? "intact"
-             : how == Fault::kCrashToOld ? "old"
-                                         : "empty");
+             how == Fault::kCrash                 ? "intact"
+             : how == Fault::kCrashWithoutWitness ? "intact, but has no witness"
+             : how == Fault::kCrashToOld          ? "old"
+                                                  : "empty");
   node.crash();
+  if (how == Fault::kCrashWithoutWitness) node.lose_witness();
   if (how == Fault::kCrashToOld) node.set_memory(old->second.second);
   if (how == Fault::kCrashToEmpty) chance(random_, 0.2) ? node.replace_identity() : node.wipe();
   keep_down(node, draw_length(), [this, &node] { node.start(draw_skew()); });
@@ -179,17 +187,42 @@ void Nemesis::roll_back(Node& one) {
   wound([this, nodes] {
     if (!next_strike_) return;
     for (Node* node : nodes) crash(*node, Fault::kCrashToOld);
+    if (nodes.size() > 1 && damage_.destroyed().size() == static_cast<size_t>(mix_.shape.racks)) {
+      cluster_.world().counters().add("nemesis.rollbacks_of_all");
+    }
   });
 }
 
 void Nemesis::restart_cleanly(Node& node) {
-  if (!is_free(node) || !may_restart(node)) return;
+  if (!is_free(node) || !may_restart_intact(node)) return;
   node.stop_cleanly();
   keep_down(node, draw_length(), [this, &node] {
     node.crash();  // If it has not finished by now.
     old_memories_[node.host().index] = {node.id(), node.copy_memory()};
     node.start(draw_skew());
   });
+}
+
+// As a bad release or an upgrade does. Nobody waits for anything between two nodes.
+void Nemesis::restart_all() {
+  const bool cleanly = chance(random_, 0.3);
+  const Duration gap = chance(random_, 0.5) ? 0s : draw_length() / cluster_.nodes().size();
+  trace_.say("FAULT every node {}", cleanly ? "is restarted" : "crashes");
+  cluster_.world().counters().add("nemesis.restarts_of_all");
+  Duration turn{};
+  for (Node& node : cluster_.nodes()) {
+    wound(turn += gap, [=, this, &node] {
+      if (next_strike_) cleanly ? restart_cleanly(node) : crash(node, Fault::kCrash);
+    });
+  }
+  if (chance(random_, 0.7)) return;
+  trace_.say("FAULT etcd is frozen while they start");
+  Etcd& etcd = cluster_.etcd();
+  wound(mix_.longest_fault + 3s, [upset = damage_.upset()] {});
+  for (int member = 0; member < etcd.size(); ++member) {
+    etcd.freeze(member);
+    wound(mix_.longest_fault, [=, &etcd] { etcd.thaw(member); });
+  }
 }
 
 void Nemesis::cut_power(const std::string& rack, Duration length) {
@@ -317,6 +350,7 @@ void Nemesis::corrupt(Node& node) {
     }
   });
   if (places.empty() || !may_destroy(node)) return;
+  if (in_entries) damaged_tables_.insert(node.host().index);
   for (const Place place : some_of(random_, places, one_of(random_, {1, in_entries ? 3 : 1000}))) {
     const size_t offset = place.offset() + random_.below(place.size());
     trace_.say("FAULT {} has a bit flipped at {}, in {}", node.name(), offset,
@@ -339,6 +373,13 @@ void Nemesis::take_out_etcd_members() {
 bool Nemesis::may_restart(const Node& node) {
   if (!fits(damage_.restarted(), node, mix_.racks_to_restart)) return false;
   damage_.note_restarted(node);
+  return true;
+}
+
+bool Nemesis::may_restart_intact(const Node& node) {
+  if (!damaged_tables_.contains(node.host().index)) return true;
+  if (!may_restart(node)) return false;
+  damaged_tables_.erase(node.host().index);
   return true;
 }
 

@@ -33,6 +33,7 @@ class Nemesis {
   void crash(Node& node, Fault how);
   void roll_back(Node& one);
   void restart_cleanly(Node& node);
+  void restart_all();
   void retire(Node& node);
   void drain(const std::string& name);
   void cause_disaster();
@@ -50,6 +51,7 @@ class Nemesis {
 
   // These say whether the round's allowance covers it, and if so enter it in the ledger.
   bool may_restart(const Node& node);
+  bool may_restart_intact(const Node& node);
   bool may_destroy(Node& node);
   bool is_free(const Node& node) const { return !taken_down_.contains(node.host().index); }
   void keep_down(Node& node, Duration length, std::function<void()> bring_back);
@@ -74,7 +76,8 @@ class Nemesis {
   Pending ambush_;
   std::map<uint64_t, Wound> wounds_;
   uint64_t wounds_made_ = 0;
-  std::set<size_t> taken_down_;  // Nodes, by their hosts' indexes.
+  std::set<size_t> taken_down_;      // Nodes, by their hosts' indexes.
+  std::set<size_t> damaged_tables_;  // Likewise. The next start of each costs it its votes.
   std::map<size_t, std::pair<NodeId, Memory>> old_memories_;
 };
 

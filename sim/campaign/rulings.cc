@@ -121,7 +121,10 @@ void Referee::judge_error(const Call& call, const Error& error, std::optional<ui
     };
     require(model_.saw(call.number, lacks_it), call, "what it did not find was there");
   } else if (is_lost_end(error)) {
-    const Racks racks = court_.damage.without_votes(call.client.host(), call.since);
+    // Silence excuses only an answer that says that the nodes may return.
+    const Racks racks = error.may_return
+                            ? court_.damage.without_votes(call.client.host(), call.since)
+                            : court_.damage.restarted();
     require(std::ssize(racks) > court_.tolerance(true), call,
             fmt::format("the end of the log is lost, with only {} racks out", racks.size()));
   } else if (error.code == ErrorCode::kLost) {

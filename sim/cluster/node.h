@@ -7,6 +7,7 @@
 #include "server/server.h"
 #include "sim/etcd/etcd.h"
 #include "sim/world/world.h"
+#include "store/witness.h"
 
 namespace shardkeep::sim {
 
@@ -20,9 +21,9 @@ class Node {
 
   // With whatever is in its memory.
   void start(int64_t skew_ppm = 0);
-  // The process dies; the memory stays.
+  // The process dies; the memory and its witness stay.
   void crash();
-  // The process ends once it has left its token, or has given up on that (R4).
+  // The process ends once it has left its stop notice, or has given up on that.
   void stop_cleanly();
   // Silently: callers wait, where after a crash they are refused. The memory is gone.
   void power_off();
@@ -31,7 +32,8 @@ class Node {
   // These need a node that is down.
   void wipe();
   void set_memory(Memory memory);
-  void replace_identity();  // Another machine takes its name and its address.
+  void lose_witness() { witness_ = {}; }  // As when a container is made anew around the arena.
+  void replace_identity();                // Another machine takes its name and its address.
 
   ByteSpan memory() { return memory_; }
   Memory copy_memory() const { return memory_; }
@@ -54,6 +56,7 @@ class Node {
   NodeIdentity identity_;
   ServerSettings settings_;
   Memory memory_;
+  Witness witness_;
   Process* process_ = nullptr;
   std::vector<std::unique_ptr<Kv>> etcd_members_;
   std::unique_ptr<Server> server_;

@@ -354,14 +354,6 @@ Error Catalog::went_back(std::string what) {
   return raise_alarm(std::move(what));
 }
 
-void Catalog::overlook_going_back() {
-  audit_ = nullptr;
-  recent_ = {};
-  etcd_id_ = 0;
-  if (stamp_.went_back) alarm_.clear();
-  stamp_ = {stamp_.cluster};
-}
-
 Error Catalog::raise_alarm(std::string what) {
   if (alarm_.empty()) {
     alarm_ = std::move(what) +

@@ -1,5 +1,5 @@
 // One cluster's keys in etcd: reading, compare-and-swap, and the checks that this is still the same
-// etcd (R13, R14). Manifests, members and stop tokens are built on it.
+// etcd (R13, R14). Manifests, members and stop notices are built on it.
 #pragma once
 
 #include <functional>
@@ -84,9 +84,6 @@ class Catalog {
   const std::string& alarm() const { return alarm_; }
   // Raises the alarm, for a caller that finds a committed change undone.
   Error went_back(std::string what);
-  // Lets writes through to an etcd that went back. Only for a node that has stopped all else, and
-  // has saved its stamp.
-  void overlook_going_back();
 
   [[nodiscard]] Pending get(std::vector<std::string> keys, Consistency consistency,
                             Callback<std::vector<Item>> done);

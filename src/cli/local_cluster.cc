@@ -8,6 +8,7 @@
 
 #include "node/disk.h"
 #include "node/file.h"
+#include "node/witness_segment.h"
 
 namespace shardkeep::cli {
 namespace {
@@ -91,6 +92,7 @@ bool LocalCluster::has_remains() const {
 Status LocalCluster::destroy() const {
   if (auto killed = kill_and_wait(processes_of(*this)); !killed) return killed;
   for (const auto& node : nodes) std::filesystem::remove(node.arena);
+  remove_orphaned_witnesses();
   std::filesystem::remove_all(data);
   return Ok{};
 }

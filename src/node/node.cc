@@ -14,7 +14,9 @@
 #include "net/event_loop.h"
 #include "node/arena_file.h"
 #include "node/stored_id.h"
+#include "node/witness_segment.h"
 #include "server/server.h"
+#include "store/storage.h"
 #include "trust/tls.h"
 
 namespace shardkeep {
@@ -68,6 +70,13 @@ class Node {
     auto arena = ArenaFile::open(config_.arena, config_.memory_bytes);
     if (!arena) return arena.error();
     arena_.emplace(std::move(*arena));
+
+    auto witness = open_witness(config_.arena, arena_->descriptor());
+    if (!witness) {
+      spdlog::warn("{}; so this node will lose its votes whenever it restarts",
+                   witness.error().message);
+    }
+    witness_ = witness ? *std::move(witness) : std::make_shared<Witness>();
     return Ok{};
   }
 
@@ -78,12 +87,18 @@ class Node {
                                 .address = config_.advertise,
                                 .rack = config_.rack,
                                 .zone = config_.zone};
+    const Incarnation last = witness_->incarnation();
     auto server = Server::open(loop_.runtime(), loop_.transport(), pointers_to(etcd_),
-                               config_.server_settings(), identity, arena_->memory());
+                               config_.server_settings(), identity, arena_->memory(), *witness_);
     if (!server) {
       return Error{server.error().code, config_.arena + ": " + server.error().message};
     }
     server_ = std::move(*server);
+    if (witness_->incarnation() != last && !server_->store().sessions().empty()) {
+      spdlog::warn(
+          "the arena is a copy, is damaged, or has outlived its witness: its fragments are served, "
+          "but its votes no longer count. In a container, keep the IPC namespace with the arena");
+    }
 
     auto listening = listen();
     if (!listening) return listening.error();
@@ -146,6 +161,7 @@ class Node {
   std::vector<std::unique_ptr<Kv>> etcd_;
   std::optional<StoredId> id_;
   std::optional<ArenaFile> arena_;
+  std::shared_ptr<Witness> witness_;
   std::unique_ptr<Server> server_;
   std::unique_ptr<Guard> guard_;
   Pending listening_;

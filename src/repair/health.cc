@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "catalog/fleet_pace.h"
-#include "catalog/stop_token.h"
+#include "catalog/stop_notice.h"
 #include "placement/code.h"
 
 namespace shardkeep::repair {
@@ -36,7 +36,8 @@ void Health::on_member(const KnownMember& member) {
   } else if (member.up) {
     outages_.erase(member.id());
   } else {
-    outages_.try_emplace(member.id(), Outage{now()});
+    outages_.try_emplace(member.id(),
+                         Outage{.since = now(), .registered_at = member.rumour.registered_at()});
   }
   shunned_until_.erase(member.id());
   changed_.insert(member.id());
@@ -51,14 +52,17 @@ void Health::settle_soon() {
 
 void Health::find_causes() {
   std::vector<NodeId> nodes;
+  std::vector<Revision> registrations;
   for (const auto& [node, outage] : outages_) {
-    if (outage.cause == Cause::kNotKnownYet) nodes.push_back(node);
+    if (outage.cause != Cause::kNotKnownYet) continue;
+    nodes.push_back(node);
+    registrations.push_back(outage.registered_at);
     if (nodes.size() == Catalog::kMaxKeysPerGet) break;
   }
   if (nodes.empty()) return settle();
-  step_ = find_stop_tokens(catalog_, nodes, [this, nodes](const Result<std::vector<bool>>& clean) {
+  step_ = find_stop_notices(catalog_, nodes, [this, nodes, registrations](const auto& notices) {
     for (size_t i = 0; i < nodes.size(); ++i) {
-      const bool stopped = clean && (*clean)[i];
+      const bool stopped = notices && (*notices)[i] > registrations[i];
       if (!stopped) penalise(nodes[i]);
       const auto outage = outages_.find(nodes[i]);
       if (outage == outages_.end() || outage->second.cause != Cause::kNotKnownYet) continue;

@@ -62,6 +62,7 @@ class Health {
   struct Outage {
     Time since;
     Cause cause = Cause::kNotKnownYet;
+    Revision registered_at = 0;  // Of the process that went. An earlier stop notice is not its own.
   };
   struct Penalty {
     double points = 0;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "catalog/stop_token.h"
+#include "catalog/stop_notice.h"
 #include "placement/code.h"
 #include "server/roles.h"
 #include "store/store.h"
@@ -10,7 +10,6 @@
 namespace shardkeep {
 namespace {
 
-constexpr Duration kTokenRetryPause = 250ms;
 constexpr Duration kAnchorPeriod = 1s;
 
 wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
@@ -55,21 +54,19 @@ bool note_restore(Storage& store) {
 
 }  // namespace
 
-// A node's life: open the catalog, settle the incarnation, serve, stop.
+// A node's life: open the catalog, serve, stop.
 class Server::Parts {
  public:
   Parts(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
         const ServerSettings& settings, const NodeIdentity& identity,
-        std::unique_ptr<Storage> store)
+        std::unique_ptr<Storage> store, Witness& witness)
       : runtime_(runtime),
         transport_(transport),
-        after_restore_(settings.trust_catalog),
         self_(member_of(identity, store->memory_use().capacity_bytes())),
         store_(std::move(store)),
         catalog_(runtime, std::move(etcd), identity.cluster, stamp_of(store_->anchor())) {
-    step_ = catalog_.open(settings.founding, [this, patience = settings.token_patience] {
-      settle_incarnation(runtime_.clock.now() + patience);
-    });
+    self_.set_incarnation(raw(witness.incarnation()));
+    step_ = catalog_.open(settings.founding, [this] { serve(); });
   }
 
   Roles* roles() { return roles_ ? &*roles_ : nullptr; }
@@ -77,27 +74,23 @@ class Server::Parts {
 
   // A steward that has not noticed the restore may ask for our vote at any moment.
   void note_a_new_alarm() {
-    if (catalog_.stamp().went_back && !std::exchange(alarm_noted_, true)) note_restore(*store_);
+    if (!catalog_.stamp().went_back || std::exchange(alarm_noted_, true)) return;
+    save_anchor();
+    note_restore(*store_);
   }
 
   Pending stop(std::function<void()> done) {
     const bool served = roles_.has_value();
     step_.reset();
     roles_.reset();
-    if (!std::exchange(stopped_, true)) save_anchor();
-    const auto token = runtime_.random.id<StopToken>();
-    // A node that never served leaves the arena as it found it, with any token still in it.
-    if (!served || !store_->leave_clean_stop(Incarnation{self_.incarnation()}, raw(token))) {
-      return runtime_.clock.after(0s, std::move(done));
-    }
-    // The cure for a restored etcd is a restart of every node, which must not cost them their
-    // votes.
-    catalog_.overlook_going_back();
-    return leave_stop_token(catalog_, NodeId{self_.node()}, token,
-                            [done = std::move(done), &counters = runtime_.counters](Status left) {
-                              counters.add(left ? "server.clean_stops" : "server.doubtful_stops");
-                              done();
-                            });
+    if (!served) return runtime_.clock.after(0s, std::move(done));
+    save_anchor();
+    return leave_stop_notice(
+        catalog_, NodeId{self_.node()},
+        [done = std::move(done), &counters = runtime_.counters](Status left) {
+          counters.add(left ? "server.clean_stops" : "server.unannounced_stops");
+          done();
+        });
   }
 
   wire::NodeReport report() const {
@@ -116,24 +109,7 @@ class Server::Parts {
   }
 
  private:
-  // R4. A new incarnation loses its say in the open extents, so the token is worth some waiting.
-  void settle_incarnation(Time give_up_at) {
-    const auto& stop = store_->clean_stop();
-    if (!stop || runtime_.clock.now() >= give_up_at) return serve(std::nullopt);
-    step_ = spend_stop_token(
-        catalog_, NodeId{self_.node()}, StopToken{stop->token()},
-        [this, give_up_at, last = Incarnation{stop->incarnation()}](Result<bool> spent) {
-          if (spent) return serve(*spent ? std::optional(last) : std::nullopt);
-          step_ = runtime_.clock.after(runtime_.random.around(kTokenRetryPause),
-                                       [this, give_up_at] { settle_incarnation(give_up_at); });
-        });
-  }
-
-  void serve(std::optional<Incarnation> kept) {
-    store_->erase_clean_stop();
-    if (after_restore_ && !note_restore(*store_)) kept.reset();
-    runtime_.counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
-    self_.set_incarnation(raw(kept ? *kept : runtime_.random.id<Incarnation>()));
+  void serve() {
     keep_saving_anchor();
     roles_.emplace(runtime_, transport_, catalog_, *store_, self_);
   }
@@ -157,34 +133,37 @@ class Server::Parts {
 
   Runtime runtime_;
   Transport& transport_;
-  const bool after_restore_;
   wire::Member self_;
   std::unique_ptr<Storage> store_;
   Catalog catalog_;
   std::optional<Roles> roles_;
   Pending step_;
-  bool stopped_ = false;
   bool alarm_noted_ = false;
 };
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
                                              std::vector<Kv*> etcd, const ServerSettings& settings,
-                                             const NodeIdentity& identity, ByteSpan arena) {
+                                             const NodeIdentity& identity, ByteSpan arena,
+                                             Witness& witness) {
   if (Status valid = check_input(settings, identity); !valid) return valid.error();
-  auto store =
-      Store::open(runtime, arena, {identity.node, identity.cluster}, settings.repair_reserve);
+  auto store = Store::open(runtime, arena, witness, {identity.node, identity.cluster},
+                           settings.repair_reserve);
   if (!store) return store.error();
-  return open(runtime, transport, std::move(etcd), settings, identity, std::move(*store));
+  return open(runtime, transport, std::move(etcd), settings, identity, std::move(*store), witness);
 }
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
                                              std::vector<Kv*> etcd, const ServerSettings& settings,
                                              const NodeIdentity& identity,
-                                             std::unique_ptr<Storage> store) {
+                                             std::unique_ptr<Storage> store, Witness& witness) {
   if (Status valid = check_input(settings, identity); !valid) return valid.error();
-  if (settings.trust_catalog) store->set_anchor({});
+  if (settings.trust_catalog) {
+    // A vote that lacks the note could make a session silently shorter, so it must not count.
+    if (!note_restore(*store)) witness.renew(runtime.random.id<Incarnation>());
+    store->set_anchor({});
+  }
   return std::unique_ptr<Server>(new Server(std::make_unique<Parts>(
-      runtime, transport, std::move(etcd), settings, identity, std::move(store))));
+      runtime, transport, std::move(etcd), settings, identity, std::move(store), witness)));
 }
 
 Server::Server(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}

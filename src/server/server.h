@@ -14,6 +14,7 @@
 namespace shardkeep {
 
 class Storage;
+class Witness;
 
 struct NodeIdentity {
   NodeId node{};
@@ -29,8 +30,6 @@ struct ServerSettings {
   double repair_reserve = 0.05;
   // The cluster's settings, if this node is the one that founds it.
   wire::ClusterSettings founding;
-  // How long a start tries to spend its clean-stop token before it settles for a new incarnation.
-  Duration token_patience = 10s;
   // Ends an alarm about the catalog: takes etcd as it is now, and frees what it does not name.
   bool trust_catalog = false;
 };
@@ -39,15 +38,17 @@ class Server : public Service {
  public:
   // Opens the arena, which is all zeros or what an earlier life of this node left, and begins to
   // start. Fails, with the arena untouched, if it is too small or belongs to something else. The
-  // arena is aligned to 8 bytes and outlives the server and every payload that the server lent.
+  // arena is aligned to 8 bytes and outlives the server and every payload that the server lent. The
+  // witness outlives the server too. If it matches the arena, the node keeps its votes (R4).
   static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
                                               std::vector<Kv*> etcd, const ServerSettings& settings,
-                                              const NodeIdentity& identity, ByteSpan arena);
-  // The same, on storage that is open already.
+                                              const NodeIdentity& identity, ByteSpan arena,
+                                              Witness& witness);
+  // The same, on storage that is open already, with a witness that has begun.
   static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
                                               std::vector<Kv*> etcd, const ServerSettings& settings,
                                               const NodeIdentity& identity,
-                                              std::unique_ptr<Storage> store);
+                                              std::unique_ptr<Storage> store, Witness& witness);
 
   // Without `stop`, as good as a crash: it writes nothing and sends nothing.
   ~Server() override;
@@ -59,8 +60,8 @@ class Server : public Service {
   // How many members there are, up or down. 0 until it is ready.
   size_t fleet_size() const;
 
-  // Stops answering, then leaves the token that lets the next start keep its incarnation (R4).
-  // Gives up on the token after a few seconds without the catalog.
+  // Stops answering, then leaves a notice that makes repair wait longer for this node. Gives up on
+  // the notice after a few seconds without the catalog.
   [[nodiscard]] Pending stop(std::function<void()> done);
 
   wire::NodeReport report() const;

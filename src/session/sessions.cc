@@ -160,6 +160,12 @@ class Delete : public Chain<Ok> {
   void close(wire::SessionView view) {
     step_ = find_log_end(context_, std::move(view), {Intent::Kind::kClose}, [this](auto found) {
       if (found.is(ErrorCode::kNotFound)) return end(Ok{});
+      if (found.is(ErrorCode::kLost) && found.error().may_return) {
+        return end(Error{.code = ErrorCode::kLost,
+                         .message = "most of the session's nodes are silent: wait for them, or "
+                                    "delete it with `force` if they are gone for good",
+                         .may_return = true});
+      }
       if (found.is(ErrorCode::kLost)) {
         return end(Error{ErrorCode::kLost, "the session's nodes are gone: delete it with `force`"});
       }

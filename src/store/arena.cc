@@ -48,8 +48,9 @@ struct Arena::Return {
   Place place;
 };
 
-Arena::Arena(ByteSpan memory, double repair_reserve)
+Arena::Arena(ByteSpan memory, Witness& witness, double repair_reserve)
     : memory_(memory),
+      witness_(witness),
       shared_bytes_(memory.size() / kFragmentAlignment * kFragmentAlignment - kTableStart),
       table_reserve_bytes_(std::max(memory.size() / 128, 4 * kKiB)),
       repair_reserve_bytes_(
@@ -79,7 +80,7 @@ std::optional<Place> Arena::add_entry(const wire::StoredEntry& entry, Purpose pu
 
   const Place place(kTableStart + *start, size);
   set_table_bytes(memory_, table_.end());
-  write_entry(memory_, place, entry);
+  write_entry(memory_, witness_, place, entry);
   return place;
 }
 
@@ -89,7 +90,7 @@ std::optional<wire::StoredEntry> Arena::entry_at(Place place) const {
 
 void Arena::remove_entry(Place place) {
   if (place.empty()) return;
-  erase_entry(memory_, place);
+  erase_entry(memory_, witness_, place);
   table_.give_back(place.offset() - kTableStart, round_up(place.size(), kEntryAlignment));
   set_table_bytes(memory_, table_.end());
 }

@@ -22,7 +22,7 @@ enum class Purpose {
 class Arena {
  public:
   // `memory` has passed claim_arena().
-  Arena(ByteSpan memory, double repair_reserve);
+  Arena(ByteSpan memory, Witness& witness, double repair_reserve);
 
   // A restart first passes every entry by rising offset, then every fragment by falling offset.
   void recover_entry(Place place);
@@ -58,6 +58,7 @@ class Arena {
   uint64_t table_limit(Purpose purpose) const;
 
   ByteSpan memory_;
+  Witness& witness_;
   uint64_t shared_bytes_;  // Between the label and the end of the last fragment.
   uint64_t table_reserve_bytes_;
   uint64_t repair_reserve_bytes_;

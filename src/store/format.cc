@@ -8,6 +8,7 @@
 #include <cstring>
 #include <vector>
 
+#include "base/hash.h"
 #include "coding/checksum.h"
 
 namespace shardkeep {
@@ -76,6 +77,9 @@ uint64_t entry_checksum(ByteView arena, uint64_t offset, ByteView entry) {
   const uint64_t salt = load<uint64_t>(arena, offsetof(Label, salt));
   return checksum(entry.subspan(sizeof(uint64_t)), salt ^ offset);
 }
+
+// A CRC is linear, so without the mixing the same change to two entries could cancel out.
+uint64_t digest_of(uint64_t checksum) { return mix(checksum, 0); }
 
 Error unusable(std::string_view why) {
   return {ErrorCode::kInvalid,
@@ -153,18 +157,29 @@ size_t bytes_for(const wire::StoredEntry& entry) {
   return sizeof(EntryHead) + entry.ByteSizeLong();
 }
 
-void write_entry(ByteSpan arena, Place place, const wire::StoredEntry& entry) {
+void write_entry(ByteSpan arena, Witness& witness, Place place, const wire::StoredEntry& entry) {
   const ByteSpan bytes = arena.subspan(place.offset(), place.size());
   const ByteSpan body = bytes.subspan(sizeof(EntryHead));
   const EntryHead head{0, kEntryMarker, static_cast<uint32_t>(body.size())};
   std::memcpy(bytes.data(), &head, sizeof head);
   entry.SerializeToArray(body.data(), static_cast<int>(body.size()));
-  publish(arena, place.offset(), entry_checksum(arena, place.offset(), bytes));
+  const uint64_t sum = entry_checksum(arena, place.offset(), bytes);
+  witness.prepare(digest_of(sum));
+  publish(arena, place.offset(), sum);
+  witness.commit();
 }
 
-void erase_entry(ByteSpan arena, Place place) {
+void erase_entry(ByteSpan arena, Witness& witness, Place place) {
+  witness.prepare(entry_digest(arena, place));
   publish(arena, place.offset(), 0);
+  witness.commit();
   publish(arena, place.offset() + offsetof(EntryHead, marker), 0);
+}
+
+uint64_t label_digest(ByteView arena) { return digest_of(load<Label>(arena, 0).checksum); }
+
+uint64_t entry_digest(ByteView arena, Place place) {
+  return digest_of(load<EntryHead>(arena, place.offset()).checksum);
 }
 
 std::optional<wire::StoredEntry> read_entry(ByteView arena, Place place) {

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "shardkeep/result.h"
+#include "store/witness.h"
 #include "wire/stored.pb.h"
 
 namespace shardkeep {
@@ -57,10 +58,14 @@ void set_table_bytes(ByteSpan arena, uint64_t bytes);
 
 size_t bytes_for(const wire::StoredEntry& entry);
 
-// Each takes effect with a single store, after everything that was written before it. So a process
-// that is killed leaves a prefix of its calls.
-void write_entry(ByteSpan arena, Place place, const wire::StoredEntry& entry);
-void erase_entry(ByteSpan arena, Place place);
+// Each takes effect with a single store, after everything that was written before it, and tells the
+// witness. So a process that is killed leaves a prefix of its calls, and a witness that matches.
+void write_entry(ByteSpan arena, Witness& witness, Place place, const wire::StoredEntry& entry);
+void erase_entry(ByteSpan arena, Witness& witness, Place place);
+
+// The terms of a witness's digest. An entry's depends on its contents, its place and its arena.
+uint64_t label_digest(ByteView arena);
+uint64_t entry_digest(ByteView arena, Place place);
 
 // Nothing if the entry is damaged.
 std::optional<wire::StoredEntry> read_entry(ByteView arena, Place place);

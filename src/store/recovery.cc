@@ -11,15 +11,17 @@ class Store::Recovery {
  public:
   explicit Recovery(Store& store) : store_(store) {}
 
-  void run(ByteView memory) {
-    scan_entries(memory, [this](Place place, wire::StoredEntry& entry) { sort_in(place, entry); });
+  void run(ByteView memory, Witness& witness) {
+    uint64_t digest = label_digest(memory);
+    scan_entries(memory, [&](Place place, wire::StoredEntry& entry) {
+      digest ^= entry_digest(memory, place);
+      sort_in(place, entry);
+    });
+    const bool kept = witness.begin(digest, store_.runtime_.random.id<Incarnation>());
+    store_.runtime_.counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
     for (auto& [key, holding] : store_.holdings_) store_.begin_tenure(key, holding);
     attach_headers();
     attach_fragments();
-    if (store_.clean_stop_ && store_.clean_stop_->digest() != store_.digest()) {
-      store_.runtime_.counters.add("store.void_clean_stops");
-      store_.erase_clean_stop();
-    }
     for (const Place place : leftovers_) store_.arena_.remove_entry(place);
   }
 
@@ -48,9 +50,6 @@ class Store::Recovery {
       const auto& fragment = entry.fragment();
       fragments_.push_back(
           {key, id_of(fragment.record()), place, fragment.offset(), fragment.size()});
-    } else if (entry.has_clean_stop() && !store_.clean_stop_) {
-      store_.clean_stop_ = entry.clean_stop();
-      store_.clean_stop_entry_ = place;
     } else {
       leftovers_.push_back(place);
     }
@@ -101,13 +100,13 @@ class Store::Recovery {
   std::vector<Place> leftovers_;  // Older versions and orphans.
 };
 
-Result<std::unique_ptr<Store>> Store::open(Runtime runtime, ByteSpan memory,
+Result<std::unique_ptr<Store>> Store::open(Runtime runtime, ByteSpan memory, Witness& witness,
                                            const ArenaOwner& owner, double repair_reserve) {
   if (Status claimed = claim_arena(memory, owner, runtime.random.next()); !claimed) {
     return claimed.error();
   }
-  std::unique_ptr<Store> store(new Store(runtime, memory, repair_reserve));
-  Recovery(*store).run(memory);
+  std::unique_ptr<Store> store(new Store(runtime, memory, witness, repair_reserve));
+  Recovery(*store).run(memory, witness);
   return store;
 }
 

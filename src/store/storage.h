@@ -92,12 +92,6 @@ class Storage {
   virtual void drop_fragment(HoldingKey key, RecordId id) = 0;
   virtual void erase_record(HoldingKey key, RecordId id) = 0;
 
-  // The token that the last life left (R4), if all that it held was found again. Erase it before
-  // changing any holding, and change none after leaving one.
-  virtual const std::optional<wire::CleanStop>& clean_stop() const = 0;
-  virtual void erase_clean_stop() = 0;
-  [[nodiscard]] virtual bool leave_clean_stop(Incarnation incarnation, uint64_t token) = 0;
-
   virtual const wire::CatalogAnchor& anchor() const = 0;
   // Kept in this process even if the arena has no room for it.
   virtual void set_anchor(const wire::CatalogAnchor& anchor) = 0;

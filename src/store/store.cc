@@ -57,8 +57,8 @@ Holding::Usage Holding::usage() const {
   return usage;
 }
 
-Store::Store(Runtime runtime, ByteSpan memory, double repair_reserve)
-    : runtime_(runtime), arena_(memory, repair_reserve) {}
+Store::Store(Runtime runtime, ByteSpan memory, Witness& witness, double repair_reserve)
+    : runtime_(runtime), arena_(memory, witness, repair_reserve) {}
 
 const Holding* Store::find(HoldingKey key) const {
   const auto found = holdings_.find(key);
@@ -191,19 +191,6 @@ void Store::erase_record(HoldingKey key, RecordId id) {
   records.erase(found);
 }
 
-void Store::erase_clean_stop() {
-  arena_.remove_entry(std::exchange(clean_stop_entry_, {}));
-  clean_stop_.reset();
-}
-
-bool Store::leave_clean_stop(Incarnation incarnation, uint64_t token) {
-  wire::StoredEntry entry;
-  entry.mutable_clean_stop()->set_incarnation(raw(incarnation));
-  entry.mutable_clean_stop()->set_token(token);
-  entry.mutable_clean_stop()->set_digest(digest());
-  return arena_.add_entry(entry, Purpose::kVote).has_value();
-}
-
 void Store::set_anchor(const wire::CatalogAnchor& anchor) {
   anchor_ = anchor;
   wire::StoredEntry entry;
@@ -257,16 +244,6 @@ void Store::release_fragment(HeldRecord& record) {
   arena_.remove_entry(std::exchange(record.fragment_entry, {}));
   arena_.remove_fragment(std::exchange(record.fragment, {}));
   --fragment_count_;
-}
-
-// Entries prove their own contents, so this only has to notice one that is missing.
-uint64_t Store::digest() const {
-  uint64_t sum = fragment_count_;
-  for (const auto& [key, holding] : holdings_) {
-    const uint64_t words[] = {raw(key.extent), key.slot, holding.version, holding.records.size()};
-    sum = checksum(std::as_bytes(std::span(words)), sum);
-  }
-  return sum;
 }
 
 }  // namespace shardkeep

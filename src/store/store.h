@@ -40,8 +40,9 @@ struct Holding final : HoldingView {
 class Store final : public Storage {
  public:
   // Reads the table and none of the fragments. Fails, changing nothing, if the memory is neither
-  // blank nor `owner`'s arena.
-  static Result<std::unique_ptr<Store>> open(Runtime runtime, ByteSpan memory,
+  // blank nor `owner`'s arena. Otherwise the witness then names the incarnation to serve as (R4).
+  // It must outlive the store.
+  static Result<std::unique_ptr<Store>> open(Runtime runtime, ByteSpan memory, Witness& witness,
                                              const ArenaOwner& owner, double repair_reserve);
 
   const Holding* find(HoldingKey key) const override;
@@ -70,10 +71,6 @@ class Store final : public Storage {
   void drop_fragment(HoldingKey key, RecordId id) override;
   void erase_record(HoldingKey key, RecordId id) override;
 
-  const std::optional<wire::CleanStop>& clean_stop() const override { return clean_stop_; }
-  void erase_clean_stop() override;
-  [[nodiscard]] bool leave_clean_stop(Incarnation incarnation, uint64_t token) override;
-
   const wire::CatalogAnchor& anchor() const override { return anchor_; }
   void set_anchor(const wire::CatalogAnchor& anchor) override;
 
@@ -83,14 +80,13 @@ class Store final : public Storage {
  private:
   class Recovery;
 
-  Store(Runtime runtime, ByteSpan memory, double repair_reserve);
+  Store(Runtime runtime, ByteSpan memory, Witness& witness, double repair_reserve);
 
   const HeldRecord* find_record(HoldingKey key, RecordId id) const;
   void begin_tenure(HoldingKey key, Holding& holding);
   // Writes the next version of an entry, then removes the one at `place`.
   bool replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version, Purpose purpose);
   void release_fragment(HeldRecord& record);
-  uint64_t digest() const;
 
   Runtime runtime_;
   Arena arena_;
@@ -99,8 +95,6 @@ class Store final : public Storage {
   std::set<std::string> damaged_;
   uint64_t tenures_ = 0;
   uint64_t fragment_count_ = 0;
-  std::optional<wire::CleanStop> clean_stop_;
-  Place clean_stop_entry_;
   wire::CatalogAnchor anchor_;
   Place anchor_entry_;
   uint64_t anchor_version_ = 0;

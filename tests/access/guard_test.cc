@@ -129,7 +129,8 @@ class GuardTest : public testing::Test {
   sim::World world_{1};
   Runtime runtime_ = world_.spawn("node").runtime();
   std::vector<std::byte> arena_ = std::vector<std::byte>(16 * kMiB);
-  std::unique_ptr<Store> store_ = *Store::open(runtime_, arena_, {NodeId{1}, "c"}, 0.05);
+  Witness witness_;
+  std::unique_ptr<Store> store_ = *Store::open(runtime_, arena_, witness_, {NodeId{1}, "c"}, 0.05);
   Inside inside_{runtime_, *store_};
   TemporaryFolder folder_;
   std::filesystem::path keys_file_ = folder_.path / "token.keys";

@@ -1,4 +1,4 @@
-#include "catalog/stop_token.h"
+#include "catalog/stop_notice.h"
 #include "tests/catalog/rig.h"
 
 namespace shardkeep {
@@ -19,13 +19,6 @@ struct CatalogTest : ClusterTest {
   Result<std::vector<Catalog::Item>> get(Consistency consistency) {
     return await<std::vector<Catalog::Item>>(
         [&](auto done) { return catalog().get({"key"}, consistency, done); });
-  }
-  Status leave(StopToken token) {
-    return await<Ok>(
-        [&](auto done) { return leave_stop_token(catalog(), NodeId{1}, token, done); });
-  }
-  Result<bool> spend(StopToken token) {
-    return await<bool>([&](auto d) { return spend_stop_token(catalog(), NodeId{1}, token, d); });
   }
 };
 
@@ -279,22 +272,19 @@ TEST_F(CatalogTest, ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewI
   EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
 }
 
-TEST_F(CatalogTest, AStopTokenIsSpentOnlyOnce) {
-  EXPECT_FALSE(*spend(StopToken{5}));
-  ASSERT_TRUE(leave(StopToken{5}));
-  EXPECT_FALSE(*spend(StopToken{6}));
-  EXPECT_TRUE(*spend(StopToken{5}));
-  EXPECT_FALSE(*spend(StopToken{5}));
-}
-
-TEST_F(CatalogTest, ALateCopyOfTheWriteDoesNotBringASpentTokenBack) {
-  std::vector<KvTxn> writes;
-  etcd.tap([&](const KvTxn& txn) { writes.push_back(txn); });
-  ASSERT_TRUE(leave(StopToken{5}));
-  const KvTxn late_copy = writes.back();
-  ASSERT_TRUE(*spend(StopToken{5}));
-  etcd.commit(late_copy);
-  EXPECT_FALSE(*spend(StopToken{5}));
+TEST_F(CatalogTest, EveryStopNoticeHasALaterRevision) {
+  Revision last = 0;
+  for (int stop = 0; stop < 2; ++stop) {
+    ASSERT_TRUE(
+        await<Ok>([&](auto done) { return leave_stop_notice(catalog(), NodeId{1}, done); }));
+    world.run_for(1s);
+    const auto found = await<std::vector<Revision>>([&](auto done) {
+      return find_stop_notices(catalog(), {NodeId{1}, NodeId{2}}, done);
+    });
+    EXPECT_GT(found->at(0), last);
+    EXPECT_EQ(found->at(1), 0);
+    last = found->at(0);
+  }
 }
 
 TEST_F(CatalogTest, HistoryIsCompactedEvenIfTheFirstNodeIsDown) {

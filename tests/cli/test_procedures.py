@@ -187,6 +187,7 @@ def test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter(she
     assert etcdctl(cluster["etcd"][0], "snapshot", "save", snapshot).returncode == 0
     shell.run("put", "s", "-", stdin=b"before")
     shell.stop(cluster["nodes"][0], signal.SIGKILL)
+    os.remove(cluster["nodes"][0]["arena"])
     start(shell, cluster["nodes"][0])  # As a new incarnation, so the session rolls.
     shell.until(lambda: any("repair.rolls" in n["counters"] for n in shell.status()["nodes"]))
     shell.run("put", "s", "-", stdin=b"after")

@@ -50,7 +50,7 @@ def test_a_node_can_be_started_again_by_its_command_and_down_still_finds_it(shel
     again = shell.start(*node["command"][1:])
     shell.until(lambda: shell.status()["nodes_up"] == 3)
     after = shell.status()["nodes"][0]
-    assert after["id"] == before["id"] and after["incarnation"] != before["incarnation"]
+    assert after["id"] == before["id"] and after["incarnation"] == before["incarnation"]
     again.send_signal(signal.SIGSTOP)
     shell.run("down")
     assert again.wait(60) == -signal.SIGKILL

@@ -68,12 +68,12 @@ TEST_P(RackLoss, OfAMajorityRefusesAResumeAndCutsNothing) {
   EXPECT_THAT(cluster->connect().resume("s", 5s),
               testing::AnyOf(FailsWith(ErrorCode::kLost), FailsWith(ErrorCode::kUnavailable)));
   cluster->revive(racks);
-  if (GetParam() == Fault::kFreeze) return expect_whole(resume());
+  if (GetParam() != Fault::kPowerOff) return expect_whole(resume());
 
   // New incarnations have no vote (R4), so the end of the log stays unknown.
   EXPECT_THAT(cluster->connect().resume("s"), FailsWith(ErrorCode::kLost));
   Session salvaged = must(cluster->connect().open("s", {.salvage = true}));
-  GetParam() == Fault::kKill ? expect_whole(salvaged) : void(read_back(salvaged));
+  read_back(salvaged);
 }
 
 INSTANTIATE_TEST_SUITE_P(Racks, RackLoss,

@@ -14,7 +14,8 @@ constexpr size_t kTableBytes = 2 * kKiB;
 Result<std::unique_ptr<Store>> open(Memory& memory) {
   static sim::World world;
   static const Runtime runtime = world.spawn("node").runtime();
-  return Store::open(runtime, memory, {NodeId{1}, "cluster"}, 0.05);
+  static Witness witness;
+  return Store::open(runtime, memory, witness, {NodeId{1}, "cluster"}, 0.05);
 }
 
 void fill(Store& store, HoldingKey key) {
@@ -36,7 +37,6 @@ Memory used_arena() {
   const auto store = *open(memory);
   fill(*store, {ExtentId{1}, 0});
   check(store->memory_use().fragments() == 2, "the fuzzer starts from an arena with data");
-  check(store->leave_clean_stop(Incarnation{1}, 1), "there is room for a token");
   return memory;
 }
 
@@ -52,7 +52,8 @@ void forge_entry(Memory& memory, FuzzedDataProvider& input) {
       in_place ? place.offset() : round_up(last.offset() + last.size(), kEntryAlignment);
   if (offset + bytes_for(entry) > kTableBytes) return;
   set_table_bytes(memory, kTableBytes);
-  write_entry(memory, {offset, bytes_for(entry)}, entry);
+  Witness unused;
+  write_entry(memory, unused, {offset, bytes_for(entry)}, entry);
 }
 
 void start(FuzzedDataProvider& input) {
@@ -68,7 +69,6 @@ void start(FuzzedDataProvider& input) {
   auto opened = open(memory);
   if (!opened) return;
   Store& store = **opened;
-  store.erase_clean_stop();
   fill(store, {ExtentId{2}, 0});
   while (!store.holdings().empty()) {
     const auto [key, holding] = *store.holdings().begin();

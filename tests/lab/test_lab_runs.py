@@ -45,9 +45,10 @@ def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):
     report = run("restarts.toml", tmp_path)
     assert report["blocks_degraded_at_end"] == 0
     assert RunDir(tmp_path / "run").facts()["node_starts"] == 16 + 4 + 1 + 1
-    # Two of those lives last a second, which on a busy machine may be too short to be seen.
-    assert 16 + 2 + 1 + 1 <= report["node_counters"]["server.new_incarnations"] <= 16 + 4 + 1 + 1
-    assert "server.kept_incarnations" not in report["node_counters"]  # Of those that were seen.
+    # Those that were killed keep their votes. The one with old memory and the one with none do not.
+    assert report["node_counters"]["server.new_incarnations"] == 16 + 1 + 1
+    # Two of the killed live for a second, which on a busy machine may be too short to be seen.
+    assert 2 <= report["node_counters"]["server.kept_incarnations"] <= 4
 
 
 @needs_root

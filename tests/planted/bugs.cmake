@@ -30,8 +30,11 @@ plant(APipelineGoesOnOnceItsFailureIsTold campaign session/writer.cc
 # R3 and R4
 plant(AnyIncarnationVotes campaign holder/holder.cc
   [[  if (holding->state.incarnation() != self_.incarnation() ||]] [[  if (false &&]])
-plant(ASpentTokenKeepsTheIncarnation TheTokenOfACleanStopWorksOnlyOnce server/server.cc
-  [[*spent ? std::optional(last) : std::nullopt]] [[last]])
+plant(AWitnessMatchesAnyArena campaign store/witness.cc
+  [[ && (found == digest_ || found == next_digest_)]] [[]])
+plant(ACrashCostsTheVotes campaign store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
+plant(TheWitnessMissesARemoval campaign store/format.cc
+  [[witness.prepare(entry_digest(arena, place));]] [[]])
 
 # R5
 plant(SlotsAcceptBelowTheirPromise campaign mark/mark.cc

@@ -152,11 +152,12 @@ TEST_F(Fleet, ASplitInWhichAFewNodesSeeAllOthersAsDownStartsNothingOnTheirSide) 
   expect_all_intact();
 }
 
-TEST_F(Fleet, IdleSessionsOutliveACrashOfEveryNodeInTurnAndNoDataMoves) {
+TEST_F(Fleet, IdleSessionsOutliveTheLossOfEveryNodesVotesInTurnAndNoDataMoves) {
   start();
   leave_many(5);
   for (Node& node : cluster().nodes()) {
     node.crash();
+    node.lose_witness();
     run_for(1s);
     node.start();
     run_for(2s);

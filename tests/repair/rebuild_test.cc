@@ -226,6 +226,7 @@ TEST_F(Rebuild, ARollWhoseStewardDiedAfterClosingIsFinishedByTheNext) {
   GatePtr gate = cluster().network().hold(requests(Request::kSeal) & from(first.host()));
   Node* restarted = holders("s")[holders("s")[0] == &first ? 1 : 0];
   restarted->crash();
+  restarted->lose_witness();
   restarted->start();
   ASSERT_TRUE(within(5s, [&] { return !gate->held().empty(); }));
   first.power_off();

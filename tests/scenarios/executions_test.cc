@@ -65,6 +65,7 @@ TEST(Execution, AnOwnerThatMeetsAStewardsBallotStillLearnsOfItsSuccessor) {
   GatePtr closing = s.hold(closed_marks());
   Node& restarted = *s.holders()[13];
   restarted.crash();
+  restarted.lose_witness();
   restarted.start();
   ASSERT_TRUE(s.until_held(closing));
 
@@ -134,6 +135,7 @@ TEST(Execution, AStewardThatDiesBetweenItsTwoRoundsLeavesTheOwnerWorking) {
   GatePtr closing = s.hold(closed_marks());
   Node& restarted = *s.holders()[13];
   restarted.crash();
+  restarted.lose_witness();
   restarted.start();
   ASSERT_TRUE(s.until_held(closing));
 
@@ -185,7 +187,7 @@ TEST(Execution, AReaderWhoseVersionIsFreedGetsTheNewOneEvenWithoutEtcd) {
 }
 
 // Nodes serve after a clean stop, crash, and restart from their arenas as they were at that stop.
-TEST(Execution, TheTokenOfACleanStopWorksOnlyOnce) {
+TEST(Execution, OldMemoryOnEveryNodeIsLostNotShorter) {
   Scenario s;
   Player a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
@@ -206,6 +208,30 @@ TEST(Execution, TheTokenOfACleanStopWorksOnlyOnce) {
   }
   EXPECT_EQ(s.resume("b").outcome(), "lost");
   EXPECT_THAT((*Player::open(s.client("b"), kName, {.salvage = true})).blocks(), ElementsAre("a0"));
+}
+
+TEST(Execution, ACrashOfEveryNodeWhileEtcdIsAwayLosesNothing) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  s.stop_etcd();
+  for (Node& node : s.nodes()) node.crash();
+  for (Node& node : s.nodes()) node.start();
+  s.wait(1min);
+  EXPECT_TRUE(a.append("a1").ok());
+
+  for (int member = 0; member < s.etcd().size(); ++member) s.etcd().thaw(member);
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
+}
+
+TEST(Execution, ADeletionSaysThatSilentNodesMayReturn) {
+  Scenario s;
+  s.create("a");
+  for (Node* node : s.holders()) node->crash();
+  std::optional<Status> removed;
+  s.client("b").remove(kName, {}, 1min, [&](const Status& status) { removed = status; });
+  ASSERT_TRUE(s.world().run_until([&] { return removed.has_value(); }, 2min));
+  EXPECT_TRUE(removed->is(ErrorCode::kLost) && removed->error().may_return);
 }
 
 TEST(Execution, TruncatedBlocksStayAwayWhenTheExtentWithTheTruncationIsDropped) {

@@ -320,6 +320,7 @@ TEST(Regression, IdleHandlesFollowAStewardsRollWithoutEtcdsMajority) {
   Player reader = *s.open("r");
   Node& restarted = *s.holders()[13];
   restarted.crash();
+  restarted.lose_witness();
   restarted.start();
   ASSERT_TRUE(s.until_rolled_to(1));
   s.wait(10s);
@@ -432,6 +433,7 @@ TEST(Regression, CompactionThatFindsNoRoomWaitsForTheNextWrite) {
   // Any roll makes the compactor look again. In the seed that found this, they were its own.
   Node& restarted = *s.holders()[0];
   restarted.crash();
+  restarted.lose_witness();
   restarted.start();
   s.wait(10s);
   EXPECT_TRUE(a.read(0).ok());

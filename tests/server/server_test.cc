@@ -7,6 +7,7 @@
 #include "coding/checksum.h"
 #include "sim/etcd/etcd.h"
 #include "sim/world/match.h"
+#include "store/witness.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -19,6 +20,7 @@ using wire::Request;
 struct Machine {
   NodeIdentity identity;
   std::vector<std::byte> arena = std::vector<std::byte>(kMiB);
+  Witness witness;
   sim::Process* process = nullptr;
   std::vector<std::unique_ptr<Kv>> etcd;
   std::unique_ptr<Server> server;
@@ -42,7 +44,7 @@ class ServerTest : public testing::Test {
     machine.etcd = etcd_.connect_to_all(*machine.process);
     machine.server =
         *Server::open(machine.process->runtime(), *machine.process, pointers_to(machine.etcd),
-                      settings_, machine.identity, machine.arena);
+                      settings_, machine.identity, machine.arena, machine.witness);
     machine.process->listen(*machine.server);
   }
 
@@ -162,24 +164,22 @@ TEST_F(ServerTest, StoresASessionReportsItsMemoryAndGivesItBackOnDeletion) {
   EXPECT_EQ(first().server->report().memory().fragment_bytes(), 0);
 }
 
-TEST_F(ServerTest, AfterACrashItServesItsFragmentsAndHasNoVote) {
+TEST_F(ServerTest, WithoutItsWitnessItServesItsFragmentsAndHasNoVote) {
   create_session();
   crash();
+  first().witness = {};
   start();
   EXPECT_TRUE(serves_the_fragment());
   EXPECT_EQ(vote(), Reply::WRONG_INCARNATION);
 }
 
-TEST_F(ServerTest, KeepsItsVoteOverCleanStopsButNotOverTheCrashAfterThem) {
+TEST_F(ServerTest, KeepsItsVoteOverCleanStopsAndCrashes) {
   create_session();
-  for (int i = 0; i < 3; ++i) {
-    stop();
+  for (const bool cleanly : {true, true, false, false, true}) {
+    cleanly ? stop() : crash();
     start();
     EXPECT_EQ(vote(), Reply::OK);
   }
-  crash();
-  start();
-  EXPECT_EQ(vote(), Reply::WRONG_INCARNATION);
 }
 
 TEST_F(ServerTest, AnArenaFromAnEarlierCleanStopHasNoVote) {
@@ -204,28 +204,14 @@ TEST_F(ServerTest, ACleanStopIsWorthNothingWithoutTheArena) {
   EXPECT_NE(incarnation(), before);
 }
 
-TEST_F(ServerTest, StopsAnsweringBeforeItLeavesTheToken) {
+TEST_F(ServerTest, StopsAnsweringBeforeItLeavesItsNotice) {
   create_session();
   const auto gate = world_.network().hold(sim::etcd_writes());
   const Pending stopping = first().server->stop([] {});
   EXPECT_EQ(vote(), Reply::UNAVAILABLE);
 }
 
-TEST_F(ServerTest, AnswersOnlyForItsStatusUntilTheTokenIsSpent) {
-  create_session();
-  stop();
-  etcd_.hold_election(5s);
-  launch(first());
-  world_.run_for(4s);
-  EXPECT_EQ(ping().status(), Reply::UNAVAILABLE);
-  Request request;
-  request.mutable_node_status();
-  EXPECT_EQ(ask(request).report().memory().fragments(), 1);
-  ASSERT_TRUE(world_.run_until([&] { return first().server->serving(); }));
-  EXPECT_EQ(vote(), Reply::OK);
-}
-
-TEST_F(ServerTest, AStartThatDiesBeforeItReachesEtcdKeepsTheToken) {
+TEST_F(ServerTest, AStartThatDiesBeforeItServesKeepsItsVote) {
   create_session();
   stop();
   launch(first());
@@ -234,14 +220,14 @@ TEST_F(ServerTest, AStartThatDiesBeforeItReachesEtcdKeepsTheToken) {
   EXPECT_EQ(vote(), Reply::OK);
 }
 
-TEST_F(ServerTest, WithoutAQuorumItStopsStartsAndServesAsANewIncarnation) {
+TEST_F(ServerTest, WithoutAQuorumItStopsStartsAndKeepsItsVote) {
   create_session();
   take_quorum();
   for (const bool cleanly : {true, false}) {
     cleanly ? stop() : crash();
     start();
     EXPECT_TRUE(serves_the_fragment());
-    EXPECT_EQ(vote(), Reply::WRONG_INCARNATION);
+    EXPECT_EQ(vote(), Reply::OK);
   }
 }
 
@@ -314,7 +300,8 @@ TEST_F(ServerTest, RefusesToOpenWithABadSettingOrSomeoneElsesArena) {
   stop();
   const auto opens = [&](const ServerSettings& settings, const NodeIdentity& identity) {
     const auto kv = etcd_.connect(client_, 0);
-    return Server::open(client_.runtime(), client_, {kv.get()}, settings, identity, first().arena)
+    return Server::open(client_.runtime(), client_, {kv.get()}, settings, identity, first().arena,
+                        first().witness)
         .ok();
   };
   NodeIdentity rackless = first().identity;

@@ -37,13 +37,13 @@ std::vector<Step> script() {
       [=](Store& s) { s.erase(kKey); },
       [=](Store& s) { must(s.adopt(kKey, state_of("u"))); },
       [=](Store& s) { must(put(s, kKey, 4, 20)); },
-      [=](Store& s) { must(s.leave_clean_stop(Incarnation{1}, 2)); },
   };
 }
 
 // Memory that a child process and its parent both see.
 struct Shared {
   alignas(8) std::byte arena[kMinArenaBytes];
+  Witness witness;
   volatile size_t steps_done;
 };
 
@@ -51,7 +51,8 @@ class Crash : public testing::Test {
  protected:
   ~Crash() override { munmap(shared_, sizeof(Shared)); }
 
-  // Calls `look` with each new state of the arena. False if this system forbids tracing.
+  // Calls `look` with each new state of the arena and the witness. False if this system forbids
+  // tracing.
   bool trace(const std::function<void()>& work,
              const std::function<void(std::vector<std::byte>)>& look) {
     const pid_t child = fork();
@@ -65,8 +66,11 @@ class Crash : public testing::Test {
     waitpid(child, &status, 0);
     if (!WIFSTOPPED(status)) return false;
     std::vector<std::byte> last(shared_->arena, std::end(shared_->arena));
+    Witness last_witness = shared_->witness;
     do {
-      if (std::memcmp(last.data(), shared_->arena, last.size()) != 0) {
+      if (std::memcmp(last.data(), shared_->arena, last.size()) != 0 ||
+          std::memcmp(&last_witness, &shared_->witness, sizeof(Witness)) != 0) {
+        last_witness = shared_->witness;
         last.assign(shared_->arena, std::end(shared_->arena));
         look(last);
       }
@@ -83,11 +87,11 @@ class Crash : public testing::Test {
 
   // What a restart finds. It also checks that the store works, and that no memory has leaked.
   Contents recover(std::vector<std::byte> arena) {
-    auto opened = rig_.open(arena);
+    Witness witness = shared_->witness;
+    auto opened = rig_.open(arena, witness);
     if (!opened) return {opened.error().message};
     Store& store = **opened;
     const Contents found = contents_of(store);
-    store.erase_clean_stop();
 
     const HoldingKey fresh{ExtentId{99}, 0};
     EXPECT_TRUE(store.adopt(fresh, state_of("fresh")) && put(store, fresh, 9, 64));
@@ -96,6 +100,12 @@ class Crash : public testing::Test {
     while (!store.holdings().empty()) store.erase(store.holdings().begin()->first);
     EXPECT_EQ(store.memory_use().header_bytes() + store.memory_use().fragment_bytes(), 0);
     return found;
+  }
+
+  // Whether a start on this arena, with the witness as it is now, would serve as `incarnation`.
+  bool goes_on_as(Incarnation incarnation, std::vector<std::byte> arena) {
+    Witness witness = shared_->witness;
+    return rig_.open(arena, witness) && witness.incarnation() == incarnation;
   }
 
   StoreRig rig_{kMinArenaBytes};
@@ -124,7 +134,7 @@ TEST_F(Crash, AfterAnyInstructionLeavesEveryFinishedChangeAndNothingHalfDone) {
 
   int states = 0;
   const auto work = [&] {
-    const auto store = *rig_.open(shared_->arena);
+    const auto store = *rig_.open(shared_->arena, shared_->witness);
     for (const Step& step : steps) {
       step(*store);
       shared_->steps_done = shared_->steps_done + 1;
@@ -133,6 +143,9 @@ TEST_F(Crash, AfterAnyInstructionLeavesEveryFinishedChangeAndNothingHalfDone) {
   const auto look = [&](std::vector<std::byte> arena) {
     ++states;
     const size_t done = shared_->steps_done;
+    if (done > 0) {
+      EXPECT_TRUE(goes_on_as(shared_->witness.incarnation(), arena)) << "in step " << done;
+    }
     const Contents found = recover(std::move(arena));
     EXPECT_TRUE(lies_between(found, expected[done], expected.at(done + 1)))
         << "in step " << done << ": " << testing::PrintToString(found);
@@ -151,7 +164,7 @@ TEST_F(Crash, WhileRecoveringFromAnotherChangesNothingThatTheNextStartFinds) {
   const Place old_version = store.find(kKey)->entry;
   ASSERT_TRUE(store.set_vote(kKey, promise_of(1)));
   std::memcpy(&rig_.memory[old_version.offset()], &earlier[old_version.offset()], 16);
-  erase_entry(rig_.memory, store.find(kOtherKey)->entry);
+  erase_entry(rig_.memory, rig_.witness, store.find(kOtherKey)->entry);
   std::ranges::copy(rig_.memory, shared_->arena);
   store.erase(kOtherKey);
 
@@ -160,10 +173,37 @@ TEST_F(Crash, WhileRecoveringFromAnotherChangesNothingThatTheNextStartFinds) {
     ++states;
     EXPECT_EQ(recover(std::move(arena)), contents_of(store));
   };
-  if (!trace([&] { (void)rig_.open(shared_->arena); }, look)) {
+  if (!trace([&] { (void)rig_.open(shared_->arena, shared_->witness); }, look)) {
     GTEST_SKIP() << "ptrace is not allowed here";
   }
   EXPECT_GE(states, 10);
+}
+
+TEST_F(Crash, WhileStartingFromAnOldCopyNeverMakesThatCopyCount) {
+  ASSERT_TRUE(rig_.store->adopt(kKey, state_of("s")));
+  std::ranges::copy(rig_.memory, shared_->arena);
+  ASSERT_TRUE(rig_.store->set_vote(kKey, promise_of(1)));
+  shared_->witness = rig_.witness;
+
+  int states = 0;
+  const auto look = [&](std::vector<std::byte> arena) {
+    ++states;
+    EXPECT_FALSE(goes_on_as(rig_.witness.incarnation(), std::move(arena)));
+  };
+  if (!trace([&] { (void)rig_.open(shared_->arena, shared_->witness); }, look)) {
+    GTEST_SKIP() << "ptrace is not allowed here";
+  }
+  EXPECT_GE(states, 3);
+}
+
+TEST(Witness, AfterAHalfMadeChangeMatchesOnlyTheStateThatTheNextStartFound) {
+  for (const uint64_t found : {4, 5}) {
+    Witness witness;
+    witness.begin(4, Incarnation{1});
+    witness.prepare(1);
+    EXPECT_TRUE(witness.begin(found, Incarnation{2}));
+    EXPECT_FALSE(witness.begin(found ^ 1, Incarnation{3}));
+  }
 }
 
 }  // namespace

@@ -88,10 +88,18 @@ inline Contents contents_of(Store& store) {
 struct StoreRig {
   explicit StoreRig(size_t bytes) : memory(bytes) { restart(); }
 
+  // With a copy of the witness, so that the rig's own store is not disturbed.
   Result<std::unique_ptr<Store>> open(ByteSpan span, const ArenaOwner& owner = test_owner()) {
-    return Store::open(process.runtime(), span, owner, 0.05);
+    return open(span, other_witness = witness, owner);
   }
-  void restart() { store = *open(memory); }
+  Result<std::unique_ptr<Store>> open(ByteSpan span, Witness& its_witness,
+                                      const ArenaOwner& owner = test_owner()) {
+    return Store::open(process.runtime(), span, its_witness, owner, 0.05);
+  }
+  bool would_keep_its_votes(std::vector<std::byte> arena) {
+    return open(arena) && other_witness.incarnation() == witness.incarnation();
+  }
+  void restart() { store = *open(memory, witness); }
   uint64_t used_bytes() const {
     return store->memory_use().fragment_bytes() + store->memory_use().header_bytes();
   }
@@ -99,6 +107,8 @@ struct StoreRig {
   sim::World world;
   sim::Process& process = world.spawn("node");
   std::vector<std::byte> memory;
+  Witness witness;
+  Witness other_witness;
   std::unique_ptr<Store> store;
 };
 

@@ -116,7 +116,6 @@ TEST(Store, WhenFullStillHasRoomForRepairThenTruncationsThenVotes) {
   for (uint64_t ballot = 1; ballot < 1000; ++ballot) {
     ASSERT_TRUE(rig.store->set_vote(kKey, promise_of(ballot << 32)));
   }
-  EXPECT_TRUE(rig.store->leave_clean_stop(Incarnation{1}, 2));
   for (uint32_t i = 0; i < rig.next; ++i) ASSERT_TRUE(rig.store->verify(kKey, record(i)));
   EXPECT_EQ(rig.store->find(kKey)->records.size(), rig.next);
 }
@@ -194,14 +193,13 @@ TEST(Store, RefusesMemoryThatIsNotItsOwnAndSaysWhy) {
   EXPECT_THAT(rig.refusal(std::vector<std::byte>(100)), HasSubstr("64 KiB"));
 }
 
-TEST(Store, AFlippedBitAnywhereInTheTableInventsNothingAndVoidsTheTokenIfAnythingIsLost) {
+TEST(Store, AFlippedBitAnywhereInTheTableInventsNothingAndCostsTheVotesIfAnythingIsLost) {
   Rig rig(kMinArenaBytes);
   ASSERT_TRUE(rig.store->adopt(kOtherKey, state_of("t")));
   for (uint32_t i = 0; i < 6; ++i)
     ASSERT_TRUE(put(*rig.store, i % 2 ? kKey : kOtherKey, i, 99 * i));
   rig.store->drop_fragment(kKey, record(1));
   ASSERT_TRUE(rig.store->set_vote(kKey, promise_of(3)));
-  ASSERT_TRUE(rig.store->leave_clean_stop(Incarnation{1}, 2));
   const auto whole = contents_of(*rig.store);
 
   int losses = 0;
@@ -214,25 +212,40 @@ TEST(Store, AFlippedBitAnywhereInTheTableInventsNothingAndVoidsTheTokenIfAnythin
     ASSERT_TRUE(std::ranges::includes(whole, found)) << offset;
     if (found == whole) continue;
     ++losses;
-    ASSERT_FALSE((*store)->clean_stop()) << offset;
+    ASSERT_NE(rig.other_witness.incarnation(), rig.witness.incarnation()) << offset;
   }
   EXPECT_GT(losses, 500);
 }
 
-TEST(Store, KeepsTheTokenUntilItIsErasedAndTheAnchorForGood) {
+TEST(Store, NoEarlierCopyOfTheArenaMatchesTheWitness) {
+  Rig rig(kMinArenaBytes);
+  std::vector copies(1, std::vector<std::byte>(kMinArenaBytes));
+  for (uint32_t i = 0; i < 20; ++i) {
+    copies.push_back(rig.memory);
+    ASSERT_TRUE(i % 2 ? put(*rig.store, kKey, i, 10)
+                      : rig.store->set_vote(kKey, promise_of(i + 1)));
+    if (i % 3 == 0) rig.restart();
+    EXPECT_TRUE(rig.would_keep_its_votes(rig.memory));
+    for (const auto& copy : copies) EXPECT_FALSE(rig.would_keep_its_votes(copy)) << i;
+  }
+}
+
+TEST(Store, ADamagedVoteCostsNothingOnceItHasBeenReplaced) {
+  Rig rig(kMinArenaBytes);
+  rig.memory[rig.store->find(kKey)->entry.offset() + 20] ^= std::byte{1};
+  EXPECT_FALSE(rig.would_keep_its_votes(rig.memory));
+  ASSERT_TRUE(rig.store->set_vote(kKey, promise_of(1)));
+  EXPECT_TRUE(rig.would_keep_its_votes(rig.memory));
+}
+
+TEST(Store, KeepsTheAnchor) {
   Rig rig;
   wire::CatalogAnchor anchor;
   for (const int revision : {5, 6}) {
     anchor.set_revision(revision);
     rig.store->set_anchor(anchor);
   }
-  ASSERT_TRUE(rig.store->leave_clean_stop(Incarnation{1}, 2));
   rig.restart();
-  rig.restart();
-  EXPECT_EQ(rig.store->clean_stop().value().token(), 2);
-  rig.store->erase_clean_stop();
-  rig.restart();
-  EXPECT_FALSE(rig.store->clean_stop());
   EXPECT_EQ(rig.store->anchor().revision(), 6);
 }
 

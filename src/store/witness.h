@@ -1,0 +1,40 @@
+// The proof that a node's memory is unbroken (R4). A witness is a few words outside the arena that
+// hold a digest of all of the arena's entries. It outlives the process, as the arena does, but is
+// not copied or restored with it. So an arena that is old, empty or damaged does not match it.
+// spec/witness.pml checks the order of the stores.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace shardkeep {
+
+// All zeros, as new memory is, it matches no arena. Only the process that has the arena may use it.
+class Witness {
+ public:
+  // Call it at a start, before the arena changes. The incarnation goes on if `found` is the digest
+  // that the last process left, and is `fresh` otherwise. Returns whether it goes on.
+  bool begin(uint64_t found, Incarnation fresh);
+
+  Incarnation incarnation() const { return Incarnation{incarnation_}; }
+  // Gives up the votes of the present incarnation.
+  void renew(Incarnation fresh);
+
+  // These go before and after the store that adds or removes an entry. A process that is killed
+  // between them has told nobody of the change, so either digest matches.
+  void prepare(uint64_t entry_digest);
+  void commit();
+
+  // Whether the cluster has made up for what this node lost before its present incarnation.
+  bool is_caught_up() const { return caught_up_ == incarnation_; }
+  void set_caught_up();
+
+ private:
+  uint64_t incarnation_ = 0;
+  uint64_t digest_ = 0;  // The XOR of the digests of the label and of every entry.
+  uint64_t next_digest_ = 0;
+  uint64_t caught_up_ = 0;  // An incarnation.
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,116 @@
+"""Nodes that restart with their memory intact, old or gone (R4)."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+NAMES = [f"s{number}" for number in range(20)]
+
+
+def up(shell, racks=5):
+    cluster = shell.up("--racks", racks, "--tolerance", 1)
+    for name in NAMES:
+        shell.run("put", name, "-", "--critical", stdin=name.encode())
+    return cluster
+
+
+def launch(shell, nodes):
+    for node in nodes:
+        node["pid"] = shell.start_other(*node["command"]).pid
+
+
+def is_ready(shell, node):
+    return shell.fetch(node["http"], "/readyz")[0] == 200
+
+
+def start(shell, nodes):
+    launch(shell, nodes)
+    shell.until(lambda: all(is_ready(shell, node) for node in nodes))
+
+
+def assert_all_are_whole_and_writable(shell):
+    for name in NAMES:
+        shell.run("put", name, "-", "--critical", stdin=b"+")
+        assert shell.run("get", name) == name.encode() + b"+"
+
+
+def roll_back_around(shell, nodes, change, in_place=True):
+    for node in nodes:
+        shutil.copy(node["arena"], shell.home / node["name"])
+    change()
+    shell.stop_all(nodes, signal.SIGKILL)
+    for node in nodes:
+        if not in_place:
+            os.remove(node["arena"])
+        shutil.copy(shell.home / node["name"], node["arena"])
+    start(shell, nodes)
+
+
+def witnesses_made_by(pid):
+    rows = [line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines()]
+    return [row[1] for row in rows[1:] if row[rows[0].index("cpid")] == str(pid)]
+
+
+def test_a_crash_of_every_node_loses_nothing(shell):
+    nodes = up(shell)["nodes"]
+    shell.stop_all(nodes, signal.SIGKILL)
+    start(shell, nodes)
+    assert_all_are_whole_and_writable(shell)
+
+
+def test_crashes_of_one_node_after_another_lose_nothing(shell):
+    for node in up(shell)["nodes"]:
+        shell.stop(node, signal.SIGKILL)
+        start(shell, [node])
+    assert_all_are_whole_and_writable(shell)
+
+
+@pytest.mark.parametrize("in_place", [True, False])
+def test_old_memory_on_every_node_never_gives_a_shorter_session(shell, in_place):
+    nodes = up(shell)["nodes"]
+    roll_back_around(shell, nodes, lambda: shell.run("put", "s0", "-", stdin=b"new"), in_place)
+    shell.run("get", "s0", code=5)
+    shell.run("put", "s0", "-", stdin=b"more", code=5)
+
+
+def test_a_clean_restart_keeps_the_votes_while_etcd_is_frozen(shell):
+    cluster = up(shell)
+    nodes = cluster["nodes"]
+    shell.stop_all(nodes)
+    for member in cluster["etcd"]:
+        os.kill(member["pid"], signal.SIGSTOP)
+    launch(shell, nodes)
+    for node in nodes:
+        shell.until(lambda: "kept_incarnations_total 1" in shell.fetch(node["http"], "/metrics")[1])
+    for member in cluster["etcd"]:
+        os.kill(member["pid"], signal.SIGCONT)
+    shell.until(lambda: all(is_ready(shell, node) for node in nodes))
+    assert_all_are_whole_and_writable(shell)
+
+
+def test_a_witness_lasts_until_its_arena_is_deleted(shell):
+    first, second, third = shell.up("--racks", 3, "--tolerance", 1)["nodes"]
+    makers = [node["pid"] for node in (first, second, third)]
+    shell.stop_all([first, second, third], signal.SIGKILL)
+    os.remove(second["arena"])
+    start(shell, [first])
+    assert [len(witnesses_made_by(pid)) for pid in (*makers, first["pid"])] == [1, 0, 1, 0]
+    shell.run("down")
+    assert [witnesses_made_by(pid) for pid in makers] == [[], [], []]
+
+
+def test_a_node_that_cannot_see_anothers_arena_leaves_its_witness_alone(shell):
+    hide = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "sh"]
+    if subprocess.run([*hide, "true"], capture_output=True).returncode != 0:
+        pytest.skip("making a mount namespace needs root")
+    first, second, _ = shell.up("--racks", 3, "--tolerance", 1)["nodes"]
+    shell.stop_all([first, second], signal.SIGKILL)
+    contained = shell.start_other(*hide, *second["command"])
+    shell.until(lambda: shell.fetch(second["http"], "/healthz")[0] == 200)
+    # Its own arena goes with the namespace, where no other node can tell.
+    subprocess.run(["ipcrm", "-m", *witnesses_made_by(contained.pid)], check=True)
+    assert len(witnesses_made_by(first["pid"])) == 1
