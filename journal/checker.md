@@ -193,3 +193,33 @@ were in the ledger with their promised number 0.1 s later but two, of which no f
 record had a *lost* resume, so that change is tried by scripted tests alone.
 
 The deleted tests have equals, or were about guesses that are gone. Three had none, and are back.
+
+## Lost resumes, and which extent they were about
+
+**The problem.** With 12 of 24 racks frozen for 14 s during a storm, four real runs (the programs of 0.1.0; `storm.toml` once,
+and three times with smaller sessions) gave 206 *lost* resumes, and the checker reported 66. Each was traced in
+`catalog.jsonl`, and all 66 were false alarms: the open extent had 8 to 11 of its 15 slots frozen, so no majority
+could answer. The rule took the open extent from the inspector's line nearest in time. The inspector looks only at a
+session's first *lost* answer, so for an attempt at 12 s the nearest line was from just after the thaw. By then the
+session had rolled to an extent with at most 3 slots on the frozen nodes. The same guess could excuse a wrong answer.
+
+**The choice.** The run already records every manifest with its time, so the rule now reads the extent from there, and
+[uses nothing from after the answer](../docs/history.md#what-is-checked). An extent can be in use before etcd lists it, so
+its first fragment in the ledger counts as its beginning too. The threshold, more than 3 failed slots, is the same.
+
+To compare rules, *lost* resumes of up to 4 s were invented at random times in every session, with a throwaway script.
+An answer counts as wrong if at most 3 slots had failed in the extent that etcd listed as open at its end.
+
+| rule | wrong answers excused, in four records (8,054) | in all six (11,493) | right answers reported, in all six (5,067) |
+|---|---|---|---|
+| the nearest line of the inspector | 166 | 197 | 931 |
+| also an extent sealed in the call's last 5 s, if it had no majority | 225 | not tried | not tried |
+| only what was unsealed at the answer (chosen) | 0 | 0 | 5 |
+
+The second was the first draft. It allowed for a reply from etcd that is slow to reach the caller, but it would have passed a
+client that gives up without reading the manifest again, and no real answer needed it. In the 5 that remain, the ledger had
+a fragment of the next extent up to 0.25 s before the watch on etcd told of the roll, so there the rule is right and the trial is not.
+
+The six records are those four, and one each with the 12 racks cut off and powered off. The new rule reports none of their 3,753 *lost*
+resumes by clients that were not cut off, each of which had at least 8 of 15 slots out. With faults struck from the log until only 3 were left,
+it reports all 3,753, and the old rule 3,752. Extents that etcd does not list yet are tried by scripted records alone, in `test_log_ends.py`.

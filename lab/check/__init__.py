@@ -5,13 +5,15 @@ from dataclasses import asdict
 from pathlib import Path
 
 from . import history, linearizable
+from .catalog import Catalog, load_catalog
 from .faults import Faults
 from .handles import check_existence, check_fencing
 from .history import BadHistory, Violation
 from .holders import check_placement, condition_of, load_sightings
 from .ledger import load_records
 from .log import Log
-from .losses import check_lost_blocks, check_lost_sessions, lost_reads
+from .log_ends import check_lost_ends, lost_ends
+from .losses import check_lost_blocks, lost_reads
 from .reads import check_reads, check_sizes, check_streams
 
 __all__ = ["BadHistory", "check"]
@@ -27,17 +29,20 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
     faults = Faults(run)
     sightings, last_looks = load_sightings(run)
     violations: list[Violation] = []
-    reads = {}
+    reads, ends = {}, []
     for name, calls in sorted(sessions.items()):
         log = Log(name, calls)
         violations += log.violations
         for check_log in LOG_CHECKS:
             violations += check_log(log)
         violations += check_placement(name, sightings[name], faults)
-        violations += check_lost_sessions(log, sightings[name], faults)
+        ends += lost_ends(log, faults)
         reads |= lost_reads(log, sightings[name], faults)
+    looks = (look for seen in sightings.values() for look in seen.looks)
+    catalog = load_catalog(run, looks) if reads or ends else Catalog()
+    violations += check_lost_ends(run, ends, catalog, faults)
     checksums = {version.checksum for versions in reads.values() for version in versions}
-    blocks = check_lost_blocks(reads, load_records(run, checksums), sightings, faults)
+    blocks = check_lost_blocks(reads, load_records(run, checksums, catalog), sightings, faults)
     violations += blocks
 
     second_opinion, illegal = linearizable.check(sessions) if porcupine else ("skipped", [])

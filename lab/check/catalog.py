@@ -1,7 +1,12 @@
-"""Which node the manifests named for each slot, and when, from the changes that etcd.py noted."""
+"""Each session's extents, and which node held each slot when, from the changes that etcd.py noted.
+
+A manifest lists the extents of the log, and may reserve successors for the open one. A successor is
+in use as soon as a closed mark names it, which can be long before etcd lists it in the log.
+"""
 
 from base64 import b64decode
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
@@ -12,31 +17,76 @@ _CODE_FIELDS = {"k": 1, "tolerance": 2, "bulk_parity": 4}
 _VARINT, _BYTES = 0, 2
 _FIXED_BYTES = {1: 8, 5: 4}
 
+# An extent's place in the log of a name: how often the name had been deleted, and its position.
+Place = tuple[int, int]
+
+
+@dataclass
+class Extent:
+    id: str
+    place: Place
+    code: dict
+    nodes: list[str]  # The first holder of each slot. Repair moves only those of sealed extents.
+    seen_at: float = NEVER  # When a manifest or a look first showed it in the log.
+
 
 @dataclass
 class Catalog:
-    codes: dict[str, dict] = field(default_factory=dict)  # By extent.
+    extents: dict[str, Extent] = field(default_factory=dict)  # By id.
+    of_session: dict[str, list[Extent]] = field(default_factory=lambda: defaultdict(list))
+    # By session: each time by which etcd had listed an extent as open, with that extent's place.
+    listings: dict[str, list[tuple]] = field(default_factory=lambda: defaultdict(list))
     # By (extent, slot, node): each [from, until] in which it was the holder or the incoming one.
     terms: dict[tuple, list[list]] = field(default_factory=lambda: defaultdict(list))
 
+    def sealed_at(self, session: str, extent: Extent) -> float:
+        """When etcd was first seen to list a later extent, or to have deleted the session."""
+        return min(
+            (t for t, place in self.listings[session] if place > extent.place), default=NEVER
+        )
 
-def load_catalog(run: Path) -> Catalog:
+
+def load_catalog(run: Path, looks: Iterable[dict] = ()) -> Catalog:
     lines = list(Lines(run / "catalog.jsonl"))
     members = [_value_of(line) for line in lines if _kind_of(line) == "members" and line["value"]]
     names = {member[1][0]: member[2][0].decode() for member in members}
-    catalog, named = Catalog(), defaultdict(set)
+    catalog, named, deletions = Catalog(), defaultdict(set), defaultdict(int)
     read_extent = cache(_read_extent)
     for line in (line for line in lines if _kind_of(line) == "sessions"):
-        now = set()
-        for extent, code, holders in map(read_extent, _value_of(line)[3]):
-            catalog.codes[extent] = code
-            now |= {(extent, slot, names[node]) for slot, node in holders}
-        for holder in now - named[line["key"]]:
+        session = line["key"].split("/", 4)[4]
+        deletions[session] += not line["value"]
+        manifest, now = _value_of(line), set()
+        for name, position, code, slots in map(read_extent, manifest[3] + manifest[10]):
+            now |= {(name, j, names[node]) for j, nodes in enumerate(slots) for node in nodes}
+            if name not in catalog.extents:
+                holders = [names[nodes[0]] for nodes in slots]
+                catalog.extents[name] = Extent(name, (deletions[session], position), code, holders)
+                catalog.of_session[session].append(catalog.extents[name])
+        log = [catalog.extents[read_extent(message)[0]] for message in manifest[3]]
+        for extent in log:
+            extent.seen_at = min(extent.seen_at, line["t"])
+        place = log[-1].place if log else (deletions[session], -1)
+        catalog.listings[session].append((line["t"], place))
+        for holder in now - named[session]:
             catalog.terms[holder].append([line["t"], NEVER])
-        for holder in named[line["key"]] - now:
+        for holder in named[session] - now:
             catalog.terms[holder][-1][1] = line["t"]
-        named[line["key"]] = now
+        named[session] = now
+    for look in looks:
+        _add_look(catalog, look)
     return catalog
+
+
+def _add_look(catalog: Catalog, look: dict) -> None:
+    """What a look shows was so at some time before its end, so that is the time that counts."""
+    place = None
+    for name, seen in look["extents"].items():
+        if extent := catalog.extents.get(name):
+            extent.seen_at, place = min(extent.seen_at, look["until"]), extent.place
+        elif place:  # The watch on etcd missed it, but those before it are sealed all the same.
+            place = place[0], place[1] + 1
+        if place and not seen.get("unlisted"):
+            catalog.listings[look["session"]].append((look["until"], place))
 
 
 def _kind_of(line: dict) -> str:
@@ -45,20 +95,20 @@ def _kind_of(line: dict) -> str:
     return parts[3] if len(parts) > 4 else ""
 
 
-# The numbers below are those of the fields in src/wire/cluster.proto and log.proto.
+# The numbers in this file are those of the fields in src/wire/cluster.proto and log.proto.
 def _value_of(line: dict) -> dict[int, list]:
     return _fields(_fields(b64decode(line["value"]))[1][0] if line["value"] else b"")
 
 
-def _read_extent(message: bytes) -> tuple[str, dict, list[tuple[int, int]]]:
+def _read_extent(message: bytes) -> tuple[str, int, dict, list[list[int]]]:
+    """The id, the position, the code, and each slot's holder followed by any incoming one."""
     extent = _fields(message)
-    code = _fields(extent[3][0])
-    holders = [
-        (number, _fields(holder)[1][0])
-        for number, slot in enumerate(map(_fields, extent[4]))
-        for holder in slot[1] + slot[2]
+    parities = _fields(extent[3][0])
+    code = {name: sum(parities[number]) for name, number in _CODE_FIELDS.items()}
+    slots = [
+        [_fields(holder)[1][0] for holder in slot[1] + slot[2]] for slot in map(_fields, extent[4])
     ]
-    return str(extent[1][0]), {name: sum(code[n]) for name, n in _CODE_FIELDS.items()}, holders
+    return str(extent[1][0]), sum(extent[2]), code, slots
 
 
 def _fields(message: bytes) -> dict[int, list]:

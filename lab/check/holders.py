@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import takewhile
 from pathlib import Path
 
 from .faults import Faults
@@ -38,20 +37,15 @@ class Sightings:
     layouts: list[dict] = field(default_factory=list)  # Every line: each has the manifest.
     looks: list[dict] = field(default_factory=list)  # Those that have the blocks too.
 
-    def excused_slots(self, extent: str, faults: Faults, start, end, since=-NEVER) -> set[int]:
+    def excused_slots(self, extent: str, faults: Faults, until: float) -> set[int]:
         """The slots to which a fault has happened, on any node that was seen to hold them."""
         return {
             slot
             for line in self.layouts
             if extent in line["extents"]
             for slot, node in enumerate(line["extents"][extent]["nodes"])
-            if faults.excuses(node, start, end, since)
+            if faults.excuses(node, -NEVER, until, since=-NEVER)
         }
-
-    def last_without(self, extent: str) -> float:
-        """When the manifest was last seen before it named the extent."""
-        earlier = takewhile(lambda line: extent not in line["extents"], self.layouts)
-        return max((line["t"] for line in earlier), default=-NEVER)
 
 
 def load_sightings(run: Path) -> tuple[dict[str, Sightings], list[dict] | None]:
@@ -87,7 +81,7 @@ def check_placement(session: str, seen: Sightings, faults: Faults) -> Iterator[V
 
 def _short_blocks(look: dict, seen: Sightings, faults: Faults) -> Iterator[tuple[int, str]]:
     excused = {
-        name: seen.excused_slots(name, faults, -NEVER, look["until"]) | set(extent["silent"])
+        name: seen.excused_slots(name, faults, look["until"]) | set(extent["silent"])
         for name, extent in look["extents"].items()
     }
     for index, block in enumerate(look["blocks"]):

@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from .catalog import Catalog, load_catalog
+from .catalog import Catalog
 from .history import NEVER, Lines
 
 _BULK = 0
@@ -37,21 +37,29 @@ class Record:
     copies: list[Copy] = field(default_factory=list)
 
 
-def load_records(run: Path, checksums: set[int]) -> dict[int, list[Record]]:
+def load_records(run: Path, checksums: set[int], catalog: Catalog) -> dict[int, list[Record]]:
     """By checksum, oldest first. A retry, a promotion or a compaction stores a write anew."""
     if not checksums:
         return {}
-    catalog = load_catalog(run)
     records, by_checksum = {}, defaultdict(list)
     for copy, seen_at, checksum, tier in _copies(run, checksums):
         name = copy.fragment.rpartition("/")[0]
         if named := _while_named(copy, catalog):
             if name not in records:
-                code = catalog.codes[name.partition("/")[0]]
+                code = catalog.extents[name.partition("/")[0]].code
                 records[name] = Record(name, code, seen_at, tier != _BULK)
                 by_checksum[checksum].append(records[name])
             records[name].copies += named
     return by_checksum
+
+
+def first_fragments(run: Path) -> dict[str, int]:
+    """By extent: when an arena was first seen to hold one of its fragments."""
+    first = {}
+    for line in Lines(run / "arenas.jsonl"):
+        for extent in {fragment.partition("/")[0] for fragment in line["came"]}:
+            first[extent] = min(line["t"], first.get(extent, NEVER))
+    return first
 
 
 def _copies(run: Path, checksums: set[int]) -> list[tuple[Copy, int, int, int]]:

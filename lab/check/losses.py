@@ -16,7 +16,7 @@ def lost_reads(log: Log, seen: Sightings, faults: Faults) -> dict[Call, list[Ver
     """Each read that must be judged, with the versions that it may have been about."""
     return {
         call: _versions_asked_for(call, log)
-        for call in _verdicts(log, faults)
+        for call in lost_calls(log, faults)
         if call.kind == "read" and not _is_behind_a_gap(call, seen, faults)
     }
 
@@ -43,18 +43,7 @@ def check_lost_blocks(
     return list(found.values())
 
 
-def check_lost_sessions(log: Log, seen: Sightings, faults: Faults) -> Iterator[Violation]:
-    """The end of the log is lost only with more of the open extent's slots than a critical block
-    bears."""
-    for call in _verdicts(log, faults):
-        if call.kind in ("resume", "open", "refresh") and not any(
-            _failed_slots(name, call, log, seen, faults) > extent["tolerance"]
-            for name, extent in [*_nearest(seen.layouts, call).get("extents", {}).items()][-1:]
-        ):
-            yield Violation("lost", log.session, f"{call} was answered lost within the tolerance")
-
-
-def _verdicts(log: Log, faults: Faults) -> Iterator[Call]:
+def lost_calls(log: Log, faults: Faults) -> Iterator[Call]:
     """To a client that is itself cut off, every holder is."""
     for call in log.calls:
         if call.error == "lost" and not faults.is_cut(call.source.host, call.start, call.end):
@@ -63,12 +52,6 @@ def _verdicts(log: Log, faults: Faults) -> Iterator[Call]:
 
 def _nearest(lines: list[dict], call: Call) -> dict:
     return min(lines, key=lambda line: abs(line["t"] - call.end), default={})
-
-
-def _failed_slots(extent: str, call: Call, log: Log, seen: Sightings, faults: Faults) -> int:
-    """What a node lost before the extent was made is not the extent's."""
-    made_after = max(seen.last_without(extent), min(other.start for other in log.calls))
-    return len(seen.excused_slots(extent, faults, call.start, call.end, made_after))
 
 
 def _is_behind_a_gap(read: Call, seen: Sightings, faults: Faults) -> bool:

@@ -1,10 +1,11 @@
-"""Writes a scripted run's arenas.jsonl and catalog.jsonl. The session has one extent, number 7."""
+"""Writes a scripted run's arenas.jsonl and catalog.jsonl. The first extent is number 7."""
 
 from base64 import b64encode
 
 from scripted import CODE, Run, checksum_of
 
-NODES = 30
+NODES = 45
+FIRST = 7
 KEYS = "shardkeep/name/id"
 
 
@@ -20,14 +21,18 @@ class Arenas:
         self.name(0, 0)
 
     def name(self, slot: int, *nodes: int) -> None:
-        """The slot's holder, and perhaps an incoming one."""
+        """The slot's holder in the first extent, and perhaps an incoming one."""
         self._holders[slot] = nodes
-        code = bytes([8, CODE["k"], 16, CODE["tolerance"], 32, CODE["bulk_parity"]])
-        extent = _fixed(1, 7) + _nested(3, code)
-        for holders in self._holders.values():
-            fields = (_nested(1 + i, _fixed(1, node)) for i, node in enumerate(holders))
-            extent += _nested(4, b"".join(fields))
-        self._put("sessions/s", _nested(3, extent))
+        self._put("sessions/s", _nested(3, _extent(FIRST, 0, self._holders.values())))
+
+    def publish(self, *extents: tuple[int, range], first_position=0, reserved=()) -> None:
+        """A manifest of these extents, each given by its id and the nodes of its slots."""
+        manifest = b""
+        for position, (extent, nodes) in enumerate(extents, first_position):
+            manifest += _nested(3, _extent(extent, position, ([node] for node in nodes)))
+        for extent, nodes in reserved:
+            manifest += _nested(10, _extent(extent, position + 1, ([node] for node in nodes)))
+        self._put("sessions/s", manifest)
 
     def delete_session(self) -> None:
         self._run.line("catalog", key=f"{KEYS}/sessions/s", value=None)
@@ -37,6 +42,12 @@ class Arenas:
             fragment = f"7/{record}/0/{slot}"
             self._held[on or slot].add(fragment)
             self._change(on or slot, came={fragment: [checksum_of(content), tier]})
+
+    def store_in(self, extent: int, nodes: range, content=2) -> None:
+        """The first record of a later extent, as a bulk block."""
+        for slot, node in enumerate(nodes[:10]):
+            self._held[node].add(f"{extent}/0/0/{slot}")
+            self._change(node, came={f"{extent}/0/0/{slot}": [checksum_of(content), 0]})
 
     def free(self, slots, record=0) -> None:
         for slot in slots:
@@ -63,6 +74,15 @@ class Arenas:
 
     def _put(self, key: str, value: bytes) -> None:
         self._run.line("catalog", key=f"{KEYS}/{key}", value=b64encode(_nested(1, value)).decode())
+
+
+def _extent(extent: int, position: int, slots) -> bytes:
+    code = bytes([8, CODE["k"], 16, CODE["tolerance"], 32, CODE["bulk_parity"]])
+    message = _fixed(1, extent) + bytes([16, position]) + _nested(3, code)
+    for holders in slots:
+        fields = (_nested(1 + i, _fixed(1, node)) for i, node in enumerate(holders))
+        message += _nested(4, b"".join(fields))
+    return message
 
 
 def _fixed(field: int, number: int) -> bytes:

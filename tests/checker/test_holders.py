@@ -1,36 +1,8 @@
-"""Doctored looks: blocks in too few racks, and a log whose end is lost within the tolerance."""
+"""Doctored looks: blocks in too few racks."""
 
 import pytest
-from scripted import CODE
 
 BULK = range(10)
-
-
-@pytest.mark.parametrize("failed, broken", [(3, ["lost"]), (7, [])])
-def test_the_end_of_the_log_is_not_lost_within_the_tolerance(run, failed, broken):
-    run.create(1)
-    run.look(BULK)
-    run.fault("power_off", *range(failed))
-    run.resume(error="lost")
-    assert run.broken() == broken
-
-
-@pytest.mark.parametrize("is_still_listed", [True, False])
-def test_the_end_of_the_log_is_not_lost_to_faults_that_are_older_than_its_extent(
-    run, is_still_listed
-):
-    def note_manifest(*extents):
-        layout = CODE | {"nodes": [f"n{slot}" for slot in range(14)], "racks": [*range(14)]}
-        run.line("holders", session="s", extents=dict.fromkeys(extents, layout))
-
-    run.create(1)
-    run.fault("power_off", *range(7))
-    run.undo("power_off", *range(7))
-    run.wait(10)
-    note_manifest("7")
-    note_manifest(*["7"] * is_still_listed, "8")
-    run.resume(error="lost")
-    assert run.broken() == ["lost"]
 
 
 @pytest.mark.parametrize(

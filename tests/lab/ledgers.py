@@ -1,6 +1,7 @@
 """Compares two accounts of a run that have nothing in common but the nodes."""
 
 from lab.check import history
+from lab.check.catalog import load_catalog
 from lab.check.ledger import load_records
 from lab.rundir import RunDir
 
@@ -11,7 +12,7 @@ def assert_the_ledger_agrees_with_the_first_look(run):
     checksums = {call.options["checksum"] for call in calls if call.kind in ("append", "write")}
     copies = {
         (copy.node, copy.fragment): copy
-        for records in load_records(run, checksums).values()
+        for records in load_records(run, checksums, load_catalog(run)).values()
         for record in records
         for copy in record.copies
     }
