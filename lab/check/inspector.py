@@ -62,7 +62,7 @@ class Inspector:
         for first in range(0, len(names), SESSIONS_AT_ONCE):
             began = time.monotonic_ns()
             views = self._views(names[first : first + SESSIONS_AT_ONCE], linearizable)
-            marks = self._open_marks(views)
+            marks = self._follow_closed_marks(views)
             listings, silent = self._listings(views)
             marks_after = self._open_marks(views)
             views_after = self._views(list(views), linearizable)
@@ -125,6 +125,7 @@ class Inspector:
                     for number, slot in enumerate(extent["slots"])
                     if "incoming" in slot
                 },
+                "unlisted": extent.get("unlisted", False),
             }
         return {"t": began, "session": name, "revision": view["revision"], "extents": extents}
 
@@ -136,6 +137,21 @@ class Inspector:
             holder = slot["holder"]
             ref = {"extent": extent["id"], "slot": number, "incarnation": holder["incarnation"]}
             yield self._answering.get(holder["node"]), ref
+
+    def _follow_closed_marks(self, views: dict) -> dict[str, dict | None]:
+        """Adds to each view the extents that etcd has not been told of, and gives the open marks."""
+        marks = {}
+        while views:
+            marks |= self._open_marks(views)
+            views = {
+                name: view for name, view in views.items() if "successor" in (marks[name] or {})
+            }
+            for name, view in views.items():
+                extents, final = view["manifest"]["extents"], marks[name]
+                extents[-1]["mark"] = final
+                first = {"ballot": "0", "runs": [], "closed": False, "blocks": final["blocks"]}
+                extents.append(final["successor"]["extent"] | {"mark": first, "unlisted": True})
+        return marks
 
     def _open_marks(self, views: dict) -> dict[str, dict | None]:
         """The highest that any slot remembers, or None if no slot answers."""
