@@ -33,6 +33,8 @@ demo: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-demo
 	build/shardkeep-demo
 
+# With CI set, a check that lacks its tool fails where it would otherwise be skipped.
+test: export CI = true
 test: test-unit test-python test-pip test-asan test-tsan test-fuzz lint
 
 test-unit: everything

@@ -223,3 +223,10 @@ a fragment of the next extent up to 0.25 s before the watch on etcd told of the 
 The six records are those four, and one each with the 12 racks cut off and powered off. The new rule reports none of their 3,753 *lost*
 resumes by clients that were not cut off, each of which had at least 8 of 15 slots out. With faults struck from the log until only 3 were left,
 it reports all 3,753, and the old rule 3,752. Extents that etcd does not list yet are tried by scripted records alone, in `test_log_ends.py`.
+
+## Porcupine was skipped without anybody seeing it
+
+Any failure of `go build` gave the verdict "skipped", which only the JSON report showed. The first freeze runs above had
+all been skipped so, on a machine with Go: the lab judges a run from inside its network namespace, where the first build cannot fetch
+Porcupine's module. A failed build is now an error, the lab builds before it starts, and its summary has the verdict.
+Debian 12's Go 1.19 builds it from an empty cache.

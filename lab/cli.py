@@ -44,7 +44,7 @@ def main() -> int:
         signal.signal(number, _interrupt)
     try:
         return arguments.command(arguments) or 0
-    except (LabError, checker.BadHistory) as error:
+    except (LabError, checker.BadHistory, checker.NoPorcupine) as error:
         print(f"lab: {error}", file=sys.stderr)
         return FAILED
     except KeyboardInterrupt:
@@ -203,6 +203,8 @@ def _run_and_report(scenario, arguments, overrides):
         if simulated and (arguments.node_flag or arguments.tls):
             raise LabError("simulated nodes take neither --node-flag nor --tls")
         programs = (find_simulator if simulated else find_programs)(arguments.build)
+        if not simulated:
+            checker.linearizable.prepare()
         print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
         run_dir.create().note("run", **scenario.facts(), quick=arguments.quick, overrides=overrides)
         node_flags = _node_flags(arguments)

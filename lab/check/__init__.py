@@ -11,19 +11,20 @@ from .handles import check_existence, check_fencing
 from .history import BadHistory, Violation
 from .holders import check_placement, condition_of, load_sightings
 from .ledger import load_records
+from .linearizable import NoPorcupine
 from .log import Log
 from .log_ends import check_lost_ends, lost_ends
 from .losses import check_lost_blocks, lost_reads
 from .reads import check_reads, check_sizes, check_streams
 
-__all__ = ["BadHistory", "check"]
+__all__ = ["BadHistory", "NoPorcupine", "check"]
 
 MAX_DETAILS = 200
 LOG_CHECKS = (check_reads, check_sizes, check_streams, check_fencing, check_existence)
 
 
 def check(run_dir: str | Path, porcupine: bool = True) -> dict:
-    """The verdict on a run. Raises BadHistory if its files are malformed."""
+    """The verdict on a run. Raises BadHistory if its files are malformed, or NoPorcupine."""
     run = Path(run_dir)
     sessions = history.load(run)
     faults = Faults(run)

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
-from . import BadHistory, check
+from . import BadHistory, NoPorcupine, check
 from .inspector import Inspector, Unreachable
 from .probe import Probe
 from .watch import Follower, inspect_all
@@ -58,6 +58,6 @@ def main() -> int:
 if __name__ == "__main__":
     try:
         sys.exit(main())
-    except (BadHistory, Unreachable, OSError) as error:
+    except (BadHistory, NoPorcupine, Unreachable, OSError) as error:
         print(f"checker: {error}", file=sys.stderr)
         sys.exit(2)

@@ -1,6 +1,7 @@
 """A second opinion, by search: hands each session's calls to Porcupine (porcupine/main.go)."""
 
 import json
+import os
 import shutil
 import subprocess
 import tempfile
@@ -13,14 +14,26 @@ MODULE = Path(__file__).resolve().parent / "porcupine"
 BUILD_TIMEOUT_S = 120
 
 
+class NoPorcupine(Exception):
+    """Porcupine must run here, and cannot be built."""
+
+
+def prepare() -> None:
+    """Builds it once before a run, so that a failure costs no run. This also fetches its Go module,
+    which cannot be done later from the lab's own network namespace."""
+    with tempfile.TemporaryDirectory(prefix="shardkeep-porcupine-") as folder:
+        if _has_go():
+            _build(Path(folder) / "porcupine")
+
+
 def check(sessions: dict[str, list[Call]]) -> tuple[str, list[Violation]]:
-    """Says "ok", "illegal", "unknown: ..." if the search ran out of time, or "skipped: ..."."""
-    if not shutil.which("go"):
+    """Says "ok", "illegal", "unknown: ..." if the search ran out of time, or "skipped: ..."
+    without Go. Raises NoPorcupine if the build fails, or if Go is missing in CI."""
+    if not _has_go():
         return "skipped: Go is not installed", []
     with tempfile.TemporaryDirectory(prefix="shardkeep-porcupine-") as folder:
         program, questions = Path(folder) / "porcupine", Path(folder) / "sessions.jsonl"
-        if problem := _build(program):
-            return f"skipped: {problem}", []
+        _build(program)
         with questions.open("w") as file:
             for name, calls in sessions.items():
                 print(json.dumps({"session": name, "calls": list(_operations(calls))}), file=file)
@@ -36,17 +49,24 @@ def check(sessions: dict[str, list[Call]]) -> tuple[str, list[Violation]]:
     return "illegal" if illegal else "ok", illegal
 
 
-def _build(program: Path) -> str:
+def _has_go() -> bool:
+    if shutil.which("go"):
+        return True
+    if os.environ.get("CI") == "true":
+        raise NoPorcupine("Porcupine must run in CI, and Go is missing: run tools/setup --all")
+    return False
+
+
+def _build(program: Path) -> None:
     command = ["go", "build", "-buildvcs=false", "-o", program, "."]
     try:
         subprocess.run(
             command, cwd=MODULE, capture_output=True, timeout=BUILD_TIMEOUT_S, check=True
         )
     except subprocess.TimeoutExpired:
-        return "go build took too long"
+        raise NoPorcupine(f"go build in {MODULE} took more than {BUILD_TIMEOUT_S} s") from None
     except subprocess.CalledProcessError as error:
-        return f"go build failed: {error.stderr.decode().strip()}"
-    return ""
+        raise NoPorcupine(f"go build in {MODULE} failed: {error.stderr.decode().strip()}") from None
 
 
 def _operations(calls: list[Call]) -> Iterator[dict]:

@@ -77,12 +77,12 @@ def _totals(figures):
     def line(key):
         value = figures[key]
         if not isinstance(value, dict):
-            return f"{key}: {_number(value)}"
+            return f"{key}: {value if isinstance(value, str) else _number(value)}"
         shown = {k: v for k, v in value.items() if v or k == "total" or key == "blocks_lost"}
         return f"{key}: " + ("  ".join(f"{k}={_number(v)}" for k, v in shown.items()) or "-")
 
     keys = (
-        *("violations", "errors", "blocks_lost", "blocks_lost_within_tolerance"),
+        *("violations", "porcupine", "errors", "blocks_lost", "blocks_lost_within_tolerance"),
         *("blocks_degraded_at_end", "sessions_whole", "repair", "read_amplification"),
         *("memory_ratio", "node_overhead_MiB", "throughput_MBps", "cpu_s_per_GiB", "ratios"),
         *("settled_s", "per_node", "bare_tcp_MBps"),

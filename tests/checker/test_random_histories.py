@@ -144,9 +144,3 @@ def test_the_checker_and_porcupine_catch_the_same_doctored_reads(run, monkeypatc
     illegal = illegal_for_porcupine(run)
     assert len(illegal) > SESSIONS / 4
     assert {detail["session"] for detail in run.verdict()["details"]} == illegal
-
-
-def test_porcupine_is_skipped_without_go(run, monkeypatch):
-    monkeypatch.setenv("PATH", "")
-    run.create(1)
-    assert run.verdict(porcupine=True)["porcupine"].startswith("skipped")
