@@ -3,10 +3,9 @@
 find_library(JEMALLOC_LIBRARY jemalloc)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc fakes/*.cc)
-add_executable(shardkeep-fleet ${sources} ../loadgen/plan.cc
-  ${PROJECT_SOURCE_DIR}/sim/etcd/key_space.cc)
+add_executable(shardkeep-fleet ${sources} ${PROJECT_SOURCE_DIR}/sim/etcd/key_space.cc)
 target_include_directories(shardkeep-fleet PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(shardkeep-fleet PRIVATE sk_server sk_session Boost::json Threads::Threads)
+target_link_libraries(shardkeep-fleet PRIVATE sk_server sk_session sk_load_traffic Threads::Threads)
 if(JEMALLOC_LIBRARY AND NOT SHARDKEEP_SANITIZE)
   target_link_libraries(shardkeep-fleet PRIVATE ${JEMALLOC_LIBRARY})
 endif()

@@ -1,7 +1,9 @@
 #include "lab/fleet/client.h"
 
+#include <fmt/format.h>
+
+#include "base/check.h"
 #include "base/hash.h"
-#include "lab/fleet/tenant.h"
 
 namespace shardkeep::fleet {
 namespace {
@@ -16,67 +18,175 @@ std::vector<Address> draw_seeds(const Cluster& cluster, Random& random) {
   return {seeds.begin(), seeds.end()};
 }
 
+// For the answer to a resume: what there is to read.
+std::string describe(const Table& table) {
+  uint64_t bytes = 0;
+  uint64_t critical_bytes = 0;
+  for (uint32_t index = 0; index < table.size(); ++index) {
+    const BlockInfo block = table.info(index);
+    bytes += block.size;
+    critical_bytes += block.critical ? block.size : 0;
+  }
+  return fmt::format(R"(,"bytes":{},"critical_bytes":{})", bytes, critical_bytes);
+}
+
+template <typename T>
+std::string outcome_of(const Result<T>& result, load::Backend::Expected expected) {
+  return History::keys_of(result) + (expected && result.is(*expected) ? History::kExpected : "");
+}
+
+// Every session of a simulated client is a simulated one.
+const SimulatedSession& session_of(const load::Owner& owner) {
+  return static_cast<const SimulatedSession&>(owner.session());
+}
+
 }  // namespace
 
 Client::Client(Cluster& cluster, size_t host, const std::string& name)
     : cluster(cluster),
       process(cluster.network, cluster.network.host(host), mix(cluster.seed, hash_of(name))),
       history(name, cluster.nodes[host].identity().name),
-      context(std::in_place, process.runtime(), process,
-              draw_seeds(cluster, process.runtime().random)),
-      cluster_(cluster) {}
+      context_(std::in_place, process.runtime(), process,
+               draw_seeds(cluster, process.runtime().random)) {}
 
-Client::~Client() = default;
-
-void Client::take_up(std::vector<PreloadedSession*> sessions, Duration over) {
-  to_take_up_ = std::move(sessions);
-  publisher_.emplace(cluster_, process,
-                     [this, gap = over / to_take_up_.size()] { publish_from(0, gap); });
+void Client::open_preloaded(std::vector<PreloadedSession*> sessions, Duration over) {
+  to_open_ = std::move(sessions);
+  publisher_.emplace(cluster, process,
+                     [this, gap = over / to_open_.size()] { publish_from(0, gap); });
 }
 
-// Without delay, or the nodes would take what they hold for garbage.
+// All manifests go into the catalog at once, or the nodes would collect their holdings as garbage.
 void Client::publish_from(size_t next, Duration gap) {
-  if (next == to_take_up_.size()) return take_up_next(gap);
-  publisher_->create(std::exchange(to_take_up_[next]->manifest, {}),
+  if (next == to_open_.size()) return open_next(gap);
+  publisher_->create(std::exchange(to_open_[next]->manifest, {}),
                      [=, this] { publish_from(next + 1, gap); });
 }
 
-void Client::take_up_next(Duration gap) {
-  if (to_take_up_.empty()) return;
-  step_ = process.after(Duration(process.runtime().random.below(2 * gap.count() + 1)), [=, this] {
-    const load::SessionPlan& plan = to_take_up_.back()->plan;
-    Tenant& tenant = *(tenants_[plan.name] = std::make_unique<Tenant>(*this, plan));
-    tenant.take_up([this, gap](const wire::SessionView& view) {
-      publisher_->announce(view);
-      to_take_up_.pop_back();
-      take_up_next(gap);
+void Client::open_next(Duration gap) {
+  if (to_open_.empty()) return;
+  at(now() + Duration(process.runtime().random.below(2 * gap.count() + 1)), [=, this] {
+    claim(to_open_.back()->plan, [=, this] {
+      to_open_.pop_back();
+      open_next(gap);
     });
   });
 }
 
-void Client::start() {
-  publisher_.reset();
-  history.counters(now(), process.counters());
-  for (auto& [name, tenant] : tenants_) tenant->start();
+// Claims the session for the owner that the marks name already, so this does not count as a resume.
+void Client::claim(const load::SessionPlan& plan, std::function<void()> done) {
+  const auto on_open = [this, &plan, done](const Status& status) {
+    if (!status) check(false, "cannot open a preloaded session: " + status.error().message);
+    Handle& handle = *opening_;
+    add_driver(plan).adopt(std::make_unique<SimulatedSession>(*this, std::move(opening_)));
+    publisher_->announce(handle.log().view());
+    done();
+    // The steward sees this empty truncation, and so treats the session as one that is in use.
+    const Change nothing{Change::Kind::kTruncate, handle.log().table().size()};
+    handle.change(nothing, kCallTimeout, [](const auto&) {});
+  };
+  step_ = context_->directory.lookup(plan.name, Freshness::kMaybeStale, [=, this](auto view) {
+    const HandleId owner{open_extent(view->manifest()).mark().owner()};
+    opening_ = std::make_unique<Handle>(*context_);
+    step_ = opening_->start(*std::move(view), {Intent::Kind::kClaim, owner}, on_open);
+  });
 }
 
-void Client::resume(const load::SessionPlan& plan, bool read_all) {
-  history.counters(now(), {});
-  Tenant& tenant = *(tenants_[plan.name] = std::make_unique<Tenant>(*this, plan));
-  step_ = process.after({}, [&tenant, due = now(), read_all] { tenant.resume(due, read_all); });
+load::SessionDriver& Client::add_driver(const load::SessionPlan& plan) {
+  return drivers_.try_emplace(plan.name, *this, plan).first->second;
+}
+
+void Client::start_traffic() {
+  start = cluster.start;
+  end = cluster.end;
+  publisher_.reset();
+  history.counters(now(), process.counters());
+  for (auto& [name, driver] : drivers_) driver.start();
+}
+
+void Client::take_over(const load::SessionPlan& plan, bool read_all) {
+  start_traffic();
+  at(now(), [&driver = add_driver(plan), due = now(), read_all] { driver.resume(due, read_all); });
 }
 
 void Client::depose(const std::string& session, bool zombie) {
-  if (!tenants_.contains(session)) return;
-  if (zombie) return tenants_.at(session)->depose();
-  tenants_.erase(session);
+  if (drivers_.contains(session)) drivers_.at(session).depose(zombie);
 }
 
 void Client::kill() {
   step_ = nullptr;
-  tenants_.clear();
-  context.reset();
+  calls_.clear();
+  drivers_.clear();
+  context_.reset();
   process.kill();
+}
+
+bool Client::is_idle() const {
+  return calls_.empty() && std::ranges::all_of(drivers_, [](const auto& entry) {
+           const load::Owner* owner = entry.second.current_owner();
+           if (!owner || entry.second.is_deposed()) return true;
+           return owner->idle() && !session_of(*owner).is_streaming();
+         });
+}
+
+uint64_t Client::live_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [name, driver] : drivers_) {
+    if (driver.current_owner() && !driver.is_deposed()) bytes += driver.current_owner()->bytes();
+  }
+  return bytes;
+}
+
+const SimulatedSession* Client::session(const std::string& name) const {
+  const load::Owner* owner = drivers_.at(name).current_owner();
+  return owner ? &session_of(*owner) : nullptr;
+}
+
+void Client::count_read(size_t bytes) {
+  bytes_read += bytes;
+  if (now() <= end) bytes_read_in_time += bytes;
+}
+
+void Client::count_appended(size_t bytes) {
+  if (now() <= end) bytes_appended_in_time += bytes;
+}
+
+load::Payload Client::make_payload(uint32_t bytes) {
+  return {.bytes = process.runtime().buffers.take(bytes).span};
+}
+
+void Client::create(const std::string& name, const load::SessionPlan& plan, Expected expected,
+                    SessionCallback done) {
+  const uint64_t call = history.call(now(), "create", name, "");
+  calls_[call] = create_session(*context_, name, {plan.critical_first, plan.critical_last},
+                                kCallTimeout, on_opened(call, expected, std::move(done)));
+}
+
+void Client::resume(const std::string& name, const load::SessionPlan& /*plan*/, Expected expected,
+                    SessionCallback done) {
+  const uint64_t call = history.call(now(), "resume", name, "");
+  calls_[call] =
+      resume_session(*context_, name, kCallTimeout, on_opened(call, expected, std::move(done)));
+}
+
+HandleCallback Client::on_opened(uint64_t call, Expected expected, SessionCallback done) {
+  return [=, this](Result<std::unique_ptr<Handle>> handle) {
+    const auto finished = calls_.extract(call);
+    history.answer(now(), call,
+                   handle ? describe((*handle)->log().table()) : outcome_of(handle, expected));
+    if (!handle) return done(handle.error());
+    done(std::unique_ptr<load::OwnedSession>(
+        std::make_unique<SimulatedSession>(*this, *std::move(handle))));
+  };
+}
+
+void Client::remove(const std::string& name, Expected expected, std::function<void()> done) {
+  const uint64_t call = history.call(now(), "delete", name, "");
+  calls_[call] =
+      delete_session(*context_, name, false, kCallTimeout, [=, this](const Status& status) {
+        const auto finished = calls_.extract(call);
+        history.answer(now(), call, outcome_of(status, expected));
+        done();
+      });
 }
 
 }  // namespace shardkeep::fleet

@@ -13,6 +13,8 @@ namespace shardkeep::fleet {
 // Keys are JSON members, each with a comma in front.
 class History {
  public:
+  static constexpr const char* kExpected = R"(,"expected":true)";
+
   History(std::string process, std::string_view host);
 
   uint64_t call(Time time, std::string_view kind, std::string_view session, std::string_view keys);

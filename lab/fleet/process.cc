@@ -151,6 +151,19 @@ Pending Process::after(Duration delay, std::function<void()> fire) {
   return timer;
 }
 
+void Process::at(Time time, std::function<void()> task) {
+  class Deferred final : public Chore {
+   public:
+    Deferred(Process& process, std::function<void()> task)
+        : Chore(process), task_(std::move(task)) {}
+    void run() override { task_(); }
+
+   private:
+    std::function<void()> task_;
+  };
+  shard_.at(std::max(time, now()), std::make_unique<Deferred>(*this, std::move(task)));
+}
+
 Pending Process::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                       ReplyHandler on_reply) {
   auto call = std::make_unique<Call>(*this, buffers.landing.size(), std::move(on_reply));

@@ -33,6 +33,8 @@ class Process final : public Clock, public Transport {
 
   Time now() const override { return shard_.now(); }
   Pending after(Duration delay, std::function<void()> fire) override;
+  // A timer that only the death of the process cancels.
+  void at(Time time, std::function<void()> task);
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;
 

@@ -5,14 +5,13 @@
 
 #include "lab/fleet/audit.h"
 #include "lab/fleet/costs.h"
-#include "lab/fleet/tenant.h"
 
 namespace shardkeep::fleet {
 namespace {
 
 using Json = Run::Json;
 
-constexpr Duration kTakeUpOver = 3s;
+constexpr Duration kOpenPreloadedOver = 3s;
 // For the stewards to make their first visits.
 constexpr Duration kCalm = 2s;
 
@@ -64,11 +63,11 @@ Json Run::preload(const Json& order) {
   fleet::preload(cluster_, sessions_);
   for (const auto& [host, sessions] : by_host) {
     Client& client = clients_.emplace_back(cluster_, host, "host-" + std::to_string(host));
-    client.take_up(sessions, kTakeUpOver);
+    client.open_preloaded(sessions, kOpenPreloadedOver);
     for (PreloadedSession* one : sessions) owners_[one->plan.name] = {&one->plan, &client};
   }
   cluster_.await("the preload",
-                 [this] { return std::ranges::none_of(clients_, &Client::is_taking_up); });
+                 [this] { return std::ranges::none_of(clients_, &Client::is_opening); });
   cluster_.engine.run_until(cluster_.engine.now() + kCalm);
   cluster_.engine.set_latency(kLatency);
   cluster_.engine.run_until(cluster_.engine.now() + 1s);
@@ -80,7 +79,7 @@ Json Run::start(const Json& order) {
   cluster_.end = cluster_.start + from_seconds(number<double>(order, "duration_s"));
   cluster_.etcd->start_charging();
   for (const size_t host : indexes(order.at("copies"))) cluster_.nodes.at(host).keep_copy();
-  for (Client& client : clients_) client.start();
+  for (Client& client : clients_) client.start_traffic();
   return {{"start_ns", to_ns(cluster_.start)}};
 }
 
@@ -99,11 +98,8 @@ Json Run::advance(const Json& order) {
   uint64_t live_bytes = 0;
   bool idle = true;
   for (const Client& client : clients_) {
-    for (const auto& [name, tenant] : client.tenants()) {
-      if (tenant->is_deposed()) continue;
-      idle &= tenant->is_idle();
-      live_bytes += tenant->traffic() ? tenant->traffic()->live_bytes() : 0;
-    }
+    idle &= client.is_idle();
+    live_bytes += client.live_bytes();
   }
   sample["live_bytes"] = live_bytes;
   sample["idle"] = idle;
@@ -196,7 +192,7 @@ Json Run::move(const Json& order) {
     auto& [plan, owner] = owners_.at(text(move, "session"));
     owner->depose(plan->name, move.at("zombie").as_bool());
     owner = &clients_.emplace_back(cluster_, number<size_t>(move, "host"), text(move, "process"));
-    owner->resume(*plan, move.at("read_all").as_bool());
+    owner->take_over(*plan, move.at("read_all").as_bool());
   }
   return {};
 }
@@ -229,11 +225,11 @@ Json Run::audit() {
   std::mutex mutex;
   cluster_.engine.for_each(owners.size(), [&](size_t i) {
     const auto& [plan, client] = owners[i].second;
-    const Traffic* traffic = client->tenants().at(plan->name)->traffic();
+    const SimulatedSession* session = client->session(plan->name);
     Json line{{"unopened", true}};
-    if (wire::Manifest manifest; traffic && manifests.contains(traffic->session()) &&
-                                 manifest.ParseFromString(manifests.at(traffic->session()))) {
-      const Finding found = fleet::audit(cluster_, traffic->handle().log(), manifest);
+    if (wire::Manifest manifest; session && manifests.contains(session->name()) &&
+                                 manifest.ParseFromString(manifests.at(session->name()))) {
+      const Finding found = fleet::audit(cluster_, session->log(), manifest);
       if (found.degraded + found.lost_critical + found.lost_bulk == 0) return;
       const auto& within = found.lost_within_tolerance;
       line = {{"degraded", found.degraded},

@@ -1,34 +1,36 @@
-// One client process of a run. It obeys orders, which docs/lab.md lists.
+// One client process of a real run. It executes the lab's commands, which docs/lab.md lists.
 #pragma once
 
 #include <deque>
 #include <map>
 
-#include "tenant.h"
+#include "real_backend.h"
+#include "session_driver.h"
 
 namespace shardkeep::load {
 
 class Generator {
  public:
-  explicit Generator(Context& context) : context_(context) {}
+  explicit Generator(RealBackend& backend) : backend_(backend) {}
 
-  // Carries the order out, now or at its `at_s`.
-  void obey(boost::json::object order);
-  // There will be no more orders: stops the event loop once the timed part and all calls are over.
+  // Executes the command, now or at its `at_s`.
+  void submit(boost::json::object command);
+  // There will be no more commands: stops the event loop once the timed part and all calls are
+  // over.
   void finish();
 
  private:
-  void carry_out(const boost::json::object& order);
-  void connect(const boost::json::object& order);
-  void preload(const boost::json::object& order);
-  void start(const boost::json::object& order);
-  void resume(const boost::json::object& order);
+  void execute(const boost::json::object& command);
+  void connect(const boost::json::object& command);
+  void preload(const boost::json::object& command);
+  void start(const boost::json::object& command);
+  void resume(const boost::json::object& command);
   void read_back_next();
   void note_counters();
-  void keep_noting_counters();  // Until every session has left, which ends the process.
+  void note_counters_periodically();  // Until every session is finished, which ends the process.
 
-  Context& context_;
-  std::map<std::string, Tenant> tenants_;
+  RealBackend& backend_;
+  std::map<std::string, SessionDriver> drivers_;
   std::deque<std::string> to_read_back_;
   size_t preloading_ = 0;
 };

@@ -5,10 +5,11 @@
 #include <chrono>
 #include <string>
 
+#include "backend.h"
+
 namespace shardkeep::load {
 
 using Clock = std::chrono::steady_clock;  // CLOCK_MONOTONIC.
-using Time = Clock::time_point;
 using CallId = uint64_t;
 
 inline int64_t to_ns(Time time) {

@@ -1,5 +1,5 @@
-// shardkeep-load: the lab's load generator. It reads orders as JSON lines from its standard input,
-// be that a pipe from the lab or a timetable in a file.
+// shardkeep-load: the lab's load generator. It reads commands as JSON lines from its standard
+// input, be that a pipe from the lab or a timetable in a file.
 #include <CLI/CLI.hpp>
 #include <boost/json/parse.hpp>
 #include <iostream>
@@ -10,23 +10,23 @@
 namespace shardkeep::load {
 namespace {
 
-void pass_orders_on(Context& context, Generator& generator) {
+void forward_commands(RealBackend& backend, Generator& generator) {
   for (std::string line; std::getline(std::cin, line);) {
-    boost::asio::post(context.io,
-                      [&generator, line] { generator.obey(boost::json::parse(line).as_object()); });
+    boost::asio::post(
+        backend.io, [&generator, line] { generator.submit(boost::json::parse(line).as_object()); });
   }
-  boost::asio::post(context.io, [&generator] { generator.finish(); });
+  boost::asio::post(backend.io, [&generator] { generator.finish(); });
 }
 
 // Ends the process without unwinding, as calls that have no answer yet still use our buffers.
 [[noreturn]] void generate(const std::string& history, uint32_t writer, size_t buffer_bytes) {
-  Context context(history, writer, buffer_bytes);
-  Generator generator(context);
-  const auto keep_running = boost::asio::make_work_guard(context.io);
-  std::thread(pass_orders_on, std::ref(context), std::ref(generator)).detach();
+  RealBackend backend(history, writer, buffer_bytes);
+  Generator generator(backend);
+  const auto keep_running = boost::asio::make_work_guard(backend.io);
+  std::thread(forward_commands, std::ref(backend), std::ref(generator)).detach();
   std::cout << "ready" << std::endl;
   try {
-    context.io.run();
+    backend.io.run();
   } catch (const std::exception& failure) {
     std::cerr << "shardkeep-load: " << failure.what() << std::endl;
     std::_Exit(EXIT_FAILURE);
@@ -46,7 +46,7 @@ int main(int argc, char** argv) {
   app.add_option("--writer", writer, "A number that no other generator of the run has")
       ->required()
       ->check(CLI::Range(0u, shardkeep::load::kMaxWriters - 1));
-  app.add_option("--buffer-bytes", buffer_bytes, "Memory to touch before taking orders");
+  app.add_option("--buffer-bytes", buffer_bytes, "Memory to touch before taking commands");
   CLI11_PARSE(app, argc, argv);
   shardkeep::load::generate(history, writer, buffer_bytes);
 }

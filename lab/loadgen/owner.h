@@ -1,64 +1,48 @@
-// The calls that a session's owner makes, each recorded with the time at which it was due.
+// Makes the calls of a session's owner, and keeps track of the blocks that the session has, or will
+// have once the writes in flight are done. Traffic chooses its reads and writes by that.
 #pragma once
 
 #include <set>
 
-#include "context.h"
+#include "backend.h"
 
 namespace shardkeep::load {
-
-// A block's worth of bytes that nobody has written yet.
-struct Fresh {
-  ContentId id = 0;
-  Buffer bytes;
-  uint64_t checksum = 0;  // By which its fragments are known in the arenas.
-};
-Fresh make_fresh(Context& context, size_t bytes);
 
 // Must outlive its calls.
 class Owner {
  public:
-  using Done = std::function<void(bool ok)>;
+  using Done = std::function<void(const Status&)>;
 
-  // Why a call is made ("preload", "load" or "resume"), and when it was due.
-  struct Reason {
-    const char* name;
-    Time due;
-  };
+  explicit Owner(std::unique_ptr<OwnedSession> session);
 
-  Owner(Context& context, Handle handle, uint32_t largest_block_bytes);
-
-  void append(Fresh block, bool pinned, Reason reason, Done done = {});
-  void overwrite(uint32_t index, Fresh block, Reason reason, Done done = {});
+  void append(Payload block, bool pinned, Reason reason, Done done = {});
+  void overwrite(uint32_t index, Payload block, Reason reason, Done done = {});
   void truncate(uint32_t blocks, Reason reason);
-  void read(uint32_t index, Reason reason, Done done = {});
+  void read(uint32_t index, Reason reason, Done done);
 
-  // The size of each block, once all writes under way have succeeded.
+  // The size of each block, and their sum, once all writes in flight have succeeded.
   const std::vector<uint32_t>& sizes() const { return planned_sizes_; }
+  uint64_t bytes() const { return planned_bytes_; }
   // How many blocks are acknowledged, and not about to be cut off.
   uint32_t settled_blocks() const;
 
-  const Handle& handle() const { return handle_; }
+  OwnedSession& session() const { return *session_; }
   bool idle() const { return writes_in_flight_ == 0 && reads_in_flight_ == 0; }
   bool fenced() const { return fenced_; }
-  void close();
 
  private:
-  CallId begin(const char* call, Reason reason, boost::json::object keys);
-  template <typename T>
-  void end_write(CallId call, const Result<T>& result, Time time, boost::json::object keys);
-  void adopt_the_handles_view();
+  void end_write(const Status& status, const Done& done);
+  void reload_sizes();
 
-  Context& context_;
-  Handle handle_;
-  const uint32_t largest_block_bytes_;
+  const std::unique_ptr<OwnedSession> session_;
   std::vector<uint32_t> planned_sizes_;
+  uint64_t planned_bytes_ = 0;
   uint32_t acknowledged_blocks_ = 0;
   std::multiset<uint32_t> truncations_in_flight_;
   uint64_t truncations_begun_ = 0;
   size_t writes_in_flight_ = 0;
   size_t reads_in_flight_ = 0;
-  bool plan_is_off_ = false;
+  bool sizes_are_stale_ = false;
   bool fenced_ = false;
 };
 

@@ -15,20 +15,20 @@ Pace parse_pace(const boost::json::value& json) {
 
 }  // namespace
 
-std::string SessionPlan::name_in_life(size_t life) const {
-  return life == 0 ? name : name + "." + std::to_string(life);
+std::string SessionPlan::name_of(size_t generation) const {
+  return generation == 0 ? name : name + "." + std::to_string(generation);
 }
 
-size_t SessionPlan::life_at(double time_s) const {
-  return std::ranges::upper_bound(rebirths_s, time_s) - rebirths_s.begin();
+size_t SessionPlan::generation_at(double time_s) const {
+  return std::ranges::upper_bound(recreated_at_s, time_s) - recreated_at_s.begin();
 }
 
 std::vector<uint32_t> SessionPlan::draw_preload() const {
-  Dice dice(seed, 0);
+  Rng rng(seed, 0);
   std::vector<uint32_t> sizes;
   for (uint64_t bytes = 0; bytes < preload_bytes; bytes += sizes.back()) {
     const uint64_t left = preload_bytes - bytes;
-    const uint64_t size = dice.log_uniform(min_block_bytes, max_block_bytes);
+    const uint64_t size = rng.log_uniform(min_block_bytes, max_block_bytes);
     if (!preload_is_exact && left < size / 2 && !sizes.empty()) break;
     sizes.push_back(preload_is_exact || sizes.empty() ? std::min(size, left) : size);
   }
@@ -59,8 +59,8 @@ SessionPlan parse_plan(const boost::json::object& json) {
   read("skew", plan.skew);
   plan.bursts = parse_pace(json.at("bursts_per_s"));
   plan.reads = parse_pace(json.at("reads_per_s"));
-  for (const auto& time : json.at("rebirths_s").as_array()) {
-    plan.rebirths_s.push_back(time.to_number<double>());
+  for (const auto& time : json.at("recreated_at_s").as_array()) {
+    plan.recreated_at_s.push_back(time.to_number<double>());
   }
   for (const auto& turn : json.at("turns").as_array()) {
     plan.turns.push_back({turn.at(0).to_number<double>(), turn.at(1).to_number<uint64_t>(),

@@ -37,12 +37,12 @@ struct SessionPlan {
   double overwrite = 0;
   double truncate = 0;
   double skew = 0;
-  std::vector<double> rebirths_s;  // When it is deleted and a new one begins.
+  std::vector<double> recreated_at_s;  // When it is deleted and a new one begins.
   std::vector<Turn> turns;
 
-  // Its name in the cluster after so many rebirths.
-  std::string name_in_life(size_t life) const;
-  size_t life_at(double time_s) const;
+  // Its name in the cluster after it has been deleted and created again so many times.
+  std::string name_of(size_t generation) const;
+  size_t generation_at(double time_s) const;
   std::vector<uint32_t> draw_preload() const;  // The sizes of its blocks.
   size_t pinned_blocks(size_t preloaded) const;
 };

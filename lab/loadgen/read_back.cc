@@ -1,21 +1,21 @@
 #include "read_back.h"
 
-#include "streamer.h"
+#include "stream_reader.h"
 
 namespace shardkeep::load {
 
-void read_back(Context& context, const std::string& name, std::function<void()> done) {
-  const CallId call = context.history.call("open", {{"session", name}});
-  const auto opened = [&context, call, done](Result<Session> session, Time time) {
-    context.record(call, session, time, session ? describe(*session) : boost::json::object{});
+void read_back(RealBackend& backend, const std::string& name, std::function<void()> done) {
+  const CallId call = backend.history.call("open", {{"session", name}});
+  const auto opened = [&backend, call, done](Result<Session> session, Time time) {
+    backend.record(call, session, time, session ? describe(*session) : boost::json::object{});
     if (!session) return done();
     // One stream for each class, so that the history says which class a lost block had.
-    const Handle handle{*session, call};
-    auto bulk = std::make_shared<Streamer>(context, handle, Blocks::kBulk, false);
-    std::make_shared<Streamer>(context, handle, Blocks::kCritical, false)
-        ->run([bulk, handle, done](Time) { bulk->run([handle, done](Time) { done(); }); });
+    const OpenSession handle{*session, call};
+    auto bulk = std::make_shared<StreamReader>(backend, handle, Blocks::kBulk, false);
+    std::make_shared<StreamReader>(backend, handle, Blocks::kCritical, false)
+        ->run([bulk, handle, done] { bulk->run([handle, done] { done(); }); });
   };
-  context.client->open_async(name, {}, context.on_answer<Session>(opened));
+  backend.client->open_async(name, {}, backend.on_answer<Session>(opened));
 }
 
 }  // namespace shardkeep::load

@@ -1,11 +1,11 @@
 // The last act of a run: every block of a session is read and checked.
 #pragma once
 
-#include "context.h"
+#include "real_backend.h"
 
 namespace shardkeep::load {
 
 // Uses a read-only handle, which neither fences nor repairs anything.
-void read_back(Context& context, const std::string& name, std::function<void()> done);
+void read_back(RealBackend& backend, const std::string& name, std::function<void()> done);
 
 }  // namespace shardkeep::load

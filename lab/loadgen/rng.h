@@ -9,10 +9,10 @@
 
 namespace shardkeep::load {
 
-class Dice {
+class Rng {
  public:
   // Each `purpose` has a sequence of its own, so that a seed gives the same arrivals every time.
-  Dice(uint64_t seed, uint64_t purpose) {
+  Rng(uint64_t seed, uint64_t purpose) {
     std::seed_seq sequence{seed, seed >> 32, purpose};
     engine_.seed(sequence);
   }

@@ -3,15 +3,14 @@
 #pragma once
 
 #include "owner.h"
-#include "plan.h"
 #include "rng.h"
 
 namespace shardkeep::load {
 
-// Its timers refer to it, so it must last as long as the event loop runs.
+// Its timers refer to it, so it must last as long as the backend runs them.
 class Traffic {
  public:
-  Traffic(Context& context, const SessionPlan& plan, Owner& owner, uint64_t seed);
+  Traffic(Backend& backend, const SessionPlan& plan, Owner& owner, uint64_t seed);
 
   // Replays the turns after `turns_from`; everything else starts at `from`.
   void start(Time from, Time turns_from);
@@ -21,8 +20,8 @@ class Traffic {
   using Action = void (Traffic::*)(Time);
 
   bool is_on(Time due) const;
-  void schedule(Dice& dice, Pace pace, Time after, Action action);
-  void follow_on(bool ok, Action action);
+  void schedule(Rng& rng, Pace pace, Time after, Action action);
+  void continue_flat_out(bool ok, Action action);
 
   void write_burst(Time due);
   void write_one(Time due, Owner::Done done);
@@ -31,11 +30,11 @@ class Traffic {
   void play(const Turn& turn, Time due);
   uint32_t draw_block_bytes();
 
-  Context& context_;
+  Backend& backend_;
   const SessionPlan& plan_;
   Owner& owner_;
-  Dice write_times_, read_times_, write_choices_, read_choices_;
-  Fresh next_block_;  // Made ahead, so that making it counts in no latency.
+  Rng write_times_, read_times_, write_choices_, read_choices_;
+  Payload next_block_;  // Made ahead, so that making it counts in no latency.
   uint32_t burst_in_flight_ = 0;
   bool stopped_ = false;
 };

@@ -23,7 +23,7 @@ class SessionPlan:
     preload_bytes: int
     append_rate: float | str
     read_rate: float | str
-    rebirths_s: list[float]
+    recreated_at_s: list[float]
     turns: list[tuple[float, int, int]]  # At this time, keep so many bytes, and grow to so many.
 
     def order(self) -> dict:
@@ -46,7 +46,7 @@ class SessionPlan:
             "overwrite": group.overwrite,
             "truncate": group.truncate,
             "skew": group.skew,
-            "rebirths_s": self.rebirths_s,
+            "recreated_at_s": self.recreated_at_s,
             "turns": self.turns,
         }
 
@@ -84,7 +84,7 @@ def draw_sessions(workload, layout, seed, trace_dirs=()) -> list[SessionPlan]:
                     preload_bytes=preload_bytes,
                     append_rate=_scaled(group.append_rate, weight),
                     read_rate=_scaled(group.read_rate, weight),
-                    rebirths_s=_rebirths(group, workload.duration_s, dice(seed, "lives", name)),
+                    recreated_at_s=_recreation_times(group, workload.duration_s, dice(seed, "lives", name)),
                     turns=[turn for turn in turns if turn[0] < workload.duration_s],
                 )
             )
@@ -110,7 +110,7 @@ def _truncated_pareto(bounds, draw):
     return round(low / (1 - draw.random() * within_bounds) ** (1 / PARETO_SHAPE))
 
 
-def _rebirths(group, duration_s, draw):
+def _recreation_times(group, duration_s, draw):
     if not group.lifetime_s:
         return []
     lives = (draw.expovariate(1 / group.lifetime_s) for _ in itertools.count())

@@ -117,7 +117,7 @@ def test_skew_and_bursts_keep_the_mean_rate():
 
 def test_lives_have_the_mean_length():
     plans = scenario(sessions=1000, lifetime="10s").sessions
-    assert statistics.mean(len(plan.rebirths_s) for plan in plans) == pytest.approx(6, rel=0.05)
+    assert statistics.mean(len(plan.recreated_at_s) for plan in plans) == pytest.approx(6, rel=0.05)
 
 
 def test_a_trace_is_scaled_in_bytes_and_in_time(tmp_path):

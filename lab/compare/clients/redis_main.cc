@@ -122,9 +122,9 @@ class Worker {
   json::object flat_out(const json::object& order, const std::function<void(uint32_t)>& operate) {
     const auto end_ns = get<int64_t>(order, "end_ns");
     const auto skew = get<double>(order, "skew");
-    load::Dice dice(seed_, 0);
+    load::Rng rng(seed_, 0);
     uint64_t bytes = 0;
-    for (; now_ns() < end_ns; bytes += block_bytes_) operate(dice.zipf(blocks_, skew));
+    for (; now_ns() < end_ns; bytes += block_bytes_) operate(rng.zipf(blocks_, skew));
     return {{"bytes", bytes}};
   }
 

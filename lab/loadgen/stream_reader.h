@@ -4,33 +4,33 @@
 #include <map>
 #include <mutex>
 
-#include "context.h"
+#include "real_backend.h"
 
 namespace shardkeep::load {
 
-class Streamer : public std::enable_shared_from_this<Streamer> {
+class StreamReader : public std::enable_shared_from_this<StreamReader> {
  public:
-  using Done = std::function<void(Time)>;
+  using Done = std::function<void()>;
 
   // Fixes which blocks will be read. With `keep`, all stay in memory until the stream has ended.
-  Streamer(Context& context, Handle handle, Blocks which, bool keep);
+  StreamReader(RealBackend& backend, OpenSession handle, Blocks which, bool keep);
 
   void run(Done done);
 
  private:
   // Shared with the client's thread, which asks for them.
-  struct Places {
+  struct Buffers {
     std::mutex mutex;
     std::multimap<uint32_t, Buffer> by_index;
   };
 
-  BlockStream open(Handle& handle, Blocks which);
+  BlockStream open(OpenSession& handle, Blocks which);
   void ask();
-  void take(const Block& block, Time time);
+  void record(const Block& block, Time time);
 
-  Context& context_;
+  RealBackend& backend_;
   const bool keep_;
-  std::shared_ptr<Places> places_ = std::make_shared<Places>();
+  std::shared_ptr<Buffers> held_ = std::make_shared<Buffers>();
   CallId call_;
   BlockStream stream_;
   Done done_;
