@@ -16,6 +16,7 @@ shardkeep_test(gateway sk_gateway sk_session sim_etcd)
 shardkeep_test(etcd rig_etcd sk_catalog sim_etcd)
 shardkeep_test(repair sim_cluster)
 shardkeep_test(loadgen sk_load_content)
+shardkeep_test(fleet fleet_world)
 
 add_test(NAME spec.spin COMMAND ${PROJECT_SOURCE_DIR}/spec/check.py)
 set_tests_properties(spec.spin PROPERTIES LABELS spec TIMEOUT 1800 PROCESSORS 8)

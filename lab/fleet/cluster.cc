@@ -37,23 +37,28 @@ Cluster::Cluster(const boost::json::object& order)
     : seed(number<uint64_t>(order, "seed")),
       calls_per_sample(number<uint64_t>(order, "calls_per_sample")),
       engine(shards_for(order), std::min(number<size_t>(order, "threads"), shards_for(order) - 1),
-             kLatencyInPreload) {
+             kLatencyInPreload),
+      network({.queue = from_seconds(number<double>(order, "queue_s")),
+               .priorities = order.at("priorities").as_bool(),
+               .zone_round_trip = from_seconds(number<double>(order, "zone_round_trip_s"))}) {
   const size_t shards = shards_for(order) - 1;
   std::vector<Switch*> racks(number<size_t>(order, "racks"));
-  for (size_t i = 0; i < racks.size(); ++i) {
-    racks[i] = &network.add_rack(engine.shard(i * shards / racks.size()),
-                                 number<double>(order, "rack_uplink"));
-  }
   const auto& hosts = order.at("hosts").as_array();
   for (const auto& host : hosts) {
-    network.add_host(*racks.at(number<size_t>(host.as_object(), "rack")),
-                     number<double>(order, "link"));
+    const auto rack = number<size_t>(host.as_object(), "rack");
+    if (!racks.at(rack)) {
+      racks[rack] =
+          &network.add_rack(engine.shard(rack * shards / racks.size()),
+                            number<double>(order, "rack_uplink"), text(host.as_object(), "zone"));
+    }
+    network.add_host(*racks[rack], number<double>(order, "link"));
   }
   std::vector<Host*> members;
   for (const auto& index : order.at("member_hosts").as_array()) {
     members.push_back(&network.host(index.to_number<size_t>()));
   }
-  etcd.emplace(network, network.add_host(network.add_rack(engine.shard(shards), 0), 0), members);
+  etcd.emplace(network, network.add_host(network.add_rack(engine.shard(shards), 0, "etcd"), 0),
+               members);
 
   for (size_t i = 0; i < hosts.size(); ++i) {
     const boost::json::object& host = hosts[i].as_object();

@@ -10,7 +10,6 @@ namespace shardkeep::fleet {
 inline constexpr Duration kLatency = 250us;
 // Until the last second of the preload. Longer windows share the work out better.
 inline constexpr Duration kLatencyInPreload = 3ms;
-inline constexpr Duration kLinkQueue = 20ms;
 inline constexpr double kWireBytesPerByte = 1514.0 / 1448;
 inline constexpr size_t kMessageOverheadBytes = 86;
 inline constexpr Duration kRetransmission = 20ms;
@@ -24,6 +23,9 @@ inline constexpr double kCpuNsPerHeaderByte = 5;
 inline constexpr double kCpuNsPerChecksumByte = 0.03;
 inline constexpr double kCpuNsPerCodedByte = 0.025;  // For each byte read, and each one made of it.
 
+// A thread that shares its core runs for this long in all, and then each of the others does.
+inline constexpr Duration kSchedulerSlice = 2ms;
+
 // A member of etcd serves one thing at a time, and so does its leader for those that write.
 inline constexpr Duration kEtcdPerTransaction = 130us;
 inline constexpr Duration kEtcdPerKey = 10us;
@@ -36,7 +38,7 @@ inline Duration nanoseconds_for(size_t bytes, double ns_per_byte) {
   return Duration(static_cast<int64_t>(static_cast<double>(bytes) * ns_per_byte));
 }
 
-// The CPU that the running process has used and not yet been charged for. The stand-ins for the
+// The CPU that the running process has used and not yet been charged for. The fakes of the
 // coding functions have no other way to tell it.
 inline thread_local Duration cpu_owed{};
 

@@ -119,7 +119,8 @@ void Etcd::hold_election_if_needed() {
   }
 }
 
-Time Etcd::queue(Time& free_at, Duration work) {
+Time Etcd::queue(Time& free_at, const Host& host, Duration work) {
+  work *= 1 + host.spinning_threads_per_core;
   return free_at = std::max(free_at, now()) + (charging_ ? work : Duration{});
 }
 
@@ -135,11 +136,15 @@ void Etcd::admit(std::unique_ptr<Exchange> exchange) {
     counters_.add(txn.writes.empty() ? "etcd.reads" : "etcd.writes");
     exchange->next = Exchange::Next::kDecide;
     exchange->term = now() < elected_at_ ? term_ - 1 : term_;
-    ready = queue(member.free_at, kEtcdPerTransaction + txn.reads.size() * kEtcdPerKey +
-                                      nanoseconds_for(bytes_of(txn), kEtcdNsPerByte));
-    if (!txn.serializable && charging_) ready += kEtcdConsensus;
+    ready = queue(member.free_at, *member.host,
+                  kEtcdPerTransaction + txn.reads.size() * kEtcdPerKey +
+                      nanoseconds_for(bytes_of(txn), kEtcdNsPerByte));
+    if (!txn.serializable && charging_) {
+      // The members are in distinct racks and zones, as the site is from every host.
+      ready += kEtcdConsensus + 2 * network_.added_latency(site_, *member.host, now());
+    }
     if (!txn.writes.empty() && exchange->term == term_) {
-      ready = std::max(ready, queue(leader_free_at_, kEtcdLeaderPerWrite));
+      ready = std::max(ready, queue(leader_free_at_, *members_[leader_].host, kEtcdLeaderPerWrite));
     }
   }
   site_.shard().at(ready, std::move(exchange));
@@ -153,7 +158,8 @@ void Etcd::decide(std::unique_ptr<Exchange> exchange) {
   reply.cluster_id = 1;
   reply.term = now() < elected_at_ ? term_ - 1 : term_;
   counters_.add("etcd.bytes_read", bytes_of(reply));
-  queue(members_[exchange->member].free_at, nanoseconds_for(bytes_of(reply), kEtcdNsPerByte));
+  Member& member = members_[exchange->member];
+  queue(member.free_at, *member.host, nanoseconds_for(bytes_of(reply), kEtcdNsPerByte));
   exchange->reply = std::move(reply);
   exchange->next = Exchange::Next::kReturn;
   site_.shard().at(now(), std::move(exchange));

@@ -40,7 +40,7 @@ class Etcd {
   bool has_quorum(size_t member) const;
   void admit(std::unique_ptr<Exchange> exchange);
   void decide(std::unique_ptr<Exchange> exchange);
-  Time queue(Time& free_at, Duration work);
+  Time queue(Time& free_at, const Host& host, Duration work);
   Time now() const { return site_.shard().now(); }
 
   Network& network_;

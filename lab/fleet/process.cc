@@ -1,6 +1,7 @@
 #include "lab/fleet/process.h"
 
 #include "lab/fleet/costs.h"
+#include "lab/fleet/traffic_class.h"
 
 namespace shardkeep::fleet {
 namespace {
@@ -8,10 +9,6 @@ namespace {
 Duration cost_of(size_t header_bytes, size_t payload_bytes) {
   return kCpuPerMessage + nanoseconds_for(header_bytes, kCpuNsPerHeaderByte) +
          nanoseconds_for(payload_bytes, kCpuNsPerPayloadByte);
-}
-
-size_t connection_for(const Host& to, const wire::Request& request, const CallBuffers& buffers) {
-  return 3 * to.index + (is_background(request.priority()) ? 2 : buffers.payload.empty() ? 0 : 1);
 }
 
 // A task that crosses no link.
@@ -79,7 +76,10 @@ class Process::Message final : public Task {
     if (!connected) return refuse(std::move(self), kGiveUpOnSilentHost);
     if (is_reply) return caller.take(std::move(self));
     server = callee->node;
-    server ? server->take(std::move(self)) : refuse(std::move(self), callee->shard().latency());
+    if (server) return server->take(std::move(self));
+    const Shard& here = callee->shard();
+    refuse(std::move(self),
+           here.latency() + caller.network_.added_latency(*callee, caller.host_, here.now()));
   }
 
   void run() override { is_reply ? caller.on_reply(*this) : server->on_request(*this); }
@@ -134,7 +134,7 @@ Process::Process(Network& network, Host& host, uint64_t seed)
     : shard_(host.shard()),
       network_(network),
       host_(host),
-      connected_(3 * network.size()),
+      connected_(kConnectionsPerPeer * network.size()),
       slow_start_(network, host),
       random_(seed),
       runtime_{*this, random_, counters_, buffers_} {}
@@ -176,7 +176,8 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   }
   request.SerializeToString(&message.header);
   message.payload_bytes = buffers.payload.size();
-  const size_t connection = connection_for(*callee, request, buffers);
+  const size_t connection = kConnectionsPerPeer * callee->index + connection_for(request, buffers);
+  message.queue = queue_for(request);
   message.dialled = dials(connection);
   const size_t bytes = std::max(buffers.payload.size(), buffers.landing.size());
   if (bytes == 0 || callee == &host_) {
@@ -184,7 +185,7 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
     return call;
   }
   call->unsent = std::move(owned);
-  const SlowStart::Route route{callee, connection, buffers.payload.empty()};
+  const SlowStart::Route route{callee, connection, buffers.payload.empty(), message.queue};
   call->transfer = slow_start_.transfer(route, bytes, [this, &call = *call](size_t ahead_bytes) {
     call.unsent->ahead_bytes = ahead_bytes;
     send_request(std::move(call.unsent));
@@ -194,7 +195,10 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
 
 void Process::send_request(std::unique_ptr<Message> owned) {
   Message& message = *owned;
-  if (message.dialled) message.hold_up(2 * kLatency);
+  if (message.dialled) {
+    // The handshake of TCP takes a round trip.
+    message.hold_up(2 * (kLatency + network_.added_latency(host_, *message.callee, now())));
+  }
   send(std::move(owned), *message.callee, message.header.size(), message.payload_bytes,
        message.ahead_bytes);
 }
@@ -242,11 +246,12 @@ void Process::on_request(Message& message) {
   request.ParseFromString(message.header);
   Bytes payload;
   if (message.payload_bytes > 0) payload = service_->landing_for(request, message.payload_bytes);
-  auto respond = [this, &caller = message.caller, id = message.id,
+  auto respond = [this, &caller = message.caller, id = message.id, queue = message.queue,
                   ahead_bytes = message.ahead_bytes](const wire::Reply& reply, const Bytes& bytes) {
     auto owned = std::make_unique<Message>(caller, &host_, id);
     Message& answer = *owned;
     answer.is_reply = true;
+    answer.queue = queue;
     reply.SerializeToString(&answer.header);
     answer.payload_bytes = bytes.size();
     send(std::move(owned), caller.host_, answer.header.size(), bytes.size(), ahead_bytes);
@@ -287,10 +292,14 @@ void Process::run(Task& task) {
   charge({});
 }
 
+// Beside spinning threads, it waits for a slice of each whenever it has used up one of its own. So
+// a thread with little to do is seldom held up, and one with much gets its fair share of the core.
 void Process::charge(Duration cpu) {
   cpu += std::exchange(cpu_owed, {});
+  const int64_t slices_ended = (cpu_used_ + cpu) / kSchedulerSlice - cpu_used_ / kSchedulerSlice;
   cpu_used_ += cpu;
-  busy_until_ = std::max(busy_until_, now()) + cpu;
+  busy_until_ = std::max(busy_until_, now()) + cpu +
+                slices_ended * host_.spinning_threads_per_core * kSchedulerSlice;
 }
 
 void Process::wake_when_free() {

@@ -86,7 +86,7 @@ class Process final : public Clock, public Transport {
   std::deque<std::unique_ptr<Task>> tasks_;
   std::vector<CallPlace> calls_;
   std::vector<uint32_t> free_places_;
-  std::vector<bool> connected_;  // Three for each host.
+  std::vector<bool> connected_;  // By host, and then by connection_for().
   SlowStart slow_start_;
   uint64_t messages_sent_ = 0;
   uint64_t bytes_received_ = 0;

@@ -87,6 +87,7 @@ Json Run::advance(const Json& order) {
   cluster_.engine.run_until(cluster_.start + from_seconds(number<double>(order, "to_s")));
   Json sample{{"t", to_ns(cluster_.engine.now())}, {"leader", cluster_.etcd->leader()}};
   std::map<std::string_view, uint64_t> sums = cluster_.etcd->counters().values();
+  sums["links.queue_overflows"] = cluster_.network.overflows();
   boost::json::array fragment_bytes;
   for (const Node& node : cluster_.nodes) {
     for (const auto& [name, value] : node.counters()) sums[name] += value;
@@ -157,6 +158,10 @@ Json Run::set_faults(const Json& order) {
     cuts.push_back({indexes(cut.at(0)), indexes(cut.at(1))});
   }
   cluster_.network.set_cuts(std::move(cuts));
+  cluster_.network.set_delay(from_seconds(number<double>(order, "delay_s")), cluster_.engine.now());
+  for (const Node& node : cluster_.nodes) {
+    node.host().spinning_threads_per_core = number<uint32_t>(order, "spinning_threads_per_core");
+  }
   for (size_t member = 0; const auto& state : order.at("members").as_array()) {
     cluster_.etcd->set_state(member++, state == "frozen"    ? Etcd::State::kFrozen
                                        : state == "stopped" ? Etcd::State::kStopped

@@ -42,7 +42,9 @@ class SlowStart::Transfer final : public Operation {
 class SlowStart::Burst final : public Packet {
  public:
   Burst(SlowStart& owner, Window& window, Route route, size_t bytes)
-      : owner_(owner), window_(window), route_(route), bytes_(bytes) {}
+      : owner_(owner), window_(window), route_(route), bytes_(bytes) {
+    queue = route.queue;
+  }
 
   void leave(std::unique_ptr<Packet> self) {
     sent_ = owner_.host_.shard().now();

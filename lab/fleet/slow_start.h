@@ -19,6 +19,7 @@ class SlowStart {
     Host* peer = nullptr;
     size_t connection = 0;  // Its number, among all of this process.
     bool is_inbound = false;
+    Queue queue = Queue::kUnmarked;
   };
 
   SlowStart(Network& network, Host& host) : network_(network), host_(host) {}

@@ -5,6 +5,18 @@ from drafts import PROJECT
 from test_lab_runs import run
 
 SIM = ("--sim", "--seed", "1")
+CALM = """
+name = "calm"
+duration = "6s"
+cluster = { racks = 18, nodes_per_rack = 1, node_memory = "48MiB" }
+[[group]]
+name = "readers"
+sessions = 18
+size = "64KiB"
+block = "16KiB"
+critical = { first = 4, last = 1 }
+read_rate = "1MB/s"
+"""
 REPEATABLE = ("resume_ms", "read_ms", "append_ms", "repair", "client_counters", "node_counters")
 
 
@@ -26,6 +38,46 @@ def test_the_number_of_threads_changes_no_figure(tmp_path):
         reports.append({key: report[key] for key in REPEATABLE})
     assert reports[0] == reports[1]
     assert reports[0]["resume_ms"]["n"] > 0
+
+
+def calm_read_ms(folder, *settings, event=None):
+    """Reads of one small block on idle links, each of which takes one round trip."""
+    settings = ("cluster.link=1Gbit", "cluster.racks_per_zone=3", *settings)
+    workload = folder / "calm.toml"
+    workload.write_text(CALM + (f"[[event]]\nat = '2s'\nfor = '2s'\n{event}" if event else ""))
+    report = run(workload, folder, *SIM, *(f"--set={setting}" for setting in settings))
+    assert report["errors"]["total"] == 0
+    return report["read_ms"]
+
+
+def test_zones_add_their_round_trip_to_a_read(tmp_path):
+    near = calm_read_ms(tmp_path)["before"]["p50"]
+    (far := tmp_path / "far").mkdir()
+    added = calm_read_ms(far, "cluster.zone_round_trip=2ms")["before"]["p50"] - near
+    assert added == pytest.approx(2, abs=0.1)
+
+
+def test_a_delay_adds_its_round_trip_to_a_read_until_it_is_undone(tmp_path):
+    read_ms = calm_read_ms(tmp_path, event="do = 'delay'\nround_trip = '3ms'")
+    before, during, after = (read_ms[phase]["p50"] for phase in ("before", "during", "after"))
+    assert during - before == pytest.approx(3, abs=0.2)
+    assert after == pytest.approx(before, abs=0.1)
+
+
+def test_busy_hosts_hold_some_reads_up_until_their_threads_end(tmp_path):
+    read_ms = calm_read_ms(tmp_path, event="do = 'busy'\nthreads_per_core = 2")
+    assert read_ms["during"]["p99"] > read_ms["before"]["p99"] + 2
+    assert read_ms["after"]["p99"] < read_ms["before"]["p99"] + 0.5
+
+
+def test_the_burst_of_one_write_overflows_a_short_queue_and_not_a_long_one(tmp_path):
+    def overflows(queue):
+        (tmp_path / queue).mkdir()
+        settings = ("cluster.link=1Gbit", f"cluster.queue={queue}", "group.moving.block=1MiB")
+        report = run("storm.toml", tmp_path / queue, *SIM, *(f"--set={s}" for s in settings))
+        return report["node_counters"]["links.queue_overflows"]
+
+    assert overflows("1s") == 0 < overflows("500us")
 
 
 def test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak(tmp_path):

@@ -63,6 +63,8 @@ class SimulatedFaults:
             "set_faults",
             hosts=[self._state(host) for host in sorted({h for f in changed for h in f.hosts})],
             cuts=[[[host.index for host in side] for side in cut] for cut in cuts],
+            delay_s=sum(fault.event.round_trip_s for fault in self._active),
+            spinning_threads_per_core=sum(fault.event.threads_per_core for fault in self._active),
             members=[
                 _process_state({fault.kind for fault in self._active if member in fault.members})
                 for member in range(len(self._layout.member_hosts))

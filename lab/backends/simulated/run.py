@@ -91,6 +91,9 @@ class _Simulation:
             node_memory=cluster.node_memory,
             link=cluster.link or 0,
             rack_uplink=cluster.rack_uplink or 0,
+            queue_s=cluster.queue_s,
+            priorities=cluster.priorities,
+            zone_round_trip_s=cluster.zone_round_trip_s,
             hosts=[
                 {"name": h.name, "rack": h.rack, "zone": "" if h.zone is None else f"zone{h.zone}"}
                 for h in scenario.layout.hosts
