@@ -11,6 +11,7 @@
 #   make test-fuzz   each fuzzer, briefly; `make fuzz RUNS=N` gives each N inputs
 #   make lint        clang-format and clang-tidy; `make format` applies the first
 #   make audit       not in `make test`: a real cluster fails, and is held to docs/guarantees.md
+#   make docs        the documentation site, in build/site; a dead link or anchor fails it
 #   make install     into PREFIX
 #   make deb         build/shardkeep_*.deb
 
@@ -22,7 +23,7 @@ RUNS ?= 1000000
 PYTHON ?= /usr/bin/python3
 
 .NOTPARALLEL:
-.PHONY: audit wheel
+.PHONY: audit docs wheel
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
 .PHONY: test-fuzz fuzz deb configured everything packages test-packages
 
@@ -35,7 +36,7 @@ demo: configured
 
 # With CI set, a check that lacks its tool fails where it would otherwise be skipped.
 test: export CI = true
-test: test-unit test-python test-pip test-asan test-tsan test-fuzz lint
+test: docs test-unit test-python test-pip test-asan test-tsan test-fuzz lint
 
 test-unit: everything
 	ctest --preset release -j $(TEST_JOBS)
@@ -74,6 +75,14 @@ lint: everything
 
 format: test-packages
 	tools/lint --fix-format build
+
+docs: build/docs-venv/requirements.txt
+	build/docs-venv/bin/mkdocs build
+
+build/docs-venv/requirements.txt: docs/_tools/requirements.txt | packages
+	$(PYTHON) -m venv --clear build/docs-venv
+	build/docs-venv/bin/pip install --quiet -r $<
+	cp $< $@
 
 install: all
 	cmake --install build --prefix $(PREFIX)

@@ -1,7 +1,7 @@
 # The journal
 
 Why shardkeep is as it is: each decision, with the options that lost and their numbers. An entry's figures
-are those of the day when it was written; the release's are in [docs/performance.md](../docs/performance.md).
+are those of the day when it was written; the release's are in [journal/performance-runs.md](performance-runs.md).
 
 ## The protocol
 

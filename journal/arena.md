@@ -2,7 +2,7 @@
 
 A node must hold fragments of 0 to 16 MiB in one piece, survive SIGKILL at any instruction, and spend at
 most 2.7% on top of the payload (the code costs 1.285 bytes a byte, and the target is 1.32). The simulator
-opens thousands of arenas, so opening must not touch the memory. [docs/arena.md](../docs/arena.md) has
+opens thousands of arenas, so opening must not touch the memory. [docs/internals/arena.md](../docs/internals/arena.md) has
 the result.
 
 ## Options

@@ -78,7 +78,7 @@ The hedge itself still leaves after 3 ms.
 
 ## What is left
 
-[docs/peers.md](../docs/peers.md) has the ratios to Redis, which depend on the processor; on the EPYC both aims are missed,
+[docs/testing/comparison.md](../docs/testing/comparison.md) has the ratios to Redis, which depend on the processor; on the EPYC both aims are missed,
 and on the Xeon that for reads under two seeds of three.
 Not tried: a coder that uses GFNI (Debian's ISA-L 2.30 has none; coding is 4% of a write), and a read's mark inside its Gets.
 The largest known saving, 11% of a write, is [refused for safety](zero-copy.md).

@@ -115,7 +115,7 @@ fragments are tied by the block's checksum, which the load generator now compute
 manifest names any more, so a watch on all of etcd's members notes every manifest. In the soak the first takes a quarter of
 a core and 3.5 MB a minute, and the second under 2% of one. The longest wait for a round in a trial of 90 s was 1.06 s.
 
-**The rule** is in [history.md](../docs/history.md#what-is-checked): fewer than k slots serve, and those that serve and
+**The rule** is in [history.md](../docs/testing/history.md#what-is-checked): fewer than k slots serve, and those that serve and
 those that faults took make up the promised number. The second half does the work of several older rules. A record that was
 never finished, or was freed, or was trimmed too far, does not add up, and so excuses nothing. It is stricter than before:
 outages must overlap, a partial cut counts only for clients beyond it, a wrong trim is reported however many holders fail
@@ -204,7 +204,7 @@ session's first *lost* answer, so for an attempt at 12 s the nearest line was fr
 session had rolled to an extent with at most 3 slots on the frozen nodes. The same guess could excuse a wrong answer.
 
 **The choice.** The run already records every manifest with its time, so the rule now reads the extent from there, and
-[uses nothing from after the answer](../docs/history.md#what-is-checked). An extent can be in use before etcd lists it, so
+[uses nothing from after the answer](../docs/testing/history.md#what-is-checked). An extent can be in use before etcd lists it, so
 its first fragment in the ledger counts as its beginning too. The threshold, more than 3 failed slots, is the same.
 
 To compare rules, *lost* resumes of up to 4 s were invented at random times in every session, with a throwaway script.

@@ -1,6 +1,6 @@
 # Simulating the whole fleet, and what broke in it
 
-Results are in [docs/scaling.md](../docs/scaling.md). All is simulated unless it says measured.
+Results are in [journal/scaling-runs.md](scaling-runs.md). All is simulated unless it says measured.
 
 ## Making it fit
 

@@ -1,6 +1,6 @@
 # Real machines: no coordinator, and what 200 of them showed
 
-The results are in [docs/scaling.md](../docs/scaling.md). This is how they came about.
+The results are in [journal/scaling-runs.md](scaling-runs.md). This is how they came about.
 
 ## How a run is made
 

@@ -19,7 +19,7 @@ floor was 2 KiB.
 | window, yields at 0.75 ms | 9.1 to 11.4 | 1.23 to 1.33 | 1.40 to 1.64 |
 
 The default was then 0.75 ms with a floor of 8 KiB, which came later: 5.4 times the wire time, reads at 1.33 and
-appends at 1.53 (simulated, means of seeds 1 to 4). [docs/performance.md](../docs/performance.md) has it measured.
+appends at 1.53 (simulated, means of seeds 1 to 4). [journal/performance-runs.md](performance-runs.md) has it measured.
 
 **No row meets all three bounds, and neither does doing nothing.** With repair paused the p99 is already at
 or over the bound. Two things cause that. The first reads after the failure wait for a hedge. And the

@@ -1,6 +1,6 @@
 # Security: a guard in front of the node
 
-docs/security.md says what it is. This is why. The options were weighed by reasoning, not built.
+docs/operating/security.md says what it is. This is why. The options were weighed by reasoning, not built.
 
 ## The choices
 
@@ -64,7 +64,7 @@ showed that this stopped a resume. A cap that holds for everybody cannot: a resu
 took. The price is that an owner which cannot roll stops writing at 256 runs, eight times where it first tries to.
 
 **The steward** finishes a roll that the tenant has no slots for, which keeps resumes working and is also the way
-round the limit. The two quick ways are closed. docs/security.md lists the slower ones that are left.
+round the limit. The two quick ways are closed. docs/operating/security.md lists the slower ones that are left.
 
 ## What TLS costs the storm
 

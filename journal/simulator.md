@@ -2,7 +2,7 @@
 
 **Problem.** Spin checks the rules, not the code, and a run of the lab takes a minute and cannot be
 repeated. The code needed millions of interleavings that can be replayed, and a judge that does not
-believe what the code believes. [docs/simulator.md](../docs/simulator.md) says what came of it.
+believe what the code believes. [docs/testing/simulator.md](../docs/testing/simulator.md) says what came of it.
 
 **The judge.** Three options, reasoned only:
 

@@ -138,7 +138,7 @@ took the median at 5 Gbit from 1.57 to 1.52, and was left out because a stall ca
 **Measured afterwards, the gain does not show.** On real processes and a quiet machine, `24634cb` (`--quick`, 37 s) and `b37a619` (in full) played
 storm.toml in turn, under three fresh seeds. The p99 was 1.22, 1.10 and 1.27 before, and 1.07, 1.20 and 1.31 after. The full state went from 1.17, 1.14 and 1.17 to
 0.95, 1.26 and 1.23, and others' worst five seconds from 3.8, 3.0 and 6.6 times to 4.5, 2.9 and 4.6. The model's 0.03 is far less than runs differ by, so three
-neither confirm nor refute it. [The tables](../docs/performance.md#against-the-version-before) have the rest.
+neither confirm nor refute it. [The tables](performance-runs.md#against-the-version-before) have the rest.
 
 **What is left after it.** In trace.toml the slowest resume takes up to 4.8x of its 0.2 s of wire time (measured, seed 831356). The simulator shows the same
 on the same seeds, and why: another session on the resumer's host or rack is writing a burst, so requests queue for 25 to 45 ms on the way *out*,

@@ -5,7 +5,7 @@
 Virtual machines of one core and 4 GiB, one rack each, about 2 ms apart. Their network runs through
 tunnels that use that core, and processors may differ by a factor of two, so compare sizes and not
 absolute times. Each machine ran a node and its share of the clients; seven also ran etcd. The workloads
-are in `workloads/scale/`, and [lab.md](lab.md#real-machines) says how to run them. The runs are of `a8fad8d`, on one set of
+are in `workloads/scale/`, and [lab.md](../docs/testing/lab.md#real-machines) says how to run them. The runs are of `a8fad8d`, on one set of
 machines, where the smaller clusters ran side by side. Three ran first, at `8ead4d5`, on another set that proved slower.
 
 In the storm, three machines are cut off and then lose power, a fourth has its node paused for 20 s, and
@@ -41,7 +41,7 @@ The three highest marks of shardkeep at 25 machines are the slower set's.
 - **An earlier build was faster at reading everything.** On other machines, at 193, it had the same p99, but a median of 0.3 s,
   all read in 3 s, and 75 MB/s flat out. Part of that is the machines. Compared on the same ones, at 25, the newer build takes 7 to 16% longer
   at the median, and 15 to 46% longer for a median session's whole state: it asks for smaller pieces, and here every message is dear
-  ([journal](../journal/real-machines.md#the-same-runs-on-a-later-build)).
+  ([journal](real-machines.md#the-same-runs-on-a-later-build)).
 
 The same runs, and the power event without the storm:
 
@@ -105,7 +105,7 @@ event, which takes the etcd leader.
 The 23 blocks were of one session, and beyond what bulk blocks bear: [the odds](#the-chance-of-loss-calculated) are
 one such session in three runs. In each run the nodes made 4,349 verdicts that a node was down, exactly
 one for each failure and each node that could witness it. The preload needs about 12 cores
-([journal](../journal/real-machines.md)).
+([journal](real-machines.md)).
 
 ## etcd under 4,000 nodes (measured)
 
@@ -126,8 +126,8 @@ share 32 cores, or eight (`taskset`, `--processes 4`, the runs side by side). Th
 | 4,000 nodes start again, with three members still frozen | 0.9 s | 3.3 s |
 
 The spread of 16 s was then the nodes' own; it is now 28 s, for the sake of reads during repair. Without it (`--all-at-once`) etcd on eight
-cores keeps rolls waiting for seconds; [the journal](../journal/etcd-client.md) compares the designs. A slow
-etcd cannot make a node seem down, since [liveness does not go through it](../journal/membership.md).
+cores keeps rolls waiting for seconds; [the journal](etcd-client.md) compares the designs. A slow
+etcd cannot make a node seem down, since [liveness does not go through it](membership.md).
 
 ### The cost of announcing a change
 
@@ -157,12 +157,12 @@ time on the production protocol, placement and repair code, and gives the usual 
 | etcd | queues: about 5,000 look-ups a second at each member, 3,333 writes at the leader, 0.9 s for an election |
 | the read-back | a count of each block's fragments on its holders |
 
-**Not checked:** `violations`, since blocks have no contents ([the other simulator](simulator.md) and
+**Not checked:** `violations`, since blocks have no contents ([the other simulator](../docs/testing/simulator.md) and
 the lab do that). Readers do not notice a corrupt fragment. In large runs the latencies of reads and
 appends come from a sample, one call in 14 here; every error and every resume counts.
 
 **Under seed 2 the fleet misses one bound**, that on others' reads in the worst five seconds. Seed 1 met all that the model can
-check, but earlier runs of that seed guided the changes that [the journal](../journal/fleet.md) tells of, and the model had no
+check, but earlier runs of that seed guided the changes that [the journal](fleet.md) tells of, and the model had no
 slow start then. So seed 2 is the better guide. Seed 3, at `b37a619`, played its 60 s but was stopped by our time limit before it
 gave a report; no later commit has run at this size.
 
@@ -212,7 +212,7 @@ opened or accepted 5,500 (at most 6,700); the model never closes an idle one.
 
 ### How well the model agrees
 
-`tools/lab run workloads/W.toml --seed N`, with and without `--sim`: measured (the runs of [performance.md](performance.md)) / simulated
+`tools/lab run workloads/W.toml --seed N`, with and without `--sim`: measured (the runs of [performance.md](performance-runs.md)) / simulated
 (at `92c0a66`), in ms. Bold is more than 25% off.
 
 | workload, seed | resume p99 | whole state p99 | repair, s | read p99 before | during | worst 5 s | append p99 during |
@@ -229,8 +229,8 @@ distrust the fleet's read ratios most. Nothing is calibrated at 25 Gbit/s.
 
 ## Sizing a cluster (reasoned)
 
-- **Racks.** 14 for the full code, 17 to keep it after losing three, and 19 for [the fastest storms](../journal/first-write.md). Fewer [work, with more
-  memory](operations.md) for a byte.
+- **Racks.** 14 for the full code, 17 to keep it after losing three, and 19 for [the fastest storms](first-write.md). Fewer [work, with more
+  memory](../docs/operating/index.md) for a byte.
 - **Memory.** Take 1.3 times the live bytes at 14% critical (1.25 for bulk, 1.5 for critical). Multiply
   by racks / (racks - 3) so that repair has room, by 1.07 for imbalance, and by 1.07 for the arena's
   reserves. On 200 racks that is 1.5 bytes for each live byte, and on 24 it is 1.7.

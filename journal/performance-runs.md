@@ -23,7 +23,7 @@ tools/lab figures --seed $seed --traces DIR
 ```
 
 That plays the storm, the storm with no fault and power.toml one at a time, and then the late storm beside the recorded sessions.
-[The lab](lab.md) says how they are played, and [FORMAT.md](../workloads/FORMAT.md) what each figure means.
+[The lab](../docs/testing/lab.md) says how they are played, and [FORMAT.md](../workloads/FORMAT.md) what each figure means.
 Of so few resumes, p99 is the slowest. The full-state times leave out sessions that lost bulk blocks, which three
 dead racks can cause. Misses are in bold.
 
@@ -71,18 +71,18 @@ busiest node freezes, and 42 sessions of up to 512 MiB resume at that instant, w
 
 The machine was quiet, so the misses are shardkeep's own; they were not traced in these runs. The wire time is a yardstick and no strict
 floor: it counts neither headers nor everybody's first append, and it allows for others' traffic at its mean rate.
-The bounds on resumes and on others' worst five seconds [pull against each other](../journal/windows.md).
+The bounds on resumes and on others' worst five seconds [pull against each other](windows.md).
 
 **What the faults cost** (bound 1.15). Under the first two seeds, the same storm with no fault (`--quick`, 20 s) gave a resume p99 of
 1.05 and 1.20 times the wire time, so with the faults that ratio is 1.02 and 1.01 times as large. The times themselves grow more, from 1,679
 and 1,343 ms to 2,312 and 1,993, because the wire time grows too: the dead hosts' sessions resume as well, 54 in place of 42.
 The third seed gave 1.14 with no fault, on the Xeon; across the two machines that makes **1.152**.
-Runs differ by as much as the bound allows, so this is not settled. [With TLS](security.md#try-it) the storm is somewhat slower.
+Runs differ by as much as the bound allows, so this is not settled. [With TLS](../docs/operating/security.md#try-it) the storm is somewhat slower.
 
 ### Against the version before
 
-`24634cb` is from before [the shorter queues](../journal/windows.md#third-round-a-simulator-that-knows-slow-start) and
-[the changes to a resume's first write](../journal/first-write.md). It ran just before each of the runs above, on the same machine and
+`24634cb` is from before [the shorter queues](windows.md#third-round-a-simulator-that-knows-slow-start) and
+[the changes to a resume's first write](first-write.md). It ran just before each of the runs above, on the same machine and
 seed, but cut short:
 
 ```sh
@@ -121,7 +121,7 @@ in `DIR`, runs it for 40 s. It ran some minutes after the storms above, on anoth
 | full state p99 | 1.23, 1.09, 1.23 | 0.95, **1.26**, 1.23 |
 
 The tail is shorter under every seed, and the two ranges do not overlap, although the baseline has no repair to share the links with.
-The median and the full state show no difference. The 4.1 in [the baseline's own record](../journal/baseline.md) came mostly from a busy machine.
+The median and the full state show no difference. The 4.1 in [the baseline's own record](baseline.md) came mostly from a busy machine.
 
 ## The late storm
 
@@ -149,12 +149,12 @@ for 30 s, and the storm comes into running repair.
 | bulk blocks lost, beyond the tolerance | 0 | 0 | 0 | | | |
 | the lab's own lag, p99, ms | 0.91 | 1.17 | 0.86 | | | |
 
-Resumes are ready within their bound, and no call fails: [a crawling node says so](../journal/crawling.md).
+Resumes are ready within their bound, and no call fails: [a crawling node says so](crawling.md).
 
 But two or three sessions waited 25 to 33 s for their whole state, and in the worst five seconds others' read p99 was 11 to 26 s. Under the
 first seed so many reads were held up that the p99 of the whole fault was 3 s.
 That fits a limit of the code: a bulk block with two dead holders and the crawling one has no
-parity left, so an eighth of its bytes must cross that link. [By our reckoning](../journal/crawling.md) such blocks overbook the link for
+parity left, so an eighth of its bytes must cross that link. [By our reckoning](crawling.md) such blocks overbook the link for
 the whole 30 s on most seeds, and then no reader can meet the bounds on the full state and on others' reads.
 It would take a narrower code, and more memory.
 
@@ -178,7 +178,7 @@ It would take a narrower code, and more memory.
 | the lab's own lag, p99, ms | 758 | 615 | 585 | | | |
 
 The slowest resume has no bound here, but under two seeds it took 4.8 and 3.1 times its wire time. `8497e1f` had stayed within 1.5 times,
-on three other seeds. In the simulator such resumes wait behind a neighbour's burst of writes, [with the old windows as with the new](../journal/windows.md#third-round-a-simulator-that-knows-slow-start).
+on three other seeds. In the simulator such resumes wait behind a neighbour's burst of writes, [with the old windows as with the new](windows.md#third-round-a-simulator-that-knows-slow-start).
 On real processes old and new were not compared, so a regression is not ruled out.
 
 The lag here is large, but is no sign of a busy machine: the late storm ran beside it with about a millisecond, and the
@@ -210,12 +210,12 @@ simulator, where nothing waits for a core, showed 890 ms under an earlier seed.
 | the lab's own lag, p99, ms | 0.52 | 0.53 | 1.9 | | | |
 
 Other sessions do notice. In an earlier run that was examined, the reads of the first 250 ms set their p99: those meet the
-dead holders while the displaced sessions resume, before repair has begun. [Simulated](../journal/repair-pacing.md), the
+dead holders while the displaced sessions resume, before repair has begun. [Simulated](repair-pacing.md), the
 bound is missed even with repair paused.
 
 The two flapping racks ran side by side at `92c0a66`, with seed 831356, on a 32-core Xeon that was busy with other work. A rack whose network
 flaps cost 0.97 of its bytes in traffic (at most 1.2), and one whose power flaps was rebuilt 0.90 times (at most 1.1). Others' read p99 was 1.17 and
-**1.204** times what it was before (at most 1.2); every other bound was met. [Earlier runs](../journal/repair-grace.md) have three seeds each.
+**1.204** times what it was before (at most 1.2); every other bound was met. [Earlier runs](repair-grace.md) have three seeds each.
 
 ## One bad node
 
@@ -230,7 +230,7 @@ flaps cost 0.97 of its bytes in traffic (at most 1.2), and one whose power flaps
 ## Against Redis Cluster and Mooncake Store
 
 Commit `8497e1f` on a shared 32-core Xeon, with `tools/lab compare --seeds 294028 625514 918011`, run a seed and a system at a time.
-[peers.md](peers.md) has every system's own figures and settings. At its worst seed, shardkeep resumed in 260 ms, wrote
+[peers.md](../docs/testing/comparison.md) has every system's own figures and settings. At its worst seed, shardkeep resumed in 260 ms, wrote
 6.1 GiB/s for 3.03 CPU s/GiB, and read 16.3 GiB/s for 1.13.
 
 | seed | 294028 | 625514 | 918011 | target | |
@@ -245,12 +245,12 @@ Commit `8497e1f` on a shared 32-core Xeon, with `tools/lab compare --seeds 29402
 | one client's cores | 3.27 | 3.20 | 3.01 | ≤ 4 | met |
 | idle node, % of a core | 0.50 | 0.40 | 0.60 | ≤ 1 | met |
 
-The release, on the same machine when it was busy, [missed both CPU targets and both rates](peers.md#the-release-on-a-busy-machine-misses-four).
+The release, on the same machine when it was busy, [missed both CPU targets and both rates](../docs/testing/comparison.md#the-release-on-a-busy-machine-misses-four).
 These also depend on the processor. **On an idle 32-core EPYC three are missed**: writes cost 0.62 to 0.67 of Redis's CPU, reads 1.19 to
-1.22, and one client reads its 8 GiB at 22 Gbit/s ([up from 17](../journal/stream-threads.md)).
+1.22, and one client reads its 8 GiB at 22 Gbit/s ([up from 17](stream-threads.md)).
 
 ## Why it is built so
 
-[Pieces against whole fragments](../journal/reading.md), [a window for each class](../journal/windows.md),
-[the code's width](../journal/code-width.md), [threads for a stream](../journal/stream-threads.md) and
-[zero-copy sends](../journal/zero-copy.md). [scaling.md](scaling.md) has real machines and larger fleets.
+[Pieces against whole fragments](reading.md), [a window for each class](windows.md),
+[the code's width](code-width.md), [threads for a stream](stream-threads.md) and
+[zero-copy sends](zero-copy.md). [scaling.md](scaling-runs.md) has real machines and larger fleets.

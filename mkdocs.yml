@@ -1,0 +1,52 @@
+# The documentation site. `make docs` builds it into build/site, and fails on a dead link or anchor.
+site_name: shardkeep
+site_dir: build/site
+strict: true
+hooks: [docs/_tools/hooks.py]
+exclude_docs: _tools/
+# The site works from a folder on disk, and fetches nothing from the network.
+use_directory_urls: false
+
+validation:
+  omitted_files: warn
+  absolute_links: warn
+  unrecognized_links: warn
+  anchors: warn
+
+theme:
+  name: material
+  font: false
+  palette: {primary: blue grey}
+  features: [navigation.sections, navigation.footer, content.code.copy]
+
+markdown_extensions:
+  - def_list
+  - pymdownx.highlight
+  - pymdownx.superfences
+  - toc: {permalink: true, toc_depth: 2}
+
+nav:
+  - Home: index.md
+  - Concepts:
+      - concepts/guarantees.md
+  - Guides:
+      - guides/python.md
+  - Operating:
+      - operating/index.md
+      - operating/security.md
+  - Internals:
+      - internals/architecture.md
+      - internals/protocol.md
+      - internals/repair.md
+      - internals/flow-control.md
+      - internals/arena.md
+      - internals/transport.md
+  - Testing:
+      - testing/simulator.md
+      - testing/lab.md
+      - testing/history.md
+      - testing/comparison.md
+  - Project:
+      - Design journal: repository/journal/README.md
+      - Contributing: repository/CONTRIBUTING.md
+      - Changelog: repository/CHANGELOG.md
