@@ -10,6 +10,7 @@ are those of the day when it was written; the release's are in [journal/performa
 - [code-width](code-width.md): eight data fragments, and four parities for critical blocks.
 - [first-write](first-write.md): a fifteenth slot, so that a storm on fast links waits for no roll.
 - [placement](placement.md): a session keeps to one set of racks, so that losses fall together.
+- [creates](creates.md): a create that lost to a rival is not in doubt.
 - [pipelines](pipelines.md): a failed write of any kind fails those behind it, and why the simulator had missed a hole.
 
 ## Moving bytes

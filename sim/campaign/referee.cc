@@ -76,10 +76,11 @@ void Referee::create(Client& client, Window window, Duration timeout, ThenWithHa
     call->note_answer(handle);
     if (handle) {
       require(model_.acknowledged(call->number), *call, "the name was taken");
-    } else if (handle.is(ErrorCode::kExists)) {
-      require(model_.saw(call->number, &State::exists), *call, "the name was free");
     } else if (!handle.is(ErrorCode::kInDoubt)) {
       require(model_.refused(call->number), *call, "it took effect all the same");
+    }
+    if (handle.is(ErrorCode::kExists)) {
+      require(model_.saw(call->number, &State::exists), *call, "the name was free");
     }
     adopt(*call, std::move(handle), true, then);
   });

@@ -137,6 +137,14 @@ Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
   return swap(manifest.name(), attempt, std::move(edit), Urgency::kForeground, std::move(done));
 }
 
+Pending Manifests::deleted_since(std::string_view name, Revision revision, Callback<bool> done) {
+  return catalog_.get({grave_of(name)}, Consistency::kLinearizable,
+                      [revision, done](const auto& items) {
+                        if (!items) return done(items.error());
+                        done(items->front().changed_at > revision);
+                      });
+}
+
 Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
                           Callback<ManifestOutcome> done) {
   const auto attempt = std::make_shared<Attempt>();

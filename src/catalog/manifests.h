@@ -52,6 +52,10 @@ class Manifests {
   [[nodiscard]] Pending create(wire::Manifest manifest, Revision prepared_at,
                                Callback<ManifestOutcome> done);
 
+  // Whether a session of this name may have been deleted after `revision`. False is certain.
+  [[nodiscard]] Pending deleted_since(std::string_view name, Revision revision,
+                                      Callback<bool> done);
+
   // The edit runs only while the name belongs to this very session.
   [[nodiscard]] Pending update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
                                Callback<ManifestOutcome> done);

@@ -23,10 +23,18 @@ Stream borrow(FILE* stream) {
   return {stream, [](FILE*) { return 0; }};
 }
 
+// A create that is in doubt made at most an empty session, which the resume then finds. The second
+// round is for one that did not take effect, or a session that was deleted between the two calls.
 Result<Session> create_or_resume(Client& client, const std::string& name,
                                  const PutOptions& options) {
-  auto created = client.create(name, {.ttl = options.ttl});
-  return created.is(ErrorCode::kExists) ? client.resume(name) : created;
+  for (int round = 0; round < 2; ++round) {
+    auto created = client.create(name, {.ttl = options.ttl});
+    if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
+    auto resumed = client.resume(name);
+    if (!resumed.is(ErrorCode::kNotFound)) return resumed;
+  }
+  return Error{ErrorCode::kUnavailable,
+               "the session could not be created, and nothing was stored: see `shardkeep status`"};
 }
 
 // Gives the number of bytes.

@@ -195,9 +195,17 @@ void Gateway::create(Job& job) {
     if (!outcome || is_session(outcome->now, create.manifest().id())) {
       return answer(job, view_after(outcome, create.manifest().id()));
     }
-    Reply refusal = reply_of(outcome->now.manifest ? Reply::EXISTS : Reply::CONFLICT);
-    refusal.set_was_resent(outcome->was_resent);
-    answer(job, refusal);
+    Reply conflict = reply_of(Reply::CONFLICT);
+    conflict.set_was_resent(outcome->was_resent);
+    if (!outcome->now.manifest) return answer(job, conflict);
+    // Another session has the name. Unless one was deleted meanwhile, no copy of this request has
+    // got through. Nor will one, since deleting that session turns later copies away.
+    job.step =
+        manifests_.deleted_since(create.manifest().name(), create.prepared_at(),
+                                 [this, &job, conflict](const Result<bool>& deleted) {
+                                   if (!deleted) return answer(job, refusal_for(deleted.error()));
+                                   answer(job, *deleted ? conflict : reply_of(Reply::EXISTS));
+                                 });
   };
   job.step = manifests_.create(create.manifest(), create.prepared_at(), on_outcome);
 }

@@ -37,6 +37,8 @@ class Chain : public Operation {
     on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; the change may yet take effect"};
   }
 
+  void no_longer_in_doubt() { on_timeout_ = {ErrorCode::kUnavailable, "no answer in time"}; }
+
   void blame_timeout_on(std::string cause) { on_timeout_.message = std::move(cause); }
 
   void end(Result<T> result) {
@@ -95,12 +97,15 @@ class Create : public Chain<std::unique_ptr<Handle>> {
     step_ = context_.directory.ask(std::move(request), [this](const wire::Reply& reply) {
       const bool raced = reply.status() == wire::Reply::CONFLICT;
       // Trying again could create it a second time.
-      if (reply.was_resent() && (raced || reply.status() == wire::Reply::EXISTS)) {
+      if (reply.was_resent() && raced) {
         return end(Error{ErrorCode::kInDoubt,
-                         "another client created or deleted a session of that name meanwhile, and "
-                         "this one may have existed before that: resume it, or create it again"});
+                         "a session was deleted meanwhile, and may have been this one: resume it, "
+                         "or create it again"});
       }
-      if (raced) return retry(kRetryAfter);
+      if (raced) {
+        no_longer_in_doubt();
+        return retry(kRetryAfter);
+      }
       if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
       auto handle = std::make_unique<Handle>(context_);
       handle->start_as_creator(reply.view(), manifest_.extents(0));

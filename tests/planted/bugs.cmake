@@ -84,6 +84,10 @@ plant(DeletedSessionsKeepTheirMemory campaign holder/collector.cc
 plant(RecordsInDoubtAreReleased campaign session/writer.cc
   [[ && !records_.back().proposed) drop_last_record();]] [[) drop_last_record();]])
 
+# R14
+plant(ARivalProvesThatACreateFailed ACreateWhoseSessionWasDeletedAndReplacedIsInDoubt gateway/gateway.cc
+  [[*deleted ? conflict : reply_of(Reply::EXISTS)]] [[reply_of(Reply::EXISTS)]])
+
 # Repair
 plant(AStewardFreesWhatNoMarkNamesYet campaign repair/tidy.cc
   [[excludes_for_good(state.mark, id)]] [[!includes(state.mark, id)]])

@@ -309,6 +309,30 @@ TEST(Regression, ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice) {
   }
 }
 
+TEST(Regression, AResentCreateThatLostToARivalIsNotInDoubt) {
+  Scenario s;
+  GatePtr slow = s.hold(requests(Request::kCreate) & from(s.client("a").host()));
+  const Later<Player> created = Player::create(s.client("a"), kName, {});
+  ASSERT_TRUE(s.world().run_until([&] { return slow->held().size() > 1; }));
+  s.create("b");
+  slow.reset();
+  EXPECT_EQ(created.outcome(), "exists");
+}
+
+TEST(Regression, ACreateWhoseSessionWasDeletedAndReplacedIsInDoubt) {
+  Scenario s;
+  GatePtr answers = s.hold(replies(Request::kCreate) & to(s.client("a").host()));
+  const Later<Player> created = Player::create(s.client("a"), kName, {});
+  ASSERT_TRUE(s.until_held(answers));
+  GatePtr second_try = s.hold(requests(Request::kCreate) & from(s.client("a").host()));
+  answers->break_off();
+  ASSERT_TRUE(Player::remove(s.client("b"), kName).ok());
+  s.create("b");
+  answers.reset();
+  second_try.reset();
+  EXPECT_EQ(created.outcome(), "in_doubt");
+}
+
 void take_etcds_majority(Scenario& s) {
   for (int member = 1; member < s.etcd().size(); ++member) s.etcd().stop(member);
 }
