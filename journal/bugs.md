@@ -44,6 +44,9 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - [The third hour's soak](campaigns.md): with reads queued for 20 s, one whose block was overwritten meanwhile went to the back of the queue, and timed out while later ones were served. Test: `AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten`.
 - Likewise: a truncation under a window stood in that queue once for each block that it promoted, timed out, and took the writes behind it along. Test: `ATruncationUnderAWindowDoesNotWaitBehindQueuedReads`.
 - From outside: an append landed behind an overwrite that had failed in the same `gather`. Truncations, demotions, an `extend` with a bad block size, and bad arguments in Python left holes too ([pipelines](pipelines.md)). Tests: `AWriteOfAnyKindThatCannotBeMadeFailsThoseQueuedBehindIt`, `test_a_failed_write_of_any_kind_takes_the_rest_of_its_gather_with_it`.
+- By reading: a create that was hedged and then lost to a rival ended *in doubt*, and `shardkeep put` and the checkpointer gave up on it ([creates](creates.md)). Test: `AResentCreateThatLostToARivalIsNotInDoubt`.
+- From outside: a stalled LangGraph worker rolled its thread back, in three ways, and a search found more ([checkpointer](checkpointer.md#a-checkpoint-is-a-compare-and-swap-on-the-head)). Test: `test_a_stalled_run_cannot_roll_its_thread_back`.
+- From outside: a LangGraph worker kept a handle that had ended as *lost*, after the thread had been begun again. Any error now drops the handle. Test: `test_a_worker_sees_that_a_lost_thread_was_begun_again`.
 
 ## In repair
 

@@ -32,6 +32,41 @@ A value apart costs an append and later a demotion, each a round trip. They are 
 grows is stored whole at each step, as by LangGraph's other savers; `DeltaChannel` is the remedy.
 
 **Taking over** (reasoned). Resuming on a read would let a dashboard fence a running worker, so reads use a
-read-only handle. Always resuming after `Fenced` would let a stalled worker put its stale checkpoint on top of
-a finished run. Never doing so would break workers that take turns. So a fenced worker takes the thread back if
-it has read it since, as every run does first, or if it builds on the checkpoint that was written last.
+read-only handle. What a writer may do is the subject of the next section.
+
+## A checkpoint is a compare-and-swap on the head
+
+**The problem.** The first design let a fenced worker take its thread back if it had read it since, or built on the
+last checkpoint. Tests from outside rolled a thread back in three ways: the stalled worker had not written yet, and so
+had never been fenced (the ordinary failover); a subgraph read the thread in mid-run; or its handle had been evicted
+from the cache. All three have one cause. The guard was the *worker's* handle, and what goes stale is a *run*.
+
+**The options** (reasoned).
+
+- Remember more in the worker: keep fenced handles, and ignore the reads of subgraphs. That is a rule for each case, and
+  leaves two runs in one process.
+- Accept only children of the latest checkpoint. That needs no memory, but forbids time travel: new input on an old
+  checkpoint looks exactly like a run that stalled before its first write.
+- Take the session when a run reads. The saver cannot tell that read from a dashboard's.
+- **Chosen:** accept only children of the head, and let the run itself carry the exception. When `get_tuple` returns
+  a checkpoint that is not the head, its config names the head, and LangGraph hands that config back with the next write.
+  Owning the session now only makes the test and the append atomic, so a fenced worker may always resume and test again.
+
+**What a search for further ways found.** Each has a test in `python/tests/test_langgraph_takeover.py`.
+
+- Runs with `durability="exit"`, two runs on one saver, a read by the stalled worker, and a stalled `update_state` all
+  rolled a thread back, and a stalled run brought a deleted thread back. The rule covers them unchanged.
+- "Latest" meant the highest id, and ids come from the workers' clocks. The steps of a successor whose clock was behind
+  were stored and then ignored. The head is now the checkpoint stored last.
+- A stale task could still add writes to an old checkpoint, from which a `DeltaChannel` is rebuilt, or a turn to a
+  subgraph that has a memory. These cannot be held to the head, because a healthy run stores them in the background and
+  in any order. They are refused if their checkpoint has been superseded and another saver wrote the head.
+
+**What is left.** LangGraph gives a saver no identity of a run, so that last test cannot tell two runs on one saver apart.
+The test for checkpoints can. The rule also reads one of LangGraph's private config keys, to know a run from a direct call,
+because the conformance suite stores many checkpoints without a parent. Tests fail if it is renamed.
+
+**What failed.** The first form of the rule for subgraphs knew a replay by LangGraph's own flag for it. Random sequences of eight
+invocations, resumes, edits and forks, each with a new saver, were then compared with LangGraph's in-memory saver, and some
+were wrongly `Fenced`: `Command(resume=...)` on an old checkpoint runs subgraphs under it with neither a fork nor that flag. Subgraphs
+are now exempt in any run that was started at a named checkpoint, and 800 such sequences give the same state (measured).

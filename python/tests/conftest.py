@@ -1,12 +1,15 @@
 """The installed package, against real clusters."""
 
 import os
+import select
 import signal
 import subprocess
 import sys
 import textwrap
+import time
 import uuid
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 import shardkeep
@@ -38,6 +41,43 @@ def paused(own_cluster):
                 os.kill(node["pid"], signal.SIGCONT)
 
     return pause
+
+
+@pytest.fixture
+def wipe(own_cluster):
+    """Kills every node, starts it again with empty memory, and waits until writes work."""
+    restarted = []
+
+    def takes_writes():
+        assert all(process.poll() is None for process in restarted), "a node did not start"
+        with own_cluster.connect(timeout=5) as client:
+            try:
+                client.create(uuid.uuid4().hex).append(b"x", critical=True)
+            except shardkeep.Error as error:
+                print(error)
+                return False
+        return True
+
+    def wipe():
+        pids = [node["pid"] for node in own_cluster.nodes]
+        commands = [Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] for pid in pids]
+        exits = [os.pidfd_open(pid) for pid in pids]
+        own_cluster.kill_racks(own_cluster.racks)
+        for descriptor in exits:  # Only then are its port and its locks free.
+            select.select([descriptor], [], [])
+            os.close(descriptor)
+        for node, command in zip(own_cluster.nodes, commands):
+            Path(node["arena"]).unlink()
+            restarted.append(subprocess.Popen(command))
+        deadline = time.monotonic() + 120
+        while not takes_writes():
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+
+    yield wipe
+    for process in restarted:
+        process.kill()
+        process.wait()
 
 
 @pytest.fixture

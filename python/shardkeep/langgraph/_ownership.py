@@ -1,6 +1,7 @@
 """Which threads this worker has open, and when it takes one over.
 
 Reading takes nothing from anyone. The first write resumes the session, and so fences its old owner.
+Ownership only makes writes atomic. Whether a write may be made at all is decided in _lineage.py.
 """
 
 import threading
@@ -9,10 +10,14 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
-from .. import Client, Exists, Fenced, Lost, NotFound, Session
+from .. import Client, Exists, Fenced, InDoubt, Lost, NotFound, Session, Unavailable
 from .._arguments import Seconds
 from ._records import Records
 from ._thread import Thread
+
+# One try finds that the handle is out of date, the next usually succeeds, and the last allows for
+# a rival. More would only prolong a contest between two workers.
+_TRIES = 3
 
 
 class Hold:
@@ -33,28 +38,35 @@ class Hold:
             self._catch_up()
             yield self._thread
 
-    def write(self, change: Callable[[Thread], None], builds_on: str | None) -> None:
-        """Makes a change as the owner.
+    def write(
+        self, change: Callable[[Thread], None], is_allowed: Callable[[Thread | None], bool]
+    ) -> None:
+        """Makes a change that is harmless to repeat, or raises Fenced if it is not allowed.
 
-        A worker that was fenced takes the thread back only if it has read it since, or builds on
-        its newest checkpoint. Otherwise it is finishing a run that another has moved past.
+        The test and the change are atomic, because both are made as the owner: if another worker
+        gets in between, the change is fenced, and the test is made again.
         """
         with self._lock:
-            try:
-                self._change(change)
-            except Fenced:
-                now = self._observe()
-                if builds_on != (now.last_written if now else None):
-                    raise
-                self._drop()
-                self._change(change)
+            for tries_left in reversed(range(_TRIES)):
+                try:
+                    if self._write_once(change, is_allowed):
+                        return
+                    break
+                except (Fenced, InDoubt):
+                    if not tries_left:
+                        raise
+        raise Fenced(
+            f"'{self._name}' has moved on, or was deleted, since this run read it: "
+            "invoke the graph again to go on from its latest checkpoint"
+        )
 
     def edit(self, change: Callable[[Thread], None], *, create: bool = False) -> None:
         """Makes a change that is no part of a run, whoever owned the thread."""
         with self._lock:
             self._catch_up()
             if self._thread or create:
-                self._change(change)
+                with self._dropping_on_error():
+                    change(self._as_owner())
 
     def delete(self) -> None:
         with self._lock, suppress(NotFound):
@@ -64,30 +76,50 @@ class Hold:
             except Lost:
                 self._client.delete(self._name, force=True)
 
-    def _change(self, change: Callable[[Thread], None]) -> None:
+    def _write_once(
+        self, change: Callable[[Thread], None], is_allowed: Callable[[Thread | None], bool]
+    ) -> bool:
+        with self._dropping_on_error():
+            # Only an up-to-date view may refuse. It is asked before the resume as well, so that a
+            # stale run does not disturb the worker that has replaced it.
+            if not (self._is_owner and is_allowed(self._thread)):
+                self._catch_up()
+                if not is_allowed(self._thread):
+                    return False
+            thread = self._as_owner()
+            if allowed := is_allowed(thread):
+                change(thread)
+            return allowed
+
+    @contextmanager
+    def _dropping_on_error(self) -> Iterator[None]:
+        """The handle may have ended for good, and only a new one can tell how far a change got."""
         try:
-            if not (self._thread and self._is_owner):
-                self._thread, self._is_owner = Thread(Records(self._own())), True
-                self._thread.records.drop_unfinished()
-            change(self._thread)
-        except Fenced:
-            raise
+            yield
         except BaseException:
-            self._drop()  # Only a resume can tell how far the change got.
+            self._drop()
             raise
 
-    def _own(self) -> Session:
-        with suppress(NotFound):
-            return self._client.resume(self._name)
-        with suppress(Exists):
-            return self._client.create(self._name, ttl=self._ttl)
-        return self._client.resume(self._name)
+    def _as_owner(self) -> Thread:
+        if not (self._thread and self._is_owner):
+            self._thread, self._is_owner = Thread(Records(self._resume_or_create())), True
+            self._thread.records.drop_unfinished()
+        return self._thread
+
+    def _resume_or_create(self) -> Session:
+        """A create that is in doubt made at most an empty session, which the next resume finds."""
+        for _ in range(_TRIES):
+            with suppress(NotFound):
+                return self._client.resume(self._name)
+            with suppress(Exists, InDoubt):
+                return self._client.create(self._name, ttl=self._ttl)
+        raise Unavailable(f"'{self._name}' could not be created: see `shardkeep status`")
 
     def _catch_up(self) -> None:
         if self._thread:
-            with suppress(Fenced, NotFound):
+            # These speak of the handle's session, and the name may have another by now.
+            with suppress(Fenced, NotFound, Lost), self._dropping_on_error():
                 return self._thread.refresh()
-            self._drop()
         self._thread = self._observe()
 
     def _observe(self) -> Thread | None:

@@ -22,6 +22,7 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .. import Client, Exists, Invalid, Lost
 from .._arguments import Seconds
+from ._lineage import HEAD_WHEN_READ, Lineage
 from ._ownership import Hold, Holds
 from ._thread import Thread, digest
 
@@ -40,7 +41,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
     What a thread's next step needs is critical, and its older history is bulk. Reading a checkpoint
     that is lost raises `shardkeep.Lost`, and an older one is never given in its place; with
-    `skip_lost_history`, listings leave it out. A run whose thread another worker has taken further
+    `skip_lost_history`, listings leave it out. A run whose thread another run has taken further
     fails with `shardkeep.Fenced`. With `ttl`, a thread goes once it has been idle for that long.
     At most `open_threads` idle threads are kept open.
     """
@@ -62,14 +63,19 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._prefix = prefix
         self._skip_lost_history = skip_lost_history
         self._holds = Holds(client, ttl, open_threads)
+        self._id = secrets.token_hex(8)
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         thread_id, space = config["configurable"]["thread_id"], digest(_namespace(config))
         with self._hold(thread_id).reading() as thread:
-            wanted = get_checkpoint_id(config) or (thread.latest(space) if thread else None)
+            head = thread.head(space) if thread else None
+            wanted = get_checkpoint_id(config) or head
             if not (thread and wanted and thread.has(space, wanted)):
                 return None
-            return self._load(thread_id, thread, space, wanted)
+            found = self._load(thread_id, thread, space, wanted)
+        if wanted != head:
+            found.config["configurable"][HEAD_WHEN_READ] = head
+        return found
 
     def list(
         self,
@@ -98,12 +104,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     ) -> RunnableConfig:
         thread_id, namespace = config["configurable"]["thread_id"], _namespace(config)
         parent = get_checkpoint_id(config)
-        metadata = get_checkpoint_metadata(config, metadata)
+        lineage = Lineage(config, self._id)
+        stored = get_checkpoint_metadata(config, metadata)
         self._hold(thread_id).write(
             lambda thread: thread.put(
-                self.serde, namespace, parent, checkpoint, metadata, new_versions
+                self.serde, namespace, parent, checkpoint, stored, new_versions, self._id
             ),
-            builds_on=parent,
+            lambda thread: lineage.allows_checkpoint(thread, checkpoint["id"], metadata),
         )
         return _config(thread_id, namespace, checkpoint["id"])
 
@@ -117,7 +124,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         space, base = digest(_namespace(config)), config["configurable"]["checkpoint_id"]
         self._hold(config["configurable"]["thread_id"]).write(
             lambda thread: thread.put_writes(self.serde, space, base, (task_path, task_id), writes),
-            builds_on=base,
+            Lineage(config, self._id).allows_task_writes,
         )
 
     def delete_thread(self, thread_id: str) -> None:

@@ -48,17 +48,15 @@ class Thread:
 
     def _load(self) -> None:
         self._headers: dict[range, Any] = {}  # Of critical checkpoints.
-        self._ids: dict[str, set[str]] = {}
+        self._ids: dict[str, dict[str, None]] = {}  # In the order in which they were first stored.
         self._critical: dict[str, set[range]] = {}
-        self.last_written: str | None = None
         for record, key in self.records.key_of.items():
             self._note(key, record)
 
     def _note(self, key: str, record: range) -> None:
         kind, space, rest = key.split(" ", 2)
         if kind == "c":
-            self._ids.setdefault(space, set()).add(rest)
-            self.last_written = rest
+            self._ids.setdefault(space, {})[rest] = None
         if not self.records.critical.isdisjoint(record):
             self._critical.setdefault(space, set()).add(record)
 
@@ -75,8 +73,13 @@ class Thread:
         self.records.copy_from(source.records)
         self._load()
 
-    def latest(self, space: str) -> str | None:
-        return max(self._ids.get(space, ()), default=None)
+    def head(self, space: str) -> str | None:
+        """The checkpoint stored last. Its id need not be the highest: ids come from clocks."""
+        return next(reversed(self._ids.get(space, {})), None)
+
+    def writer_of_head(self, space: str) -> str | None:
+        writer: str | None = self._header(space, self.head(space) or "").get("writer")
+        return writer
 
     def has(self, space: str, checkpoint_id: str | None) -> bool:
         return checkpoint_id in self._ids.get(space, ())
@@ -95,6 +98,7 @@ class Thread:
         checkpoint: Checkpoint,
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
+        writer: str,
     ) -> None:
         space = digest(namespace)
         values = checkpoint["channel_values"]
@@ -118,6 +122,7 @@ class Thread:
         header = {
             "namespace": namespace,
             "parent": parent,
+            "writer": writer,
             "types": [kind for kind, _ in typed],
             "inline": list(inline),
             "apart": {channel: [at.start, at.stop] for channel, at in apart.items()},
@@ -212,9 +217,9 @@ class Thread:
 
     def _needed(self, space: str) -> set[range]:
         """What the namespace's next step reads."""
-        latest = self.latest(space) or ""
-        header = self._header(space, latest)
-        needed = set(self._parts(space, latest))
+        head = self.head(space) or ""
+        header = self._header(space, head)
+        needed = set(self._parts(space, head))
         # A DeltaChannel is rebuilt from the ancestors, back to one that has its whole value.
         missing = set(header["from_ancestors"])
         while missing and self.has(space, parent := header["parent"]):
@@ -224,7 +229,7 @@ class Thread:
         # A task's writes can get here before the checkpoint that they build on.
         for record in self._critical.get(space, ()):
             kind, _, checkpoint_id = self.records.key_of[record].split(" ", 2)
-            if kind == "w" and checkpoint_id > latest:
+            if kind == "w" and checkpoint_id > head and not self.has(space, checkpoint_id):
                 needed.add(record)
         return needed
 

@@ -1,0 +1,73 @@
+"""Whether a write may still be made, given what its thread holds by now.
+
+A namespace's head is the checkpoint that was stored last. A run stores each checkpoint on top of
+the one that it read or stored before, so if that is no longer the head, another run has moved past
+it. This depends only on the write and the thread, and not on what a worker remembers or owns.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+
+from ._thread import Thread, digest
+
+# In the config of a checkpoint that was read though it was not the head: the head at that time.
+# LangGraph hands it back with the writes that follow, and keeps names with "__" out of metadata.
+HEAD_WHEN_READ = "__shardkeep_head_when_read"
+# LangGraph sets this in the config of a run, and not in that of a direct call.
+_IN_A_RUN = "__pregel_runtime"
+
+
+class Lineage:
+    """What one write builds on. `writer` identifies the saver that makes it."""
+
+    def __init__(self, config: RunnableConfig, writer: str):
+        self._keys = config["configurable"]
+        self._space = digest(str(self._keys.get("checkpoint_ns") or ""))
+        self._base = self._keys.get("checkpoint_id") or None
+        self._writer = writer
+        self._is_subgraph = bool(self._keys.get("checkpoint_ns")) and _IN_A_RUN in self._keys
+        # A run that was started at a named checkpoint may take its subgraphs back too, and they
+        # get no HEAD_WHEN_READ. It is then held to the head only by its own checkpoints.
+        named = (config.get("metadata") or {}).get("checkpoint_id")
+        self._is_replayed_subgraph = self._is_subgraph and bool(named)
+
+    def allows_checkpoint(
+        self, thread: Thread | None, checkpoint_id: str, metadata: Mapping[str, Any]
+    ) -> bool:
+        if thread is None:
+            return self._base is None
+        if thread.has(self._space, checkpoint_id):
+            return True  # Storing it again leaves the head where it is.
+        if metadata.get("source") == "fork" or self._is_replayed_subgraph:
+            return True  # The user has asked to go back.
+        if self._base is None and _IN_A_RUN not in self._keys:
+            # A direct call that names no parent sets no condition. `update_state` found no head.
+            if metadata.get("source") != "update":
+                return True
+        return self._builds_on_head(thread) and self._root_is_current(thread)
+
+    def allows_task_writes(self, thread: Thread | None) -> bool:
+        """Late ones must be kept out too, because a DeltaChannel is rebuilt from old writes."""
+        if thread is None or self._is_replayed_subgraph:
+            return True
+        in_time = self._builds_on_head(thread) or self._is_current(thread, self._space, self._base)
+        return in_time and self._root_is_current(thread)
+
+    def _builds_on_head(self, thread: Thread) -> bool:
+        head = thread.head(self._space)
+        return head in (self._base, self._keys.get(HEAD_WHEN_READ, self._base))
+
+    def _root_is_current(self, thread: Thread) -> bool:
+        """A subgraph reads its own namespace afresh, so only its caller's checkpoint is stale."""
+        root = (self._keys.get("checkpoint_map") or {}).get("")
+        return not (root and self._is_subgraph) or self._is_current(thread, digest(""), root)
+
+    def _is_current(self, thread: Thread, space: str, checkpoint_id: str | None) -> bool:
+        """A run stores in the background, so a task may be ahead of the head or behind it."""
+        return (
+            checkpoint_id == thread.head(space)
+            or not thread.has(space, checkpoint_id)
+            or thread.writer_of_head(space) == self._writer
+        )
