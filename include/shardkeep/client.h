@@ -1,5 +1,7 @@
-// The way into a cluster. One client serves any number of sessions and threads over shared
-// connections. The conventions for calls are in session.h.
+// Client, the entry point of the library. It creates, resumes, opens, lists and deletes sessions.
+//
+// One client serves any number of sessions and threads, which share its connections. session.h
+// describes the conventions that all calls follow: threads, callbacks and buffers.
 #pragma once
 
 #include <chrono>
@@ -15,37 +17,45 @@
 namespace shardkeep {
 
 struct ClientOptions {
-  // "host:port,host:port,...": any nodes of the cluster; some may be dead. Left empty: the variable
-  // SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`.
+  // The addresses of some nodes of the cluster, as "host:port,host:port,...". Any nodes will do,
+  // and some of them may be down. If this is empty, the client uses the environment variable
+  // SHARDKEEP_SEEDS, or else the local cluster that `shardkeep up` started with its defaults.
   std::string seeds;
+  // The timeout of each call that does not set its own.
   std::chrono::milliseconds timeout{30'000};
-  // For a secure cluster: a token from `shardkeep token`, and the path of the cluster's ca.pem.
-  // Left empty: the variables SHARDKEEP_TOKEN and SHARDKEEP_TLS. Each tenant has session names of
-  // its own.
+  // For a secure cluster: an access token from `shardkeep token`, and the path of the cluster's
+  // ca.pem. If these are empty, the client uses the environment variables SHARDKEEP_TOKEN and
+  // SHARDKEEP_TLS. The token names a tenant, and each tenant has its own namespace of sessions.
   std::string token = {};
   std::string tls = {};
 };
 
-// Copies refer to the same client, which lives as long as any copy or any of its sessions.
+// Copies of a Client refer to the same client. It stays alive until the last copy and the last of
+// its sessions have been destroyed.
 class Client {
  public:
   struct Impl;
 
-  // Checks the options and starts the client's thread. Nodes are dialled when a call needs them.
+  // Validates the options and starts the client's thread. It contacts no node, because connections
+  // are opened by the first call that needs them. An unreachable cluster therefore shows as a
+  // failure of that call.
   static Result<Client> connect(const ClientOptions& options = {});
 
+  // Creates an empty session and returns the handle that owns it. Fails with kExists if the name is
+  // taken.
   Result<Session> create(const std::string& name, CreateOptions options = {});
   void create_async(const std::string& name, CreateOptions options, Callback<Session> done);
 
-  // Becomes the session's owner. Once it returns, the old owner can neither write nor read.
+  // Takes ownership of an existing session. Once this returns, the previous owner is fenced: its
+  // reads and writes fail with kFenced.
   Result<Session> resume(const std::string& name, Timeout timeout = {});
   void resume_async(const std::string& name, Timeout timeout, Callback<Session> done);
 
-  // A read-only handle, which fences nobody.
+  // Opens a read-only handle. The session's owner keeps its ownership.
   Result<Session> open(const std::string& name, OpenOptions options = {});
   void open_async(const std::string& name, OpenOptions options, Callback<Session> done);
 
-  // The names that start with `prefix`, sorted.
+  // Returns the names of the sessions that start with `prefix`, sorted.
   Result<std::vector<std::string>> sessions(const std::string& prefix = "", Timeout timeout = {});
   void sessions_async(const std::string& prefix, Timeout timeout,
                       Callback<std::vector<std::string>> done);
@@ -54,10 +64,12 @@ class Client {
   Status remove(const std::string& name, RemoveOptions options = {});
   void remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done);
 
-  // What this client has done so far: "net.bytes_received", "net.bytes_sent", "read.hedges",
-  // "write.hedges", ... One that is still 0 is left out. For each kind of call, such as "read",
-  // "write" or "resume", there are "call.read.count", ".errors", ".microseconds" (their sum), and a
-  // histogram: ".within_us.250", ".within_us.500", ... count those that took at most so long.
+  // Returns counters of what this client has done so far, such as "net.bytes_received",
+  // "net.bytes_sent", "read.hedges" and "write.hedges". Counters that are still 0 are omitted.
+  //
+  // Each kind of call, such as "read", "write" or "resume", has the counters "call.<kind>.count",
+  // ".errors" and ".microseconds" (the total time). It also has a cumulative histogram:
+  // ".within_us.250", ".within_us.500" and so on count the calls that took at most that long.
   std::map<std::string, uint64_t> counters() const;
 
  private:

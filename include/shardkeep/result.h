@@ -1,4 +1,5 @@
-// Expected failures are returned, never thrown.
+// The results and errors of the library's calls. An expected failure is returned as an Error inside
+// a Result, and is never thrown.
 #pragma once
 
 #include <cstdint>
@@ -12,30 +13,33 @@
 namespace shardkeep {
 
 enum class ErrorCode : uint8_t {
-  kLost,         // More holders failed than the block's class tolerates. No byte was handed out.
-  kFenced,       // Another handle owns the session now, or it was deleted. Final for this handle.
-  kUnavailable,  // The deadline passed with no verdict. A write that says this did not happen.
-  kInDoubt,      // A write may or may not take effect. If it does, it keeps its place in the order.
+  kLost,         // More nodes failed than the block's class tolerates. No data was returned.
+  kFenced,       // The session was resumed elsewhere or deleted. This handle will not work again.
+  kUnavailable,  // The call timed out. A write that fails with this code did not take effect.
+  kInDoubt,      // A write may or may not take effect. If it does, it keeps its order.
   kNotFound,
   kExists,
-  kFull,     // The cluster has no room. Nothing acknowledged was touched.
-  kInvalid,  // The call itself is wrong; the message says how.
-  kDenied,   // The token does not allow it, or has ended. Then the handle is done too.
+  kFull,     // The cluster has no free memory. Acknowledged data is not affected.
+  kInvalid,  // An argument is wrong or the handle is closed. The message says what is wrong.
+  kDenied,   // The token forbids the call or has expired. The handle will not work again.
 };
 
-// "lost", "fenced", "unavailable", "in_doubt", "not_found", "exists", "full", "invalid", "denied".
+// Returns the code's name: "lost", "fenced", "unavailable", "in_doubt", "not_found", "exists",
+// "full", "invalid" or "denied".
 std::string_view name_of(ErrorCode code);
 
 struct Error {
   ErrorCode code = ErrorCode::kInvalid;
   std::string message;
-  // With kLost: the blocks concerned (none if the end of the session's log is what is unknown), and
-  // whether holders that are silent now could still bring them back.
+  // With kLost: the indexes of the lost blocks. It is empty if what was lost is the end of the
+  // session's log, because then the affected blocks are unknown.
   std::vector<uint32_t> lost_blocks = {};
+  // With kLost: whether the data could still come back with nodes that are unreachable now.
   bool may_return = false;
 };
 
-// A value or an error. Asking for the one that is not there throws std::bad_variant_access.
+// Holds either a value or an error. Check ok() first: accessing the one that is absent throws
+// std::bad_variant_access.
 template <typename T>
 class [[nodiscard]] Result {
  public:
@@ -57,6 +61,7 @@ class [[nodiscard]] Result {
   std::variant<T, Error> state_;
 };
 
+// The value of a call that succeeds without returning anything.
 struct Ok {};
 using Status = Result<Ok>;
 

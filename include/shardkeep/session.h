@@ -1,9 +1,13 @@
-// A handle on one session.
+// Session, a handle on one session: an ordered list of blocks that is kept in the cluster's memory.
 //
-// Every method may be called from any thread. Writes take effect in the order of their calls. Each
-// call has a blocking form and one that ends in `_async`, whose callback runs exactly once, on the
-// client's own thread: it must be quick, and must not make a blocking call. Buffers are used in
-// place and must stay untouched until the call has ended; after a failed read they hold no data.
+// Every method may be called from any thread. Writes take effect in the order of their calls.
+//
+// Each call has a blocking form, and a form that ends in `_async` and takes a callback. The
+// callback runs exactly once, on the client's own thread. It must return quickly and must not make
+// a blocking call, because that thread serves all of the client's sessions.
+//
+// The library uses the caller's buffers in place. A buffer must stay valid and untouched until the
+// call has ended. After a failed read, it holds no data.
 //
 // The writes are `append`, `extend`, `write`, `truncate` and `demote`. To pipeline them, make the
 // next without waiting. If one fails, for any reason, so do those made before its callback runs,
@@ -22,18 +26,19 @@
 
 namespace shardkeep {
 
-// Yields blocks in the order of their indexes, and reads ahead from the first `next` on. Which
-// blocks it yields is fixed when it is made (on a read-only handle: at the first `next`). Once it
-// is destroyed, it touches no buffer any more.
+// Yields blocks in the order of their indexes, and reads ahead from the first `next` on. The set of
+// blocks is fixed when the stream is created or, on a read-only handle, at the first `next`. Once
+// the stream is destroyed, it no longer touches any buffer.
 //
-// A stream is one long read: each block is the latest as of the first `next`, or newer. If its
-// owner is deposed meanwhile, it ends with kFenced within about a second.
+// A stream behaves as one long read: each block is at least as new as it was at the first `next`.
+// If the handle is fenced meanwhile, the stream ends with kFenced within about a second.
 class BlockStream {
  public:
   struct Impl;
   explicit BlockStream(std::shared_ptr<Impl> impl);
 
-  // The next block, or nothing after the last. One call at a time; an error ends the stream.
+  // Returns the next block, or nothing after the last one. Only one call may be in progress at a
+  // time. An error ends the stream.
   Result<std::optional<Block>> next();
   void next_async(Callback<std::optional<Block>> done);
 
@@ -41,63 +46,74 @@ class BlockStream {
   std::shared_ptr<Impl> impl_;
 };
 
-// Copies refer to the same handle. The last one to go closes it; the data stays in the cluster.
+// Copies of a Session refer to the same handle. Destroying the last copy closes the handle, and
+// leaves the session's data in the cluster.
 class Session {
  public:
   struct Impl;
   explicit Session(std::shared_ptr<Impl> impl);
 
-  // Adds a block and gives its index.
+  // Adds a block at the end and returns its index.
+  //
+  // To pipeline appends, call `append_async` again without waiting. If an append fails, so do all
+  // writes that were made before its callback ran. A write made just after that would take the
+  // failed block's index. To prevent this, set `options.pipelined` on all writes but the first:
+  // they then fail too, and the session holds a prefix of the pipeline.
   Result<uint32_t> append(std::span<const std::byte> data, WriteOptions options = {});
   void append_async(std::span<const std::byte> data, WriteOptions options, Callback<uint32_t> done);
 
-  // Appends `data` as pipelined blocks of `block_bytes`, and gives the index of the first. A name
-  // goes to the first block. The timeout is for each block. After a failure, a prefix of the
-  // blocks may be there.
+  // Splits `data` into blocks of `block_bytes`, appends them as a pipeline, and returns the index
+  // of the first. `options.name` names the first block, and the timeout applies to each block.
+  // After a failure, the session may hold a prefix of the blocks.
   Result<uint32_t> extend(std::span<const std::byte> data, WriteOptions options = {},
                           size_t block_bytes = kUsualBlockBytes);
   void extend_async(std::span<const std::byte> data, WriteOptions options, size_t block_bytes,
                     Callback<uint32_t> done);
 
-  // Replaces an existing block.
+  // Replaces the contents of an existing block.
   Status write(uint32_t index, std::span<const std::byte> data, WriteOptions options = {});
   void write_async(uint32_t index, std::span<const std::byte> data, WriteOptions options,
                    Callback<Ok> done);
 
-  // Keeps the first `blocks` blocks. It works on a full cluster too, where blocks that it brings
-  // back into the critical window stay bulk. So do those that are lost.
+  // Keeps the first `blocks` blocks and removes the rest. Bulk blocks that this brings back into
+  // the critical window become critical again, unless they are lost or the cluster is full. The
+  // truncation itself succeeds in both cases.
   Status truncate(uint32_t blocks, EditOptions options = {});
   void truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done);
 
-  // Makes a block bulk, even inside the window. To make it critical again, write it again.
+  // Makes a block bulk, even if it is inside the critical window. To make it critical again, write
+  // it again.
   Status demote(uint32_t index, EditOptions options = {});
   void demote_async(uint32_t index, EditOptions options, Callback<Ok> done);
 
-  // The latest acknowledged write of a block, in the library's memory or in `into`.
+  // Reads the latest acknowledged version of a block. `read` returns it in memory that the library
+  // allocates, and `read_into` puts it into the caller's buffer.
   Result<Block> read(uint32_t index, Timeout timeout = {});
   void read_async(uint32_t index, Timeout timeout, Callback<Block> done);
   Result<Block> read_into(uint32_t index, std::span<std::byte> into, Timeout timeout = {});
   void read_into_async(uint32_t index, std::span<std::byte> into, Timeout timeout,
                        Callback<Block> done);
 
+  // These create a stream over the chosen blocks, over the critical ones, and over all of them.
   BlockStream stream(Blocks which, StreamOptions options = {});
   BlockStream critical_blocks(StreamOptions options = {});
   BlockStream blocks(StreamOptions options = {});
 
-  // Asks the cluster: an owner learns whether it still is one, and a read-only handle catches up.
-  // Every read does this by itself.
+  // Checks this handle against the cluster. An owner learns whether it has been fenced, and a
+  // read-only handle catches up with the owner's writes. Every read does this too.
   Status refresh(Timeout timeout = {});
   void refresh_async(Timeout timeout, Callback<Ok> done);
 
-  // These answer from the handle's own view, as of its last acknowledged write, read or refresh.
-  // They may be called from a callback.
+  // These do not contact the cluster. They answer from the handle's own view of the session, as of
+  // its last acknowledged write, read or refresh, so they may be called from a callback.
   const std::string& name() const;
   uint32_t size() const;
   Result<BlockInfo> info(uint32_t index) const;
   std::vector<BlockInfo> list() const;
   Result<uint32_t> find(const std::string& block_name) const;
 
-  // Ends the calls in progress (writes with kInDoubt or kUnavailable). Later calls get kInvalid.
+  // Closes the handle and fails the calls in progress, writes with kInDoubt or kUnavailable. Later
+  // calls fail with kInvalid.
   void close();
 
  private:

@@ -1,4 +1,7 @@
-// The options and descriptions that the client's calls take and return.
+// The limits, options and block descriptions that the calls of Client and Session take and return.
+//
+// A block has one of two classes. A critical block is stored with more redundancy than a bulk
+// block, so it survives the loss of more racks.
 #pragma once
 
 #include <chrono>
@@ -14,45 +17,48 @@ namespace shardkeep {
 
 inline constexpr size_t kUsualBlockBytes = size_t{2} << 20;
 inline constexpr size_t kMaxBlockBytes = size_t{16} << 20;
-inline constexpr size_t kMaxNameBytes = 255;  // Of a session's name, and of a block's.
+inline constexpr size_t kMaxNameBytes = 255;  // For the names of sessions and of blocks.
 inline constexpr uint32_t kMaxBlocks = uint32_t{1} << 22;
 
-// How long a call may take. Left empty, the client's own timeout applies.
+// How long a call may take. If it is empty, ClientOptions::timeout applies.
 using Timeout = std::optional<std::chrono::milliseconds>;
 
 struct CreateOptions {
-  // The moving critical window: the first and the newest blocks are critical without being told.
-  // A block is demoted when it leaves the window, and promoted when a truncation brings it back.
+  // The critical window: the first `critical_first` and the last `critical_last` blocks are
+  // critical automatically. A block is demoted to bulk when it leaves the window, and promoted
+  // again when a truncation brings it back.
   uint32_t critical_first = 0;
   uint32_t critical_last = 0;
-  // The session is deleted once nobody has written to it or resumed it for this long. Never early,
-  // but possibly late. Zero keeps it for ever.
+  // The session is deleted once nobody has written to it or resumed it for this long. The deletion
+  // may be late, but is never early. Zero keeps the session for ever.
   std::chrono::milliseconds ttl{0};
   Timeout timeout;
 };
 
 struct OpenOptions {
-  // Opens a session even if the end of its log is unknown, at the latest state that any surviving
-  // node remembers. Acknowledged writes may be missing from it.
+  // Opens the session even if the end of its log is lost, at the latest state that any surviving
+  // node remembers. Acknowledged writes may be missing from that state.
   bool salvage = false;
   Timeout timeout;
 };
 
 struct RemoveOptions {
-  // Deletes without fencing the owner first, for a session whose nodes are gone.
+  // Deletes the session without fencing its owner first. Use it when the session's nodes are gone,
+  // because fencing needs a majority of them.
   bool force = false;
   Timeout timeout;
 };
 
 struct WriteOptions {
-  // True keeps the block critical until it is demoted. Left empty, an append is bulk and an
-  // overwrite keeps the block's class. Inside the window a write is critical in any case.
+  // If true, the block stays critical until it is demoted. If empty, an appended block is bulk and
+  // an overwritten block keeps its class. A write inside the critical window is always critical.
   std::optional<bool> critical;
-  // Unique within the session. Left empty, an overwrite keeps the block's name.
+  // An optional name for the block, unique within the session. If it is empty, an overwritten block
+  // keeps its name.
   std::string name;
   Timeout timeout;
-  // Continues a pipeline, which began with the last write that did not say so. It fails if an
-  // earlier write of the pipeline fails, even one whose callback has run already.
+  // Makes this write part of the pipeline that began with the last write without this flag. It
+  // fails if any earlier write of the pipeline fails, even one whose callback has already run.
   bool pipelined = false;
 };
 
@@ -71,22 +77,27 @@ struct BlockInfo {
 
 struct Block {
   BlockInfo info;
-  // Verified bytes: in the caller's memory if it gave some, else in memory that `owner` keeps.
+  // The block's bytes, verified against its checksum. They are in the caller's buffer if it gave
+  // one, and otherwise in memory that stays valid for as long as `owner` is kept.
   std::span<std::byte> data;
   std::shared_ptr<void> owner;
-  bool lost = false;  // Only from a stream with `skip_lost`. There is no data then.
+  bool lost = false;  // Set only by a stream with `skip_lost`. `data` is empty then.
 };
 
+// Selects the blocks that a stream yields.
 enum class Blocks : uint8_t { kCritical, kBulk, kAll };
 
 struct StreamOptions {
+  // If true, a lost block is yielded with Block::lost set, and does not end the stream.
   bool skip_lost = false;
-  // Where to put each block: at least `size` bytes, valid until the block has been handed out or
-  // the stream is destroyed. Runs on the client's thread, ahead of `next`, and again if the block
-  // is overwritten meanwhile. Left empty, the library provides memory.
+  // Returns the buffer for a block. It must have at least `size` bytes, and stay valid until the
+  // block has been yielded or the stream is destroyed. The function runs on the client's thread,
+  // ahead of `next`, and runs again if the block is overwritten meanwhile. If it is empty, the
+  // library allocates the memory.
   std::function<std::span<std::byte>(const BlockInfo&)> place;
+  // How much the stream may read ahead of `next`.
   size_t read_ahead_bytes = size_t{64} << 20;
-  Timeout timeout;  // For each block.
+  Timeout timeout;  // Applies to each block.
 };
 
 }  // namespace shardkeep
