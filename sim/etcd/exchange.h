@@ -1,3 +1,4 @@
+// The packet that carries a transaction to a simulated etcd member, and its answer back.
 #pragma once
 
 #include <optional>
@@ -6,7 +7,6 @@
 
 namespace shardkeep::sim {
 
-// One transaction on its way to a member, and then its answer on the way back.
 class EtcdExchange final : public Packet, public std::enable_shared_from_this<EtcdExchange> {
  public:
   using Serve = std::function<void(const std::shared_ptr<EtcdExchange>&)>;

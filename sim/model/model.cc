@@ -18,9 +18,9 @@ bool Model::Story::shows(CallNumber call, const Test& test) const {
                      [&](const Step& step) { return test(*step.state); });
 }
 
-// A past step that only changed the owner shows nothing that the one before it does not, except to
-// that owner's calls, which began in it. Without this, each of many racing resumes doubles the
-// stories.
+// Drops past steps that only changed the owner. Such a step looks like the one before it, except to
+// that owner's own calls, which began in it. Without this, each of many racing resumes would double
+// the number of stories.
 void Model::Story::forget_idle_owners(const std::set<CallNumber>& in_progress) {
   for (size_t next = steps.size() - 1; next >= 2; --next) {
     const Step& step = steps[next - 1];
@@ -154,7 +154,7 @@ void Model::explore(const Story& story, const Visit& visit) const {
 std::optional<Model::Story> Model::follow(const Story& story, CallNumber call,
                                           const Unsettled& unsettled) const {
   if (story.includes.contains(call)) return std::nullopt;
-  // However late it is, a removal never hits a session that was created after its answer.
+  // A removal in doubt never applies to a session that was created after the removal was answered.
   if (story.now().created_by > unsettled.latest_call_at_end) return std::nullopt;
   std::optional<State> state = apply(story.now(), unsettled.change, call);
   if (!state) return std::nullopt;
@@ -174,7 +174,7 @@ Model::Story Model::with_state(Story story, State state) const {
 bool Model::keep(Stories stories) {
   if (stories.empty()) return false;
   stories_.clear();
-  std::map<size_t, std::vector<size_t>> alike;  // There can be tens of thousands.
+  std::map<size_t, std::vector<size_t>> alike;  // Indexed, as there can be tens of thousands.
   for (Story& story : stories) {
     std::vector<size_t>& others = alike[story.fingerprint()];
     if (std::ranges::any_of(others, [&](size_t other) { return stories_[other] == story; }))

@@ -1,8 +1,9 @@
-// Checks, call by call, that all that is seen of one session's name is linearizable.
+// An online linearizability checker for the calls on one session name.
 //
-// It keeps every story that explains the answers so far: an order in which changes took effect. A
-// change enters a story as late as it can, when an answer needs it, which rules out nothing that
-// could still be seen. Each method that takes an answer returns false if no story is left.
+// It keeps every story that explains the answers so far, that is, every order in which the changes
+// may have taken effect. A change is added to a story only when an answer requires it. This keeps
+// the set small, and rules out nothing that could still be observed. Each method that takes an
+// answer returns false if no story is left, which is a violation.
 #pragma once
 
 #include <functional>
@@ -21,22 +22,22 @@ class Model {
   Model();
 
   CallNumber begin(Edit change);
-  // For a call that changes no block: a read, an open or a resume.
+  // Begins a call that changes no block: a read, an open or a resume.
   CallNumber begin_look();
   // Every call must be ended, after its answer has been given to one of the methods below. A change
   // that was neither acknowledged nor refused is in doubt: it may take effect at any later time.
   void end(CallNumber call);
 
-  // `length` is the session's length just after the change, where the answer tells.
+  // `length` is the session's length just after the change, if the answer reveals it.
   [[nodiscard]] bool acknowledged(CallNumber call, std::optional<size_t> length = {});
   [[nodiscard]] bool refused(CallNumber call);
-  // The test held at some moment since the call began.
+  // Reports that `test` held at some moment since the call began.
   [[nodiscard]] bool saw(CallNumber call, const Test& test);
-  // The same, and from that moment the call's handle was the owner.
+  // The same, and reports that the call's handle became the owner at that moment.
   [[nodiscard]] bool resumed(CallNumber call, const Test& test);
 
   bool could_see(CallNumber call, const Test& test) const;
-  // Changes that are in progress or in doubt. The work grows exponentially with their number.
+  // The number of changes in progress or in doubt. The checker's work grows exponentially with it.
   size_t unsettled() const { return changes_.size(); }
   const State& some_state() const { return stories_.front().now(); }
   std::string describe() const;
@@ -70,8 +71,8 @@ class Model {
   using Stories = std::vector<Story>;
   using Visit = std::function<bool(const Story&)>;
 
-  // Visits the story and all that can follow from it, not going beyond one for which `visit` is
-  // true.
+  // Calls `visit` on the story and on every extension of it. A story for which `visit` returns true
+  // is not extended further.
   void explore(const Story& story, const Visit& visit) const;
   std::optional<Story> follow(const Story& story, CallNumber call,
                               const Unsettled& unsettled) const;

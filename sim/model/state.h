@@ -1,4 +1,5 @@
-// What a session would be on one machine that never fails. It shares no code with the system.
+// The sequential specification of a session: how it would behave on one machine that never fails.
+// It shares no code with the system, so that the two cannot share a bug.
 #pragma once
 
 #include <cstdint>
@@ -8,8 +9,8 @@
 
 namespace shardkeep::sim {
 
-// Calls on one session are numbered from 1 as they begin. A handle goes by the number of the call
-// that made it, and a block's bytes by the number of the call that wrote them.
+// Calls on one session are numbered from 1 as they begin. A handle is identified by the number of
+// the call that made it, and a block's bytes by the number of the call that wrote them.
 using CallNumber = uint32_t;
 
 struct BlockState {
@@ -17,7 +18,8 @@ struct BlockState {
   uint32_t size = 0;
   std::string name;
   bool pinned = false;
-  // Only what is promised for sure: not while a block is on its way back into the window.
+  // True only if the block is guaranteed to be critical, which it is not while a truncation may
+  // still be promoting it.
   bool critical = false;
 
   bool operator==(const BlockState&) const = default;
@@ -56,7 +58,7 @@ struct Edit {
   bool is_write() const { return kind != Kind::kCreate && kind != Kind::kRemove; }
 };
 
-// Nothing if the change cannot happen in that state.
+// Returns the state after the change, or nothing if the change is impossible in that state.
 std::optional<State> apply(const State& state, const Edit& change, CallNumber call);
 
 std::string describe(const State& state);

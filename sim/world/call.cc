@@ -130,7 +130,7 @@ void Call::receive_payload() {
         "a landing has the size of the payload");
   World& world = caller_.world();
   if (chance(world.random(), 0.75)) return serve();
-  // Anything may happen at the server between a payload's first byte and its last.
+  // Other events may run at the server between the first and the last byte of a payload.
   world.scheduler().post(network().draw_delay(), [self = shared_from_this()] {
     if (self->server_ != nullptr) self->server_->when_running([self] { self->serve(); });
   });

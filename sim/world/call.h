@@ -1,4 +1,5 @@
-// One request and its reply: wire/transport.h on the virtual network, as awkward as it allows.
+// One request and its reply on the virtual network. It implements wire/transport.h, and
+// deliberately uses every freedom that the interface allows, to expose code that assumes more.
 #pragma once
 
 #include <memory>
@@ -9,7 +10,7 @@
 
 namespace shardkeep::sim {
 
-// The same packet goes there as the request, and comes back as the reply.
+// The same packet travels to the server as the request, and returns as the reply.
 class Call final : public Packet, public std::enable_shared_from_this<Call> {
  public:
   static Pending start(Process& caller, const Address& to, const wire::Request& request,
@@ -44,7 +45,7 @@ class Call final : public Packet, public std::enable_shared_from_this<Call> {
   CallBuffers buffers_;
   ReplyHandler on_reply_;  // Empty once it has run, or the call is cancelled.
   wire::Reply reply_;
-  std::vector<std::byte> in_flight_;  // The payload, between the two hosts.
+  std::vector<std::byte> in_flight_;  // The payload, while it is between the hosts.
   Process* server_ = nullptr;         // Set while the call is in the server's `serving_`.
   uint64_t number_at_server_ = 0;
   Bytes server_memory_;  // Where the request's payload lands, and then the reply's payload.

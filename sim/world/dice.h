@@ -1,4 +1,5 @@
-// Ways to draw from a Random that are the same with every standard library.
+// Random draws for the simulator. They avoid the standard distributions, whose results differ
+// between libraries, so that a seed gives the same run everywhere.
 #pragma once
 
 #include <bit>
@@ -14,12 +15,12 @@ inline bool chance(Random& random, double probability) {
   return probability > 0 && static_cast<double>(random.next() >> 11) * 0x1p-53 < probability;
 }
 
-// Both ends included.
+// Uniform, with both ends included.
 inline int between(Random& random, int least, int most) {
   return least + static_cast<int>(random.below(most - least + 1));
 }
 
-// Every order of magnitude is about as likely as any other.
+// Roughly log-uniform: every order of magnitude is about as likely as any other.
 inline Duration spread(Random& random, Duration least, Duration most) {
   const int doublings = std::bit_width(static_cast<uint64_t>(most / least));
   const Duration floor = least * (int64_t{1} << random.below(doublings));

@@ -1,3 +1,4 @@
+// Models the bandwidth of the virtual network.
 #pragma once
 
 #include <deque>
@@ -8,7 +9,7 @@
 
 namespace shardkeep::sim {
 
-// One direction of a cable. It carries one packet at a time, first come first served.
+// One direction of a link. It carries one packet at a time, in the order of arrival.
 class Link {
  public:
   struct Turn {
@@ -17,7 +18,7 @@ class Link {
     std::function<void()> carried;
   };
 
-  // Zero, the default, is a link without a limit.
+  // A rate of zero, which is the default, means unlimited.
   void set_rate(uint64_t bytes_per_s) { bytes_per_s_ = bytes_per_s; }
   bool is_limited() const { return bytes_per_s_ != 0; }
 

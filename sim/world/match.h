@@ -1,4 +1,5 @@
-// Ways to say which packets a gate is for: `requests(wire::Request::kAccept) & to(host)`.
+// Predicates that select packets for a gate, and operators that combine them. An example is
+// `requests(wire::Request::kAccept) & to(host)`.
 #pragma once
 
 #include <algorithm>

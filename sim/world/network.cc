@@ -10,7 +10,7 @@ namespace {
 
 Address address_of(const std::string& host_name) { return host_name + ":7000"; }
 
-// Hosts that are added later are in no set.
+// Hosts that are added later belong to no set.
 class HostSet {
  public:
   explicit HostSet(const std::vector<Host*>& hosts) {

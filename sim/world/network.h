@@ -1,4 +1,5 @@
-// Hosts in racks, and what happens to a packet between two of them.
+// The virtual network. It has hosts in racks, and it delays, reorders, corrupts, drops or holds
+// back the packets between them.
 #pragma once
 
 #include <deque>
@@ -30,26 +31,28 @@ struct Host {
   Rack* rack = nullptr;
   Link out;
   Link in;
-  Duration extra_delay{};  // Up to this much on every packet, either way: a slow machine.
+  // Models a slow machine: each packet to or from it is delayed by up to this much.
+  Duration extra_delay{};
   Process* listener = nullptr;
 };
 
-// What the network does to packets at random.
+// The delays and faults that the network applies to packets at random.
 struct Weather {
-  Duration delay = 100us;  // The mean, one way. Each packet draws its own, so packets overtake.
+  // The mean one-way delay. Each packet draws its own, so packets can be reordered.
+  Duration delay = 100us;
   double straggle_chance = 0;
   Duration longest_straggle = 5s;
   double break_chance = 0;
-  double loss_chance = 0;  // Nobody is told.
-  double flip_chance = 0;  // Of a bit in a payload.
+  double loss_chance = 0;  // The packet vanishes, and neither end is told.
+  double flip_chance = 0;  // One bit of the payload is flipped.
 };
 
 using Match = std::function<bool(const Packet&)>;
 
 class Network;
 
-// Holds back every packet that matches, as it is about to arrive. A partition is a gate too.
-// Destroying the gate lets what it holds go on, and all later packets.
+// Holds back every matching packet just before it would arrive. Partitions are built from gates.
+// Destroying the gate releases the packets that it holds, and lets later ones pass.
 class Gate {
  public:
   Gate(Network& network, Match match);
@@ -59,7 +62,8 @@ class Gate {
 
   const std::vector<PacketPtr>& held() const { return held_; }
 
-  // These act on what is held now, or on those of them that match. The gate stays shut.
+  // These act on the packets that are held now, or on those that match `which`. The gate stays
+  // shut.
   void release(const Match& which = nullptr);
   void drop(const Match& which = nullptr);
   void break_off(const Match& which = nullptr);
@@ -81,7 +85,7 @@ class Network {
 
   Network(Scheduler& scheduler, Trace& trace, uint64_t seed);
 
-  // Made on first use. Without a rack's name, a host has a rack to itself.
+  // Creates the host on first use. Without a rack's name, the host gets a rack of its own.
   Host& host(const std::string& name, const std::string& rack = "");
   Host* find(const Address& address);
   std::deque<Host>& hosts() { return hosts_; }
@@ -92,18 +96,18 @@ class Network {
 
   // Gates must be destroyed before the network.
   [[nodiscard]] GatePtr hold(Match match);
-  // One way only.
+  // Holds packets from `from` to `to`, in that direction only.
   [[nodiscard]] GatePtr cut(const std::vector<Host*>& from, const std::vector<Host*>& to);
-  // From all other hosts, both ways.
+  // Holds packets between these hosts and all others, in both directions.
   [[nodiscard]] GatePtr isolate(const std::vector<Host*>& hosts);
 
-  // Whether a gate would hold any packet at all between the two.
+  // Whether some gate holds every packet from `from` to `to`, whatever it contains.
   bool is_cut(Host& from, Host& to) const;
 
-  // Shows every packet as it arrives, until the run ends.
+  // Calls `see` for every packet as it arrives, until the run ends.
   void tap(Tap see) { taps_.push_back(std::move(see)); }
 
-  // Shows every packet that is held, lost, broken off or left straggling.
+  // Calls `see` for every packet that is held, lost, broken off or delayed as a straggler.
   void tap_mishaps(Tap see) { mishap_taps_.push_back(std::move(see)); }
 
  private:

@@ -1,4 +1,4 @@
-// What travels over the virtual network, and between what.
+// The interface of a message on the virtual network.
 #pragma once
 
 #include <memory>
@@ -16,17 +16,17 @@ class Packet {
  public:
   virtual ~Packet() = default;
 
-  // Its first byte is about to leave the sender. False withdraws it.
+  // Called when the first byte is about to leave the sender. Returning false withdraws the packet.
   virtual bool depart() { return true; }
   virtual void arrive() = 0;
-  // Its connection broke: it will not arrive, and whoever waits is told.
+  // Called when the packet's connection breaks. It will not arrive, and the waiting side is told.
   virtual void break_off() = 0;
   virtual size_t size_bytes() const = 0;
   virtual std::string describe() const = 0;
 
   Host* from = nullptr;
   Host* to = nullptr;
-  const wire::Request* request = nullptr;  // In a reply too. Null in etcd's traffic.
+  const wire::Request* request = nullptr;  // Set in replies too. Null in etcd's traffic.
   const wire::Reply* reply = nullptr;      // Null in a request.
 };
 

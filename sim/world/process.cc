@@ -34,7 +34,8 @@ void Process::pause() {
 void Process::resume() {
   check(pauses_ > 0, "only a paused process is resumed");
   if (--pauses_ > 0 || !alive_) return;
-  // The hard case: timeouts fire first, although the answers have long been waiting.
+  // Overdue timers fire before the replies that arrived during the pause are delivered, because
+  // that order is the harder one to handle.
   world_.scheduler().restart(timers_);
   for (auto& work : std::exchange(after_pause_, {})) {
     world_.scheduler().post(world_.network().draw_delay(),

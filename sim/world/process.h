@@ -1,4 +1,5 @@
-// One life of one process: its clock, its randomness and its end of the network.
+// A simulated process, from its start until it is killed. It provides the Runtime and the Transport
+// for the code that runs in it.
 #pragma once
 
 #include <functional>
@@ -16,7 +17,7 @@ class World;
 
 class Process final : public Clock, public Transport {
  public:
-  // Its clock starts anywhere, and gains `skew_ppm` millionths on the true time.
+  // The process's clock starts at an arbitrary time, and runs fast by `skew_ppm` parts per million.
   Process(World& world, Host& host, int64_t skew_ppm);
 
   World& world() { return world_; }
@@ -27,15 +28,15 @@ class Process final : public Clock, public Transport {
 
   // Serves requests at the host's address until the process is killed.
   void listen(Service& service);
-  // From now on each caller gets a service of its own, as it does behind a guard.
+  // Gives each calling host its own service from now on, as a secure node does.
   using ServiceFor = std::function<Service&(const Host& caller)>;
   void serve_by_caller(ServiceFor service_for) { service_for_ = std::move(service_for); }
 
   // Like SIGSTOP and SIGCONT. Pauses nest.
   void pause();
   void resume();
-  // Like SIGKILL: nothing more leaves it or reaches it, and its callers are told. Destroy the
-  // objects that ran in it afterwards, so that their destructors cannot tidy up.
+  // Like SIGKILL: nothing more leaves or reaches the process, and its callers are told. Destroy the
+  // objects that ran in it only afterwards, so that their destructors cannot send anything.
   void kill();
   bool is_alive() const { return alive_; }
   bool is_running() const { return alive_ && pauses_ == 0; }

@@ -1,4 +1,5 @@
-// Virtual time. It jumps from one event to the next, so waiting costs nothing.
+// The simulator's event queue and virtual clock. Time jumps from one event to the next, so a long
+// wait takes no real time.
 #pragma once
 
 #include <boost/intrusive/set.hpp>
@@ -21,7 +22,7 @@ class Scheduler {
   Scheduler() = default;
   ~Scheduler() { clear(); }
 
-  // Since the start of the run.
+  // The time since the start of the run.
   Duration now() const { return now_; }
   uint64_t events_run() const { return events_run_; }
 
@@ -30,15 +31,15 @@ class Scheduler {
   [[nodiscard]] Pending after(Duration delay, std::function<void()> fire) {
     return at(now_ + delay, std::move(fire));
   }
-  // The same, for what is never cancelled.
+  // The same, for an event that is never cancelled.
   void post(Duration delay, std::function<void()> fire);
 
   void stop(Lane& lane);
-  // What fell due meanwhile runs next, in its order.
+  // Events that fell due while the lane was stopped run next, in their order.
   void restart(Lane& lane);
 
   void run_for(Duration span);
-  // False if `limit` passes first.
+  // Runs until `done` holds. Returns false if `limit` passes first.
   bool run_until(const std::function<bool()>& done, Duration limit);
 
   void clear();
@@ -60,7 +61,8 @@ class Scheduler {
   Events events_;
 };
 
-// Events that can be stopped together: the timers of one process. It must outlive them.
+// A group of events that can be stopped together, such as the timers of one process. It must
+// outlive them.
 class Scheduler::Lane {
  private:
   friend Scheduler;

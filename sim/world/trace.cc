@@ -13,7 +13,8 @@ std::string shorten(std::string_view digits) {
   std::from_chars(digits.begin(), digits.end(), number);
   const uint64_t high = number >> 32;
   if (high == 0) return std::string(digits);
-  // Hardly any random id is as small as a ballot.
+  // A number with a small high half is taken for a ballot, because random ids are rarely that
+  // small.
   if (high < 100'000) return fmt::format("b{}.{:04x}", high, (number >> 16) & 0xffff);
   return fmt::format("#{:04x}", number >> 48);
 }

@@ -1,4 +1,4 @@
-// The story of a run, one line for each thing that happened. It costs nothing while it is off.
+// The log of a simulated run, with one line for each event. Nothing is formatted while it is off.
 #pragma once
 
 #include <fmt/core.h>

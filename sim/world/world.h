@@ -1,5 +1,7 @@
-// Everything outside the processes: time, the network and chance. The same seed and the same script
-// give the same run. Declare the world first, so that it is destroyed after all that runs in it.
+// The simulated environment of all processes: time, the network and randomness.
+//
+// The same seed and the same script give the same run. Declare the world first, so that it is
+// destroyed after everything that runs in it.
 #pragma once
 
 #include <deque>
@@ -18,12 +20,12 @@ class World {
   explicit World(uint64_t seed = 1);
   ~World();
 
-  // A new process on the host of that name. It belongs to the world, dead or alive.
+  // Starts a process on the named host. The world owns it, even after it has been killed.
   Process& spawn(const std::string& host, int64_t skew_ppm = 0);
 
   Duration now() const { return scheduler_.now(); }
   void run_for(Duration span) { scheduler_.run_for(span); }
-  // False if `limit` passes first.
+  // Runs until `done` holds. Returns false if `limit` passes first.
   bool run_until(const std::function<bool()>& done, Duration limit = 60s) {
     return scheduler_.run_until(done, limit);
   }
@@ -33,7 +35,7 @@ class World {
   Trace& trace() { return trace_; }
   Random& random() { return random_; }
   BufferPool& buffers() { return buffers_; }
-  // Of all processes together.
+  // The counters are shared by all processes.
   Counters& counters() { return counters_; }
   uint64_t count(std::string_view counter) const;
 

@@ -1,3 +1,4 @@
+// Views of bytes, buffers with shared ownership, and a pool that recycles large buffers.
 #pragma once
 
 #include <algorithm>
@@ -13,12 +14,14 @@ using ByteSpan = std::span<std::byte>;
 inline constexpr size_t kKiB = 1024;
 inline constexpr size_t kMiB = 1024 * kKiB;
 
-// To the start of `to`. GCC 12's std::ranges::copy moves constant bytes one at a time.
+// Copies `from` to the start of `to`. It avoids std::ranges::copy, which in GCC 12 moves constant
+// bytes one at a time.
 inline void copy_bytes(ByteView from, ByteSpan to) {
   std::copy(from.begin(), from.end(), to.begin());
 }
 
-// Bytes together with a share in whatever keeps them valid: a pooled buffer, or a cell of an arena.
+// A span of bytes, and shared ownership of the memory behind it. That is a pooled buffer or a range
+// of an arena.
 struct Bytes {
   ByteSpan span;
   std::shared_ptr<void> owner;
@@ -27,13 +30,13 @@ struct Bytes {
   Bytes slice(size_t offset, size_t length) const { return {span.subspan(offset, length), owner}; }
 };
 
-// Recycles buffers, because the first touch of fresh memory costs far more than coding it. Buffers
-// may outlive the pool, and be dropped on any thread.
+// Recycles buffers, because the page faults of fresh memory cost far more than erasure coding it.
+// Buffers may outlive the pool, and may be released on any thread.
 class BufferPool {
  public:
   explicit BufferPool(size_t max_idle_bytes = 128 * kMiB);
 
-  Bytes take(size_t size);  // Uninitialised.
+  Bytes take(size_t size);  // The contents are uninitialised.
   Bytes copy(ByteView bytes);
 
  private:

@@ -1,3 +1,4 @@
+// Assertions that stay on in release builds.
 #pragma once
 
 #include <string_view>
@@ -6,7 +7,8 @@ namespace shardkeep {
 
 [[noreturn]] void fail_check(std::string_view what, const char* file, int line);
 
-// An invariant of our own code; it stays on in release builds. Never use it on input from outside.
+// Aborts the process unless an invariant of our own code holds. Never use it on input from outside,
+// because a bad message must not crash a node.
 inline void check(bool holds, std::string_view what, const char* file = __builtin_FILE(),
                   int line = __builtin_LINE()) {
   if (!holds) [[unlikely]] {

@@ -1,4 +1,5 @@
-// Hashes that every node computes alike, whatever its build. Not for checksums.
+// Hash functions that give the same result on every node, whatever its compiler or standard
+// library. They are too weak for checksums: see coding/checksum.h for those.
 #pragma once
 
 #include <cstdint>
@@ -6,7 +7,7 @@
 
 namespace shardkeep {
 
-// The finaliser of SplitMix64, over two numbers.
+// Combines two numbers with the finaliser of SplitMix64.
 constexpr uint64_t mix(uint64_t a, uint64_t b) {
   uint64_t x = a + (b + 1) * 0x9e3779b97f4a7c15;
   x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;

@@ -1,4 +1,5 @@
-// Ids are random, never zero, and each has a type of its own.
+// The identifiers of the protocol. Each is random and never zero, and has its own type so that the
+// compiler rejects one kind in place of another.
 #pragma once
 
 #include <compare>
@@ -7,13 +8,14 @@
 
 namespace shardkeep {
 
-enum class NodeId : uint64_t {};       // Kept on the node's disk.
-enum class Incarnation : uint64_t {};  // One unbroken life of a node's memory.
-enum class SessionId : uint64_t {};    // Tells a session from an earlier one of the same name.
+enum class NodeId : uint64_t {};       // Stored on the node's disk.
+enum class Incarnation : uint64_t {};  // Changes whenever a node may have lost memory.
+enum class SessionId : uint64_t {};    // Distinguishes sessions that had the same name.
 enum class ExtentId : uint64_t {};
-enum class HandleId : uint64_t {};  // One owner's tenure of a session.
+enum class HandleId : uint64_t {};  // Identifies one owner of a session.
 
-// A counter in the high half and a random number in the low half, so it compares as a number.
+// A Paxos ballot. The high half is a counter and the low half is random, so ballots compare as
+// plain numbers.
 enum class Ballot : uint64_t {};
 
 template <typename Id>

@@ -1,3 +1,4 @@
+// Makes arbitrary bytes safe to print.
 #pragma once
 
 #include <algorithm>
@@ -5,7 +6,8 @@
 
 namespace shardkeep {
 
-// A session's name is any bytes, and JSON and terminals want text.
+// Replaces every byte that is not printable ASCII with '?'. A session's name may be any bytes, but
+// JSON and terminals need text.
 inline std::string printable(std::string name) {
   std::ranges::replace_if(
       name, [](unsigned char c) { return c < 0x20 || c >= 0x7f; }, '?');

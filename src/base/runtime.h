@@ -1,5 +1,6 @@
-// All that the core knows of the world, apart from messages. Real processes and the simulator each
-// provide one. Everything that shares a Runtime runs on one thread.
+// The Runtime gives the core its clock, random numbers, counters and buffers. Real processes and
+// the simulator each provide one, so the same code runs in both. Everything that shares a Runtime
+// runs on one thread.
 //
 // The rules for whatever takes a callback, here and throughout the core:
 //  - It returns a Pending. Destroying that cancels the work, and the callback then never runs.
@@ -22,10 +23,11 @@ namespace shardkeep {
 
 using namespace std::chrono_literals;
 
-// Monotonic, and meaningless to any other process.
+// Time is monotonic, and cannot be compared between processes.
 using Time = std::chrono::steady_clock::time_point;
 using Duration = std::chrono::steady_clock::duration;
 
+// Asynchronous work in progress. Destroying it cancels the work.
 class Operation {
  public:
   Operation() = default;
@@ -35,7 +37,8 @@ class Operation {
 };
 using Pending = std::unique_ptr<Operation>;
 
-// Runs a stored callback that may destroy the object which stores it.
+// Moves a stored callback out and then runs it, so that the callback may destroy the object that
+// stored it.
 template <typename Function, typename... Args>
 void finish(Function& callback, Args&&... args) {
   std::exchange(callback, nullptr)(std::forward<Args>(args)...);
@@ -59,7 +62,7 @@ class Random {
   Id id() {
     return Id{engine_() | 1};
   }
-  // Between half of `mean` and one and a half times it.
+  // Returns a uniformly random duration between 0.5 and 1.5 times `mean`.
   Duration around(Duration mean) { return mean / 2 + Duration(below(mean.count() + 1)); }
   std::mt19937_64& engine() { return engine_; }
 
@@ -67,8 +70,8 @@ class Random {
   std::mt19937_64 engine_;
 };
 
-// Counts what happened: for metrics, and for the simulator to confirm that rare branches are
-// reached. Names are literals of the form "part.event".
+// Counts events. They become metrics, and the simulator uses them to confirm that rare branches are
+// reached. Names must be string literals, of the form "part.event".
 class Counters {
  public:
   void add(std::string_view name, uint64_t amount = 1) { values_[name] += amount; }

@@ -1,3 +1,4 @@
+// An array that allocates only the pages that are in use.
 #pragma once
 
 #include <array>
@@ -11,14 +12,14 @@ namespace shardkeep {
 template <typename T>
 class SparseArray {
  public:
-  // Null, or a default T, where nothing was put.
+  // If nothing was stored at the index, returns null or a default T.
   const T* find(uint32_t index) const {
     const auto page = pages_.find(index / kPageSize);
     return page == pages_.end() ? nullptr : &page->second[index % kPageSize];
   }
   T& operator[](uint32_t index) { return pages_[index / kPageSize][index % kPageSize]; }
 
-  // Calls `see(index, element)` in order, for all that `find` would give from that index on.
+  // Calls `see(index, element)` in order, for each index from `from` on where `find` is not null.
   template <typename See>
   void for_each(uint32_t from, See see) const {
     for (auto page = pages_.lower_bound(from / kPageSize); page != pages_.end(); ++page) {

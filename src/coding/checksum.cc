@@ -21,7 +21,7 @@ constexpr uint64_t multiply(uint64_t a, uint64_t b) {
   return product;
 }
 
-// Entry i moves a checksum past 2^i bytes.
+// Multiplying by entry i advances a checksum over 2^i zero bytes.
 constexpr auto kShifts = [] {
   std::array<uint64_t, 64> shifts{kEighthPowerOfX};
   for (size_t i = 1; i < shifts.size(); ++i) shifts[i] = multiply(shifts[i - 1], shifts[i - 1]);

@@ -1,3 +1,4 @@
+// The CRC-64 checksums of blocks and fragments.
 #pragma once
 
 #include <cstdint>
@@ -7,17 +8,18 @@
 
 namespace shardkeep {
 
-// CRC-64. Pass an earlier result as `seed` to continue it.
+// To continue a checksum over more bytes, pass the earlier result as `seed`.
 uint64_t checksum(ByteView bytes, uint64_t seed = 0);
 
-// What a part adds to the checksum of a whole in which `bytes_after` follow it. The whole's
-// checksum is the XOR of these, so parts can be summed in any order, each while it is still in the
-// cache.
+// Returns a part's contribution to the checksum of a whole in which `bytes_after` more bytes follow
+// it. The checksum of the whole is the XOR of these contributions. Parts can therefore be
+// checksummed in any order, each while it is still in the CPU's cache.
 uint64_t share_of_whole(uint64_t part_checksum, size_t bytes_after);
 
-// Covers the fragment's name as well as its bytes, so it cannot pass for another one (R1).
+// Covers the fragment's extent, slot and record as well as its bytes, so that one fragment cannot
+// be mistaken for another (R1).
 uint64_t fragment_checksum(ExtentId extent, int slot, RecordId record, ByteView fragment);
-// The same, from the checksum of the fragment's bytes alone.
+// The same, computed from a checksum of the fragment's bytes alone.
 uint64_t fragment_checksum(ExtentId extent, int slot, RecordId record, uint64_t bytes_checksum,
                            size_t size);
 

@@ -10,7 +10,7 @@
 namespace shardkeep {
 namespace {
 
-// So much of every fragment fits in a core's own cache.
+// Fragments are processed in ranges of this size, so that one range of each fits in a core's cache.
 constexpr size_t kStrideBytes = 16 * kKiB;
 
 using Matrix = std::vector<unsigned char>;
@@ -139,7 +139,8 @@ uint64_t Fragments::checksum_of(int slot) {
   return checksums_.at(slot);
 }
 
-// A fragment with padding has a checksum that is of no use here.
+// Combines the checksums of the full data fragments. The rest of the block is checksummed directly,
+// because its fragment's checksum includes the padding.
 uint64_t Fragments::block_checksum() {
   uint64_t sum = 0;
   ByteView rest = block_;

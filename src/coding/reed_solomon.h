@@ -1,6 +1,8 @@
-// Systematic Cauchy Reed-Solomon. Slots below k hold the block itself, cut into k equal parts and
-// padded with zeros. A parity slot's fragment depends on k and on the slot alone, which is what
-// makes bulk parity a prefix of critical parity.
+// Erasure coding with a systematic Cauchy Reed-Solomon code.
+//
+// Slots below k hold the block itself, cut into k equal parts and padded with zeros. A parity
+// fragment depends only on k and on its slot, not on how many parity fragments there are. A bulk
+// block's parity is therefore a prefix of a critical block's, and demotion only drops fragments.
 #pragma once
 
 #include <map>
@@ -23,8 +25,8 @@ struct WantedPiece {
   ByteSpan bytes;
 };
 
-// Computes any slots from any k others: encoding and decoding are the same thing. The pieces are
-// the same range of each fragment; the known ones are of distinct slots, and their number is k.
+// Computes any slots from any k others, which covers both encoding and decoding. All pieces are the
+// same byte range of their fragments. There must be exactly k known pieces, of distinct slots.
 void reconstruct(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted);
 
 // The fragments of one block. Data fragments point into the block, which must outlive this; parity
@@ -33,8 +35,8 @@ class Fragments {
  public:
   Fragments(ByteView block, int k, BufferPool& buffers);
 
-  // Computes these fragments and their checksums in one pass over the block. Fetching it from
-  // memory costs more than either.
+  // Computes these fragments and their checksums in a single pass over the block, because loading
+  // the block from memory costs more than either computation.
   void prepare(std::span<const int> slots);
   ByteView of(int slot);
   uint64_t checksum_of(int slot);
@@ -46,7 +48,7 @@ class Fragments {
   BufferPool& buffers_;
   Bytes padded_tail_;
   std::vector<KnownPiece> data_;
-  std::map<int, Bytes> parity_;  // Both by slot.
+  std::map<int, Bytes> parity_;  // This and `checksums_` are keyed by slot.
   std::map<int, uint64_t> checksums_;
 };
 

@@ -1,4 +1,4 @@
-// A real etcd member, reached by gRPC.
+// Implements the catalog's Kv interface for one member of a real etcd cluster, over gRPC.
 #pragma once
 
 #include <memory>

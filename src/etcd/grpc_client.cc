@@ -16,8 +16,8 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-// The loser of a race is left to finish, so that its connection stays warm. But a connection that
-// then stays silent this long may lead to a machine that is gone, and takes no more calls.
+// A cancelled call is left to finish, so that its connection stays open for reuse. If the
+// connection then stays silent this long, the machine may be gone, so it takes no more calls.
 constexpr Duration kDrainTime = 2s;
 constexpr size_t kMaxAbandonedCalls = 256;
 constexpr std::array<uint8_t, 3> kHttp2Only = {2, 'h', '2'};
@@ -29,7 +29,8 @@ std::string authority_of(const GrpcClient::Server& server) {
 
 }  // namespace
 
-// Handlers and calls share in the connection, so it lasts until the last of them has gone.
+// Handlers and calls share ownership of the connection, so it lives until the last of them has
+// ended.
 class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(asio::io_context& io, const Server& server)
@@ -75,7 +76,7 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void resolve() {
-    // The resolver starts a thread, which a numeric address can do without.
+    // Numeric addresses skip the resolver, because it starts a thread.
     error_code not_numeric;
     const auto found =
         resolver_.resolve(server_.host, server_.port, tcp::resolver::numeric_host, not_numeric);

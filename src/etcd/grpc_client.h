@@ -1,4 +1,5 @@
-// Calls to one gRPC server, over one connection that is kept open.
+// A minimal gRPC client. It makes unary calls to one server, over one connection that it keeps
+// open.
 #pragma once
 
 #include <memory>
@@ -26,8 +27,8 @@ class GrpcClient {
   GrpcClient(boost::asio::io_context& io, Server server) : io_(io), server_(std::move(server)) {}
   ~GrpcClient();
 
-  // Has no deadline, and never sends a request twice. Every error is kUnavailable. The client
-  // outlives its calls.
+  // A call has no deadline, and its request is never sent twice. Every error is kUnavailable. The
+  // client must outlive its calls.
   [[nodiscard]] Pending call(std::string_view method, std::string_view request,
                              Callback<std::string> done);
 

@@ -1,5 +1,5 @@
-// The calls on one gRPC connection, each with one request and one reply. It does no IO: nghttp2
-// turns the calls into bytes, and bytes into their ends.
+// The state of the unary calls on one gRPC connection. It uses nghttp2 to turn requests into bytes
+// and bytes into replies, and does no IO itself.
 #pragma once
 
 #include <deque>
@@ -19,7 +19,7 @@ class GrpcStreams {
   using Id = int32_t;
   struct Ended {
     Id id;
-    Result<std::string> reply;  // An error is kUnavailable, with the server's own words.
+    Result<std::string> reply;  // An error is kUnavailable, with the server's message.
   };
 
   // `authority` is the server's "host:port".
@@ -27,7 +27,7 @@ class GrpcStreams {
   GrpcStreams(const GrpcStreams&) = delete;
   ~GrpcStreams();
 
-  // False once the server has said goodbye, or the ids have run out.
+  // False once the server has sent GOAWAY, or the stream ids have run out.
   bool can_begin() const;
   Id begin(std::string_view method, std::string_view request);
   size_t open() const { return streams_.size(); }

@@ -75,7 +75,7 @@ Result<KvReply> decode_reply(const std::string& bytes, size_t reads) {
   for (auto& step : *response.mutable_steps()) {
     if (step.has_range()) reply.pages.push_back(page_from(*step.mutable_range()));
   }
-  // A missing page must not pass for a missing key.
+  // Rejects a reply with a page missing, which would otherwise look like a key that does not exist.
   if (parsed && reply.pages.size() == reads && reply.revision > 0) return reply;
   return Error{ErrorCode::kUnavailable, "its answer is not that of etcd's v3 API"};
 }

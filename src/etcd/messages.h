@@ -1,4 +1,4 @@
-// From the catalog's form of a transaction to the bytes of etcd/api.proto, and back.
+// Converts the catalog's transactions and replies to and from the messages of etcd/api.proto.
 #pragma once
 
 #include <string>
@@ -10,7 +10,7 @@ namespace shardkeep {
 std::string encode_txn(const KvTxn& txn);
 std::string encode_compaction(Revision before);
 
-// `reads` is how many the transaction had.
+// `reads` is the number of reads in the transaction that this answers.
 Result<KvReply> decode_reply(const std::string& bytes, size_t reads);
 
 }  // namespace shardkeep

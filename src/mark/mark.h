@@ -1,4 +1,7 @@
-// Marks, and the register that one slot keeps of them. Pure functions: see rounds.h for the rest.
+// Marks, and the acceptor's side of the Paxos register that stores them. A mark says which records
+// are in an extent's log and who owns the session.
+//
+// These are pure functions. The proposer's side is in rounds.h.
 #pragma once
 
 #include "base/ids.h"
@@ -28,12 +31,14 @@ wire::Mark first_mark_after(const wire::Mark& final_mark);
 
 Ballot ballot_above(Ballot seen, Random& random);
 
-// The slot's side. Each says whether the slot goes along, and changes the vote only then.
+// The acceptor's rules. Each returns whether the slot agrees, and changes the vote only if it does.
 
-// A ballot is promised only once, so two proposers that draw the same one cannot both use it.
+// Refuses a ballot that equals the promised one, so that two proposers that draw the same ballot
+// cannot both use it.
 bool try_promise(wire::Vote& vote, Ballot ballot);
 // Keeps the higher of the two marks, and promises the ballot.
 bool try_accept(wire::Vote& vote, const wire::Mark& mark);
+// Whether the slot stores records that were written under this ballot.
 bool takes_records(const wire::Vote& vote, Ballot ballot);
 
 }  // namespace shardkeep

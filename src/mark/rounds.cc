@@ -10,7 +10,7 @@ namespace {
 
 using Outcome = Tally::Outcome;
 
-// Less than a read waits for a silent holder, so this is never what holds one up.
+// This is shorter than a read waits for a silent holder, so confirming never delays a read further.
 constexpr Duration kAskTheRestAfter = 4ms;
 
 wire::SlotRef& slot_field(wire::Request& request) {
@@ -39,7 +39,8 @@ class Round : public Operation {
   }
 
  private:
-  // The lowest slots hold the data, so the question usually shares a packet with a read.
+  // Asks the lowest slots first. They hold the data, so the request usually shares a packet with a
+  // read.
   bool ask_a_good_majority(Time now) {
     const size_t majority = majority_of(slots_.extent());
     for (int slot = 0; slot < slots_.size() && asked_.count() < majority; ++slot) {

@@ -1,5 +1,5 @@
-// One question to all slots of an open extent, and what a majority make of it. The Slots must
-// outlive the round.
+// The proposer's side of the Paxos register. A round sends one request to the slots of an open
+// extent, and tallies the replies until a majority decides it. The Slots must outlive the round.
 #pragma once
 
 #include <functional>
@@ -12,16 +12,16 @@ struct Tally {
   enum class Outcome : uint8_t {
     kMajority,
     kRefused,     // Some slot has promised a higher ballot.
-    kTooFew,      // No majority this time.
-    kImpossible,  // So many slots are gone that there can never be one.
+    kTooFew,      // No majority answered in this round.
+    kImpossible,  // So many slots are gone that there can never be a majority.
   };
 
   Outcome outcome = Outcome::kTooFew;
-  Ballot promised{};        // The highest that any slot reported.
-  wire::Mark highest;       // Of those that count in a majority, or that refused.
-  int holding_highest = 0;  // How many of them hold exactly that mark.
-  wire::Mark remembered;    // The highest that any node reported, whether it counts or not.
-  bool closed_before_restore = false;  // By the word of any that count.
+  Ballot promised{};                   // The highest ballot that any slot reported.
+  wire::Mark highest;                  // The highest mark of the slots that counted or refused.
+  int holding_highest = 0;             // How many of those slots hold exactly that mark.
+  wire::Mark remembered;               // The highest mark from any node, even one without a vote.
+  bool closed_before_restore = false;  // Whether any slot that counted reported this.
 };
 
 using TallyHandler = std::function<void(const Tally&)>;
@@ -37,7 +37,8 @@ using TallyHandler = std::function<void(const Tally&)>;
 [[nodiscard]] Pending confirm_round(Slots& slots, const wire::Mark& mark, Duration timeout,
                                     TallyHandler done);
 
-// As peek_round, but when there is no majority it hears everybody out.
+// Like peek_round, but if there is no majority it waits for every slot's reply, so that
+// `remembered` is as high as it can be.
 [[nodiscard]] Pending salvage_round(Slots& slots, Duration timeout, TallyHandler done);
 
 }  // namespace shardkeep

@@ -1,3 +1,4 @@
+// Parses and classifies network addresses.
 #pragma once
 
 #include <cstdint>
@@ -11,17 +12,17 @@
 namespace shardkeep {
 
 struct HostPort {
-  std::string host;  // A name or a number, without brackets.
+  std::string host;  // A name or an IP address, without brackets.
   uint16_t port = 0;
 };
 
-// "host:port" or "[::1]:port". Looks nothing up.
+// Parses "host:port" or "[::1]:port". It does not resolve names.
 Result<HostPort> parse_address(std::string_view address);
 
-// One address or more, with commas between them, that could be dialled.
+// Parses a comma-separated list of one or more addresses that can be dialled.
 Result<std::vector<Address>> parse_address_list(std::string_view list);
 
-// Whether only this machine can reach it. Of names, only "localhost" counts.
+// Whether only this machine can reach the host. The only name that counts is "localhost".
 bool is_loopback(const std::string& host);
 
 }  // namespace shardkeep

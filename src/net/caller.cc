@@ -69,8 +69,8 @@ class Caller::Line final : public Connection {
     return make_tls_stream(caller_.io_, std::move(stream), tls->start_calling(kNodeName));
   }
 
-  // A node says it too, because a stranger's frames must be small. Nothing waits for the answer: if
-  // the token is bad, every call is told so.
+  // Nodes send Hello too, because a server accepts only small frames until it has seen one. The
+  // reply is not awaited: if the token is bad, every later call is denied.
   void say_hello() {
     wire::Request request;
     request.mutable_hello()->set_token(caller_.credentials_.token);
@@ -100,7 +100,8 @@ class Caller::Line final : public Connection {
   }
 
   void on_broken(const std::string& why) override {
-    caller_.lines_.erase(route_);  // First, so that a handler which calls again dials again.
+    // This comes first, so that a handler that calls again opens a new connection.
+    caller_.lines_.erase(route_);
     while (!calls_.empty()) {
       auto reply = reply_of(wire::Reply::UNREACHABLE, fmt::format("{}: {}", route_.first, why));
       complete(*calls_.begin()->second, reply);
@@ -112,7 +113,7 @@ class Caller::Line final : public Connection {
     finish(call.on_reply, reply);
   }
 
-  // From here on the caller's memory is its own again.
+  // After this, the transport no longer touches the caller's buffers.
   void detach(Call& call) {
     queue().withdraw(call.ticket, runtime().buffers);
     if (arriving_ == &call) {
@@ -134,7 +135,7 @@ class Caller::Line final : public Connection {
   Pending dial_;
   std::map<uint64_t, Call*> calls_;
   uint64_t last_id_ = 0;
-  Call* arriving_ = nullptr;  // Whose reply is being read.
+  Call* arriving_ = nullptr;  // The call whose reply is being read.
   wire::Reply reply_;
   bool used_ = false;
 };

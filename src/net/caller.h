@@ -1,3 +1,4 @@
+// The client side of the transport: sends requests over TCP and matches replies to them.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -9,9 +10,9 @@
 
 namespace shardkeep::net {
 
-// The calling end. A peer gets up to three connections, each dialled by the first call that needs
-// it: for the background, for requests with a payload, and for the small requests that must not
-// wait behind those.
+// Opens up to three connections to a peer, each when a call first needs it: one for background
+// traffic, one for requests with a payload, and one for small requests, which must not wait behind
+// payloads.
 class Caller final : public Transport {
  public:
   Caller(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials)

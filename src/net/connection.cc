@@ -104,7 +104,8 @@ void Connection::reject_frame() {
   const auto version = reader_.malformed_version();
   if (!version) return fail("it sent a malformed frame, or speaks another protocol");
   runtime_.counters.add("net.version_mismatches");
-  // An empty reply shows a caller our version, so that it can say what is wrong too.
+  // Sends an empty reply, which carries our version, so that the client can report the mismatch
+  // too.
   if (reader_.kind() == FrameKind::kRequest && queue_.empty()) {
     queue_.push(wire::CONTROL, *make_frame(FrameKind::kReply, 0, wire::Reply(), {}));
     write_for_a_turn();

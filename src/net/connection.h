@@ -1,3 +1,4 @@
+// What the client's and the server's end of a connection have in common.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -11,27 +12,29 @@
 
 namespace shardkeep::net {
 
-// Moves frames both ways over a stream, a fair share in each turn of the loop. What the frames mean
-// is up to the calling end (caller.cc) and the serving end (listener.cc). Owned by a shared_ptr.
+// Reads and writes frames on a stream. It moves a bounded amount in each iteration of the event
+// loop, so that one connection cannot starve the others. Subclasses (caller.cc and listener.cc)
+// give the frames their meaning. It must be owned by a shared_ptr.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(boost::asio::io_context& io, Runtime& runtime, FrameKind incoming);
   virtual ~Connection() = default;
 
-  // Frames that were sent before this have waited in the queue.
+  // Starts using the stream. Frames that were sent earlier have been queued, and leave now.
   void attach(std::unique_ptr<ByteStream> stream);
   // Closes the stream and drops the queue. No hook runs afterwards.
   void close();
 
  protected:
-  // Says whether the header is well formed.
+  // Returns whether the header is well formed.
   virtual bool on_header(const FramePrefix& prefix, ByteView header) = 0;
   virtual void on_frame_end(const FramePrefix& prefix) = 0;
   virtual void on_broken(const std::string& why) = 0;
-  // After it has said no, reading goes on at the next `resume_reading` or write that changes that.
+  // Reading pauses while this is false. It is checked again after each write, and by
+  // `resume_reading`.
   virtual bool wants_frames() const { return true; }
 
-  // Frames sent in one turn of the loop leave together.
+  // Queues a frame. Frames that are queued in one iteration of the loop are written together.
   SendQueue::Ticket send(wire::Priority priority, Frame frame);
   void resume_reading();
   void fail(const std::string& why);

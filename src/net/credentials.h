@@ -1,3 +1,4 @@
+// The TLS settings and the access token with which a process secures its connections.
 #pragma once
 
 #include <memory>
@@ -7,10 +8,10 @@ namespace shardkeep {
 
 class Tls;
 
-// How a process secures its connections. Left empty, it does not.
+// With empty credentials, connections are neither encrypted nor authenticated.
 struct Credentials {
   std::shared_ptr<Tls> tls;
-  std::string token;  // Shown on every connection that it dials, and only under TLS.
+  std::string token;  // Sent on every outgoing connection, but only over TLS.
 };
 
 }  // namespace shardkeep

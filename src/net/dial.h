@@ -1,3 +1,4 @@
+// Opens outgoing TCP connections.
 #pragma once
 
 #include "base/ids.h"
@@ -6,9 +7,9 @@
 
 namespace shardkeep::net {
 
-// Connects, or fails within kDialTimeout. The kernel repeats a lost SYN only after a second, so
-// fresh attempts start much sooner, and the first to succeed wins. Names are looked up off the
-// loop.
+// Connects, or fails within kDialTimeout. It starts further attempts while the first is pending,
+// and uses whichever succeeds first, because the kernel takes a second to repeat a lost SYN. Names
+// are resolved on another thread.
 [[nodiscard]] Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
                            SocketRole role, Callback<std::unique_ptr<ByteStream>> done);
 

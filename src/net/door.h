@@ -1,4 +1,5 @@
-// What a listener needs to know of authentication.
+// The interfaces through which the server side of the transport authenticates connections.
+// src/access implements them.
 #pragma once
 
 #include <functional>
@@ -8,17 +9,19 @@
 
 namespace shardkeep {
 
-// The service as one connection sees it.
+// Serves the requests of one connection, and knows who its client is.
 class Visit : public Service {
  public:
-  // Strangers may send little, and not for long.
+  // Whether the client has yet to authenticate. Until it does, the server accepts only small
+  // requests, and soon closes the connection.
   virtual bool is_stranger() = 0;
 };
 
 class Door {
  public:
   virtual ~Door() = default;
-  // `is_node` says whether the caller has shown a node's certificate.
+  // Returns the service for a new connection. `is_node` says whether the client has presented a
+  // node's certificate.
   virtual std::unique_ptr<Visit> admit(std::function<bool()> is_node) = 0;
 };
 

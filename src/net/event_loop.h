@@ -1,4 +1,5 @@
-// One thread's worth of real sockets and timers: the Runtime and the Transport of a real process.
+// An event loop for one thread, with real sockets and timers. It provides the Runtime and the
+// Transport of a real process.
 #pragma once
 
 #include <functional>
@@ -36,10 +37,10 @@ class EventLoop {
   // Serves requests at `address` until the result is destroyed. Port 0 takes any free port.
   Result<std::unique_ptr<Listening>> listen(const Address& address, Service& service,
                                             net::MappedFile mapped = {});
-  // The same under the loop's TLS, with a service for each caller. `door` outlives the result.
+  // The same over TLS, with a separate service for each connection. `door` must outlive the result.
   Result<std::unique_ptr<Listening>> listen(const Address& address, Door& door);
 
-  void run();  // Until `stop`, which may come first. It can be run again.
+  void run();  // Runs until `stop`, even if that was called first. It may be called again.
   void stop();
   void post(std::function<void()> work);  // Runs on the loop's thread, in the order of posting.
 

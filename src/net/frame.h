@@ -1,4 +1,4 @@
-// The unit on a connection. Numbers are little-endian.
+// The format of a frame, which is one request or reply on a connection. Numbers are little-endian.
 //
 //   'S' 'K' version kind | header size: 4 | payload size: 4 | call id: 8 | header | payload
 //
@@ -34,15 +34,17 @@ struct Frame {
   size_t size() const { return head.size() + payload.size(); }
 };
 
-// Nothing if the header or the payload is too large.
+// Returns nothing if the header or the payload is too large.
 std::optional<Frame> make_frame(FrameKind kind, uint64_t call_id,
                                 const google::protobuf::MessageLite& header, ByteView payload);
 
-// Nothing if the bytes are not the start of a frame of this kind, version and a permitted size.
+// Returns nothing unless the bytes start a frame of this kind, of our version and of a permitted
+// size.
 std::optional<FramePrefix> parse_prefix(FrameKind kind,
                                         std::span<const std::byte, kPrefixBytes> bytes);
 
-// If the bytes begin a frame of another version. The first three mean the same in all versions.
+// If the bytes start a frame of another version, returns that version. The first three bytes mean
+// the same in all versions.
 std::optional<uint8_t> other_version(ByteView bytes);
 
 }  // namespace shardkeep::net

@@ -1,3 +1,4 @@
+// Splits an incoming stream of bytes into frames.
 #pragma once
 
 #include <sys/uio.h>
@@ -10,8 +11,8 @@
 
 namespace shardkeep::net {
 
-// Cuts a stream of bytes into frames. Headers pass through a small buffer, and payloads go from the
-// socket straight to wherever they belong.
+// Headers pass through a small buffer. Payloads are read from the socket straight into their
+// destination, to avoid a copy.
 class FrameReader {
  public:
   enum class Event : uint8_t {
@@ -33,11 +34,11 @@ class FrameReader {
 
   FrameKind kind() const { return kind_; }
   const FramePrefix& prefix() const { return prefix_; }
-  ByteView header() const { return header_; }  // Until the next call of `next`.
+  ByteView header() const { return header_; }  // Valid until the next call of `next`.
   std::optional<uint8_t> malformed_version() const {
     return in_payload_ ? std::nullopt : other_version(unread());
   }
-  void land_in(ByteSpan memory) { landing_ = memory; }  // Exactly the size of the payload.
+  void land_in(ByteSpan memory) { landing_ = memory; }  // It must have exactly the payload's size.
   void skip_rest_of_payload() { landing_ = {}; }
 
  private:

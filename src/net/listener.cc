@@ -18,7 +18,8 @@ namespace {
 constexpr int kAcceptsPerTurn = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
-// One caller's connection. A caller that does not read its replies is not listened to.
+// The server's end of one connection. It stops reading requests while the client does not read its
+// replies.
 class Guest final : public Connection {
  public:
   Guest(boost::asio::io_context& io, Runtime& runtime, const Host& host,
@@ -33,7 +34,8 @@ class Guest final : public Connection {
   }
 
  private:
-  // Settled by replying, or when the service drops the last copy of its Responder.
+  // A reply that is still owed. It ends when the service replies, or drops the last copy of its
+  // Responder.
   class Debt {
    public:
     Debt(Guest& guest, uint64_t call_id, wire::Priority priority)

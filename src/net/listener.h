@@ -1,3 +1,4 @@
+// The server side of the transport: accepts connections and passes their requests to a Service.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -6,15 +7,17 @@
 
 namespace shardkeep::net {
 
-// Who answers: one service for all callers, or a door behind TLS.
+// Set either `service`, which serves all connections, or `door` and `tls`.
 struct Host {
   Service* service = nullptr;
-  MappedFile mapped;  // Never with a door: a late look at it could show another tenant's bytes.
+  // Never set with `door`, because the kernel's late read of the file could expose another tenant's
+  // bytes.
+  MappedFile mapped;
   Door* door = nullptr;
   Tls* tls = nullptr;
 };
 
-// The serving end: accepts connections and hands their requests to the host.
+// Serves at `address` until the result is destroyed.
 Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& runtime,
                                           const Address& address, const Host& host);
 

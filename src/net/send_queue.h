@@ -1,3 +1,4 @@
+// The queue of outgoing frames of one connection.
 #pragma once
 
 #include <sys/uio.h>
@@ -13,8 +14,8 @@
 
 namespace shardkeep::net {
 
-// The frames that wait for one connection. They leave in the order of their priority, except that
-// every class gets a small share of the bytes, so that none starves.
+// Frames leave in the order of their priority, except that every priority gets a small share of the
+// bytes, so that none starves.
 class SendQueue {
  public:
   struct Ticket {
@@ -25,11 +26,11 @@ class SendQueue {
 
   Ticket push(wire::Priority priority, Frame frame);
 
-  // Lets go of the frame's payload. A frame that has begun to leave must go on, so the rest of it
-  // is copied; any other is dropped.
+  // Releases the frame's payload. A frame that is partly sent must be completed, so the rest of it
+  // is copied. Any other frame is dropped.
   void withdraw(Ticket ticket, BufferPool& buffers);
 
-  // What to write next, and how much of that was written.
+  // `next_batch` returns what to write next, and `advance` reports how much of it was written.
   Pieces next_batch();
   void advance(size_t bytes);
 
@@ -49,8 +50,8 @@ class SendQueue {
   void forget(const Frame& frame);
 
   std::array<Lane, wire::Priority_ARRAYSIZE> lanes_;
-  Batch batch_;            // Frames whose order is settled.
-  size_t sent_bytes_ = 0;  // Of the first frame in the batch.
+  Batch batch_;            // Frames that can no longer be overtaken.
+  size_t sent_bytes_ = 0;  // How much of the batch's first frame has been sent.
   uint64_t last_number_ = 0;
   size_t frames_ = 0;
   size_t bytes_ = 0;

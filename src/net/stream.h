@@ -1,4 +1,4 @@
-// The bytes under a connection. This is all that framing knows of TCP, or of TLS.
+// The byte stream under a connection. It hides from the framing whether that is TCP or TLS.
 #pragma once
 
 #include <sys/uio.h>
@@ -12,12 +12,12 @@
 namespace shardkeep::net {
 
 struct Transfer {
-  size_t bytes = 0;  // Fewer than offered: wait before trying again.
-  int error = 0;     // An errno. The end of the stream is one too.
+  size_t bytes = 0;  // If this is fewer than offered, wait before trying again.
+  int error = 0;     // An errno value. The end of the stream counts as an error.
 };
 
-// Never blocks, and keeps no hold on the memory that it is given (but see MappedFile). Destroying
-// it closes it.
+// A stream never blocks, and keeps no reference to the memory that it is given (but see
+// MappedFile). Destroying it closes it.
 class ByteStream {
  public:
   virtual ~ByteStream() = default;

@@ -17,14 +17,15 @@ namespace {
 constexpr int kTcpRtoMaxMs = 44;
 constexpr int kTcpRtoMinUs = 45;
 
-// Every socket option. All are best effort. They are set before the handshake, and an accepted
+// Sets all socket options, and ignores failures. They are set before the handshake, and an accepted
 // socket inherits them from the listening one.
 void tune(int socket, SocketRole role) {
   const auto set = [socket](int level, int option, int value) {
     setsockopt(socket, level, option, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
-  // What waits in our own queue can still be overtaken or cancelled; what the kernel has, cannot.
+  // Keeps the kernel's unsent data small. A frame in our own queue can still be overtaken or
+  // cancelled, but one in the kernel cannot.
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, role == SocketRole::kBackground ? 64 << 10 : 256 << 10);
   // Our own windows bound what is in flight. CUBIC leaves slow start as soon as it sees a queue,
   // and BBR paces by the share that it last had, so either would be a second and lower bound.
@@ -36,7 +37,8 @@ void tune(int socket, SocketRole role) {
 
   if (role == SocketRole::kServing) {
     set(SOL_SOCKET, SO_REUSEADDR, 1);
-    // A caller that lost power must not pin its half-sent fragment and its replies for ever.
+    // Keepalives detect a client that has lost power, which would otherwise pin a half-sent
+    // fragment and its replies for ever.
     set(SOL_SOCKET, SO_KEEPALIVE, 1);
     set(IPPROTO_TCP, TCP_KEEPIDLE, 20);
     set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
@@ -49,7 +51,7 @@ void tune(int socket, SocketRole role) {
 
 Error last_error() { return {ErrorCode::kUnavailable, describe_errno(errno)}; }
 
-// Opens a socket and runs `start` on it, which says whether it worked.
+// Opens a socket and runs `start` on it, which returns whether it succeeded.
 Result<Socket> open_socket(boost::asio::io_context& io, const Endpoint& endpoint, SocketRole role,
                            const std::function<bool(int)>& start) {
   const int descriptor =

@@ -1,5 +1,7 @@
-// Non-blocking TCP sockets. Asio only tells us when they are ready: its own reads and writes keep
-// hold of the memory until a cancellation has gone round the loop, and its sockets survive exec.
+// Non-blocking TCP sockets.
+//
+// Asio is used only to wait for readiness. Its own reads and writes would keep using a buffer until
+// the loop has processed their cancellation, and its sockets are not closed on exec.
 #pragma once
 
 #include <boost/asio/io_context.hpp>

@@ -6,8 +6,9 @@
 namespace shardkeep::net {
 namespace {
 
-// A timer this late means that we were not running, and the reply that it waits for may have come
-// meanwhile. Asio polls once a turn and runs what it found in the next, so three turns read twice.
+// A timer that is this late means that the process was stalled, and the reply that it waits for may
+// have arrived meanwhile. So the loop reads its sockets before such a timer fires. Asio polls once
+// in an iteration and runs the handlers in the next, so three iterations read twice.
 constexpr Duration kStall = 5ms;
 constexpr int kTurnsAfterStall = 3;
 

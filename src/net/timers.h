@@ -1,3 +1,4 @@
+// The Clock of a real process.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -8,8 +9,9 @@
 
 namespace shardkeep::net {
 
-// Any number of timers on one alarm. Most timers are cancelled, so setting and cancelling one makes
-// no system call unless it is the earliest; the alarm may ring for nothing instead.
+// Runs any number of timers on one system alarm. Most timers are cancelled before they fire, so
+// only setting the earliest one makes a system call. In exchange, the alarm may go off with nothing
+// due.
 class Timers final : public Clock {
  public:
   explicit Timers(boost::asio::io_context& io) : io_(io), alarm_(io) {}
@@ -29,7 +31,7 @@ class Timers final : public Clock {
   boost::asio::steady_timer alarm_;
   Queue queue_;
   Time alarm_at_ = Time::max();
-  bool waking_ = false;  // A round of firing is under way, and will set the alarm when it ends.
+  bool waking_ = false;  // Timers are being fired, and the alarm will be set afterwards.
 };
 
 }  // namespace shardkeep::net

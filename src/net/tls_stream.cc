@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kRecordBytes = 16 * kKiB;
 constexpr size_t kCipherReadAheadBytes = 64 * kKiB;
 
-// OpenSSL wants a write that blocked to be repeated with the same bytes, but a cancelled call takes
-// its bytes back. So its writes never block: they go to `sealed_`, which holds one batch at most.
+// OpenSSL writes into `sealed_`, which holds at most one batch, so its writes never block. A write
+// that blocked would have to be repeated with the same bytes, which a cancelled call takes back.
 class TlsStream final : public ByteStream {
  public:
   TlsStream(boost::asio::io_context& io, std::unique_ptr<ByteStream> inner, TlsSession session)
@@ -112,7 +112,7 @@ class TlsStream final : public ByteStream {
     ERR_clear_error();
   }
 
-  // Goes on by itself until all is sent, and then wakes the writer.
+  // Keeps sending until `sealed_` is empty, and then wakes the writer.
   void flush() {
     if (!blocked_ && !sealed_.empty()) send_sealed();
     if (on_writable_ && (takes_bytes() || error_ != 0)) {
@@ -173,7 +173,7 @@ class TlsStream final : public ByteStream {
   std::string sealed_;
   std::function<void()> on_writable_;
   bool shook_hands_ = false;
-  bool starved_ = false;  // OpenSSL has nothing more to give until the socket has.
+  bool starved_ = false;  // OpenSSL needs more bytes from the socket before it can return any.
   bool blocked_ = false;  // The socket has not taken all of `sealed_`.
   int error_ = 0;
   std::string complaint_;

@@ -1,3 +1,4 @@
+// TLS on top of another ByteStream.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -8,8 +9,7 @@
 
 namespace shardkeep::net {
 
-// Encrypts `inner`. Reading drives the handshake, and nothing is taken for writing until it is
-// done.
+// Encrypts `inner`. Reading drives the handshake, and writes accept no bytes until it is complete.
 std::unique_ptr<ByteStream> make_tls_stream(boost::asio::io_context& io,
                                             std::unique_ptr<ByteStream> inner, TlsSession session);
 

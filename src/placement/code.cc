@@ -17,13 +17,15 @@ uint32_t critical_parity_of(const wire::ClusterSettings& settings) {
   return settings.critical_parity() == 0 ? tolerance_of(settings) + 1 : settings.critical_parity();
 }
 
-// An operator who lowers the tolerance has few machines, and accepts plain copies.
+// Allows k = 1, which is plain replication, only below the default tolerance. An operator who
+// lowers the tolerance has few machines.
 uint32_t min_k_of(const wire::ClusterSettings& settings) {
   return std::min(max_k_of(settings), tolerance_of(settings) < kDefaultTolerance ? 1U : 3U);
 }
 
-// With these, a session can be written through as many failures as its critical blocks can be read
-// through, with no roll and so no etcd. They never take the racks that repair would need then.
+// Extra slots let a session be written through as many failures as its critical blocks can be read
+// through, without a roll and so without etcd. They are left out if they would take the racks that
+// repair needs after those failures.
 uint32_t extra_slots_for(const wire::Code& code, int racks) {
   const auto failures = static_cast<int>(code.critical_parity());
   const int room = std::min(racks - failures, kMaxSlots) - width_of(code);
@@ -61,8 +63,9 @@ std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int ra
   code.set_k(std::min(max_k_of(settings), racks - 2 * tolerance));
   code.set_tolerance(tolerance);
   code.set_critical_parity(critical_parity_of(settings));
-  // A bulk record's header must outlive the tolerance even if its bytes do not, or the gap that it
-  // leaves makes the critical blocks before it read lost (R9). With k = 1 that takes one more copy.
+  // A bulk record's header must survive `tolerance` failures even if its bytes do not. Otherwise it
+  // leaves a gap in the log, and the critical blocks before the gap read as lost (R9). With k = 1
+  // that takes one more copy.
   code.set_bulk_parity(code.k() == 1 ? tolerance : std::max(1U, tolerance - 1));
   code.set_extra_slots(extra_slots_for(code, racks));
   return code;

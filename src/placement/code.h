@@ -1,4 +1,5 @@
-// Which code a new extent gets. With fewer racks it is fatter, never weaker.
+// Chooses the erasure code of a new extent. With fewer racks it lowers k, which costs more memory
+// but keeps the tolerance.
 #pragma once
 
 #include <optional>
@@ -11,13 +12,13 @@ namespace shardkeep {
 inline constexpr uint32_t kDefaultTolerance = 3;
 inline constexpr uint32_t kDefaultMaxK = 8;
 
-// For settings that an operator gave. The error says what is allowed.
+// Checks settings that an operator gave. The error says what is allowed.
 Status validate(const wire::ClusterSettings& settings);
 
 uint32_t tolerance_of(const wire::ClusterSettings& settings);
 int fewest_racks(const wire::ClusterSettings& settings);
 
-// None below `fewest_racks`, or if the settings are not valid.
+// Returns nothing if there are fewer racks than `fewest_racks`, or if the settings are not valid.
 std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int racks);
 
 }  // namespace shardkeep

@@ -14,7 +14,7 @@ constexpr double kBlur = 0.1;
 
 double fraction_of(uint64_t bits) { return static_cast<double>(bits >> 11) * 0x1p-53; }
 
-// The lowest few of these draws are a sample in which each takes part in proportion to its weight.
+// Sorting by this draw and taking the lowest few gives a random sample, weighted by `weight`.
 double draw(uint64_t a, uint64_t b, double weight) { return fraction_of(mix(a, b)) / weight; }
 
 // Where a slot is, or is about to be.
@@ -77,8 +77,9 @@ class RackPicker {
     bool taken = false;
   };
 
-  // How far beyond the limit its zone would be: without the extra slots, and with them. They hardly
-  // ever hold a fragment, so if some zone must have too many slots, it is theirs.
+  // How far the rack's zone would exceed its limit, first without the extra slots and then with
+  // them. If a zone must have too many slots, this prefers the extra ones, which rarely hold a
+  // fragment.
   using Crowding = std::pair<uint32_t, uint32_t>;
   Crowding crowding(size_t rack) const {
     const auto beyond = [&](uint32_t slots) {
@@ -95,8 +96,8 @@ class RackPicker {
     return state.slots_held != 0 ? Bond::kThisSession : Bond::kNone;
   }
 
-  // Zones are filled evenly: one that holds all of a block's parity leaves it no margin, and its
-  // readers no way around a slow holder.
+  // The rack with the lowest cost is chosen. The cost fills zones evenly, because losing a zone
+  // with all of a block's parity would leave no margin, and no way to read around a slow holder.
   std::tuple<Fitness, Crowding, Bond, uint32_t, double> cost(size_t rack, size_t slot) const {
     return {standings_[rack], crowding(rack), bond(rack, slot), in_zone_[racks_[rack].zone],
             states_[rack].draw};

@@ -11,7 +11,7 @@ Topology::Topology(const std::vector<const wire::Member*>& members) {
   std::map<std::string_view, std::vector<const wire::Member*>> by_rack;
   for (const wire::Member* member : members) by_rack[member->rack()].push_back(member);
 
-  std::map<std::string_view, size_t> zones;  // A zone goes by the index of its first rack.
+  std::map<std::string_view, size_t> zones;  // A zone is identified by its first rack's index.
   for (const auto& [name, nodes] : by_rack) {
     Rack rack{.name = std::string(name), .hash = hash_of(name), .zone = racks_.size()};
     std::string_view zone;
@@ -19,7 +19,7 @@ Topology::Topology(const std::vector<const wire::Member*>& members) {
       const uint64_t capacity_bytes = std::max<uint64_t>(node->capacity_bytes(), 1);
       rack.nodes.push_back({NodeId{node->node()}, capacity_bytes});
       rack.capacity_bytes += static_cast<double>(capacity_bytes);
-      zone = std::max<std::string_view>(zone, node->zone());  // In case they disagree.
+      zone = std::max<std::string_view>(zone, node->zone());  // The nodes' labels may disagree.
     }
     if (!zone.empty()) rack.zone = zones.try_emplace(zone, rack.zone).first->second;
     racks_.push_back(std::move(rack));

@@ -1,4 +1,4 @@
-// The member list, arranged by rack.
+// The cluster's members, grouped by rack and zone, in the form that placement needs.
 #pragma once
 
 #include <memory>
@@ -19,8 +19,8 @@ struct Rack {
 
   std::string name;
   uint64_t hash = 0;
-  size_t zone = 0;  // A rack without a label is a zone of its own.
-  // Of all its nodes, up or not, so that every node ranks the racks alike.
+  size_t zone = 0;  // A rack without a zone label counts as a zone of its own.
+  // The total over all its nodes, up or down, so that every node ranks the racks the same way.
   double capacity_bytes = 0;
   std::vector<Node> nodes;
 };
@@ -29,14 +29,14 @@ class Topology {
  public:
   explicit Topology(const std::vector<const wire::Member*>& members);
 
-  const std::vector<Rack>& racks() const { return racks_; }  // By name.
+  const std::vector<Rack>& racks() const { return racks_; }  // Sorted by name.
   std::optional<size_t> index_of(std::string_view rack) const;
 
  private:
   std::vector<Rack> racks_;
 };
 
-// Builds a topology only when it is wanted and the members have changed.
+// Caches the topology, and rebuilds it on demand when the members have changed.
 class TopologyCache {
  public:
   explicit TopologyCache(const Roster& roster) : roster_(roster) {}

@@ -40,7 +40,7 @@ bool describe(X509* certificate, const std::string& title, int days) {
                                     0) == 1;
 }
 
-// Without an issuer, it signs itself.
+// Without an issuer, the certificate is self-signed.
 Result<Identity> issue(const std::string& title, int days, const Extensions& extensions,
                        const Identity* issuer) {
   Identity made;
@@ -125,7 +125,7 @@ Extensions leaf_for(const std::vector<std::string>& hosts) {
 }  // namespace
 
 Status make_certificates(const std::filesystem::path& folder, const CertificateOptions& options) {
-  std::error_code ignored;  // Writing into it will say what is wrong.
+  std::error_code ignored;  // If this fails, writing a file there reports the error.
   create_directories(folder, ignored);
   const auto authority = find_or_make_authority(folder);
   if (!authority) return authority.error();

@@ -1,3 +1,4 @@
+// Generates a cluster's certificate authority, and the certificates of its nodes and of etcd.
 #pragma once
 
 #include <chrono>
@@ -14,8 +15,8 @@ struct CertificateOptions {
   int days = 365;
 };
 
-// Writes node.pem, node.key, etcd.pem and etcd.key into `folder`, under the authority that is there
-// (ca.pem and ca.key), or else under a new one.
+// Writes node.pem, node.key, etcd.pem and etcd.key into `folder`. They are signed by the authority
+// in that folder (ca.pem and ca.key), which is created if it is missing.
 Status make_certificates(const std::filesystem::path& folder, const CertificateOptions& options);
 
 }  // namespace shardkeep

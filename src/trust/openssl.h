@@ -1,4 +1,4 @@
-// Ownership and errors of OpenSSL's objects.
+// Smart pointers for OpenSSL's objects, and access to its error messages.
 #pragma once
 
 #include <openssl/err.h>
@@ -16,7 +16,7 @@ struct FreeWith {
 template <typename T, auto Free>
 using Owned = std::unique_ptr<T, FreeWith<T, Free>>;
 
-// The first complaint on this thread. It forgets them all.
+// Returns the oldest error in this thread's OpenSSL error queue, and clears the queue.
 inline std::string take_openssl_error() {
   const unsigned long error = ERR_peek_error();
   ERR_clear_error();

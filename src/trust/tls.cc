@@ -10,8 +10,10 @@ namespace {
 
 constexpr long kMaxPeerCertificatesBytes = 16 * kKiB;
 
-// A cold client makes dozens of handshakes at once. A host's default may put P-384 first, which
-// makes each cost five times as much, for a strength that the cipher and the certificates lack.
+// Prefers X25519 for the key exchange, because a new client makes dozens of handshakes at once. A
+// host's default may prefer P-384, which costs five times as much and adds no strength beyond that
+// of the cipher and the certificates. The first list needs OpenSSL 3.5. A library that accepts
+// neither list, as under FIPS, keeps its default.
 void prefer_a_quick_key_exchange(SSL_CTX* context) {
   // The first list needs OpenSSL 3.5. One that takes neither, as under FIPS, keeps its default.
   for (const char* groups :
@@ -28,7 +30,8 @@ void set_policy(SSL_CTX* context) {
   prefer_a_quick_key_exchange(context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_max_cert_list(context, kMaxPeerCertificatesBytes);
-  // A resumed session would skip the check of a certificate that is no longer trusted.
+  // Session resumption is off, because it would skip the check of a certificate that is no longer
+  // trusted.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // Most of a node's connections are idle. The peer has the authority's certificate already.

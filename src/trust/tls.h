@@ -1,4 +1,5 @@
-// Whom a process trusts, and who it is: TLS 1.3 under the cluster's own authority.
+// Loads a process's certificates and starts TLS 1.3 sessions that trust only the cluster's own
+// certificate authority.
 #pragma once
 
 #include <openssl/ssl.h>
@@ -16,13 +17,14 @@ inline constexpr const char* kNodeCertificateFile = "node.pem";
 inline constexpr const char* kNodeKeyFile = "node.key";
 inline constexpr const char* kTokenKeysFile = "token.keys";
 
-// A certificate for this name makes its owner a node. Addresses change and prove nothing.
+// A peer is a node if it has a certificate for this name. Addresses are not used for that, because
+// they change and can be taken over.
 inline constexpr const char* kNodeName = "node.shardkeep.internal";
 
 using TlsSession = Owned<SSL, SSL_free>;
 
-// New connections use the files as they are now. Files that do not load leave the last good ones in
-// use. Threads may share it.
+// Reloads the files when they change, so new connections use the current certificates. If the new
+// files do not load, the last good ones stay in use. This class is thread-safe.
 class Tls {
  public:
   // `authority` is a ca.pem, or its folder.
@@ -31,7 +33,7 @@ class Tls {
 
   // The other end must have a certificate for `name`, which may be an IP address.
   TlsSession start_calling(const std::string& name);
-  // The caller may show no certificate. One that it does show must be a node's.
+  // A client need not present a certificate. If it does, that must be a node's.
   TlsSession start_serving();
 
  private:
@@ -44,7 +46,7 @@ class Tls {
   TlsSession start(const std::string& peer_name);
 
   Files files_;
-  std::mutex mutex_;  // For the two below.
+  std::mutex mutex_;  // Guards the two members below.
   WatchedFiles watch_;
   Context context_;
 };

@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kMaxKeys = 8;
 constexpr size_t kMaxTenantBytes = 63;
-constexpr size_t kHexDigits = 64;  // Of a key, and of a signature.
+constexpr size_t kHexDigits = 64;  // The length of a key, and of a signature.
 
 using Bits = std::array<unsigned char, kHexDigits / 2>;
 
@@ -39,7 +39,8 @@ bool is_signed(const std::vector<std::string>& keys, std::string_view text,
          });
 }
 
-// No voucher can pass for a token, whatever a tenant gets a node to vouch for.
+// Vouchers are signed with a prefix that no token has, so a tenant cannot get a node to sign a
+// token.
 std::string as_voucher(std::string_view statement) { return "voucher." + std::string(statement); }
 
 std::vector<std::string_view> split(std::string_view text, char separator) {

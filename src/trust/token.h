@@ -1,4 +1,5 @@
-// Bearer tokens, which any node checks by itself with keys that all nodes share.
+// Access tokens. They are signed with keys that all nodes share, so any node can verify one without
+// asking another. A token has this form:
 //
 //   sk1.<tenant, or nothing for an administrator>.<quota>.<expiry>.<HMAC-SHA-256 of all before it>
 #pragma once
@@ -18,14 +19,15 @@ struct Claims {
   uint64_t quota_bytes = 0;    // What the tenant may keep in the cluster. 0 is no limit.
   uint64_t expiry_unix_s = 0;  // 0 is never.
 
-  // What the names of the bearer's sessions begin with.
+  // The prefix of the names of all sessions that belong to the bearer.
   std::string prefix() const { return tenant.empty() ? "" : tenant + "/"; }
 };
 
-// What a token says, true or not.
+// Parses a token's claims without verifying its signature.
 std::optional<Claims> claims_in(std::string_view token);
 
-// A file with a key on each line, oldest first. The newest signs tokens, and all are accepted.
+// The signing keys, stored one to a line, oldest first. The newest signs new tokens, and all are
+// accepted, so that keys can be rotated.
 class TokenKeys {
  public:
   static Result<TokenKeys> parse(std::string_view text);
@@ -37,10 +39,11 @@ class TokenKeys {
   size_t size() const { return keys_.size(); }
 
   Result<std::string> issue(const Claims& claims) const;
-  // The caller checks the expiry.
+  // Verifies the signature. The caller must check the expiry.
   std::optional<Claims> verify(std::string_view token) const;
 
-  // A node's word to other nodes. It holds wherever any one of the keys is known.
+  // Signs a statement for other nodes. The voucher is valid on any node that knows at least one of
+  // these keys.
   std::string vouch_for(std::string_view statement) const;
   bool is_vouched_for(std::string_view statement, std::string_view voucher) const;
 

@@ -1,3 +1,4 @@
+// Reads, replaces and watches the small files that hold certificates and keys.
 #pragma once
 
 #include <filesystem>
@@ -10,11 +11,13 @@
 namespace shardkeep {
 
 Result<std::string> read_small_file(const std::filesystem::path& path);
-// Readers see the old text or the new. A secret is readable by this user alone.
+// `replace_file` is atomic: readers see the old text or the new. A kSecret file is readable only by
+// this user.
 enum class Secrecy : uint8_t { kPublic, kSecret };
 Status replace_file(const std::filesystem::path& path, std::string_view text, Secrecy secrecy);
 
-// Tells when files should be loaded again. It looks only when asked, and at most once a second.
+// Detects that files have changed and should be loaded again. It checks only when it is asked, and
+// at most once a second.
 class WatchedFiles {
  public:
   explicit WatchedFiles(std::vector<std::filesystem::path> paths);

@@ -1,4 +1,4 @@
-// Small facts about extents and records that every role needs.
+// Helpers that read and validate the messages for extents, marks and records.
 #pragma once
 
 #include <cstdint>
@@ -29,19 +29,21 @@ inline const wire::Extent& open_extent(const wire::Manifest& manifest) {
   return *manifest.extents().rbegin();
 }
 
-// Null if the manifest does not name it.
+// Returns null if the manifest has no such extent.
 const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id);
 
-// Empty if the view has no contact for the node. Calls to an empty address are UNREACHABLE.
+// Returns an empty address if the view has no contact for the node. A call to an empty address ends
+// with UNREACHABLE.
 const Address& address_of(const wire::SessionView& view, NodeId node);
 
-// Whether the other nodes heard from the one at that address when the view was made.
+// Whether the member list showed the node at that address as up when the view was made.
 bool is_said_to_be_up(const wire::SessionView& view, const Address& address);
 
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
 wire::RecordRef record_ref(RecordId id);
 
-// Whether it has the shape that the rest of the code relies on. For whatever comes from outside.
+// These check the structure that the rest of the code relies on. Call them on every message that
+// comes from outside the process.
 bool is_well_formed(const wire::Mark& mark);
 bool is_well_formed(const wire::RecordHeader& header);
 bool is_well_formed(const wire::Extent& extent);

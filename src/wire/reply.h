@@ -1,3 +1,4 @@
+// Builds a reply from a status.
 #pragma once
 
 #include <string>
@@ -7,7 +8,7 @@
 
 namespace shardkeep {
 
-// `detail` is for people, and must be UTF-8.
+// `detail` is a message for people, and must be UTF-8.
 inline wire::Reply reply_of(wire::Reply::Status status, std::string detail = "") {
   wire::Reply reply;
   reply.set_status(status);

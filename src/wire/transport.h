@@ -1,4 +1,5 @@
-// Requests and replies between processes: over TCP in src/net, and in virtual time in sim/.
+// The interfaces through which the core sends and serves requests. src/net implements them over
+// TCP, and sim/ over a virtual network.
 #pragma once
 
 #include <functional>
@@ -12,11 +13,12 @@ namespace shardkeep {
 
 inline bool is_background(wire::Priority priority) { return priority >= wire::REPAIR_NO_MARGIN; }
 
-// The caller's memory, used in place. The transport stops touching it before the reply's handler
-// runs, or as soon as the call's Pending is destroyed.
+// Buffers of the caller, which the transport uses in place. It stops touching them before the
+// reply's handler runs, or as soon as the call's Pending is destroyed.
 struct CallBuffers {
   ByteView payload;  // Sent with the request.
-  ByteSpan landing;  // Takes the reply's payload. An OK reply fills it exactly, or becomes INVALID.
+  // Receives the reply's payload. An OK reply that does not fill it exactly becomes INVALID.
+  ByteSpan landing;
 };
 
 using ReplyHandler = std::function<void(wire::Reply&)>;
@@ -25,9 +27,9 @@ class Transport {
  public:
   virtual ~Transport() = default;
 
-  // Delivers the request at most once, in no particular order with others. A refused or broken
-  // connection gives UNREACHABLE, but a silent peer may give nothing for ever: keep your own timer.
-  // Cancelling drops the request if none of it has left yet.
+  // Delivers the request at most once, in no particular order relative to other calls. A refused or
+  // broken connection gives UNREACHABLE. A silent peer may never produce a reply, so the caller
+  // needs its own timeout. Cancelling drops the request if none of it has been sent yet.
   [[nodiscard]] virtual Pending call(const Address& to, const wire::Request& request,
                                      CallBuffers buffers, ReplyHandler on_reply) = 0;
 };
@@ -40,11 +42,12 @@ class Service {
  public:
   virtual ~Service() = default;
 
-  // Where the `size` bytes of a request's payload should go, so that they reach the arena without a
-  // copy. Given no memory, the transport skips the payload and hands over an empty one.
+  // Returns the memory into which the transport should read a request's payload of `size` bytes, so
+  // that it reaches the arena without a copy. If this returns no memory, the transport skips the
+  // payload and passes an empty one to `handle`.
   virtual Bytes landing_for(const wire::Request& request, size_t size) = 0;
 
-  // Requests come from outside: any field may hold anything.
+  // Must validate every field, because requests come from outside the process.
   virtual void handle(const wire::Request& request, Bytes payload, Responder respond) = 0;
 };
 
