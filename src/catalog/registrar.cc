@@ -4,11 +4,13 @@
 
 #include <limits>
 
+#include "base/backoff.h"
 #include "base/hash.h"
 
 namespace shardkeep {
 namespace {
 
+constexpr Backoff kBackoff{.first = 1s, .longest = 8s};
 constexpr const char* kPrefix = "members/";
 constexpr uint32_t kPageSize = 32;
 
@@ -104,8 +106,6 @@ uint64_t Registrar::members() const {
   return std::max<uint64_t>(roster_.by_name().size(), expected_.value_or(0));
 }
 
-Duration Registrar::back_off() {
-  return std::exchange(backoff_, std::min<Duration>(2 * backoff_, 8s));
-}
+Duration Registrar::back_off() { return kBackoff.delay(retries_++); }
 
 }  // namespace shardkeep

@@ -39,7 +39,7 @@ class Registrar {
   Listener listener_;
   std::optional<uint64_t> expected_;
   uint64_t next_page_;
-  Duration backoff_ = 1s;
+  int retries_ = 0;
   Pending signing_in_;
   Pending reading_;
 };

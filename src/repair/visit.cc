@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "mark/mark.h"
 #include "repair/balance.h"
 #include "repair/swap.h"
@@ -14,8 +15,7 @@ constexpr Duration kPatienceWithCatalog = 15s;
 constexpr Duration kPatienceWithClosed = 1s;
 constexpr Duration kGiveWayToResume = 1s;
 constexpr Duration kRetryTrimAfter = 10s;
-constexpr Duration kFirstBackoff = 5ms;
-constexpr Duration kLongestBackoff = 30s;
+constexpr Backoff kBackoff{.first = 5ms, .longest = 30s};
 constexpr int kFruitlessAfterSetback = 7;
 constexpr int kWastedExtentsForgiven = 4;
 constexpr uint64_t kLongestTtlMs = uint64_t{1} << 41;  // 70 years. A Time holds no more than 290.
@@ -256,8 +256,7 @@ void Visit::even_out() {
 }
 
 void Visit::come_back_soon() {
-  const int doublings = std::min(dossier_.fruitless_visits++, 20);
-  const Duration backoff = std::min(kFirstBackoff * (1 << doublings), kLongestBackoff);
+  const Duration backoff = kBackoff.delay(dossier_.fruitless_visits++);
   dossier_.visit_fully_by(shop_.now() + shop_.runtime.random.around(backoff));
   end();
 }

@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 
+#include "base/backoff.h"
 #include "base/check.h"
 #include "wire/extent.h"
 
@@ -19,8 +20,7 @@ constexpr int kColdAttempts = 3;
 constexpr Duration kSlowAfter = 1s;
 // One gateway may have old keys, or a clock that is ahead.
 constexpr int kDenialsBelieved = 3;
-constexpr Duration kFirstBackoff = 10ms;
-constexpr Duration kLongestBackoff = 500ms;
+constexpr Backoff kBackoff{.first = 10ms, .longest = 500ms, .growth_percent = 150};
 constexpr Duration kAskForACopyAfter = 1s;
 
 bool is_definite(const wire::Reply& reply) {
@@ -134,10 +134,10 @@ class Directory::Question : public Operation {
   }
 
   void set_timer() {
-    timer_ = clock_.after(backoff_, [this] {
+    timer_ = clock_.after(kBackoff.delay(hedges_), [this] {
       if (needs_another(clock_.now())) {
         directory_.peers_.runtime().counters.add("directory.hedges");
-        backoff_ = std::min(kLongestBackoff, backoff_ * 3 / 2);
+        ++hedges_;
         ask_more();
       }
       set_timer();
@@ -152,7 +152,7 @@ class Directory::Question : public Operation {
   size_t next_;
   int asked_ = 0;
   int denials_ = 0;
-  Duration backoff_ = kFirstBackoff;
+  int hedges_ = 0;
   std::list<Attempt> attempts_;
   Pending timer_;
 };

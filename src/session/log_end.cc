@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/backoff.h"
 #include "mark/mark.h"
 #include "mark/rounds.h"
 #include "stripe/sources.h"
@@ -13,8 +14,7 @@ namespace {
 
 constexpr Duration kFirstRoundTimeout = 250ms;
 constexpr Duration kLongestRoundTimeout = 4s;
-constexpr Duration kFirstBackoff = 4ms;
-constexpr Duration kLongestBackoff = 500ms;
+constexpr Backoff kBackoff{.first = 4ms, .longest = 500ms};
 
 using Kind = Intent::Kind;
 using Outcome = Tally::Outcome;
@@ -211,7 +211,7 @@ class FindLogEnd : public Operation {
       }
       promised_ = intent_.own = {};  // Ballots belong to one extent.
       refusals_ = 0;
-      backoff_ = kFirstBackoff;
+      retries_ = 0;
     }
     reload_ = nullptr;
     adopt(std::move(view));
@@ -219,8 +219,8 @@ class FindLogEnd : public Operation {
   }
 
   void after_backoff(std::function<void()> then) {
-    step_ = context_.runtime.clock.after(context_.runtime.random.around(backoff_), std::move(then));
-    backoff_ = std::min(2 * backoff_, kLongestBackoff);
+    const Duration delay = context_.runtime.random.around(kBackoff.delay(retries_++));
+    step_ = context_.runtime.clock.after(delay, std::move(then));
   }
 
   void count(std::string_view event) { context_.runtime.counters.add(event); }
@@ -240,7 +240,7 @@ class FindLogEnd : public Operation {
   int refusals_ = 0;
   Time last_answered_{};  // By a majority.
   Duration round_timeout_ = kFirstRoundTimeout;
-  Duration backoff_ = kFirstBackoff;
+  int retries_ = 0;
   Pending step_;
   Pending reload_;
 };
