@@ -35,7 +35,8 @@ the accused has not contradicted it 1.25 s later. Three rules keep healthy nodes
 
 Simulated, with links that have delay but no limit on rate, and no cost for CPU. All nodes start at
 one instant with three etcd members frozen; later three racks freeze.
-`catalog_test --gtest_also_run_disabled_tests --gtest_filter='Membership*' --gtest_output=xml`
+`catalog_test --gtest_filter='Membership*' --gtest_output=xml` gives the first two rows. The last is
+the same test with `start_and_lose_three_racks(200, 20)`, which is too large to keep in the suite.
 
 | nodes | until every list is complete | rumours received by a node meanwhile | until every node sees all three racks down | healthy nodes seen down |
 |---|---|---|---|---|

@@ -47,11 +47,6 @@ TEST_F(MembershipTest, AFleetLargerThanAPageStartsAtOnceAndSettles) {
   start_and_lose_three_racks(100, 4);
 }
 
-// For journal/membership.md. It takes minutes and several GB.
-TEST_F(MembershipTest, DISABLED_TheFullFleetStartsAtOnceAndSettles) {
-  start_and_lose_three_racks(200, 20);
-}
-
 TEST_F(MembershipTest, HintsKeepWorkingWithoutEtcd) {
   start(20);
   for (int member = 0; member < etcd.size(); ++member) etcd.freeze(member);
