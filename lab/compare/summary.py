@@ -77,8 +77,10 @@ def _worst_of_each(rows, names, target):
 def summarize(results) -> str:
     rows, machine = results["rows"], results["machine"]
     lines = [
-        f"{machine['cores']} cores, load {machine['load_before']:.1f} before; "
-        f"the worst of seeds {' '.join(map(str, results['seeds'] + results['changes']))}",
+        (
+            f"{machine['cores']} cores, load {machine['load_before']:.1f} before; "
+            f"the worst of seeds {' '.join(map(str, results['seeds'] + results['changes']))}"
+        ),
         *(_line("", [column[i] for column in COLUMNS]) for i in (2, 3)),
     ]
     for name in labels(rows):

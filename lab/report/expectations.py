@@ -25,9 +25,8 @@ def judge(expect, figures) -> list[Expectation]:
     results = []
     for key, bound in expect.items():
         value = look_up(figures, key)
-        if figures["quick"] and any(part in key for part in _NEED_A_FULL_RUN):
-            result = "not run"
-        elif key in _NEED_REAL_PROCESSES and figures.get("simulated"):
+        too_short = figures["quick"] and any(part in key for part in _NEED_A_FULL_RUN)
+        if too_short or (key in _NEED_REAL_PROCESSES and figures.get("simulated")):
             result = "not run"
         elif key.removeprefix("ratios.") in figures["empty_ratios"]:
             result = "empty"

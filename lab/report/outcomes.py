@@ -37,9 +37,10 @@ def sort_outcomes(records) -> dict[str, Outcomes]:
             outcomes = groups[plan.group.name]
             if history.is_read_back:
                 _add_read_back(outcomes, records, plan, call)
-            elif not call.answer.get("expected"):
-                if not records.is_excused(history, plan.name, call.due_ns, call.ended_ns):
-                    _add_call(outcomes, records, plan, call)
+            elif not call.answer.get("expected") and not records.is_excused(
+                history, plan.name, call.due_ns, call.ended_ns
+            ):
+                _add_call(outcomes, records, plan, call)
     return groups
 
 

@@ -84,7 +84,9 @@ def draw_sessions(workload, layout, seed, trace_dirs=()) -> list[SessionPlan]:
                     preload_bytes=preload_bytes,
                     append_rate=_scaled(group.append_rate, weight),
                     read_rate=_scaled(group.read_rate, weight),
-                    recreated_at_s=_recreation_times(group, workload.duration_s, dice(seed, "lives", name)),
+                    recreated_at_s=_recreation_times(
+                        group, workload.duration_s, dice(seed, "lives", name)
+                    ),
                     turns=[turn for turn in turns if turn[0] < workload.duration_s],
                 )
             )

@@ -108,7 +108,11 @@ def test_a_failed_write_of_any_kind_takes_the_rest_of_its_gather_with_it(cluster
         before = session.list()
         for write in WRITES.values():
             for start in (lambda call: call, late, lambda call: asyncio.wait_for(call, 60)):
-                calls = session.write(1, b"old"), WRONG_WRITES[wrong](session), start(write(session))
+                calls = (
+                    session.write(1, b"old"),
+                    WRONG_WRITES[wrong](session),
+                    start(write(session)),
+                )
                 ahead, failed, behind = await asyncio.gather(*calls, return_exceptions=True)
                 assert ahead is None and isinstance(failed, shardkeep.Error | TypeError)
                 assert isinstance(behind, shardkeep.Error) and "an earlier write" in str(behind)

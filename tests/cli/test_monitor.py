@@ -71,7 +71,9 @@ def test_prometheus_scrapes_the_nodes_and_notices_the_loss_of_a_rack(shell):
 def test_a_node_without_etcd_is_healthy_but_not_ready_and_says_why(shell):
     http = shell.free_address()
     flags = ("--listen", shell.free_address(), "--etcd", shell.free_address(), "--http", http)
-    node = shell.start("node", "--rack", "r", "--dir", "d", "--arena", 'a"', "--memory=1MiB", *flags)
+    node = shell.start(
+        "node", "--rack", "r", "--dir", "d", "--arena", 'a"', "--memory=1MiB", *flags
+    )
     shell.until(lambda: shell.fetch(http, "/healthz")[0] == 200)
     assert shell.fetch(http, "/readyz")[0] == 503
     assert shell.fetch(http, "/status.json")[0] == 503

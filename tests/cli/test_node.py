@@ -56,12 +56,12 @@ def test_a_node_from_a_config_file_joins_and_keeps_its_incarnation_over_a_clean_
     old = cluster["nodes"][0]
     stop(shell, old)
     (shell.home / "node.toml").write_text(
-        f"""{GOOD}name = "{old['name']}"
+        f"""{GOOD}name = "{old["name"]}"
             zone = "from-the-file"
-            listen = "{old['address']}"
+            listen = "{old["address"]}"
             memory = "2MiB"
             repair_reserve = 0.1
-            etcd = ["{cluster['etcd'][0]['address']}"]"""
+            etcd = ["{cluster["etcd"][0]["address"]}"]"""
     )
     lives = []
     for _ in range(2):

@@ -9,9 +9,20 @@ import subprocess
 import tempfile
 import threading
 
-CHROMIUM = """chromium --headless --disable-gpu --disable-quic --no-first-run --disable-sync
-    --disable-background-networking --disable-component-update --no-proxy-server
-    --virtual-time-budget=1000 --hide-scrollbars --dump-dom""".split()
+CHROMIUM = [
+    "chromium",
+    "--headless",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-sync",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--no-proxy-server",
+    "--virtual-time-budget=1000",
+    "--hide-scrollbars",
+    "--dump-dom",
+]
 if os.geteuid() == 0:
     CHROMIUM.append("--no-sandbox")
 

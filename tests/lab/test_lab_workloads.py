@@ -21,7 +21,7 @@ def test_the_projects_workloads_parse(path):
 
 
 def test_every_key_in_the_format_is_understood():
-    text = re.search(r"```toml\n(.*?)```", (WORKLOADS / "FORMAT.md").read_text(), re.S)[1]
+    text = re.search(r"```toml\n(.*?)```", (WORKLOADS / "FORMAT.md").read_text(), re.DOTALL)[1]
     example = tomllib.loads(text)
     del example["group"][0]["trace"]
     parsed = workload.parse(example)

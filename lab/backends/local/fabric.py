@@ -160,8 +160,10 @@ class Fabric:
                 _plain_ethernet()
             port = f"h{host.index}"
             links += [
-                f"link add {port} type veth peer name eth0 address {_mac(host)}"
-                f" netns {namespace.path}",
+                (
+                    f"link add {port} type veth peer name eth0 address {_mac(host)}"
+                    f" netns {namespace.path}"
+                ),
                 f"link set {port} master rack{host.rack} up",
             ]
             forwarding += [
