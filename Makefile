@@ -2,6 +2,7 @@
 #
 #   make             build/shardkeep and the client library, optimised
 #   make demo        a local cluster loses three racks, and its sessions go on
+#   make check       after an edit: the quick tests that it can affect, the style and the lint
 #   make test        everything below
 #   make test-unit   the C++ tests, the simulator, the model, and real clusters
 #   make test-python the program, the tools, the installed library and the style
@@ -9,7 +10,7 @@
 #   make test-asan   the C++ tests again, under AddressSanitizer and UBSan
 #   make test-tsan   those with threads again, under ThreadSanitizer
 #   make test-fuzz   each fuzzer, briefly; `make fuzz RUNS=N` gives each N inputs
-#   make lint        clang-format and clang-tidy; `make format` applies the first
+#   make lint        clang-format, clang-tidy and ruff; `make format` mends the formatting
 #   make audit       not in `make test`: a real cluster fails, and is held to docs/guarantees.md
 #   make docs        the documentation site, in build/site; a dead link or anchor fails it
 #   make install     into PREFIX
@@ -21,9 +22,14 @@ JOBS ?= $(shell tools/jobs)
 TEST_JOBS ?= $(shell tools/jobs 2000)
 RUNS ?= 1000000
 PYTHON ?= /usr/bin/python3
+# `make check` lints the C++ that differs from this commit.
+SINCE ?= HEAD
+# Debian 12 has no ruff. The version is fixed, because its default rules change.
+RUFF_VERSION = 0.17.8
+RUFF = build/ruff-$(RUFF_VERSION)/bin/ruff
 
 .NOTPARALLEL:
-.PHONY: audit docs wheel
+.PHONY: audit check docs wheel
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
 .PHONY: test-fuzz fuzz deb configured everything packages test-packages
 
@@ -70,11 +76,21 @@ fuzz: test-fuzz
 	  tests/fuzz/run $$fuzzer $(RUNS) $(JOBS) || exit; \
 	done
 
-lint: everything
-	tools/lint --jobs $(JOBS) build
+check: test-packages $(RUFF)
+	cmake --preset release --log-level=WARNING
+	tools/check --jobs $(JOBS) build
+	$(PYTHON) -m pytest --quiet tests/style
+	tools/lint --ruff $(RUFF) --jobs $(JOBS) --since $(SINCE) build
 
-format: test-packages
-	tools/lint --fix-format build
+lint: everything $(RUFF)
+	tools/lint --ruff $(RUFF) --jobs $(JOBS) build
+
+format: test-packages $(RUFF)
+	tools/lint --ruff $(RUFF) --fix-format build
+
+$(RUFF): | test-packages
+	$(PYTHON) -m venv --clear build/ruff-$(RUFF_VERSION)
+	build/ruff-$(RUFF_VERSION)/bin/pip install --quiet ruff==$(RUFF_VERSION)
 
 docs: build/docs-venv/requirements.txt
 	build/docs-venv/bin/mkdocs build
