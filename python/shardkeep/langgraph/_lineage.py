@@ -42,10 +42,10 @@ class Lineage:
             return True  # Storing it again leaves the head where it is.
         if metadata.get("source") == "fork" or self._is_replayed_subgraph:
             return True  # The user has asked to go back.
-        if self._base is None and _IN_A_RUN not in self._keys:
-            # A direct call that names no parent sets no condition. `update_state` found no head.
-            if metadata.get("source") != "update":
-                return True
+        # A direct call that names no parent sets no condition. `update_state` found no head.
+        is_direct_without_parent = self._base is None and _IN_A_RUN not in self._keys
+        if is_direct_without_parent and metadata.get("source") != "update":
+            return True
         return self._builds_on_head(thread) and self._root_is_current(thread)
 
     def allows_task_writes(self, thread: Thread | None) -> bool:
