@@ -87,9 +87,23 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A client or a node speaks another version of the protocol."}
 
+      - alert: ShardkeepEtcdRefusesWrites
+        expr: max(shardkeep_etcd_refuses_writes) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "etcd is full or fails its writes: `shardkeep status` says what to do."}
+
       # From etcd's own metrics, scraped as the job "etcd".
       - alert: ShardkeepEtcdHasNoLeader
         expr: max(etcd_server_has_leader{job="etcd"}) == 0 or max(up{job="etcd"}) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Without etcd no session is created or deleted, and none repaired."}
+
+      - alert: ShardkeepEtcdFillingUp
+        expr: >
+          max(etcd_mvcc_db_total_size_in_bytes{job="etcd"}
+          / etcd_server_quota_backend_bytes{job="etcd"}) > 0.75
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "etcd has used {{ $value | humanizePercentage }} of its quota."}

@@ -282,6 +282,17 @@ Pending Catalog::update(std::string key, Edit edit, Urgency urgency, Callback<Ou
   return std::make_unique<Update>(*this, std::move(key), std::move(edit), urgency, std::move(done));
 }
 
+// No revision is below 0, so the put is never made. etcd judges the request as a write all the
+// same.
+Pending Catalog::try_a_write(Callback<Ok> done) {
+  const std::string key = key_prefix(stamp_.cluster) + "probe";
+  KvTxn txn{.conditions = {{key, KvCondition::Is::kBelow, 0}}, .writes = {{key, "1"}}};
+  return client_.txn(std::move(txn), Urgency::kForeground,
+                     [done = std::move(done)](const Result<KvReply>& reply) {
+                       done(reply ? Status(Ok{}) : reply.error());
+                     });
+}
+
 Pending Catalog::compact(Revision before, Callback<Ok> done) {
   return client_.compact(before, std::move(done));
 }
@@ -315,7 +326,8 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   const Revision floor = txn.serializable ? 0 : stamp_.revision;
   auto on_reply = [this, done, floor, only_key, wrote = !txn.writes.empty(),
                    skip = prefix.size()](Result<KvReply> reply) {
-    if (!reply) return done(std::move(reply));
+    // To our callers kFull would mean that the nodes are full, and that the change was not made.
+    if (!reply) return done(unavailable(reply.error().message));
     if (const Status trusted = vet(*reply, wrote, floor); !trusted) return done(trusted.error());
     reply->pages.pop_back();
     for (KvPage& page : reply->pages) {

@@ -77,6 +77,7 @@ class Catalog {
 
   // The more nodes share etcd, the less of it each takes for background work.
   void set_fleet_size(uint64_t nodes) { client_.set_fleet_size(nodes); }
+  uint64_t fleet_size() const { return client_.fleet_size(); }
 
   CatalogStamp stamp() const { return stamp_; }
 
@@ -93,6 +94,9 @@ class Catalog {
   // returns nothing or `also_if` fails. After an error the change may still come to be applied.
   // The first edit may be of a stale value; the last one never is.
   [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done);
+
+  // Finds out whether etcd takes writes, and changes nothing. The error is kFull if etcd is full.
+  [[nodiscard]] Pending try_a_write(Callback<Ok> done);
 
   [[nodiscard]] Pending compact(Revision before, Callback<Ok> done);
 

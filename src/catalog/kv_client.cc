@@ -195,6 +195,11 @@ class KvClient::LeaderCall : public Operation {
       reply->was_resent = copies_ > 1;
       return end(std::move(reply));
     }
+    if (reply.is(ErrorCode::kFull)) {
+      client_.runtime_.counters.add("catalog.refused_as_full");
+      return end(Error{ErrorCode::kFull,
+                       "etcd is full and refuses writes: `shardkeep status` says what to do"});
+    }
     last_error_ = reply.error().message;
     if (member == member_) move_on_after(1ms * (1 << std::min(errors_++, 7)));
   }

@@ -33,9 +33,12 @@ class KvClient {
 
   KvClient(Runtime runtime, std::vector<Kv*> members);
 
+  // Errors are as in Kv. kFull ends the call at once: all members would say the same, and writes
+  // that kept trying would take the turns that reads need.
   [[nodiscard]] Pending txn(KvTxn txn, Urgency urgency, Callback<KvReply> done);
 
   void set_fleet_size(uint64_t nodes) { fleet_size_ = nodes; }
+  uint64_t fleet_size() const { return fleet_size_; }
 
   // One try at one member, without a deadline.
   [[nodiscard]] Pending compact(Revision before, Callback<Ok> done);

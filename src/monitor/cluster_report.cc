@@ -39,6 +39,23 @@ std::vector<std::string> flapping_racks_of(const ClusterReport& cluster) {
   return racks;
 }
 
+// Trouble with etcd raises the same alarm on every node, so each text is listed once.
+std::vector<std::string> alarms_of(const std::vector<ClusterReport::Node>& nodes) {
+  std::map<std::string_view, std::vector<std::string_view>> names_by_alarm;
+  for (const auto& node : nodes) {
+    for (const auto& alarm : node.report.alarms()) {
+      names_by_alarm[alarm].emplace_back(node.member.name());
+    }
+  }
+  std::vector<std::string> alarms;
+  for (const auto& [alarm, names] : names_by_alarm) {
+    const std::string others =
+        names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "";
+    alarms.push_back(fmt::format("{}{}: {}", names.front(), others, alarm));
+  }
+  return alarms;
+}
+
 void sum_up(ClusterReport& cluster) {
   std::set<std::string> racks;
   std::set<std::string> racks_up;
@@ -49,9 +66,8 @@ void sum_up(ClusterReport& cluster) {
       racks_up.insert(member.rack());
     }
     add(cluster.memory, report.memory());
-    for (const auto& alarm : report.alarms())
-      cluster.alarms.push_back(member.name() + ": " + alarm);
   }
+  cluster.alarms = alarms_of(cluster.nodes);
   cluster.racks = static_cast<int>(racks.size());
   cluster.racks_up = static_cast<int>(racks_up.size());
   cluster.flapping_racks = flapping_racks_of(cluster);

@@ -20,7 +20,7 @@ void Diary::look() {
   const wire::NodeReport report = report_();
   if (!report.serving()) return;
   const wire::RepairReport& repair = report.repair();
-  note("alarm", !report.alarms().empty(), fmt::format("{}", fmt::join(report.alarms(), "; ")));
+  note_alarms(fmt::format("{}", fmt::join(report.alarms(), "; ")));
   note("blocks_lost", repair.lost_blocks() > 0,
        fmt::format("{} blocks are lost, unless nodes that are down return with them; `shardkeep "
                    "status` names the sessions",
@@ -41,6 +41,12 @@ void Diary::note(const std::string& event, bool holds, const std::string& messag
   } else if (open_events_.erase(event) > 0) {
     log_event(spdlog::level::info, event, "over");
   }
+}
+
+// An alarm that comes while another stands gets its line too.
+void Diary::note_alarms(const std::string& alarms) {
+  if (std::exchange(alarms_, alarms) != alarms && !alarms.empty()) open_events_.erase("alarm");
+  note("alarm", !alarms.empty(), alarms);
 }
 
 bool Diary::is_growing(const wire::NodeReport& report, const std::string& name) {

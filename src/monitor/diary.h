@@ -18,6 +18,7 @@ class Diary {
  private:
   void look();
   void note(const std::string& event, bool holds, const std::string& message);
+  void note_alarms(const std::string& alarms);
   // Whether the counter has grown in the last minute.
   bool is_growing(const wire::NodeReport& report, const std::string& name);
 
@@ -29,6 +30,7 @@ class Diary {
   Clock& clock_;
   std::function<wire::NodeReport()> report_;
   std::set<std::string> open_events_;
+  std::string alarms_;
   std::map<std::string, Growth> counters_;
   Pending timer_;
 };

@@ -23,6 +23,7 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& s
       gateway_(runtime, transport, manifests_, membership_,
                [this](const Rack&, NodeId node) { return repair_.fitness(node); }),
       compactor_(runtime, catalog, membership_),
+      write_probe_(runtime, catalog),
       holder_(runtime, store, as_holder(self)),
       strain_(runtime),
       cache_(runtime, store, manifests_, membership_),
@@ -36,6 +37,8 @@ void Roles::add_to(wire::NodeReport& report) const {
   *report.mutable_repair() = repair_.report();
   report.set_ready(ready());
   if (std::string alarm = membership_.alarm(); !alarm.empty()) report.add_alarms(std::move(alarm));
+  report.set_etcd_refuses_writes(!write_probe_.alarm().empty());
+  if (report.etcd_refuses_writes()) report.add_alarms(write_probe_.alarm());
 }
 
 Bytes Roles::landing_for(const wire::Request& request, size_t size) {

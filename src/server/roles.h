@@ -4,6 +4,7 @@
 #include "catalog/history_compactor.h"
 #include "catalog/manifests.h"
 #include "catalog/membership.h"
+#include "catalog/write_probe.h"
 #include "gateway/gateway.h"
 #include "holder/collector.h"
 #include "holder/holder.h"
@@ -32,6 +33,7 @@ class Roles {
   Manifests manifests_;
   Gateway gateway_;
   HistoryCompactor compactor_;
+  WriteProbe write_probe_;
   Holder holder_;
   Strain strain_;
   ManifestCache cache_;

@@ -95,11 +95,13 @@ class Directory::Question : public Operation {
     if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
     const bool doubted = reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBelieved;
     if (doubted || !is_definite(reply)) {
-      directory_.last_failure_ = reply.detail();
+      if (!reply.detail().empty()) {
+        directory_.last_failure_ = {reply.detail(), request_.body_case(), clock_.now()};
+      }
       attempts_.erase(attempt);
       return;
     }
-    directory_.last_failure_.clear();
+    if (directory_.last_failure_.kind == request_.body_case()) directory_.last_failure_ = {};
     directory_.favourite_ = attempt->gateway;
     directory_.learn_gateways(reply.view());
     attempts_.clear();
@@ -214,6 +216,11 @@ void Directory::learn_gateways(const wire::SessionView& view) {
       gateways_.push_back(contact.address());
     }
   }
+}
+
+std::string Directory::with_last_failure(const std::string& message, Duration span) const {
+  const bool is_recent = last_failure_.at >= peers_.runtime().clock.now() - span;
+  return is_recent ? message + " (" + last_failure_.why + ")" : message;
 }
 
 Pending Directory::ask(wire::Request request, ReplyHandler done) {

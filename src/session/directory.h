@@ -54,12 +54,18 @@ class Directory {
   // Any request of wire/gateway.proto. A view in the reply is well formed.
   [[nodiscard]] Pending ask(wire::Request request, ReplyHandler done);
 
-  // Why the latest attempt failed, unless a later one was answered. For a caller that gives up.
-  const std::string& last_failure() const { return last_failure_; }
+  // For a caller that gives up after `span`: `message`, and why the latest attempt in that time
+  // failed, unless a request of the same kind has been answered since.
+  std::string with_last_failure(const std::string& message, Duration span) const;
 
  private:
   class Question;
   class Refresh;
+  struct Failure {
+    std::string why;
+    wire::Request::BodyCase kind = wire::Request::BODY_NOT_SET;
+    Time at = Time::min();
+  };
 
   Pending ask_for_view(wire::Request request, uint64_t session_id,
                        Callback<wire::SessionView> done);
@@ -70,7 +76,7 @@ class Directory {
   size_t max_gateways_;
   size_t favourite_ = 0;              // The last one that answered.
   Time next_trial_at_ = Time::min();  // Of another, while that one is alive but slow.
-  std::string last_failure_;
+  Failure last_failure_;
 };
 
 // For a reply that is neither OK nor expected by its caller.

@@ -16,9 +16,8 @@ class Chain : public Operation {
  public:
   Chain(Context& context, Duration timeout, Callback<T> done)
       : context_(context), done_(std::move(done)) {
-    deadline_ = context.runtime.clock.after(timeout, [this] {
-      const std::string& failure = context_.directory.last_failure();
-      if (!failure.empty()) on_timeout_.message += " (" + failure + ")";
+    deadline_ = context.runtime.clock.after(timeout, [this, timeout] {
+      on_timeout_.message = context_.directory.with_last_failure(on_timeout_.message, timeout);
       end(on_timeout_);
     });
   }

@@ -55,8 +55,10 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
 
 void Writer::arm(Write& write) {
   if (write.deadline || !write.timeout) return;
-  write.deadline = context_.runtime.clock.after(*write.timeout, [this, id = write.id] {
-    fail_from(id, {ErrorCode::kUnavailable, why_late()});
+  const Duration timeout = *write.timeout;
+  write.deadline = context_.runtime.clock.after(timeout, [this, id = write.id, timeout] {
+    fail_from(id,
+              {ErrorCode::kUnavailable, context_.directory.with_last_failure(why_late(), timeout)});
   });
 }
 

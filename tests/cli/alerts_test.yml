@@ -52,3 +52,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: No node is both ready and scraped.}
+
+  - name: an etcd that fills up opens a ticket, and pages until it takes writes again
+    interval: 1m
+    input_series:
+      - {series: 'etcd_mvcc_db_total_size_in_bytes{job="etcd",instance="e"}', values: 80x20}
+      - {series: 'etcd_server_quota_backend_bytes{job="etcd",instance="e"}', values: 100x20}
+      - {series: 'shardkeep_etcd_refuses_writes{instance="a"}', values: 0x9 1x4 0x5}
+      - {series: 'shardkeep_etcd_refuses_writes{instance="b"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: ShardkeepEtcdFillingUp
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: etcd has used 80% of its quota.}
+      - {eval_time: 8m, alertname: ShardkeepEtcdRefusesWrites}
+      - eval_time: 13m
+        alertname: ShardkeepEtcdRefusesWrites
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "etcd is full or fails its writes: `shardkeep status` says what to do."
+      - {eval_time: 17m, alertname: ShardkeepEtcdRefusesWrites}

@@ -1,5 +1,6 @@
 """The procedures of docs/operations.md, step by step."""
 
+import json
 import os
 import shutil
 import signal
@@ -242,3 +243,32 @@ def test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_e
     assert "force" in shell.run("rm", "s", code=5)
     shell.run("rm", "s", "--force")
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] == 0)
+
+
+def test_a_full_etcd_is_shown_everywhere_until_the_advice_is_followed(shell):
+    cluster = up(shell, 3)
+    nodes, (etcd,) = cluster["nodes"], cluster["etcd"]
+    shell.stop(etcd)
+    etcd["pid"] = shell.start_other(*etcd["command"], "--quota-backend-bytes=2000000").pid
+    shell.until(lambda: etcdctl(etcd, "put", "junk", "x").returncode == 0)
+    shell.until(lambda: "space exceeded" in etcdctl(etcd, "put", "junk", "x" * 100_000).stderr)
+
+    def all_say(value):
+        line = f"\nshardkeep_etcd_refuses_writes {value}\n"
+        return all(line in shell.fetch(node["http"], "/metrics")[1] for node in nodes)
+
+    shell.until(lambda: all_say(1))
+    (alarm,) = shell.status()["alarms"]
+    assert alarm.startswith("node-00 and 2 more: etcd is full")
+    assert f"ALARM   {alarm}" in shell.run("status").decode()
+    shell.until(lambda: alarm in shell.fetch(nodes[0]["http"], "/status.json")[1])
+    shell.until(lambda: "etcd is full" in Path(nodes[0]["log"]).read_text())
+    assert shell.run("get", "s") == DATA
+
+    status = json.loads(etcdctl(etcd, "endpoint", "status", "--write-out=json").stdout)
+    etcdctl(etcd, "compact", status[0]["Status"]["header"]["revision"], "--physical")
+    for advice in (("defrag", "--cluster"), ("alarm", "disarm")):
+        assert etcdctl(etcd, *advice).returncode == 0
+    shell.until(lambda: all_say(0))
+    assert shell.status()["alarms"] == []
+    shell.run("put", "new", "-", stdin=b"x")

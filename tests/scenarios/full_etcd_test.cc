@@ -1,0 +1,95 @@
+// What operators and callers are told while etcd refuses writes, and what still works then.
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// For each node, all its alarms as one text.
+std::vector<std::string> alarms_in(Scenario& s) {
+  std::vector<std::string> texts;
+  for (Node& node : s.nodes()) {
+    const wire::NodeReport report = node.server().report();
+    std::string& text = texts.emplace_back();
+    for (const std::string& alarm : report.alarms()) text += alarm;
+  }
+  return texts;
+}
+
+TEST(FullEtcd, RaisesAnAlarmInAnIdleClusterUntilItHasRoomAgain) {
+  Scenario s;
+  const Revision before = s.etcd().keys().revision();
+  s.wait(1min);
+  EXPECT_THAT(alarms_in(s), Each(IsEmpty()));
+  EXPECT_EQ(s.etcd().keys().revision(), before) << "probing changes nothing";
+  s.etcd().fill();
+  s.wait(10s);
+  EXPECT_THAT(alarms_in(s), Each(HasSubstr("etcdctl alarm disarm")));
+  s.etcd().make_room();
+  s.wait(3s);
+  EXPECT_THAT(alarms_in(s), Each(IsEmpty()));
+}
+
+TEST(FullEtcd, WritesThatFailForAnotherReasonRaiseAnAlarmAndAnOutageDoesNot) {
+  Scenario s;
+  s.etcd().hold_election(30s);
+  for (int second = 0; second < 40; ++second, s.wait(1s)) {
+    ASSERT_THAT(alarms_in(s), Each(IsEmpty()));
+  }
+  GatePtr stalled = s.hold(etcd_writes());
+  s.wait(20s);
+  EXPECT_THAT(alarms_in(s), Each(HasSubstr("its writes fail")));
+  stalled.reset();
+  s.wait(5s);
+  EXPECT_THAT(alarms_in(s), Each(IsEmpty()));
+}
+
+TEST(FullEtcd, CallsThatNeedItNameTheCauseWhileOtherCallsSucceed) {
+  Scenario s;
+  s.create("a");
+  s.etcd().fill();
+  const Later<Player> created = Player::create(s.client("b"), "other");
+  while (!created.is_ready()) ASSERT_TRUE(s.open("b").ok());
+  EXPECT_THAT(created.wait().error().message, HasSubstr("etcd is full"));
+  EXPECT_THAT(Player::remove(s.client("b"), kName).wait().error().message,
+              HasSubstr("etcd is full"));
+}
+
+TEST(FullEtcd, RefusedWritesDoNotHoldUpTheReadsOfTheCatalog) {
+  Scenario s({.racks = 9});
+  s.etcd().fill();
+  std::vector<Later<Player>> creations;
+  for (int i = 0; i < 200; ++i) {
+    creations.push_back(Player::create(s.client("creator"), std::to_string(i)));
+  }
+  s.wait(5s);
+  const Later<Player> missing = s.open("b");
+  s.wait(100ms);
+  ASSERT_TRUE(missing.is_ready());
+  EXPECT_EQ(missing.outcome(), "not_found");
+}
+
+TEST(FullEtcd, AMemberThatRestartsJoinsAgainAndServes) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("kept", kCritical).ok());
+  s.etcd().fill();
+  Node& node = *s.holders()[0];
+  node.crash();
+  node.start();
+  ASSERT_TRUE(s.world().run_until([&] { return s.is_ready(); }, 30s));
+
+  wire::Request lookup;
+  lookup.mutable_lookup()->set_session(kName);
+  std::optional<wire::Reply> reply;
+  const Pending call = s.client("b").process().call(node.host().address, lookup, {},
+                                                    [&](wire::Reply& answer) { reply = answer; });
+  ASSERT_TRUE(s.world().run_until([&] { return reply.has_value(); }));
+  EXPECT_TRUE(reply->has_view());
+  EXPECT_THAT((*s.open("b")).blocks(), ElementsAre("kept"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
