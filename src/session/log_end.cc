@@ -1,7 +1,5 @@
 #include "session/log_end.h"
 
-#include <fmt/core.h>
-
 #include <memory>
 
 #include "base/backoff.h"
@@ -19,13 +17,19 @@ constexpr Backoff kBackoff{.first = 4ms, .longest = 500ms};
 using Kind = Intent::Kind;
 using Outcome = Tally::Outcome;
 
-Error lost_end(bool may_return) {
-  return {
-      .code = ErrorCode::kLost,
-      .message = fmt::format("most nodes of the session's open extent {}, so the end of its log "
-                             "is unknown; open it with `salvage` to read what is left",
-                             may_return ? "are silent or gone" : "lost their memory or restarted"),
-      .may_return = may_return};
+Error silent_end() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "most nodes of the session's open extent do not answer, so the end of its log is "
+              "unknown for now; wait and try again, as the session comes back if they return with "
+              "their memory (see `shardkeep status`)",
+          .may_return = true};
+}
+
+Error lost_end() {
+  return {ErrorCode::kLost,
+          "most nodes of the session's open extent lost their memory or restarted, so the end of "
+          "its log is unknown; open it with `salvage` to read what is left"};
 }
 
 Error forgotten_end() {
@@ -137,8 +141,8 @@ class FindLogEnd : public Operation {
     if (reload_) return;
     reload([this, tally, was_long = is_long_unanswered()] {
       if (intent_.kind == Kind::kSalvage) return end(LogEnd{view_, tally.remembered});
-      if (tally.outcome == Outcome::kImpossible) return end(lost_end(false));
-      if (was_long && is_long_unanswered() && most_are_silent_or_gone()) end(lost_end(true));
+      if (tally.outcome == Outcome::kImpossible) return end(lost_end());
+      if (was_long && is_long_unanswered() && most_are_silent_or_gone()) end(silent_end());
     });
   }
 

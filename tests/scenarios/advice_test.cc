@@ -1,0 +1,41 @@
+// What errors advise when most of a session's nodes are out. Wrong advice here destroys data.
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+TEST(Advice, WhileMostNodesAreFrozenItIsToWaitAndWaitingWorks) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("kept").ok());
+  std::vector<Node*> frozen = s.holders();
+  frozen.resize(8);
+  for (Node* node : frozen) node->process().pause();
+  for (const Error& error :
+       {s.resume("b").wait().error(), Player::remove(s.client("c"), kName).wait().error()}) {
+    EXPECT_TRUE(error.may_return);
+    EXPECT_THAT(error.message, AllOf(HasSubstr("wait"), Not(HasSubstr("salvage"))));
+  }
+  for (Node* node : frozen) node->process().resume();
+  s.wait(5s);
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("kept"));
+}
+
+TEST(Advice, OnceMostNodesHaveLostTheirMemoryItIsToSalvage) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("kept").ok());
+  std::vector<Node*> wiped = s.holders();
+  wiped.resize(8);
+  for (Node* node : wiped) node->power_off();
+  for (Node* node : wiped) node->power_on();
+  s.wait(5s);
+  const Error error = s.resume("b").wait().error();
+  EXPECT_FALSE(error.may_return);
+  EXPECT_THAT(error.message, AllOf(HasSubstr("salvage"), Not(HasSubstr("wait"))));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
