@@ -59,7 +59,9 @@ Holder::Holder(Runtime runtime, Storage& store, wire::Holder self)
 
 Bytes Holder::landing_for(const wire::Request& request, size_t size) {
   if (!request.has_put() || !store_.find(key_of(request.put().slot()))) return {};
-  return store_.landing(size, Purpose::kNewData);
+  Bytes landing = store_.landing(size, Purpose::kNewData);
+  if (landing.size() < size) runtime_.counters.add("holder.full");
+  return landing;
 }
 
 std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& payload) {
@@ -161,8 +163,9 @@ Answer Holder::put(const wire::Put& request, const Bytes& payload) {
   }
   const int slot = static_cast<int>(key.slot);
   if (request.checksum() != fragment_checksum(key.extent, slot, id, payload.span)) {
-    // The transport skips a payload for which landing_for() found no room.
-    if (payload.size() == 0 && header.block().size() > 0) return full();
+    // The transport skips a payload that got no landing. That may be for a tenant's quota, so only
+    // landing_for() counts it as a lack of memory.
+    if (payload.size() == 0 && header.block().size() > 0) return plain(Reply::FULL);
     runtime_.counters.add("holder.corrupt_puts");
     return plain(Reply::CORRUPT);
   }

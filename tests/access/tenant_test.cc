@@ -171,6 +171,16 @@ TEST_F(TenantTest, EmptySessionsEndAtTheQuotaAndDeletingMakesRoom) {
   EXPECT_TRUE(create_another());
 }
 
+// The log's warning that a node lacks memory goes by the counter "holder.full".
+TEST_F(TenantTest, AWriteThatTheQuotaRefusesDoesNotCountAsALackOfMemory) {
+  Player owner = create();
+  const std::string block(2 * kMiB, 'x');
+  Result<uint32_t> appended = 0;
+  while (appended) appended = owner.append(block).wait();
+  EXPECT_THAT(appended.error().message, HasSubstr("quota"));
+  EXPECT_EQ(cluster_.world().count("holder.full"), 0);
+}
+
 TEST_F(TenantTest, ExtentsThatAreNeverPublishedEndAtTheQuota) {
   create();
   hoard_extents();
