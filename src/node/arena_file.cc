@@ -11,6 +11,30 @@
 namespace shardkeep {
 namespace {
 
+constexpr std::string_view kDefaultPrefix = "shardkeep-";
+constexpr size_t kIdDigits = 16;
+
+// A node whose folder is wiped draws a new id, and with it a new default arena. The old arena stays
+// in shared memory, where it may take the very room that the new one needs.
+std::string unused_arenas_beside(const std::filesystem::path& path) {
+  std::string text;
+  std::error_code unreadable;
+  for (const auto& entry : std::filesystem::directory_iterator(
+           std::filesystem::absolute(path, unreadable).parent_path(), unreadable)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kDefaultPrefix) || name.size() != kDefaultPrefix.size() + kIdDigits) {
+      continue;
+    }
+    const auto file = File::open(entry.path(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+    if (!file || !entry.is_regular_file(unreadable) || !file->try_lock()) continue;
+    text += fmt::format(
+        ". The arena {} takes {} bytes there, and no process uses it: delete it if its node is "
+        "gone or had its --dir wiped, but not if that node is only stopped",
+        entry.path().string(), entry.file_size(unreadable));
+  }
+  return text;
+}
+
 // Takes the pages now: a sparse file would end the process with SIGBUS when memory runs out.
 Status allocate(const File& file, const std::filesystem::path& path, size_t bytes) {
   const int error = posix_fallocate(file.descriptor(), 0, static_cast<off_t>(bytes));
@@ -18,8 +42,9 @@ Status allocate(const File& file, const std::filesystem::path& path, size_t byte
   unlink(path.c_str());
   return Error{ErrorCode::kFull,
                fmt::format("cannot take {} bytes for the arena {} ({}): lower --memory, or make "
-                           "room there",
-                           bytes, path.string(), std::generic_category().message(error))};
+                           "room there{}",
+                           bytes, path.string(), std::generic_category().message(error),
+                           unused_arenas_beside(path))};
 }
 
 Status prepare(const File& file, const std::filesystem::path& path, size_t bytes) {
@@ -47,6 +72,10 @@ Status prepare(const File& file, const std::filesystem::path& path, size_t bytes
 }
 
 }  // namespace
+
+std::filesystem::path default_arena_path(NodeId node) {
+  return fmt::format("/dev/shm/{}{:0{}x}", kDefaultPrefix, raw(node), kIdDigits);
+}
 
 Result<ArenaFile> ArenaFile::open(const std::filesystem::path& path, size_t bytes) {
   auto file = File::open(path, O_RDWR | O_CREAT | O_NOFOLLOW);

@@ -3,9 +3,12 @@
 #include <filesystem>
 
 #include "base/bytes.h"
+#include "base/ids.h"
 #include "node/file.h"
 
 namespace shardkeep {
+
+std::filesystem::path default_arena_path(NodeId node);
 
 // A node's memory: a file in shared memory, so that it outlives the process. It is locked, private
 // to this user, and faulted in at once, because a first touch costs more than coding a block.

@@ -64,9 +64,7 @@ class Node {
     if (!id) return id.error();
     id_.emplace(std::move(*id));
 
-    if (config_.arena.empty()) {
-      config_.arena = fmt::format("/dev/shm/shardkeep-{:016x}", raw(id_->node));
-    }
+    if (config_.arena.empty()) config_.arena = default_arena_path(id_->node);
     auto arena = ArenaFile::open(config_.arena, config_.memory_bytes);
     if (!arena) return arena.error();
     arena_.emplace(std::move(*arena));

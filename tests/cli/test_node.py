@@ -1,4 +1,6 @@
+import json
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -49,6 +51,27 @@ def test_an_arena_that_does_not_fit_the_node_is_refused_and_left_untouched(shell
     arena.write_bytes(foreign)
     assert str(arena) in shell.run(*changed(node), code=2)
     assert arena.read_bytes() == foreign
+
+
+def test_without_room_for_its_arena_a_node_names_those_that_no_process_uses(shell):
+    def start(folder):
+        flags = ("--listen", shell.free_address(), "--etcd", shell.free_address())
+        node = shell.start("node", "--rack=r", f"--dir={folder}", "--memory=1MiB", *flags)
+        arena = json.loads(node.stderr.readline())["message"].split()[-1]
+        return node, Path(arena)
+
+    (wiped, orphaned), (_, in_use) = start("wiped"), start("running")
+    try:
+        wiped.kill()
+        wiped.wait()
+        shutil.rmtree(shell.home / "wiped")
+        too_much = shutil.disk_usage("/dev/shm").total + (1 << 20)
+        error = shell.run("node", "--rack=r", "--dir=wiped", f"--memory={too_much}", code=9)
+    finally:
+        orphaned.unlink()
+        in_use.unlink()
+    assert f"{orphaned} takes 1048576 bytes" in error
+    assert str(in_use) not in error
 
 
 def test_a_node_from_a_config_file_joins_and_keeps_its_incarnation_over_a_clean_stop(shell):
