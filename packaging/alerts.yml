@@ -7,7 +7,7 @@ groups:
         expr: sum(shardkeep_blocks_lost) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} blocks are lost, unless nodes that are down return."}
+        annotations: {summary: "{{ $value }} blocks are lost: see `shardkeep status`."}
 
       - alert: ShardkeepNoMargin
         expr: sum(shardkeep_blocks{margin="0"}) > 0

@@ -22,8 +22,8 @@ void Diary::look() {
   const wire::RepairReport& repair = report.repair();
   note_alarms(fmt::format("{}", fmt::join(report.alarms(), "; ")));
   note("blocks_lost", repair.lost_blocks() > 0,
-       fmt::format("{} blocks are lost, unless nodes that are down return with them; `shardkeep "
-                   "status` names the sessions",
+       fmt::format("{} blocks are lost; `shardkeep status` names the sessions, and says whether "
+                   "nodes that are down could bring them back",
                    repair.lost_blocks()));
   note("blocks_degraded", repair.degraded_blocks() > 0,
        fmt::format("{} blocks of the sessions that this node looks after are short of fragments",

@@ -71,7 +71,7 @@ void add_repair(Sheet& sheet, const wire::RepairReport& repair) {
   }
   sheet.gauge("blocks_degraded", "Readable, but short of full redundancy.",
               repair.degraded_blocks());
-  sheet.gauge("blocks_lost", "Unreadable, unless nodes return.", repair.lost_blocks());
+  sheet.gauge("blocks_lost", "Unreadable, for now or for good.", repair.lost_blocks());
   sheet.gauge("repair_backlog_bytes", "Fragments yet to be written.", repair.bytes_left());
   for (const std::string& rack : repair.flapping_racks()) {
     sheet.gauge("rack_flapping", "Racks that this node sees come and go.", 1, {{"rack", rack}});

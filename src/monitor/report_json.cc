@@ -100,6 +100,7 @@ json::array troubles_json(const ClusterReport& cluster) {
   for (const auto& [session, trouble] : totals.troubles) {
     troubles.push_back({{"session", printable(session)},
                         {"lost_blocks", trouble.lost_blocks()},
+                        {"may_return", trouble.may_return()},
                         {"why", trouble.why()}});
   }
   return troubles;

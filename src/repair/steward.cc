@@ -51,6 +51,11 @@ std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membershi
   return best;
 }
 
+bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership) {
+  return names_any(manifest,
+                   [&](NodeId node) { return membership.find(node) && !membership.is_up(node); });
+}
+
 Steward::Steward(Workshop& shop, std::function<void(const std::string&)> on_handover)
     : shop_(shop),
       on_handover_(std::move(on_handover)),
@@ -257,6 +262,9 @@ void Steward::report(wire::RepairReport& report) const {
     trouble.set_session(session);
     trouble.set_lost_blocks(lost);
     trouble.set_why(dossier.obstacle);
+    const ManifestRead* read = shop_.cache.find(session);
+    trouble.set_may_return(read && read->manifest &&
+                           has_a_holder_down(*read->manifest, shop_.membership));
   }
   for (const auto& [margin, blocks] : by_margin) {
     auto& entry = *report.add_margins();

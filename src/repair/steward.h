@@ -14,6 +14,9 @@ namespace shardkeep::repair {
 // know the manifest, and see every mark. Nodes that disagree waste some work, and harm nothing.
 std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership);
 
+// Whether the manifest names a member that is down. A node that was forgotten or replaced is none.
+bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership);
+
 class Steward {
  public:
   // `on_handover` runs for a session that has passed to another node.

@@ -272,3 +272,16 @@ def test_a_full_etcd_is_shown_everywhere_until_the_advice_is_followed(shell):
     shell.until(lambda: all_say(0))
     assert shell.status()["alarms"] == []
     shell.run("put", "new", "-", stdin=b"x")
+
+
+def test_status_holds_out_hope_for_lost_blocks_only_while_one_of_their_nodes_is_down(shell):
+    *wiped, _ = up(shell, 4)["nodes"]
+    shell.stop_all(wiped, signal.SIGKILL)
+    for node in wiped:
+        Path(node["arena"]).unlink()
+    for node in wiped[:2]:
+        start(shell, node)
+    shell.until(lambda: b"unless nodes that are down return" in shell.run("status"))
+    start(shell, wiped[2])
+    shell.until(lambda: b"blocks, and none of its nodes is down" in shell.run("status"))
+    assert b"unless" not in shell.run("status")
