@@ -78,8 +78,10 @@ AS_BUILT = [
     freeing("as built: two moves", "Replace", "Replace", "Abandon", "Collect", AS_BUILT=1),
 ]
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
+EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 
 QUICK = [
+    EXPIRY,
     ROLL,
     STEWARDED,
     FOLLOW,
@@ -103,6 +105,10 @@ QUICK = [
 ]
 
 PLANTED = [
+    EXPIRY.planted("BUG_SILENCE_PROVES_LOSS", "an expiry takes a silent slot for an empty one"),
+    EXPIRY.planted("BUG_CLOCK_BEFORE_PROOF", "an expiry counts time from before the loss"),
+    EXPIRY.planted("BUG_PROOF_SKIPS_NEXT_EXTENT", "an expiry overlooks the next extent"),
+    EXPIRY.planted("BUG_EXPIRY_IGNORES_ROLL", "an expiry ignores a roll since its proof"),
     CLOSED_ONCE.planted("BUG_SEALS_CLOSED_MINORITY", "a closed mark on one slot is sealed"),
     ROLL.planted("BUG_RESUMER_REOPENS", "a resumer makes itself owner of a closed extent"),
     STEWARDED.planted("BUG_OWNER_IGNORES_NAME", "a refused owner ignores whom the mark names"),
