@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/bytes.h"
 #include "base/check.h"
 #include "base/ids.h"
 
@@ -17,6 +18,8 @@ namespace {
 
 constexpr int kTokensKept = 8;
 constexpr int kMaxSwapTries = 32;
+constexpr uint64_t kMeanBytesBetweenCompactions = 32 * kMiB;
+constexpr uint64_t kBytesPerRevision = 128;  // What etcd keeps beside a key and its value.
 constexpr size_t kHeadBytes =
     2 + kTokensKept * sizeof(uint64_t);  // The tokens, as they are stored.
 
@@ -322,6 +325,7 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
     if (!range.end.empty()) range.end.insert(0, prefix);
   }
   txn.reads.push_back({.key = id_key()});
+  compact_by_chance(txn);
 
   const Revision floor = txn.serializable ? 0 : stamp_.revision;
   auto on_reply = [this, done, floor, only_key, wrote = !txn.writes.empty(),
@@ -337,6 +341,20 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
     done(std::move(reply));
   };
   return client_.txn(std::move(txn), urgency, std::move(on_reply));
+}
+
+// Every write leaves its predecessor in etcd's history, so a client that changes large manifests
+// quickly could fill etcd between two of HistoryCompactor's turns. With a chance that is in
+// proportion to the bytes, the history stays short without any node knowing what the others write.
+void Catalog::compact_by_chance(const KvTxn& txn) {
+  uint64_t bytes = 0;
+  for (const KvWrite& write : txn.writes) {
+    bytes += kBytesPerRevision + write.key.size() + (write.value ? write.value->size() : 0);
+  }
+  if (bytes == 0 || runtime_.random.below(kMeanBytesBetweenCompactions) >= bytes) return;
+  compaction_ = compact(stamp_.revision, [this](const Status& status) {
+    if (status) runtime_.counters.add("catalog.compacted_for_volume");
+  });
 }
 
 // `floor` is a revision that etcd had reached before the transaction was sent.

@@ -108,6 +108,7 @@ class Catalog {
   std::string key_prefix(ClusterId cluster) const;
   KvTxn reading(Consistency consistency);
   [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done);
+  void compact_by_chance(const KvTxn& txn);
   Status vet(const KvReply& reply, bool wrote, Revision floor);
   Error raise_alarm(std::string what);
 
@@ -119,6 +120,7 @@ class Catalog {
   RecentValues recent_;
   std::string alarm_;
   Pending audit_;
+  Pending compaction_;
 };
 
 inline constexpr std::string_view kSettingsKey = "settings";
