@@ -72,13 +72,28 @@ TEST(FullEtcd, RefusedWritesDoNotHoldUpTheReadsOfTheCatalog) {
   EXPECT_EQ(missing.outcome(), "not_found");
 }
 
-TEST(FullEtcd, AMemberThatRestartsJoinsAgainAndServes) {
+TEST(FullEtcd, ARestartOfEveryNodeLosesNothingAndTheAlarmComesBack) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("kept", kCritical).ok());
+  s.etcd().fill();
+  for (Node& node : s.nodes()) node.stop_cleanly();
+  s.wait(10s);
+  for (Node& node : s.nodes()) node.start();
+  ASSERT_TRUE(s.world().run_until([&] { return s.is_ready(); }, 30s));
+  Player b = *s.resume("b");
+  ASSERT_TRUE(b.append("more", kCritical).ok());
+  EXPECT_THAT(b.blocks(), ElementsAre("kept", "more"));
+  s.wait(10s);
+  EXPECT_THAT(alarms_in(s), Each(HasSubstr("etcd is full")));
+}
+
+TEST(FullEtcd, AMemberThatComesBackEmptyJoinsAgainAndServes) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("kept", kCritical).ok());
   s.etcd().fill();
   Node& node = *s.holders()[0];
-  node.crash();
-  node.start();
+  node.power_off();
+  node.power_on();
   ASSERT_TRUE(s.world().run_until([&] { return s.is_ready(); }, 30s));
 
   wire::Request lookup;
