@@ -21,6 +21,20 @@ std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kPrefix, ha
 
 std::string member_key(const std::string& name) { return key_at(hash_of(name)) + name; }
 
+Pending read_register(Catalog& catalog, Callback<Register> done) {
+  return catalog.scan({.prefix = kPrefix}, Consistency::kLinearizable, [done](const auto& page) {
+    if (!page) return done(page.error());
+    Register all;
+    for (const Catalog::Item& item : page->items) {
+      all.as_of = item.as_of;
+      if (!all.members.emplace_back().ParseFromString(*item.value)) {
+        return done(Error{ErrorCode::kUnavailable, item.key + " is damaged in etcd"});
+      }
+    }
+    done(std::move(all));
+  });
+}
+
 Registrar::Registrar(Runtime runtime, Catalog& catalog, const Roster& roster,
                      const wire::Member& self, Listener listener)
     : runtime_(runtime),

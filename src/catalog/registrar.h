@@ -9,6 +9,13 @@ namespace shardkeep {
 
 std::string member_key(const std::string& name);
 
+// All of the register, read linearizably. It is large, so this is for rare occasions.
+struct Register {
+  std::vector<wire::Member> members;
+  Revision as_of = 0;
+};
+[[nodiscard]] Pending read_register(Catalog& catalog, Callback<Register> done);
+
 class Registrar {
  public:
   struct Listener {

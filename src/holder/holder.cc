@@ -230,7 +230,11 @@ Answer Holder::release(const wire::Release& request) {
 
 std::optional<Answer> Holder::turn_away(const wire::SlotRef& slot) {
   const HoldingView* holding = store_.find(key_of(slot));
-  if (!holding) return plain(Reply::NO_SLOT);
+  if (!holding) {
+    Answer answer = plain(Reply::NO_SLOT);
+    *answer.reply.mutable_agreed() = self_;
+    return answer;
+  }
   if (holding->state.incarnation() != self_.incarnation() ||
       slot.incarnation() != self_.incarnation()) {
     runtime_.counters.add("holder.wrong_incarnation");

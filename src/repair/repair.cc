@@ -22,6 +22,7 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
       shop_{runtime_, context_, membership, manifests, cache, store, health_},
       lookout_(shop_),
       steward_(shop_, [this](const std::string& session) { lookout_.hand_over(session); }),
+      orphans_(shop_, catalog),
       rebuilder_(shop_),
       scrubber_(runtime_, store),
       steering_(membership) {}
@@ -84,6 +85,7 @@ void Repair::overhear(const wire::Request& request, const Answer& answer) {
 wire::RepairReport Repair::report() const {
   wire::RepairReport report;
   steward_.report(report);
+  orphans_.report(report);
   for (const std::string& rack : health_.flapping_racks()) report.add_flapping_racks(rack);
   report.set_bytes_per_s(rebuilder_.bytes_per_s());
   return report;

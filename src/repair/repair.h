@@ -2,6 +2,7 @@
 #pragma once
 
 #include "repair/lookout.h"
+#include "repair/orphan_sweeper.h"
 #include "repair/rebuilder.h"
 #include "repair/scrubber.h"
 #include "repair/steering.h"
@@ -35,6 +36,7 @@ class Repair {
   Workshop shop_;
   Lookout lookout_;
   Steward steward_;
+  OrphanSweeper orphans_;
   Rebuilder rebuilder_;
   Scrubber scrubber_;
   Steering steering_;

@@ -16,7 +16,6 @@ constexpr Duration kQuietAfter = 30s;
 constexpr Duration kUntilReady = 250ms;
 // A node that has just started meets every member for the first time.
 constexpr Duration kSettlesWithin = 10s;
-constexpr int kMaxTroubles = 100;
 // A holder's return costs etcd at most one write for a session, and its failure three.
 constexpr int kSoonerAfterReturn = 3;
 

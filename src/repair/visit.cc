@@ -6,6 +6,7 @@
 #include "mark/mark.h"
 #include "repair/balance.h"
 #include "repair/swap.h"
+#include "repair/time_to_live.h"
 #include "repair/trim.h"
 
 namespace shardkeep::repair {
@@ -18,7 +19,6 @@ constexpr Duration kRetryTrimAfter = 10s;
 constexpr Backoff kBackoff{.first = 5ms, .longest = 30s};
 constexpr int kFruitlessAfterSetback = 7;
 constexpr int kWastedExtentsForgiven = 4;
-constexpr uint64_t kLongestTtlMs = uint64_t{1} << 41;  // 70 years. A Time holds no more than 290.
 
 constexpr const char* kEndLost =
     "most nodes of its open extent lost their memory or restarted, so the end of its log is "
@@ -140,11 +140,10 @@ void Visit::note_agenda() {
   dossier_.blocks = std::move(certain);
 }
 
-// With a little to spare, for clocks that run at different rates.
 std::optional<Time> Visit::expiry() const {
-  const uint64_t ttl_ms = std::min(look_->view().manifest().ttl_ms(), kLongestTtlMs);
-  if (ttl_ms == 0 || look_->end() != Look::End::kKnown) return std::nullopt;
-  return dossier_.used_at + std::chrono::milliseconds(ttl_ms + ttl_ms / 64 + 100);
+  const std::optional<Duration> ttl = time_to_live(look_->view().manifest());
+  if (!ttl || look_->end() != Look::End::kKnown) return std::nullopt;
+  return dossier_.used_at + *ttl;
 }
 
 void Visit::act() {

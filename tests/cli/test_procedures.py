@@ -285,3 +285,17 @@ def test_status_holds_out_hope_for_lost_blocks_only_while_one_of_their_nodes_is_
     start(shell, wiped[2])
     shell.until(lambda: b"blocks, and none of its nodes is down" in shell.run("status"))
     assert b"unless" not in shell.run("status")
+
+
+def test_after_a_power_cut_of_everything_status_shows_the_loss_and_sessions_expire(shell):
+    nodes = up(shell, 3)["nodes"]
+    shell.run("put", "mortal", "-", "--ttl", 15, stdin=b"x")
+    shell.stop_all(nodes, signal.SIGKILL)
+    for node in nodes:
+        Path(node["arena"]).unlink()
+    for node in nodes:
+        start(shell, node)
+    shell.until(lambda: b"LOST    s: 1 blocks" in shell.run("status"))
+    shell.until(lambda: shell.run("ls").split() == [b"s"])
+    shell.run("rm", "s", "--force")
+    shell.until(lambda: shell.status()["repair"]["lost_blocks"] == 0)
