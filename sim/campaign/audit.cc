@@ -11,6 +11,7 @@ constexpr Duration kCallTimeout = 20s;
 constexpr int kTries = 3;
 constexpr Duration kTimeToEndCalls = 10min;  // A stream has a deadline for each block.
 constexpr Duration kTimeToRepair = 30min;
+constexpr Duration kTimeToReport = 1min;
 constexpr Duration kTimeToFree = 30min;
 // Far beyond any sound run. It ends those that spin without letting time pass.
 constexpr uint64_t kMaxEvents = 20'000'000;
@@ -95,6 +96,10 @@ bool Audit::has_lost_blocks(Session& session, const TenurePtr& handle) {
 // Acknowledged writes may be missing, but whatever is there was written.
 void Audit::salvage(Session& session) {
   cluster_.world().counters().add("audit.salvages");
+  await(kTimeToReport, [&] {
+    const std::string& name = session.referee.name();
+    return !cluster_.manifest(name) || is_reported(cluster_, name) ? "" : "nobody reports a loss";
+  });
   Client& client = cluster_.client("auditor");
   Handle* handle = nullptr;
   const Status opened = insist("a salvage", [&](const Referee::Then& then) {
@@ -128,7 +133,7 @@ void Audit::remove(Session& session, bool force) {
   if (removed.is(ErrorCode::kLost) && !force) remove(session, true);
 }
 
-void Audit::at_end() {
+void Audit::at_end(Mortals& mortals) {
   for (Session& session : workload_.sessions()) {
     // Before the resume, which would clear up after a dead writer.
     if (const Result<TenurePtr> observer = get_handle(session, false)) {
@@ -141,6 +146,7 @@ void Audit::at_end() {
     has_lost_blocks(session, *owner);
   }
   await(kTimeToFree, [&] {
+    if (std::string overdue = mortals.overdue(); !overdue.empty()) return overdue;
     // A creation that was in doubt may still come true.
     for (Session& session : workload_.sessions()) {
       if (cluster_.manifest(session.referee.name())) remove(session, false);

@@ -1,6 +1,7 @@
 // What must become true, by itself, once the faults have healed.
 #pragma once
 
+#include "sim/campaign/mortals.h"
 #include "sim/campaign/workload.h"
 
 namespace shardkeep::sim {
@@ -12,7 +13,7 @@ class Audit {
   // Calls end, redundancy returns, owners work again, and a resume finds every block.
   void after_round();
   // Memory holds only what is live, and nothing at all once the sessions are removed.
-  void at_end();
+  void at_end(Mortals& mortals);
 
   // False if there is a violation, or the time is up.
   bool run_until(const std::function<bool()>& done, Duration limit);

@@ -56,7 +56,7 @@ void draw_faults(Random& random, Mix& mix) {
   const bool beyond_tolerance = chance(random, 0.15);
   mix.racks_to_restart = beyond_tolerance ? mix.shape.racks : tolerance;
   mix.racks_to_destroy =
-      beyond_tolerance ? tolerance + one_of(random, {1, 2, 10}) : tolerance - random.below(2);
+      beyond_tolerance ? tolerance + one_of(random, {1, 2, 10, 20}) : tolerance - random.below(2);
 }
 
 void draw_workload(Random& random, Mix& mix) {
@@ -99,6 +99,14 @@ void draw_pipelines(Random& random, Mix& mix) {
   if (chance(random, 0.3)) mix.shape.limits.queued_writes = 3;
 }
 
+// Few seeds allow every rack to be destroyed, so half of them get what that is to test.
+void draw_lifetimes(Random& random, Mix& mix) {
+  mix.longest_ttl = one_of<Duration>(random, {0s, 0s, 5s, 5min});
+  if (std::cmp_less(mix.racks_to_destroy, mix.shape.racks) || chance(random, 0.5)) return;
+  mix.faults.push_back(Fault::kBlackout);
+  mix.longest_ttl = 5min;
+}
+
 }  // namespace
 
 Mix draw_mix(uint64_t seed) {
@@ -110,6 +118,7 @@ Mix draw_mix(uint64_t seed) {
   draw_faults(random, mix);
   draw_workload(random, mix);
   draw_sizes(random, mix);
+  draw_lifetimes(random, mix);
   draw_pipelines(random, mix);
   return mix;
 }

@@ -17,6 +17,7 @@ enum class Fault : uint8_t {
   kCleanRestart,
   kRestartOfAll,  // With their memory intact: at once or in turn, and perhaps while etcd is frozen.
   kPowerLoss,
+  kBlackout,  // Every node loses power, in the few seeds that allow so much destruction.
   kRackFlap,
   kPause,
   kIsolation,
@@ -76,7 +77,8 @@ struct Mix {
   int deeds_per_round = 0;
   uint32_t max_blocks = 0;
   uint32_t max_block_bytes = 0;
-  double impatience = 0;  // The share of calls with a deadline that is too short.
+  Duration longest_ttl{};  // Of the sessions that have one. Zero if there are none.
+  double impatience = 0;   // The share of calls with a deadline that is too short.
 };
 
 Mix draw_mix(uint64_t seed);

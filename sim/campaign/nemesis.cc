@@ -114,6 +114,8 @@ void Nemesis::strike(Fault fault, Host* target) {
       return restart_all();
     case Fault::kPowerLoss:
       return cut_power(node->rack(), draw_length());
+    case Fault::kBlackout:
+      return black_out();
     case Fault::kRackFlap:
       return flap(node->rack(), between(random_, 2, 5));
     case Fault::kPause:
@@ -232,6 +234,11 @@ void Nemesis::cut_power(const std::string& rack, Duration length) {
     node.power_off();
     keep_down(node, length, [&node] { node.power_on(); });
   }
+}
+
+void Nemesis::black_out() {
+  if (std::cmp_less(mix_.racks_to_destroy, mix_.shape.racks)) return;
+  for (Node& node : cluster_.nodes()) cut_power(node.rack(), draw_length());
 }
 
 // As many racks as the promise allows, at one instant, and among a session's own.

@@ -38,6 +38,7 @@ class Nemesis {
   void drain(const std::string& name);
   void cause_disaster();
   void cut_power(const std::string& rack, Duration length);
+  void black_out();
   void cut_off(const std::string& rack, Duration length);
   void flap(const std::string& rack, int times);
   void pause(Process& process);

@@ -42,17 +42,20 @@ RunResult run_seed(uint64_t seed, std::ostream* trace) {
   });
   Workload workload(court, mix);
   Nemesis nemesis(cluster, mix, court.damage);
+  Mortals mortals(court, mix);
   Audit audit(court, mix, workload);
   for (int round = 0; round < mix.rounds && !court.verdict.failed(); ++round) {
     nemesis.start();
     workload.start();
+    mortals.start();
     audit.run_until([] { return false; }, mix.round_length);
     workload.stop();
+    mortals.stop();
     world.trace().say("ALL FAULTS HEAL");
     nemesis.stop();
     audit.after_round();
   }
-  audit.at_end();
+  audit.at_end(mortals);
 
   RunResult result{court.verdict.violation()};
   for (const auto& [name, count] : world.counters().values())

@@ -111,3 +111,13 @@ plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff
   [[length_of(last) != length_of(idle_)]] [[false]])
 plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards
   repair/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
+
+# Sessions with no holder
+plant(NobodyReportsASessionWithNoHolder campaign repair/repair.cc [[orphans_.report(report);]] [[]])
+plant(ASessionWithNoHolderNeverExpires campaign repair/orphan_sweeper.cc
+  [[met_a_ttl_ |= ttl.has_value();]] [[]])
+plant(ASessionWithNoHolderExpiresAtOnce campaign repair/orphan_sweeper.cc
+  [[shop_.now() < *suspect().idle_since + *ttl]] [[false]])
+plant(ANodeThatIsDownHasLostItsSlots ASessionWhoseHoldersAreAllDownIsReportedAndKept
+  repair/total_loss.cc [[if (is_gone_for_good(node)) return;]]
+  [[if (!shop_.membership.is_up(node)) return;]])

@@ -1,0 +1,122 @@
+#include "sim/campaign/mortals.h"
+
+#include "catalog/announcer.h"
+#include "sim/world/dice.h"
+#include "store/store.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr size_t kMaxSessions = 4;
+constexpr Duration kCallTimeout = 10s;
+constexpr std::array<std::byte, 8> kBlock{};
+
+}  // namespace
+
+Mortals::Mortals(Court& court, const Mix& mix)
+    : court_(court),
+      cluster_(court.cluster),
+      mix_(mix),
+      client_(cluster_.client("client-0")),
+      random_(cluster_.world().random().next()) {
+  cluster_.etcd().tap([this](const KvTxn& txn) { on_commit(txn); });
+}
+
+Mortals::~Mortals() { client_.crash(); }
+
+void Mortals::act_later() {
+  if (mix_.longest_ttl == 0s) return;
+  const Duration gap = spread(random_, 10ms, mix_.round_length / 2);
+  next_deed_ = cluster_.world().scheduler().after(gap, [this] {
+    act_later();
+    if (!client_.process().is_running()) return;
+    const bool creates =
+        sessions_.empty() || (sessions_.size() < kMaxSessions && chance(random_, 0.2));
+    creates ? create() : use(one_of(random_, sessions_));
+  });
+}
+
+// Each name is created once, so that a deletion belongs to a known session.
+void Mortals::create() {
+  const auto ttl =
+      std::chrono::ceil<std::chrono::milliseconds>(spread(random_, 200ms, mix_.longest_ttl));
+  Session& session = sessions_.emplace_back(Session{fmt::format("t{}", sessions_.size()), ttl});
+  client_.create(session.name, {.ttl = ttl}, kCallTimeout,
+                 [this, &session, began = cluster_.world().now()](Result<HandlePtr> handle) {
+                   if (!handle) return;
+                   session.handle = *handle;
+                   note_use(session, began);
+                 });
+}
+
+void Mortals::use(Session& session) {
+  const Duration began = cluster_.world().now();
+  const HandlePtr handle = session.handle.lock();
+  if (handle && chance(random_, 0.7)) {
+    handle->change({.kind = Change::Kind::kAppend, .data = kBlock}, kCallTimeout,
+                   [this, &session, began](const Result<uint32_t>& index) {
+                     if (index) note_use(session, began);
+                   });
+    return;
+  }
+  client_.resume(session.name, kCallTimeout, [this, &session, began](Result<HandlePtr> resumed) {
+    if (!resumed) return;
+    session.handle = *resumed;
+    note_use(session, began);
+  });
+}
+
+void Mortals::note_use(Session& session, Duration began) {
+  session.used_at = std::max(session.used_at.value_or(began), began);
+  judge(session);
+}
+
+void Mortals::on_commit(const KvTxn& txn) {
+  for (Session& session : sessions_) {
+    const auto deletes_it = [&](const KvWrite& write) {
+      return !write.value && write.key.ends_with("/sessions/" + session.name);
+    };
+    if (session.is_given_up || !std::ranges::any_of(txn.writes, deletes_it)) continue;
+    session.expired_at = cluster_.world().now();
+    judge(session);
+  }
+}
+
+// A node whose clock runs fast is early by as much.
+void Mortals::judge(const Session& session) {
+  if (!session.used_at || !session.expired_at) return;
+  const Duration idle = *session.expired_at - *session.used_at;
+  if (idle + idle / 1000 * mix_.max_skew_ppm / 1000 >= session.ttl) return;
+  court_.verdict.violation(fmt::format("{} expired {} ms after it was used, with {} ms to live",
+                                       session.name, idle / 1ms, session.ttl / 1ms));
+}
+
+std::string Mortals::overdue() {
+  for (Session& session : sessions_) {
+    const std::optional<wire::Manifest> manifest = cluster_.manifest(session.name);
+    if (!manifest) continue;
+    if (is_reported(cluster_, session.name) && may_have_remains(*manifest)) {
+      session.is_given_up = true;
+      client_.remove(session.name, {.force = true}, kCallTimeout, [](const Status&) {});
+    }
+    return session.name + " has not expired";
+  }
+  return "";
+}
+
+bool Mortals::may_have_remains(const wire::Manifest& manifest) {
+  const std::set<NodeId> named = nodes_of(manifest);
+  return std::ranges::any_of(cluster_.nodes(), [&](Node& node) {
+    return node.is_up() ? node.server().store().sessions().contains(manifest.name())
+                        : named.contains(node.id());
+  });
+}
+
+bool is_reported(Cluster& cluster, const std::string& session) {
+  return std::ranges::any_of(cluster.nodes(), [&](Node& node) {
+    return node.is_up() && std::ranges::count(node.server().report().repair().troubles(), session,
+                                              &wire::RepairReport::Trouble::session) > 0;
+  });
+}
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,55 @@
+// Sessions with a time to live, beside the workload's. One client uses them now and then, and
+// nobody removes them, so every deletion in etcd is an expiry, and is checked against their last
+// use.
+#pragma once
+
+#include <deque>
+
+#include "sim/campaign/mix.h"
+#include "sim/campaign/referee.h"
+
+namespace shardkeep::sim {
+
+class Mortals {
+ public:
+  Mortals(Court& court, const Mix& mix);
+  ~Mortals();
+
+  void start() { act_later(); }
+  void stop() { next_deed_.reset(); }
+
+  // Empty, or a session that should have expired and has not. It removes those that never will:
+  // they are reported as lost, and some node may still have a part of them.
+  std::string overdue();
+
+ private:
+  struct Session {
+    std::string name;
+    Duration ttl{};
+    std::weak_ptr<Handle> handle;
+    std::optional<Duration> used_at;  // When the latest call that succeeded began.
+    std::optional<Duration> expired_at;
+    bool is_given_up = false;
+  };
+
+  void act_later();
+  void create();
+  void use(Session& session);
+  void note_use(Session& session, Duration began);
+  void on_commit(const KvTxn& txn);
+  void judge(const Session& session);
+  bool may_have_remains(const wire::Manifest& manifest);
+
+  Court& court_;
+  Cluster& cluster_;
+  const Mix& mix_;
+  Client& client_;
+  Random random_;
+  std::deque<Session> sessions_;
+  Pending next_deed_;
+};
+
+// Whether some node's report names the session as one that repair cannot put right.
+bool is_reported(Cluster& cluster, const std::string& session);
+
+}  // namespace shardkeep::sim
