@@ -30,11 +30,13 @@ are those of the day when it was written; the release's are in [journal/performa
 - [witness](witness.md): how a node proves after a crash that its memory is unbroken.
 - [membership](membership.md): etcd keeps the list, and nodes tell each other the news.
 - [etcd-client](etcd-client.md): telling a frozen member from a busy one.
+- [full-etcd](full-etcd.md): noticing an etcd that refuses writes, and compacting by volume.
 - [collection](collection.md): freeing whole holdings, and only on proof.
 
 ## Repair
 
 - [repair](repair.md): stewards that look afresh, and nodes that pull.
+- [orphans](orphans.md): reporting and expiring sessions that have no holder left.
 - [repair-grace](repair-grace.md): how long to wait for a silent node.
 - [repair-pacing](repair-pacing.md): a window, a fixed rate, or nothing.
 

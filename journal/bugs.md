@@ -95,3 +95,6 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By reading, and **not fixed**: the cure for 4022626 weighs what the full holder has, and not what it lacks. If no node can take the missing fragment, but some look emptier, the slot moves on at every visit. With a fragment of 100 kB, and 64 KiB on every node that could take it, that made 126 moves and 127 rolls in a simulated hour, against one roll before. The block kept its other fragments, and the status named the cause.
 - From outside: a crash of every node lost all sessions although their memory was intact, and so did a clean restart during a pause of etcd ([witness](witness.md)). Tests: `test_restarts.py`, `Execution.ACrashOfEveryNodeWhileEtcdIsAwayLosesNothing`.
 - Seed 1802: a deletion said that a session's nodes were gone, and advised `force`, when they were only silent. Test: `Execution.ADeletionSaysThatSilentNodesMayReturn`.
+- On real processes: a full etcd raised no alarm ([full-etcd](full-etcd.md)). Test: `FullEtcd.RaisesAnAlarmInAnIdleClusterUntilItHasRoomAgain`.
+- On real processes: after a power cut of everything no block counted as lost, and no session expired ([orphans](orphans.md)). Tests: `Orphans.*`.
+- On real processes, four messages misled. A resume advised salvage while nodes were merely frozen (`Advice.WhileMostNodesAreFrozenItIsToWaitAndWaitingWorks`). `status` spoke of nodes that are down with all of them up (`test_status_holds_out_hope_for_lost_blocks_only_while_one_of_their_nodes_is_down`). A quota made nodes log a lack of memory (`TenantTest.AWriteThatTheQuotaRefusesDoesNotCountAsALackOfMemory`). "No space left" did not name the arena that a wiped node had left behind (`test_without_room_for_its_arena_a_node_names_those_that_no_process_uses`).

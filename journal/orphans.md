@@ -1,0 +1,41 @@
+# Sessions with no holder
+
+**The problem.** After every node had lost its memory, `status` said "repair idle" and counted no lost block, and
+sessions with a time to live stayed in etcd for ever. A session's steward is one of its holders, and a node
+learns of a session only by holding a slot of it. So nobody looked. The same happened to one session whose
+holders were all wiped, all down, or where the choice of steward fell on a wiped one.
+
+The simulator missed it for two reasons: it never drew a time to live, and its audit asked what callers are told
+but not what operators are told. It now does both, and has a blackout of all nodes.
+
+## Who looks
+
+All figures are reasoned, for 4,000 nodes and 60,000 sessions.
+
+| option | |
+|---|---|
+| A node that starts empty reads what it used to hold | etcd has no index by node, so each would read all manifests: 240 million reads after a power cut. It also misses nodes that never come back |
+| An index by node in etcd | 15 more writes in every roll |
+| A lease for each session | Every write would have to reach etcd |
+| Each node sweeps a share of the names | Keys are ordered by name and not by a hash, so every node would list all of them. The shares also move with every change of the member list, and times to live would begin again |
+| **One node sweeps, at a fixed pace** | 200 manifests a second from any member's copy, beside the 1,000 that the holders' caches read. A sweep takes five minutes, and after a total loss the first page shows it |
+
+A healthy session costs the sweeper no message: the member list says that its open extent has a majority.
+Expiries go one at a time, at under 100 a second. In the simulator, 2,500 sessions were reported and expired with
+no more than 200 calls to etcd in any second (`Orphans.ThousandsOfSessions...`).
+
+## When it may delete
+
+An ordinary expiry closes the open extent, which shuts out a late write. Here there is nothing to close, and the
+time of the last use was lost with the memory. So the time to live counts from a proof that the session can no
+longer be used. `spec/expiry.pml` has the rule and four ways to get it wrong.
+
+- **The member list is no proof.** It may be older than the manifest, and then new nodes look like gone ones.
+  Each node is asked, and names itself in its answer. A node that is not in the list is looked up in etcd's
+  register, at a revision no older than the manifest.
+- **A lost end is not enough.** The first design expired every session whose open extent had lost its majority.
+  But after a restart without witnesses all data is intact, and an operator may need longer than the time to live
+  to get it back. Asking that no slot at all be left fails the other way: if ten of 200 racks survive, half of
+  the sessions keep one useless fragment. The rule is fewer than k slots in every extent.
+- **A poll of all nodes was built and removed.** It looked for slots of an extent that etcd had not been told
+  of. No such extent is ever used, so comparing the manifest in the deletion does the same.
