@@ -1,7 +1,7 @@
 """Fails a real cluster under load, records what its clients see, and judges each promise.
 
 It needs the Python package (`pip install .`), 8 cores and 4 GB. The exit code is 0 if every
-promise was tested and held, and 1 otherwise. The seed fixes the dice, but not the timing.
+promise was tested and held, and 1 otherwise. The seed fixes the random draws, but not the timing.
 """
 
 import argparse
@@ -26,11 +26,11 @@ VIOLATIONS_SHOWN = 4
 def play(scene: str, folder: Path, seed: str) -> None:
     # Judging alone does without the package.
     from . import limits, network, outage, restore, storm, tenants
-    from .cluster import Site
+    from .cluster import Cluster
 
     modules = (storm, limits, network, restore, outage, tenants)
     module = next(each for each in modules if hasattr(each, scene))
-    with Site(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
+    with Cluster(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
         asyncio.run(getattr(module, scene)(cluster))
 
 

@@ -1,4 +1,4 @@
-"""A cluster from `shardkeep up`, its client processes, and the means to hurt them."""
+"""Starts a cluster with `shardkeep up`, starts client processes, and injects faults into both."""
 
 import contextlib
 import json
@@ -15,7 +15,7 @@ from typing import Self
 import shardkeep
 
 from .record import Recorder
-from .recording_client import Witness
+from .recording_client import RecordingClient
 
 PROGRAM = Path(shardkeep.__file__).parent / "bin" / "shardkeep"
 ARENA_LABEL_BYTES = 64
@@ -55,11 +55,11 @@ class Process:
             self._child.wait()
 
 
-class Site:
+class Cluster:
     def __init__(self, folder: Path, seed: str, flags: list[str], is_secure: bool):
         self.folder, self.flags = folder, flags
         self.tls = folder / "tls" if is_secure else None
-        self.dice = random.Random(seed)
+        self.rng = random.Random(seed)
         self.workers: list[Process] = []
         self.nodes: list[Process] = []
         self.etcd: list[Process] = []
@@ -74,10 +74,10 @@ class Site:
             os.environ["SHARDKEEP_TLS"] = str(self.tls / "ca.pem")
             os.environ["SHARDKEEP_TOKEN"] = self.token("--admin")
         subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
-        cluster = json.loads((self.folder / "cluster.json").read_text())
-        self.seeds = cluster["seeds"]
-        self.nodes = [Process(**node) for node in cluster["nodes"]]
-        self.etcd = [Process(**member) for member in cluster["etcd"]]
+        described = json.loads((self.folder / "cluster.json").read_text())
+        self.seeds = described["seeds"]
+        self.nodes = [Process(**node) for node in described["nodes"]]
+        self.etcd = [Process(**member) for member in described["etcd"]]
         self.racks = sorted({node.rack for node in self.nodes})
         return self
 
@@ -94,8 +94,8 @@ class Site:
     def token(self, *flags: str) -> str:
         return subprocess.check_output([PROGRAM, "token", self.tls, *flags], text=True).strip()
 
-    def witness(self, timeout_s: float = 30, token: str | None = None) -> Witness:
-        return Witness(self.seeds, self.record, timeout_s, token)
+    def connect(self, timeout_s: float = 30, token: str | None = None) -> RecordingClient:
+        return RecordingClient(self.seeds, self.record, timeout_s, token)
 
     def ask(self, *arguments: str) -> str:
         """Runs the `shardkeep` program. Gives nothing if it fails."""
@@ -110,8 +110,8 @@ class Site:
     def in_racks(self, racks) -> list[Process]:
         return [node for node in self.nodes if node.rack in racks]
 
-    def hire(self, role: str) -> None:
-        name = f"{role}-{self.dice.getrandbits(32):08x}"
+    def start_worker(self, role: str) -> None:
+        name = f"{role}-{self.rng.getrandbits(32):08x}"
         arguments = [self.seeds, str(self.folder), name, name]
         command = [sys.executable, "-m", "audit.worker", *arguments]
         self.workers.append(Process(name, command, self.folder / "logs" / f"{name}.log"))
@@ -155,8 +155,8 @@ class Site:
         self.record.note("fault", what="corrupt", to=[node.name])
         with open(node.arena, "r+b", buffering=0) as arena:
             size = arena.seek(0, os.SEEK_END)
-            offsets = [size - 1 - self.dice.randrange(4 << 20) for _ in range(2000)]
-            offsets += [self.dice.randrange(ARENA_LABEL_BYTES, 1 << 16) for _ in range(10)]
+            offsets = [size - 1 - self.rng.randrange(4 << 20) for _ in range(2000)]
+            offsets += [self.rng.randrange(ARENA_LABEL_BYTES, 1 << 16) for _ in range(10)]
             for offset in offsets:
                 flipped = os.pread(arena.fileno(), 1, offset)[0] ^ 0x5A
                 os.pwrite(arena.fileno(), bytes([flipped]), offset)

@@ -13,28 +13,32 @@ def first_unexplained(steps: list[dict]) -> dict | None:
     moments = [(step["start"], False, n) for n, step in enumerate(steps)]
     moments += [(step["end"], True, n) for n, step in enumerate(steps) if not step.get("optional")]
     running: dict[int, dict] = {}
-    worlds = {(State(), frozenset())}  # A state, and the running steps that have taken effect.
+    states = {(State(), frozenset())}  # A state, and the running steps that have taken effect.
     for _, is_end, n in sorted(moments):
         if not is_end:
             running[n] = steps[n]
             continue
-        if any(n not in done for _, done in worlds):
-            worlds = reachable(worlds, running)
-        worlds = {(state, done - {n}) for state, done in worlds if n in done}
+        if any(n not in done for _, done in states):
+            states = reachable(states, running)
+        states = {(state, done - {n}) for state, done in states if n in done}
         del running[n]
-        if not worlds:
+        if not states:
             return steps[n]
     return None
 
 
-def reachable(worlds: set, running: dict[int, dict]) -> set:
-    sights = {n: step for n, step in running.items() if "seen" in step}
+def reachable(states: set, running: dict[int, dict]) -> set:
+    observations = {n: step for n, step in running.items() if "seen" in step}
     changes = {n: step for n, step in running.items() if "seen" not in step}
-    found, todo = set(), list(worlds)
+    found, todo = set(), list(states)
     while todo:
         state, done = todo.pop()
         # Seeing changes nothing, so there is never a reason to put it off.
-        done |= {n for n, sight in sights.items() if n not in done and agrees(state, sight)}
+        done |= {
+            n
+            for n, observation in observations.items()
+            if n not in done and agrees(state, observation)
+        }
         if (state, done) in found:
             continue
         found.add((state, done))

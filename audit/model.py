@@ -1,4 +1,4 @@
-"""A session as the documents describe it: a list with one owner, and one call at a time."""
+"""The sequential model of a session: a list of blocks with one owner, and one call at a time."""
 
 from typing import NamedTuple
 
@@ -76,19 +76,21 @@ def written(blocks: tuple, call: dict) -> tuple | None:
     return (*blocks[:index], block, *blocks[index + 1 :])
 
 
-def agrees(state: State, sight: dict) -> bool:
+def agrees(state: State, observation: dict) -> bool:
     """Whether a client could have seen this in that state."""
-    seen = sight["seen"]
+    seen = observation["seen"]
     if seen in ("presence", "absence"):
         return state.exists == (seen == "presence")
-    if "or_deleted_for" in sight and (not state.exists or state.creator in sight["or_deleted_for"]):
+    if "or_deleted_for" in observation and (
+        not state.exists or state.creator in observation["or_deleted_for"]
+    ):
         return True
-    if not state.exists or sight.get("as_owner") not in (None, state.owner):
+    if not state.exists or observation.get("as_owner") not in (None, state.owner):
         return False
     if seen == "table":
-        return state.shows(sight["table"])
-    if sight["index"] >= len(state.blocks):
+        return state.shows(observation["table"])
+    if observation["index"] >= len(state.blocks):
         return seen == "no block"
     if seen == "bulk lost":
-        return not state.is_critical(sight["index"])
-    return seen == "block" and state.blocks[sight["index"]].digest == sight["digest"]
+        return not state.is_critical(observation["index"])
+    return seen == "block" and state.blocks[observation["index"]].digest == observation["digest"]

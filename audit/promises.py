@@ -1,4 +1,4 @@
-"""Holds a record against the promises."""
+"""Checks the recorded calls of a scene against each promise, and counts checks and violations."""
 
 import math
 from collections import Counter, defaultdict
@@ -59,7 +59,7 @@ def judge(calls: list[dict], findings: Findings) -> None:
             is_whole = [index for index, _ in call["blocks"]] == call["listed"]
             findings.check("resume", is_whole, call, "the stream differs from the list of blocks")
         if call["op"] == "weigh":
-            judge_weight(call, calls, findings)
+            judge_stored_bytes(call, calls, findings)
         if "session" in call:
             during = [d for d in damage if d["start"] < call["end"] and call["start"] < d["end"]]
             racks = max((d["racks"] for d in during), default=0)
@@ -82,7 +82,7 @@ def judge_expectation(call: dict, findings: Findings) -> None:
         findings.check(promise, says_why, call, f"the error says none of {words}")
 
 
-def judge_weight(weighing: dict, calls: list[dict], findings: Findings) -> None:
+def judge_stored_bytes(weighing: dict, calls: list[dict], findings: Findings) -> None:
     """Of sessions that were only appended to: 10 eighths for a bulk byte, 11 for a critical one."""
     weight = sum(
         call["size"] * (11 if call.get("critical") else 10) // 8
@@ -194,13 +194,13 @@ def steps_of(calls: list[dict]) -> Iterator[dict]:
         if op in ("read", "scan"):
             handle = by_id[call["handle"]]
             owner = None if handle["op"] == "open" else handle["id"]
-            yield from sights_of(call, owner)
+            yield from observations_of(call, owner)
             if (op, outcome) == ("read", "not_found"):
-                sight = dict(call, seen="no block", as_owner=owner)
+                observation = dict(call, seen="no block", as_owner=owner)
                 # After a deletion, it is the handle's session that is not found.
                 if any(may_fall_between(handle, deletion, call) for deletion in deletions):
-                    sight["or_deleted_for"] = creations_since(handle, calls)
-                yield sight
+                    observation["or_deleted_for"] = creations_since(handle, calls)
+                yield observation
         elif op == "truncate" and outcome in UNDECIDED | {"ok"}:
             may_not_promote = full_from < call["end"] or call["racks"] > 2
             yield dict(call, optional=outcome != "ok", may_not_promote=may_not_promote)
@@ -231,7 +231,7 @@ def creations_since(handle: dict, calls: list[dict]) -> set[str]:
     }
 
 
-def sights_of(call: dict, owner: str | None) -> Iterator[dict]:
+def observations_of(call: dict, owner: str | None) -> Iterator[dict]:
     for index, digest in blocks_in(call):
         if digest is not None:
             yield dict(call, seen="block", index=index, digest=digest, as_owner=owner)

@@ -1,4 +1,4 @@
-"""The public client, with every call put on record."""
+"""Wraps the public client, so that every call and its answer are written to the record."""
 
 import hashlib
 import random
@@ -20,15 +20,18 @@ def outcome_of(error: shardkeep.Error) -> str:
     return OUTCOMES.get(type(error), type(error).__name__.lower())
 
 
-class Witness:
+class RecordingClient:
     """`expect`, on any call, is a promise and the outcomes that would keep it.
 
     If words follow those, an error must have one of them in its text.
     """
 
     def __init__(self, seeds: str, record: Recorder, timeout_s: float, token: str | None = None):
-        self.client = shardkeep.aio.connect(seeds, timeout=timeout_s, token=token)
+        self._client = shardkeep.aio.connect(seeds, timeout=timeout_s, token=token)
         self.record = record
+
+    def close(self) -> None:
+        self._client.close()
 
     async def call(self, op: str, session: str, action, **fields) -> dict:
         """`action` is given the call's id and a dictionary for its results."""
@@ -43,12 +46,12 @@ class Witness:
         self.record.end(call, **result)
         return result
 
-    async def take(self, op: str, name: str, expect=None, **options) -> "Handle | None":
+    async def acquire(self, op: str, name: str, expect=None, **options) -> "Handle | None":
         """Calls `create`, `resume` or `open`."""
         taken = []
 
         async def action(call, result):
-            session = await getattr(self.client, op)(name, **options)
+            session = await getattr(self._client, op)(name, **options)
             result["table"] = [[block.size, block.critical] for block in session.list()]
             taken.append(Handle(self, session, call, is_owner=op != "open"))
 
@@ -57,29 +60,29 @@ class Witness:
 
     async def delete(self, name: str, expect=None, **options) -> dict:
         async def action(call, result):
-            await self.client.delete(name, **options)
+            await self._client.delete(name, **options)
 
         return await self.call("delete", name, action, expect=expect)
 
-    async def intrude(self, op: str, name: str, expect) -> None:
+    async def try_unauthorized(self, op: str, name: str, expect) -> None:
         """A call that must have no effect, and so has no place among the session's own."""
         call = self.record.begin(op, name=name, expect=expect)
         try:
-            await getattr(self.client, op)(name)
+            await getattr(self._client, op)(name)
             self.record.end(call)
         except shardkeep.Error as error:
             self.record.end(call, outcome_of(error), message=str(error))
 
-    async def look_for(self, name: str) -> dict:
+    async def check_listed(self, name: str) -> dict:
         async def action(call, result):
-            result["found"] = name in await self.client.sessions(name)
+            result["found"] = name in await self._client.sessions(name)
 
         return await self.call("list", name, action)
 
 
 class Handle:
-    def __init__(self, witness: Witness, session, call: str, is_owner: bool):
-        self.witness = witness
+    def __init__(self, client: RecordingClient, session, call: str, is_owner: bool):
+        self.client = client
         self.session = session
         self.id = call
         self.is_owner = is_owner
@@ -91,11 +94,11 @@ class Handle:
         return True
 
     def _call(self, op: str, action, **fields):
-        return self.witness.call(op, self.session.name, action, handle=self.id, **fields)
+        return self.client.call(op, self.session.name, action, handle=self.id, **fields)
 
-    def put(self, dice: random.Random, size: int, index=None, expect=None, batch=None, **options):
+    def put(self, rng: random.Random, size: int, index=None, expect=None, batch=None, **options):
         """An append, or with an index an overwrite. The appends of one `batch` are a pipeline."""
-        data = dice.randbytes(size)
+        data = rng.randbytes(size)
         fields = dict(options, digest=digest(data), size=size, expect=expect, batch=batch)
 
         async def append(call, result):

@@ -1,4 +1,4 @@
-"""A link that can fail: TCP relays on loopback, which hold back or slow down what they carry."""
+"""Simulates a link that can fail, with TCP relays on loopback that stall or slow their traffic."""
 
 import asyncio
 import contextlib

@@ -1,1 +1,4 @@
-"""The fault lab: runs a workload file on real processes and reports on it. See docs/lab.md."""
+"""The lab runs a workload file, on real processes or in a simulator, and reports on it.
+
+Start with cli.py. A run goes from scenario/ through backends/ to check/ and report/.
+"""

@@ -1,4 +1,4 @@
-"""The command line of tools/lab."""
+"""Parses the command line of tools/lab, and runs its subcommands."""
 
 import argparse
 import contextlib
@@ -114,7 +114,7 @@ def _workload_options(add):
 def _run_options(add):
     add("--quick", action="store_true", help="neither await repair nor read everything back")
     help = "with a repair that makes no progress (default: 120s, more than its longest grace)"
-    add("--patience", metavar="TIME", default="120s", help=help)
+    add("--patience", dest="repair_timeout", metavar="TIME", default="120s", help=help)
     add("--keep", metavar="DIR", help="leave the records and logs there")
     _program_options(add)
     add("--tls", action="store_true", help="with TLS and a token, between all but nodes and etcd")
@@ -211,7 +211,7 @@ def _run_and_report(scenario, arguments, overrides):
         if arguments.tls:
             node_flags += _secure(programs, stack.enter_context(tempfile.TemporaryDirectory()))
         commands = tuple(map(shlex.split, arguments.before))
-        options = Options(node_flags, commands, arguments.quick, seconds(arguments.patience))
+        options = Options(node_flags, commands, arguments.quick, seconds(arguments.repair_timeout))
         if simulated:
             simulate_workload(scenario, programs, run_dir, options, arguments.threads)
         else:

@@ -1,4 +1,4 @@
-"""The folder in which a run leaves its records. The report is made from it alone."""
+"""Reads and writes the folder that holds the records of a run, which is all that a report needs."""
 
 import json
 import threading

@@ -1,4 +1,5 @@
-"""The client processes of a run: one for each host, one for each resume, and the final readers."""
+"""Starts and commands the load generators of a run: one for each host, one for each resume, and
+the readers at the end."""
 
 import contextlib
 import json
@@ -22,21 +23,21 @@ class Generator:
         self.host = None
         self.is_shared = False
 
-    def order(self, order):
-        self.send(json.dumps(order))
+    def send(self, command):
+        self.send_line(json.dumps(command))
 
-    def send(self, line):
-        # One that has ended by itself needs no more orders; a crash is reported elsewhere.
+    def send_line(self, line):
+        # One that has ended by itself needs no more commands; a crash is reported elsewhere.
         with contextlib.suppress(BrokenPipeError, ValueError):
             self.process.popen.stdin.write(line.encode() + b"\n")
             self.process.popen.stdin.flush()
 
-    def await_word(self, word):
+    def await_line(self, word):
         while (line := self.process.popen.stdout.readline()) != f"{word}\n".encode():
             if not line:
-                raise LabError(f"{self.name} has ended:\n{self.process.last_words()}")
+                raise LabError(f"{self.name} has ended:\n{self.process.log_tail()}")
 
-    def dismiss(self):
+    def close_input(self):
         with contextlib.suppress(BrokenPipeError):
             self.process.popen.stdin.close()
 
@@ -61,10 +62,10 @@ class Clients:
         for host, plans in by_host.items():
             generator = self._spawn("host", sum(map(commands.load_buffer_bytes, plans)))
             generator.is_shared = True
-            generator.order(self._place(generator, host, commands.preload, plans, host))
+            generator.send(self._place(generator, host, commands.preload, plans, host))
             self._owners |= {plan.name: generator for plan in plans}
         for generator in self._generators:
-            generator.await_word("preloaded")
+            generator.await_line("preloaded")
 
     def keep_standbys(self, steps, wait=False):
         """Starts processes until there is one, with buffers enough, for each move of `steps`."""
@@ -79,23 +80,23 @@ class Clients:
                 self._standbys.append(self._spawn("resume", need))
         if wait:
             for standby in self._standbys:
-                standby.await_word("ready")
+                standby.await_line("ready")
 
     def start(self, start_ns):
         self._start_ns = start_ns
         for generator in self._generators:
-            generator.order(self._start_order())
+            generator.send(self._start_command())
 
     def prepare_moves(self, step):
         """Does all that can be done ahead, and gives the function that does the rest."""
-        heirs = []
+        new_owners = []
         for move in sorted(step.moves, key=lambda move: -self._need(move, step)):
             need = self._need(move, step)
-            heir, was_ready = self._take_standby(need)
+            new_owner, was_ready = self._take_standby(need)
             plan = self._scenario.by_name[move.session]
-            order = self._place(heir, move.host, commands.resume, plan, move)
-            heirs.append((move, heir, json.dumps(order), was_ready))
-        return lambda: self._move(heirs)
+            command = self._place(new_owner, move.host, commands.resume, plan, move)
+            new_owners.append((move, new_owner, json.dumps(command), was_ready))
+        return lambda: self._move(new_owners)
 
     def freeze_on(self, hosts):
         for generator in self._generators:
@@ -125,34 +126,32 @@ class Clients:
         hosts = hosts[:: max(1, len(hosts) // _READ_BACK_PROCESSES)][:_READ_BACK_PROCESSES]
         readers = [self._spawn("final", 0) for _ in hosts]
         for i, (reader, host) in enumerate(zip(readers, hosts)):
-            reader.order(
-                self._place(reader, host, commands.read_back, names[i :: len(hosts)], host)
-            )
+            reader.send(self._place(reader, host, commands.read_back, names[i :: len(hosts)], host))
         self._await_end(readers, timeout_s)
 
     def _await_end(self, generators, timeout_s):
         for generator in generators:
-            generator.dismiss()
+            generator.close_input()
         wait_until(lambda: not any(generator.is_running() for generator in generators), timeout_s)
         for generator in generators:
             generator.process.kill()
 
-    def _move(self, heirs):
+    def _move(self, new_owners):
         due_ns = time.monotonic_ns()
-        for move, heir, _, _ in heirs:
+        for move, new_owner, _, _ in new_owners:
             self._depose(self._owners[move.session], move)
-            self._owners[move.session] = heir
+            self._owners[move.session] = new_owner
         at_s = (due_ns - self._start_ns) / NS_PER_S
-        for _, heir, order, _ in heirs:
-            heir.send(f'{{"at_s": {at_s}, {order[1:]}')
-        for move, heir, _, was_ready in heirs:
-            self._run_dir.note("moves", t=due_ns, **move.record(heir.name), cold=not was_ready)
+        for _, new_owner, command, _ in new_owners:
+            new_owner.send_line(f'{{"at_s": {at_s}, {command[1:]}')
+        for move, new_owner, _, was_ready in new_owners:
+            self._run_dir.note("moves", t=due_ns, **move.record(new_owner.name), cold=not was_ready)
 
     def _depose(self, owner, move):
         if owner in self._frozen:
             return
         if owner.is_shared or move.zombie:
-            owner.order(commands.depose(move))
+            owner.send(commands.depose(move))
         else:
             owner.process.kill()
 
@@ -177,14 +176,14 @@ class Clients:
         process = self._processes.start(name, [self._programs.load, *flags], piped=True)
         self._generators.append(generator := Generator(process, buffer_bytes))
         if self._start_ns and role == "resume":
-            generator.order(self._start_order())
+            generator.send(self._start_command())
         return generator
 
-    def _place(self, generator, host, make_order, *arguments):
+    def _place(self, generator, host, make_command, *arguments):
         generator.host = host
         seeds = commands.seeds_for(self._addresses, self._scenario.seed, generator.name)
         path = self._network.namespace_path(host)
-        return make_order(*arguments, seeds) | ({"namespace": path} if path else {})
+        return make_command(*arguments, seeds) | ({"namespace": path} if path else {})
 
-    def _start_order(self):
+    def _start_command(self):
         return commands.start(self._start_ns, self._scenario.workload.duration_s)

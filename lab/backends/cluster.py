@@ -1,4 +1,4 @@
-"""The nodes and the metadata members of a run, as processes that can be started and stopped."""
+"""Starts and stops the nodes and the etcd members of a run, as real processes."""
 
 import contextlib
 import http.client
@@ -57,7 +57,7 @@ class Cluster:
 
         if not wait_until(all_serve, _START_TIMEOUT_S):
             late = self.nodes[waiting[0]]
-            raise LabError(f"{late.name} did not start to serve:\n{late.last_words()}")
+            raise LabError(f"{late.name} did not start to serve:\n{late.log_tail()}")
 
     def address(self, host) -> str:
         return f"{self._network.ip(host)}:{NODE_PORT}"
@@ -75,7 +75,7 @@ class Cluster:
         return self._ask(host, "node_status").get("report", {}).get("serving", False)
 
     def is_ready(self, host) -> bool:
-        return self.serves(host) and self._knows_everyone(host)
+        return self.serves(host) and self._sees_all_members(host)
 
     def start_node(self, host):
         flags = {
@@ -152,13 +152,13 @@ class Cluster:
             connection.request("GET", "/version")
             return connection.getresponse().status == http.client.OK
 
-    def _knows_everyone(self, host):
+    def _sees_all_members(self, host):
         entries = self._ask(host, "list_members").get("members", {}).get("entries", ())
         return sum(entry.get("up", False) for entry in entries) == len(self._layout.hosts)
 
     def _ask(self, host, question):
         with self._probe_lock:
-            return self._probe.ask_all([(self.address(host), {question: {}})], patience_s=0.5)[0]
+            return self._probe.ask_all([(self.address(host), {question: {}})], timeout_s=0.5)[0]
 
     def _disk(self, host):
         return self._disk_dir / host.name

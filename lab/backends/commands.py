@@ -1,6 +1,6 @@
-"""What the lab tells a load generator, and how much memory one should have ready."""
+"""Builds the JSON commands for a load generator, and estimates the buffers that it will need."""
 
-from lab.scenario.layout import dice, shuffled
+from lab.scenario.layout import rng_for, shuffled
 from lab.scenario.units import MiB
 
 _READ_AHEAD_BYTES = 64 * MiB  # The library's default, in StreamOptions.
@@ -8,7 +8,7 @@ _SPARE_BLOCKS = 4
 
 
 def preload(plans, host, seeds) -> dict:
-    return {"do": "preload", "sessions": [plan.order() for plan in plans]} | _whereabouts(
+    return {"do": "preload", "sessions": [plan.as_json() for plan in plans]} | _host_and_seeds(
         host, seeds
     )
 
@@ -18,8 +18,8 @@ def start(start_ns, duration_s) -> dict:
 
 
 def resume(plan, move, seeds) -> dict:
-    order = {"do": "resume", "session": plan.order(), "read_all": move.read_all}
-    return order | _whereabouts(move.host, seeds)
+    command = {"do": "resume", "session": plan.as_json(), "read_all": move.read_all}
+    return command | _host_and_seeds(move.host, seeds)
 
 
 def depose(move) -> dict:
@@ -27,16 +27,16 @@ def depose(move) -> dict:
 
 
 def read_back(names, host, seeds) -> dict:
-    return {"do": "read_back", "sessions": names} | _whereabouts(host, seeds)
+    return {"do": "read_back", "sessions": names} | _host_and_seeds(host, seeds)
 
 
-def _whereabouts(host, seeds):
+def _host_and_seeds(host, seeds):
     return {"host": host.name, "seeds": ",".join(seeds)}
 
 
 def seeds_for(addresses, seed, process_name) -> list[str]:
     """Every node, dead or alive, in an order of the process's own."""
-    return shuffled(addresses, dice(seed, "seeds", process_name))
+    return shuffled(addresses, rng_for(seed, "seeds", process_name))
 
 
 def load_buffer_bytes(plan) -> int:

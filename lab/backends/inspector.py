@@ -24,7 +24,7 @@ class Inspector:
         process.wait()
         if process.exit_code():
             process.killed = True  # It has said why it gave up, which is no crash of the system.
-            raise LabError(f"the inspector failed:\n{process.last_words()}")
+            raise LabError(f"the inspector failed:\n{process.log_tail()}")
         return json.loads(output)
 
     def follow(self):

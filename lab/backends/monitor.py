@@ -1,4 +1,4 @@
-"""Asks the nodes how they are doing, a few times a second, and notes the sums."""
+"""Polls the status of every node a few times a second, and records the sums."""
 
 import collections
 import threading
@@ -9,7 +9,7 @@ from operator import sub
 from lab.scenario.units import MiB
 
 _GAP_S = 0.25
-_PATIENCE_S = 1
+_TIMEOUT_S = 1
 _MEMORY_IN_USE = ("fragment_bytes", "header_bytes", "index_bytes")
 
 
@@ -84,7 +84,7 @@ class Monitor:
         questions = [(self._cluster.address(host), {"node_status": {}}) for host in nodes]
         memory_bytes = 0
         for (host, process), reply in zip(
-            nodes.items(), self._probe.ask_all(questions, _PATIENCE_S)
+            nodes.items(), self._probe.ask_all(questions, _TIMEOUT_S)
         ):
             if report := reply.get("report"):
                 memory_bytes += self._take(host, process, report)

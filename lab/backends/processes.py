@@ -74,12 +74,12 @@ class Process:
                 count += os.readlink(descriptor).startswith("socket:")
         return count
 
-    def last_words(self) -> str:
+    def log_tail(self) -> str:
         return "\n".join(self.log.read_text(errors="replace").splitlines()[-8:])
 
     def check_alive(self):
         if (code := self.exit_code()) is not None:
-            raise LabError(f"{self.name} ended with code {code}:\n{self.last_words()}")
+            raise LabError(f"{self.name} ended with code {code}:\n{self.log_tail()}")
 
     def _read(self, file):
         with contextlib.suppress(OSError):

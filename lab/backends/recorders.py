@@ -1,4 +1,7 @@
-"""Runs the two recorders by which *lost* answers are judged: of the arenas, and of the catalog."""
+"""Runs the processes that record every change to the arenas and to the catalog.
+
+The checker needs both records to decide whether an answer of *lost* was justified.
+"""
 
 import os
 import signal
@@ -12,7 +15,7 @@ from .processes import wait_until
 _START_TIMEOUT_S = 60
 
 
-class Evidence:
+class Recorders:
     def __init__(self, processes, programs, run_dir):
         self._processes, self._programs, self._path = processes, programs, run_dir.path
         self._recorders = []
@@ -31,7 +34,7 @@ class Evidence:
         if not wait_until(
             lambda: has_lines("catalog", 1) and has_lines("arenas", arena_count), _START_TIMEOUT_S
         ):
-            raise LabError(f"the recorders did not start:\n{self._recorders[0].last_words()}")
+            raise LabError(f"the recorders did not start:\n{self._recorders[0].log_tail()}")
 
     def stop(self):
         for recorder in self._recorders:

@@ -26,7 +26,7 @@ class Inspector:
     def find_nodes(self) -> None:
         skipped = {m["address"] for m in self._members.values() if m["name"] in self.skip}
         for address in [*self._addresses(), *(s for s in self._seeds if s not in skipped)]:
-            (reply,) = self._probe.ask_all([(address, {"list_members": {}})], patience_s=1)
+            (reply,) = self._probe.ask_all([(address, {"list_members": {}})], timeout_s=1)
             if reply["status"] == "OK":
                 self._members |= {
                     e["member"]["node"]: e["member"] for e in reply["members"]["entries"]
@@ -36,7 +36,7 @@ class Inspector:
             raise Unreachable(f"none of the seeds {','.join(self._seeds)} lists the members")
         wanted = [m for m in self._members.values() if m["name"] not in self.skip]
         pings = [(member["address"], {"ping": {}}) for member in wanted]
-        self._probe.ask_all(pings, patience_s=0.1)  # Finds connections that broke while idle.
+        self._probe.ask_all(pings, timeout_s=0.1)  # Finds connections that broke while idle.
         replies = self._probe.ask_all(pings)
         self._answering = {
             m["node"]: m["address"] for m, r in zip(wanted, replies) if r["status"] == "OK"

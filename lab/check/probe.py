@@ -28,16 +28,16 @@ class Probe:
         self._process.kill()
         self._process.communicate()
 
-    def ask_all(self, questions: list[tuple[str, dict]], patience_s: float = 3) -> list[dict]:
+    def ask_all(self, questions: list[tuple[str, dict]], timeout_s: float = 3) -> list[dict]:
         """One reply for each (address, request). A silent node's has the status UNREACHABLE."""
         replies = []
         for first in range(0, len(questions), BATCH):
-            replies += self._ask(questions[first : first + BATCH], patience_s)
+            replies += self._ask(questions[first : first + BATCH], timeout_s)
         return replies
 
-    def _ask(self, batch: list[tuple[str, dict]], patience_s: float) -> list[dict]:
+    def _ask(self, batch: list[tuple[str, dict]], timeout_s: float) -> list[dict]:
         lines = "".join(f"{address} {json.dumps(request)}\n" for address, request in batch)
-        self._process.stdin.write(f"{int(patience_s * 1000)}\n{lines}\n")
+        self._process.stdin.write(f"{int(timeout_s * 1000)}\n{lines}\n")
         self._process.stdin.flush()
         answers = [self._process.stdout.readline() for _ in batch]
         if not answers[-1]:

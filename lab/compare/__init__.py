@@ -1,1 +1,1 @@
-"""Measures shardkeep beside its peers. See docs/peers.md."""
+"""Compares shardkeep with Redis Cluster and Mooncake Store, which this code calls its peers."""

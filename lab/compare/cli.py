@@ -1,4 +1,4 @@
-"""`tools/lab compare`: its options, and the order of its trials."""
+"""Defines the options of `tools/lab compare`, and runs each test on each system in turn."""
 
 import json
 import os
@@ -16,11 +16,11 @@ from lab.scenario.scenario import Scenario
 from lab.scenario.workload import read_document
 
 from . import install, own_trials
-from .environment import fresh_ground
 from .mooncake_store import MooncakeStore
 from .plot import draw
 from .redis_cluster import LeanRedisCluster, RedisCluster
 from .summary import judge, summarize
+from .testbed import fresh_testbed
 from .trials import Trial, kind_of
 
 WORKLOADS = {"resume": "peers.toml", "write": "write-cost.toml", "read": "read-cost.toml"}
@@ -102,9 +102,9 @@ class _Pass:
     def _ours(self, test, logs):
         if test in WORKLOADS:
             return own_trials.play(test, *self._workload(test), self._seed, self._programs, logs)
-        with fresh_ground(logs) as ground:
+        with fresh_testbed(logs) as testbed:
             size, clients = units.size(self._arguments.stream_size), self._arguments.stream_clients
-            return own_trials.stream_and_idle(size, clients, self._seed, self._programs, ground)
+            return own_trials.stream_and_idle(size, clients, self._seed, self._programs, testbed)
 
     def _theirs(self, test, peer, logs):
         scenario = Scenario(read_document(*self._workload(test)), self._seed)
@@ -116,16 +116,16 @@ class _Pass:
             change.split("=", 1) for change in _meant_for(peer.NAME, self._arguments.tune)
         )
 
-        def trial(ground):
-            return Trial(scenario, ground, peer(scenario, ground, self._programs, tuning))
+        def trial(testbed):
+            return Trial(scenario, testbed, peer(scenario, testbed, self._programs, tuning))
 
         if test == "resume":
             for mode in peer.MODES:
-                with fresh_ground(logs / mode) as ground:
-                    yield mode, trial(ground).storm(mode)
+                with fresh_testbed(logs / mode) as testbed:
+                    yield mode, trial(testbed).storm(mode)
             return
-        with fresh_ground(logs) as ground:
-            loaded = trial(ground)
+        with fresh_testbed(logs) as testbed:
+            loaded = trial(testbed)
             for mode in peer.MODES if test == "read" else peer.MODES[:1]:
                 yield mode, loaded.flat_out(test, mode)
 

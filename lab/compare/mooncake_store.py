@@ -1,4 +1,4 @@
-"""Mooncake Store over TCP with four replicas. docs/peers.md explains the settings."""
+"""Runs Mooncake Store over TCP with four replicas. docs/peers.md explains the settings."""
 
 import os
 import socket
@@ -31,10 +31,10 @@ class MooncakeStore:
     COPIES = 4
     MODES = ("replicas",)
 
-    def __init__(self, scenario, ground, programs, tuning):
-        self._scenario, self._ground, self._programs = scenario, ground, programs
+    def __init__(self, scenario, testbed, programs, tuning):
+        self._scenario, self._testbed, self._programs = scenario, testbed, programs
         self._environment = os.environ | _ENVIRONMENT | tuning
-        self._master_ip = ground.network.ip(scenario.layout.hosts[0])
+        self._master_ip = testbed.network.ip(scenario.layout.hosts[0])
         self._segments = {}  # Host -> the process that lends its memory.
 
     def start(self):
@@ -44,7 +44,7 @@ class MooncakeStore:
         share = _HEADROOM * stored // len(hosts)
         segment_bytes = max(share, self._scenario.workload.cluster.node_memory) >> 21 << 21
         for host in hosts:
-            ip = self._ground.network.ip(host)
+            ip = self._testbed.network.ip(host)
             self._segments[host] = self._start(f"mooncake-{host.name}", ip, segment_bytes)
         answers(list(map(Worker, self._segments.values())))
 
@@ -75,7 +75,7 @@ class MooncakeStore:
             "client_ttl": 2 if self._scenario.workload.events else 60,  # Heartbeats are 1 s apart.
         }
         command = [self._programs.mooncake_master, *(f"--{k}={v}" for k, v in flags.items())]
-        master = self._ground.processes.start("mooncake-master", command, env=self._environment)
+        master = self._testbed.processes.start("mooncake-master", command, env=self._environment)
 
         def listens():
             master.check_alive()
@@ -83,7 +83,7 @@ class MooncakeStore:
                 return probe.connect_ex((self._master_ip, _MASTER_PORT)) == 0
 
         if not wait_until(listens, _START_TIMEOUT_S):
-            raise LabError(f"Mooncake's master did not start:\n{master.last_words()}")
+            raise LabError(f"Mooncake's master did not start:\n{master.log_tail()}")
 
     def _start(self, name, ip, segment_bytes):
         master = f"{self._master_ip}:{_MASTER_PORT}"
@@ -91,4 +91,4 @@ class MooncakeStore:
         command = [self._programs.mooncake_python, _SCRIPT, self._programs.content]
         command += [master, metadata, ip, segment_bytes]
         environment = self._environment | {"MC_TCP_BIND_ADDRESS": ip, "no_proxy": self._master_ip}
-        return self._ground.processes.start(name, command, piped=True, env=environment)
+        return self._testbed.processes.start(name, command, piped=True, env=environment)

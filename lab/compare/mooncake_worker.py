@@ -28,7 +28,7 @@ def answer(line):
     print(json.dumps(line), file=_answers, flush=True)
 
 
-def next_order():
+def next_command():
     return json.loads(sys.stdin.readline() or os._exit(0))
 
 
@@ -66,30 +66,30 @@ class Worker:
             self._put(index, self._pair[0])
         return {"contents": contents}
 
-    def write(self, order):
+    def write(self, command):
         def overwrite(index, current, other):
             filled = self._helper.submit(self._contents.fill, other)
             self._put(index, current)
             filled.result()
 
         self._contents.fill(self._pair[0])
-        return self._flat_out(order, overwrite)
+        return self._flat_out(command, overwrite)
 
-    def read(self, order):
+    def read(self, command):
         checks = []
 
         def read_one(index, current, _):
             self._get({index: current})
             if checks:
                 checks.pop().result()
-            expected = order["contents"][index]
+            expected = command["contents"][index]
             checks.append(self._helper.submit(self._contents.check, current, expected))
 
-        result = self._flat_out(order, read_one)
+        result = self._flat_out(command, read_one)
         checks.pop().result()
         return result
 
-    def resume(self, order):
+    def resume(self, command):
         def append():
             self._put(self._blocks, self._pair[0])
             return time.monotonic_ns()
@@ -97,24 +97,24 @@ class Worker:
         buffers = self._buffers(self._blocks)
         self._helper.submit(self._contents.fill, self._pair[0]).result()
         answer({})
-        next_order()
+        next_command()
 
         written = self._helper.submit(append)
         self._get(dict(enumerate(buffers)))
         read_ns = time.monotonic_ns()
-        for address, expected in zip(buffers, order["contents"]):
+        for address, expected in zip(buffers, command["contents"]):
             self._contents.check(address, expected)
         written_ns = written.result()
         copies = len(self._store.get_replica_desc(self._key(self._blocks)))
         return {"read_ns": read_ns, "written_ns": written_ns, "copies": copies}
 
-    def _flat_out(self, order, operate):
-        dice, indexes = random.Random(self._plan["seed"]), range(self._blocks)
-        sums = list(itertools.accumulate((index + 1) ** -order["skew"] for index in indexes))
+    def _flat_out(self, command, operate):
+        rng, indexes = random.Random(self._plan["seed"]), range(self._blocks)
+        sums = list(itertools.accumulate((index + 1) ** -command["skew"] for index in indexes))
         current, other = self._pair
         count = 0
-        while time.monotonic_ns() < order["end_ns"]:
-            operate(dice.choices(indexes, cum_weights=sums)[0], current, other)
+        while time.monotonic_ns() < command["end_ns"]:
+            operate(rng.choices(indexes, cum_weights=sums)[0], current, other)
             current, other, count = other, current, count + 1
         return {"bytes": count * self._block_bytes}
 
@@ -149,11 +149,11 @@ def main(content_path, master, metadata, ip, segment_bytes):
     store, segment_bytes = MooncakeDistributedStore(), int(segment_bytes)
     if store.setup(ip, metadata, segment_bytes, _LOCAL_BUFFER_BYTES, "tcp", "", master):
         sys.exit("cannot join Mooncake Store")
-    worker = None if segment_bytes else Worker(store, content_path, next_order())
+    worker = None if segment_bytes else Worker(store, content_path, next_command())
     answer({})
     while True:
-        order = next_order()
-        answer(getattr(worker, order["do"])(order))
+        command = next_command()
+        answer(getattr(worker, command["do"])(command))
 
 
 if __name__ == "__main__":

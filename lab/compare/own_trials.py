@@ -1,4 +1,5 @@
-"""shardkeep's own figures: the workloads through the lab, one client's stream, and an idle node."""
+"""Measures shardkeep's side: the workloads through the lab, one client's stream, and an idle
+node."""
 
 import json
 import math
@@ -52,15 +53,15 @@ def _cost_figures(report, kind):
     }
 
 
-def stream_and_idle(session_bytes, clients, seed, programs, ground) -> dict:
-    cluster = _start_cluster(session_bytes, seed, programs, ground)
+def stream_and_idle(session_bytes, clients, seed, programs, testbed) -> dict:
+    cluster = _start_cluster(session_bytes, seed, programs, testbed)
     seeds = ",".join(cluster.addresses())
     command = [programs.stream, "--seeds", seeds, "--size", session_bytes, "--clients", clients]
-    client = ground.processes.start("stream", command, piped=True)
+    client = testbed.processes.start("stream", command, piped=True)
     reads = [json.loads(line) for line in client.popen.stdout]
     client.wait()
     if client.exit_code():
-        raise LabError(f"the stream failed: {client.last_words()}")
+        raise LabError(f"the stream failed: {client.log_tail()}")
     return {
         "Gbit_per_s": statistics.median(8e-9 * read["bytes"] / read["seconds"] for read in reads),
         "cores": max(read["cpu_s"] / read["seconds"] for read in reads),
@@ -68,7 +69,7 @@ def stream_and_idle(session_bytes, clients, seed, programs, ground) -> dict:
     }
 
 
-def _start_cluster(session_bytes, seed, programs, ground):
+def _start_cluster(session_bytes, seed, programs, testbed):
     node_MiB = 64 + math.ceil(session_bytes / 6) // 2**20  # An eighth, and the reserves.
     document = {
         "name": "stream",
@@ -78,7 +79,7 @@ def _start_cluster(session_bytes, seed, programs, ground):
     }
     scenario, lab_programs = Scenario(document, seed), find_programs(programs.folder)
     cluster = Cluster(
-        scenario, ground.network, ground.processes, lab_programs, ground.disk, ground.memory, ()
+        scenario, testbed.network, testbed.processes, lab_programs, testbed.disk, testbed.memory, ()
     )
     cluster.start()
     return cluster

@@ -1,4 +1,4 @@
-"""One panel for each column of the table: a bar for the worst pass, and a dot for each."""
+"""Draws a panel for each column of the table, with a bar for the worst pass and a dot for each."""
 
 from .summary import COLUMNS, figures, labels, worst
 

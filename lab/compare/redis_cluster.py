@@ -1,4 +1,7 @@
-"""Redis Cluster with four copies of every key, in four racks. docs/peers.md explains the settings."""
+"""Runs Redis Cluster with four copies of every key, in four racks.
+
+docs/peers.md explains the settings.
+"""
 
 import os
 import socket
@@ -55,8 +58,8 @@ class RedisCluster:
     COPIES = 4
     MODES = ("primaries", "replicas")
 
-    def __init__(self, scenario, ground, programs, tuning):
-        self._scenario, self._ground, self._programs = scenario, ground, programs
+    def __init__(self, scenario, testbed, programs, tuning):
+        self._scenario, self._testbed, self._programs = scenario, testbed, programs
         self._settings = _SETTINGS | tuning
         self._environment = {"MALLOC_CONF": "thp:always"} | os.environ
         self._processes = {}  # Host -> those on it.
@@ -79,7 +82,7 @@ class RedisCluster:
         return [f"{server.ip}:{server.port}" for server in self._servers()]
 
     def start_worker(self, name):
-        return self._ground.processes.start(name, [self._programs.redis_load], piped=True)
+        return self._testbed.processes.start(name, [self._programs.redis_load], piped=True)
 
     def servers_on(self, host):
         return self._processes[host]
@@ -89,14 +92,14 @@ class RedisCluster:
 
     def _start_server(self, host):
         neighbours = self._processes.setdefault(host, [])
-        server = Server(self._ground.network.ip(host), _FIRST_PORT + len(neighbours))
+        server = Server(self._testbed.network.ip(host), _FIRST_PORT + len(neighbours))
         name = f"redis-{host.name}-{server.port}"
-        (folder := self._ground.disk / name).mkdir()
+        (folder := self._testbed.disk / name).mkdir()
         own = dict.fromkeys(("bind", "bind-source-addr", "cluster-announce-ip"), server.ip)
         command = ["redis-server"]
         for key, value in (self._settings | own | {"port": server.port, "dir": folder}).items():
             command += [f"--{key}", *str(value).split(" ")]
-        neighbours.append(self._ground.processes.start(name, command, env=self._environment))
+        neighbours.append(self._testbed.processes.start(name, command, env=self._environment))
         return server
 
     def _join(self):
@@ -123,7 +126,7 @@ class RedisCluster:
         waiting = self._servers()
 
         def all_done():
-            for process in self._ground.processes.all:
+            for process in self._testbed.processes.all:
                 process.check_alive()
             waiting[:] = [server for server in waiting if not is_done(server)]
             return not waiting

@@ -1,4 +1,4 @@
-"""The table of a comparison, and shardkeep's targets in it."""
+"""Formats the table of a comparison, and checks shardkeep's targets against it."""
 
 from dataclasses import dataclass
 

@@ -38,25 +38,25 @@ def kind_of(scenario) -> str:
 
 
 class Trial:
-    def __init__(self, scenario, ground, peer):
-        self._scenario, self._ground, self._peer = scenario, ground, peer
+    def __init__(self, scenario, testbed, peer):
+        self._scenario, self._testbed, self._peer = scenario, testbed, peer
         self._group = scenario.workload.groups[0]
         self._writers = 0
         peer.start()
         self._owners = self._start_workers("owner")
         for owner in self._owners:
-            owner.order(do="preload")
+            owner.send(do="preload")
         self._contents = [answer["contents"] for answer in answers(self._owners)]
 
     def flat_out(self, kind, mode) -> dict:
         duration_s = self._scenario.workload.duration_s
         time.sleep(_CALM_S)
-        cpu_before_s = self._ground.cpu_s()
+        cpu_before_s = self._testbed.cpu_s()
         end_ns = time.monotonic_ns() + int(duration_s * NS_PER_S)
         for owner, contents in zip(self._owners, self._contents):
-            owner.order(do=kind, mode=mode, contents=contents, skew=self._group.skew, end_ns=end_ns)
+            owner.send(do=kind, mode=mode, contents=contents, skew=self._group.skew, end_ns=end_ns)
         moved_GiB = sum(answer["bytes"] for answer in answers(self._owners, duration_s)) / GiB
-        cpu_s = self._ground.cpu_s() - cpu_before_s
+        cpu_s = self._testbed.cpu_s() - cpu_before_s
         live_bytes = sum(map(len, self._contents)) * self._group.block[0]
         return {
             "GiB_per_s": moved_GiB / duration_s,
@@ -69,22 +69,22 @@ class Trial:
         step, thaw = self._scenario.timetable().forecast(Observed())
         hosts = step.begun[0].node_hosts
         frozen = [server for host in hosts for server in self._peer.servers_on(host)]
-        heirs = self._start_workers("heir")
-        for heir, contents in zip(heirs, self._contents):
-            heir.order(do="resume", mode=mode, contents=contents)
-        answers(heirs)
+        new_owners = self._start_workers("heir")
+        for new_owner, contents in zip(new_owners, self._contents):
+            new_owner.send(do="resume", mode=mode, contents=contents)
+        answers(new_owners)
         time.sleep(step.at_s)
 
         for server in frozen:
             server.signal(signal.SIGSTOP)
         due_ns = time.monotonic_ns()
-        for heir in heirs:
-            heir.order()
+        for new_owner in new_owners:
+            new_owner.send()
         thaw_s = due_ns / NS_PER_S + thaw.at_s - step.at_s
-        if not all(heir.has_answered(thaw_s) for heir in heirs):
+        if not all(new_owner.has_answered(thaw_s) for new_owner in new_owners):
             for server in frozen:
                 server.signal(signal.SIGCONT)
-        return _storm_figures(answers(heirs), due_ns)
+        return _storm_figures(answers(new_owners), due_ns)
 
     def _start_workers(self, role):
         scenario, block_bytes = self._scenario, self._group.block[0]
@@ -93,7 +93,7 @@ class Trial:
             name = f"{role}-{plan.name}"
             workers.append(Worker(self._peer.start_worker(name)))
             self._writers += 1
-            workers[-1].order(
+            workers[-1].send(
                 name=plan.name,
                 blocks=-(-plan.preload_bytes // block_bytes),
                 block_bytes=block_bytes,

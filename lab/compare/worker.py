@@ -1,6 +1,6 @@
 """A peer's client process, which serves one session, as each of the lab's generators does here.
 
-Each order is a JSON line, and so is its answer. Times are of the monotonic clock.
+Each command is a JSON line, and so is its answer. Times are of the monotonic clock.
 
   {name, blocks, block_bytes, copies, seed, writer, seeds}  comes first    -> {}
   {do: preload}                                                            -> {contents}
@@ -17,16 +17,16 @@ import time
 
 from lab.errors import LabError
 
-_PATIENCE_S = 120
+_TIMEOUT_S = 120
 
 
 class Worker:
     def __init__(self, process):
         self.process = process
 
-    def order(self, **order):
+    def send(self, **command):
         try:
-            self.process.popen.stdin.write(json.dumps(order).encode() + b"\n")
+            self.process.popen.stdin.write(json.dumps(command).encode() + b"\n")
             self.process.popen.stdin.flush()
         except BrokenPipeError:
             raise self._ended() from None
@@ -37,15 +37,15 @@ class Worker:
 
     def answer(self, deadline_s) -> dict:
         if not self.has_answered(deadline_s):
-            raise LabError(f"{self.process.name} did not answer:\n{self.process.last_words()}")
+            raise LabError(f"{self.process.name} did not answer:\n{self.process.log_tail()}")
         if line := self.process.popen.stdout.readline():
             return json.loads(line)
         raise self._ended()
 
     def _ended(self):
-        return LabError(f"{self.process.name} has ended:\n{self.process.last_words()}")
+        return LabError(f"{self.process.name} has ended:\n{self.process.log_tail()}")
 
 
 def answers(workers, after_s=0) -> list[dict]:
-    deadline_s = time.monotonic() + after_s + _PATIENCE_S
+    deadline_s = time.monotonic() + after_s + _TIMEOUT_S
     return [worker.answer(deadline_s) for worker in workers]

@@ -15,13 +15,13 @@ constexpr size_t kFewestHostsToShare = 120;
 constexpr Duration kLongestWait = 10min;
 
 // Whole racks to a shard, and one more shard for etcd.
-size_t shards_for(const boost::json::object& order) {
-  const size_t hosts = order.at("hosts").as_array().size();
+size_t shards_for(const boost::json::object& command) {
+  const size_t hosts = command.at("hosts").as_array().size();
   return (hosts < kFewestHostsToShare ? 1 : hosts / kHostsPerShard) + 1;
 }
 
-ServerSettings settings_of(const boost::json::object& order) {
-  const boost::json::object& given = order.at("repair").as_object();
+ServerSettings settings_of(const boost::json::object& command) {
+  const boost::json::object& given = command.at("repair").as_object();
   ServerSettings settings;
   wire::RepairSettings& repair = *settings.founding.mutable_repair();
   repair.set_paused(given.at("pause").as_bool());
@@ -33,28 +33,29 @@ ServerSettings settings_of(const boost::json::object& order) {
 
 }  // namespace
 
-Cluster::Cluster(const boost::json::object& order)
-    : seed(number<uint64_t>(order, "seed")),
-      calls_per_sample(number<uint64_t>(order, "calls_per_sample")),
-      engine(shards_for(order), std::min(number<size_t>(order, "threads"), shards_for(order) - 1),
+Cluster::Cluster(const boost::json::object& command)
+    : seed(number<uint64_t>(command, "seed")),
+      calls_per_sample(number<uint64_t>(command, "calls_per_sample")),
+      engine(shards_for(command),
+             std::min(number<size_t>(command, "threads"), shards_for(command) - 1),
              kLatencyInPreload),
-      network({.queue = from_seconds(number<double>(order, "queue_s")),
-               .priorities = order.at("priorities").as_bool(),
-               .zone_round_trip = from_seconds(number<double>(order, "zone_round_trip_s"))}) {
-  const size_t shards = shards_for(order) - 1;
-  std::vector<Switch*> racks(number<size_t>(order, "racks"));
-  const auto& hosts = order.at("hosts").as_array();
+      network({.queue = from_seconds(number<double>(command, "queue_s")),
+               .priorities = command.at("priorities").as_bool(),
+               .zone_round_trip = from_seconds(number<double>(command, "zone_round_trip_s"))}) {
+  const size_t shards = shards_for(command) - 1;
+  std::vector<Switch*> racks(number<size_t>(command, "racks"));
+  const auto& hosts = command.at("hosts").as_array();
   for (const auto& host : hosts) {
     const auto rack = number<size_t>(host.as_object(), "rack");
     if (!racks.at(rack)) {
       racks[rack] =
           &network.add_rack(engine.shard(rack * shards / racks.size()),
-                            number<double>(order, "rack_uplink"), text(host.as_object(), "zone"));
+                            number<double>(command, "rack_uplink"), text(host.as_object(), "zone"));
     }
-    network.add_host(*racks[rack], number<double>(order, "link"));
+    network.add_host(*racks[rack], number<double>(command, "link"));
   }
   std::vector<Host*> members;
-  for (const auto& index : order.at("member_hosts").as_array()) {
+  for (const auto& index : command.at("member_hosts").as_array()) {
     members.push_back(&network.host(index.to_number<size_t>()));
   }
   etcd.emplace(network, network.add_host(network.add_rack(engine.shard(shards), 0, "etcd"), 0),
@@ -68,8 +69,8 @@ Cluster::Cluster(const boost::json::object& order)
                                 .rack = "rack" + std::to_string(number<size_t>(host, "rack")),
                                 .zone = text(host, "zone")};
     by_id_[raw(identity.node)] =
-        &nodes.emplace_back(network, network.host(i), *etcd, identity, settings_of(order),
-                            number<uint64_t>(order, "node_memory"));
+        &nodes.emplace_back(network, network.host(i), *etcd, identity, settings_of(command),
+                            number<uint64_t>(command, "node_memory"));
   }
 }
 

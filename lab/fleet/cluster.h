@@ -1,4 +1,4 @@
-// The machines of a run, and what all their clients may know of them.
+// The simulated machines of a run: the engine, the network, etcd and the nodes.
 #pragma once
 
 #include <boost/json/object.hpp>
@@ -10,8 +10,8 @@ namespace shardkeep::fleet {
 
 class Cluster {
  public:
-  // See lab/backends/simulated/run.py for the order.
-  explicit Cluster(const boost::json::object& order);
+  // See lab/backends/simulated/run.py for the command.
+  explicit Cluster(const boost::json::object& command);
 
   const Node& node_of(const wire::Holder& holder) const { return *by_id_.at(holder.node()); }
   // Runs until it is so. Throws if that takes unreasonably long.

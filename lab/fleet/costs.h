@@ -1,4 +1,5 @@
-// What things cost in the model. journal/fleet.md says where each figure comes from.
+// The times that the simulator charges for the network, the CPU and etcd. journal/fleet.md says
+// where each figure comes from.
 #pragma once
 
 #include "base/runtime.h"
@@ -40,6 +41,6 @@ inline Duration nanoseconds_for(size_t bytes, double ns_per_byte) {
 
 // The CPU that the running process has used and not yet been charged for. The fakes of the
 // coding functions have no other way to tell it.
-inline thread_local Duration cpu_owed{};
+inline thread_local Duration uncharged_cpu{};
 
 }  // namespace shardkeep::fleet

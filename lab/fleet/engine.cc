@@ -6,7 +6,7 @@ namespace shardkeep::fleet {
 namespace {
 
 constexpr Duration kNear = 2ms;
-constexpr Time kDawn = Time(1h);  // Far from zero, as a real clock is.
+constexpr Time kStartTime = Time(1h);  // Far from zero, as a real clock is.
 
 // Most windows are too short to sleep through. But a longer wait may be for a thread that needs
 // this very core.
@@ -22,7 +22,7 @@ uint32_t await_change(const std::atomic<uint32_t>& value, uint32_t from) {
 }  // namespace
 
 Shard::~Shard() {
-  for (auto& box : boxes_) take_mail(box);
+  for (auto& inbox : inboxes_) drain_inbox(inbox);
   for (const Heap* heap : {&near_, &far_}) {
     for (const Entry& entry : *heap) delete entry.event;
   }
@@ -37,20 +37,20 @@ void Shard::at(Time due, std::unique_ptr<Event> event) {
 void Shard::post(Shard& to, Time due, std::unique_ptr<Event> event) {
   if (&to == this) return at(due, std::move(event));
   next_due_ = std::min(next_due_, due);
-  Event* letter = event.release();
-  letter->due_ = due;
-  letter->order_ = posted_++;
-  std::atomic<Event*>& box = to.boxes_[(window_ + 1) % 2];
-  letter->next_ = box.exchange(letter, std::memory_order_relaxed);  // Unread in this window.
+  Event* posted = event.release();
+  posted->due_ = due;
+  posted->order_ = posted_++;
+  std::atomic<Event*>& inbox = to.inboxes_[(window_ + 1) % 2];
+  posted->next_ = inbox.exchange(posted, std::memory_order_relaxed);  // Unread in this window.
 }
 
-void Shard::take_mail(std::atomic<Event*>& box) {
-  for (Event* letter = box.exchange(nullptr); letter; letter = letter->next_) {
-    mail_.push_back(letter);
+void Shard::drain_inbox(std::atomic<Event*>& inbox) {
+  for (Event* posted = inbox.exchange(nullptr); posted; posted = posted->next_) {
+    incoming_.push_back(posted);
   }
-  std::ranges::sort(mail_, {}, &Event::order_);
-  for (Event* letter : mail_) at(letter->due_, std::unique_ptr<Event>(letter));
-  mail_.clear();
+  std::ranges::sort(incoming_, {}, &Event::order_);
+  for (Event* posted : incoming_) at(posted->due_, std::unique_ptr<Event>(posted));
+  incoming_.clear();
 }
 
 Shard::Heap* Shard::earliest() {
@@ -61,7 +61,7 @@ Shard::Heap* Shard::earliest() {
 void Shard::run(uint32_t window, Time until) {
   window_ = window;
   next_due_ = Time::max();
-  take_mail(boxes_[window % 2]);
+  drain_inbox(inboxes_[window % 2]);
   Heap* heap = earliest();
   for (; heap && heap->front().due < until; heap = earliest()) {
     std::pop_heap(heap->begin(), heap->end());
@@ -75,10 +75,10 @@ void Shard::run(uint32_t window, Time until) {
 }
 
 Engine::Engine(size_t shards, size_t threads, Duration latency)
-    : threads_(std::clamp<size_t>(threads, 1, shards)), latency_(latency), now_(kDawn) {
+    : threads_(std::clamp<size_t>(threads, 1, shards)), latency_(latency), now_(kStartTime) {
   for (size_t number = 0; number < shards; ++number) shards_.emplace_back(number, now_, latency_);
   for (size_t thread = 1; thread < threads_; ++thread) {
-    helpers_.emplace_back([this, thread] { help(thread); });
+    workers_.emplace_back([this, thread] { run_worker(thread); });
   }
 }
 
@@ -100,7 +100,7 @@ void Engine::run_until(Time end) {
   }
 }
 
-void Engine::help(size_t thread) {
+void Engine::run_worker(size_t thread) {
   for (uint32_t window = await_change(window_, 0); !ending_;
        window = await_change(window_, window)) {
     work(thread, window);

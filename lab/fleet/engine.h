@@ -52,7 +52,7 @@ class alignas(64) Shard {
   using Heap = std::vector<Entry>;
 
   void run(uint32_t window, Time until);
-  void take_mail(std::atomic<Event*>& box);
+  void drain_inbox(std::atomic<Event*>& inbox);
   Heap* earliest();
 
   const Duration& latency_;
@@ -63,8 +63,8 @@ class alignas(64) Shard {
   uint64_t posted_;
   // Most far events are deadlines that were cancelled. Apart, they do not slow down the near ones.
   Heap near_, far_;
-  std::vector<Event*> mail_;
-  alignas(64) std::array<std::atomic<Event*>, 2> boxes_{};  // For odd and for even windows.
+  std::vector<Event*> incoming_;
+  alignas(64) std::array<std::atomic<Event*>, 2> inboxes_{};  // For odd and for even windows.
   alignas(64) std::atomic<uint32_t> claimed_ = 0;
 };
 
@@ -82,7 +82,7 @@ class Engine {
   void for_each(size_t count, const std::function<void(size_t)>& job) const;
 
  private:
-  void help(size_t thread);
+  void run_worker(size_t thread);
   void work(size_t thread, uint32_t window);
 
   const size_t threads_;
@@ -94,7 +94,7 @@ class Engine {
   alignas(64) std::atomic<size_t> shards_left_ = 0;
   alignas(64) std::atomic<uint32_t> finished_ = 0;  // The last window that is.
   std::atomic<bool> ending_ = false;
-  std::vector<std::jthread> helpers_;
+  std::vector<std::jthread> workers_;
 };
 
 }  // namespace shardkeep::fleet

@@ -72,10 +72,10 @@ std::optional<HoldingKey> FakeStorage::holding_from(HoldingKey key) const {
 }
 
 const FakeHolding* FakeStorage::find(HoldingKey key) const {
-  if (const auto known = shortcuts_.find(digest_of(key)); known != shortcuts_.end())
+  if (const auto known = lookup_cache_.find(digest_of(key)); known != lookup_cache_.end())
     return known->second;
   const auto found = memory_.holdings.find(key);
-  return found == memory_.holdings.end() ? nullptr : shortcuts_[digest_of(key)] = &found->second;
+  return found == memory_.holdings.end() ? nullptr : lookup_cache_[digest_of(key)] = &found->second;
 }
 
 FakeHolding& FakeStorage::holding(HoldingKey key) const {
@@ -103,7 +103,7 @@ void FakeStorage::erase(HoldingKey key) {
   session->second.erase(key);
   if (session->second.empty()) memory_.sessions.erase(session);
   memory_.holdings.erase(key);
-  shortcuts_.erase(digest_of(key));
+  lookup_cache_.erase(digest_of(key));
 }
 
 bool FakeStorage::set_vote(HoldingKey key, const wire::Vote& vote) {

@@ -85,7 +85,7 @@ class FakeStorage final : public Storage {
   Memory& memory_;
   const double repair_reserve_;
   // The way down the tree is a dozen cache misses, and was a tenth of the whole simulation.
-  mutable boost::unordered_flat_map<uint64_t, FakeHolding*> shortcuts_;
+  mutable boost::unordered_flat_map<uint64_t, FakeHolding*> lookup_cache_;
   std::set<std::string> damaged_;
   uint64_t tenures_ = 0;
 };

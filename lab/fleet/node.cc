@@ -15,7 +15,8 @@ Node::Node(Network& network, Host& host, Etcd& etcd, NodeIdentity identity, Serv
 
 void Node::start() {
   if (server_) return;
-  Process& process = lives_.emplace_back(network_, host_, mix(raw(identity_.node), lives_.size()));
+  Process& process =
+      processes_.emplace_back(network_, host_, mix(raw(identity_.node), processes_.size()));
   connections_ = etcd_.connect(process);
   const bool kept = witness_.begin(0, process.runtime().random.id<Incarnation>());
   process.runtime().counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
@@ -29,11 +30,11 @@ void Node::start() {
 void Node::kill() {
   if (!server_) return;
   server_ = nullptr;
-  lives_.back().kill();
+  processes_.back().kill();
 }
 
 void Node::set_paused(bool paused) {
-  if (server_) lives_.back().set_paused(paused);
+  if (server_) processes_.back().set_paused(paused);
 }
 
 void Node::wipe() {
@@ -50,8 +51,8 @@ void Node::roll_back() {
 
 std::map<std::string_view, uint64_t> Node::counters() const {
   std::map<std::string_view, uint64_t> sums;
-  for (const Process& life : lives_) {
-    for (const auto& [name, value] : life.counters()) sums[name] += value;
+  for (const Process& process : processes_) {
+    for (const auto& [name, value] : process.counters()) sums[name] += value;
   }
   return sums;
 }

@@ -1,4 +1,4 @@
-// A host's node through all its lives: the production server on a store of sizes.
+// A host's node, through all its restarts: the production server on a FakeStorage.
 #pragma once
 
 #include <deque>
@@ -43,7 +43,7 @@ class Node {
   Memory memory_;
   Witness witness_;
   std::optional<Memory> copy_;
-  std::deque<Process> lives_;
+  std::deque<Process> processes_;
   std::vector<std::unique_ptr<Kv>> connections_;
   std::unique_ptr<Server> server_;
 };

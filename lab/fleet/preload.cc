@@ -59,8 +59,8 @@ class Placer {
 
   void add_extent(PreloadedSession& session) {
     wire::Manifest& manifest = session.manifest;
-    const std::vector standings(topology_.racks().size(), Fitness::kGood);
-    const std::vector<size_t> racks = choose_racks(topology_, standings, manifest, code_);
+    const std::vector fitness(topology_.racks().size(), Fitness::kGood);
+    const std::vector<size_t> racks = choose_racks(topology_, fitness, manifest, code_);
     const size_t position = manifest.extents_size();
     const PreloadedExtent& contents = session.extents[position];
     wire::Mark mark;
@@ -156,8 +156,8 @@ Publisher::Publisher(Cluster& cluster, Process& process, std::function<void()> r
       process_(process),
       connections_(cluster.etcd->connect(process)),
       catalog_(process.runtime(), pointers_to(connections_), NodeIdentity().cluster),
-      nobody_(process.runtime(), process, catalog_),
-      manifests_(process.runtime(), process, catalog_, nobody_),
+      empty_membership_(process.runtime(), process, catalog_),
+      manifests_(process.runtime(), process, catalog_, empty_membership_),
       step_(catalog_.open({}, std::move(ready))) {}
 
 void Publisher::create(wire::Manifest manifest, std::function<void()> done) {
@@ -174,7 +174,7 @@ void Publisher::announce(const wire::SessionView& view) {
   hint.set_revision(view.revision());
   *hint.mutable_manifest() = view.manifest();
   for (const wire::Contact& contact : view.contacts()) {
-    process_.hand(*network_.find(contact.address()), request);
+    process_.send_for_free(*network_.find(contact.address()), request);
   }
 }
 

@@ -32,7 +32,7 @@ class Publisher {
   Process& process_;
   std::vector<std::unique_ptr<Kv>> connections_;
   Catalog catalog_;
-  Membership nobody_;
+  Membership empty_membership_;
   Manifests manifests_;
   Pending step_;
 };

@@ -12,9 +12,9 @@ Duration cost_of(size_t header_bytes, size_t payload_bytes) {
 }
 
 // A task that crosses no link.
-class Chore : public Task {
+class LocalTask : public Task {
  public:
-  explicit Chore(Process& process) : process_(process) {}
+  explicit LocalTask(Process& process) : process_(process) {}
   void arrive(std::unique_ptr<Packet> self) override {
     process_.take(std::unique_ptr<Task>(static_cast<Task*>(self.release())));
   }
@@ -29,23 +29,25 @@ class Process::Timer final : public Operation {
  public:
   ~Timer() override;
 
-  Alarm* alarm = nullptr;
+  TimerEvent* event = nullptr;
   std::function<void()> fire;
 };
 
-class Process::Alarm final : public Chore {
+class Process::TimerEvent final : public LocalTask {
  public:
-  Alarm(Process& process, Timer& set_by) : Chore(process), timer(&set_by) { timer->alarm = this; }
-  ~Alarm() override {
-    if (timer) timer->alarm = nullptr;
+  TimerEvent(Process& process, Timer& set_by) : LocalTask(process), timer(&set_by) {
+    timer->event = this;
+  }
+  ~TimerEvent() override {
+    if (timer) timer->event = nullptr;
   }
 
   void arrive(std::unique_ptr<Packet> self) override {
-    if (timer) Chore::arrive(std::move(self));
+    if (timer) LocalTask::arrive(std::move(self));
   }
   void run() override {
     if (!timer) return;
-    timer->alarm = nullptr;
+    timer->event = nullptr;
     finish(std::exchange(timer, nullptr)->fire);
   }
 
@@ -53,7 +55,7 @@ class Process::Alarm final : public Chore {
 };
 
 Process::Timer::~Timer() {
-  if (alarm) alarm->timer = nullptr;
+  if (event) event->timer = nullptr;
 }
 
 class Process::Wake final : public Event {
@@ -147,15 +149,15 @@ void Process::serve(Service& service) {
 Pending Process::after(Duration delay, std::function<void()> fire) {
   auto timer = std::make_unique<Timer>();
   timer->fire = std::move(fire);
-  shard_.at(now() + std::max(delay, Duration{}), std::make_unique<Alarm>(*this, *timer));
+  shard_.at(now() + std::max(delay, Duration{}), std::make_unique<TimerEvent>(*this, *timer));
   return timer;
 }
 
 void Process::at(Time time, std::function<void()> task) {
-  class Deferred final : public Chore {
+  class Deferred final : public LocalTask {
    public:
     Deferred(Process& process, std::function<void()> task)
-        : Chore(process), task_(std::move(task)) {}
+        : LocalTask(process), task_(std::move(task)) {}
     void run() override { task_(); }
 
    private:
@@ -203,11 +205,11 @@ void Process::send_request(std::unique_ptr<Message> owned) {
        message.ahead_bytes);
 }
 
-void Process::hand(Host& to, std::shared_ptr<const wire::Request> request) {
-  class Handed final : public Chore {
+void Process::send_for_free(Host& to, std::shared_ptr<const wire::Request> request) {
+  class FreeRequest final : public LocalTask {
    public:
-    Handed(Process& node, std::shared_ptr<const wire::Request> request)
-        : Chore(node), service_(*node.service_), request_(std::move(request)) {}
+    FreeRequest(Process& node, std::shared_ptr<const wire::Request> request)
+        : LocalTask(node), service_(*node.service_), request_(std::move(request)) {}
     void run() override {
       service_.handle(*request_, {}, [](const wire::Reply&, const Bytes&) {});
     }
@@ -217,7 +219,7 @@ void Process::hand(Host& to, std::shared_ptr<const wire::Request> request) {
     std::shared_ptr<const wire::Request> request_;
   };
   shard_.post(to.shard(), now() + shard_.latency(),
-              std::make_unique<Handed>(*to.node, std::move(request)));
+              std::make_unique<FreeRequest>(*to.node, std::move(request)));
 }
 
 bool Process::dials(size_t connection) {
@@ -287,7 +289,7 @@ void Process::take(std::unique_ptr<Task> task) {
 }
 
 void Process::run(Task& task) {
-  cpu_owed = {};
+  uncharged_cpu = {};
   task.run();
   charge({});
 }
@@ -295,7 +297,7 @@ void Process::run(Task& task) {
 // Beside spinning threads, it waits for a slice of each whenever it has used up one of its own. So
 // a thread with little to do is seldom held up, and one with much gets its fair share of the core.
 void Process::charge(Duration cpu) {
-  cpu += std::exchange(cpu_owed, {});
+  cpu += std::exchange(uncharged_cpu, {});
   const int64_t slices_ended = (cpu_used_ + cpu) / kSchedulerSlice - cpu_used_ / kSchedulerSlice;
   cpu_used_ += cpu;
   busy_until_ = std::max(busy_until_, now()) + cpu +

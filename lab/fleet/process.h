@@ -1,5 +1,6 @@
-// One life of a process: a thread that does one thing at a time, its timers and its calls. Events
-// point to it, so it is kept after its death, until the end of the world.
+// A simulated process: one thread that does one task at a time, with its timers and its calls. It
+// is the Clock and the Transport of the production code. Events point to it, so it must outlive the
+// engine's last run, even if it has been killed.
 #pragma once
 
 #include <deque>
@@ -39,7 +40,7 @@ class Process final : public Clock, public Transport {
                ReplyHandler on_reply) override;
 
   // For the preload, while no node fails: a request that costs nothing and gets no reply.
-  void hand(Host& to, std::shared_ptr<const wire::Request> request);
+  void send_for_free(Host& to, std::shared_ptr<const wire::Request> request);
 
   // Runs it once the process is awake and has done all that came before.
   void take(std::unique_ptr<Task> task);
@@ -55,7 +56,7 @@ class Process final : public Clock, public Transport {
 
  private:
   class Timer;
-  class Alarm;
+  class TimerEvent;
   class Wake;
   class Call;
   class Message;

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/hash.h"
-#include "lab/fleet/audit.h"
 #include "lab/fleet/client.h"
+#include "lab/fleet/fragment_check.h"
 
 namespace shardkeep::fleet {
 namespace {

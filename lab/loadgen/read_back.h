@@ -1,4 +1,4 @@
-// The last act of a run: every block of a session is read and checked.
+// Reads and checks every block of a session, at the end of a run.
 #pragma once
 
 #include "real_backend.h"

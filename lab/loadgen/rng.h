@@ -1,4 +1,4 @@
-// The random draws of a session's load.
+// Draws the random numbers of a session's load, from the distributions that workloads use.
 #pragma once
 
 #include <algorithm>

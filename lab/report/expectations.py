@@ -1,4 +1,4 @@
-"""Holds a report against the [expect] table of its workload."""
+"""Checks a report against the bounds in the [expect] table of its workload."""
 
 from dataclasses import dataclass
 

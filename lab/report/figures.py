@@ -93,11 +93,11 @@ class Lab:
 
     def describe(self) -> str:
         if not self._json.exists():
-            last_words = " | ".join(self._log.read_text().splitlines()[-2:])
-            return f"{self._name} GAVE NO REPORT: {last_words[-200:]}"
+            log_tail = " | ".join(self._log.read_text().splitlines()[-2:])
+            return f"{self._name} GAVE NO REPORT: {log_tail[-200:]}"
         report = json.loads(self._json.read_text())
         bounded = tomllib.loads(self._workload.read_text())["expect"]
-        words = [*_bounded(report, bounded), *_times(report), *_troubles(report)]
+        words = [*_bounded(report, bounded), *_times(report), *_problems(report)]
         return f"{self._name}: {' '.join(words)}"
 
 
@@ -129,7 +129,7 @@ def _times(report):
     yield f"lost_bulk={report['blocks_lost']['bulk']}"
 
 
-def _troubles(report):
+def _problems(report):
     if "lab_lag_ms" in report:
         yield f"lag={_number(report['lab_lag_ms']['p99'])}"
     yield from (f"{kind}={n}" for kind, n in report["errors"].items() if n and kind != "total")

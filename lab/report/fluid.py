@@ -1,4 +1,4 @@
-"""The ideal network that resumes are measured against: `resume_wire_ms` in the report."""
+"""Computes `resume_wire_ms`: how long resumes would take in an ideal, max-min fair network."""
 
 import collections
 import math

@@ -1,4 +1,5 @@
-"""Reads the histories for their timing. Judging them is left to the checker."""
+"""Reads the clients' histories for the times of their calls. The checker tests their
+correctness."""
 
 import collections
 from dataclasses import dataclass, field

@@ -1,4 +1,5 @@
-"""Percentiles as the report gives them. A failed call is infinitely slow: null, in JSON."""
+"""Computes the percentiles of the report. A failed call is infinitely slow, which is null in
+JSON."""
 
 import bisect
 import math

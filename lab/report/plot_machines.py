@@ -1,4 +1,4 @@
-"""Draws the resume times of a storm against the number of machines, from one report for each run."""
+"""Draws the resume times of a storm against the number of machines, from a report for each run."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""All that a run left behind, with times in seconds from the start of its timed part."""
+"""Loads all the records of a run, with times in seconds from the start of its timed part."""
 
 import collections
 from dataclasses import dataclass

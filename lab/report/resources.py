@@ -1,4 +1,4 @@
-"""The report's figures on repair, memory, throughput and CPU."""
+"""Computes the report's figures on repair, memory, throughput and CPU."""
 
 import collections
 import itertools

@@ -1,4 +1,4 @@
-"""How long each resume took, and how long it would have taken on an ideal network."""
+"""Computes how long each resume took, and how long it would have taken in an ideal network."""
 
 import collections
 import math

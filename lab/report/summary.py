@@ -1,4 +1,4 @@
-"""The report, for people."""
+"""Formats a report as the tables that the lab prints."""
 
 import textwrap
 
@@ -22,7 +22,7 @@ def summarize(figures, expectations) -> str:
         _counters("node counters", figures["node_counters"]),
         _spreads(figures),
         _totals(figures),
-        _troubles(figures),
+        _problems(figures),
         _expectations(expectations),
     )
     return "\n\n".join("\n".join(lines) for lines in sections if lines)
@@ -91,7 +91,7 @@ def _totals(figures):
     return [row for key in keys for row in textwrap.wrap(line(key), 100, subsequent_indent="  ")]
 
 
-def _troubles(figures):
+def _problems(figures):
     lines = [
         f"VIOLATION {detail['promise']}, {detail['session']}: {detail['message']}"
         for detail in figures["violation_details"][:10]

@@ -1,4 +1,4 @@
-"""The hosts of a cluster, and which of them carry the metadata members."""
+"""Lays out the hosts of a cluster in racks and zones, and chooses those that run etcd members."""
 
 import itertools
 import random
@@ -7,7 +7,7 @@ from dataclasses import dataclass
 METADATA_MEMBERS = 7
 
 
-def dice(seed, *purpose) -> random.Random:
+def rng_for(seed, *purpose) -> random.Random:
     """Each purpose has its own sequence, so that changing one draw leaves the others alone."""
     return random.Random("/".join(map(str, (seed, *purpose))))
 
@@ -33,7 +33,7 @@ class Layout:
         self.hosts = [host for rack in self.racks for host in rack]
         self.by_name = {host.name: host for host in self.hosts}
         # A cluster of fewer than seven hosts has several members on one.
-        spread = itertools.cycle(self.spread(dice(seed, "members")))
+        spread = itertools.cycle(self.spread(rng_for(seed, "members")))
         self.member_hosts = list(itertools.islice(spread, METADATA_MEMBERS))
 
     def spread(self, draw) -> list[Host]:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from lab.errors import LabError
 
-from .layout import Host, dice, shuffled
+from .layout import Host, rng_for, shuffled
 from .workload import FLAT_OUT, Group
 
 PARETO_SHAPE = 1.2
@@ -26,7 +26,7 @@ class SessionPlan:
     recreated_at_s: list[float]
     turns: list[tuple[float, int, int]]  # At this time, keep so many bytes, and grow to so many.
 
-    def order(self) -> dict:
+    def as_json(self) -> dict:
         """The plan as lab/loadgen/plan.cc reads it."""
         group = self.group
         block_bytes = mean_block_bytes(group.block)
@@ -64,10 +64,10 @@ def mean_block_bytes(bounds) -> float:
 
 
 def draw_sessions(workload, layout, seed, trace_dirs=()) -> list[SessionPlan]:
-    hosts = itertools.cycle(layout.spread(dice(seed, "hosts")))
+    hosts = itertools.cycle(layout.spread(rng_for(seed, "hosts")))
     plans = []
     for group in workload.groups:
-        draw = dice(seed, "group", group.name)
+        draw = rng_for(seed, "group", group.name)
         recordings = _recordings(group.trace, trace_dirs, draw) if group.trace else None
         for i, weight in enumerate(shuffled(_zipf_weights(group.sessions, group.skew), draw)):
             if recordings:
@@ -85,7 +85,7 @@ def draw_sessions(workload, layout, seed, trace_dirs=()) -> list[SessionPlan]:
                     append_rate=_scaled(group.append_rate, weight),
                     read_rate=_scaled(group.read_rate, weight),
                     recreated_at_s=_recreation_times(
-                        group, workload.duration_s, dice(seed, "lives", name)
+                        group, workload.duration_s, rng_for(seed, "lives", name)
                     ),
                     turns=[turn for turn in turns if turn[0] < workload.duration_s],
                 )

@@ -1,4 +1,4 @@
-"""A workload together with a seed: everything about a run that is settled before it starts."""
+"""Joins a workload and a seed into a scenario: all that is settled before a run starts."""
 
 import secrets
 

@@ -7,7 +7,7 @@ catch up. An episode may still take a bulk block, which tolerates two; the check
 import secrets
 import tomllib
 
-from .layout import dice
+from .layout import rng_for
 from .scenario import Scenario
 
 _HEAD = """\
@@ -69,7 +69,7 @@ _LONGEST_FAULT_S = 20
 
 def draw_workload(seed, duration_s) -> str:
     seed = secrets.randbits(31) if seed is None else seed
-    draw = dice(seed, "soak")
+    draw = rng_for(seed, "soak")
     events, at_s = [], _FIRST_EPISODE_S
     while at_s < duration_s:
         episode, length_s = _episode(draw, at_s)

@@ -1,4 +1,4 @@
-"""Strict reading of TOML tables, with errors that say where the mistake is."""
+"""Reads TOML tables strictly, with errors that say where the mistake is."""
 
 import difflib
 

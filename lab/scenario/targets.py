@@ -1,4 +1,4 @@
-"""Draws the targets of a fault."""
+"""Draws the racks, nodes or etcd members that a fault hits."""
 
 from dataclasses import dataclass, field
 

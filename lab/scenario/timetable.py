@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from lab.errors import LabError
 
-from .layout import Host, dice, shuffled
+from .layout import Host, rng_for, shuffled
 from .targets import Fault, Observed, draw_fault
 
 
@@ -61,7 +61,7 @@ class Timetable:
         self._previous = None
         self._waiting = {}  # Session -> (when, its event's time, its event), in a spread resume.
         self._homes = {session.name: session.first_host for session in sessions}
-        self._deck = shuffled(layout.hosts, dice(seed, "deck"))
+        self._deck = shuffled(layout.hosts, rng_for(seed, "deck"))
 
     def next_time_s(self) -> float | None:
         times = [time for time, _ in self._due[:1] + self._active if time is not None]
@@ -77,7 +77,7 @@ class Timetable:
         begun = []
         for number, event in events.items():
             if event.do == "resume":
-                self._line_up(event, now)
+                self._queue_moves(event, now)
                 continue
             later = (other for n, other in events.items() if n > number and n not in self._drawn)
             spare_leader = event.pick != "metadata_leader" and any(
@@ -103,7 +103,7 @@ class Timetable:
     def _begin(self, number, event, now, observed, spare_leader):
         if number not in self._drawn:
             active = [fault for _, fault in self._active]
-            draw = dice(self._seed, "event", number)
+            draw = rng_for(self._seed, "event", number)
             self._drawn[number] = draw_fault(
                 event, self._layout, draw, observed, active, self._previous, spare_leader
             )
@@ -115,10 +115,10 @@ class Timetable:
             self._active.append((until, fault))
         return fault
 
-    def _line_up(self, event, now):
+    def _queue_moves(self, event, now):
         names = [session.name for session in self._sessions if session.group.name == event.group]
         over_s = min(event.over_s, self._workload.duration_s - now)
-        for i, name in enumerate(shuffled(names, dice(self._seed, "resume", event.group, now))):
+        for i, name in enumerate(shuffled(names, rng_for(self._seed, "resume", event.group, now))):
             self._waiting[name] = (_instant(now + over_s * i / len(names)), now, event)
 
     def _moves(self, now, begun):
@@ -129,7 +129,7 @@ class Timetable:
         moves = []
         for name in dict.fromkeys(leaving):
             source = self._homes[name]
-            self._homes[name] = host = self._deal(healthy - {source}, now)
+            self._homes[name] = host = self._assign_host(healthy - {source}, now)
             _, wave_s, event = self._waiting.pop(name, (now, now, None))
             # Nobody can reach the processes on a host that is cut off, to stop them.
             zombie = bool(event and event.zombie) or any(
@@ -139,7 +139,7 @@ class Timetable:
             moves.append(Move(name, source, host, wave_s, bool(event), read_all, zombie))
         return moves
 
-    def _deal(self, allowed, now):
+    def _assign_host(self, allowed, now):
         host = next((host for host in self._deck if host in allowed), None)
         if not host:
             raise LabError(f"at {now:g}s a session must resume, but no other host is healthy")

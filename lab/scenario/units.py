@@ -1,4 +1,4 @@
-"""The quantities of workloads/FORMAT.md, as bytes, bytes a second, and seconds."""
+"""Parses the quantities of workloads/FORMAT.md into bytes, bytes a second, and seconds."""
 
 import re
 

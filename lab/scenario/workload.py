@@ -1,4 +1,4 @@
-"""Workload files, as workloads/FORMAT.md defines them."""
+"""Parses and validates workload files, which workloads/FORMAT.md defines."""
 
 import tomllib
 from dataclasses import dataclass

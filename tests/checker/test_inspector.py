@@ -24,7 +24,7 @@ class FakeProbe:
     def __init__(self, extents: int):
         self._extents = extents
 
-    def ask_all(self, questions, patience_s=0) -> list[dict]:
+    def ask_all(self, questions, timeout_s=0) -> list[dict]:
         return [{"status": "OK"} | self._answer(*request.items()) for _, request in questions]
 
     def _answer(self, request: tuple[str, dict]) -> dict:

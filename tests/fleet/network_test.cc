@@ -177,7 +177,7 @@ std::vector<double> waits_ms(uint32_t spinning_threads, Duration work, Duration 
     const Time due = process.now() + i * period;
     process.at(due, [&, due] {
       waits.push_back(in_ms(process.now() - due));
-      cpu_owed += work;
+      uncharged_cpu += work;
     });
   }
   world.run_for(10s);

@@ -1,4 +1,4 @@
-"""How tools/lab compare reads workloads and judges figures. Running the peers is a benchmark's job."""
+"""How the comparison reads workloads and judges figures. Running the peers is a benchmark's job."""
 
 from pathlib import Path
 

@@ -89,7 +89,7 @@ def test_overrides_reach_groups_by_name_and_events_by_number():
 
 def test_a_seed_draws_the_same_sessions_and_another_seed_others():
     def drawn(seed):
-        return [plan.order() for plan in scenario(seed=seed, size=["1MiB", "9MiB"]).sessions]
+        return [plan.as_json() for plan in scenario(seed=seed, size=["1MiB", "9MiB"]).sessions]
 
     assert drawn(5) == drawn(5) != drawn(6)
 
@@ -110,7 +110,7 @@ def test_sizes_follow_a_truncated_pareto():
 
 def test_skew_and_bursts_keep_the_mean_rate():
     plans = scenario(append_rate="2MB/s", burst=8, skew=1.0, block=["1MiB", "4MiB"]).sessions
-    bursts = sorted(plan.order()["bursts_per_s"] for plan in plans)
+    bursts = sorted(plan.as_json()["bursts_per_s"] for plan in plans)
     assert statistics.mean(bursts) * 8 * 2.164 * MiB == pytest.approx(2e6, rel=0.001)
     assert bursts[-1] / bursts[-2] == pytest.approx(2)
 

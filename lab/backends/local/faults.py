@@ -1,4 +1,4 @@
-"""Does to the hosts what the timetable says, and writes the fault log.
+"""Injects the faults of the timetable into the hosts, and writes the fault log.
 
 Faults may overlap, so each host is brought to the state that its faults call for together.
 """
@@ -60,7 +60,7 @@ class Faults:
                 for job in jobs:
                     job.result()
 
-    def weigh(self, faults):
+    def measure_damage(self, faults):
         """Notes what each host held when it first failed. Its return waits for that."""
         failing = {host for fault in faults if fault.kind in _FAILING for host in fault.node_hosts}
         for host in failing - self._has_failed:
@@ -134,9 +134,9 @@ class Faults:
             self._cluster.restore_copy(host)
         for member in members:
             process = self._cluster.members[member]
-            if _revive(process, self.kinds_on_member(member)):
+            if _restart_host(process, self.kinds_on_member(member)):
                 self._cluster.start_member(member)
-        if _revive(node, self.kinds_on(host)):
+        if _restart_host(node, self.kinds_on(host)):
             self._cluster.start_node(host)
         self._submit(self._await_return, host)
 
@@ -207,7 +207,7 @@ def note_damage(cluster, programs, run_dir, host, corrupting_flags=()) -> list[l
     return fragments
 
 
-def _revive(process, kinds_left) -> bool:
+def _restart_host(process, kinds_left) -> bool:
     """Wakes the process if no fault holds it. Says whether a new one must be started instead."""
     if kinds_left & (_STOPPING | _ENDING):
         return False

@@ -1,4 +1,4 @@
-"""The network of a workload without links: each host is one address on the loopback device."""
+"""Provides the network of a workload without links: each host is an address on loopback."""
 
 import contextlib
 import socket

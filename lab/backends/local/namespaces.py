@@ -1,4 +1,4 @@
-"""Network namespaces without names: each lasts only while a descriptor or a process holds it."""
+"""Creates unnamed network namespaces, which last only while a descriptor or process holds them."""
 
 import contextlib
 import ctypes

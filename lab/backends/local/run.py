@@ -1,4 +1,4 @@
-"""One run of a workload on this machine, from an empty network to the final read-back."""
+"""Runs a workload on this machine, from building the network to reading every block back."""
 
 import contextlib
 import resource
@@ -13,7 +13,7 @@ from lab.backends.cluster import Cluster, check_room
 from lab.backends.inspector import Inspector
 from lab.backends.monitor import Monitor
 from lab.backends.processes import Processes, wait_until
-from lab.backends.recorders import Evidence
+from lab.backends.recorders import Recorders
 from lab.errors import LabError
 from lab.programs import find_condition_programs
 from lab.report.histories import surviving_sessions
@@ -40,7 +40,7 @@ class Options:
     node_flags: tuple[str, ...]
     commands_before: tuple[list[str], ...]
     quick: bool
-    patience_s: float  # How long to await a repair that makes no progress.
+    repair_timeout_s: float  # How long to await a repair that makes no progress.
 
 
 def run_workload(scenario, programs, run_dir, options):
@@ -92,42 +92,42 @@ class _Run:
         self._monitor = Monitor(cluster, self._faults.can_answer, programs, run_dir)
         stack.callback(self._monitor.close)
         self._inspector = Inspector(processes, programs, run_dir, addresses)
-        self._evidence = Evidence(processes, programs, run_dir)
+        self._recorders = Recorders(processes, programs, run_dir)
 
     def run(self):
         self._prepare()
         self._play()
-        self._wind_down()
+        self._finish_timed_part()
         self._monitor.stop()
         self._network.check()
         self._run_dir.note(
             "run",
             **self._monitor.facts(),
             node_starts=sum(p.name.startswith("node-") for p in self._processes.all),
-            crashes={p.name: p.last_words() for p in self._processes.crashed()},
+            crashes={p.name: p.log_tail() for p in self._processes.crashed()},
         )
-        self._say("cleaning up")
+        self._progress("cleaning up")
 
     def _prepare(self):
         scenario = self._scenario
-        self._say(f"starting {len(scenario.layout.hosts)} nodes and the metadata store")
+        self._progress(f"starting {len(scenario.layout.hosts)} nodes and the metadata store")
         self._cluster.start()
-        self._evidence.watch_catalog(self._cluster.member_addresses())
+        self._recorders.watch_catalog(self._cluster.member_addresses())
         self._run_dir.note("run", settled_s=time.monotonic() - self._began_s)
         mebibytes = sum(plan.preload_bytes for plan in scenario.sessions) >> 20
-        self._say(f"preloading {len(scenario.sessions)} sessions, {mebibytes} MiB")
+        self._progress(f"preloading {len(scenario.sessions)} sessions, {mebibytes} MiB")
         self._clients.preload()
         for words in self._options.commands_before:
-            self._say(self._cluster.operate(words).strip())
-        self._say("inspecting, and starting the processes that will resume")
+            self._progress(self._cluster.operate(words).strip())
+        self._progress("inspecting, and starting the processes that will resume")
         self._inspector.look("before")
         self._monitor.start()
         self._clients.keep_standbys(self._forecast(_STANDBY_HORIZON_S), wait=True)
         self._network.shape()
         self._inspector.follow()
-        self._evidence.watch_arenas(map(self._cluster.arena, scenario.layout.hosts))
+        self._recorders.watch_arenas(map(self._cluster.arena, scenario.layout.hosts))
         time.sleep(_CALM_S)
-        self._evidence.await_first_round(len(scenario.layout.hosts))
+        self._recorders.await_first_round(len(scenario.layout.hosts))
         self._cluster.take_copies(self._rollback_hosts())
 
     def _rollback_hosts(self):
@@ -141,7 +141,7 @@ class _Run:
         self._start_ns = time.monotonic_ns() + int(_LEAD_S * NS_PER_S)
         self._run_dir.note("run", start_ns=self._start_ns)
         self._clients.start(self._start_ns)
-        self._say(f"the timed part begins: {duration_s:g} s")
+        self._progress(f"the timed part begins: {duration_s:g} s")
         cpu_before_s = self._cpu_s()
         self._monitor.begin_footprints()
         while (at_s := self._timetable.next_time_s()) is not None and at_s < duration_s:
@@ -154,7 +154,7 @@ class _Run:
             self._take_step(self._timetable.advance(Observed()))
 
     def _take_step(self, step):
-        # A host that returns at this very instant cannot be named in an order before it has.
+        # A host that returns at this very instant cannot be named in a command before it has.
         move = None if step.undone else self._clients.prepare_moves(step)
         self._sleep_until(step.at_s)
         self._faults.undo(step.undone)
@@ -163,22 +163,22 @@ class _Run:
         move = move or self._clients.prepare_moves(step)
         self._faults.begin(step.begun)
         move()
-        self._faults.weigh(step.begun)
+        self._faults.measure_damage(step.begun)
         for line in step.describe():
-            self._say(line)
+            self._progress(line)
 
     def _pass_time(self, until_s):
         while (left_s := until_s - self._now_s()) > 0:
             if self._now_s() >= self._next_progress_s:
                 self._next_progress_s += _PROGRESS_GAP_S
-                self._say_progress()
+                self._report_progress()
                 if left_s > 1:
                     self._clients.reap()
                     self._clients.keep_standbys(self._forecast(self._now_s() + _STANDBY_HORIZON_S))
             self._sleep_until(min(until_s, self._next_progress_s))
 
-    def _wind_down(self):
-        self._say("waiting for the last calls")
+    def _finish_timed_part(self):
+        self._progress("waiting for the last calls")
         self._clients.finish(_DRAIN_S)
         self._faults.settle()
         try:
@@ -186,16 +186,16 @@ class _Run:
                 self._await_repair()
             self._inspector.look("end", self._faults.failed_hosts())
         except LabError as error:  # A workload may leave the metadata store without a majority.
-            self._say(f"{error}\nIt stays unknown how many blocks are degraded.")
+            self._progress(f"{error}\nIt stays unknown how many blocks are degraded.")
         if not self._options.quick:
-            self._say("reading every block back")
+            self._progress("reading every block back")
             self._conditions.set([])
             self._network.lift_shaping()
             hosts = self._timetable.healthy_hosts() or self._scenario.layout.hosts
             self._clients.read_back(surviving_sessions(self._run_dir), hosts, _READ_BACK_LIMIT_S)
             self._run_dir.note("run", read_back=True)
         self._inspector.stop_following()
-        self._evidence.stop()
+        self._recorders.stop()
 
     def _await_repair(self):
         began_s = time.monotonic()
@@ -204,8 +204,8 @@ class _Run:
             degraded = self._inspector.look("end", self._faults.failed_hosts())["degraded"]
             quiet_s = time.monotonic() - self._monitor.repair_seen_s
             if degraded:
-                self._say(f"awaiting repair: {degraded} blocks are degraded")
-                return min(quiet_s, time.monotonic() - began_s) > self._options.patience_s
+                self._progress(f"awaiting repair: {degraded} blocks are degraded")
+                return min(quiet_s, time.monotonic() - began_s) > self._options.repair_timeout_s
             return quiet_s > 1
 
         wait_until(is_over, _REPAIR_LIMIT_S, gap_s=2)
@@ -229,13 +229,13 @@ class _Run:
     def _sleep_until(self, time_s):
         time.sleep(max(0, time_s - self._now_s()))
 
-    def _say_progress(self):
+    def _report_progress(self):
         held, repaired = sum(self._monitor.fragment_bytes.values()), self._monitor.repair_bytes
         crashes = "".join(f"; {process.name} CRASHED" for process in self._processes.crashed())
-        self._say(
+        self._progress(
             f"at {self._now_s():.0f} s: {held >> 20} MiB of fragments, "
             f"{repaired >> 20} MiB of repair{crashes}"
         )
 
-    def _say(self, text):
+    def _progress(self, text):
         print(f"[{time.monotonic() - self._began_s:6.1f}] {text}", file=sys.stderr, flush=True)

@@ -1,6 +1,6 @@
-"""One real machine's part in a run: its node, its metadata members, and its clients.
+"""Plays one real machine's part in a run: its node, its etcd members, and its clients.
 
-It goes by the clock alone, tells no other machine what to do, and ends by itself.
+It acts by the clock alone, sends no command to any other machine, and ends by itself.
 """
 
 import contextlib
@@ -20,7 +20,7 @@ from lab.backends.cluster import Cluster
 from lab.backends.local.faults import note_damage
 from lab.backends.monitor import Monitor
 from lab.backends.processes import Processes, wait_until
-from lab.backends.recorders import Evidence
+from lab.backends.recorders import Recorders
 from lab.check.inspector import Inspector, Unreachable
 from lab.errors import LabError
 from lab.report.histories import surviving_sessions
@@ -53,7 +53,7 @@ def follow(plan, machine, programs, out):
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with contextlib.ExitStack() as stack:
-        _Follower(plan, machine, programs, out, stack).run()
+        _Agent(plan, machine, programs, out, stack).run()
 
 
 class _Addresses:
@@ -72,7 +72,7 @@ class _Addresses:
         return contextlib.nullcontext()
 
 
-class _Follower:
+class _Agent:
     def __init__(self, plan, machine, programs, out, stack):
         self._plan, self._scenario, self._machine = plan, plan.scenario, machine
         self._programs = programs
@@ -92,7 +92,7 @@ class _Follower:
         stack.callback(cluster.close)
         self._monitor = Monitor(cluster, lambda host: True, programs, self._run_dir)
         stack.callback(self._monitor.close)
-        self._evidence = Evidence(processes, programs, self._run_dir)
+        self._recorders = Recorders(processes, programs, self._run_dir)
 
     def run(self):
         plan, duration_s = self._plan, self._scenario.workload.duration_s
@@ -101,10 +101,10 @@ class _Follower:
         if self._now_s() < -self._machine.lead_s:
             self._try_bare_tcp()
         self._start_servers()
-        self._gather_evidence()
+        self._start_recorders()
         clients = [self._launch(part) for part in plan.parts if self._is_to_play(part)]
         if self._reach(-_LOOK_LEAD_S):
-            self._look("before", surviving_sessions(self._run_dir), skip=())
+            self._inspect("before", surviving_sessions(self._run_dir), skip=())
         self._reach(-1)
         self._monitor.start()
         self._play(duration_s)
@@ -113,9 +113,9 @@ class _Follower:
         for client in clients:
             client.kill()
         if self._host not in plan.failed_for_good():
-            self._look_and_read_back()
+            self._inspect_and_read_back()
         self._monitor.stop()
-        crashes = {process.name: process.last_words() for process in self._processes.crashed()}
+        crashes = {process.name: process.log_tail() for process in self._processes.crashed()}
         self._run_dir.note("run", **self._monitor.facts(), crashes=crashes)
         self._reach(duration_s + self._machine.settle_s + _CLOSING_S)  # Others read from us.
         if crashes:
@@ -133,10 +133,10 @@ class _Follower:
             self._reach(began_s + _BARE_TRIAL_S)
             for step in waves:
                 moves = [move for move in step.moves if move.host == self._host]
-                list(pool.map(lambda move: self._rehearse(move, step.at_s), moves))
+                list(pool.map(lambda move: self._time_bare_resume(move, step.at_s), moves))
             self._reach(began_s + 2 * _BARE_TRIAL_S)
 
-    def _rehearse(self, move, at_s):
+    def _time_bare_resume(self, move, at_s):
         sources = bare_tcp.drawn_sources(self._hosts, self._host, self._scenario.seed, move.session)
         sizes = bare_tcp.resume_sizes(self._scenario.by_name[move.session], move, at_s)
         if ends_s := self._pull(sources, sizes):
@@ -160,17 +160,17 @@ class _Follower:
         (self._run_dir.path / "node.pid").write_text(f"{node.popen.pid}\n")
         if began_s < 0:
             if not wait_until(lambda: self._cluster.is_ready(self._host), -began_s, gap_s=0.1):
-                raise LabError(f"the cluster was not whole at the start time:\n{node.last_words()}")
+                raise LabError(f"the cluster was not whole at the start time:\n{node.log_tail()}")
             self._run_dir.note("run", settled_s=self._now_s() - began_s)
 
-    def _gather_evidence(self):
+    def _start_recorders(self):
         """The recorders use this machine's clock, which a reboot sets anew."""
         for kind in ("arenas", "catalog"):
             self._run_dir.note(kind, offset_ns=self._run_dir.offset_ns)
-        self._evidence.watch_arenas([self._cluster.arena(self._host)])
+        self._recorders.watch_arenas([self._cluster.arena(self._host)])
         addresses = self._cluster.member_addresses()
         if members := self._scenario.layout.members_on([self._host]):
-            self._evidence.watch_catalog([addresses[member] for member in members])
+            self._recorders.watch_catalog([addresses[member] for member in members])
 
     def _play(self, duration_s):
         self._reach(0)
@@ -182,18 +182,18 @@ class _Follower:
         self._reach(duration_s)
         self._monitor.note_footprints()
 
-    def _look_and_read_back(self):
+    def _inspect_and_read_back(self):
         owners, plan_of = self._plan.last_owners, self._scenario.plan_of
         names = surviving_sessions(self._run_dir)
         names = [name for name in names if owners[plan_of(name).name].host == self._host]
-        self._look("end", names, skip=self._plan.failed_for_good())
+        self._inspect("end", names, skip=self._plan.failed_for_good())
         writer = len(self._plan.parts) + self._host.index
-        order = commands.read_back(names, self._host, self._seeds(f"final-{writer}"))
-        reader = self._start_client(f"final-{writer}", writer, 0, [order])
+        command = commands.read_back(names, self._host, self._seeds(f"final-{writer}"))
+        reader = self._start_client(f"final-{writer}", writer, 0, [command])
         wait_until(lambda: reader.exit_code() is not None, _CLOSING_S)
         self._run_dir.note("run", read_back=reader.exit_code() == 0)
 
-    def _look(self, when, names, skip):
+    def _inspect(self, when, names, skip):
         with self._programs.start_probe() as probe:
             own_address = self._cluster.address(self._host)
             inspector = Inspector(probe, [own_address], {host.name for host in skip})
@@ -212,9 +212,9 @@ class _Follower:
     def _launch(self, part):
         start_ns = self._plan.start_ns - self._run_dir.offset_ns
         start = commands.start(start_ns, self._scenario.workload.duration_s)
-        first = part.first_order(self._seeds(part.name))
+        first = part.first_command(self._seeds(part.name))
         opening = [first, start] if part.begins_s is None else [start, first]
-        script = opening + part.later_orders
+        script = opening + part.later_commands
         return self._start_client(part.name, part.writer, part.buffer_bytes, script)
 
     def _start_client(self, name, writer, buffer_bytes, script):
@@ -225,7 +225,7 @@ class _Follower:
         flags = ["--history", history, "--writer", writer, "--buffer-bytes", buffer_bytes]
         process = self._processes.start(name, [self._programs.load, *flags], piped=True)
         with process.popen.stdin as stdin:
-            stdin.write("".join(json.dumps(order) + "\n" for order in script).encode())
+            stdin.write("".join(json.dumps(command) + "\n" for command in script).encode())
         return process
 
     def _seeds(self, process_name):

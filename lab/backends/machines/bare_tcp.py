@@ -10,14 +10,14 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lab.scenario.layout import dice
+from lab.scenario.layout import rng_for
 from lab.scenario.plan import mean_block_bytes
 from lab.scenario.units import MiB
 
 PORT = 7401
 SOURCES = 8  # As many as a block has data fragments.
 _PIECE_BYTES = MiB
-_ORDER_BYTES = 8
+_REQUEST_BYTES = 8
 _SILENCE_S = 3
 _TCP_RTO_MIN_US = 45  # Since Linux 6.15.
 
@@ -29,7 +29,7 @@ def serving(ip):
 
     def send(connection):
         with connection, contextlib.suppress(OSError):
-            while size := int.from_bytes(connection.recv(_ORDER_BYTES, socket.MSG_WAITALL)):
+            while size := int.from_bytes(connection.recv(_REQUEST_BYTES, socket.MSG_WAITALL)):
                 for sent in range(0, size, _PIECE_BYTES):
                     connection.sendall(piece[: size - sent])
 
@@ -77,7 +77,7 @@ def _tuned(connection):
 
 def _receive(connection, size, sink):
     if size:
-        connection.sendall(size.to_bytes(_ORDER_BYTES))
+        connection.sendall(size.to_bytes(_REQUEST_BYTES))
     while size:
         if not (received := connection.recv_into(sink, min(size, len(sink)), socket.MSG_WAITALL)):
             raise ConnectionResetError("the sender has gone")
@@ -86,7 +86,7 @@ def _receive(connection, size, sink):
 
 def ring_sources(hosts, host, seed) -> list:
     """Those that follow `host` on a shuffled ring, so that every machine serves as many."""
-    ring = dice(seed, "bare ring").sample(hosts, len(hosts))
+    ring = rng_for(seed, "bare ring").sample(hosts, len(hosts))
     after = ring.index(host) + 1
     return (ring[after:] + ring[: after - 1])[:SOURCES]
 
@@ -94,7 +94,7 @@ def ring_sources(hosts, host, seed) -> list:
 def drawn_sources(hosts, host, seed, session) -> list:
     """At random, as the holders of a session are."""
     others = [other for other in hosts if other != host]
-    return dice(seed, "bare", session).sample(others, min(SOURCES, len(others)))
+    return rng_for(seed, "bare", session).sample(others, min(SOURCES, len(others)))
 
 
 def resume_sizes(plan, move, at_s) -> list[int]:

@@ -32,9 +32,9 @@ def merge(folders, merged, faults_early_s=0) -> Scenario:
         merged.note("faults", t=plan.ns(fault["at_s"] - early_s), **fault)
     failed = {host.index for host in plan.failed_for_good()}
     survivors = [own for own in facts if own["host"] not in failed]
-    _merge_looks(parts, survivors, merged, plan)
+    _merge_inspections(parts, survivors, merged, plan)
     _merge_samples(parts, merged)
-    _merge_evidence(parts, merged)
+    _merge_recordings(parts, merged)
     merged.note("run", **_merged_facts(plan, facts, survivors, merged.notes("bare")))
     return Scenario.from_facts(merged.facts())
 
@@ -52,7 +52,7 @@ def _common_plan(parts, facts):
     return plan
 
 
-def _merge_looks(parts, survivors, merged, plan):
+def _merge_inspections(parts, survivors, merged, plan):
     for part in parts:
         for look in part.notes("holders"):
             merged.note("holders", **look)
@@ -61,7 +61,7 @@ def _merge_looks(parts, survivors, merged, plan):
         merged.note("holders", t=plan.start_ns, inspected="end", when="end")
 
 
-def _merge_evidence(parts, merged):
+def _merge_recordings(parts, merged):
     def in_common_time(kind):
         lines = [line for part in parts for line in _shifted(part.notes(kind))]
         return sorted(lines, key=lambda line: line["t"])

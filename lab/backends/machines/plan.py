@@ -1,4 +1,4 @@
-"""The plan of a run on real machines. Each works it out alone, so nothing has to coordinate them.
+"""Plans a run on real machines. Each computes the same plan, so they need no coordinator.
 
 Nothing can be observed ahead, so `busiest` and `metadata_leader` fall back on the seed.
 """
@@ -35,9 +35,9 @@ class Part:
     writer: int
     host: Host
     begins_s: float | None  # None for the one that preloads.
-    first_order: object  # A function of the seed addresses.
+    first_command: object  # A function of the seed addresses.
     buffer_bytes: int
-    later_orders: list = field(default_factory=list)
+    later_commands: list = field(default_factory=list)
 
 
 class Plan:
@@ -54,11 +54,11 @@ class Plan:
                 owners |= dict.fromkeys((plan.name for plan in plans), self._preloader(host, plans))
         for step in self.steps:
             for move in step.moves:
-                owners[move.session].later_orders.append(
+                owners[move.session].later_commands.append(
                     commands.depose(move) | {"at_s": step.at_s}
                 )
-                owners[move.session] = heir = self._heir(move, step.at_s)
-                self.moves.append(move.record(heir.name) | {"t": self.ns(step.at_s)})
+                owners[move.session] = new_owner = self._new_owner(move, step.at_s)
+                self.moves.append(move.record(new_owner.name) | {"t": self.ns(step.at_s)})
 
     def faults(self) -> list[dict]:
         """For someone else to inflict."""
@@ -88,14 +88,14 @@ class Plan:
             "host", host, None, lambda s: commands.preload(plans, host, s), buffer_bytes
         )
 
-    def _heir(self, move, at_s):
+    def _new_owner(self, move, at_s):
         plan = self.scenario.by_name[move.session]
 
-        def order(seeds):
+        def command(seeds):
             return commands.resume(plan, move, seeds) | {"at_s": at_s}
 
         return self._add(
-            "resume", move.host, at_s, order, commands.resume_buffer_bytes(plan, move, at_s)
+            "resume", move.host, at_s, command, commands.resume_buffer_bytes(plan, move, at_s)
         )
 
     def _add(self, role, *details):

@@ -12,7 +12,7 @@ def _process_state(kinds):
 class SimulatedFaults:
     def __init__(self, scenario, simulator, run_dir):
         self._layout, self._link = scenario.layout, scenario.workload.cluster.link
-        self._order, self._run_dir = simulator.order, run_dir
+        self._execute, self._run_dir = simulator.execute, run_dir
         self._active = []
         self._failed_ever = set()
         self._to_roll_back = set()
@@ -40,10 +40,10 @@ class SimulatedFaults:
 
     def _note_damage(self, fault, host, now_ns):
         if corrupt := fault.kind == "corrupt":
-            damage = self._order("corrupt", host=host.index, count=fault.event.count)
+            damage = self._execute("corrupt", host=host.index, count=fault.event.count)
         elif fault.kind in _FAILING and host not in self._failed_ever:
             self._failed_ever.add(host)
-            damage = self._order("weigh", host=host.index)
+            damage = self._execute("measure_damage", host=host.index)
         else:
             return
         self._run_dir.note(
@@ -59,7 +59,7 @@ class SimulatedFaults:
         if not changed:
             return
         cuts = [(fault.hosts, fault.cut_from) for fault in self._active if fault.kind == "cut"]
-        self._order(
+        self._execute(
             "set_faults",
             hosts=[self._state(host) for host in sorted({h for f in changed for h in f.hosts})],
             cuts=[[[host.index for host in side] for side in cut] for cut in cuts],

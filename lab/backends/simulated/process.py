@@ -1,4 +1,4 @@
-"""The process of lab/fleet, which answers each order with a line."""
+"""Starts the fleet simulator and sends it commands. Each is a line of JSON, as is its answer."""
 
 import json
 import subprocess
@@ -18,7 +18,7 @@ class Simulator:
         self._popen.kill()
         self._popen.communicate()
 
-    def order(self, what, **keys) -> dict:
+    def execute(self, what, **keys) -> dict:
         self._popen.stdin.write(json.dumps({"do": what} | keys) + "\n")
         self._popen.stdin.flush()
         if answer := self._popen.stdout.readline():

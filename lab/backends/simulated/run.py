@@ -1,5 +1,7 @@
-"""One run of a workload in virtual time. lab/fleet is the cluster; this plays the timetable on it,
-and leaves the same records as a real run, so that the same code makes the report."""
+"""Runs a workload in virtual time, by playing its timetable on the fleet simulator.
+
+It leaves the same records as a real run, so that the same code makes the report.
+"""
 
 import argparse
 import collections
@@ -21,7 +23,7 @@ _SAMPLE_GAP_S = 0.25
 _PROGRESS_GAP_S = 5
 _DRAIN_S = 120
 _REPAIR_LIMIT_S = 900
-_AUDIT_GAP_S = 4
+_FRAGMENT_CHECK_PERIOD_S = 4
 _MOST_TIMED_CALLS = 600_000  # The report holds them all in memory. Beyond this, it gets a sample.
 
 
@@ -58,7 +60,7 @@ def _calls_per_sample(scenario):
 class _Simulation:
     def __init__(self, scenario, simulator, run_dir, options):
         self._scenario, self._run_dir, self._options = scenario, run_dir, options
-        self._order = simulator.order
+        self._execute = simulator.execute
         self._faults = SimulatedFaults(scenario, simulator, run_dir)
         self._timetable = scenario.timetable()
         self._began_s = time.monotonic()
@@ -70,7 +72,7 @@ class _Simulation:
         calls_per_sample = _calls_per_sample(self._scenario)
         self._prepare(threads, calls_per_sample)
         self._play()
-        self._finish(self._wind_down())
+        self._finish(self._finish_timed_part())
         facts = {
             "calls_per_sample": calls_per_sample,
             "etcd_transactions_per_s_peak": max(self._etcd_rates, default=0),
@@ -81,7 +83,7 @@ class _Simulation:
 
     def _prepare(self, threads, calls_per_sample):
         scenario, cluster = self._scenario, self._scenario.workload.cluster
-        self._order(
+        self._execute(
             "set_up",
             seed=scenario.seed,
             threads=threads,
@@ -100,29 +102,29 @@ class _Simulation:
             ],
             member_hosts=[host.index for host in scenario.layout.member_hosts],
         )
-        self._say(f"starting {len(scenario.layout.hosts)} simulated nodes")
-        self._order("start_nodes")
+        self._progress(f"starting {len(scenario.layout.hosts)} simulated nodes")
+        self._execute("start_nodes")
         mebibytes = sum(plan.preload_bytes for plan in scenario.sessions) >> 20
-        self._say(f"preloading {len(scenario.sessions)} sessions, {mebibytes} MiB")
-        plans = [plan.order() | {"host": plan.first_host.index} for plan in scenario.sessions]
-        self._order("preload", sessions=plans)
+        self._progress(f"preloading {len(scenario.sessions)} sessions, {mebibytes} MiB")
+        plans = [plan.as_json() | {"host": plan.first_host.index} for plan in scenario.sessions]
+        self._execute("preload", sessions=plans)
 
     def _play(self):
         workload, hosts = self._scenario.workload, self._scenario.layout.hosts
         rolls_back = any(event.do == "rollback" for event in workload.events)
         copies = [host.index for host in hosts if rolls_back]
-        started = self._order("start", duration_s=workload.duration_s, copies=copies)
+        started = self._execute("start", duration_s=workload.duration_s, copies=copies)
         self._run_dir.note("run", **started)
-        self._say(f"the timed part begins: {workload.duration_s:g} s")
+        self._progress(f"the timed part begins: {workload.duration_s:g} s")
         self._first = self._advance(0)
-        before = self._order("footprints")["hosts"]
+        before = self._execute("footprints")["hosts"]
         while (at_s := self._timetable.next_time_s()) is not None:
             self._pass_time(at_s)
             fragment_bytes = {h.name: n for h, n in zip(hosts, self._sample["fragment_bytes"])}
             observed = Observed(self._sample["leader"], fragment_bytes)
             self._take_step(self._timetable.advance(observed))
         self._pass_time(workload.duration_s)
-        self._note_footprints(before, self._order("footprints")["hosts"])
+        self._note_footprints(before, self._execute("footprints")["hosts"])
 
     def _take_step(self, step):
         now_ns = self._sample["t"]
@@ -133,9 +135,9 @@ class _Simulation:
             record = move.record(f"resume-{self._moves}")
             self._run_dir.note("moves", t=now_ns, **record)
             moves.append(record | {"host": move.host.index})
-        self._order("move", moves=moves)
+        self._execute("move", moves=moves)
         for line in step.describe():
-            self._say(line if len(line) < 100 else f"{line[:96]} ...")
+            self._progress(line if len(line) < 100 else f"{line[:96]} ...")
 
     def _note_footprints(self, before, after):
         duration_s, hosts = self._scenario.workload.duration_s, self._scenario.layout.hosts
@@ -165,25 +167,25 @@ class _Simulation:
         cores = sum(rate for host in used for key, rate in host.items() if ".cpu." in key) / 1e6
         self._run_dir.note("run", simulated=simulated, alarms=alarms, cpu_s=cores * duration_s)
 
-    def _wind_down(self):
+    def _finish_timed_part(self):
         """Gives what the last audit found."""
         limit_s = self._now_s + _DRAIN_S
         while not self._sample["idle"] and self._now_s < limit_s:
             self._pass_time(self._now_s + _SAMPLE_GAP_S)
         began_s = self._now_s
         while True:
-            findings = self._order("audit")
+            findings = self._execute("check_fragments")
             degraded = sum(found.get("degraded", 0) for found in findings.values())
             quiet_s = self._now_s - self._repair_seen_s
-            stalled = min(quiet_s, self._now_s - began_s) > self._options.patience_s
+            stalled = min(quiet_s, self._now_s - began_s) > self._options.repair_timeout_s
             is_over = stalled if degraded else quiet_s > 1
             if is_over or self._options.quick or self._now_s - began_s > _REPAIR_LIMIT_S:
                 return findings
-            self._say(f"awaiting repair: {degraded} blocks are degraded")
-            self._pass_time(self._now_s + _AUDIT_GAP_S)
+            self._progress(f"awaiting repair: {degraded} blocks are degraded")
+            self._pass_time(self._now_s + _FRAGMENT_CHECK_PERIOD_S)
 
     def _finish(self, findings):
-        answer = self._order("finish", histories=str(self._run_dir.history))
+        answer = self._execute("finish", histories=str(self._run_dir.history))
         within = collections.defaultdict(set)
         for session, index in answer["told_lost_within_tolerance"]:
             within[session].add(index)
@@ -212,11 +214,11 @@ class _Simulation:
             next_s = (self._now_s // _SAMPLE_GAP_S + 1) * _SAMPLE_GAP_S
             self._advance(min(next_s, until_s))
             if self._now_s % _PROGRESS_GAP_S == 0:
-                self._say(f"at {self._now_s:g} s: {self._repair_bytes >> 20} MiB of repair")
+                self._progress(f"at {self._now_s:g} s: {self._repair_bytes >> 20} MiB of repair")
 
     def _advance(self, to_s):
         last, self._now_s = self._sample, to_s
-        self._sample = sample = self._order("advance", to_s=to_s)
+        self._sample = sample = self._execute("advance", to_s=to_s)
         if last and sample["t"] - last["t"] >= _SAMPLE_GAP_S * NS_PER_S:
             more = _etcd_transactions(sample) - _etcd_transactions(last)
             self._etcd_rates.append(more / _SAMPLE_GAP_S)
@@ -230,7 +232,7 @@ class _Simulation:
     def _counted(self, name):
         return self._sample["counters"].get(name, 0) - self._first["counters"].get(name, 0)
 
-    def _say(self, text):
+    def _progress(self, text):
         print(f"[{time.monotonic() - self._began_s:6.1f}] {text}", file=sys.stderr, flush=True)
 
 

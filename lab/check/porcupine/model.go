@@ -1,3 +1,5 @@
+// The sequential model of a session, against which Porcupine searches for a linearization.
+
 package main
 
 import (

@@ -1,3 +1,4 @@
+// Maps a node's arena into this process, to watch it or to corrupt it.
 #pragma once
 
 #include <string>

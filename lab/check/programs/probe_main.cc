@@ -1,6 +1,6 @@
 // Sends wire requests to nodes for programs that speak only JSON, and decides nothing itself.
 //
-// A batch on stdin is a line with a patience in milliseconds, a line "ADDRESS REQUEST" for each
+// A batch on stdin is a line with a timeout in milliseconds, a line "ADDRESS REQUEST" for each
 // request, and an empty line. The replies follow on stdout, one a line and in the same order. Both
 // are in protobuf's JSON form. Once no reply has come for that long, the rest are UNREACHABLE.
 #include <google/protobuf/util/json_util.h>
@@ -36,10 +36,10 @@ Result<std::vector<Question>> read_batch(std::istream& in) {
   return batch;
 }
 
-void ask(EventLoop& loop, std::vector<Question>& batch, Duration patience) {
+void ask(EventLoop& loop, std::vector<Question>& batch, Duration timeout) {
   Pending timer;
   const auto wait_again = [&] {
-    timer = loop.runtime().clock.after(patience, [&] { loop.stop(); });
+    timer = loop.runtime().clock.after(timeout, [&] { loop.stop(); });
   };
   size_t unanswered = batch.size();
   std::vector<Pending> calls;
@@ -77,13 +77,13 @@ int serve() {
     return 2;
   }
   EventLoop loop(*credentials);
-  for (int patience_ms = 0; std::cin >> patience_ms >> std::ws;) {
+  for (int timeout_ms = 0; std::cin >> timeout_ms >> std::ws;) {
     auto batch = read_batch(std::cin);
     if (!batch) {
       std::cerr << "shardkeep-probe: " << batch.error().message << '\n';
       return 2;
     }
-    ask(loop, *batch, std::chrono::milliseconds(patience_ms));
+    ask(loop, *batch, std::chrono::milliseconds(timeout_ms));
     print_replies(*batch, std::cout);
   }
   return 0;

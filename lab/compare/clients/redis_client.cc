@@ -15,10 +15,10 @@ void run_once(Client::Meanwhile& meanwhile) {
 }
 
 auto getting(const std::string& key, std::span<std::byte> into, Client::Meanwhile& meanwhile) {
-  return [&key, into, &meanwhile](Link& link, const Patience& patience) {
-    if (!link.send(fmt::format("GET {}\r\n", key), patience)) return false;
+  return [&key, into, &meanwhile](Link& link, const Timeout& timeout) {
+    if (!link.send(fmt::format("GET {}\r\n", key), timeout)) return false;
     run_once(meanwhile);
-    return link.receive_block(into, patience);
+    return link.receive_block(into, timeout);
   };
 }
 
@@ -42,12 +42,12 @@ int Client::set(const std::string& key, std::span<const std::byte> block, int re
       fmt::format("*3\r\n$3\r\nSET\r\n${}\r\n{}\r\n${}\r\n", key.size(), key, block.size());
   const auto after = fmt::format("\r\nWAIT {} {}\r\n", replicas, wait.count());
   int copies = 0;
-  on_primary(key, [&](Link& link, const Patience& patience) {
-    if (!link.send(before, block, after, patience)) return false;
+  on_primary(key, [&](Link& link, const Timeout& timeout) {
+    if (!link.send(before, block, after, timeout)) return false;
     run_once(meanwhile);
-    const Reply stored = link.receive(patience);
+    const Reply stored = link.receive(timeout);
     if (!stored || stored->type != REDIS_REPLY_STATUS) return false;
-    const Reply confirmed = link.receive(patience);
+    const Reply confirmed = link.receive(timeout);
     if (!confirmed || confirmed->type != REDIS_REPLY_INTEGER) return false;
     copies = 1 + static_cast<int>(confirmed->integer);
     return true;
@@ -59,7 +59,7 @@ int Client::set(const std::string& key, std::span<const std::byte> block, int re
 void Client::on_primary(const std::string& key, const Attempt& attempt) {
   while (true) {
     const std::string primary = slots_.copies_of(key).front();
-    const Patience still_primary = [&] {
+    const Timeout still_primary = [&] {
       slots_.doubt();
       return slots_.copies_of(key).front() == primary;
     };
@@ -68,12 +68,11 @@ void Client::on_primary(const std::string& key, const Attempt& attempt) {
   }
 }
 
-bool Client::on_server(const std::string& address, const Attempt& attempt,
-                       const Patience& patience) {
+bool Client::on_server(const std::string& address, const Attempt& attempt, const Timeout& timeout) {
   const auto [entry, is_new] = links_.try_emplace(address, address);
   Link& link = entry->second;
-  const bool open = !is_new || (link.send("READONLY\r\n", patience) && link.receive(patience));
-  if (open && attempt(link, patience)) return true;
+  const bool open = !is_new || (link.send("READONLY\r\n", timeout) && link.receive(timeout));
+  if (open && attempt(link, timeout)) return true;
   links_.erase(entry);
   return false;
 }

@@ -26,10 +26,10 @@ class Client {
           std::chrono::milliseconds wait, Meanwhile meanwhile = {});
 
  private:
-  using Attempt = std::function<bool(Link&, const Patience&)>;
+  using Attempt = std::function<bool(Link&, const Timeout&)>;
 
   void on_primary(const std::string& key, const Attempt& attempt);
-  bool on_server(const std::string& address, const Attempt& attempt, const Patience& patience);
+  bool on_server(const std::string& address, const Attempt& attempt, const Timeout& timeout);
 
   SlotMap& slots_;
   std::mt19937_64 random_;

@@ -32,7 +32,7 @@ bool advance(std::span<iovec> pieces, size_t bytes) {
 Link::Link(const std::string& address) : context_(dial(address), redisFree) {}
 
 bool Link::send(std::string_view before, std::span<const std::byte> block, std::string_view after,
-                const Patience& patience) {
+                const Timeout& timeout) {
   iovec pieces[] = {piece(before.data(), before.size()), piece(block.data(), block.size()),
                     piece(after.data(), after.size())};
   const msghdr message{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
@@ -40,26 +40,26 @@ bool Link::send(std::string_view before, std::span<const std::byte> block, std::
     const ssize_t bytes = sendmsg(descriptor(), &message, MSG_NOSIGNAL);
     if (bytes < 0 && errno != EAGAIN) return false;
     if (bytes > 0 && !advance(pieces, bytes)) return true;
-  } while (await(POLLOUT, patience));
+  } while (await(POLLOUT, timeout));
   return false;
 }
 
-Reply Link::receive(const Patience& patience) {
+Reply Link::receive(const Timeout& timeout) {
   void* reply = nullptr;
   while (redisGetReplyFromReader(context_.get(), &reply) == REDIS_OK && reply == nullptr) {
-    if (!await(POLLIN, patience) || redisBufferRead(context_.get()) != REDIS_OK) break;
+    if (!await(POLLIN, timeout) || redisBufferRead(context_.get()) != REDIS_OK) break;
   }
   return {static_cast<redisReply*>(reply), freeReplyObject};
 }
 
-bool Link::receive_block(std::span<std::byte> into, const Patience& patience) {
+bool Link::receive_block(std::span<std::byte> into, const Timeout& timeout) {
   const std::string expected = fmt::format("${}\r\n", into.size());
   std::string head = expected;
   char tail[2];
   iovec pieces[] = {piece(head.data(), head.size()), piece(into.data(), into.size()),
                     piece(tail, sizeof tail)};
   msghdr message{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
-  while (await(POLLIN, patience)) {
+  while (await(POLLIN, timeout)) {
     const ssize_t bytes = recvmsg(descriptor(), &message, 0);
     if (bytes <= 0 || head != expected) return false;
     if (!advance(pieces, bytes)) return true;
@@ -67,10 +67,10 @@ bool Link::receive_block(std::span<std::byte> into, const Patience& patience) {
   return false;
 }
 
-bool Link::await(short events, const Patience& patience) {
+bool Link::await(short events, const Timeout& timeout) {
   pollfd wanted{descriptor(), events};
   while (poll(&wanted, 1, kRetryAfter.count()) == 0) {
-    if (!patience()) return false;
+    if (!timeout()) return false;
   }
   return true;
 }

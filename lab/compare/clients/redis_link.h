@@ -20,7 +20,7 @@ inline constexpr std::chrono::milliseconds kRetryAfter{100};
 using Reply = std::unique_ptr<redisReply, void (*)(void*)>;
 
 // Asked after every kRetryAfter of silence: whether to go on waiting.
-using Patience = std::function<bool()>;
+using Timeout = std::function<bool()>;
 
 // A call that fails, with false or no reply, leaves the link unusable.
 class Link {
@@ -30,17 +30,15 @@ class Link {
   int descriptor() const { return context_->fd; }
 
   bool send(std::string_view before, std::span<const std::byte> block, std::string_view after,
-            const Patience& patience);
-  bool send(std::string_view text, const Patience& patience) {
-    return send(text, {}, {}, patience);
-  }
+            const Timeout& timeout);
+  bool send(std::string_view text, const Timeout& timeout) { return send(text, {}, {}, timeout); }
 
-  Reply receive(const Patience& patience);
+  Reply receive(const Timeout& timeout);
   // Fails unless the reply is a string of just that size.
-  bool receive_block(std::span<std::byte> into, const Patience& patience);
+  bool receive_block(std::span<std::byte> into, const Timeout& timeout);
 
  private:
-  bool await(short events, const Patience& patience);
+  bool await(short events, const Timeout& timeout);
 
   std::unique_ptr<redisContext, void (*)(redisContext*)> context_;
 };

@@ -1,4 +1,4 @@
-// redis-load: one session's client of a Redis Cluster. Its orders are in lab/compare/worker.py.
+// redis-load: one session's client of a Redis Cluster. Its commands are in lab/compare/worker.py.
 #include <fmt/core.h>
 
 #include <boost/json.hpp>
@@ -24,15 +24,15 @@ int64_t now_ns() { return std::chrono::nanoseconds(Clock::now().time_since_epoch
 
 void answer(const json::object& line) { std::cout << line << std::endl; }
 
-json::object next_order() {
+json::object next_command() {
   std::string line;
   if (!std::getline(std::cin, line)) std::_Exit(EXIT_SUCCESS);
   return json::parse(line).as_object();
 }
 
 template <typename T>
-T get(const json::object& order, const char* key) {
-  return json::value_to<T>(order.at(key));
+T get(const json::object& command, const char* key) {
+  return json::value_to<T>(command.at(key));
 }
 
 class Worker {
@@ -49,13 +49,13 @@ class Worker {
         current_(buffers_.take(block_bytes_)),
         other_(buffers_.take(block_bytes_)) {}
 
-  json::object obey(const json::object& order) {
-    const auto what = get<std::string>(order, "do");
+  json::object execute(const json::object& command) {
+    const auto what = get<std::string>(command, "do");
     if (what == "preload") return preload();
-    if (what == "write") return write(order);
-    if (what == "read") return read(order);
-    if (what == "resume") return resume(order);
-    throw std::runtime_error("no such order: " + what);
+    if (what == "write") return write(command);
+    if (what == "read") return read(command);
+    if (what == "resume") return resume(command);
+    throw std::runtime_error("unknown command: " + what);
   }
 
  private:
@@ -68,19 +68,19 @@ class Worker {
     return {{"contents", json::value_from(contents)}};
   }
 
-  json::object write(const json::object& order) {
+  json::object write(const json::object& command) {
     fill(*current_);
-    return flat_out(order, [&](uint32_t index) {
+    return flat_out(command, [&](uint32_t index) {
       client_.set(key(index), *current_, replicas_, kForEver, [&] { fill(*other_); });
       std::swap(current_, other_);
     });
   }
 
-  json::object read(const json::object& order) {
-    const auto contents = get<std::vector<ContentId>>(order, "contents");
-    const auto read_block = way_to_read(order);
+  json::object read(const json::object& command) {
+    const auto contents = get<std::vector<ContentId>>(command, "contents");
+    const auto read_block = way_to_read(command);
     Client::Meanwhile check_last = [] {};
-    json::object result = flat_out(order, [&](uint32_t index) {
+    json::object result = flat_out(command, [&](uint32_t index) {
       (client_.*read_block)(key(index), *current_, check_last);
       std::swap(current_, other_);
       check_last = [&, index] { check(*other_, contents[index]); };
@@ -90,9 +90,9 @@ class Worker {
   }
 
   // Every block has a thread, so that all silent servers are found out at the same time.
-  json::object resume(const json::object& order) {
-    const auto contents = get<std::vector<ContentId>>(order, "contents");
-    const auto read_block = way_to_read(order);
+  json::object resume(const json::object& command) {
+    const auto contents = get<std::vector<ContentId>>(command, "contents");
+    const auto read_block = way_to_read(command);
     load::BufferPool touched(std::bit_ceil(block_bytes_) * blocks_);
     std::vector<load::Buffer> blocks;
     std::vector<int64_t> arrived_ns(blocks_);
@@ -109,7 +109,7 @@ class Worker {
     }
     fill(*current_);
     answer({});
-    next_order();
+    next_command();
 
     go.count_down();
     const int copies = client_.set(key(blocks_), *current_, replicas_, kRetryAfter);
@@ -119,17 +119,17 @@ class Worker {
         {"read_ns", std::ranges::max(arrived_ns)}, {"written_ns", written_ns}, {"copies", copies}};
   }
 
-  json::object flat_out(const json::object& order, const std::function<void(uint32_t)>& operate) {
-    const auto end_ns = get<int64_t>(order, "end_ns");
-    const auto skew = get<double>(order, "skew");
+  json::object flat_out(const json::object& command, const std::function<void(uint32_t)>& operate) {
+    const auto end_ns = get<int64_t>(command, "end_ns");
+    const auto skew = get<double>(command, "skew");
     load::Rng rng(seed_, 0);
     uint64_t bytes = 0;
     for (; now_ns() < end_ns; bytes += block_bytes_) operate(rng.zipf(blocks_, skew));
     return {{"bytes", bytes}};
   }
 
-  static decltype(&Client::get) way_to_read(const json::object& order) {
-    return order.at("mode") == "replicas" ? &Client::get_any : &Client::get;
+  static decltype(&Client::get) way_to_read(const json::object& command) {
+    return command.at("mode") == "replicas" ? &Client::get_any : &Client::get;
   }
 
   static void check(std::span<const std::byte> block, ContentId expected) {
@@ -161,7 +161,7 @@ class Worker {
 
 int main() {
   using namespace shardkeep::redis;
-  Worker worker(next_order());
+  Worker worker(next_command());
   answer({});
-  while (true) answer(worker.obey(next_order()));
+  while (true) answer(worker.execute(next_command()));
 }

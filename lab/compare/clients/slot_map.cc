@@ -36,7 +36,7 @@ void SlotMap::doubt() {
 }
 
 bool SlotMap::fetch() {
-  const Patience none = [] { return false; };
+  const Timeout none = [] { return false; };
   std::vector<Link> links;
   std::vector<pollfd> asked;
   for (int i = 0; i < kSeedsAtOnce; ++i) {

@@ -8,13 +8,14 @@ namespace shardkeep {
 namespace {
 
 void charge_coding(size_t k, size_t wanted, size_t piece_bytes) {
-  fleet::cpu_owed += fleet::nanoseconds_for(k * wanted * piece_bytes, fleet::kCpuNsPerCodedByte);
+  fleet::uncharged_cpu +=
+      fleet::nanoseconds_for(k * wanted * piece_bytes, fleet::kCpuNsPerCodedByte);
 }
 
 }  // namespace
 
 uint64_t checksum(ByteView bytes, uint64_t seed) {
-  fleet::cpu_owed += fleet::nanoseconds_for(bytes.size(), fleet::kCpuNsPerChecksumByte);
+  fleet::uncharged_cpu += fleet::nanoseconds_for(bytes.size(), fleet::kCpuNsPerChecksumByte);
   return seed + bytes.size();
 }
 

@@ -1,5 +1,6 @@
-// In place of the read-back: counts each block's fragments in the memory of the nodes that the
-// catalog names for it. Which blocks there are is taken from the session's last owner.
+// Finds lost and degraded blocks, in place of a real run's read-back. It counts each block's
+// fragments in the memory of the nodes that the catalog names for it. Which blocks there are is
+// taken from the session's last owner.
 #pragma once
 
 #include "lab/fleet/cluster.h"
@@ -16,7 +17,7 @@ struct Finding {
 
 // Between runs. The manifests are by name, as etcd has them now.
 std::map<std::string, std::string> stored_manifests(const Cluster& cluster);
-Finding audit(const Cluster& cluster, const Log& log, const wire::Manifest& manifest);
+Finding check_fragments(const Cluster& cluster, const Log& log, const wire::Manifest& manifest);
 
 // Whether more of the block's holders have ever failed than its class tolerates. That excuses more
 // than the checker does, which counts from when the block was last whole.

@@ -1,4 +1,4 @@
-#include "lab/fleet/audit.h"
+#include "lab/fleet/fragment_check.h"
 
 #include "stripe/scatter.h"
 #include "wire/cluster.pb.h"
@@ -56,7 +56,7 @@ std::map<std::string, std::string> stored_manifests(const Cluster& cluster) {
   return manifests;
 }
 
-Finding audit(const Cluster& cluster, const Log& log, const wire::Manifest& manifest) {
+Finding check_fragments(const Cluster& cluster, const Log& log, const wire::Manifest& manifest) {
   std::map<ExtentId, SlotRecords> holdings;
   for (const wire::Extent& extent : manifest.extents()) {
     holdings[ExtentId{extent.id()}] = records_of(cluster, extent);

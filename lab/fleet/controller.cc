@@ -1,19 +1,19 @@
-#include "lab/fleet/run.h"
+#include "lab/fleet/controller.h"
 
 #include <boost/json/value.hpp>
 #include <mutex>
 
-#include "lab/fleet/audit.h"
 #include "lab/fleet/costs.h"
+#include "lab/fleet/fragment_check.h"
 
 namespace shardkeep::fleet {
 namespace {
 
-using Json = Run::Json;
+using Json = Controller::Json;
 
 constexpr Duration kOpenPreloadedOver = 3s;
-// For the stewards to make their first visits.
-constexpr Duration kCalm = 2s;
+// For the stewards to make their first repair passes.
+constexpr Duration kSettleTime = 2s;
 
 std::set<size_t> indexes(const boost::json::value& list) {
   std::set<size_t> set;
@@ -28,34 +28,34 @@ void add_to(Json& sums, std::string_view key, uint64_t amount) {
 
 }  // namespace
 
-Json Run::obey(const Json& order) {
-  const std::string what = text(order, "do");
+Json Controller::execute(const Json& command) {
+  const std::string what = text(command, "do");
   if (what == "start_nodes") return start_nodes();
-  if (what == "preload") return preload(order);
-  if (what == "start") return start(order);
-  if (what == "advance") return advance(order);
-  if (what == "weigh") return weigh(order);
-  if (what == "corrupt") return corrupt(order);
-  if (what == "set_faults") return set_faults(order);
-  if (what == "move") return move(order);
+  if (what == "preload") return preload(command);
+  if (what == "start") return start(command);
+  if (what == "advance") return advance(command);
+  if (what == "measure_damage") return measure_damage(command);
+  if (what == "corrupt") return corrupt(command);
+  if (what == "set_faults") return set_faults(command);
+  if (what == "move") return move(command);
   if (what == "footprints") return footprints();
-  if (what == "audit") return audit();
-  if (what == "finish") return finish(order);
-  throw std::runtime_error("unknown order: " + what);
+  if (what == "check_fragments") return check_fragments();
+  if (what == "finish") return finish(command);
+  throw std::runtime_error("unknown command: " + what);
 }
 
-Json Run::start_nodes() {
+Json Controller::start_nodes() {
   for (Node& node : cluster_.nodes) node.start();
   cluster_.await("the nodes to start", [this] {
     return std::ranges::all_of(cluster_.nodes, [](auto& node) { return node.server()->ready(); });
   });
-  cluster_.engine.run_until(cluster_.engine.now() + kCalm);
+  cluster_.engine.run_until(cluster_.engine.now() + kSettleTime);
   return {};
 }
 
-Json Run::preload(const Json& order) {
+Json Controller::preload(const Json& command) {
   std::map<size_t, std::vector<PreloadedSession*>> by_host;
-  for (const auto& json : order.at("sessions").as_array()) {
+  for (const auto& json : command.at("sessions").as_array()) {
     const auto host = number<size_t>(json.as_object(), "host");
     sessions_.push_back({load::parse_plan(json.as_object()), host});
     by_host[host].push_back(&sessions_.back());
@@ -68,23 +68,23 @@ Json Run::preload(const Json& order) {
   }
   cluster_.await("the preload",
                  [this] { return std::ranges::none_of(clients_, &Client::is_opening); });
-  cluster_.engine.run_until(cluster_.engine.now() + kCalm);
+  cluster_.engine.run_until(cluster_.engine.now() + kSettleTime);
   cluster_.engine.set_latency(kLatency);
   cluster_.engine.run_until(cluster_.engine.now() + 1s);
   return {};
 }
 
-Json Run::start(const Json& order) {
+Json Controller::start(const Json& command) {
   cluster_.start = cluster_.engine.now();
-  cluster_.end = cluster_.start + from_seconds(number<double>(order, "duration_s"));
+  cluster_.end = cluster_.start + from_seconds(number<double>(command, "duration_s"));
   cluster_.etcd->start_charging();
-  for (const size_t host : indexes(order.at("copies"))) cluster_.nodes.at(host).keep_copy();
+  for (const size_t host : indexes(command.at("copies"))) cluster_.nodes.at(host).keep_copy();
   for (Client& client : clients_) client.start_traffic();
   return {{"start_ns", to_ns(cluster_.start)}};
 }
 
-Json Run::advance(const Json& order) {
-  cluster_.engine.run_until(cluster_.start + from_seconds(number<double>(order, "to_s")));
+Json Controller::advance(const Json& command) {
+  cluster_.engine.run_until(cluster_.start + from_seconds(number<double>(command, "to_s")));
   Json sample{{"t", to_ns(cluster_.engine.now())}, {"leader", cluster_.etcd->leader()}};
   std::map<std::string_view, uint64_t> sums = cluster_.etcd->counters().values();
   sums["links.queue_overflows"] = cluster_.network.overflows();
@@ -110,7 +110,7 @@ Json Run::advance(const Json& order) {
 }
 
 // A block counts once, however many of its holders fail.
-void Run::add_damage(HoldingKey key, RecordId id, const FakeRecord& record, Json& damage) {
+void Controller::add_damage(HoldingKey key, RecordId id, const FakeRecord& record, Json& damage) {
   add_to(damage, "fragment_bytes", record.fragment.size());
   std::vector<bool>& seen = damaged_[key.extent];
   seen.resize(std::max<size_t>(seen.size(), id.number + 1));
@@ -118,9 +118,9 @@ void Run::add_damage(HoldingKey key, RecordId id, const FakeRecord& record, Json
   seen[id.number] = true;
 }
 
-Json Run::weigh(const Json& order) {
+Json Controller::measure_damage(const Json& command) {
   Json damage{{"fragment_bytes", 0}, {"new_block_bytes", 0}};
-  const Node& node = cluster_.nodes.at(number<size_t>(order, "host"));
+  const Node& node = cluster_.nodes.at(number<size_t>(command, "host"));
   for (const auto& [key, holding] : node.memory().holdings) {
     for (auto at = holding.records.begin(); at; at = holding.records.upper_bound(at->first)) {
       if (at->second.has_fragment()) add_damage(key, at->first, at->second, damage);
@@ -129,8 +129,8 @@ Json Run::weigh(const Json& order) {
   return damage;
 }
 
-Json Run::corrupt(const Json& order) {
-  Node& node = cluster_.nodes.at(number<size_t>(order, "host"));
+Json Controller::corrupt(const Json& command) {
+  Node& node = cluster_.nodes.at(number<size_t>(command, "host"));
   std::vector<std::pair<HoldingKey, RecordId>> held;
   for (const auto& [key, holding] : node.memory().holdings) {
     for (auto at = holding.records.begin(); at; at = holding.records.upper_bound(at->first)) {
@@ -138,7 +138,7 @@ Json Run::corrupt(const Json& order) {
     }
   }
   std::ranges::shuffle(held, Random(cluster_.seed + to_ns(cluster_.engine.now())).engine());
-  held.resize(std::min(held.size(), number<size_t>(order, "count")));
+  held.resize(std::min(held.size(), number<size_t>(command, "count")));
   Json damage{{"fragment_bytes", 0}, {"new_block_bytes", 0}};
   for (const auto& [key, id] : held) {
     Records& records = node.memory().holdings.at(key).records;
@@ -151,18 +151,19 @@ Json Run::corrupt(const Json& order) {
   return damage;
 }
 
-Json Run::set_faults(const Json& order) {
-  for (const auto& state : order.at("hosts").as_array()) set_host(state.as_object());
+Json Controller::set_faults(const Json& command) {
+  for (const auto& state : command.at("hosts").as_array()) set_host(state.as_object());
   std::vector<Network::Cut> cuts;
-  for (const auto& cut : order.at("cuts").as_array()) {
+  for (const auto& cut : command.at("cuts").as_array()) {
     cuts.push_back({indexes(cut.at(0)), indexes(cut.at(1))});
   }
   cluster_.network.set_cuts(std::move(cuts));
-  cluster_.network.set_delay(from_seconds(number<double>(order, "delay_s")), cluster_.engine.now());
+  cluster_.network.set_delay(from_seconds(number<double>(command, "delay_s")),
+                             cluster_.engine.now());
   for (const Node& node : cluster_.nodes) {
-    node.host().spinning_threads_per_core = number<uint32_t>(order, "spinning_threads_per_core");
+    node.host().spinning_threads_per_core = number<uint32_t>(command, "spinning_threads_per_core");
   }
-  for (size_t member = 0; const auto& state : order.at("members").as_array()) {
+  for (size_t member = 0; const auto& state : command.at("members").as_array()) {
     cluster_.etcd->set_state(member++, state == "frozen"    ? Etcd::State::kFrozen
                                        : state == "stopped" ? Etcd::State::kStopped
                                                             : Etcd::State::kRunning);
@@ -171,7 +172,7 @@ Json Run::set_faults(const Json& order) {
   return {};
 }
 
-void Run::set_host(const Json& state) {
+void Controller::set_host(const Json& state) {
   Node& node = cluster_.nodes.at(number<size_t>(state, "host"));
   Host& host = node.host();
   host.powered = state.at("powered").as_bool();
@@ -191,8 +192,8 @@ void Run::set_host(const Json& state) {
   node.set_paused(state.at("node") == "frozen");
 }
 
-Json Run::move(const Json& order) {
-  for (const auto& json : order.at("moves").as_array()) {
+Json Controller::move(const Json& command) {
+  for (const auto& json : command.at("moves").as_array()) {
     const Json& move = json.as_object();
     auto& [plan, owner] = owners_.at(text(move, "session"));
     owner->depose(plan->name, move.at("zombie").as_bool());
@@ -203,7 +204,7 @@ Json Run::move(const Json& order) {
 }
 
 // What each host has done so far. Connections are those that it has dialled.
-Json Run::footprints() {
+Json Controller::footprints() {
   std::vector<Json> hosts(cluster_.nodes.size());
   const auto add = [&](const Host& host, const std::string& part, auto counters) {
     for (const char* name :
@@ -223,7 +224,7 @@ Json Run::footprints() {
 }
 
 // Only sessions with something wrong are in the answer.
-Json Run::audit() {
+Json Controller::check_fragments() {
   const std::map<std::string, std::string> manifests = stored_manifests(cluster_);
   const std::vector owners(owners_.begin(), owners_.end());
   Json findings;
@@ -234,7 +235,7 @@ Json Run::audit() {
     Json line{{"unopened", true}};
     if (wire::Manifest manifest; session && manifests.contains(session->name()) &&
                                  manifest.ParseFromString(manifests.at(session->name()))) {
-      const Finding found = fleet::audit(cluster_, session->log(), manifest);
+      const Finding found = fleet::check_fragments(cluster_, session->log(), manifest);
       if (found.degraded + found.lost_critical + found.lost_bulk == 0) return;
       const auto& within = found.lost_within_tolerance;
       line = {{"degraded", found.degraded},
@@ -248,14 +249,14 @@ Json Run::audit() {
   return findings;
 }
 
-Json Run::finish(const Json& order) {
+Json Controller::finish(const Json& command) {
   Json moved{{"read", 0}, {"append", 0}};
   boost::json::array lost;
   for (Client& client : clients_) {
     auto counters = client.process.counters();
     counters["load.bytes_read"] = client.bytes_read;
     client.history.counters(client.now(), counters);
-    client.history.write_into(text(order, "histories"));
+    client.history.write_into(text(command, "histories"));
     add_to(moved, "read", client.bytes_read_in_time);
     add_to(moved, "append", client.bytes_appended_in_time);
     for (const auto& [session, blocks] : client.lost_within_tolerance) {

@@ -1,4 +1,4 @@
-"""What a cluster stands on for one trial: loopback addresses, a folder, and its processes."""
+"""Provides what a cluster needs for one trial: loopback addresses, a folder, and processes."""
 
 import contextlib
 import tempfile
@@ -10,7 +10,7 @@ from lab.backends.processes import Processes
 
 
 @dataclass(frozen=True)
-class Ground:
+class Testbed:
     network: Loopback
     processes: Processes
     disk: Path
@@ -22,7 +22,7 @@ class Ground:
 
 
 @contextlib.contextmanager
-def fresh_ground(log_dir):
+def fresh_testbed(log_dir):
     """Nothing that was started on it outlives it."""
     log_dir.mkdir(parents=True, exist_ok=True)
     disk, memory = (
@@ -30,4 +30,4 @@ def fresh_ground(log_dir):
         for folder in (None, "/dev/shm")
     )
     with contextlib.closing(Processes(log_dir, [disk, memory])) as processes:
-        yield Ground(Loopback(), processes, disk, memory)
+        yield Testbed(Loopback(), processes, disk, memory)
