@@ -55,6 +55,7 @@ are those of the day when it was written; the release's are in [journal/performa
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.
 - [fleet](fleet.md): simulating 4,000 nodes: how etcd collapsed in them, and what 25 Gbit/s broke.
+- [lab-simulator](lab-simulator.md): one generator and one core for real and simulated runs, and how well the storms agree.
 - [checker](checker.md): checking histories without a search.
 - [lab](lab.md): shaped links that do not flatter.
 - [real-machines](real-machines.md): runs without a coordinator, and what 200 machines showed.
