@@ -101,7 +101,8 @@ void add_members(Sheet& sheet, const wire::Members& members) {
 
 }  // namespace
 
-std::string metrics_text(const wire::NodeReport& report, const wire::Members& members) {
+std::string metrics_text(const wire::NodeReport& report, const wire::Members& members,
+                         Duration longest_turn) {
   Sheet sheet;
   sheet.gauge("node_info", "Which node this is.", 1,
               {{"node", report.member().name()}, {"rack", report.member().rack()}});
@@ -109,6 +110,11 @@ std::string metrics_text(const wire::NodeReport& report, const wire::Members& me
   sheet.gauge("alarms", "Alarms, which `shardkeep status` spells out.", report.alarms_size());
   sheet.gauge("etcd_refuses_writes", "1 if etcd is full, or fails writes for another reason.",
               report.etcd_refuses_writes() ? 1 : 0);
+  sheet
+      .family("longest_turn_seconds",
+              "The most processor time that one event has taken in the last minute or two.")
+      .Add({})
+      .Set(std::chrono::duration<double>(longest_turn).count());
   add_memory(sheet, report.memory());
   add_repair(sheet, report.repair());
   if (report.ready()) add_members(sheet, members);

@@ -50,8 +50,8 @@ class Site : public Operation {
                                       : refusal(503, "starting, stopping, or waiting for etcd"));
     }
     if (path == "/metrics") {
-      return respond(
-          {.type = "text/plain; version=0.0.4", .body = metrics_text(report(), members())});
+      return respond({.type = "text/plain; version=0.0.4",
+                      .body = metrics_text(report(), members(), loop_.longest_turn())});
     }
     if (path == "/status.json") return from_a_report(overview_, respond);
     if (path != "/troubles.json" && path != "/session.json")

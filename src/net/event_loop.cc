@@ -8,6 +8,7 @@
 #include "net/caller.h"
 #include "net/listener.h"
 #include "net/timers.h"
+#include "net/turn_meter.h"
 
 namespace shardkeep {
 namespace {
@@ -31,6 +32,7 @@ struct EventLoop::Impl {
   BufferPool buffers;
   Runtime runtime{timers, random, counters, buffers};
   net::Caller caller{io, runtime, credentials};
+  net::TurnMeter turns;
 };
 
 EventLoop::EventLoop(Credentials credentials)
@@ -40,6 +42,7 @@ EventLoop::~EventLoop() = default;
 Runtime& EventLoop::runtime() { return impl_->runtime; }
 Transport& EventLoop::transport() { return impl_->caller; }
 boost::asio::io_context& EventLoop::io() { return impl_->io; }
+Duration EventLoop::longest_turn() const { return impl_->turns.longest(); }
 
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service,
                                                      net::MappedFile mapped) {
@@ -55,7 +58,8 @@ Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Doo
 void EventLoop::run() {
   {
     const auto even_when_idle = boost::asio::make_work_guard(impl_->io);
-    impl_->io.run();
+    impl_->turns.start();
+    while (impl_->io.run_one() > 0) impl_->turns.end_turn();
   }
   impl_->io.restart();
 }

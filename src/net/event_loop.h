@@ -33,6 +33,8 @@ class EventLoop {
   Runtime& runtime();
   Transport& transport();
   boost::asio::io_context& io();
+  // The most processor time that one event has taken in the last minute or two.
+  Duration longest_turn() const;
 
   // Serves requests at `address` until the result is destroyed. Port 0 takes any free port.
   Result<std::unique_ptr<Listening>> listen(const Address& address, Service& service,

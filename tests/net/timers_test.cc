@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <ctime>
 #include <thread>
 
 #include "tests/net/rig.h"
@@ -8,6 +9,19 @@ namespace shardkeep::net {
 namespace {
 
 using Loop = Rig;
+
+TEST_F(Loop, ItsLongestTurnCountsWorkAndNotWaiting) {
+  Clock& clock = loop.runtime().clock;
+  const auto processor_time = [] { return 1us * std::clock(); };
+  const Pending work = clock.after(0s, [&] {
+    for (const auto until = processor_time() + 30ms; processor_time() < until;) {
+    }
+  });
+  const Pending last = clock.after(1s, [&] { loop.stop(); });
+  loop.run();
+  EXPECT_GE(loop.longest_turn(), 15ms);
+  EXPECT_LT(loop.longest_turn(), 500ms);
+}
 
 TEST_F(Loop, TimersFireInOrderAndNeverEarlyOrOnceCancelled) {
   Clock& clock = loop.runtime().clock;
