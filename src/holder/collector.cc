@@ -12,6 +12,14 @@ bool has_been_used(const HoldingView& holding) {
   return holding.state.has_vote() || holding.record_from({});
 }
 
+// Without a search through the manifest for each of a long session's holdings, if it is still
+// there.
+const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id, uint64_t position) {
+  const auto at =
+      std::ranges::lower_bound(manifest.extents(), position, {}, &wire::Extent::position);
+  return at != manifest.extents().end() && at->id() == raw(id) ? &*at : find_extent(manifest, id);
+}
+
 bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
   if (slot >= static_cast<uint32_t>(extent.slots_size())) return false;
   const wire::Slot& named = extent.slots(static_cast<int>(slot));
@@ -106,7 +114,7 @@ void Collector::prove(const std::vector<std::string>& sessions) {
       return look_after(kIdlePause);
     }
     for (size_t i = 0; i < sessions.size(); ++i) collect(sessions[i], claims[i], (*proofs)[i]);
-    look_after(usual_pause());
+    free_some();
   });
 }
 
@@ -118,16 +126,40 @@ void Collector::collect(const std::string& session, const std::vector<Claim>& cl
     return;
   }
   for (const Claim& claim : claims) {
-    const HoldingView* holding = store_.find(claim.key);
-    if (!holding || !is_garbage(claim, proof)) continue;
-    if (holding->tenure != claim.tenure || has_been_used(*holding) != claim.used) {
+    if (store_.find(claim.key) && is_garbage(claim, proof)) proven_.push_back(claim);
+  }
+}
+
+// A holding loses its records from the last to the first, and goes together with the last of them.
+// If it is adopted meanwhile, its steward finds the rest missing and sends them again.
+void Collector::free_some() {
+  for (size_t left = kRecordsFreedPerStep; left > 0 && !proven_.empty();) {
+    const Claim claim = proven_.front();
+    if (!still_holds(claim)) {
       runtime_.counters.add("collector.outdated_proofs");
+      proven_.pop_front();
       continue;
     }
+    const HoldingView& holding = *store_.find(claim.key);
+    const size_t records = holding.usage().records;
+    if (records > left) {
+      for (; left > 0; --left) store_.erase_record(claim.key, *holding.last_record());
+      break;
+    }
+    left -= std::min(records + 1, left);
+    const std::string session = holding.state.session();
     store_.erase(claim.key);
+    proven_.pop_front();
     runtime_.counters.add("collector.holdings_freed");
+    cache_.forget_unless_held(session);
   }
-  cache_.forget_unless_held(session);
+  if (proven_.empty()) return look_after(usual_pause());
+  step_ = runtime_.clock.after({}, [this] { free_some(); });
+}
+
+bool Collector::still_holds(const Claim& claim) const {
+  const HoldingView* holding = store_.find(claim.key);
+  return holding && holding->tenure == claim.tenure && has_been_used(*holding) == claim.used;
 }
 
 std::vector<Collector::Claim> Collector::claims_of(const std::string& session) const {
@@ -148,7 +180,8 @@ bool Collector::is_garbage(const Claim& claim, const ManifestRead& read) const {
   if (!read.manifest) return state.position() > 0 || claim.used || claim.overdue;
   // Deleted, or it lost the name. Once the winner is deleted, a late Create is refused.
   if (read.manifest->id() != state.session_id()) return true;
-  if (const wire::Extent* extent = find_extent(*read.manifest, claim.key.extent)) {
+  if (const wire::Extent* extent =
+          find_extent(*read.manifest, claim.key.extent, state.position())) {
     return !names(*extent, claim.key.slot, self_);
   }
   // Dropped, or it lost its position. While that is free the extent may yet be published, however

@@ -2,6 +2,7 @@
 // nothing goes without a proof, read from the catalog by a transaction that writes.
 #pragma once
 
+#include <deque>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,6 +16,8 @@ class Collector {
   // All nodes together ask for at most about 200 proofs a second, however large the fleet.
   static constexpr size_t kSessionsPerPatrol = 32;
   static constexpr size_t kSessionsPerProof = 32;
+  // Requests are served between these steps.
+  static constexpr size_t kRecordsFreedPerStep = 512;
   static constexpr Duration kPausePerMember = 5ms;
   static constexpr Duration kIdlePause = 5s;
   // How long the first extent of a session waits for the session to be created.
@@ -44,6 +47,8 @@ class Collector {
   void prove(const std::vector<std::string>& sessions);
   void collect(const std::string& session, const std::vector<Claim>& claims,
                const ManifestRead& proof);
+  void free_some();
+  bool still_holds(const Claim& claim) const;
   std::vector<Claim> claims_of(const std::string& session) const;
   bool is_garbage(const Claim& claim, const ManifestRead& read) const;
 
@@ -55,6 +60,7 @@ class Collector {
   const Membership& membership_;
   std::set<std::string> suspects_;  // All were held when they were added.
   std::set<std::string> littered_;  // These seemed to have garbage, or are to be looked at.
+  std::deque<Claim> proven_;        // Garbage that is yet to be freed.
   std::string patrolled_up_to_;
   bool idle_ = true;
   Pending step_;

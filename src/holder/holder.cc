@@ -12,8 +12,10 @@ namespace {
 
 using wire::Reply;
 
-// A page of a listing ends at the first new number beyond this.
+// A page of a listing ends at the first new number beyond either of these. Reading and sending
+// one takes a fraction of a millisecond.
 constexpr size_t kListingPageBytes = 128 * kKiB;
+constexpr int kListingPageRecords = 512;
 // Room for the longest name, and for fields that a later version may add.
 constexpr size_t kMaxHeaderBytes = kKiB;
 
@@ -199,7 +201,9 @@ Answer Holder::list(const wire::List& request) {
   size_t page_bytes = 0;
   RecordId id{request.from()};
   for (auto at = holding->record_from(id); at; at = holding->record_after(id)) {
-    if (page_bytes >= kListingPageBytes && at->id.number != id.number) {
+    const bool is_full =
+        page_bytes >= kListingPageBytes || listing.entries_size() >= kListingPageRecords;
+    if (is_full && at->id.number != id.number) {
       listing.set_next(at->id.number);
       break;
     }

@@ -58,9 +58,10 @@ void Connection::on_readable() {
 
 void Connection::read_for_a_turn() {
   size_t frames_left = kTurnFrames;
+  const Time turn_ends = runtime_.clock.now() + kTurnTime;
   size_t bytes = 0;
   bool drained = false;
-  while (deliver_buffered(frames_left)) {
+  while (deliver_buffered(frames_left, turn_ends)) {
     if (drained || bytes >= kTurnBytes) {
       stream_->when_readable(later(&Connection::on_readable));
       return;
@@ -76,7 +77,7 @@ void Connection::read_for_a_turn() {
 }
 
 // True if it ran out of bytes. Otherwise it has arranged for what comes next.
-bool Connection::deliver_buffered(size_t& frames_left) {
+bool Connection::deliver_buffered(size_t& frames_left, Time turn_ends) {
   while (!closed_) {
     switch (reader_.next()) {
       case FrameReader::Event::kNeedsBytes:
@@ -90,7 +91,7 @@ bool Connection::deliver_buffered(size_t& frames_left) {
       case FrameReader::Event::kFrameEnd:
         runtime_.counters.add("net.frames_received");
         on_frame_end(reader_.prefix());
-        if (--frames_left > 0 && wants_frames()) break;
+        if (--frames_left > 0 && wants_frames() && runtime_.clock.now() < turn_ends) break;
         read_paused_ = true;
         resume_reading();
         return false;

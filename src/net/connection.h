@@ -50,7 +50,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::function<void()> later(void (Connection::*step)());
   void on_readable();
   void read_for_a_turn();
-  bool deliver_buffered(size_t& frames_left);
+  bool deliver_buffered(size_t& frames_left, Time turn_ends);
   void reject_frame();
   void write_for_a_turn();
   void schedule_write();

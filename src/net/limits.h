@@ -24,6 +24,8 @@ inline constexpr size_t kOvertakingFactor = 16;
 // What one connection may move in each direction before the loop serves the others.
 inline constexpr size_t kTurnBytes = 1 * kMiB;
 inline constexpr size_t kTurnFrames = 256;
+// A small request may take long to serve, as a listing does.
+inline constexpr Duration kTurnTime = 1ms;
 
 // Calls beyond this many on one connection fail with UNREACHABLE.
 inline constexpr size_t kMaxOpenCalls = 65'536;

@@ -7,7 +7,7 @@
 namespace shardkeep {
 namespace {
 
-constexpr int kMaxRecordsPerMessage = 4096;
+constexpr int kMaxRecordsPerMessage = 512;  // A node frees them all in one event.
 constexpr size_t kMaxWaitingRecords = 8;
 constexpr Duration kPause = 25ms;
 

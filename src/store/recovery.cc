@@ -73,7 +73,9 @@ class Store::Recovery {
       if (holding == store_.holdings_.end() ||
           !holding->second.records.emplace(found.id, HeldRecord{found.entry}).second) {
         leftovers_.push_back(found.entry);
+        continue;
       }
+      holding->second.record_bytes += found.entry.size();
     }
   }
 
@@ -87,7 +89,9 @@ class Store::Recovery {
         leftovers_.push_back(found.entry);
         continue;
       }
-      HeldRecord& record = store_.holdings_.at(found.key).records.at(found.id);
+      Holding& holding = store_.holdings_.at(found.key);
+      holding.record_bytes += found.fragment_size;
+      HeldRecord& record = holding.records.at(found.id);
       record.fragment_entry = found.entry;
       record.fragment = Place(found.fragment_offset, found.fragment_size);
       ++store_.fragment_count_;

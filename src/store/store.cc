@@ -49,13 +49,7 @@ std::optional<RecordId> Holding::last_record() const {
   return records.empty() ? std::nullopt : std::optional(records.rbegin()->first);
 }
 
-Holding::Usage Holding::usage() const {
-  Usage usage{records.size(), entry.size()};
-  for (const auto& [id, record] : records) {
-    usage.bytes += record.header_entry.size() + record.fragment.size();
-  }
-  return usage;
-}
+Holding::Usage Holding::usage() const { return {records.size(), entry.size() + record_bytes}; }
 
 Store::Store(Runtime runtime, ByteSpan memory, Witness& witness, double repair_reserve)
     : runtime_(runtime), arena_(memory, witness, repair_reserve) {}
@@ -87,7 +81,7 @@ void Store::erase(HoldingKey key) {
   // This first: after a crash, the records of a holding that is gone are swept away.
   arena_.remove_entry(holding.entry);
   for (auto& [id, record] : holding.records) {
-    release_fragment(record);
+    release_fragment(holding, record);
     arena_.remove_entry(record.header_entry);
   }
   const auto session = sessions_.find(holding.state.session());
@@ -124,7 +118,9 @@ bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& f
     if (!had_header) erase_record(key, id);
     return false;
   }
-  HeldRecord& record = holdings_.at(key).records.at(id);
+  Holding& holding = holdings_.at(key);
+  holding.record_bytes += place->size();
+  HeldRecord& record = holding.records.at(id);
   record.fragment_entry = *entry;
   record.fragment = *place;
   ++fragment_count_;
@@ -132,13 +128,15 @@ bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& f
 }
 
 bool Store::put_header(HoldingKey key, const wire::RecordHeader& header, Purpose purpose) {
-  auto& records = holdings_.at(key).records;
-  if (records.contains(id_of(header))) return true;
+  Holding& holding = holdings_.at(key);
+  if (holding.records.contains(id_of(header))) return true;
   wire::StoredEntry entry = entry_of(key);
   *entry.mutable_header() = header;
   const auto place = arena_.add_entry(entry, purpose);
-  if (place) records[id_of(header)] = {.header_entry = *place};
-  return place.has_value();
+  if (!place) return false;
+  holding.records[id_of(header)] = {.header_entry = *place};
+  holding.record_bytes += place->size();
+  return true;
 }
 
 std::optional<wire::RecordHeader> Store::header(HoldingKey key, RecordId id) {
@@ -179,14 +177,17 @@ bool Store::verify(HoldingKey key, RecordId id) {
 }
 
 void Store::drop_fragment(HoldingKey key, RecordId id) {
-  if (has_fragment(key, id)) release_fragment(holdings_.at(key).records.at(id));
+  Holding& holding = holdings_.at(key);
+  if (has_fragment(key, id)) release_fragment(holding, holding.records.at(id));
 }
 
 void Store::erase_record(HoldingKey key, RecordId id) {
-  auto& records = holdings_.at(key).records;
+  Holding& holding = holdings_.at(key);
+  auto& records = holding.records;
   const auto found = records.find(id);
   if (found == records.end()) return;
-  release_fragment(found->second);
+  release_fragment(holding, found->second);
+  holding.record_bytes -= found->second.header_entry.size();
   arena_.remove_entry(found->second.header_entry);
   records.erase(found);
 }
@@ -239,8 +240,9 @@ bool Store::replace_entry(wire::StoredEntry entry, Place& place, uint64_t& versi
   return true;
 }
 
-void Store::release_fragment(HeldRecord& record) {
+void Store::release_fragment(Holding& holding, HeldRecord& record) {
   if (!record.has_fragment()) return;
+  holding.record_bytes -= record.fragment.size();
   arena_.remove_entry(std::exchange(record.fragment_entry, {}));
   arena_.remove_fragment(std::exchange(record.fragment, {}));
   --fragment_count_;

@@ -32,6 +32,7 @@ struct Holding final : HoldingView {
   Usage usage() const override;
 
   boost::container::flat_map<RecordId, HeldRecord> records;
+  uint64_t record_bytes = 0;  // Of their headers and fragments.
   Place entry;
   uint64_t version = 0;
 };
@@ -86,7 +87,7 @@ class Store final : public Storage {
   void begin_tenure(HoldingKey key, Holding& holding);
   // Writes the next version of an entry, then removes the one at `place`.
   bool replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version, Purpose purpose);
-  void release_fragment(HeldRecord& record);
+  void release_fragment(Holding& holding, HeldRecord& record);
 
   Runtime runtime_;
   Arena arena_;
