@@ -37,6 +37,7 @@ are those of the day when it was written; the release's are in [journal/performa
 
 - [repair](repair.md): stewards that look afresh, and nodes that pull.
 - [orphans](orphans.md): reporting and expiring sessions that have no holder left.
+- [long-sessions](long-sessions.md): millions of blocks, without holding up a node.
 - [repair-grace](repair-grace.md): how long to wait for a silent node.
 - [repair-pacing](repair-pacing.md): a window, a fixed rate, or nothing.
 

@@ -50,6 +50,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 
 ## In repair
 
+- A review: one idle session of 600,000 tiny blocks held its steward's node for a second ([long sessions](long-sessions.md)). Tests: `LongSession.*`.
 - [The second hour's soak](campaigns.md#the-repair-that-crawled): on busy machines repair all but stopped for blocks that still had a margin. Test: `Order.BlocksThatHaveAMarginAreRebuiltOnMachinesThatAreLateWithEveryPacket`.
 - A rack that kept flapping was only partly drained, since its own nodes never see it go down ([repair](repair.md)). Test: `Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying`.
 - With nodes stalled at random: after a hedged write, `status` counted in a block's margin the fragments that the same visit had trimmed, for up to ten minutes. Test: `Freeing.AHedgedWriteIsTrimmedToItsN`.

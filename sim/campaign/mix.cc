@@ -120,6 +120,8 @@ Mix draw_mix(uint64_t seed) {
   draw_sizes(random, mix);
   draw_lifetimes(random, mix);
   draw_pipelines(random, mix);
+  // With few records to a batch, a steward takes a session in many.
+  mix.shape.server.repair_batch_records = one_of(random, {1, 10, 16'384});
   return mix;
 }
 

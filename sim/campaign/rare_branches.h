@@ -44,6 +44,7 @@ inline constexpr std::array kRareBranches{
     "repair.bytes_rebuilt",
     "repair.expiries",
     "repair.failed_changes",
+    "repair.further_batches",
     "repair.orphans_expired",
     "repair.releases",
     "repair.rolls",

@@ -9,7 +9,7 @@ namespace shardkeep {
 
 // An array whose memory and loops go by what has been put into it, not by its highest index, which
 // may be anything that a client claims. A default T stands for nothing.
-template <typename T>
+template <typename T, uint32_t kPageSize = 16>
 class SparseArray {
  public:
   // If nothing was stored at the index, returns null or a default T.
@@ -38,8 +38,6 @@ class SparseArray {
   }
 
  private:
-  static constexpr uint32_t kPageSize = 16;
-
   std::map<uint32_t, std::array<T, kPageSize>> pages_;
 };
 

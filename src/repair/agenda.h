@@ -6,17 +6,9 @@
 #include <vector>
 
 #include "placement/placement.h"
-#include "repair/census.h"
-#include "session/log.h"
+#include "repair/orders.h"
 
 namespace shardkeep::repair {
-
-// One request to one node.
-struct Errand {
-  NodeId node{};
-  wire::Request request;
-  SlotMask helpers;  // Those of a Restore's sources that may do the work in the node's place.
-};
 
 // A change to one slot of a sealed extent (R13).
 struct SlotChange {
@@ -34,53 +26,46 @@ struct SlotChange {
   Incarnation incarnation{};       // With kRetire: the one that has the copy.
 };
 
-// A live record that seems to have fragments beyond its n.
-struct Surplus {
-  ExtentId extent{};
-  RecordId record;
-  int wanted = 0;
-  SlotMask slots;    // These have one to spare,
-  SlotMask staying;  // if n lower ones of these have theirs.
-};
+// The fragments of one session on one node.
+struct Load {
+  uint64_t records = 0;
+  uint64_t bytes = 0;
+  bool in_open_extent = false;
 
-struct BlockState {
-  int8_t margin = 0;  // Fragments beyond k on nodes that answer. Below 0 the block is lost.
-  bool degraded = false;
-  bool seen = false;
+  Load& operator+=(const Load& other);
 };
+using Loads = std::map<NodeId, Load>;
 
+// What concerns the session as a whole. It grows batch by batch, and has nothing for each record.
 struct Agenda {
-  std::vector<Errand> releases;
-  std::vector<Surplus> surpluses;
   bool roll = false;
   std::vector<SlotChange> changes;
-  std::vector<Errand> adoptions;
-  std::vector<Errand> restores;
+  bool has_work = false;  // Either of those, or errands in some batch.
 
-  std::vector<std::pair<uint32_t, BlockState>> blocks;  // By index, those that were looked at.
+  Loads loads;
   uint64_t bytes_left = 0;
   bool has_strays = false;  // Records that are not in the log, and may yet come to be.
   bool unsure = false;      // A holder is silent, but not known to be down.
   std::optional<Time> grace_ends;
   std::string obstacle;  // In words, for an operator.
-
-  bool has_work() const {
-    return roll || !changes.empty() || !adoptions.empty() || !restores.empty();
-  }
 };
 
+// One batch of a look.
 struct Findings {
   const wire::Manifest& manifest;
-  const Census& census;
   // Chosen before the census began. Later records were still being written while it was taken.
   const wire::Mark& mark;
+  const std::vector<ExtentState>& extents;
   // At that mark or a later one. It says which records are live, and their classes.
-  const Log& log;
+  BlockTable& blocks;
   // Without the catalog, redundancy can still be restored on the extents' spare slots.
   bool may_swap = true;
+  bool may_free = true;
 };
 
-// Sends nothing and changes nothing.
-Agenda draw_up_agenda(Workshop& shop, const Findings& findings);
+// Adds the batch to the agenda and to the table's counts, and fills in its orders. It sends the
+// releases as it goes, and nothing else.
+[[nodiscard]] Pending plan_batch(Workshop& shop, const Findings& findings, Agenda& agenda,
+                                 Orders& orders, std::function<void()> done);
 
 }  // namespace shardkeep::repair

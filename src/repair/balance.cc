@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "coding/reed_solomon.h"
 #include "repair/room.h"
 #include "repair/swap.h"
 
@@ -18,38 +17,26 @@ constexpr double kGapOfSource = 0.1;
 
 class Balance : public Operation {
  public:
-  Balance(Workshop& shop, wire::SessionView view, const Census& census, std::set<NodeId> full,
+  Balance(Workshop& shop, wire::SessionView view, const Loads& loads, std::set<NodeId> full,
           Callback<bool> done)
       : shop_(shop),
         topology_(shop.health.topology()),
         view_(std::move(view)),
         full_(std::move(full)),
-        done_(std::move(done)) {
-    for (const wire::Extent& extent : view_.manifest().extents()) weigh(extent, census);
-    for (const NodeId node : full_) bytes_.try_emplace(node);
-    if (!full_.empty()) std::erase_if(bytes_, [&](auto& of) { return !full_.contains(of.first); });
+        done_(std::move(done)),
+        loads_(loads) {
+    for (const NodeId node : full_) loads_.try_emplace(node);
+    if (!full_.empty()) std::erase_if(loads_, [&](auto& of) { return !full_.contains(of.first); });
     std::set<NodeId> nodes = targets_ = draw_targets();
-    for (const auto& [node, bytes] : bytes_) nodes.insert(node);
+    for (const auto& [node, load] : loads_) nodes.insert(node);
     step_ = ask_for_room(shop, nodes, [this](const FreeBytes& room) { on_room(room); });
   }
 
  private:
-  void weigh(const wire::Extent& extent, const Census& census) {
-    const ExtentStock& stock = census.extents.at(ExtentId{extent.id()});
-    for (const SlotStock& slot : stock.slots) {
-      for (const auto& [id, held] : slot.holder.records) {
-        if (!held) continue;
-        bytes_[slot.holder.node] +=
-            fragment_size(stock.headers.at(id).block().size(), static_cast<int>(extent.code().k()));
-        if (!extent.mark().closed()) in_open_extent_.insert(slot.holder.node);
-      }
-    }
-  }
-
   std::set<NodeId> draw_targets() {
     std::set<NodeId> nodes;
     Random& random = shop_.runtime.random;
-    for (int i = 0; i < kNodesDrawn && !bytes_.empty(); ++i) {
+    for (int i = 0; i < kNodesDrawn && !loads_.empty(); ++i) {
       const Rack& rack = topology_->racks()[random.below(topology_->racks().size())];
       const NodeId node = rack.nodes[random.below(rack.nodes.size())].id;
       if (shop_.health.fitness_for_repair(node) == Fitness::kGood) nodes.insert(node);
@@ -59,12 +46,12 @@ class Balance : public Operation {
 
   void on_room(const FreeBytes& room) {
     double best_gap = 0;
-    for (const auto& [source_id, bytes] : bytes_) {
+    for (const auto& [source_id, load] : loads_) {
       for (const NodeId target_id : targets_) {
         const KnownMember* source = shop_.membership.find(source_id);
         const KnownMember* target = shop_.membership.find(target_id);
         if (!source || !target || !room.contains(source_id) || !room.contains(target_id)) continue;
-        const auto moved = static_cast<double>(bytes);
+        const auto moved = static_cast<double>(load.bytes);
         const double left =
             !full_.empty()
                 ? 1
@@ -79,7 +66,7 @@ class Balance : public Operation {
       }
     }
     if (best_gap == 0) return finish(done_, false);
-    if (!in_open_extent_.contains(NodeId{source_.node()})) return begin_moves();
+    if (!loads_.at(NodeId{source_.node()}).in_open_extent) return begin_moves();
     step_ = roll(shop_, view_, {}, [this](const Status& status) {
       status&& refresh() ? begin_moves() : finish(done_, false);
     });
@@ -156,8 +143,7 @@ class Balance : public Operation {
   wire::SessionView view_;
   const std::set<NodeId> full_;  // If any, only these are sources, and they count as filled up.
   Callback<bool> done_;
-  std::map<NodeId, uint64_t> bytes_;  // Of this session.
-  std::set<NodeId> in_open_extent_;
+  Loads loads_;
   std::set<NodeId> targets_;
   wire::Member source_;
   wire::Member target_;
@@ -171,17 +157,16 @@ Duration balancing_pause(Workshop& shop) {
   return shop.runtime.random.around(std::max(kShortestPause, kPausePerMember * members));
 }
 
-Pending balance(Workshop& shop, wire::SessionView view, const Census& census, Callback<bool> done) {
-  return std::make_unique<Balance>(shop, std::move(view), census, std::set<NodeId>{},
+Pending balance(Workshop& shop, wire::SessionView view, const Loads& loads, Callback<bool> done) {
+  return std::make_unique<Balance>(shop, std::move(view), loads, std::set<NodeId>{},
                                    std::move(done));
 }
 
-Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Census& census,
+Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Loads& loads,
                          Callback<bool> done) {
   std::set<NodeId> full;
   bool is_settled = true;
   for (const wire::Extent& extent : view.manifest().extents()) {
-    is_settled &= census.extents.contains(ExtentId{extent.id()});
     for (const wire::Slot& slot : extent.slots()) {
       is_settled &= !slot.has_incoming();
       const NodeId node{slot.holder().node()};
@@ -189,7 +174,7 @@ Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Census& c
     }
   }
   if (full.empty() || !is_settled) return shop.runtime.clock.after({}, [done] { done(false); });
-  return std::make_unique<Balance>(shop, std::move(view), census, std::move(full), std::move(done));
+  return std::make_unique<Balance>(shop, std::move(view), loads, std::move(full), std::move(done));
 }
 
 }  // namespace shardkeep::repair

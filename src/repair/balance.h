@@ -7,13 +7,14 @@
 
 namespace shardkeep::repair {
 
-// Ends with whether it has begun a move. The session must be at rest, and the census a full one.
-[[nodiscard]] Pending balance(Workshop& shop, wire::SessionView view, const Census& census,
+// Ends with whether it has begun a move. The session must be at rest, and the loads from a full
+// look.
+[[nodiscard]] Pending balance(Workshop& shop, wire::SessionView view, const Loads& loads,
                               Callback<bool> done);
 
 // The same, for a session whose repair is stuck on holders without room. Those may even seem to
 // have some, if it lies in small holes. It waits for moves that are under way.
-[[nodiscard]] Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Census& census,
+[[nodiscard]] Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Loads& loads,
                                        Callback<bool> done);
 
 // Drawn so that all stewards together look at about a hundred sessions a second.

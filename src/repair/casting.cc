@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "repair/trim.h"
-
 namespace shardkeep::repair {
 namespace {
 
@@ -19,12 +17,16 @@ constexpr const char* kNoRacksToRoll =
 class Casting {
  public:
   Casting(Workshop& shop, const Findings& findings, const ExtentState& state, Agenda& agenda)
-      : shop_(shop), health_(shop.health), findings_(findings), state_(state), agenda_(agenda) {
+      : shop_(shop),
+        health_(shop.health),
+        findings_(findings),
+        state_(state),
+        agenda_(agenda),
+        cast_{state} {
     cast_.keepers.resize(state.width());
   }
 
   Cast cast() && {
-    // In this order, because a move looks at which lower slots are staying.
     for (int slot = 0; slot < state_.width(); ++slot) {
       const auto& [holder, incoming] = state_.stock.slots[slot];
       if (incoming) {
@@ -43,7 +45,6 @@ class Casting {
       return;
     }
     const bool replaced = state_.is_open ? rolls_for(slot, holder) : moves(slot, holder);
-    cast_.staying[slot] = holder.is_listed() && !is_leaving(holder);
     if (replaced) {
       cast_.awaited.set(slot);
     } else if (holder.is_listed() || (!holder.is_silent() && !state_.is_open)) {
@@ -60,10 +61,6 @@ class Casting {
     if (*ends <= shop_.now() || health_.is_drained(silent.node)) return false;
     agenda_.grace_ends = std::min(*ends, agenda_.grace_ends.value_or(*ends));
     return true;
-  }
-
-  bool is_leaving(const Stock& stock) const {
-    return health_.is_drained(stock.node) || health_.is_flapping(stock.node);
   }
 
   bool has_replacement(int slot, Fitness worst) {
@@ -101,7 +98,7 @@ class Casting {
   }
 
   void cast_moving(int slot, const Stock& holder, const Stock& incoming) {
-    const bool goes_on = is_leaving(holder) || state_.extent.slots(slot).balances();
+    const bool goes_on = is_leaving(health_, holder.node) || state_.extent.slots(slot).balances();
     const bool holder_will_do = holder.is_listed() && !goes_on;
     if (incoming.is_silent() && !holder_will_do && is_worth_waiting_for(incoming)) {
       cast_.awaited.set(slot);
@@ -111,12 +108,12 @@ class Casting {
                           (holder.is_silent() && is_short_of_slots());
       if (may_go && end_move(slot, Kind::kCancel)) cast_.awaited.set(slot);
     } else if (holder.is_listed() && (!goes_on || health_.is_shunned(incoming.node)) &&
-               has_the_fragments_of(slot, holder, incoming)) {
+               !state_.holders_lack.fragment[slot]) {
       cast_.keepers[slot] = &holder;
-      if (has_all_headers(holder)) end_move(slot, Kind::kCancel);
+      if (!state_.holders_lack.header[slot]) end_move(slot, Kind::kCancel);
     } else {
       cast_.keepers[slot] = &incoming;
-      if (!has_caught_up(slot, incoming, holder)) return;
+      if (!has_caught_up(slot, holder)) return;
       if (!holder.is_silent() || !state_.needs_the_silent()) {
         end_move(slot, Kind::kRetire);
       } else if (!state_.extent.slots(slot).reversed()) {
@@ -130,30 +127,12 @@ class Casting {
     const auto answering = std::ranges::count_if(state_.stock.slots, [](const SlotStock& slot) {
       return !slot.holder.is_silent() || (slot.incoming && !slot.incoming->is_silent());
     });
-    return std::ranges::any_of(state_.live, [&](const LiveRecord& record) {
-      return record.margin >= 0 && record.wanted > answering;
-    });
+    return state_.most_wanted > answering;
   }
 
-  bool has_caught_up(int slot, const Stock& incoming, const Stock& holder) const {
-    if (!has_all_headers(incoming)) return false;
-    if (!holder.is_silent()) return has_the_fragments_of(slot, incoming, holder);
-    return std::ranges::all_of(state_.live, [&](const auto& record) {
-      return record.margin < 0 || incoming.has_fragment(record.id) ||
-             static_cast<int>(record.held.count()) >= record.wanted;
-    });
-  }
-
-  bool has_the_fragments_of(int slot, const Stock& stock, const Stock& other) const {
-    return std::ranges::all_of(state_.live, [&](const LiveRecord& record) {
-      return stock.has_fragment(record.id) || !other.has_fragment(record.id) ||
-             surplus_of(record.held, record.wanted, cast_.staying)[slot];
-    });
-  }
-
-  bool has_all_headers(const Stock& stock) const {
-    return std::ranges::all_of(
-        state_.logged, [&](const auto* header) { return stock.has_header(id_of(*header)); });
+  bool has_caught_up(int slot, const Stock& holder) const {
+    if (state_.incoming_lack.header[slot]) return false;
+    return !(holder.is_silent() ? state_.incoming_could_add : state_.incoming_lack.fragment)[slot];
   }
 
   bool end_move(int slot, Kind kind) {

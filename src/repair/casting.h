@@ -2,18 +2,9 @@
 // to replace, and which moves to end.
 #pragma once
 
-#include "repair/extent_state.h"
+#include "repair/agenda.h"
 
 namespace shardkeep::repair {
-
-struct Cast {
-  // By slot: the node that takes what the slot lacks. Null if there is none just now.
-  std::vector<const Stock*> keepers;
-  // It is likely to count again soon, or to be replaced: nothing is rebuilt elsewhere for it.
-  SlotMask awaited;
-  // Its holder has answered, and is not on its way out.
-  SlotMask staying;
-};
 
 // Adds the roll and the changes of slots to the agenda.
 Cast cast_slots(Workshop& shop, const Findings& findings, const ExtentState& state, Agenda& agenda);

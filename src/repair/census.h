@@ -1,40 +1,58 @@
-// Asks every holder of a session what it has. Unlike a reader's survey, it waits for all of them,
-// and keeps their answers apart. It is also the steward's own probe of those that seem down.
+// Asks every holder of some extents what it has. Unlike a reader's survey, it waits for all of
+// them, and keeps their answers apart. It is also the steward's own probe of those that seem down.
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <google/protobuf/arena.h>
+
+#include <boost/container/deque.hpp>
 #include <map>
 #include <optional>
+#include <set>
+#include <string_view>
 #include <vector>
 
+#include "peers/slots.h"
 #include "repair/workshop.h"
 
 namespace shardkeep::repair {
+
+// One record, and the slots that listed it. It owns nothing, so a census is cheap to destroy.
+struct ListedRecord {
+  struct Slots {
+    SlotMask header;
+    SlotMask fragment;
+  };
+
+  RecordId id;
+  // Without its name: as a string, each name would have to be freed by itself.
+  const wire::RecordHeader* header = nullptr;
+  std::string_view name;
+  Slots holders;
+  Slots incoming;
+
+  void copy_header_to(wire::RecordHeader& whole) const;
+  SlotMask headers() const { return holders.header | incoming.header; }
+  SlotMask fragments() const { return holders.fragment | incoming.fragment; }
+};
 
 // One node's part in one slot.
 struct Stock {
   enum class Answer : uint8_t { kSilent, kEmpty, kListed };
 
   NodeId node{};
+  int slot = 0;
+  bool is_incoming = false;
   Answer answer = Answer::kSilent;
   Incarnation incarnation{};
-  boost::container::flat_map<RecordId, bool> records;  // Whether it has the fragment too.
 
   bool is_listed() const { return answer == Answer::kListed; }
   bool is_silent() const { return answer == Answer::kSilent; }
-  bool has_header(RecordId id) const { return find(id) != records.end(); }
-  bool has_fragment(RecordId id) const {
-    const auto found = find(id);
-    return found != records.end() && found->second;
-  }
+  bool has_header(const ListedRecord& record) const { return side(record).header[slot]; }
+  bool has_fragment(const ListedRecord& record) const { return side(record).fragment[slot]; }
 
  private:
-  // A visit asks this some hundred times for each block, and most slots have no gaps.
-  decltype(records)::const_iterator find(RecordId id) const {
-    if (records.empty()) return records.end();
-    const size_t guess = id.number - records.begin()->first.number;
-    const bool hit = guess < records.size() && records.nth(guess)->first == id;
-    return hit ? records.nth(guess) : records.find(id);
+  const ListedRecord::Slots& side(const ListedRecord& record) const {
+    return is_incoming ? record.incoming : record.holders;
   }
 };
 
@@ -44,23 +62,47 @@ struct SlotStock {
   std::optional<Stock> incoming;
 };
 
-struct ExtentStock {
-  uint32_t from = 0;  // Earlier records were not asked about.
+class ExtentStock {
+ public:
+  ExtentStock(const wire::Extent& extent, uint32_t from);
+
+  const wire::Extent& extent;
+  const uint32_t from;  // Earlier records were not asked about.
   std::vector<SlotStock> slots;
-  std::map<RecordId, wire::RecordHeader> headers;  // All that anyone has, in the log or not.
+
+  // All records that anyone has, in the log or not, are numbered in the order of their ids. A node
+  // that fell silent in the middle of its listing counts for none of them.
+  size_t size() const { return records_.size(); }
+  ListedRecord at(size_t index) const;
+  std::optional<ListedRecord> find(RecordId id) const;
+
+  void add(const Stock& stock, wire::Listing& page, google::protobuf::Arena& headers);
+  void conclude(Stock& stock, Stock::Answer answer);
+
+ private:
+  using Blocks = boost::container::deque_options_t<boost::container::block_size<64>>;
+
+  boost::container::deque<ListedRecord, void, Blocks> records_;
+  SlotMask listed_holders_;
+  SlotMask listed_incoming_;
 };
 
 struct Census {
-  uint64_t stamp = 0;
-  std::map<ExtentId, ExtentStock> extents;
+  std::vector<ExtentStock> extents;  // In the manifest's order.
+  std::unique_ptr<google::protobuf::Arena> headers;
+
+  // The number of records of each extent, as `in_steps` takes them.
+  std::vector<size_t> sizes() const;
 };
 
 // The first record to ask about, in each extent that is to be asked about at all.
 using Scope = std::map<ExtentId, uint32_t>;
 
-// The slots remember the stamp, unless it is 0: see trim.h. The manifest must outlive the work.
+// The slots remember the stamp, unless it is 0: see trim.h. Nodes in `silent` are not asked, and
+// those that do not answer are added, so that a series of censuses waits for each only once. The
+// manifest must outlive the census.
 [[nodiscard]] Pending take_census(Workshop& shop, const wire::Manifest& manifest,
-                                  const Scope& scope, uint64_t stamp,
+                                  const Scope& scope, uint64_t stamp, std::set<NodeId>& silent,
                                   std::function<void(Census)> done);
 
 wire::Slot unreversed(wire::Slot slot);

@@ -5,15 +5,23 @@
 #include <optional>
 #include <string>
 
-#include "base/sparse_array.h"
 #include "repair/agenda.h"
+#include "repair/log_summary.h"
 
 namespace shardkeep::repair {
+
+// Where a short visit goes on.
+struct Bookmark {
+  LogSummary summary;
+  Scope scope;
+  uint32_t listed_up_to = 0;  // In the open extent. The summary may know later records.
+};
 
 struct Dossier {
   SessionId session{};
 
-  // A full visit lists everything. A short one lists only `scope`, and keeps up with a writer.
+  // A full visit lists everything. A short one lists only the bookmark's scope, and keeps up with a
+  // writer.
   Time full_visit_at = Time::max();
   Time short_visit_at = Time::max();
   Time quiet_at = Time::max();  // A last full visit, once the writes have stopped.
@@ -24,8 +32,7 @@ struct Dossier {
   int fruitless_visits = 0;
 
   // Kept only while the session is being written.
-  std::optional<Log> log;
-  Scope scope;
+  std::optional<Bookmark> bookmark;
 
   // The latest chosen mark, and when it was first seen to have this owner and this length.
   ExtentId open{};
@@ -39,7 +46,7 @@ struct Dossier {
   int wasted_extents = 0;
   Time roll_tried_at{};
 
-  SparseArray<BlockState> blocks;
+  BlockCounts blocks;
   uint32_t untraced_blocks = 0;  // Lost too: nobody can say which records hold them.
   uint64_t bytes_left = 0;
   bool busy = true;

@@ -32,7 +32,7 @@ void pass_on(Errand& errand, Site reader) {
 
 class RunErrands : public Operation {
  public:
-  RunErrands(Workshop& shop, std::vector<Errand> errands, std::function<void(ErrandResults)> done)
+  RunErrands(Workshop& shop, Errands errands, std::function<void(ErrandResults)> done)
       : shop_(shop),
         errands_(std::move(errands)),
         done_(std::move(done)),
@@ -42,21 +42,25 @@ class RunErrands : public Operation {
 
  private:
   struct Call {
+    NodeId node;
+    size_t bytes_to_read;
     Pending call;
     Pending deadline;
   };
 
   void start_more() {
-    while (next_ < errands_.size() && calls_.size() < kAtOnce && shop_.now() <= last_start_) {
+    while (calls_.size() < kAtOnce && shop_.now() <= last_start_) {
+      std::optional<Errand> next = errands_(failing_);
+      if (!next) break;
       const size_t number = next_++;
-      Errand& errand = errands_[number];
-      if (failing_.contains(errand.node)) continue;
+      Errand& errand = *next;
       if (const Site* reader = idler_reader(errand)) pass_on(errand, *reader);
       const auto& [node, request, helpers] = errand;
       unread_bytes_[node] += bytes_to_read(errand);
       const Duration patience =
           request.has_restore() ? Rebuilder::kLongestWait + 5s : kPatienceWithAdoption;
       calls_[number] = {
+          node, bytes_to_read(errand),
           shop_.peer(node).call(request, [=, this](auto& reply) { on_reply(number, reply); }),
           shop_.runtime.clock.after(
               patience, [=, this] { on_reply(number, reply_of(wire::Reply::UNREACHABLE)); })};
@@ -85,8 +89,8 @@ class RunErrands : public Operation {
 
   void on_reply(size_t number, const wire::Reply& reply) {
     const auto finished = calls_.extract(number);
-    const NodeId node = errands_[number].node;
-    unread_bytes_[node] -= bytes_to_read(errands_[number]);
+    const NodeId node = finished.mapped().node;
+    unread_bytes_[node] -= finished.mapped().bytes_to_read;
     ++(reply.status() == wire::Reply::OK ? results_.done : results_.failed);
     // Only a lack of sources says nothing about the node's other errands.
     if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_FRAGMENT) {
@@ -104,7 +108,7 @@ class RunErrands : public Operation {
   }
 
   Workshop& shop_;
-  std::vector<Errand> errands_;
+  Errands errands_;
   std::function<void(ErrandResults)> done_;
   const Time last_start_;
   size_t next_ = 0;
@@ -117,8 +121,7 @@ class RunErrands : public Operation {
 
 }  // namespace
 
-Pending run_errands(Workshop& shop, std::vector<Errand> errands,
-                    std::function<void(ErrandResults)> done) {
+Pending run_errands(Workshop& shop, Errands errands, std::function<void(ErrandResults)> done) {
   return std::make_unique<RunErrands>(shop, std::move(errands), std::move(done));
 }
 

@@ -1,6 +1,7 @@
+// Sends a batch's errands to the nodes, and counts how they fare.
 #pragma once
 
-#include "repair/agenda.h"
+#include "repair/orders.h"
 
 namespace shardkeep::repair {
 
@@ -13,7 +14,7 @@ struct ErrandResults {
 // Sends the requests in their order, a few at a time, and shuns nodes that turn out to be full.
 // After some seconds it starts no more, since the census behind them is getting old. The nodes
 // queue the work of all stewards by priority, and fetch at their own pace.
-[[nodiscard]] Pending run_errands(Workshop& shop, std::vector<Errand> errands,
+[[nodiscard]] Pending run_errands(Workshop& shop, Errands errands,
                                   std::function<void(ErrandResults)> done);
 
 }  // namespace shardkeep::repair

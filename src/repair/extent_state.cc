@@ -3,68 +3,69 @@
 #include <algorithm>
 
 #include "mark/mark.h"
+#include "repair/trim.h"
 #include "stripe/scatter.h"
 
 namespace shardkeep::repair {
-namespace {
 
-LiveRecord look_up(const ExtentState& state, const Table& table, const wire::RecordHeader& header) {
-  LiveRecord record{.id = id_of(header), .header = &header};
-  record.critical = table.class_of(header.block().index()) != wire::RecordHeader::BULK;
-  const wire::Code& code = state.extent.code();
-  record.wanted = (record.critical ? critical_spread(code) : bulk_spread(code)).target;
-  for (int slot = 0; slot < state.width(); ++slot) {
-    const auto& [holder, incoming] = state.stock.slots[slot];
-    record.held[slot] =
-        holder.has_fragment(record.id) || (incoming && incoming->has_fragment(record.id));
-  }
-  record.margin = static_cast<int>(record.held.count()) - state.k();
-  // The header is all that there is to an empty block.
-  if (header.block().size() == 0) record.margin = std::max(record.margin, 0);
-  return record;
-}
-
-}  // namespace
-
-ExtentState::ExtentState(const Findings& findings, const wire::Extent& extent,
-                         const ExtentStock& stock)
-    : extent(extent),
+ExtentState::ExtentState(const Health& health, const ExtentStock& stock, const wire::Mark& mark,
+                         const BlockTable& blocks)
+    : extent(stock.extent),
       stock(stock),
+      blocks(blocks),
       id{extent.id()},
       is_open(!extent.mark().closed()),
-      mark(is_open ? findings.mark : extent.mark()) {
+      mark(mark) {
   for (int slot = 0; slot < width(); ++slot) {
     const auto& [holder, incoming] = stock.slots[slot];
     silent[slot] = holder.is_silent() || (incoming && incoming->is_silent());
+    staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
   }
   if (is_open) margin = width() - static_cast<int>(silent.count()) - majority_of(extent);
-  for (const auto& [record, header] : stock.headers) {
-    if (!includes(mark, record)) continue;
-    logged.push_back(&header);
-    margin = std::min(margin, header_copies(record) - 1);
-    if (!is_live(findings.log, extent, header)) continue;
-    live.push_back(look_up(*this, findings.log.table(), header));
-    margin = std::min(margin, live.back().margin);
-  }
 }
 
-int ExtentState::header_copies(RecordId record) const {
-  return static_cast<int>(std::ranges::count_if(stock.slots, [&](const SlotStock& slot) {
-    return slot.holder.has_header(record) || (slot.incoming && slot.incoming->has_header(record));
-  }));
+void ExtentState::add(const ListedRecord& record) {
+  if (!includes(mark, record.id)) return;
+  ++logged;
+  margin = std::min(margin, static_cast<int>(record.headers().count()) - 1);
+  holders_lack.header |= ~record.holders.header;
+  incoming_lack.header |= ~record.incoming.header;
+
+  const std::optional<LiveRecord> live = if_live(record);
+  if (!live) return;
+  margin = std::min(margin, live->margin);
+  is_short |= live->missing() > 0;
+  const SlotMask needed = live->held & ~surplus_of(live->held, live->wanted, staying);
+  holders_lack.fragment |= needed & ~record.holders.fragment;
+  incoming_lack.fragment |= needed & ~record.incoming.fragment;
+  if (live->margin < 0) {
+    silent_may_have_a_lost_block |= static_cast<int>((live->held | silent).count()) >= k();
+    return;
+  }
+  most_wanted = std::max(most_wanted, live->wanted);
+  if (live->missing() > 0) incoming_could_add |= ~record.incoming.fragment;
 }
 
 bool ExtentState::needs_the_silent() const {
-  if (stock.from + logged.size() < length_of(mark)) return true;
-  return std::ranges::any_of(live, [&](const LiveRecord& record) {
-    return record.margin < 0 && static_cast<int>((record.held | silent).count()) >= k();
-  });
+  return stock.from + logged < length_of(mark) || silent_may_have_a_lost_block;
 }
 
-bool is_live(const Log& log, const wire::Extent& extent, const wire::RecordHeader& header) {
-  const Version* version =
-      header.has_block() ? log.table().version(header.block().index()) : nullptr;
-  return version && version->place == LogPlace{extent.position(), header.number()};
+std::optional<LiveRecord> ExtentState::if_live(const ListedRecord& record) const {
+  if (!blocks.is_live(id, *record.header)) return std::nullopt;
+  const wire::RecordHeader::Block& block = record.header->block();
+  LiveRecord live{record};
+  live.critical = blocks.is_critical(block.index());
+  const wire::Code& code = extent.code();
+  live.wanted = (live.critical ? critical_spread(code) : bulk_spread(code)).target;
+  live.held = record.fragments();
+  live.margin = static_cast<int>(live.held.count()) - k();
+  // The header is all that there is to an empty block.
+  if (block.size() == 0) live.margin = std::max(live.margin, 0);
+  return live;
+}
+
+bool is_leaving(const Health& health, NodeId node) {
+  return health.is_drained(node) || health.is_flapping(node);
 }
 
 }  // namespace shardkeep::repair

@@ -15,11 +15,11 @@ const wire::SlotRef* slot_written_by(const wire::Request& request) {
 
 Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membership& membership,
                Manifests& manifests, ManifestCache& cache, Storage& store,
-               const Address& own_address)
+               const Address& own_address, uint32_t batch_records)
     : runtime_(runtime),
       context_(runtime_, transport, {own_address}),
       health_(runtime, catalog, membership, [this](const auto& nodes) { on_health(nodes); }),
-      shop_{runtime_, context_, membership, manifests, cache, store, health_},
+      shop_{runtime_, context_, membership, manifests, cache, store, health_, batch_records},
       lookout_(shop_),
       steward_(shop_, [this](const std::string& session) { lookout_.hand_over(session); }),
       orphans_(shop_, catalog),

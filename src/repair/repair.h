@@ -14,7 +14,8 @@ class Repair {
  public:
   // Make it before the node joins, so that it misses no news of members.
   Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membership& membership,
-         Manifests& manifests, ManifestCache& cache, Storage& store, const Address& own_address);
+         Manifests& manifests, ManifestCache& cache, Storage& store, const Address& own_address,
+         uint32_t batch_records);
 
   // For placing new extents: drains, and penalties for flapping.
   Fitness fitness(NodeId node) const { return health_.fitness(node); }

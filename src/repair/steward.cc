@@ -243,12 +243,11 @@ void Steward::report(wire::RepairReport& report) const {
   for (const auto& [session, charge] : charges_) {
     if (charge.released) continue;
     const Dossier& dossier = charge.dossier;
-    uint64_t lost = dossier.untraced_blocks;
-    dossier.blocks.for_each(0, [&](uint32_t /*index*/, const BlockState& block) {
-      if (!block.seen) return;
-      ++(block.margin < 0 ? lost : by_margin[block.margin]);
-      if (block.degraded) report.set_degraded_blocks(report.degraded_blocks() + 1);
-    });
+    const uint64_t lost = uint64_t{dossier.untraced_blocks} + dossier.blocks.lost;
+    for (int margin = 0; margin < kMaxSlots; ++margin) {
+      if (const uint32_t blocks = dossier.blocks.by_margin[margin]) by_margin[margin] += blocks;
+    }
+    report.set_degraded_blocks(report.degraded_blocks() + dossier.blocks.degraded);
     report.set_sessions(report.sessions() + 1);
     report.set_busy_sessions(report.busy_sessions() + (dossier.busy ? 1 : 0));
     report.set_waiting_sessions(report.waiting_sessions() + (dossier.waiting ? 1 : 0));

@@ -1,13 +1,13 @@
 #include "repair/swap.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <algorithm>
 
 #include "catalog/share.h"
 #include "mark/mark.h"
 #include "repair/casting.h"
 #include "repair/room.h"
+#include "repair/steps.h"
+#include "session/log_end.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -21,12 +21,6 @@ wire::Extent* extent_in(wire::Manifest& manifest, uint64_t id) {
   auto& extents = *manifest.mutable_extents();
   const auto found = std::ranges::find(extents, id, &wire::Extent::id);
   return found == extents.end() ? nullptr : &*found;
-}
-
-bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {
-  return std::ranges::equal(a.slots(), b.slots(), [](const wire::Slot& x, const wire::Slot& y) {
-    return google::protobuf::util::MessageDifferencer::Equals(x, y);
-  });
 }
 
 void end_move(wire::Slot& slot, const SlotChange& change) {
@@ -51,15 +45,19 @@ class ChangeSlots : public Operation {
         after_(before_),
         changes_(std::move(changes)),
         done_(std::move(done)) {
-    std::set<NodeId> nodes;
     for (const SlotChange& change : changes_) {
       if (change.kind != Kind::kBegin) end_move(slot_of(change), change);
     }
-    for (const SlotChange& change : changes_) {
-      const auto& candidates = candidates_.emplace_back(nominate(change));
-      nodes.insert(candidates.begin(), candidates.end());
-    }
-    step_ = ask_for_room(shop, nodes, [this](const FreeBytes& room) { on_room(room); });
+    // Each nomination goes through the whole manifest, so each is a step of its own.
+    step_ = in_steps(
+        shop.runtime.clock, std::vector<size_t>(changes_.size()),
+        [this](const Step& step) { candidates_.push_back(nominate(changes_[step.list])); },
+        [this] {
+          std::set<NodeId> nodes;
+          for (const auto& candidates : candidates_)
+            nodes.insert(candidates.begin(), candidates.end());
+          step_ = ask_for_room(shop_, nodes, [this](const FreeBytes& room) { on_room(room); });
+        });
   }
 
  private:
@@ -234,6 +232,11 @@ Pending swap_slots(Workshop& shop, const wire::Manifest& before, const wire::Man
                                  shop.cache.learn(name, outcome->now);
                                  done(Ok{});
                                });
+}
+
+bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {
+  const auto fields = [](const wire::Slot& slot) { return slot.SerializeAsString(); };
+  return std::ranges::equal(a.slots(), b.slots(), {}, fields, fields);
 }
 
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random) {

@@ -14,6 +14,7 @@ namespace shardkeep::repair {
 [[nodiscard]] Pending swap_slots(Workshop& shop, const wire::Manifest& before,
                                  const wire::Manifest& after, Callback<Ok> done);
 
+bool have_same_slots(const wire::Extent& a, const wire::Extent& b);
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random);
 
 // Seals the view's open extent, closed already or not, and publishes the next (R6). `wasted` grows

@@ -6,54 +6,60 @@
 namespace shardkeep::repair {
 namespace {
 
-// In order. Only a complete table can tell.
-std::vector<RecordId> superseded_in(const Findings& findings, const ExtentState& state) {
-  std::vector<RecordId> superseded;
-  if (findings.log.last_gap()) return superseded;
-  for (const wire::RecordHeader* header : state.logged) {
-    if (header->has_block() && !is_live(findings.log, state.extent, *header)) {
-      superseded.push_back(id_of(*header));
-    }
-  }
-  return superseded;
-}
+struct Garbage {
+  std::vector<ListedRecord> abandoned;
+  std::vector<ListedRecord> superseded;
+};
 
-void plan_release(const ExtentState& state, int slot, const Stock& stock,
-                  const std::vector<RecordId>& superseded, Agenda& agenda) {
-  Errand errand{stock.node};
-  wire::Release& release = *errand.request.mutable_release();
-  for (const auto& [id, has_fragment] : stock.records) {
-    if (excludes_for_good(state.mark, id)) {
-      *release.add_abandoned() = record_ref(id);
-    } else if (!includes(state.mark, id)) {
-      agenda.has_strays = true;
-    } else if (has_fragment && std::ranges::binary_search(superseded, id)) {
-      *release.add_superseded() = record_ref(id);
-    }
+void release(Workshop& shop, const ExtentState& state, const Stock& stock, const Garbage& garbage) {
+  wire::Request request;
+  wire::Release& release = *request.mutable_release();
+  for (const ListedRecord& record : garbage.abandoned) {
+    if (stock.has_header(record)) *release.add_abandoned() = record_ref(record.id);
+  }
+  for (const ListedRecord& record : garbage.superseded) {
+    if (stock.has_fragment(record)) *release.add_superseded() = record_ref(record.id);
   }
   if (release.abandoned().empty() && release.superseded().empty()) return;
   release.mutable_slot()->set_extent(raw(state.id));
-  release.mutable_slot()->set_slot(slot);
-  agenda.releases.push_back(std::move(errand));
+  release.mutable_slot()->set_slot(stock.slot);
+  shop.peer(stock.node).tell(request);
+  shop.runtime.counters.add("repair.releases");
+}
+
+void note_surplus(const ExtentState& state, const LiveRecord& record, Orders& orders) {
+  SlotMask slots = surplus_of(record.held, record.wanted, state.staying);
+  for (int slot = 0; slot < state.width() && slots.any(); ++slot) {
+    if (state.stock.slots[slot].incoming) slots.reset(slot);
+  }
+  if (slots.any()) {
+    orders.surpluses.push_back({state.id, record.id, record.wanted, slots, state.staying});
+  }
 }
 
 }  // namespace
 
-void plan_releases(const Findings& findings, const ExtentState& state, SlotMask staying,
-                   Agenda& agenda) {
-  const std::vector<RecordId> superseded = superseded_in(findings, state);
-  SlotMask settled;
-  for (int slot = 0; slot < state.width(); ++slot) {
-    const auto& [holder, incoming] = state.stock.slots[slot];
-    plan_release(state, slot, holder, superseded, agenda);
-    if (incoming) plan_release(state, slot, *incoming, superseded, agenda);
-    settled[slot] = !incoming;
+void tidy(Workshop& shop, const Findings& findings, const ExtentState& state, const Step& step,
+          Agenda& agenda, Orders& orders) {
+  Garbage garbage;
+  for (size_t index = step.begin; index < step.end; ++index) {
+    const ListedRecord record = state.stock.at(index);
+    if (excludes_for_good(state.mark, record.id)) {
+      garbage.abandoned.push_back(record);
+    } else if (!includes(state.mark, record.id)) {
+      agenda.has_strays |= record.headers().any();
+    } else if (state.blocks.has_gap()) {
+      continue;  // Only a complete table can tell what is superseded.
+    } else if (const auto live = state.if_live(record)) {
+      note_surplus(state, *live, orders);
+    } else if (record.header->has_block() && record.fragments().any()) {
+      garbage.superseded.push_back(record);
+    }
   }
-  if (findings.log.last_gap()) return;
-  for (const LiveRecord& record : state.live) {
-    const SlotMask slots = surplus_of(record.held, record.wanted, staying) & settled;
-    if (slots.any())
-      agenda.surpluses.push_back({state.id, record.id, record.wanted, slots, staying});
+  if (!findings.may_free || (garbage.abandoned.empty() && garbage.superseded.empty())) return;
+  for (const auto& [holder, incoming] : state.stock.slots) {
+    release(shop, state, holder, garbage);
+    if (incoming) release(shop, state, *incoming, garbage);
   }
 }
 

@@ -1,13 +1,14 @@
-// Finds what may be freed in an extent (R13): what the owner's releases missed, what a writer left
-// behind when it died, and fragments beyond a record's n.
+// Frees what may go in an extent (R13): what the owner's releases missed, and what a writer left
+// behind when it died. It also finds fragments beyond a record's n.
 #pragma once
 
-#include "repair/extent_state.h"
+#include "repair/agenda.h"
+#include "repair/steps.h"
 
 namespace shardkeep::repair {
 
-// Adds releases and surpluses to the agenda, and notes strays.
-void plan_releases(const Findings& findings, const ExtentState& state, SlotMask staying,
-                   Agenda& agenda);
+// For the records of one step: sends the releases, adds surpluses to the orders, and notes strays.
+void tidy(Workshop& shop, const Findings& findings, const ExtentState& state, const Step& step,
+          Agenda& agenda, Orders& orders);
 
 }  // namespace shardkeep::repair

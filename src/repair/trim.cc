@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mark/rounds.h"
+#include "repair/steps.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -11,10 +12,10 @@ constexpr Duration kPatience = 2s;
 
 class Trim : public Operation {
  public:
-  Trim(Workshop& shop, wire::SessionView view, uint64_t stamp, std::vector<Surplus> surpluses,
-       Callback<Ok> done)
+  Trim(Workshop& shop, const wire::SessionView& view, uint64_t stamp,
+       std::vector<Surplus> surpluses, Callback<Ok> done)
       : shop_(shop),
-        view_(std::move(view)),
+        view_(view),
         stamp_(stamp),
         surpluses_(std::move(surpluses)),
         done_(std::move(done)) {
@@ -23,10 +24,9 @@ class Trim : public Operation {
       uint32_t& from = scope.try_emplace(surplus.extent, UINT32_MAX).first->second;
       from = std::min(from, surplus.record.number);
     }
-    step_ = take_census(shop, view_.manifest(), scope, 0, [this](Census census) {
+    step_ = take_census(shop, view_.manifest(), scope, 0, silent_, [this](Census census) {
       census_ = std::move(census);
-      const ExtentId open{open_extent(view_.manifest()).id()};
-      census_.extents.size() == census_.extents.count(open) ? ask_slots() : ask_catalog();
+      census_.extents.front().extent.mark().closed() ? ask_catalog() : ask_slots();
     });
   }
 
@@ -49,22 +49,34 @@ class Trim : public Operation {
   }
 
   void release() {
+    step_ = in_steps(
+        shop_.runtime.clock, {surpluses_.size()}, [this](const Step& step) { release(step); },
+        [this] {
+          has_sent_all_ = true;
+          step_ = shop_.runtime.clock.after(kPatience, [this] { give_up(); });
+          end_if_answered();
+        });
+  }
+
+  void release(const Step& step) {
     std::map<std::pair<ExtentId, int>, wire::Request> requests;
-    for (const Surplus& surplus : surpluses_) {
-      const std::vector<SlotStock>& slots = census_.extents.at(surplus.extent).slots;
-      SlotMask held;
-      for (size_t slot = 0; slot < slots.size(); ++slot) {
-        held[slot] = slots[slot].holder.has_fragment(surplus.record);
-      }
+    for (size_t i = step.begin; i < step.end; ++i) {
+      const Surplus& surplus = surpluses_[i];
+      const auto record = stock_of(surplus.extent).find(surplus.record);
+      const SlotMask held = record ? record->holders.fragment : SlotMask();
       const SlotMask spare = surplus.slots & surplus_of(held, surplus.wanted, surplus.staying);
-      for (int slot = 0; slot < std::ssize(slots); ++slot) {
+      for (int slot = 0; slot < kMaxSlots; ++slot) {
         if (!spare[slot]) continue;
         *requests[{surplus.extent, slot}].mutable_release()->add_surplus() =
             record_ref(surplus.record);
       }
     }
     for (auto& [place, request] : requests) send(place.first, place.second, request);
-    end_if_answered();
+  }
+
+  const ExtentStock& stock_of(ExtentId extent) const {
+    return *std::ranges::find(census_.extents, raw(extent),
+                              [](const ExtentStock& stock) { return stock.extent.id(); });
   }
 
   void send(ExtentId extent, int slot, wire::Request& request) {
@@ -73,17 +85,16 @@ class Trim : public Operation {
     release.mutable_slot()->set_slot(slot);
     release.set_stamp(stamp_);
     shop_.runtime.counters.add("repair.trims", release.surplus_size());
-    const NodeId node = census_.extents.at(extent).slots[slot].holder.node;
+    const NodeId node = stock_of(extent).slots[slot].holder.node;
     calls_.push_back(shop_.peer(node).call(request, [this](const wire::Reply& reply) {
       if (reply.status() != wire::Reply::OK) return give_up();
       ++answers_;
       end_if_answered();
     }));
-    step_ = shop_.runtime.clock.after(kPatience, [this] { give_up(); });
   }
 
   void end_if_answered() {
-    if (answers_ == calls_.size()) end(Ok{});
+    if (has_sent_all_ && answers_ == calls_.size()) end(Ok{});
   }
 
   void give_up() { end(Error{ErrorCode::kUnavailable, "the trim could not be confirmed"}); }
@@ -95,14 +106,16 @@ class Trim : public Operation {
   }
 
   Workshop& shop_;
-  const wire::SessionView view_;
+  const wire::SessionView& view_;
   const uint64_t stamp_;
   const std::vector<Surplus> surpluses_;
   Callback<Ok> done_;
+  std::set<NodeId> silent_;
   Census census_;
   std::optional<Slots> slots_;
   std::vector<Pending> calls_;
   size_t answers_ = 0;
+  bool has_sent_all_ = false;
   Pending step_;
 };
 
@@ -119,10 +132,9 @@ SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying) {
   return surplus;
 }
 
-Pending trim(Workshop& shop, wire::SessionView view, uint64_t stamp, std::vector<Surplus> surpluses,
-             Callback<Ok> done) {
-  return std::make_unique<Trim>(shop, std::move(view), stamp, std::move(surpluses),
-                                std::move(done));
+Pending trim(Workshop& shop, const wire::SessionView& view, uint64_t stamp,
+             std::vector<Surplus> surpluses, Callback<Ok> done) {
+  return std::make_unique<Trim>(shop, view, stamp, std::move(surpluses), std::move(done));
 }
 
 }  // namespace shardkeep::repair

@@ -7,7 +7,7 @@
 //  3. Those are shown to be the holders still, not retired ones that have yet to notice.
 #pragma once
 
-#include "repair/agenda.h"
+#include "repair/orders.h"
 
 namespace shardkeep::repair {
 
@@ -15,7 +15,8 @@ namespace shardkeep::repair {
 SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying);
 
 // Steps 2 and 3, after the census with this stamp. kUnavailable if something is left to trim.
-[[nodiscard]] Pending trim(Workshop& shop, wire::SessionView view, uint64_t stamp,
+// The view must outlive the work.
+[[nodiscard]] Pending trim(Workshop& shop, const wire::SessionView& view, uint64_t stamp,
                            std::vector<Surplus> surpluses, Callback<Ok> done);
 
 }  // namespace shardkeep::repair

@@ -31,14 +31,6 @@ constexpr const char* kNoRoom = "nodes are too full to take its fragments: free 
 constexpr const char* kNoProgress =
     "nodes keep failing to rebuild its fragments: check the network between them";
 
-// A sealed extent that claims records, and has not even the first. No quota holds a steward back,
-// so a client that kept closing such marks would get any number of slots for nothing.
-bool has_hollow_extent(const Log& log) {
-  return std::ranges::any_of(log.manifest().extents(), [&](const wire::Extent& extent) {
-    return extent.mark().closed() && log.first_unseen(ExtentId{extent.id()}) == 0;
-  });
-}
-
 }  // namespace
 
 bool Dossier::knows(ExtentId extent, const wire::Mark& other) const {
@@ -60,30 +52,77 @@ Visit::Visit(Workshop& shop, Dossier& dossier, const ManifestRead& read,
   if (dossier.quiet_at <= now) dossier.quiet_at = Time::max();
   dossier.short_visit_at = Time::max();
   look_.emplace(shop, dossier, read, full, settle,
-                [this](const Status& status) { status ? on_looked() : come_back_soon(); });
+                [this](const Status& status) { on_batch(status); });
+}
+
+void Visit::on_batch(const Status& status) {
+  if (!status) return come_back_soon();
+  Findings findings = look_->findings();
+  findings.may_swap = !without_catalog_;
+  findings.may_free = look_->end() == Look::End::kKnown;  // R8.
+  step_ = plan_batch(shop_, findings, agenda_, orders_, [this] { on_planned(); });
+}
+
+// A batch's orders go with it, so they are carried out now or left to the next visit. They are left
+// if the manifest is to be changed first, since one swap serves all batches.
+void Visit::on_planned() {
+  if (shop_.settings().paused()) {
+    std::erase_if(agenda_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
+    orders_.restores.clear();
+  }
+  had_errands_ |= orders_.has_errands();
+  if (without_catalog_) agenda_.obstacle = dossier_.obstacle;
+  if (!look_->has_more()) return without_catalog_ ? send_errands() : on_looked();
+
+  shop_.runtime.counters.add("repair.further_batches");
+  const auto go_on = [this] {
+    orders_ = {};
+    look_->next_batch([this](const Status& status) { on_batch(status); });
+  };
+  const bool must_wait = agenda_.roll || !agenda_.changes.empty() || !look_->is_full() ||
+                         dossier_.turn_at > shop_.now();
+  if (!orders_.has_errands()) return trim_batch(go_on);
+  must_wait ? go_on() : run_batch(go_on);
+}
+
+void Visit::trim_batch(std::function<void()> then) {
+  if (orders_.surpluses.empty() || agenda_.has_work || without_catalog_ ||
+      look_->end() != Look::End::kKnown) {
+    return then();
+  }
+  step_ = trim(shop_, look_->view(), look_->stamp(), std::move(orders_.surpluses),
+               [this, then = std::move(then)](const Status& status) {
+                 // Not worth an alarm, but worth coming back for.
+                 if (!status) dossier_.visit_fully_by(shop_.now() + kRetryTrimAfter);
+                 then();
+               });
+}
+
+void Visit::run_batch(std::function<void()> then) {
+  runs_errands_ = dossier_.busy = true;
+  on_errands_();
+  const auto after_restores = [this, then = std::move(then)](ErrandResults results) {
+    results_.done += results.done;
+    results_.failed += results.failed;
+    results_.met_full_node |= results.met_full_node;
+    if (look_->has_more()) runs_errands_ = false;
+    then();
+  };
+  step_ = run_errands(shop_, adoptions_of(orders_, look_->view().manifest()),
+                      [this, after_restores](ErrandResults) {
+                        step_ = run_errands(shop_, restores_of(orders_), after_restores);
+                      });
 }
 
 void Visit::on_looked() {
   shop_.runtime.counters.add(look_->is_full() ? "repair.full_visits" : "repair.short_visits");
-  agenda_ = draw_up_agenda(shop_, look_->findings());
   note_mark();
   note_agenda();
-  if (look_->end() == Look::End::kKnown) {  // Otherwise nothing is freed (R8).
-    for (const Errand& errand : agenda_.releases) shop_.peer(errand.node).tell(errand.request);
-    shop_.runtime.counters.add("repair.releases", agenda_.releases.size());
-  }
   if (expiry() && *expiry() <= shop_.now()) {
     return change_manifest(expire(shop_, look_->view(), look_->mark(),
                                   [this](const Status& status) { on_changed(status); }));
   }
-  if (agenda_.surpluses.empty() || agenda_.has_work() || look_->end() != Look::End::kKnown)
-    return act();
-  step_ = trim(shop_, look_->view(), look_->findings().census.stamp, std::move(agenda_.surpluses),
-               [this](const Status& status) {
-                 // Not worth an alarm, but worth coming back for.
-                 if (!status) dossier_.visit_fully_by(shop_.now() + kRetryTrimAfter);
-                 act();
-               });
+  trim_batch([this] { act(); });
 }
 
 void Visit::note_mark() {
@@ -100,44 +139,35 @@ void Visit::note_mark() {
   }
   dossier_.strays_since = since(agenda_.has_strays, dossier_.strays_since);
   dossier_.closed_since = since(look_->mark().closed(), dossier_.closed_since);
-  // Whoever closed it gets a moment to finish the roll.
+  // Whoever closed it gets a moment to finish the roll. No quota holds a steward back, so a client
+  // that kept closing marks without records would get any number of slots for nothing.
   if (dossier_.closed_since && now - *dossier_.closed_since >= kPatienceWithClosed &&
-      !has_hollow_extent(look_->findings().log)) {
-    agenda_.roll = true;
+      !look_->summary().has_hollow_extent) {
+    agenda_.roll = agenda_.has_work = true;
   }
 }
 
 void Visit::note_agenda() {
-  const Log& log = look_->findings().log;
+  const BlockTable& table = look_->summary().blocks;
   if (look_->is_full()) {
     dossier_.blocks = {};
     dossier_.untraced_blocks = 0;
     dossier_.bytes_left = agenda_.bytes_left;
-    dossier_.busy = agenda_.has_work() || agenda_.unsure;
+    dossier_.busy = agenda_.has_work || agenda_.unsure;
     if (!dossier_.busy && dossier_.turn_at <= began_) dossier_.turn_at.reset();
     dossier_.waiting = agenda_.grace_ends.has_value();
-    if (!agenda_.has_work() || !agenda_.obstacle.empty()) dossier_.obstacle = agenda_.obstacle;
+    if (!agenda_.has_work || !agenda_.obstacle.empty()) dossier_.obstacle = agenda_.obstacle;
   }
   if (look_->end() != Look::End::kKnown) {
     const bool lost = look_->end() == Look::End::kLost;
     dossier_.obstacle = lost ? kEndLost : kEndUnreachable;
     // Its length may never have been known here, and somebody must be paged all the same.
-    const uint32_t blocks = std::max({log.table().size(), dossier_.mark.blocks(), 1U});
+    const uint32_t blocks = std::max({table.size(), dossier_.mark.blocks(), 1U});
     if (lost) dossier_.untraced_blocks = blocks;
     return;
   }
-  dossier_.blocks.erase_from(log.table().size());
-  for (const auto& [index, state] : agenda_.blocks) dossier_.blocks[index] = state;
-  const std::optional<LogPlace> gap = log.last_gap();
-  dossier_.untraced_blocks = gap ? log.table().size() : 0;
-  if (!gap) return;
-  SparseArray<BlockState> certain;
-  log.table().for_each_version([&](const Version& version) {
-    if (version.place < *gap) return;
-    certain[version.index] = dossier_.blocks[version.index];
-    --dossier_.untraced_blocks;
-  });
-  dossier_.blocks = std::move(certain);
+  dossier_.blocks = table.counts();
+  dossier_.untraced_blocks = table.untraced_blocks();
 }
 
 std::optional<Time> Visit::expiry() const {
@@ -147,12 +177,12 @@ std::optional<Time> Visit::expiry() const {
 }
 
 void Visit::act() {
-  if (agenda_.has_work() && dossier_.turn_at > shop_.now()) {
+  if (agenda_.has_work && dossier_.turn_at > shop_.now()) {
     dossier_.visit_fully_by(*dossier_.turn_at);
     return end();
   }
   if (!look_->is_full()) {
-    if (agenda_.has_work() && dossier_.fruitless_visits == 0) dossier_.visit_fully_by(shop_.now());
+    if (agenda_.has_work && dossier_.fruitless_visits == 0) dossier_.visit_fully_by(shop_.now());
     return end();
   }
   const auto on_changed = [this](const Status& status) { this->on_changed(status); };
@@ -164,9 +194,6 @@ void Visit::act() {
     }
     dossier_.gave_way = false;
     return try_to_roll();
-  }
-  if (shop_.settings().paused()) {
-    std::erase_if(agenda_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
   }
   if (agenda_.changes.empty()) return send_errands();
   change_manifest(change_slots(shop_, look_->view().manifest(), agenda_.changes, on_changed));
@@ -199,38 +226,32 @@ void Visit::on_changed(const Status& status) {
   shop_.runtime.counters.add("repair.failed_changes");
   dossier_.obstacle = "its manifest cannot be changed: " + status.error().message;
   dossier_.fruitless_visits = std::max(dossier_.fruitless_visits, kFruitlessAfterSetback);
-  Findings findings = look_->findings();
-  findings.may_swap = false;
-  agenda_ = draw_up_agenda(shop_, findings);
-  agenda_.obstacle = dossier_.obstacle;
-  send_errands();
+  without_catalog_ = true;
+  had_errands_ = false;
+  agenda_ = {};
+  orders_ = {};
+  look_->rewind([this](const Status& status) { on_batch(status); });
 }
 
 void Visit::send_errands() {
-  if (shop_.settings().paused()) agenda_.restores.clear();
-  if (agenda_.adoptions.empty() && agenda_.restores.empty()) return end_at_rest();
-  runs_errands_ = true;
-  on_errands_();
-  step_ = run_errands(shop_, std::move(agenda_.adoptions), [this](ErrandResults) {
-    step_ = run_errands(shop_, std::move(agenda_.restores),
-                        [this](ErrandResults results) { end_after_errands(results); });
-  });
+  if (!had_errands_) return end_at_rest();
+  run_batch([this] { end_after_errands(); });
 }
 
-void Visit::end_after_errands(ErrandResults results) {
-  if (results.done > 0) {
+void Visit::end_after_errands() {
+  if (results_.done > 0) {
     dossier_.fruitless_visits = 0;
     dossier_.obstacle = agenda_.obstacle;
-  } else if (results.failed > 0 && dossier_.fruitless_visits >= kFruitlessAfterSetback) {
-    dossier_.obstacle = results.met_full_node ? kNoRoom : kNoProgress;
-    if (results.met_full_node) return look_for_room();
+  } else if (results_.failed > 0 && dossier_.fruitless_visits >= kFruitlessAfterSetback) {
+    dossier_.obstacle = results_.met_full_node ? kNoRoom : kNoProgress;
+    if (results_.met_full_node && look_->end() == Look::End::kKnown) return look_for_room();
   }
   come_back_soon();
 }
 
 void Visit::look_for_room() {
   limit([this] { come_back_soon(); });
-  step_ = leave_full_nodes(shop_, look_->view(), look_->findings().census,
+  step_ = leave_full_nodes(shop_, look_->view(), agenda_.loads,
                            [this](const Result<bool>&) { come_back_soon(); });
 }
 
@@ -247,11 +268,10 @@ void Visit::end_at_rest() {
 
 void Visit::even_out() {
   limit([this] { end(); });
-  step_ =
-      balance(shop_, look_->view(), look_->findings().census, [this](const Result<bool>& moved) {
-        if (moved && *moved) dossier_.routine_at = shop_.now() + balancing_pause(shop_);
-        end();
-      });
+  step_ = balance(shop_, look_->view(), agenda_.loads, [this](const Result<bool>& moved) {
+    if (moved && *moved) dossier_.routine_at = shop_.now() + balancing_pause(shop_);
+    end();
+  });
 }
 
 void Visit::come_back_soon() {
@@ -271,7 +291,7 @@ void Visit::end() {
   remind(dossier_.strays_since, kPatienceWithStrays);
   remind(dossier_.closed_since, kPatienceWithClosed);
   remind(expiry(), {});
-  if (dossier_.quiet_at == Time::max() || look_->end() != Look::End::kKnown) dossier_.log.reset();
+  if (dossier_.quiet_at != Time::max()) look_->leave_bookmark();
   finish(done_);
 }
 

@@ -24,6 +24,10 @@ class Visit : public Operation {
   bool runs_errands() const { return runs_errands_; }
 
  private:
+  void on_batch(const Status& status);
+  void on_planned();
+  void trim_batch(std::function<void()> then);
+  void run_batch(std::function<void()> then);
   void on_looked();
   void note_mark();
   void note_agenda();
@@ -34,7 +38,7 @@ class Visit : public Operation {
   void limit(std::function<void()> on_timeout);
   void on_changed(const Status& status);
   void send_errands();
-  void end_after_errands(ErrandResults results);
+  void end_after_errands();
   void end_at_rest();
   void even_out();
   void look_for_room();
@@ -48,6 +52,11 @@ class Visit : public Operation {
   std::function<void()> done_;
   std::optional<Look> look_;
   Agenda agenda_;
+  Orders orders_;  // Of the look's present batch.
+  ErrandResults results_;
+  bool had_errands_ = false;
+  // Set once the manifest could not be changed. The extents are then gone through again.
+  bool without_catalog_ = false;
   bool runs_errands_ = false;
   Pending step_;
   Pending deadline_;

@@ -15,6 +15,7 @@ struct Workshop {
   ManifestCache& cache;
   Storage& store;
   Health& health;
+  uint32_t batch_records;  // See ServerSettings.
 
   Time now() const { return runtime.clock.now(); }
   NodeId self() const { return NodeId{membership.self().node()}; }

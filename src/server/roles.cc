@@ -16,7 +16,7 @@ wire::Holder as_holder(const wire::Member& member) {
 }  // namespace
 
 Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
-             const wire::Member& self)
+             const wire::Member& self, uint32_t repair_batch_records)
     : store_(store),
       membership_(runtime, transport, catalog),
       manifests_(runtime, transport, catalog, membership_),
@@ -28,7 +28,8 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& s
       strain_(runtime),
       cache_(runtime, store, manifests_, membership_),
       collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_),
-      repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address()) {
+      repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address(),
+              repair_batch_records) {
   membership_.join(self);
 }
 

@@ -18,7 +18,7 @@ class Roles {
  public:
   // The catalog is open, and `self` carries the incarnation.
   Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
-        const wire::Member& self);
+        const wire::Member& self, uint32_t repair_batch_records);
 
   bool ready() const { return membership_.ready(); }
   size_t fleet_size() const { return membership_.roster().by_name().size(); }

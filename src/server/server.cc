@@ -62,6 +62,7 @@ class Server::Parts {
         std::unique_ptr<Storage> store, Witness& witness)
       : runtime_(runtime),
         transport_(transport),
+        repair_batch_records_(settings.repair_batch_records),
         self_(member_of(identity, store->memory_use().capacity_bytes())),
         store_(std::move(store)),
         catalog_(runtime, std::move(etcd), identity.cluster, stamp_of(store_->anchor())) {
@@ -111,7 +112,7 @@ class Server::Parts {
  private:
   void serve() {
     keep_saving_anchor();
-    roles_.emplace(runtime_, transport_, catalog_, *store_, self_);
+    roles_.emplace(runtime_, transport_, catalog_, *store_, self_, repair_batch_records_);
   }
 
   void keep_saving_anchor() {
@@ -133,6 +134,7 @@ class Server::Parts {
 
   Runtime runtime_;
   Transport& transport_;
+  const uint32_t repair_batch_records_;
   wire::Member self_;
   std::unique_ptr<Storage> store_;
   Catalog catalog_;

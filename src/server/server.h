@@ -28,6 +28,10 @@ struct NodeIdentity {
 struct ServerSettings {
   // The share of the arena that only repair may fill (R12).
   double repair_reserve = 0.05;
+  // A steward works on extents of at most so many records at a time, or on one extent. This bounds
+  // its memory, at about 4 MB a visit. A session of 8 GB in blocks of 2 MiB fits, dead records and
+  // all.
+  uint32_t repair_batch_records = 16'384;
   // The cluster's settings, if this node is the one that founds it.
   wire::ClusterSettings founding;
   // Ends an alarm about the catalog: takes etcd as it is now, and frees what it does not name.

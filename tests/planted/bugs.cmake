@@ -90,9 +90,9 @@ plant(ARivalProvesThatACreateFailed ACreateWhoseSessionWasDeletedAndReplacedIsIn
 
 # Repair
 plant(AStewardFreesWhatNoMarkNamesYet campaign repair/tidy.cc
-  [[excludes_for_good(state.mark, id)]] [[!includes(state.mark, id)]])
+  [[excludes_for_good(state.mark, record.id)]] [[!includes(state.mark, record.id)]])
 plant(AStewardKeepsSupersededFragments campaign repair/tidy.cc
-  [[*release.add_superseded() = record_ref(id);]] [[]])
+  [[garbage.superseded.push_back(record);]] [[]])
 plant(AStewardRepairsOnlyUpToThePromise campaign repair/extent_state.cc
   [[bulk_spread(code)).target]] [[bulk_spread(code)).least]])
 plant(AStewardLeavesARestartedSlotAlone campaign repair/casting.cc
@@ -105,12 +105,28 @@ plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuilt
 plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired repair/casting.cc
   [[!holder.is_silent() || !state_.needs_the_silent()]] [[true]])
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
-  repair/extent_state.cc [[logged.push_back(&header);]]
-  [[if (is_live(findings.log, extent, header)) logged.push_back(&header);]])
+  repair/agenda.cc [[logged_.emplace_back(index, record);]]
+  [[if (state_.if_live(record)) logged_.emplace_back(index, record);]])
 plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff repair/swap.cc
   [[length_of(last) != length_of(idle_)]] [[false]])
 plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards
   repair/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
+plant(AnOlderDemotionOutlivesAnOverwrite campaign repair/block_table.cc
+  [[if (!demoted.has_record) demoted.bulk = true;]] [[demoted.bulk = true;]])
+plant(AnOlderRecordReplacesANewerOne campaign repair/block_table.cc
+  [[if (entry.has_record) return;]] [[]])
+plant(OnlyTheLastBatchIsRepaired campaign repair/visit.cc
+  [[must_wait ? go_on() : run_batch(go_on);]] [[go_on();]])
+
+# Bounded work
+plant(AStewardListsAWholeSessionAtOnce IsLookedAtRepairedAndDeletedInShortStepsAndLittleMemory
+  repair/look.cc [[records > shop_.batch_records]] [[false]])
+plant(AStewardTakesAnExtentInOneStep TakesNoLongerStepsWithOneHugeExtentAndTheLongestNames
+  repair/steps.cc [[std::min(begin + kRecordsPerStep, sizes_[list])]] [[sizes_.at(list)]])
+plant(AHoldingIsFreedInOneStep TakesNoLongerStepsWithOneHugeExtentAndTheLongestNames
+  holder/collector.cc [[if (records > left) {]] [[if (false) {]])
+plant(AnyChangeOfTheManifestEndsALook IsRepairedWhileItsOwnerKeepsChangingTheManifest
+  repair/look.cc [[later_ && !is_batch_as_in(later_->manifest())]] [[later_]])
 
 # Sessions with no holder
 plant(NobodyReportsASessionWithNoHolder campaign repair/repair.cc [[orphans_.report(report);]] [[]])

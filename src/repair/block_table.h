@@ -1,0 +1,75 @@
+// A steward's form of the table (R9): which record holds each block, in eight bytes a block. It
+// keeps no names and no order of records. Instead the caller says whether a record is older or
+// newer than all that have been learned, so the log is learned from some point outwards.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/sparse_array.h"
+#include "wire/extent.h"
+
+namespace shardkeep::repair {
+
+struct BlockCounts {
+  std::array<uint32_t, kMaxSlots> by_margin{};
+  uint32_t degraded = 0;  // Of those.
+  uint32_t lost = 0;
+};
+
+class BlockTable {
+ public:
+  struct Place {
+    ExtentId extent{};
+    uint32_t number = 0;
+  };
+
+  uint32_t size() const { return size_; }
+  // Its work grows with the number of blocks that fall off the end.
+  void resize(uint32_t blocks);
+
+  // These take records that are in the log.
+  void learn_older(ExtentId extent, const wire::RecordHeader& header);
+  void learn_newer(ExtentId extent, const wire::RecordHeader& header);
+  // The next older record is missing. It may have overwritten any block that is learned after this.
+  void note_gap() { has_gap_ = true; }
+  bool has_gap() const { return has_gap_; }
+  // Those for which nobody can say which record holds them.
+  uint32_t untraced_blocks() const { return has_gap_ ? size_ - certain_blocks_ : 0; }
+
+  // The latest record known for the block.
+  std::optional<Place> place_of(uint32_t index) const;
+  bool is_live(ExtentId extent, const wire::RecordHeader& header) const;
+  bool is_critical(uint32_t index) const;
+
+  // Notes how a block that has a record fares. Below a margin of 0 it is lost.
+  void count(uint32_t index, int margin, bool degraded);
+  // Without the untraced blocks.
+  const BlockCounts& counts() const { return counts_; }
+
+ private:
+  struct Entry {
+    uint32_t number = 0;
+    uint16_t extent = 0;  // An index into `extents_`.
+    int8_t margin = 0;
+    bool has_record : 1 = false;
+    bool bulk : 1 = false;  // Without a record: a demotion has been seen.
+    bool certain : 1 = false;
+    bool counted : 1 = false;
+    bool degraded : 1 = false;
+  };
+  static_assert(sizeof(Entry) == 8);
+
+  void set_record(Entry& entry, ExtentId extent, uint32_t number, bool certain);
+  void add_to_counts(const Entry& entry, int times);
+
+  uint32_t size_ = 0;
+  SparseArray<Entry, 512> entries_;
+  std::vector<ExtentId> extents_;
+  bool has_gap_ = false;
+  uint32_t certain_blocks_ = 0;
+  BlockCounts counts_;
+};
+
+}  // namespace shardkeep::repair
