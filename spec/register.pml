@@ -3,12 +3,16 @@
 #define MAJORITY (W / 2 + 1)
 
 /* A mark is one number. Its log is the whole session's, earlier extents included. */
-#define make_mark(b, log, c, o) (((b) << 11) | (length(log) << 9) | ((c) << 8) | ((o) << 6) | (log))
-#define ballot_of(m) ((m) >> 11)
-#define closed(m)    (((m) >> 8) & 1)
+#define OPEN    0
+#define DELETES 2  /* Closed, with no successor. */
+#define ROLLS   3  /* Closed, and names the next extent. */
+#define make_mark(b, log, e, o) (((b) << 12) | (length(log) << 10) | ((e) << 8) | ((o) << 6) | (log))
+#define ballot_of(m) ((m) >> 12)
+#define ending_of(m) (((m) >> 8) & 3)
+#define closed(m)    (((m) >> 9) & 1)
 #define owner_of(m)  (((m) >> 6) & 3)
 #define log_of(m)    ((m) & 63)
-#define rank(m)      ((m) >> 8)  /* (ballot, length, closed) */
+#define rank(m)      ((m) >> 9)  /* (ballot, length, closed) */
 #define higher(a, b) (rank(b) > rank(a) -> (b) : (a))
 
 #define at(e, s) ((e) * W + (s))
@@ -17,10 +21,13 @@ short held[EXTENTS * W];      /* 0 until the slot has accepted a mark. */
 bool  gone[EXTENTS * W];      /* Answers WRONG_INCARNATION or NO_SLOT. */
 byte  heard_by[EXTENTS * W];  /* The processes whose current round has reached the slot. */
 
-/* The manifest. An extent's final mark is what the next one starts with. */
+/* The manifest: its open extent, and the last one that it names, which may be a successor. */
 byte  open;
-short start[EXTENTS];
+byte  reserved;
 bool  deleted;
+
+/* What each extent starts with. It follows from the final mark of the one before. */
+short start[EXTENTS];
 
 /* An Accept that is still on its way after its round was given up. */
 byte  late_left = LATE;
@@ -154,12 +161,37 @@ inline accept_round() {
   od
 }
 
-/* R6: one compare-and-swap seals `extent` with `mark` and publishes the next. */
-#define can_seal (open == extent && !deleted && extent + 1 < EXTENTS)
-inline seal() {
+/* R6, first step: a compare-and-swap names the successor of `extent`, before anything is closed. */
+#define can_reserve (open == extent && !deleted && extent + 1 < EXTENTS)
+inline reserve() {
+#ifndef BUG_CLOSES_WITHOUT_RESERVING
+  reserved = extent + 1
+#else
+  skip
+#endif
+}
+
+/* R6, second step: the caller takes `mark` for final. Everybody must enter the successor in the same
+   state, and etcd must name it already, or nodes would be free to collect its slots. */
+#define mark_after(m) make_mark(0, log_of(m), OPEN, owner_of(m))
+inline take_for_final() {
   observe(log_of(mark));
-  open++;
-  start[open] = make_mark(0, log_of(mark), 0, owner_of(mark))
+  assert(reserved > extent);
+  assert(!start[extent + 1] || start[extent + 1] == mark_after(mark));
+  start[extent + 1] = mark_after(mark)
+}
+
+/* R6, third step: etcd learns the final mark, at any later time or never. */
+proctype Sealer() {
+  do
+  :: d_step { !deleted && open + 1 < EXTENTS && start[open + 1] -> open++ }
+  od
+}
+
+/* A chosen mark that is closed with no successor has decided the deletion. Anyone may finish it. */
+inline finish_deletion() {
+  assert(extent + 1 == EXTENTS || !start[extent + 1]);
+  deleted = true
 }
 
 inline deliver_at(s) {

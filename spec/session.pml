@@ -37,6 +37,7 @@ inline read_stale_manifest() {
 #define with_ballot(m, c, o) make_mark(ballot, log_of(m), c, o)
 #define unsent (writes & ~writes_in(log_of(mark)))
 #define first_of(set) ((set) & 2 -> 1 : ((set) & 4 -> 2 : 3))
+#define shows_closed(s) closed(held[here(s)])
 #define shows_rival(s) (ballot_of(held[here(s)]) > ballot && owner_of(held[here(s)]) != me)
 
 /* A handle that creates the session (me == 1) or resumes it, and then makes `writes` (a set) and
@@ -47,7 +48,6 @@ proctype Owner(byte me; byte writes; byte reads; bool rolls) {
   byte called;    /* Writes that the caller has asked for. */
   byte replaces;  /* Owners at the time of the call to resume. */
   bool resuming, reading;
-  bool published;  /* Only a planted bug cares who published an extent. */
 #ifdef BUG_READ_PICKS_FIRST
   byte acknowledged;
 #endif
@@ -69,11 +69,11 @@ take_over:  /* R5, for a resumer, and for an owner that was refused (R7). */
   fi;
   atomic {
 #if defined(BUG_RESUMER_REOPENS)
-    mark = with_ballot(mark, (resuming -> 0 : closed(mark)), (resuming -> me : owner_of(mark)))
+    mark = with_ballot(mark, (resuming -> OPEN : ending_of(mark)), (resuming -> me : owner_of(mark)))
 #elif defined(BUG_OWNER_IGNORES_NAME)
-    mark = with_ballot(mark, closed(mark), (closed(mark) -> owner_of(mark) : me))
+    mark = with_ballot(mark, ending_of(mark), (closed(mark) -> owner_of(mark) : me))
 #else
-    mark = with_ballot(mark, closed(mark), (resuming && !closed(mark) -> me : owner_of(mark)))
+    mark = with_ballot(mark, ending_of(mark), (resuming && !closed(mark) -> me : owner_of(mark)))
 #endif
 #ifdef BUG_RESUMER_SKIPS_WRITE_BACK
     ; if :: resuming && !closed(mark) -> goto chosen :: else fi
@@ -97,7 +97,13 @@ chosen:  /* A majority hold `mark`. The writes in it are acknowledged (R2). */
     :: else
     fi;
     if
-    :: closed(mark) -> goto roll
+    :: ending_of(mark) == ROLLS -> goto follow
+    :: ending_of(mark) == DELETES ->
+#ifndef BUG_CLOSED_FOR_DELETION_IS_NOT_FOUND
+         finish_deletion();
+#endif
+         assert(deleted);  /* Otherwise a create that comes next would be told that it exists. */
+         goto moved
     :: else
     fi;
     if
@@ -127,25 +133,15 @@ working:  /* `mark` is open, and the latest that this owner has sent. */
          :: else
          fi;
          called = called | bit_of(first_of(unsent));
-         mark = make_mark(ballot, plus(log_of(mark), first_of(unsent)), 0, me)
+         mark = make_mark(ballot, plus(log_of(mark), first_of(unsent)), OPEN, me)
     :: reads && !reading -> reads--; reading = true; begin_call(is_deposed(me))
     :: reading
-    :: rolls && extent + 1 < EXTENTS -> rolls = false; mark = with_ballot(mark, 1, me)
+    :: rolls && can_reserve -> rolls = false; reserve(); mark = with_ballot(mark, ROLLS, me)
     fi;
     goto send
   }
 
-roll:  /* R6. The reply may be lost, and the view in it may be of a later time. */
-  atomic {
-    if
-    :: can_seal ->
-         seal()
-#ifdef BUG_RESUMER_USES_BALLOT_0
-         ; published = true
-#endif
-    :: !can_seal
-    fi
-  }
+follow:  /* R6. The final mark names the next extent, so going there needs nothing from etcd. */
 #ifdef BUG_CLOSED_MARK_CONFIRMS
   if
   :: atomic { reads -> begin_call(is_deposed(me)) };
@@ -154,7 +150,17 @@ roll:  /* R6. The reply may be lost, and the view in it may be of a later time. 
   :: true
   fi;
 #endif
-  atomic { deleted || open > extent -> mark = 0; goto moved };
+  atomic { take_for_final(); mark = 0; extent++; goto arrived };
+
+learn_final_mark:  /* R7. An owner finds that a majority hold another's closed mark. */
+  peek_round();
+  accept_round();
+  atomic {
+    if
+    :: ok && closed(mark) -> ok = false; goto chosen
+    :: else -> ok = false; mark = 0; goto take_over
+    fi
+  }
 
 refused:
   atomic {
@@ -162,6 +168,12 @@ refused:
     if
     :: goto take_over
     :: deleted || open > extent -> goto moved  /* R8: a linearizable read of the manifest. */
+    :: !resuming && (shows_closed(0) || shows_closed(W / 2) || shows_closed(W - 1)) ->
+#ifdef BUG_FOLLOWS_ONE_SLOTS_MARK
+         mark = held[here(W - 1)];
+         if :: ending_of(mark) == ROLLS -> goto chosen :: else -> mark = 0 fi;
+#endif
+         goto learn_final_mark
 #ifdef BUG_FOLLOWS_INTO_SAME_EXTENT
     :: !resuming -> goto moved
 #endif
@@ -177,25 +189,28 @@ moved:
     if
     :: deleted && resuming -> goto done
     :: deleted && !resuming -> goto fenced
+    :: else -> extent = open
+    fi;
+arrived:
+    if
 #ifndef BUG_FOLLOWS_ANOTHER_OWNER
-    :: !deleted && !resuming && owner_of(start[open]) != me ->
-         fail_definitely(called & ~writes_in(log_of(start[open])));
+    :: !resuming && owner_of(start[extent]) != me ->
+         fail_definitely(called & ~writes_in(log_of(start[extent])));
          goto fenced
 #endif
     :: else
     fi;
-    published = published && open == extent + 1;
-    extent = open; leave_first_extent();
+    leave_first_extent();
 #ifndef BUG_BALLOT_CARRIED_OVER
     ballot = 0;
 #endif
     if
     /* R7: ballot 0 of a later extent is the named owner's, whoever published it. */
-    :: !resuming -> published = false; mark = with_ballot(start[extent], 0, me); goto working
+    :: !resuming -> mark = with_ballot(start[extent], OPEN, me); goto working
 #ifdef BUG_RESUMER_USES_BALLOT_0
-    :: resuming && published -> published = false; mark = with_ballot(start[extent], 0, me); goto send
+    :: resuming -> mark = with_ballot(start[extent], OPEN, me); goto send
 #endif
-    :: published = false; goto take_over
+    :: goto take_over
     fi
   }
 
@@ -205,24 +220,34 @@ fenced:
 done:  /* Forgetting everything makes equal states of all the ways to end. */
     leave_first_extent();
     extent = 0; ballot = 0; mark = 0; called = 0; floor = 0; writes = 0; reads = 0; rolls = false;
-    replaces = 0; resuming = false; reading = false; published = false; must_fail = false
+    replaces = 0; resuming = false; reading = false; must_fail = false
   }
 }
 
-/* Rolls the session, or deletes it. Either closes in R5's second round, and keeps the owner. */
+/* Rolls the session, or deletes it. Either closes in R5's second round and keeps the owner, and
+   either completes the other's closed mark if it finds one. */
 proctype Closer(bool deletes) {
   ROUND_STATE;
   atomic { read_stale_manifest(); rivals = rivals | deletes }
 #ifdef BUG_DELETE_WITHOUT_CLOSING
-  if :: deletes -> goto commit :: else fi;
+  if :: atomic { deletes -> deleted = true; goto done } :: else fi;
 #endif
+  if
+  :: deletes
+  :: atomic { !deletes && can_reserve -> reserve() }
+  fi;
 again:
   promise_round();
   atomic {
 #ifdef BUG_SEALS_CLOSED_MINORITY
     if :: closed(mark) -> goto commit :: else fi;
 #endif
-    mark = with_ballot(mark, 1, owner_of(mark))
+#ifdef BUG_CLOSER_REPLACES_ENDING
+    mark = with_ballot(mark, (deletes -> DELETES : ROLLS), owner_of(mark))
+#else
+    mark = with_ballot(mark, (closed(mark) -> ending_of(mark) : (deletes -> DELETES : ROLLS)),
+                       owner_of(mark))
+#endif
   }
   accept_round();
   atomic {
@@ -236,11 +261,11 @@ commit:
     if
 #ifdef BUG_DELETE_IGNORES_ROLL
     :: deletes -> deleted = true
-#else
-    :: deletes && open == extent -> deleted = true
 #endif
-    :: !deletes && can_seal -> seal()
+    :: ending_of(mark) == DELETES -> finish_deletion()
+    :: ending_of(mark) == ROLLS -> take_for_final()
     fi;
+done:
     leave_first_extent(); extent = 0; ballot = 0; mark = 0
   }
 }
@@ -264,14 +289,15 @@ write_back:
   fi;
 take_over:
   promise_round();
-  atomic { mark = with_ballot(mark, closed(mark), owner_of(mark)); goto write_back }
+  atomic { mark = with_ballot(mark, ending_of(mark), owner_of(mark)); goto write_back }
 chosen:
   atomic {
     if
 #ifndef BUG_READER_TRUSTS_CLOSED
-    :: closed(mark) && deleted -> false
-    :: closed(mark) && !deleted && open > extent ->
-         extent = open; leave_first_extent(); ballot = 0; mark = start[extent]; goto look
+    :: ending_of(mark) == DELETES -> finish_deletion(); reads = 0; ballot = 0; mark = 0
+    :: ending_of(mark) == ROLLS ->
+         take_for_final();
+         extent++; leave_first_extent(); ballot = 0; mark = start[extent]; goto look
 #endif
     :: else -> answer_call(log_of(mark)); ballot = 0; mark = 0
     fi;
@@ -284,10 +310,11 @@ chosen:
 
 init {
   atomic {
-    start[0] = make_mark(0, 0, 0, 1);
+    start[0] = make_mark(0, 0, OPEN, 1);
     owners = bit_of(1);
     CAST;
     in_first_extent = bit_of(_nr_pr) - 2;
+    if :: EXTENTS > 1 -> run Sealer() :: else fi;
     if :: LATE -> run Network() :: else fi;
     if :: RESTARTS -> run Restart() :: else fi;
     if :: SWEEPS -> run Sweep() :: else fi
