@@ -14,7 +14,7 @@ from .restore import MORE_RECORDS_THAN_AN_EXTENT_HAS
 FLAGS = ["--racks=19", "--memory=128MiB", "--etcd-members=3"]
 # A session has 15 of the racks, so one in three is on all four victims.
 SESSIONS = 24
-TAKEOVERS = 200  # The promise ends at about 250.
+TAKEOVERS = 200
 KEPT = ok("spare-slot")
 
 

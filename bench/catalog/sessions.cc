@@ -15,7 +15,7 @@ void add_extent(wire::Manifest& manifest, uint64_t id, Random& random) {
   if (const int count = manifest.extents_size(); count > 0) {
     wire::Mark& mark = *manifest.mutable_extents(count - 1)->mutable_mark();
     mark.set_closed(true);
-    mark.add_runs()->set_end(256);
+    mark.mutable_last_run()->set_end(256);
   }
   wire::Extent& extent = *manifest.add_extents();
   extent.set_id(id);

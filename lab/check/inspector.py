@@ -149,7 +149,7 @@ class Inspector:
             for name, view in views.items():
                 extents, final = view["manifest"]["extents"], marks[name]
                 extents[-1]["mark"] = final
-                first = {"ballot": "0", "runs": [], "closed": False, "blocks": final["blocks"]}
+                first = {"ballot": "0", "closed": False, "blocks": final["blocks"]}
                 extents.append(final["successor"]["extent"] | {"mark": first, "unlisted": True})
         return marks
 

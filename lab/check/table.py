@@ -5,14 +5,18 @@ from collections.abc import Iterator
 
 
 def mark_rank(mark: dict) -> tuple:
-    return int(mark["ballot"]), mark["runs"][-1]["end"] if mark["runs"] else 0, mark["closed"]
+    return int(mark["ballot"]), mark.get("last_run", {}).get("end", 0), mark["closed"]
 
 
-def _records_of(mark: dict) -> Iterator[tuple[int, str]]:
-    first = 0
-    for run in mark["runs"]:
-        yield from ((number, run["ballot"]) for number in range(first, run["end"]))
-        first = run["end"]
+def _records_of(extent: str, mark: dict, headers: dict) -> Iterator[tuple[int, str]]:
+    """A mark has only its last run, and the first header of each run names the one before. If that
+    header is missing, so that the record is a gap, the earlier runs are left out."""
+    runs, run = [], mark.get("last_run")
+    while run:
+        runs.append(run)
+        run = headers.get((extent, run["start"], run["ballot"]), {}).get("previous_run")
+    for run in reversed(runs):
+        yield from ((number, run["ballot"]) for number in range(run["start"], run["end"]))
 
 
 def blocks_of(manifest: dict, open_mark: dict, listings: dict) -> tuple[list[dict], list[str]]:
@@ -32,7 +36,7 @@ def blocks_of(manifest: dict, open_mark: dict, listings: dict) -> tuple[list[dic
     latest, tiers, gaps = {}, {}, []
     for extent in manifest["extents"]:
         mark = open_mark if extent is manifest["extents"][-1] else extent["mark"]
-        for number, ballot in _records_of(mark):
+        for number, ballot in _records_of(extent["id"], mark, headers):
             header = headers.get((extent["id"], number, ballot))
             if header is None:
                 gaps.append(extent["id"])

@@ -65,7 +65,8 @@ class Placer {
     const PreloadedExtent& contents = session.extents[position];
     wire::Mark mark;
     mark.set_owner(raw(random_.id<HandleId>()));
-    if (position > 0) mark = first_mark_after(open_extent(manifest).mark());
+    if (position > 0) mark.set_owner(open_extent(manifest).mark().owner());
+    mark.set_blocks(contents.first_index);
     wire::Extent& extent = *manifest.add_extents();
     extent.set_id(raw(random_.id<ExtentId>()));
     extent.set_position(position);

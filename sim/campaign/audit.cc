@@ -79,6 +79,10 @@ void Audit::try_owner(Session& session, const TenurePtr& owner) {
   });
   if (appended || appended.is(ErrorCode::kFenced) || appended.is(ErrorCode::kLost)) return;
   if (appended.is(ErrorCode::kFull) && is_short_of_memory()) return;
+  const size_t manifest_limit = court_.cluster.shape().limits.manifest_bytes;
+  if (appended.is(ErrorCode::kFull) &&
+      owner->handle.lock()->log().manifest_bytes() >= manifest_limit)
+    return;
   court_.verdict.violation("an append fails on a healed cluster: " + appended.error().message);
 }
 

@@ -29,16 +29,19 @@ Damage::Damage(Cluster& cluster) : cluster_(cluster) {
   watch();
 }
 
-std::shared_ptr<void> Damage::upset() {
-  ++upsets_;
-  return {nullptr, [this](void*) {
-            --upsets_;
-            upset_until_ = cluster_.world().now();
+std::shared_ptr<void> Damage::upset() { return begin(upsets_); }
+std::shared_ptr<void> Damage::fill_etcd() { return begin(full_etcd_); }
+
+std::shared_ptr<void> Damage::begin(Spells& spells) {
+  ++spells.in_progress;
+  return {nullptr, [this, &spells](void*) {
+            --spells.in_progress;
+            spells.last_ended = cluster_.world().now();
           }};
 }
 
-bool Damage::was_upset(Duration since) const {
-  return upsets_ > 0 || upset_until_ >= since - kSlack;
+bool Damage::lasted_until(const Spells& spells, Duration since) {
+  return spells.in_progress > 0 || spells.last_ended >= since - kSlack;
 }
 
 // Fragments that shared the rack at one time count once, since they should not have.

@@ -26,6 +26,8 @@ class Damage {
   void note_silent(const Node& node) { silent_at_[node.host().index] = cluster_.world().now(); }
   // Trouble that is no one rack's: with etcd, with a client, or with the network at large.
   [[nodiscard]] std::shared_ptr<void> upset();
+  // etcd refuses writes until the result is dropped.
+  [[nodiscard]] std::shared_ptr<void> fill_etcd();
   // Redundancy has been seen to be whole again.
   void forgive();
 
@@ -38,7 +40,8 @@ class Damage {
   // A rack that is destroyed, is given another slot and is destroyed again takes two of a record's
   // fragments. These are the ones beyond each rack's first.
   int taken_again(ExtentId extent, RecordId record) const;
-  bool was_upset(Duration since) const;
+  bool was_upset(Duration since) const { return lasted_until(upsets_, since); }
+  bool was_etcd_full(Duration since) const { return lasted_until(full_etcd_, since); }
 
  private:
   using Record = std::pair<ExtentId, RecordId>;
@@ -48,6 +51,14 @@ class Damage {
   };
   using Takings = std::map<Record, Taking>;
 
+  // Spells of one kind of trouble, which may overlap.
+  struct Spells {
+    int in_progress = 0;
+    Duration last_ended = -1h;
+  };
+
+  std::shared_ptr<void> begin(Spells& spells);
+  static bool lasted_until(const Spells& spells, Duration since);
   void watch();
   Racks with_silent(Racks racks, const Host& client, Duration since) const;
 
@@ -59,8 +70,8 @@ class Damage {
   std::set<size_t> retired_;
   std::map<size_t, Duration> silent_at_;
   std::map<std::pair<size_t, size_t>, Duration> mishap_at_;
-  int upsets_ = 0;
-  Duration upset_until_ = -1h;
+  Spells upsets_;
+  Spells full_etcd_;
   Pending watch_;
 };
 

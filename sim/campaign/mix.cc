@@ -23,7 +23,7 @@ void draw_cluster(Random& random, Shape& shape) {
 void draw_limits(Random& random, Limits& limits) {
   limits.extent_records = one_of(random, {3, 8, 20, 4096});
   limits.extent_bytes = one_of(random, {8 * kKiB, 64 * kKiB, kMiB});
-  limits.extent_runs = one_of(random, {2, 32});
+  if (chance(random, 0.1)) limits.manifest_bytes = 2 * kKiB;
   limits.pipeline_records = one_of(random, {1, 3, 64});
   limits.client_pipeline_bytes = one_of(random, {4 * kKiB, kMiB});
   limits.read_ahead_blocks = one_of(random, {1, 4, 1024});
@@ -74,6 +74,7 @@ void draw_workload(Random& random, Mix& mix) {
   add(Deed::kOpen, {0, 2});
   add(Deed::kClose, {0, 1});
   add(Deed::kRemove, {0, 0, 1});
+  add(Deed::kTurn, {0, 0, 2, 60});
   mix.clients = between(random, 1, 4);
   mix.sessions = one_of(random, {1, 1, 2, 3});
   mix.deeds_per_round = between(random, 40, 200);

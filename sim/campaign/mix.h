@@ -26,6 +26,7 @@ enum class Fault : uint8_t {
   kRetirement,  // A machine dies for good, and a new one joins its rack.
   kDrain,
   kClientCrash,
+  kEtcdFull,  // It excuses only calls that write.
   // From here on they excuse a call that times out, however few racks are affected.
   kSlowHost,
   kPartition,      // Between random sets of hosts, often one way only.
@@ -50,6 +51,7 @@ enum class Deed : uint8_t {
   kOpen,
   kClose,
   kRemove,
+  kTurn,      // A resume, one write and a close, as a stateless worker makes them.
   kPipeline,  // Several writes of any kind at once, of which some are made to fail.
 };
 

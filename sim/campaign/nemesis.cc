@@ -25,9 +25,9 @@ constexpr std::array kFilteredKinds{Request::kAccept,  Request::kAccept,  Reques
 bool is_delicate(const Packet& packet) {
   if (packet.request == nullptr) return false;
   const Request& request = *packet.request;
-  return request.has_promise() || request.has_seal() || request.has_drop() ||
-         request.has_remove() || request.has_create() || request.has_restore() ||
-         (request.has_accept() && request.accept().mark().closed());
+  return request.has_promise() || request.has_prepare() || request.has_seal() ||
+         request.has_drop() || request.has_remove() || request.has_create() ||
+         request.has_restore() || (request.has_accept() && request.accept().mark().closed());
 }
 
 bool is_upsetting(Fault fault) { return fault >= Fault::kSlowHost; }
@@ -141,6 +141,12 @@ void Nemesis::strike(Fault fault, Host* target) {
       return corrupt(*node);
     case Fault::kEtcdOutage:
       return take_out_etcd_members();
+    case Fault::kEtcdFull:
+      trace_.say("FAULT etcd is full");
+      etcd.fill();
+      wound(mix_.longest_fault + 3s, [full = damage_.fill_etcd()] {});
+      return wound(one_of(random_, {draw_length(), mix_.longest_fault}),
+                   [&etcd] { etcd.make_room(); });
     case Fault::kEtcdElection:
       trace_.say("FAULT etcd holds an election");
       return etcd.hold_election(spread(random_, 100ms, 3s));

@@ -8,8 +8,11 @@ namespace shardkeep::sim {
 Receipts::Receipts(Cluster& cluster) {
   cluster.network().tap([this](const Packet& packet) { overhear(packet); });
   cluster.tap_manifests([this](const wire::Manifest& manifest) {
-    const wire::Extent& extent = open_extent(manifest);
-    k_[ExtentId{extent.id()}] = static_cast<int>(extent.code().k());
+    const auto note = [this](const wire::Extent& extent) {
+      k_[ExtentId{extent.id()}] = static_cast<int>(extent.code().k());
+    };
+    note(open_extent(manifest));
+    std::ranges::for_each(manifest.successors(), note);
   });
 }
 

@@ -127,6 +127,7 @@ void Referee::adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenW
 
 void Referee::remove(Client& client, bool force, Duration timeout, Then then) {
   const CallPtr call = begin(client, nullptr, model_.begin({.kind = Kind::kRemove}), "remove");
+  has_had_a_removal_ = true;
   rivals_[call->number] = UINT32_MAX;
   client.remove(name_, {.force = force}, timeout, [=, this](const Status& status) {
     call->note_answer(status);

@@ -56,7 +56,8 @@ void Workload::act(Session& session, Deed deed) {
   if (referee.calls_in_progress() >= kMaxCallsInProgress) return;
 
   const TenurePtr tenure = pick_tenure(session, is_write(deed));
-  const bool by_name = deed == Deed::kResume || deed == Deed::kOpen || deed == Deed::kRemove;
+  const bool by_name =
+      deed == Deed::kResume || deed == Deed::kOpen || deed == Deed::kRemove || deed == Deed::kTurn;
   if (tenure && !by_name) {
     if (tenure->client->process().is_running()) act_through(session, tenure, deed);
     return;
@@ -70,9 +71,27 @@ void Workload::act(Session& session, Deed deed) {
     referee.open(client, draw_timeout(), keep(session));
   } else if (deed == Deed::kRemove && may_add_doubt) {
     referee.remove(client, false, draw_timeout(), nullptr);
+  } else if (deed == Deed::kTurn) {
+    take_turn(session, client);
   } else {
     referee.resume(client, draw_timeout(), keep(session));
   }
+}
+
+// The handle is closed as soon as its write is answered, so none of its background work gets done.
+void Workload::take_turn(Session& session, Client& client) {
+  session.referee.resume(client, draw_timeout(), [this, &session](Result<TenurePtr> resumed) {
+    if (!resumed) return keep(session)(resumed);
+    if (session.referee.model().unsettled() >= kMaxUnsettledForWrites)
+      return close(session, *resumed);
+    const Log& log = (*resumed)->handle.lock()->log();
+    const bool grows = log.table().size() < mix_.max_blocks;
+    const Edit edit = draw_edit(log, grows ? Edit::Kind::kAppend : Edit::Kind::kOverwrite);
+    session.referee.write(*resumed, edit, draw_timeout(),
+                          [this, &session, tenure = *resumed](const Status&) {
+                            if (!tenure->handle.expired()) close(session, tenure);
+                          });
+  });
 }
 
 void Workload::act_through(Session& session, const TenurePtr& tenure, Deed deed) {

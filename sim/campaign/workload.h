@@ -32,6 +32,7 @@ class Workload {
  private:
   void act_later();
   void act(Session& session, Deed deed);
+  void take_turn(Session& session, Client& client);
   void act_through(Session& session, const TenurePtr& tenure, Deed deed);
   void write(Session& session, const TenurePtr& tenure, Edit::Kind kind);
   void write_pipeline(Session& session, const TenurePtr& tenure);

@@ -63,6 +63,7 @@ class Player {
   std::vector<std::string> blocks();
 
   Handle& handle() const;
+  void close() { client_->close(handle_.lock()); }
   Client& client() const { return *client_; }
   Host& host() const { return client_->host(); }
 

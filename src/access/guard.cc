@@ -50,7 +50,7 @@ class Guard::GuardedVisit final : public Visit {
       return guard_.node_.handle(request, std::move(payload), std::move(respond));
     }
     if (request.has_prepare()) return prepare(request, std::move(respond));
-    if (request.has_create() || request.has_seal()) return publish(request, std::move(respond));
+    if (request.has_create()) return create(request, std::move(respond));
     if (has_quota() && !guard_.quotas_.charge(*claims_, request, payload.size())) {
       return blaming_the_quota(std::move(respond))(reply_of(Reply::FULL), {});
     }
@@ -146,22 +146,17 @@ class Guard::GuardedVisit final : public Visit {
 
   void prepare(Request request, Responder respond) {
     set_slot_limit(request);
-    auto on_reply = [&keys = guard_.keys_, prepare = request.prepare(), limited = has_quota(),
+    auto on_reply = [&keys = guard_.keys_, prepare = request.prepare(),
                      respond = std::move(respond)](Reply reply, const Bytes& /*payload*/) {
       if (reply.has_prepared()) add_voucher(keys, prepare, *reply.mutable_prepared());
-      // A resume must not fail for a quota. It asks again, until the steward has finished the roll.
-      if (limited && prepare.even_if_full() && reply.status() == Reply::FULL) {
-        reply.set_status(Reply::UNAVAILABLE);
-      }
       respond(reply, {});
     };
     guard_.node_.handle(request, {}, std::move(on_reply));
   }
 
-  void publish(Request request, Responder respond) {
+  void create(Request request, Responder respond) {
     set_slot_limit(request);
-    const bool good = request.has_seal() ? redeem_voucher(guard_.keys_, *request.mutable_seal())
-                                         : redeem_vouchers(guard_.keys_, *request.mutable_create());
+    const bool good = redeem_vouchers(guard_.keys_, *request.mutable_create());
     if (good) return guard_.node_.handle(request, {}, std::move(respond));
     refuse(reply_of(Reply::DENIED, "that is not what was prepared for this session"), respond);
   }

@@ -15,16 +15,14 @@ constexpr size_t kMaxUnvouchedBytes = kKiB;
 struct Occasion {
   const std::string& session;
   uint64_t session_id = 0;
-  // One of these. With them, a voucher is no good once the session has been deleted.
+  // With this, a voucher is no good once the session has been deleted.
   int64_t prepared_at = 0;
-  uint64_t follows = 0;
 };
 
 std::string statement_of(const Occasion& occasion, wire::Extent extent) {
   extent.clear_mark();
-  return fmt::format("{:x}.{}.{:x}.{}.{}{}", occasion.session_id, occasion.prepared_at,
-                     occasion.follows, occasion.session.size(), occasion.session,
-                     extent.SerializeAsString());
+  return fmt::format("{:x}.{}.{}.{}{}", occasion.session_id, occasion.prepared_at,
+                     occasion.session.size(), occasion.session, extent.SerializeAsString());
 }
 
 bool redeem(const TokenKeys& keys, const Occasion& occasion, wire::Extent& extent) {
@@ -36,8 +34,7 @@ bool redeem(const TokenKeys& keys, const Occasion& occasion, wire::Extent& exten
 }  // namespace
 
 void add_voucher(const TokenKeys& keys, const wire::Prepare& asked, wire::Prepared& prepared) {
-  const Occasion occasion{asked.session(), asked.session_id(),
-                          asked.position() == 0 ? prepared.revision() : 0, prepared.follows()};
+  const Occasion occasion{asked.session(), asked.session_id(), prepared.revision()};
   prepared.mutable_extent()->set_voucher(keys.vouch_for(statement_of(occasion, prepared.extent())));
 }
 
@@ -48,10 +45,6 @@ bool redeem_vouchers(const TokenKeys& keys, wire::Create& create) {
   const Occasion occasion{manifest.name(), manifest.id(), create.prepared_at()};
   return std::ranges::all_of(*manifest.mutable_extents(),
                              [&](wire::Extent& extent) { return redeem(keys, occasion, extent); });
-}
-
-bool redeem_voucher(const TokenKeys& keys, wire::Seal& seal) {
-  return redeem(keys, {seal.session(), seal.session_id(), 0, seal.extent()}, *seal.mutable_next());
 }
 
 }  // namespace shardkeep

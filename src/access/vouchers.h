@@ -1,6 +1,7 @@
 // Repair acts with a node's rights on whatever a manifest names, and quotas count the slots that
-// nodes have agreed to. So a tenant may publish an extent only as a node prepared it. Otherwise it
-// could have another's data copied into its own session, or keep manifests that no node counts.
+// nodes have agreed to. So a tenant may create a session only on an extent that a node prepared.
+// Otherwise it could have another's data copied into its own session, or keep manifests that no
+// node counts.
 #pragma once
 
 #include "trust/token.h"
@@ -10,8 +11,7 @@ namespace shardkeep {
 
 void add_voucher(const TokenKeys& keys, const wire::Prepare& asked, wire::Prepared& prepared);
 
-// These take the vouchers out, and say whether the request may go on.
+// Takes the vouchers out, and says whether the request may go on.
 [[nodiscard]] bool redeem_vouchers(const TokenKeys& keys, wire::Create& create);
-[[nodiscard]] bool redeem_voucher(const TokenKeys& keys, wire::Seal& seal);
 
 }  // namespace shardkeep

@@ -1,5 +1,7 @@
 #include "catalog/announcer.h"
 
+#include <algorithm>
+
 namespace shardkeep {
 namespace {
 
@@ -13,12 +15,14 @@ constexpr Duration kBetweenBursts = 1ms;
 
 std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
   std::set<NodeId> nodes;
-  for (const auto& extent : manifest.extents()) {
+  const auto add_nodes = [&](const wire::Extent& extent) {
     for (const auto& slot : extent.slots()) {
       nodes.insert(NodeId{slot.holder().node()});
       if (slot.has_incoming()) nodes.insert(NodeId{slot.incoming().node()});
     }
-  }
+  };
+  std::ranges::for_each(manifest.extents(), add_nodes);
+  std::ranges::for_each(manifest.successors(), add_nodes);
   return nodes;
 }
 

@@ -11,7 +11,9 @@ namespace {
 
 constexpr std::string_view kPrefix = "sessions/";
 constexpr uint32_t kNamesPerPage = 1000;
-constexpr size_t kMaxManifestBytes = 768 * kKiB;  // etcd takes 1.5 MiB.
+// etcd takes 1.5 MiB. Owners stop adding data at Limits::manifest_bytes, far below this, which
+// leaves room for repair to name an incoming holder in every slot.
+constexpr size_t kMaxManifestBytes = kMiB;
 constexpr uint64_t kGraves = 65536;
 
 std::string key_of(std::string_view name) { return std::string(kPrefix).append(name); }

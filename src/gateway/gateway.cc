@@ -4,7 +4,7 @@
 
 #include "gateway/new_extent.h"
 #include "gateway/slot_check.h"
-#include "mark/mark.h"
+#include "mark/roll.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
 #include "wire/reply.h"
@@ -38,10 +38,10 @@ bool is_well_formed(const Request& request) {
              request.prepare().full_size() <= kMaxIdsInRequest;
     case Request::kCreate:
       return shardkeep::is_well_formed(request.create().manifest()) &&
-             request.create().manifest().id() != 0;
+             request.create().manifest().id() != 0 &&
+             request.create().manifest().successors().empty();
     case Request::kSeal:
-      return is_name(request.seal().session()) && request.seal().final_mark().closed() &&
-             request.seal().next().id() != request.seal().extent();
+      return is_name(request.seal().session()) && request.seal().roll().final_mark().closed();
     case Request::kDrop:
       return is_name(request.drop().session()) && request.drop().extents_size() <= kMaxIdsInRequest;
     case Request::kRemove:
@@ -58,17 +58,20 @@ bool is_session(const ManifestRead& read, uint64_t session_id) {
   return read.manifest && read.manifest->id() == session_id;
 }
 
-Verdict seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
-  wire::Extent& open = *manifest.mutable_extents()->rbegin();
-  if (open.id() != seal.extent() || seal.next().position() != open.position() + 1) {
+// Whether the Prepare still calls for a new extent.
+bool lacks_successor(const wire::Manifest& manifest, const wire::Prepare& prepare) {
+  const auto reserved = static_cast<uint32_t>(manifest.successors_size());
+  return open_extent(manifest).position() + 1 == prepare.position() &&
+         reserved <= prepare.known_successors() && reserved < kMaxSuccessors;
+}
+
+Verdict seal_in(wire::Manifest& manifest, const wire::Roll& roll) {
+  const auto& successors = manifest.successors();
+  const auto successor = std::ranges::find(successors, roll.successor(), &wire::Extent::id);
+  if (open_extent(manifest).id() != roll.extent() || successor == successors.end()) {
     return Verdict::kLeave;
   }
-  const bool resumed = open.mark().owner() != seal.final_mark().owner();
-  *open.mutable_mark() = seal.final_mark();
-  if (length_of(seal.final_mark()) == 0) manifest.mutable_extents()->RemoveLast();
-  wire::Extent& next = *manifest.add_extents() = seal.next();
-  *next.mutable_mark() = first_mark_after(seal.final_mark());
-  next.set_after_resume(resumed);
+  apply_roll(manifest, roll.final_mark(), *successor);
   return Verdict::kSwap;
 }
 
@@ -116,6 +119,7 @@ void Gateway::handle(const Request& request, Responder respond) {
 void Gateway::start(Job& job) {
   switch (job.request.body_case()) {
     case Request::kLookup:
+      if (job.request.lookup().writable()) return lookup(job, Consistency::kProven);
       return lookup(job, job.request.lookup().linearizable() ? Consistency::kLinearizable
                                                              : Consistency::kAnyCopy);
     case Request::kPrepare:
@@ -160,23 +164,45 @@ void Gateway::prepare(Job& job) {
       if (prepare.position() > open + 1) {
         return answer(job, reply_of(Reply::INVALID, "that is not the session's next position"));
       }
+      if (!lacks_successor(manifest, prepare)) return answer(job, with_view(Reply::OK, *read));
     }
     place(job, std::move(manifest), read->as_of);
   };
-  job.step = manifests_.get(job.request.prepare().session(), Consistency::kLinearizable, on_read);
+  // An extent that cannot be reserved keeps its slots until the session rolls. So after one such
+  // failure, etcd has to show that it takes writes before more slots are given out.
+  const bool in_doubt = reservation_failed_ && job.request.prepare().position() > 0;
+  const Consistency consistency = in_doubt ? Consistency::kProven : Consistency::kLinearizable;
+  job.step = manifests_.get(job.request.prepare().session(), consistency, on_read);
 }
 
 void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
-  const uint64_t follows = manifest.extents().empty() ? 0 : open_extent(manifest).id();
   Placer placer{runtime_, transport_, membership_, silences_, standing_of_, topology_.get()};
-  job.step = new_extent(std::move(placer), job.request, std::move(manifest),
-                        [this, &job, as_of, follows](Reply reply) {
-                          if (reply.has_prepared()) {
-                            reply.mutable_prepared()->set_revision(as_of);
-                            reply.mutable_prepared()->set_follows(follows);
-                          }
-                          answer(job, reply);
-                        });
+  const auto on_placed = [this, &job, as_of](Reply reply) {
+    if (!reply.has_prepared()) return answer(job, reply);
+    if (job.request.prepare().position() > 0) return reserve(job, reply.prepared().extent());
+    reply.mutable_prepared()->set_revision(as_of);
+    answer(job, reply);
+  };
+  job.step = new_extent(std::move(placer), job.request, std::move(manifest), on_placed);
+}
+
+void Gateway::reserve(Job& job, const wire::Extent& successor) {
+  const wire::Prepare& prepare = job.request.prepare();
+  const auto edit = [&prepare, successor](wire::Manifest& manifest) {
+    if (!lacks_successor(manifest, prepare)) return Verdict::kLeave;
+    *manifest.add_successors() = successor;
+    return Verdict::kSwap;
+  };
+  const auto on_outcome = [this, &job, &prepare](const Result<ManifestOutcome>& outcome) {
+    reservation_failed_ = !outcome;
+    Reply reply = view_after(outcome, prepare.session_id());
+    if (reply.has_view() && open_extent(reply.view().manifest()).position() >= prepare.position()) {
+      reply.set_status(Reply::CONFLICT);
+    }
+    answer(job, reply);
+  };
+  job.step = manifests_.update(prepare.session(), SessionId{prepare.session_id()}, edit,
+                               Urgency::kForeground, on_outcome);
 }
 
 // A quota counts sessions by their slots, and nodes free those that wait too long to be published.
@@ -214,15 +240,15 @@ void Gateway::seal(Job& job) {
   const wire::Seal& seal = job.request.seal();
   const auto on_outcome = [this, &job, &seal](const Result<ManifestOutcome>& outcome) {
     const Reply reply = view_after(outcome, seal.session_id());
-    if (reply.has_view() && open_extent(reply.view().manifest()).id() == seal.extent()) {
-      return answer(job, reply_of(Reply::INVALID, "the next extent is not at the next position"));
+    if (reply.has_view() && open_extent(reply.view().manifest()).id() == seal.roll().extent()) {
+      return answer(job, reply_of(Reply::CONFLICT));
     }
     answer(job, reply);
   };
   job.step = manifests_.update(
       seal.session(), SessionId{seal.session_id()},
-      [&seal](wire::Manifest& manifest) { return seal_in(manifest, seal); }, Urgency::kForeground,
-      on_outcome);
+      [&seal](wire::Manifest& manifest) { return seal_in(manifest, seal.roll()); },
+      Urgency::kForeground, on_outcome);
 }
 
 void Gateway::drop(Job& job) {

@@ -35,6 +35,7 @@ class Gateway {
   void lookup(Job& job, Consistency consistency);
   void prepare(Job& job);
   void place(Job& job, wire::Manifest manifest, Revision as_of);
+  void reserve(Job& job, const wire::Extent& successor);
   void create_if_counted(Job& job);
   void create(Job& job);
   void seal(Job& job);
@@ -54,6 +55,7 @@ class Gateway {
   StandingOf standing_of_;
   TopologyCache topology_;
   Silences silences_;
+  bool reservation_failed_ = false;
   uint64_t jobs_started_ = 0;
   std::map<uint64_t, Job> jobs_;
 };

@@ -9,30 +9,20 @@ bool precedes(const wire::Mark& a, const wire::Mark& b) {
          std::tuple(b.ballot(), length_of(b), b.closed());
 }
 
-bool includes(const wire::Mark& mark, RecordId record) {
-  for (const auto& run : mark.runs()) {
-    if (record.number < run.end()) return run.ballot() == raw(record.ballot);
-  }
-  return false;
+bool includes(const wire::Run& run, RecordId record) {
+  return run.start() <= record.number && record.number < run.end() &&
+         run.ballot() == raw(record.ballot);
 }
 
-bool excludes_for_good(const wire::Mark& chosen, RecordId record) {
-  return !includes(chosen, record) && (chosen.closed() || raw(record.ballot) < chosen.ballot());
+bool next_record_starts_a_run(const wire::Mark& mark) {
+  return mark.has_last_run() && mark.last_run().ballot() != mark.ballot();
 }
 
 void add_record(wire::Mark& mark) {
   const uint32_t length = length_of(mark);
-  if (length == 0 || mark.runs().rbegin()->ballot() != mark.ballot()) {
-    mark.add_runs()->set_ballot(mark.ballot());
-  }
-  mark.mutable_runs()->rbegin()->set_end(length + 1);
-}
-
-wire::Mark first_mark_after(const wire::Mark& final_mark) {
-  wire::Mark mark;
-  mark.set_owner(final_mark.owner());
-  mark.set_blocks(final_mark.blocks());
-  return mark;
+  if (next_record_starts_a_run(mark)) mark.mutable_last_run()->set_start(length);
+  mark.mutable_last_run()->set_ballot(mark.ballot());
+  mark.mutable_last_run()->set_end(length + 1);
 }
 
 Ballot ballot_above(Ballot seen, Random& random) {

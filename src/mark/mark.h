@@ -11,23 +11,20 @@
 namespace shardkeep {
 
 // The number of records in the log.
-inline uint32_t length_of(const wire::Mark& mark) {
-  return mark.runs().empty() ? 0 : mark.runs().rbegin()->end();
-}
+inline uint32_t length_of(const wire::Mark& mark) { return mark.last_run().end(); }
 
 // Marks are ordered by (ballot, length, closed).
 bool precedes(const wire::Mark& a, const wire::Mark& b);
 
-bool includes(const wire::Mark& mark, RecordId record);
+// Whether the record is in that run. For records before a mark's last run, see runs.h.
+bool includes(const wire::Run& run, RecordId record);
 
-// Whether a record can never enter the log, given a mark that a majority has accepted.
-bool excludes_for_good(const wire::Mark& chosen, RecordId record);
+// Whether the next record under the mark's ballot must name the mark's last run as its previous
+// one.
+bool next_record_starts_a_run(const wire::Mark& mark);
 
 // Adds the next record, written under the mark's own ballot.
 void add_record(wire::Mark& mark);
-
-// The mark with which the extent after a sealed one starts.
-wire::Mark first_mark_after(const wire::Mark& final_mark);
 
 Ballot ballot_above(Ballot seen, Random& random);
 

@@ -19,7 +19,12 @@ wire::SlotRef& slot_field(wire::Request& request) {
   return *request.mutable_peek()->mutable_slot();
 }
 
-enum class Manner : uint8_t { kAskAll, kHearAll, kMajorityFirst };
+enum class Manner : uint8_t { kAskAll, kHearAll, kHearEnoughToWrite, kMajorityFirst };
+
+int quorum_for(const wire::Extent& extent, Manner manner) {
+  const auto to_write = static_cast<int>(extent.code().k() + extent.code().tolerance());
+  return std::max(majority_of(extent), manner == Manner::kHearEnoughToWrite ? to_write : 0);
+}
 
 class Round : public Operation {
  public:
@@ -27,6 +32,7 @@ class Round : public Operation {
       : slots_(slots),
         request_(std::move(request)),
         hear_all_(manner == Manner::kHearAll),
+        needed_(quorum_for(slots.extent(), manner)),
         done_(std::move(done)) {
     Clock& clock = slots.peers().runtime().clock;
     tally_.highest = tally_.remembered = slots.extent().mark();
@@ -74,7 +80,7 @@ class Round : public Operation {
     }
     if (sound && reply.status() == wire::Reply::OK) {
       count(reply.vote(), mark);
-      if (++granted_ == majority_of(slots_.extent())) return end(Outcome::kMajority);
+      if (++granted_ == needed_) return end(Outcome::kMajority);
     } else {
       ++failed_;
       if (slots_.is_gone(slot)) ++gone_;
@@ -94,9 +100,7 @@ class Round : public Operation {
     if (!precedes(mark, tally_.highest)) ++tally_.holding_highest;
   }
 
-  bool blocks_majority(int missing) const {
-    return slots_.size() - missing < majority_of(slots_.extent());
-  }
+  bool blocks_majority(int missing) const { return slots_.size() - missing < needed_; }
 
   Outcome failure() const {
     return blocks_majority(gone_) ? Outcome::kImpossible : Outcome::kTooFew;
@@ -114,6 +118,7 @@ class Round : public Operation {
   Slots& slots_;
   wire::Request request_;
   const bool hear_all_;
+  const int needed_;
   TallyHandler done_;
   Tally tally_;
   int granted_ = 0;
@@ -158,6 +163,11 @@ Pending confirm_round(Slots& slots, const wire::Mark& mark, Duration timeout, Ta
 
 Pending peek_round(Slots& slots, Duration timeout, TallyHandler done) {
   return std::make_unique<Round>(slots, peek_request(), timeout, Manner::kAskAll, std::move(done));
+}
+
+Pending fitness_round(Slots& slots, Duration timeout, TallyHandler done) {
+  return std::make_unique<Round>(slots, peek_request(), timeout, Manner::kHearEnoughToWrite,
+                                 std::move(done));
 }
 
 Pending salvage_round(Slots& slots, Duration timeout, TallyHandler done) {

@@ -32,6 +32,9 @@ using TallyHandler = std::function<void(const Tally&)>;
                                    TallyHandler done);
 [[nodiscard]] Pending peek_round(Slots& slots, Duration timeout, TallyHandler done);
 
+// As peek_round, but kMajority takes enough slots for a critical write too.
+[[nodiscard]] Pending fitness_round(Slots& slots, Duration timeout, TallyHandler done);
+
 // As accept_round, for a mark that is chosen already (R10). It asks a bare majority, and the other
 // slots only if one of those fails or is slow.
 [[nodiscard]] Pending confirm_round(Slots& slots, const wire::Mark& mark, Duration timeout,

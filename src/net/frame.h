@@ -15,7 +15,7 @@
 
 namespace shardkeep::net {
 
-inline constexpr uint8_t kWireVersion = 1;
+inline constexpr uint8_t kWireVersion = 2;
 inline constexpr size_t kPrefixBytes = 20;
 
 enum class FrameKind : uint8_t { kRequest = 1, kReply = 2 };

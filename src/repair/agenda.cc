@@ -31,7 +31,7 @@ class Stocking {
     for (size_t index = step.begin; index < step.end; ++index) {
       const ListedRecord record = state_.stock.at(index);
       weigh(record);
-      if (!includes(state_.mark, record.id)) continue;
+      if (!state_.includes(record.id)) continue;
       logged_.emplace_back(index, record);
       if (const auto live = state_.if_live(record)) plan_block(*live, index);
     }

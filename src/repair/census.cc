@@ -191,6 +191,7 @@ void ExtentStock::add(const Stock& stock, wire::Listing& page, google::protobuf:
     const RecordId id = id_of(entry.header());
     if (!is_well_formed(entry.header()) || id.number < from || id <= last) continue;
     last = id;
+    runs.learn(entry.header());
     if (next != records_.end() && next->id < id) {
       next = std::lower_bound(next, records_.end(), id, comes_before);
     }

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "mark/runs.h"
 #include "peers/slots.h"
 #include "repair/workshop.h"
 
@@ -69,6 +70,7 @@ class ExtentStock {
   const wire::Extent& extent;
   const uint32_t from;  // Earlier records were not asked about.
   std::vector<SlotStock> slots;
+  Runs runs;  // By the links in the listed headers.
 
   // All records that anyone has, in the log or not, are numbered in the order of their ids. A node
   // that fell silent in the middle of its listing counts for none of them.

@@ -39,12 +39,9 @@ struct Dossier {
   wire::Mark mark;
   Time used_at{};
   std::optional<Time> strays_since;
-  std::optional<Time> closed_since;
-  Time contested_at = Time::min();  // Somebody asked our own slot for a promise.
+  std::optional<Time> reserved_since;  // The manifest has had a successor since then.
+  Time contested_at = Time::min();     // Somebody asked our own slot for a promise.
   bool gave_way = false;
-  // Prepared in vain to follow `open`. Their slots stay until another takes the position (R13).
-  int wasted_extents = 0;
-  Time roll_tried_at{};
 
   BlockCounts blocks;
   uint32_t untraced_blocks = 0;  // Lost too: nobody can say which records hold them.

@@ -25,7 +25,7 @@ ExtentState::ExtentState(const Health& health, const ExtentStock& stock, const w
 }
 
 void ExtentState::add(const ListedRecord& record) {
-  if (!includes(mark, record.id)) return;
+  if (!includes(record.id)) return;
   ++logged;
   margin = std::min(margin, static_cast<int>(record.headers().count()) - 1);
   holders_lack.header |= ~record.holders.header;

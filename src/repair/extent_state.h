@@ -44,6 +44,7 @@ struct ExtentState {
   ListedRecord::Slots incoming_lack;
   SlotMask incoming_could_add;  // It lacks its fragment of a short block that can be read.
 
+  bool includes(RecordId record) const { return stock.runs.includes(mark, record); }
   int width() const { return extent.slots_size(); }
   int k() const { return static_cast<int>(extent.code().k()); }
   bool is_whole_census() const { return stock.from == 0; }

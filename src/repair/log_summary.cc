@@ -100,15 +100,12 @@ Pending learn_older(Workshop& shop, LogSummary& summary, const Census& census,
     if (step.begin == 0) learned_from = length_of(mark);
     for (size_t i = step.begin; i < step.end; ++i) {
       const ListedRecord record = stock.at(stock.size() - 1 - i);
-      if (!includes(mark, record.id)) continue;
+      if (!stock.runs.includes(mark, record.id)) continue;
       if (record.id.number + 1 != learned_from) summary.blocks.note_gap();
       learned_from = record.id.number;
       summary.blocks.learn_older(ExtentId{stock.extent.id()}, *record.header);
     }
-    if (!step.ends_list) return;
-    if (learned_from > 0) summary.blocks.note_gap();
-    const bool has_first = learned_from == 0 && length_of(mark) > 0;
-    if (stock.extent.mark().closed() && !has_first) summary.has_hollow_extent = true;
+    if (step.ends_list && learned_from > 0) summary.blocks.note_gap();
   };
   return in_steps(shop.runtime.clock, std::move(sizes), work, std::move(done));
 }
@@ -119,7 +116,7 @@ Pending learn_newer(Workshop& shop, LogSummary& summary, const ExtentStock& stoc
   const auto work = [&, next](const Step& step) {
     for (size_t i = step.begin; i < step.end; ++i) {
       const ListedRecord record = stock.at(i);
-      if (record.id.number != *next || !includes(mark, record.id)) continue;
+      if (record.id.number != *next || !stock.runs.includes(mark, record.id)) continue;
       summary.blocks.learn_newer(ExtentId{stock.extent.id()}, *record.header);
       ++*next;
     }

@@ -16,8 +16,6 @@ struct LogSummary {
   ExtentId open{};
   uint64_t position = 0;
   uint32_t length = 0;
-  // A sealed extent has not even its first record.
-  bool has_hollow_extent = false;
 
   void set_end(const wire::SessionView& view, const wire::Mark& mark);
   // Cutting off so many blocks would take too long for one event. A new summary is made instead.

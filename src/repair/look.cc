@@ -137,7 +137,7 @@ void Look::follow_demotions(std::function<void()> then) {
       const ListedRecord record = census_.extents.back().at(i);
       if (record.id.number < before_.listed_up_to || !record.header->has_demotes()) continue;
       const auto place = summary_.blocks.place_of(record.header->demotes());
-      if (!place || !includes(mark_, record.id)) continue;
+      if (!place || !census_.extents.back().runs.includes(mark_, record.id)) continue;
       uint32_t& first = next_scope_.try_emplace(place->extent, UINT32_MAX).first->second;
       first = std::min(first, place->number);
       dossier_.short_visit_at = std::min(dossier_.short_visit_at, shop_.now() + 500ms);

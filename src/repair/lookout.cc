@@ -36,7 +36,7 @@ void Lookout::find_strays() {
     if (shop_.now() - entry.second < kMarkExpectedWithin) return false;
     const HoldingView* holding = shop_.store.find(entry.first);
     const auto last = holding ? holding->last_record() : std::nullopt;
-    if (last && !includes(holding->state.vote().mark(), *last)) {
+    if (last && !includes(holding->state.vote().mark().last_run(), *last)) {
       raise(holding->state.session());
     }
     return true;

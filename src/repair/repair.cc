@@ -25,7 +25,9 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
       orphans_(shop_, catalog),
       rebuilder_(shop_),
       scrubber_(runtime_, store),
-      steering_(membership) {}
+      steering_(membership) {
+  context_.trusts_marks = false;
+}
 
 void Repair::on_health(const std::set<NodeId>& nodes) {
   steward_.on_health(nodes);

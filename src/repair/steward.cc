@@ -128,7 +128,7 @@ void Steward::overhear(const std::string& session, const wire::Request& request)
   // An owner's reads send its mark again, unchanged.
   const wire::Accept& accept = request.accept();
   if (request.has_accept() && dossier.knows(ExtentId{accept.slot().extent()}, accept.mark()) &&
-      (!accept.mark().closed() || dossier.closed_since)) {
+      !accept.mark().closed()) {
     return;
   }
   dossier.quiet_at = now + kQuietAfter;

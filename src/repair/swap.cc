@@ -8,6 +8,7 @@
 #include "repair/room.h"
 #include "repair/steps.h"
 #include "session/log_end.h"
+#include "session/successor.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -121,36 +122,23 @@ class ChangeSlots : public Operation {
 
 class Roll : public Operation {
  public:
-  Roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid, Callback<Ok> done,
-       int* wasted)
-      : shop_(shop), view_(std::move(view)), done_(std::move(done)), wasted_(wasted) {
+  Roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid, Callback<Ok> done)
+      : shop_(shop), view_(std::move(view)), done_(std::move(done)) {
     const Shunned shunned{.avoid = avoid, .even_if_full = true};
-    step_ =
-        shop.context.directory.prepare(view_.manifest(), shunned, [this](Result<Preparation> next) {
-          if (!next) return finish(done_, next.error());
-          next->prepared ? close(next->prepared->extent()) : end(next->view);
-        });
-  }
-
- private:
-  void close(const wire::Extent& next) {
-    count_as_wasted(1);  // Until it is closed: a visit that runs out of patience cancels this.
-    const Intent intent{Intent::Kind::kClose};
-    step_ = find_log_end(shop_.context, view_, intent, [this, next](Result<LogEnd> found) {
+    step_ = find_successor(shop.context, view_, shunned, [this](Result<SuccessorSearch> found) {
       if (!found) return finish(done_, found.error());
-      count_as_wasted(-1);
-      if (!found->mark.closed()) return end(found->view);
-      shop_.runtime.counters.add("repair.rolls");
-      step_ = shop_.context.directory.seal(view_.manifest(), found->mark, next,
-                                           [this](Result<wire::SessionView> view) {
-                                             if (view.is(ErrorCode::kInvalid)) count_as_wasted(1);
-                                             view ? end(*view) : finish(done_, view.error());
-                                           });
+      found->successor ? close(*found->successor) : end(*found->moved_on);
     });
   }
 
-  void count_as_wasted(int extents) {
-    if (wasted_) *wasted_ += extents;
+ private:
+  void close(const wire::Successor& successor) {
+    const Intent intent{.kind = Intent::Kind::kRoll, .successor = successor};
+    step_ = find_log_end(shop_.context, view_, intent, [this](Result<LogEnd> found) {
+      if (!found) return finish(done_, found.error());
+      shop_.runtime.counters.add("repair.rolls");
+      end(found->view);
+    });
   }
 
   void end(const wire::SessionView& view) {
@@ -161,39 +149,29 @@ class Roll : public Operation {
   Workshop& shop_;
   const wire::SessionView view_;
   Callback<Ok> done_;
-  int* const wasted_;
   Pending step_;
 };
 
+// etcd must first show that it takes writes: once the extent is closed, the session answers nobody.
 class Expire : public Operation {
  public:
   Expire(Workshop& shop, wire::SessionView view, wire::Mark idle, Callback<Ok> done)
       : shop_(shop), view_(std::move(view)), idle_(std::move(idle)), done_(std::move(done)) {
-    step_ = find_log_end(shop.context, view_, {Intent::Kind::kClose},
-                         [this](const Result<LogEnd>& found) {
-                           found ? on_closed(found->mark) : finish(done_, found.error());
-                         });
+    step_ = shop.context.directory.reload(view_.manifest(), Freshness::kWritable, [this](auto now) {
+      now ? close() : finish(done_, now.error());
+    });
   }
 
  private:
-  void on_closed(const wire::Mark& last) {
-    if (!last.closed() || last.owner() != idle_.owner() || length_of(last) != length_of(idle_)) {
+  void close() {
+    const Intent intent{.kind = Intent::Kind::kDelete, .only_if_still = idle_};
+    step_ = find_log_end(shop_.context, view_, intent, [this](const Result<LogEnd>& spared) {
+      if (spared.is(ErrorCode::kNotFound)) shop_.runtime.counters.add("repair.expiries");
+      if (!spared) return finish(done_, spared.error());
       shop_.runtime.counters.add("repair.expiries_called_off");
-      step_ = roll(shop_, view_, {}, std::move(done_));
-      return;
-    }
-    const wire::Manifest& manifest = view_.manifest();
-    const auto edit = [closed = open_extent(manifest).id()](const wire::Manifest& latest) {
-      return open_extent(latest).id() == closed ? Verdict::kDelete : Verdict::kLeave;
-    };
-    step_ = shop_.manifests.update(manifest.name(), SessionId{manifest.id()}, edit,
-                                   Urgency::kBackground, [this](const auto& outcome) {
-                                     if (!outcome) return finish(done_, outcome.error());
-                                     if (outcome->applied)
-                                       shop_.runtime.counters.add("repair.expiries");
-                                     shop_.cache.learn(view_.manifest().name(), outcome->now);
-                                     finish(done_, Ok{});
-                                   });
+      learn(shop_, spared->view);
+      finish(done_, Ok{});
+    });
   }
 
   Workshop& shop_;
@@ -246,8 +224,8 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
 }
 
 Pending roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid,
-             Callback<Ok> done, int* wasted) {
-  return std::make_unique<Roll>(shop, std::move(view), avoid, std::move(done), wasted);
+             Callback<Ok> done) {
+  return std::make_unique<Roll>(shop, std::move(view), avoid, std::move(done));
 }
 
 Pending expire(Workshop& shop, wire::SessionView view, wire::Mark idle, Callback<Ok> done) {

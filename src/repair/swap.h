@@ -17,12 +17,11 @@ namespace shardkeep::repair {
 bool have_same_slots(const wire::Extent& a, const wire::Extent& b);
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random);
 
-// Seals the view's open extent, closed already or not, and publishes the next (R6). `wasted` grows
-// by one if an extent is prepared, and then the session itself stands in the way, and not etcd.
+// Reserves a successor, closes the view's open extent and seals it (R6).
 [[nodiscard]] Pending roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid,
-                           Callback<Ok> done, int* wasted = nullptr);
+                           Callback<Ok> done);
 
-// Closes the open extent, and deletes the session unless it has been used since the mark `idle`.
+// Deletes the session unless it has been used since the mark `idle`.
 [[nodiscard]] Pending expire(Workshop& shop, wire::SessionView view, wire::Mark idle,
                              Callback<Ok> done);
 

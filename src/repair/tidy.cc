@@ -44,10 +44,10 @@ void tidy(Workshop& shop, const Findings& findings, const ExtentState& state, co
   Garbage garbage;
   for (size_t index = step.begin; index < step.end; ++index) {
     const ListedRecord record = state.stock.at(index);
-    if (excludes_for_good(state.mark, record.id)) {
+    if (state.stock.runs.excludes_for_good(state.mark, record.id)) {
       garbage.abandoned.push_back(record);
-    } else if (!includes(state.mark, record.id)) {
-      agenda.has_strays |= record.headers().any();
+    } else if (!state.includes(record.id)) {
+      agenda.has_strays |= record.id.number >= length_of(state.mark) && record.headers().any();
     } else if (state.blocks.has_gap()) {
       continue;  // Only a complete table can tell what is superseded.
     } else if (const auto live = state.if_live(record)) {

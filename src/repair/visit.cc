@@ -13,20 +13,17 @@ namespace shardkeep::repair {
 namespace {
 
 constexpr Duration kPatienceWithCatalog = 15s;
-constexpr Duration kPatienceWithClosed = 1s;
+constexpr Duration kPatienceWithReserved = 1s;
 constexpr Duration kGiveWayToResume = 1s;
 constexpr Duration kRetryTrimAfter = 10s;
 constexpr Backoff kBackoff{.first = 5ms, .longest = 30s};
 constexpr int kFruitlessAfterSetback = 7;
-constexpr int kWastedExtentsForgiven = 4;
 
 constexpr const char* kEndLost =
     "most nodes of its open extent lost their memory or restarted, so the end of its log is "
     "unknown: open it with `salvage`, or delete it with `force`";
 constexpr const char* kEndUnreachable =
     "most nodes of its open extent do not answer: bring them back";
-constexpr const char* kCannotRoll =
-    "its open extent could not be closed or sealed several times, so tries are ever rarer";
 constexpr const char* kNoRoom = "nodes are too full to take its fragments: free or add memory";
 constexpr const char* kNoProgress =
     "nodes keep failing to rebuild its fragments: check the network between them";
@@ -132,17 +129,17 @@ void Visit::note_mark() {
   };
   const ExtentId open{open_extent(look_->view().manifest()).id()};
   if (look_->end() == Look::End::kKnown && !dossier_.knows(open, look_->mark())) {
-    if (std::exchange(dossier_.open, open) != open) dossier_.wasted_extents = 0;
+    if (std::exchange(dossier_.open, open) != open) dossier_.reserved_since.reset();
     dossier_.mark = look_->mark();
     dossier_.used_at = now;
-    dossier_.strays_since = dossier_.closed_since = std::nullopt;
+    dossier_.strays_since.reset();
   }
   dossier_.strays_since = since(agenda_.has_strays, dossier_.strays_since);
-  dossier_.closed_since = since(look_->mark().closed(), dossier_.closed_since);
-  // Whoever closed it gets a moment to finish the roll. No quota holds a steward back, so a client
-  // that kept closing marks without records would get any number of slots for nothing.
-  if (dossier_.closed_since && now - *dossier_.closed_since >= kPatienceWithClosed &&
-      !look_->summary().has_hollow_extent) {
+  const bool is_reserved = !look_->view().manifest().successors().empty();
+  dossier_.reserved_since = since(is_reserved, dossier_.reserved_since);
+  // Whoever reserved a successor gets a moment to finish the roll.
+  if (dossier_.reserved_since && now - *dossier_.reserved_since >= kPatienceWithReserved &&
+      look_->end() == Look::End::kKnown) {
     agenda_.roll = agenda_.has_work = true;
   }
 }
@@ -193,21 +190,10 @@ void Visit::act() {
       return end();
     }
     dossier_.gave_way = false;
-    return try_to_roll();
+    return change_manifest(roll(shop_, look_->view(), {}, on_changed));
   }
   if (agenda_.changes.empty()) return send_errands();
   change_manifest(change_slots(shop_, look_->view().manifest(), agenda_.changes, on_changed));
-}
-
-// A client can keep its extent from being closed or sealed for ever, and each try costs slots.
-void Visit::try_to_roll() {
-  const int doublings = std::min(dossier_.wasted_extents - kWastedExtentsForgiven, 20);
-  if (doublings >= 0 && shop_.now() < dossier_.roll_tried_at + 1min * (1 << doublings)) {
-    return on_changed(Error{ErrorCode::kUnavailable, kCannotRoll});
-  }
-  dossier_.roll_tried_at = shop_.now();
-  const auto on_rolled = [this](const Status& status) { on_changed(status); };
-  change_manifest(roll(shop_, look_->view(), {}, on_rolled, &dossier_.wasted_extents));
 }
 
 void Visit::change_manifest(Pending change) {
@@ -289,7 +275,7 @@ void Visit::end() {
     dossier_.short_visit_at = std::min(dossier_.short_visit_at, *since + after);
   };
   remind(dossier_.strays_since, kPatienceWithStrays);
-  remind(dossier_.closed_since, kPatienceWithClosed);
+  remind(dossier_.reserved_since, kPatienceWithReserved);
   remind(expiry(), {});
   if (dossier_.quiet_at != Time::max()) look_->leave_bookmark();
   finish(done_);

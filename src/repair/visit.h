@@ -33,7 +33,6 @@ class Visit : public Operation {
   void note_agenda();
   std::optional<Time> expiry() const;
   void act();
-  void try_to_roll();
   void change_manifest(Pending change);
   void limit(std::function<void()> on_timeout);
   void on_changed(const Status& status);

@@ -1,6 +1,10 @@
 // Keeps the manifest short and the headers few. Fragments are freed as they are superseded; what is
 // left of an old extent is its headers, and those can go only with the whole extent (R9). So the
 // owner drops extents that nothing live refers to, and empties sparse ones by writing again.
+//
+// That is background work, one block at a time. A handle that lives for one turn is closed before
+// any of it is done, so one that finds twice the usual backlog moves a batch before its first
+// write.
 #pragma once
 
 #include <map>
@@ -12,8 +16,7 @@ namespace shardkeep {
 
 class Compactor {
  public:
-  Compactor(Context& context, Log& log, Reader& reader, Writer& writer)
-      : context_(context), log_(log), reader_(reader), writer_(writer) {}
+  Compactor(Context& context, Log& log, Reader& reader, Writer& writer);
 
   // Cheap enough to call for every acknowledgement.
   void on_progress();
@@ -28,7 +31,10 @@ class Compactor {
 
   LogPlace log_end() const;
   std::map<uint64_t, Usage> usage_by_position() const;
-  std::optional<uint64_t> choose_victim(const std::map<uint64_t, Usage>& usage) const;
+  std::optional<uint64_t> choose_victim(const std::map<uint64_t, Usage>& usage, size_t slack) const;
+  std::vector<ExtentId> unused_extents(const std::map<uint64_t, Usage>& usage) const;
+  void catch_up();
+  void end_catching_up();
   void look();
   void drop(const std::vector<ExtentId>& extents);
   void move_next();
@@ -49,6 +55,7 @@ class Compactor {
   uint32_t last_size_ = 0;
   Usage to_move_;
   Pending step_;
+  std::map<uint32_t, Pending> batch_;  // Reads, by block.
   std::shared_ptr<Compactor*> self_ = std::make_shared<Compactor*>(this);
 };
 

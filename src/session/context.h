@@ -14,7 +14,10 @@ struct Limits {
   // An extent is rolled once it reaches any of these.
   size_t extent_bytes = 512 * kMiB;
   uint32_t extent_records = 4096;
-  int extent_runs = 32;
+
+  // A session whose manifest is this large takes no more data until some has been truncated or
+  // compacted away. That is about 700 extents.
+  size_t manifest_bytes = 384 * kKiB;
 
   // Records that are sent and not yet acknowledged. A session may always have one.
   size_t pipeline_records = 64;
@@ -47,6 +50,10 @@ struct Context {
   Throttle outflow;
   Directory directory;
   size_t pipeline_bytes = 0;
+  // Whether to enter a successor on the word of a closed mark. A node does not, since a tenant can
+  // write any mark and could point it at another tenant's extent: it has etcd record the roll
+  // first.
+  bool trusts_marks = true;
   Fetcher* fetcher = nullptr;  // Optional.
 };
 

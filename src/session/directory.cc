@@ -32,7 +32,8 @@ bool is_definite(const wire::Reply& reply) {
 wire::Request lookup_request(const std::string& name, Freshness freshness) {
   wire::Request request;
   request.mutable_lookup()->set_session(name);
-  request.mutable_lookup()->set_linearizable(freshness == Freshness::kLinearizable);
+  request.mutable_lookup()->set_linearizable(freshness != Freshness::kMaybeStale);
+  request.mutable_lookup()->set_writable(freshness == Freshness::kWritable);
   return request;
 }
 
@@ -261,29 +262,48 @@ Pending Directory::prepare(const wire::Manifest& manifest, const Shunned& shunne
   prepare.set_session_id(manifest.id());
   prepare.set_position(manifest.extents().empty() ? 0 : open_extent(manifest).position() + 1);
   prepare.set_even_if_full(shunned.even_if_full);
+  prepare.set_known_successors(manifest.successors_size());
   for (const NodeId node : shunned.avoid) prepare.add_avoid(raw(node));
   for (const NodeId node : shunned.full) prepare.add_full(raw(node));
   return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
     if (reply.status() == wire::Reply::OK && reply.has_prepared()) {
       return done(Preparation{.prepared = reply.prepared()});
     }
-    if (reply.status() == wire::Reply::CONFLICT && reply.has_view()) {
-      return done(Preparation{.view = reply.view()});
-    }
+    if (reply.has_view()) return done(Preparation{.view = reply.view()});
     done(error_of(reply));
   });
 }
 
-Pending Directory::seal(const wire::Manifest& manifest, const wire::Mark& final_mark,
-                        const wire::Extent& next, Callback<wire::SessionView> done) {
+Pending Directory::seal(const wire::Manifest& manifest, const wire::Roll& roll,
+                        Callback<wire::SessionView> done) {
   wire::Request request;
   wire::Seal& seal = *request.mutable_seal();
   seal.set_session(manifest.name());
   seal.set_session_id(manifest.id());
-  seal.set_extent(open_extent(manifest).id());
-  *seal.mutable_final_mark() = final_mark;
-  *seal.mutable_next() = next;
-  return ask_for_view(std::move(request), manifest.id(), std::move(done));
+  *seal.mutable_roll() = roll;
+  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+    if (reply.status() == wire::Reply::CONFLICT) return done(forgotten_end());
+    reply.has_view() ? done(std::move(*reply.mutable_view())) : done(error_of(reply));
+  });
+}
+
+Pending Directory::erase(const wire::Manifest& manifest, ExtentId closed,
+                         Callback<wire::SessionView> done) {
+  wire::Request request;
+  request.mutable_remove()->set_session(manifest.name());
+  request.mutable_remove()->set_session_id(manifest.id());
+  request.mutable_remove()->set_closed_extent(raw(closed));
+  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+    if (reply.has_view()) return done(std::move(*reply.mutable_view()));
+    if (reply.status() != wire::Reply::OK) return done(error_of(reply));
+    done(Error{ErrorCode::kNotFound, "the session was deleted"});
+  });
+}
+
+Error forgotten_end() {
+  return {ErrorCode::kLost,
+          "the session moved on after the snapshot from which etcd was restored, so the end of its "
+          "log is unknown; open it with `salvage` to read what is left, then delete it by force"};
 }
 
 Error error_of(const wire::Reply& reply) {

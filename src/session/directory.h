@@ -11,14 +11,19 @@
 
 namespace shardkeep {
 
-enum class Freshness : uint8_t { kMaybeStale, kLinearizable };
+enum class Freshness : uint8_t {
+  kMaybeStale,
+  kLinearizable,
+  kWritable,  // Linearizable, from an etcd that has just taken a write.
+};
 
 struct Refreshed {
   wire::SessionView view;
   Freshness freshness;
 };
 
-// Either the new extent, or the view in which its position is taken already.
+// The first extent of a session that is yet to be created. Otherwise the view, which has a new
+// successor or has moved beyond the position that was asked for.
 struct Preparation {
   std::optional<wire::Prepared> prepared;
   wire::SessionView view;
@@ -48,8 +53,13 @@ class Directory {
   // For the extent after the manifest's last one, or for its first if it has none yet.
   [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const Shunned& shunned,
                                 Callback<Preparation> done);
-  [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Mark& final_mark,
-                             const wire::Extent& next, Callback<wire::SessionView> done);
+  // Ends with kLost if etcd does not know the successor, which only a restore can bring about.
+  [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Roll& roll,
+                             Callback<wire::SessionView> done);
+  // Deletes the session, if `closed` is its open extent or is 0. Gives the view if it is neither,
+  // and kNotFound once the session is gone.
+  [[nodiscard]] Pending erase(const wire::Manifest& manifest, ExtentId closed,
+                              Callback<wire::SessionView> done);
 
   // Any request of wire/gateway.proto. A view in the reply is well formed.
   [[nodiscard]] Pending ask(wire::Request request, ReplyHandler done);
@@ -81,5 +91,8 @@ class Directory {
 
 // For a reply that is neither OK nor expected by its caller.
 Error error_of(const wire::Reply& reply);
+
+// For a session whose log goes on in an extent that etcd has forgotten.
+Error forgotten_end();
 
 }  // namespace shardkeep

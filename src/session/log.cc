@@ -44,6 +44,11 @@ void Log::update_holders(const wire::SessionView& newer) {
   }
 }
 
+void Log::note_sealed(const wire::SessionView& newer) {
+  view_.clear_unsealed();
+  update_holders(newer);
+}
+
 void Log::forget_extents(const std::vector<ExtentId>& dropped) {
   auto& extents = *view_.mutable_manifest()->mutable_extents();
   const auto is_dropped = [&](const wire::Extent& extent) {
@@ -51,6 +56,7 @@ void Log::forget_extents(const std::vector<ExtentId>& dropped) {
   };
   extents.erase(std::remove_if(extents.begin(), extents.end(), is_dropped), extents.end());
   for (const ExtentId extent : dropped) seen_.erase(extent);
+  manifest_bytes_ = manifest().ByteSizeLong();
 }
 
 void Log::forget_dropped(const wire::SessionView& newer) {
@@ -70,7 +76,10 @@ const wire::Mark& Log::mark_of(const wire::Extent& extent) const {
 
 bool Log::includes(ExtentId extent, RecordId record) const {
   const wire::Extent* found = find_extent(manifest(), extent);
-  return found && shardkeep::includes(mark_of(*found), record);
+  if (!found) return false;
+  const auto seen = seen_.find(extent);
+  return shardkeep::includes(mark_of(*found).last_run(), record) ||
+         (seen != seen_.end() && seen->second.runs.includes(mark_of(*found), record));
 }
 
 std::optional<Version> Log::learn(ExtentId extent, const wire::RecordHeader& header,
@@ -91,8 +100,24 @@ void Log::learn(ExtentId extent, int slot, const wire::Listing& listing) {
 
 std::optional<Version> Log::learn(const wire::Extent& extent, const wire::RecordHeader& header,
                                   SlotMask held) {
-  if (!shardkeep::includes(mark_of(extent), id_of(header))) return std::nullopt;
+  const wire::Mark& mark = mark_of(extent);
+  if (header.number() >= length_of(mark)) return std::nullopt;
   Seen& seen = seen_[ExtentId{extent.id()}];
+  seen.runs.learn(header);
+  const wire::Run& linked = header.previous_run();
+  auto next = seen.unplaced.lower_bound({linked.start()});
+  while (next != seen.unplaced.end() && next->first.number < linked.end()) {
+    const auto placed = seen.unplaced.extract(next++);
+    take(extent, seen, placed.mapped().first, placed.mapped().second);
+  }
+  if (seen.runs.covers(mark, header.number())) return take(extent, seen, header, held);
+  seen.unplaced.try_emplace(id_of(header), header, held).first->second.second |= held;
+  return std::nullopt;
+}
+
+std::optional<Version> Log::take(const wire::Extent& extent, Seen& seen,
+                                 const wire::RecordHeader& header, SlotMask held) {
+  if (!seen.runs.includes(mark_of(extent), id_of(header))) return std::nullopt;
   if (header.number() > seen.first_unseen) seen.beyond.insert(header.number());
   if (header.number() == seen.first_unseen) {
     do ++seen.first_unseen;

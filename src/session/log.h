@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "mark/runs.h"
 #include "session/log_end.h"
 #include "session/table.h"
 
@@ -18,6 +19,7 @@ class Log {
   const wire::Manifest& manifest() const { return view_.manifest(); }
   const wire::Mark& mark() const { return mark_; }
   const Table& table() const { return table_; }
+  size_t manifest_bytes() const { return manifest_bytes_; }
 
   // Moves to a later end, whose view was read before its mark: the other way round, an extent might
   // have been dropped for the sake of records that the mark does not include. Gives the versions
@@ -27,6 +29,8 @@ class Log {
 
   // Takes from a newer view only where things are, not what is in the log.
   void update_holders(const wire::SessionView& newer);
+  // Takes a view that has the roll which was unsealed.
+  void note_sealed(const wire::SessionView& newer);
   int64_t newest_revision() const { return std::max(view_.revision(), newest_view_.revision()); }
   void forget_extents(const std::vector<ExtentId>& dropped);
   // The mark must have been confirmed since that view was read, for the same reason as in
@@ -55,14 +59,20 @@ class Log {
     uint32_t first_unseen = 0;
     std::set<uint32_t> beyond;  // Not a bitmap, whose size one false record would choose.
     SlotMask listed;
+    Runs runs;
+    // Headers that arrived before the link that says whether they are in the log.
+    std::map<RecordId, std::pair<wire::RecordHeader, SlotMask>> unplaced;
   };
 
   const wire::Mark& mark_of(const wire::Extent& extent) const;
   std::optional<Version> learn(const wire::Extent& extent, const wire::RecordHeader& header,
                                SlotMask held);
+  std::optional<Version> take(const wire::Extent& extent, Seen& seen,
+                              const wire::RecordHeader& header, SlotMask held);
 
   wire::SessionView view_;
   wire::SessionView newest_view_;  // So that an older one never brings old holders back.
+  size_t manifest_bytes_ = 0;
   wire::Mark mark_;
   Table table_;
   std::map<ExtentId, Seen> seen_;

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "mark/mark.h"
+#include "mark/roll.h"
 #include "mark/rounds.h"
 #include "stripe/sources.h"
 
@@ -32,16 +33,13 @@ Error lost_end() {
           "its log is unknown; open it with `salvage` to read what is left"};
 }
 
-Error forgotten_end() {
-  return {ErrorCode::kLost,
-          "the session moved on after the snapshot from which etcd was restored, so the end of its "
-          "log is unknown; open it with `salvage` to read what is left, then delete it by force"};
-}
-
 class FindLogEnd : public Operation {
  public:
   FindLogEnd(Context& context, wire::SessionView view, Intent intent, Callback<LogEnd> done)
-      : context_(context), intent_(intent), promised_(intent.own), done_(std::move(done)) {
+      : context_(context),
+        intent_(std::move(intent)),
+        promised_(intent_.own),
+        done_(std::move(done)) {
     adopt(std::move(view));
     begin();
   }
@@ -92,9 +90,20 @@ class FindLogEnd : public Operation {
       return end(fenced_error());
     }
     mark.set_ballot(raw(ballot));
-    if (intent_.kind == Kind::kClaim && !mark.closed()) mark.set_owner(raw(intent_.handle));
-    if (intent_.kind == Kind::kClose) mark.set_closed(true);
+    if (!mark.closed()) apply_intent(mark);
     write(mark);
+  }
+
+  void apply_intent(wire::Mark& mark) const {
+    if (intent_.kind == Kind::kClaim) mark.set_owner(raw(intent_.handle));
+    if (intent_.kind == Kind::kRoll) *mark.mutable_successor() = intent_.successor;
+    if (intent_.kind == Kind::kDelete && !is_spared(mark)) mark.set_deletion(true);
+    mark.set_closed(mark.has_successor() || mark.deletion());
+  }
+
+  bool is_spared(const wire::Mark& mark) const {
+    const std::optional<wire::Mark>& idle = intent_.only_if_still;
+    return idle && (mark.owner() != idle->owner() || length_of(mark) != length_of(*idle));
   }
 
   void write(const wire::Mark& mark) {
@@ -106,8 +115,8 @@ class FindLogEnd : public Operation {
     });
   }
 
-  // A next extent is published only after a majority hold the closed mark, so every majority has a
-  // slot that says so.
+  // A successor is used only after a majority hold the closed mark, so every majority has a slot
+  // that says so.
   static bool may_go_on_unseen(const Tally& tally) {
     return tally.closed_before_restore && tally.highest.closed();
   }
@@ -140,7 +149,7 @@ class FindLogEnd : public Operation {
     after_backoff([this] { begin(); });
     if (reload_) return;
     reload([this, tally, was_long = is_long_unanswered()] {
-      if (intent_.kind == Kind::kSalvage) return end(LogEnd{view_, tally.remembered});
+      if (intent_.kind == Kind::kSalvage) return settle_for(tally.remembered);
       if (tally.outcome == Outcome::kImpossible) return end(lost_end());
       if (was_long && is_long_unanswered() && most_are_silent_or_gone()) end(silent_end());
     });
@@ -161,11 +170,39 @@ class FindLogEnd : public Operation {
   Time now() const { return context_.runtime.clock.now(); }
   bool is_long_unanswered() const { return now() - last_answered_ >= kSilenceBeforeLost; }
 
+  void settle_for(const wire::Mark& mark) {
+    can_follow(mark) ? move_to(rolled(view_, mark)) : end(LogEnd{view_, mark});
+  }
+
   void on_chosen(const wire::Mark& mark) {
-    if (!mark.closed() || intent_.kind == Kind::kClose) return end(LogEnd{view_, mark});
+    if (!mark.closed()) return end(LogEnd{view_, mark});
     count("mark.found_closed");
-    step_ = nullptr;
-    reload([this, mark] { only_reads() ? end(LogEnd{view_, mark}) : finish_roll(mark); });
+    reload_ = nullptr;
+    if (mark.deletion()) return finish_deletion();
+    if (!can_follow(mark)) return give_up_unless_sealed(mark);
+    // A deletion names the open extent to etcd, so etcd must know of that extent first.
+    if (context_.trusts_marks && intent_.kind != Kind::kDelete) {
+      count("mark.followed");
+      return move_to(rolled(view_, mark));
+    }
+    step_ = context_.directory.seal(view_.manifest(), roll_of(view_, mark),
+                                    [this](Result<wire::SessionView> view) {
+                                      view ? move_to(*std::move(view)) : end(view.error());
+                                    });
+  }
+
+  bool can_follow(const wire::Mark& mark) const {
+    return mark.has_successor() &&
+           !find_extent(view_.manifest(), ExtentId{mark.successor().extent().id()});
+  }
+
+  // Nobody is told "not found" before etcd agrees, or a create that follows could be told "exists".
+  void finish_deletion() {
+    step_ = context_.directory.erase(view_.manifest(), ExtentId{slots_->extent().id()},
+                                     [this](Result<wire::SessionView> view) {
+                                       if (!view) return end(view.error());
+                                       after_backoff([this, newer = *view] { move_to(newer); });
+                                     });
   }
 
   // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.
@@ -177,39 +214,26 @@ class FindLogEnd : public Operation {
           if (!refreshed) return end(refreshed.error());
           wire::SessionView& view = refreshed->view;
           const wire::Extent& open = open_extent(view.manifest());
-          if (open.id() != slots_->extent().id()) return move_to(std::move(view));
+          // etcd may not have heard yet of the roll by which we got here.
+          const bool is_behind = open.position() < slots_->extent().position();
+          if (!is_behind && open.id() != slots_->extent().id()) return move_to(std::move(view));
           if (refreshed->freshness == Freshness::kMaybeStale) {
             return reload(if_same, view.revision());
           }
-          if (sources_of(view, open) != sources_of(view_, slots_->extent())) {
-            return move_to(std::move(view));
+          if (sources_of(view, slots_->extent()) != sources_of(view_, slots_->extent())) {
+            *view_.mutable_contacts() = view.contacts();
+            return move_to(is_behind ? view_ : std::move(view));
           }
           *view_.mutable_contacts() = view.contacts();
           if_same();
         });
   }
 
-  void finish_roll(const wire::Mark& final_mark) {
-    count("mark.rolls_finished_for_others");
-    step_ = context_.directory.prepare(
-        view_.manifest(), {.avoid = slots_->to_avoid(), .even_if_full = true},
-        [this, final_mark](Result<Preparation> next) {
-          if (next.is(ErrorCode::kUnavailable)) {
-            return after_backoff([this, final_mark] { finish_roll(final_mark); });
-          }
-          if (!next) return end(next.error());
-          if (!next->prepared) return move_to(std::move(next->view));
-          step_ = context_.directory.seal(view_.manifest(), final_mark, next->prepared->extent(),
-                                          [this](Result<wire::SessionView> view) {
-                                            view ? move_to(*std::move(view)) : end(view.error());
-                                          });
-        });
-  }
-
   void move_to(wire::SessionView view) {
     const wire::Extent& extent = open_extent(view.manifest());
     if (extent.id() != slots_->extent().id()) {
-      if (intent_.kind == Kind::kClose) return end(LogEnd{view, extent.mark()});
+      if (intent_.kind == Kind::kRoll || intent_.only_if_still)
+        return end(LogEnd{view, extent.mark()});
       if (intent_.kind == Kind::kRetake && extent.mark().owner() != raw(intent_.handle)) {
         return end(fenced_error());
       }
@@ -253,7 +277,7 @@ class FindLogEnd : public Operation {
 
 Pending find_log_end(Context& context, wire::SessionView view, Intent intent,
                      Callback<LogEnd> done) {
-  return std::make_unique<FindLogEnd>(context, std::move(view), intent, std::move(done));
+  return std::make_unique<FindLogEnd>(context, std::move(view), std::move(intent), std::move(done));
 }
 
 bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {

@@ -1,5 +1,6 @@
-// Finds where a session's log ends: R5, R8, and the read-only half of R10. It follows the manifest
-// to the extent that is really open, and finishes a roll that somebody left half done.
+// Finds where a session's log ends: R5, R8, and the read-only half of R10. It follows closed marks
+// and the manifest to the extent that is really open, and finishes a deletion that a mark has
+// decided.
 #pragma once
 
 #include "session/context.h"
@@ -13,7 +14,7 @@ struct LogEnd {
 
 struct Intent {
   enum class Kind : uint8_t {
-    // Disturbs nobody if it can help it. The mark may be a closed one that nothing follows yet.
+    // Disturbs nobody if it can help it.
     kObserve,
     // As kObserve, but without a majority it settles for the highest mark that any node remembers.
     kSalvage,
@@ -23,20 +24,26 @@ struct Intent {
     kRetake,
     // Makes `handle` the owner.
     kClaim,
-    // Closes the view's open extent. If the catalog shows that it is sealed already, the result has
-    // the newer view and a mark that is not closed, and nothing has been done to the new extent.
-    kClose,
+    // Closes the view's open extent, and ends as soon as it knows a later one. The result's mark is
+    // then the one with which that extent started.
+    kRoll,
+    // Closes the open extent for good and has etcd forget the session, so it ends with kNotFound.
+    kDelete,
   };
 
   Kind kind = Kind::kObserve;
   HandleId handle{};
-  Ballot own{};  // With kRetake: the one under which `handle` has been writing.
+  Ballot own{};               // With kRetake: the one under which `handle` has been writing.
+  wire::Successor successor;  // With kRoll.
+  // With kDelete: the session is spared if it has been written or resumed since this mark of the
+  // view's open extent.
+  std::optional<wire::Mark> only_if_still;
 };
 
 // Keeps trying until it is cancelled, or ends with kNotFound if the session was deleted, kLost if
 // the open extent can never have a majority again or (but for kRetake) has had none for a few
 // seconds while the catalog answers, or if a restored catalog may have forgotten what follows it;
-// kFenced, or kFull if a roll cannot be finished.
+// or kFenced.
 [[nodiscard]] Pending find_log_end(Context& context, wire::SessionView view, Intent intent,
                                    Callback<LogEnd> done);
 

@@ -1,14 +1,15 @@
 #include "session/owner.h"
 
 #include "mark/mark.h"
+#include "mark/roll.h"
 
 namespace shardkeep {
 namespace {
 
 constexpr Duration kRoundTimeout = 2s;
 constexpr Duration kRetryAfter = 100ms;
-// etcd may be down, and a mark that only a few slots have seen closed can still be overruled.
-constexpr Duration kFollowTimeout = 500ms;
+// How long to look for another's closed mark on a majority before taking a ballot to decide it.
+constexpr Duration kFollowTimeout = 250ms;
 
 }  // namespace
 
@@ -23,6 +24,8 @@ Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
   if (log.mark().owner() != raw(handle)) {
     state_ = State::kFenced;
     fenced_ = fenced_error();
+  } else {
+    seal();
   }
 }
 
@@ -50,29 +53,53 @@ Pending Owner::send_mark(std::function<void()> on_chosen) {
   return round(*slots_, proposed_, kRoundTimeout, std::move(on_tally));
 }
 
-void Owner::roll(const wire::Extent& next) {
+void Owner::roll(const wire::Successor& successor) {
   context_.runtime.counters.add("owner.rolls");
   interrupt();
   proposed_.set_closed(true);
-  step_ = send_mark([this, next] {
-    step_ = context_.directory.seal(log_.manifest(), proposed_, next, [this, next](auto view) {
-      if (view && open_extent(view->manifest()).id() != next.id()) {
-        context_.runtime.counters.add("owner.rolls_overtaken");
-      }
-      follow(view);
-    });
+  *proposed_.mutable_successor() = successor;
+  step_ = send_mark([this] {
+    step_ = context_.runtime.clock.after({}, [this] { follow(rolled(log_.view(), proposed_)); });
+  });
+}
+
+// Somebody else has closed the extent. Its slots say where the log goes on. So does the manifest,
+// which is the only place left to look if that was long ago and the slots have been freed.
+void Owner::find_final_mark() {
+  context_.runtime.counters.add("owner.rolls_followed");
+  interrupt();
+  step_ = peek_round(*slots_, kFollowTimeout, [this](const Tally& tally) {
+    const bool is_final = tally.outcome == Tally::Outcome::kMajority &&
+                          tally.holding_highest >= majority_of(slots_->extent()) &&
+                          !tally.closed_before_restore && tally.highest.has_successor();
+    is_final ? follow(rolled(log_.view(), tally.highest)) : retake();
+  });
+  reload_ = context_.directory.reload(log_.manifest(), Freshness::kMaybeStale, [this](auto view) {
+    if (view && open_extent(view->manifest()).position() > slots_->extent().position())
+      follow(*view);
+  });
+}
+
+// Tells etcd of the latest roll. Nothing waits for this but the next roll.
+void Owner::seal() {
+  if (!log_.view().has_unsealed()) return seal_.reset();
+  seal_ = context_.directory.seal(log_.manifest(), log_.view().unsealed(), [this](auto view) {
+    if (view) {
+      log_.note_sealed(*view);
+      return listener_.on_sealed();
+    }
+    if (view.is(ErrorCode::kNotFound)) return fence(fenced_error());
+    if (view.is(ErrorCode::kLost) || view.is(ErrorCode::kDenied)) return fence(view.error());
+    seal_ = context_.runtime.clock.after(kRetryAfter, [this] { seal(); });
   });
 }
 
 // Ballot 0 of a later extent is ours if that extent names us, whoever published it. Should anybody
 // have been there first, our next round is refused.
-void Owner::follow(const Result<wire::SessionView>& view) {
-  if (view.is(ErrorCode::kNotFound)) return fence(fenced_error());
-  if (!view) return retake(kRetryAfter);
-  const wire::Extent& extent = open_extent(view->manifest());
-  if (extent.position() <= slots_->extent().position()) return retake(context_.peers.patience());
+void Owner::follow(const wire::SessionView& view) {
+  const wire::Extent& extent = open_extent(view.manifest());
   if (extent.mark().owner() != raw(handle_)) return fence(fenced_error());
-  listener_.on_chosen(log_.advance(LogEnd{*view, extent.mark()}));
+  listener_.on_chosen(log_.advance(LogEnd{view, extent.mark()}));
   open();
 }
 
@@ -81,12 +108,7 @@ void Owner::on_refused(const wire::Mark& seen) {
   // Whoever holds the higher ballot gets a moment to finish, so that a resume does not have to
   // fight the handle that it replaces.
   if (!seen.closed()) return retake(context_.peers.patience());
-  // A steward has rolled the extent, most likely long ago.
-  context_.runtime.counters.add("owner.rolls_followed");
-  interrupt();
-  step_ = context_.directory.reload(log_.manifest(), Freshness::kLinearizable,
-                                    [this](const auto& view) { follow(view); });
-  give_up_ = context_.runtime.clock.after(kFollowTimeout, [this] { retake(); });
+  find_final_mark();
 }
 
 void Owner::retake(Duration delay) {
@@ -98,7 +120,6 @@ void Owner::retake(Duration delay) {
 void Owner::take_new_ballot() {
   const Intent intent{Intent::Kind::kRetake, handle_, Ballot{proposed_.ballot()}};
   step_ = find_log_end(context_, log_.view(), intent, [this](Result<LogEnd> end) {
-    if (end.is(ErrorCode::kFull)) return retake(1s);
     if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
     if (end.is(ErrorCode::kLost) && end.error().may_return) {
       // Reads are told. The handle has nowhere else to go, so it waits on for the silent slots.
@@ -115,18 +136,19 @@ void Owner::take_new_ballot() {
 void Owner::interrupt() {
   state_ = State::kBusy;
   step_ = nullptr;
-  give_up_ = nullptr;
+  reload_ = nullptr;
   rounds_.restart();
   listener_.on_interrupted();
 }
 
 void Owner::open() {
   step_ = nullptr;
-  give_up_ = nullptr;
+  reload_ = nullptr;
   rounds_.restart();
   slots_ = std::make_unique<Slots>(context_.peers, log_.view());
   proposed_ = log_.mark();
   state_ = State::kOpen;
+  seal();
   listener_.on_open();
 }
 
@@ -136,6 +158,7 @@ void Owner::fence(Error why) {
   interrupt();
   state_ = State::kFenced;
   fenced_ = std::move(why);
+  seal_ = nullptr;
   listener_.on_fenced();
 }
 

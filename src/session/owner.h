@@ -21,6 +21,8 @@ class Owner {
     virtual void on_chosen(std::vector<Version> truncated) = 0;
     // There is a new ballot or a new extent. What is not in the log by now never will be.
     virtual void on_open() = 0;
+    // etcd has recorded the latest roll.
+    virtual void on_sealed() = 0;
     virtual void on_fenced() = 0;
   };
 
@@ -36,7 +38,7 @@ class Owner {
   const wire::Mark& proposed() const { return proposed_; }
   // Puts the next record into the mark. It must be on its n slots.
   void propose(uint32_t blocks_after);
-  void roll(const wire::Extent& next);
+  void roll(const wire::Successor& successor);
   void on_refused(const wire::Mark& seen);
   void retake(Duration delay = {});
 
@@ -51,7 +53,9 @@ class Owner {
 
   Pending start_round(Callback<Ok> done);
   Pending send_mark(std::function<void()> on_chosen);
-  void follow(const Result<wire::SessionView>& view);
+  void find_final_mark();
+  void follow(const wire::SessionView& view);
+  void seal();
   void take_new_ballot();
   void interrupt();
   void open();
@@ -66,7 +70,8 @@ class Owner {
   wire::Mark proposed_;
   Coalescer<Ok> rounds_;
   Pending step_;
-  Pending give_up_;
+  Pending reload_;
+  Pending seal_;
 };
 
 }  // namespace shardkeep

@@ -27,6 +27,7 @@ Roller::Roller(Context& context, const Log& log, Owner& owner, std::function<voi
 void Roller::on_interrupted() {
   step_ = nullptr;
   next_.reset();
+  is_checking_ = false;
 }
 
 void Roller::on_open() {
@@ -45,7 +46,6 @@ bool Roller::is_due() const {
   if (last_prepared_ >= now - kPauseAfterFailure) return false;
   return extent_bytes_ >= limits.extent_bytes ||
          length_of(owner_.proposed()) >= limits.extent_records ||
-         owner_.proposed().runs_size() >= limits.extent_runs ||
          owner_.slots().unfit(bad_after_).any();
 }
 
@@ -53,7 +53,7 @@ void Roller::consider(bool stuck, bool drained) {
   stuck_ = stuck;
   drained_ = drained;
   if (next_ && (stuck || drained)) return roll();
-  if (!step_ && is_due()) prepare();
+  if (!step_ && !log_.view().has_unsealed() && is_due()) prepare();
 }
 
 // The gateway may reach nodes that we cannot, so those that we left stay out while they are silent.
@@ -86,13 +86,14 @@ void Roller::prepare() {
     context_.runtime.counters.add("owner.stuck");
     note_full_slots();
   }
-  // With a full mark, not even a truncation can do without the roll (R12).
-  const Shunned shunned{nodes_to_avoid(), found_full_, is_mark_full()};
-  step_ = context_.directory.prepare(log_.manifest(), shunned,
-                                     [this](auto result) { on_prepared(std::move(result)); });
+  is_checking_ = true;
+  step_ = find_successor(
+      context_, log_.view(), {nodes_to_avoid(), found_full_},
+      [this](auto result) { on_prepared(std::move(result)); }, [this] { is_checking_ = false; });
 }
 
-void Roller::on_prepared(Result<Preparation> result) {
+void Roller::on_prepared(Result<SuccessorSearch> result) {
+  is_checking_ = false;
   const Pending finished = std::move(step_);
   // Only a roll that was forced by failures, or that failed, makes the next one wait.
   if (!result || owner_.slots().unfit().any()) last_prepared_ = context_.runtime.clock.now();
@@ -104,12 +105,12 @@ void Roller::on_prepared(Result<Preparation> result) {
     return on_full_(why.empty() ? result.error() : Error{ErrorCode::kFull, why});
   }
   if (!result) return;
-  if (!result->prepared) return owner_.retake();
-  next_ = result->prepared->extent();
+  if (result->moved_on) return owner_.retake();
+  next_ = std::move(result->successor);
   step_ = context_.runtime.clock.after(stuck_ || drained_ ? Duration{} : kLongestDrain,
                                        [this] { roll(); });
 }
 
-void Roller::roll() { owner_.roll(wire::Extent(*next_)); }
+void Roller::roll() { owner_.roll(wire::Successor(*next_)); }
 
 }  // namespace shardkeep

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "session/owner.h"
+#include "session/successor.h"
 
 namespace shardkeep {
 
@@ -24,14 +25,14 @@ class Roller {
   // The owner must be open, and may have begun to roll when this returns.
   void consider(bool stuck, bool drained);
 
-  // The next extent is ready and waits for the pipeline to drain, or this one can take no more.
-  bool holds_writes() const { return next_ || is_mark_full(); }
+  // The roll needs nothing more from etcd, and writes wait for its last round trips. A handle that
+  // lives for a single write could otherwise never finish one.
+  bool holds_writes() const { return next_ || is_checking_; }
 
  private:
-  bool is_mark_full() const { return owner_.proposed().runs_size() >= kMaxRuns; }
   bool is_due() const;
   void prepare();
-  void on_prepared(Result<Preparation> result);
+  void on_prepared(Result<SuccessorSearch> result);
   std::vector<NodeId> nodes_to_avoid();
   void note_full_slots();
   void roll();
@@ -47,7 +48,8 @@ class Roller {
   Time last_prepared_ = Time::min();
   std::map<NodeId, Peer*> left_behind_;
   std::set<NodeId> found_full_;  // Since the last write that got through.
-  std::optional<wire::Extent> next_;
+  bool is_checking_ = false;  // The manifest had a successor already, whose slots are being asked.
+  std::optional<wire::Successor> next_;
   Pending step_;
 };
 

@@ -147,49 +147,36 @@ class Open : public Chain<std::unique_ptr<Handle>> {
   const Intent intent_;
 };
 
-// Closing first fences the owner, without waiting for the slots to hear from the catalog (R6).
+// The closed mark decides the deletion and fences the owner, and etcd is told afterwards (R6).
 class Delete : public Chain<Ok> {
  public:
   Delete(Context& context, const std::string& name, bool force, Duration timeout, Callback<Ok> done)
       : Chain(context, timeout, std::move(done)) {
     if (!accepts_name(name)) return;
-    step_ = context.directory.lookup(name, Freshness::kLinearizable, [this, force](auto view) {
+    step_ = context.directory.lookup(name, Freshness::kWritable, [this, force](auto view) {
       if (!view) return end(view.error());
       from_now_on_in_doubt();
-      force ? erase(view->manifest(), ExtentId{}) : close(*std::move(view));
+      const auto on_outcome = [this](const auto& left) {
+        conclude(left ? Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"}
+                      : left.error());
+      };
+      step_ = force ? context_.directory.erase(view->manifest(), ExtentId{}, on_outcome)
+                    : find_log_end(context_, *view, {Intent::Kind::kDelete}, on_outcome);
     });
   }
 
  private:
-  void close(wire::SessionView view) {
-    step_ = find_log_end(context_, std::move(view), {Intent::Kind::kClose}, [this](auto found) {
-      if (found.is(ErrorCode::kNotFound)) return end(Ok{});
-      if (found.is(ErrorCode::kLost) && found.error().may_return) {
-        return end(Error{.code = ErrorCode::kLost,
-                         .message = "most of the session's nodes are silent: wait for them, or "
-                                    "delete it with `force` if they are gone for good",
-                         .may_return = true});
-      }
-      if (found.is(ErrorCode::kLost)) {
-        return end(Error{ErrorCode::kLost, "the session's nodes are gone: delete it with `force`"});
-      }
-      if (!found) return end(found.error());
-      if (!found->mark.closed()) return close(found->view);
-      erase(found->view.manifest(), ExtentId{open_extent(found->view.manifest()).id()});
-    });
-  }
-
-  void erase(const wire::Manifest& manifest, ExtentId closed) {
-    wire::Request request;
-    request.mutable_remove()->set_session(manifest.name());
-    request.mutable_remove()->set_session_id(manifest.id());
-    request.mutable_remove()->set_closed_extent(raw(closed));
-    step_ = context_.directory.ask(std::move(request), [this](const wire::Reply& reply) {
-      if (reply.status() == wire::Reply::CONFLICT && reply.has_view()) return close(reply.view());
-      const bool gone =
-          reply.status() == wire::Reply::OK || reply.status() == wire::Reply::NOT_FOUND;
-      gone ? end(Ok{}) : end(error_of(reply));
-    });
+  // Both ways of deleting end by not finding the session.
+  void conclude(const Error& error) {
+    if (error.code == ErrorCode::kNotFound) return end(Ok{});
+    if (error.code != ErrorCode::kLost) return end(error);
+    if (error.may_return) {
+      return end(Error{.code = ErrorCode::kLost,
+                       .message = "most of the session's nodes are silent: wait for them, or "
+                                  "delete it with `force` if they are gone for good",
+                       .may_return = true});
+    }
+    end(Error{ErrorCode::kLost, "the session's nodes are gone: delete it with `force`"});
   }
 };
 

@@ -47,9 +47,15 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
     if (timeout) note_failure(*change.refusal);
     return outbox_.post(std::move(done), *change.refusal);
   }
-  Write& write =
-      queue_.emplace_back(Write{next_id_++, std::move(change), timeout, std::move(done)});
+  const bool overtakes = holds_callers_ && !timeout;
+  Write& write = *queue_.insert(overtakes ? queue_.begin() : queue_.end(),
+                                Write{next_id_++, std::move(change), timeout, std::move(done)});
   if (!write.change.chained) arm(write);
+  pump_soon();
+}
+
+void Writer::hold_callers(bool hold) {
+  holds_callers_ = hold;
   pump_soon();
 }
 
@@ -82,8 +88,11 @@ void Writer::pump_soon() {
 
 void Writer::pump() {
   pump_ = nullptr;
+  // A roll that is due and has its successor goes before a burst of writes, and not after it.
+  if (records_.empty() && !queue_.empty() && owner_.is_open()) roller_.consider(false, true);
   while (!queue_.empty()) {
     arm(queue_.front());
+    if (holds_callers_ && queue_.front().timeout) break;
     if (!owner_.is_open() || roller_.holds_writes() || !has_room_for(queue_.front())) break;
     if (queue_.front().change.kind != Change::Kind::kTruncate || !promotes_first(queue_.front())) {
       start_next();
@@ -139,8 +148,19 @@ bool Writer::promotes_first(Write& truncation) {
   return true;
 }
 
+// Truncations and housekeeping go on when the manifest is full, since they are what shortens it.
+Result<std::optional<Plan>> Writer::plan_next() const {
+  const Change& change = queue_.front().change;
+  const bool adds = change.kind == Change::Kind::kAppend || change.kind == Change::Kind::kOverwrite;
+  if (adds && log_.manifest_bytes() >= context_.limits.manifest_bytes) {
+    return Error{ErrorCode::kFull,
+                 "the session has as many extents as it may: truncate it, or start another"};
+  }
+  return outlook().plan(change);
+}
+
 void Writer::start_next() {
-  Result<std::optional<Plan>> plan = outlook().plan(queue_.front().change);
+  Result<std::optional<Plan>> plan = plan_next();
   Write write = std::move(queue_.front());
   queue_.pop_front();
   if (!plan) {
@@ -159,6 +179,10 @@ void Writer::send(Write write, Plan plan) {
   plan.header.set_ballot(owner_.proposed().ballot());
   plan.header.set_number(records_.empty() ? length_of(owner_.proposed())
                                           : records_.back().plan.header.number() + 1);
+  if (plan.header.number() == length_of(owner_.proposed()) &&
+      next_record_starts_a_run(owner_.proposed())) {
+    *plan.header.mutable_previous_run() = owner_.proposed().last_run();
+  }
   const ByteView data = write.change.data;
   record_bytes_ += data.size();
   context_.pipeline_bytes += data.size();
@@ -240,6 +264,11 @@ void Writer::on_open() {
     drop_last_record();
   }
   roller_.on_open();
+  pump_soon();
+  on_progress_();
+}
+
+void Writer::on_sealed() {
   pump_soon();
   on_progress_();
 }

@@ -23,6 +23,9 @@ class Writer : Owner::Listener {
   // Without a timeout, the change is housekeeping: nothing fails for being queued behind it.
   void submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done);
 
+  // While this is set, callers' writes stay in the queue and housekeeping goes ahead of them.
+  void hold_callers(bool hold);
+
   Owner& owner() { return owner_; }
   // How many have been acknowledged, not counting housekeeping.
   uint64_t callers_writes() const { return callers_writes_; }
@@ -52,6 +55,7 @@ class Writer : Owner::Listener {
   void on_interrupted() override;
   void on_chosen(std::vector<Version> truncated) override;
   void on_open() override;
+  void on_sealed() override;
   void on_fenced() override;
 
   Outlook outlook() const;
@@ -61,6 +65,7 @@ class Writer : Owner::Listener {
   void pump();
   bool has_room_for(const Write& write) const;
   bool promotes_first(Write& truncation);
+  Result<std::optional<Plan>> plan_next() const;
   void start_next();
   void send(Write write, Plan plan);
   void propose_stored();
@@ -91,6 +96,7 @@ class Writer : Owner::Listener {
   // Shared with the outbox, whose callbacks may destroy this.
   std::shared_ptr<uint64_t> failures_told_ = std::make_shared<uint64_t>(0);
   Pending promotion_;
+  bool holds_callers_ = false;
   // After a quota has ended an extent, one record tries the next alone. If that has a full slot
   // too, a pipeline would use up the other slots' shares for nothing, and they would pass for full.
   bool met_quota_ = false;

@@ -15,7 +15,7 @@
 
 namespace shardkeep {
 
-inline constexpr uint64_t kArenaFormatVersion = 1;
+inline constexpr uint64_t kArenaFormatVersion = 2;
 inline constexpr size_t kMinArenaBytes = 64 * kKiB;
 inline constexpr size_t kMaxArenaBytes = size_t{1} << 42;
 inline constexpr size_t kTableStart = 64;

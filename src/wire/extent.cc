@@ -10,8 +10,10 @@
 namespace shardkeep {
 namespace {
 
-// Room for kMaxRuns, and for fields that a later version may add.
-constexpr size_t kMaxMarkBytes = 6 * kKiB;
+// Marks are bounded so that none has to be refused for a quota. The first bound has room for fields
+// that a later version may add, and the second for the longest rack and address in every slot.
+constexpr size_t kMaxMarkBytes = 256;
+constexpr size_t kMaxSuccessorBytes = kMaxSlots * (2 * kMaxNameBytes + 64);
 
 bool is_well_formed(const wire::Code& code) {
   return code.k() >= 1 && code.k() <= kMaxSlots && code.tolerance() <= kMaxSlots &&
@@ -28,6 +30,10 @@ bool has_distinct_racks(const wire::Extent& extent) {
     return racks.insert(slot.holder().rack()).second &&
            (!moves_rack || racks.insert(slot.incoming().rack()).second);
   });
+}
+
+bool is_unused(const wire::Extent& extent) {
+  return !extent.has_mark() && shardkeep::is_well_formed(extent);
 }
 
 }  // namespace
@@ -64,16 +70,22 @@ wire::RecordRef record_ref(RecordId id) {
 }
 
 bool is_well_formed(const wire::Mark& mark) {
-  uint32_t end = 0;
-  for (const auto& run : mark.runs()) {
-    if (run.end() <= end || run.ballot() > mark.ballot()) return false;
-    end = run.end();
+  const wire::Run& run = mark.last_run();
+  if (mark.has_last_run() && (run.start() >= run.end() || run.ballot() > mark.ballot())) {
+    return false;
   }
-  return mark.blocks() <= kMaxBlocks && mark.runs_size() <= kMaxRuns &&
-         mark.ByteSizeLong() <= kMaxMarkBytes;
+  if (!mark.closed() && mark.sequel_case() != wire::Mark::SEQUEL_NOT_SET) return false;
+  if (mark.has_successor() && !is_unused(mark.successor().extent())) return false;
+  return mark.blocks() <= kMaxBlocks &&
+         mark.ByteSizeLong() <= kMaxMarkBytes + (mark.has_successor() ? kMaxSuccessorBytes : 0);
 }
 
 bool is_well_formed(const wire::RecordHeader& header) {
+  const wire::Run& previous = header.previous_run();
+  if (header.has_previous_run() &&
+      (previous.start() >= previous.end() || previous.end() != header.number())) {
+    return false;
+  }
   const auto& block = header.block();
   return block.index() < kMaxBlocks && block.size() <= kMaxBlockBytes &&
          block.name().size() <= kMaxNameBytes && wire::RecordHeader::Class_IsValid(block.tier());
@@ -82,7 +94,7 @@ bool is_well_formed(const wire::RecordHeader& header) {
 bool is_well_formed(const wire::Extent& extent) {
   return extent.id() != 0 && is_well_formed(extent.code()) &&
          extent.slots_size() == width_of(extent.code()) && has_distinct_racks(extent) &&
-         is_well_formed(extent.mark());
+         extent.mark().sequel_case() == wire::Mark::SEQUEL_NOT_SET && is_well_formed(extent.mark());
 }
 
 bool is_well_formed(const wire::Manifest& manifest) {
@@ -95,7 +107,11 @@ bool is_well_formed(const wire::Manifest& manifest) {
     }
     previous = &extent;
   }
-  return previous && !previous->mark().closed();
+  if (!previous || previous->mark().closed()) return false;
+  return manifest.successors_size() <= kMaxSuccessors &&
+         std::ranges::all_of(manifest.successors(), [&](const wire::Extent& successor) {
+           return is_unused(successor) && successor.position() == previous->position() + 1;
+         });
 }
 
 }  // namespace shardkeep

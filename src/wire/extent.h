@@ -9,8 +9,8 @@
 namespace shardkeep {
 
 inline constexpr int kMaxSlots = 32;
-// Of a mark. With a bound on its size, no mark has to be refused for a quota.
-inline constexpr int kMaxRuns = 256;
+// Of a manifest. A second one is reserved only if the nodes of the first have failed, and so on.
+inline constexpr int kMaxSuccessors = 4;
 
 inline int width_of(const wire::Code& code) {
   return static_cast<int>(code.k() + 2 * code.tolerance() + code.extra_slots());

@@ -141,9 +141,9 @@ class GuardTest : public testing::Test {
 };
 
 // Seal is missing because it needs a voucher too.
-const Kinds kOwnersKinds = {"ping",   "promise", "accept",  "peek",         "put",
-                            "get",    "list",    "release", "lookup",       "prepare",
-                            "create", "drop",    "remove",  "list_sessions"};
+const Kinds kOwnersKinds = {"ping",   "promise", "accept",  "peek",   "put",
+                            "get",    "list",    "release", "lookup", "prepare",
+                            "create", "seal",    "drop",    "remove", "list_sessions"};
 
 TEST_F(GuardTest, LetsNothingInWithoutAGoodToken) {
   TokenKeys others;
@@ -169,7 +169,7 @@ TEST_F(GuardTest, LetsATenantAtItsOwnSessionsAndNothingElse) {
 
 TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
   Kinds expected = kOwnersKinds;
-  expected.insert(expected.end(), {"seal", "node_status", "list_members", "steer"});
+  expected.insert(expected.end(), {"node_status", "list_members", "steer"});
   EXPECT_THAT(kinds_let_in(*as({}), "bob/s", kBobsExtent), UnorderedElementsAreArray(expected));
 
   Request list;
@@ -190,20 +190,17 @@ TEST_F(GuardTest, LetsATenantPublishOnlyAnExtentThatWasMadeForThatSession) {
   wire::Extent stolen = made;
   stolen.set_id(kBobsExtent);
 
-  const auto statuses = [&](const std::string& session, const wire::Extent& extent) {
+  const auto status = [&](const std::string& session, const wire::Extent& extent) {
     Request create;
     create.mutable_create()->mutable_manifest()->set_name(session);
     *create.mutable_create()->mutable_manifest()->add_extents() = extent;
     *create.mutable_create()->mutable_manifest()->add_extents() = made;
-    Request seal;
-    seal.mutable_seal()->set_session(session);
-    *seal.mutable_seal()->mutable_next() = extent;
-    return std::set{ask(*alice, create).status(), ask(*alice, seal).status()};
+    return ask(*alice, create).status();
   };
-  EXPECT_EQ(statuses("alice/s", stolen), std::set{Reply::DENIED});
-  EXPECT_EQ(statuses("alice/t", made), std::set{Reply::DENIED});
-  EXPECT_EQ(statuses("alice/s", made), std::set{Reply::OK});
-  EXPECT_EQ(inside_.seen.back().seal().next().voucher(), "");
+  EXPECT_EQ(status("alice/s", stolen), Reply::DENIED);
+  EXPECT_EQ(status("alice/t", made), Reply::DENIED);
+  EXPECT_EQ(status("alice/s", made), Reply::OK);
+  EXPECT_EQ(inside_.seen.back().create().manifest().extents(0).voucher(), "");
 }
 
 TEST_F(GuardTest, EndsATokenOnOpenConnectionsWhenItsKeyIsRetired) {
@@ -253,9 +250,13 @@ TEST_F(GuardTest, AllowsOnlyItsEvenShareOfAQuota) {
 TEST_F(GuardTest, CountsWhatATenantHidesInMarksAgainstItsQuota) {
   const auto alice = as({"alice", 64 * kKiB});
   Request request;
-  for (uint32_t end = 1; end <= kMaxRuns; ++end) {
-    request.mutable_accept()->mutable_mark()->add_runs()->set_end(end << 22 | 1U << 31);
-  }
+  wire::Mark& mark = *request.mutable_accept()->mutable_mark();
+  mark.set_closed(true);
+  mark.mutable_successor()->add_contacts()->set_address(std::string(2 * kKiB, 'x'));
+  wire::Extent& successor = *mark.mutable_successor()->mutable_extent();
+  successor.set_id(1);
+  successor.mutable_code()->set_k(1);
+  successor.add_slots();
   for (uint64_t extent = 100; extent < 116; ++extent) {
     hold(extent, "alice/s");
     request.mutable_accept()->mutable_slot()->set_extent(extent);

@@ -62,11 +62,24 @@ class TenantTest : public testing::Test {
     return mark;
   }
 
+  wire::Mark closed_to(const wire::Extent& successor, wire::Mark mark = mark_with(1)) {
+    mark.set_closed(true);
+    *mark.mutable_successor()->mutable_extent() = successor;
+    mark.mutable_successor()->mutable_extent()->clear_mark();
+    return mark;
+  }
+  wire::Extent reserve() {
+    return cluster_.ask(prepare_request(kName, manifest().id(), 1)).view().manifest().successors(0);
+  }
+
   // With every gateway at once, and claiming that the session cannot do without.
-  void hoard_extents() {
+  // etcd gets none of the swaps for as long as the result is kept, so no extent takes the position.
+  [[nodiscard]] GatePtr hoard_extents() {
+    GatePtr swaps = cluster_.network().hold(etcd_writes());
     Request request =
         prepare_request(kName, manifest().id(), open_extent(manifest()).position() + 1);
     request.mutable_prepare()->set_even_if_full(true);
+    request.mutable_prepare()->set_known_successors(kMaxSuccessors);
     request.mutable_slot_limit()->set_slots(1'000'000);
     std::vector<Pending> calls;
     for (int round = 0; round < 20; ++round) {
@@ -74,9 +87,9 @@ class TenantTest : public testing::Test {
         calls.push_back(cluster_.client("by-hand").process().call(node.host().address, request, {},
                                                                   [](Reply&) {}));
       }
-      wait(20ms);
     }
     wait(2s);
+    return swaps;
   }
 
   Request create_request() {
@@ -98,7 +111,7 @@ TEST_F(TenantTest, AMarkThatClaimsMillionsOfBlocksCostsTheNodesLittleMemory) {
   wait(5s);
   const size_t before = heap_bytes();
   wire::Mark mark = mark_with(1);
-  mark.mutable_runs(0)->set_end(UINT32_MAX);
+  mark.mutable_last_run()->set_end(UINT32_MAX);
   mark.set_blocks(kMaxBlocks);
   ASSERT_EQ(plant(mark), 14);
   wait(10s);
@@ -108,27 +121,44 @@ TEST_F(TenantTest, AMarkThatClaimsMillionsOfBlocksCostsTheNodesLittleMemory) {
   EXPECT_EQ(lost, kMaxBlocks) << "the steward has looked";
 }
 
-TEST_F(TenantTest, FalseClosedMarksDoNotMakeAStewardAddExtentsWithoutEnd) {
+TEST_F(TenantTest, FalseClosedMarksDoNotMakeAStewardAddExtents) {
   create();
-  wire::Mark mark = mark_with(1);
-  mark.set_closed(true);
+  wire::Mark mark = closed_to(open_extent(manifest()));
+  mark.mutable_successor()->mutable_extent()->set_id(77);
   for (int i = 0; i < 10; ++i) {
-    plant(mark);
+    ASSERT_EQ(plant(mark), 14);
     wait(10s);
   }
-  EXPECT_EQ(manifest().extents_size(), 2);
-  EXPECT_TRUE(resume("next").ok());
+  EXPECT_EQ(manifest().extents_size(), 1);
+  EXPECT_EQ(cluster_.most_slots_on_a_node(), 1);
+  EXPECT_TRUE(Player::remove(cluster_.client("owner"), kName, {.force = true}).ok());
+}
+
+TEST_F(TenantTest, AStewardDoesNotFollowAMarkIntoAnotherSessionsExtent) {
+  create();
+  ASSERT_TRUE(create("acme/other").append("one").ok());
+  const wire::Extent other = open_extent(*cluster_.manifest("acme/other"));
+  wait(1min);
+  int followed = 0;
+  cluster_.network().tap([&](const Packet& packet) {
+    followed += packet.request && packet.request->peek().slot().extent() == other.id();
+  });
+  ASSERT_EQ(plant(closed_to(other)), 14);
+  wait(1min);
+  EXPECT_GT(cluster_.world().count("mark.found_closed"), 0) << "the steward has looked";
+  EXPECT_EQ(followed, 0);
+  EXPECT_NE(open_extent(manifest()).id(), other.id());
 }
 
 TEST_F(TenantTest, ABallotThatNobodyCanOutbidDoesNotMakeAStewardPrepareExtentsWithoutEnd) {
   create();
   wire::Mark mark;
   mark.set_ballot(UINT64_MAX);
-  mark.set_closed(true);
   ASSERT_EQ(plant(mark), 14);
+  reserve();
   wait(20min);
-  EXPECT_GT(cluster_.most_slots_on_a_node(), 1) << "the steward has tried";
-  EXPECT_LE(cluster_.most_slots_on_a_node(), 10);
+  EXPECT_GT(cluster_.world().count("mark.refusals"), 0) << "the steward has tried";
+  EXPECT_EQ(cluster_.most_slots_on_a_node(), 2);
   EXPECT_TRUE(Player::remove(cluster_.client("owner"), kName, {.force = true}).ok());
 }
 
@@ -141,14 +171,17 @@ TEST_F(TenantTest, NothingLargeCanBeHiddenInAMark) {
   wire::Seal& seal = *request.mutable_seal();
   seal.set_session(kName);
   seal.set_session_id(manifest().id());
-  seal.set_extent(open_extent(manifest()).id());
-  *seal.mutable_next() =
-      cluster_.ask(prepare_request(kName, manifest().id(), 1)).prepared().extent();
-  for (wire::Mark mark : {mark_with(kMaxRuns + 1), padded}) {
-    EXPECT_EQ(plant(mark), 0);
+  seal.mutable_roll()->set_extent(open_extent(manifest()).id());
+  seal.mutable_roll()->set_successor(reserve().id());
+  wire::Mark far_too_many_contacts = closed_to(open_extent(manifest()));
+  far_too_many_contacts.mutable_successor()->add_contacts()->set_address(
+      std::string(32 * kKiB, 'x'));
+  EXPECT_EQ(plant(far_too_many_contacts), 0);
+  EXPECT_EQ(plant(padded), 0);
+  for (wire::Mark mark : {closed_to(open_extent(manifest())), padded}) {
     add_record(mark);
     mark.set_closed(true);
-    *seal.mutable_final_mark() = mark;
+    *seal.mutable_roll()->mutable_final_mark() = mark;
     EXPECT_EQ(cluster_.ask(request).status(), Reply::INVALID);
   }
   EXPECT_LT(manifest().ByteSizeLong(), kKiB);
@@ -183,52 +216,38 @@ TEST_F(TenantTest, AWriteThatTheQuotaRefusesDoesNotCountAsALackOfMemory) {
 
 TEST_F(TenantTest, ExtentsThatAreNeverPublishedEndAtTheQuota) {
   create();
-  hoard_extents();
+  const GatePtr swaps = hoard_extents();
   EXPECT_EQ(cluster_.most_slots_on_a_node(), kSlotsForRolls);
 }
 
 TEST_F(TenantTest, WithNoSlotLeftASessionCanStillBeResumedReadWrittenAndDeleted) {
   Player first = create();
   ASSERT_TRUE(first.append("one").ok());
-  hoard_extents();
+  reserve();
+  GatePtr swaps = hoard_extents();
+  ASSERT_EQ(cluster_.most_slots_on_a_node(), kSlotsForRolls);
   Player second = *resume("second");
   EXPECT_FALSE(first.append("deposed").ok());
   EXPECT_TRUE(second.append("two").ok());
 
-  // As if its owner had died in the middle of a roll.
-  wire::Mark closed = second.handle().log().mark();
-  closed.set_closed(true);
-  ASSERT_EQ(plant(closed), 14);
+  // The steward has closed the extent by now, and cannot seal it.
+  ASSERT_TRUE(second.handle().log().view().has_unsealed());
   const Later<Player> third = resume("third");
   ASSERT_EQ(third.outcome(), "ok");
   EXPECT_THAT((*third).blocks(), ElementsAre("one", "two"));
+  swaps.reset();
   EXPECT_TRUE(Player::remove(cluster_.client("third"), kName).ok());
 }
 
-TEST_F(TenantTest, ALongMarkIsFencedFarBeyondTheQuota) {
+TEST_F(TenantTest, ALargeMarkIsFencedFarBeyondTheQuota) {
   ASSERT_TRUE(create("acme/large").append(std::string(4 * kMiB, 'x')).ok());
   create();
-  wire::Mark mark = mark_with(kMaxRuns);
+  wire::Mark mark = closed_to(reserve());
   ASSERT_EQ(plant(mark), 14);
   cluster_.set_quota(1);
   wait(20s);
   EXPECT_EQ(resume("poor").outcome(), "ok");
   EXPECT_TRUE(Player::remove(cluster_.client("poor"), kName).ok());
-}
-
-TEST_F(TenantTest, AnOwnerWhoseMarkCanGrowNoMoreWaitsForARollAndLosesNothing) {
-  create();
-  GatePtr gate = cluster_.network().hold(requests(Request::kPrepare));
-  for (int run = 0; run < kMaxRuns; ++run) ASSERT_TRUE((*resume("owner")).append("x").ok());
-  Player last = *resume("last");
-  const auto waiting = last.append("y");
-  wait(5s);
-  EXPECT_FALSE(waiting.is_ready());
-  EXPECT_EQ(last.handle().log().mark().runs_size(), kMaxRuns);
-  EXPECT_EQ(*last.read(0), "x");
-  gate.reset();
-  EXPECT_EQ(*waiting, kMaxRuns);
-  EXPECT_EQ(*(*resume("reader")).read(kMaxRuns), "y");
 }
 
 TEST_F(TenantTest, AManifestMustNameTheSlotsThatWereCountedForIt) {
@@ -280,15 +299,16 @@ TEST_F(TenantTest, ASessionCannotRollToSlotsThatWereFreedWithItsNamesake) {
   ASSERT_EQ(cluster_.ask(create_request()).status(), Reply::OK);
   Request request;
   wire::Seal& seal = *request.mutable_seal();
-  *seal.mutable_next() = cluster_.ask(prepare_request(kName, 7, 1)).prepared().extent();
+  seal.mutable_roll()->set_successor(reserve().id());
   ASSERT_TRUE(Player::remove(cluster_.client("owner"), kName).ok());
   wait(1min);
   ASSERT_EQ(cluster_.ask(create_request()).status(), Reply::OK);
   seal.set_session(kName);
   seal.set_session_id(7);
-  seal.set_extent(open_extent(manifest()).id());
-  seal.mutable_final_mark()->set_closed(true);
-  EXPECT_EQ(cluster_.ask(request).status(), Reply::DENIED);
+  seal.mutable_roll()->set_extent(open_extent(manifest()).id());
+  seal.mutable_roll()->mutable_final_mark()->set_closed(true);
+  EXPECT_EQ(cluster_.ask(request).status(), Reply::CONFLICT);
+  EXPECT_EQ(open_extent(manifest()).position(), 0);
 }
 
 }  // namespace

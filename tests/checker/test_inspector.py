@@ -9,8 +9,8 @@ NODES = [str(number) for number in range(14)]
 
 
 def mark(blocks: int, records: int, **keys) -> dict:
-    runs = [{"ballot": "0", "end": records}] if records else []
-    return {"ballot": "0", "runs": runs, "closed": "successor" in keys, "blocks": blocks} | keys
+    run = {"last_run": {"ballot": "0", "start": 0, "end": records}} if records else {}
+    return {"ballot": "0", "closed": "successor" in keys, "blocks": blocks} | run | keys
 
 
 def extent(name: int) -> dict:

@@ -3,8 +3,12 @@
 from lab.check.table import blocks_of
 
 
-def mark(blocks: int, *runs: tuple[int, int]) -> dict:
-    return {"blocks": blocks, "runs": [{"ballot": str(b), "end": end} for b, end in runs]}
+def run_of(ballot: int, end: int, start=0) -> dict:
+    return {"ballot": str(ballot), "start": start, "end": end}
+
+
+def mark(blocks: int, last_run: tuple = ()) -> dict:
+    return {"blocks": blocks} | ({"last_run": run_of(*last_run)} if last_run else {})
 
 
 def entry(number: int, index: int, tier="BULK", ballot=0, held=True, **header) -> dict:
@@ -42,4 +46,12 @@ def test_a_block_is_critical_until_it_is_demoted():
 def test_a_record_that_nobody_lists_is_a_gap():
     blocks, gaps = blocks_of(manifest(), mark(2, (0, 2)), {("e0", 0): [entry(0, 0)]})
     assert [block["extent"] for block in blocks] == ["e0", None]
+    assert gaps == ["e0"]
+
+
+def test_earlier_runs_are_found_through_the_first_header_of_each():
+    first, second = entry(0, 0), entry(1, 1, ballot=5, previous_run=run_of(0, 1))
+    blocks, gaps = blocks_of(manifest(), mark(2, (5, 2, 1)), {("e0", 0): [first, second]})
+    assert [block["ballot"] for block in blocks] == ["0", "5"] and gaps == []
+    _, gaps = blocks_of(manifest(), mark(2, (5, 2, 1)), {("e0", 0): [first]})
     assert gaps == ["e0"]

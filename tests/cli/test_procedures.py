@@ -245,13 +245,31 @@ def test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_e
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] == 0)
 
 
-def test_a_full_etcd_is_shown_everywhere_until_the_advice_is_followed(shell):
-    cluster = up(shell, 3)
-    nodes, (etcd,) = cluster["nodes"], cluster["etcd"]
+def fill(shell, etcd):
     shell.stop(etcd)
     etcd["pid"] = shell.start_other(*etcd["command"], "--quota-backend-bytes=2000000").pid
     shell.until(lambda: etcdctl(etcd, "put", "junk", "x").returncode == 0)
     shell.until(lambda: "space exceeded" in etcdctl(etcd, "put", "junk", "x" * 100_000).stderr)
+
+
+def test_a_full_etcd_stops_no_read_and_no_resume(shell):
+    cluster = up(shell, 4)
+    fill(shell, cluster["etcd"][0])
+    # A holder that comes back empty makes the steward roll at once.
+    holder = max(shell.status()["nodes"], key=lambda node: node["memory"]["fragment_bytes"])
+    (node,) = (each for each in cluster["nodes"] if each["name"] == holder["name"])
+    shell.stop(node, signal.SIGKILL)
+    Path(node["arena"]).unlink()
+    shell.start_other(*node["command"])
+    shell.until(lambda: b"manifest cannot be changed" in shell.run("status"))
+    shell.run("put", "s", "-", stdin=b"+")
+    assert shell.run("get", "s") == DATA + b"+"
+
+
+def test_a_full_etcd_is_shown_everywhere_until_the_advice_is_followed(shell):
+    cluster = up(shell, 3)
+    nodes, (etcd,) = cluster["nodes"], cluster["etcd"]
+    fill(shell, etcd)
 
     def all_say(value):
         line = f"\nshardkeep_etcd_refuses_writes {value}\n"

@@ -14,7 +14,7 @@ def test_a_node_shows_its_version_to_a_caller_of_another_and_logs_it_once(shell)
     for _ in range(20):
         with socket.create_connection(node["address"].split(":"), timeout=60) as caller:
             caller.sendall(b"SK\x09\x01" + bytes(16))
-            assert caller.recv(20) == b"SK\x01\x02" + bytes(16)
+            assert caller.recv(20) == b"SK\x02\x02" + bytes(16)
     assert "shardkeep_net_version_mismatches_total 20" in shell.fetch(node["http"], "/metrics")[1]
 
     def events():
@@ -36,7 +36,7 @@ def test_a_client_names_both_versions(shell):
         errors = [shell.run(*words, *flags, code=6) for words in (["status"], ["get", "s"])]
         server.shutdown()
     for error in errors:
-        assert "version 9 of shardkeep's protocol, and this program version 1" in error
+        assert "version 9 of shardkeep's protocol, and this program version 2" in error
 
 
 def test_an_arena_of_another_version_is_named_and_left_untouched(shell):
@@ -47,5 +47,5 @@ def test_an_arena_of_another_version_is_named_and_left_untouched(shell):
     later[8] = 9
     arena.write_bytes(later)
     error = shell.run(*node["command"][1:], code=2)
-    assert "format version 9, and this program reads version 1" in error
+    assert "format version 9, and this program reads version 2" in error
     assert arena.read_bytes() == later

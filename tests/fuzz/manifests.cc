@@ -31,7 +31,7 @@ wire::Manifest two_extents() {
   }
   wire::Mark& final_mark = *manifest.mutable_extents(0)->mutable_mark();
   final_mark.set_closed(true);
-  final_mark.add_runs()->set_end(2);
+  final_mark.mutable_last_run()->set_end(2);
   check(is_well_formed(manifest), "the fuzzer starts from a good manifest");
   return manifest;
 }

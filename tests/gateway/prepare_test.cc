@@ -47,7 +47,7 @@ TEST_F(Prepare, AtTheInstantOfAStormItReplacesTheSilentRacksAndOnlyThose) {
       if (!node(slot.holder().node()).process.is_running()) silent.push_back(slot.holder().node());
     }
     if (silent.empty()) continue;
-    const wire::Extent next = prepare(1, silent).prepared().extent();
+    const wire::Extent next = successor(1, silent);
     EXPECT_LT(took, 60ms);
     ASSERT_EQ(next.slots_size(), 15);
     EXPECT_TRUE(all_running(next));
@@ -61,9 +61,9 @@ TEST_F(Prepare, ASilentNodeDelaysOnlyTheFirstPlacement) {
   start(20);
   const wire::Extent first = create();
   node(first.slots(3).holder().node()).process.pause();
-  EXPECT_TRUE(all_running(prepare(1).prepared().extent()));
+  EXPECT_TRUE(all_running(successor(1)));
   EXPECT_GT(took, 50ms);
-  EXPECT_EQ(prepare(1).prepared().extent().slots_size(), 15);
+  EXPECT_EQ(successor(1).slots_size(), 15);
   EXPECT_LT(took, 20ms);
 }
 
@@ -81,7 +81,7 @@ TEST_F(Prepare, WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated) {
   const wire::Extent first = create();
   const auto probes = world.count("gateway.probes");
   nodes[0]->process.host().extra_delay = 150ms;
-  const wire::Extent next = prepare(1).prepared().extent();
+  const wire::Extent next = successor(1);
   ASSERT_EQ(next.slots_size(), 15);
   EXPECT_EQ(racks_changed(first, next), 0);
   EXPECT_EQ(world.count("gateway.probes"), 2 * probes);
@@ -99,7 +99,7 @@ TEST_F(Prepare, ANodeThatFallsSilentBetweenPingAndAgreeIsReplaced) {
       victim.process.pause();
     }
   });
-  const wire::Extent next = prepare(1).prepared().extent();
+  const wire::Extent next = successor(1);
   EXPECT_EQ(world.count("gateway.agreement_failed"), 1);
   ASSERT_EQ(next.slots_size(), 15);
   EXPECT_TRUE(all_running(next));

@@ -70,14 +70,43 @@ TEST_F(Requests, TheFirstSealWinsAndTheNextExtentInheritsOwnerAndLength) {
     const wire::Manifest manifest = ask(request).view().manifest();
     ASSERT_EQ(manifest.extents_size(), 2);
     EXPECT_EQ(length_of(manifest.extents(0).mark()), 3);
-    EXPECT_EQ(open_extent(manifest).id(), winner.seal().next().id());
+    EXPECT_EQ(open_extent(manifest).id(), winner.seal().roll().successor());
     EXPECT_EQ(open_extent(manifest).mark().owner(), 77);
     EXPECT_EQ(open_extent(manifest).mark().blocks(), 3);
   }
   EXPECT_EQ(prepare(1).status(), Reply::CONFLICT);
   EXPECT_EQ(remove(first.id()).status(), Reply::CONFLICT);
-  EXPECT_EQ(remove(winner.seal().next().id()).status(), Reply::OK);
+  EXPECT_EQ(remove(winner.seal().roll().successor()).status(), Reply::OK);
   EXPECT_EQ(ask(winner).status(), Reply::NOT_FOUND);
+}
+
+TEST_F(Requests, ASealTakesOnlyASuccessorThatTheManifestReserves) {
+  wire::Request request = sealing(create(), 1);
+  request.mutable_seal()->mutable_roll()->set_successor(12345);
+  EXPECT_EQ(ask(request).status(), Reply::CONFLICT);
+  EXPECT_EQ(open_extent(lookup(true).view().manifest()).position(), 0);
+}
+
+TEST_F(Requests, ASuccessorIsPlacedOnlyForACallerThatKnowsAllTheOthersAndUpToALimit) {
+  create();
+  wire::Request request;
+  request.mutable_prepare()->set_session(name);
+  request.mutable_prepare()->set_session_id(session_id);
+  request.mutable_prepare()->set_position(1);
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(ask(request).view().manifest().successors_size(), 1);
+  for (int i = 0; i < 2 * kMaxSuccessors; ++i) prepare(1);
+  EXPECT_EQ(lookup(true).view().manifest().successors_size(), kMaxSuccessors);
+  EXPECT_EQ(world.count("gateway.placements"), 1 + kMaxSuccessors);
+}
+
+TEST_F(Requests, AFullEtcdDoesNotMakeAGatewayGiveOutSlotsWithoutEnd) {
+  create();
+  etcd.fill();
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(prepare(1).status(), Reply::UNAVAILABLE);
+  EXPECT_LE(world.count("gateway.placements"), 2);
+  etcd.make_room();
+  world.run_for(10s);
+  EXPECT_EQ(successor(1).position(), 1);
 }
 
 TEST_F(Requests, AnExtentThatEndedEmptyIsDroppedAsItIsSealed) {
@@ -110,13 +139,15 @@ TEST_F(Requests, HoldersHearOfCreationAndDeletion) {
 }
 
 TEST_F(Requests, MalformedChangesAreInvalidAndChangeNothing) {
+  wire::Request with_successor = creation();
   const wire::Request good = sealing(create(), 1);
+  *with_successor.mutable_create()->mutable_manifest() = lookup(true).view().manifest();
   const Revision before = etcd.keys().revision();
   std::vector<wire::Request> bad(6, good);
-  bad[0].mutable_seal()->mutable_final_mark()->set_closed(false);
-  bad[1].mutable_seal()->mutable_next()->set_position(5);
-  bad[2].mutable_seal()->mutable_next()->mutable_slots()->RemoveLast();
-  *bad[3].mutable_seal()->mutable_next()->mutable_slots(1) = good.seal().next().slots(0);
+  bad[0].mutable_seal()->mutable_roll()->mutable_final_mark()->set_closed(false);
+  bad[1].mutable_seal()->mutable_roll()->mutable_final_mark()->mutable_last_run()->set_start(5);
+  bad[2].mutable_seal()->mutable_roll()->mutable_final_mark()->set_deletion(true);
+  bad[3] = with_successor;
   bad[4].mutable_create();
   bad[5].mutable_lookup()->set_session(std::string(256, 'x'));
   for (const auto& request : bad) EXPECT_EQ(ask(request).status(), Reply::INVALID);

@@ -32,7 +32,14 @@ struct GatewayTest : ClusterTest {
     request.mutable_prepare()->set_session_id(session_id);
     request.mutable_prepare()->set_position(position);
     request.mutable_prepare()->mutable_avoid()->Add(avoid.begin(), avoid.end());
+    request.mutable_prepare()->set_known_successors(kMaxSuccessors);
     return ask(request);
+  }
+
+  // Has one more reserved.
+  wire::Extent successor(uint64_t position, const std::vector<uint64_t>& avoid = {}) {
+    const wire::Manifest manifest = prepare(position, avoid).view().manifest();
+    return manifest.successors().empty() ? wire::Extent() : *manifest.successors().rbegin();
   }
 
   wire::Request creation() {
@@ -57,12 +64,13 @@ struct GatewayTest : ClusterTest {
     wire::Seal& seal = *request.mutable_seal();
     seal.set_session(name);
     seal.set_session_id(session_id);
-    seal.set_extent(open.id());
-    for (int i = 0; i < records; ++i) add_record(*seal.mutable_final_mark());
-    seal.mutable_final_mark()->set_closed(true);
-    seal.mutable_final_mark()->set_owner(77);
-    seal.mutable_final_mark()->set_blocks(records);
-    *seal.mutable_next() = prepare(open.position() + 1).prepared().extent();
+    wire::Roll& roll = *seal.mutable_roll();
+    roll.set_extent(open.id());
+    for (int i = 0; i < records; ++i) add_record(*roll.mutable_final_mark());
+    roll.mutable_final_mark()->set_closed(true);
+    roll.mutable_final_mark()->set_owner(77);
+    roll.mutable_final_mark()->set_blocks(records);
+    roll.set_successor(successor(open.position() + 1).id());
     return request;
   }
 

@@ -252,7 +252,7 @@ TEST_F(HolderTest, MalformedRequestsAreInvalidAndChangeNothing) {
   bad[4].mutable_agree()->set_session_id(0);
   slot_ = our_slot();
   bad.push_back(accept(5, 1));
-  bad.back().mutable_accept()->mutable_mark()->mutable_runs(0)->set_ballot(6);
+  bad.back().mutable_accept()->mutable_mark()->mutable_last_run()->set_ballot(6);
   bad.push_back(accept(5, 1));
   bad.back().mutable_accept()->clear_mark();
   for (const Request& request : bad) EXPECT_EQ(status(request), Reply::INVALID);

@@ -3,8 +3,10 @@
 # R1
 plant(ReadsSkipTheChecksum campaign stripe/gather.cc
   [[checksum_ == plan_.header.block().checksum()]] [[true]])
-plant(RecordsOfAnyBallotAreInTheLog campaign mark/mark.cc
-  [[return run.ballot() == raw(record.ballot);]] [[return true;]])
+plant(RecordsOfAnyBallotAreInTheLog campaign mark/runs.cc
+  [[ballot_at(chosen, record.number) == record.ballot;]] [[covers(chosen, record.number);]])
+plant(HeadersThatComeBeforeTheirLinkAreTakenOnTrust campaign session/log.cc
+  [[  seen.unplaced.try_emplace(]] [[  table_.learn(extent, header, held), seen.unplaced.try_emplace(]])
 plant(AWithdrawnNumberIsUsedAgain campaign session/writer.cc
   [[if (records_.size() < in_flight && owner_.is_open()) owner_.retake();]] [[]])
 
@@ -14,7 +16,7 @@ plant(CriticalBlocksAreSpreadLikeBulk campaign session/plan.cc
 plant(AnOverwriteOfACriticalBlockIsSpreadLikeBulk AnAdoptedOverwriteOfACriticalBlockOutlivesThreeRacks
   session/plan.cc [[|| may_replace_critical;]] [[;]])
 plant(HalfIsAMajority campaign mark/rounds.cc
-  [[++granted_ == majority_of(slots_.extent())]] [[++granted_ == majority_of(slots_.extent()) - 1]])
+  [[++granted_ == needed_]] [[++granted_ == needed_ - 1]])
 plant(AWriteWhoseMarkWasSentFailsForSure campaign session/writer.cc
   [[record.proposed ? in_doubt(error) : error]] [[error]])
 
@@ -44,17 +46,24 @@ plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne mark/mark.cc
 plant(AResumerDoesNotWriteTheMarkBack campaign session/log_end.cc
   [[    write(mark);]] [[    on_chosen(mark);]])
 plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent
-  session/log_end.cc [[if (intent_.kind == Kind::kClaim && !mark.closed()) mark.set_owner]]
-  [[if (intent_.kind == Kind::kClaim) mark.set_closed(false), mark.set_owner]])
+  session/log_end.cc [[if (!mark.closed()) apply_intent(mark);]]
+  [[mark.clear_sequel(), apply_intent(mark);]])
 
 # R6
-plant(TheOwnerSealsWithoutClosing campaign session/owner.cc
-  [[  proposed_.set_closed(true);
-  step_ = send_mark([this, next] {]]
-  [[  step_ = send_mark([this, next] {
-  proposed_.set_closed(true);]])
-plant(ASealTakesAnyOpenExtent campaign gateway/gateway.cc
-  [[open.id() != seal.extent() || seal.next().position() != open.position() + 1]] [[false]])
+plant(TheOwnerFollowsAMarkThatIsNotChosen campaign session/owner.cc
+  [[  find_final_mark();
+}]]
+  [[  seen.has_successor() ? follow(rolled(log_.view(), seen)) : find_final_mark();
+}]])
+plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
+  gateway/gateway.cc
+  [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])
+plant(AResumerWaitsForTheSeal campaign session/log_end.cc
+  [[context_.trusts_marks && ]] [[false && ]])
+plant(ASuccessorIsNotChecked ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
+  session/successor.cc [[tally.outcome == Tally::Outcome::kMajority]] [[true]])
+plant(OnlyLongLivedHandlesCompact KeepTheManifestAtASteadySizeHoweverManyThereAre
+  session/compactor.cc [[if (!victim) return;]] [[return;]])
 
 # R7
 plant(ADeposedOwnerTakesItsBallotBack campaign session/log_end.cc
@@ -90,7 +99,7 @@ plant(ARivalProvesThatACreateFailed ACreateWhoseSessionWasDeletedAndReplacedIsIn
 
 # Repair
 plant(AStewardFreesWhatNoMarkNamesYet campaign repair/tidy.cc
-  [[excludes_for_good(state.mark, record.id)]] [[!includes(state.mark, record.id)]])
+  [[state.stock.runs.excludes_for_good(state.mark, record.id)]] [[!state.includes(record.id)]])
 plant(AStewardKeepsSupersededFragments campaign repair/tidy.cc
   [[garbage.superseded.push_back(record);]] [[]])
 plant(AStewardRepairsOnlyUpToThePromise campaign repair/extent_state.cc
@@ -107,8 +116,8 @@ plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRe
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
   repair/agenda.cc [[logged_.emplace_back(index, record);]]
   [[if (state_.if_live(record)) logged_.emplace_back(index, record);]])
-plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff repair/swap.cc
-  [[length_of(last) != length_of(idle_)]] [[false]])
+plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff session/log_end.cc
+  [[length_of(mark) != length_of(*idle)]] [[false]])
 plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards
   repair/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
 plant(AnOlderDemotionOutlivesAnOverwrite campaign repair/block_table.cc

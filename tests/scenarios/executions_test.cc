@@ -49,7 +49,7 @@ TEST(Execution, AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent) {
   ASSERT_TRUE(a.append("a2").ok());
 
   Player b = *s.resume("b");
-  ASSERT_EQ(s.world().count("mark.found_closed"), 1);
+  ASSERT_EQ(s.world().count("mark.followed"), 1);
   EXPECT_THAT(b.blocks(), ElementsAre("a0", "a1", "a2"));
   EXPECT_EQ(a.append("a3").outcome(), "fenced");
 }

@@ -67,7 +67,7 @@ TEST(FalseReplies, ARecordWithAHugeNumberCostsLittleMemory) {
   s.create("a");
   LogEnd end;
   *end.view.mutable_manifest() = s.manifest(kName).value();
-  end.mark.add_runs()->set_end(kLast + 1);
+  end.mark.mutable_last_run()->set_end(kLast + 1);
   wire::RecordHeader header;
   header.set_number(kLast);
 

@@ -97,7 +97,7 @@ TEST(Quota, ACriticalWriteMovesOnToNodesWhoseSharesAreFree) {
   Player a = s.create("a");
   shares.use_up(s.slots(0, 3));
   ASSERT_TRUE(a.append("moved", kCritical).ok());
-  EXPECT_GE(s.position(), 1);
+  EXPECT_EQ(open_extent(a.handle().log().manifest()).position(), 1);
   EXPECT_GE(shares.takers_of(5), 12);
 }
 

@@ -373,27 +373,6 @@ TEST(Regression, AnIdleHandleFindsNewHoldersWithoutEtcdsMajority) {
   EXPECT_EQ(*reader.read(0), "a0");
 }
 
-TEST(Regression, AWriteThatWaitsForRoomInTheMarkGetsARollEvenInAFullCluster) {
-  Scenario s;
-  s.create("a");
-  bool too_few_racks = true;
-  s.network().tap([&](const Packet& packet) {
-    if (!replies(Request::kPrepare)(packet)) return;
-    if (!too_few_racks && packet.request->prepare().even_if_full()) return;
-    auto& reply = const_cast<wire::Reply&>(*packet.reply);
-    reply.Clear();
-    reply.set_status(too_few_racks ? wire::Reply::TOO_FEW_RACKS : wire::Reply::FULL);
-  });
-  for (int run = 0; run < kMaxRuns; ++run) ASSERT_TRUE((*s.resume("a")).append("x").ok());
-  Player b = *s.resume("b");
-  const auto truncation = b.truncate(1);
-  s.wait(1s);
-  ASSERT_FALSE(truncation.is_ready());
-  too_few_racks = false;
-  EXPECT_EQ(truncation.outcome(), "ok");
-  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("x"));
-}
-
 TEST(Regression, AFullClusterCanBeTruncatedUnderAWindow) {
   Scenario s(Shape{.racks = 14, .arena_bytes = 64 * kKiB});
   Player a = s.create("a", {.critical_last = 1});
@@ -428,7 +407,7 @@ void fill_up(Player owner) {
   }
 }
 
-TEST(Regression, ARollThatWasLeftHalfDoneIsFinishedOnAFullCluster) {
+TEST(Regression, ARollThatWasLeftHalfDoneStopsNothingOnAFullCluster) {
   Scenario s(Shape{.racks = 9, .arena_bytes = 64 * kKiB});
   Player a = s.create("a", {.critical_first = 1000});
   ASSERT_TRUE(a.append("a0").ok());
@@ -438,8 +417,17 @@ TEST(Regression, ARollThatWasLeftHalfDoneIsFinishedOnAFullCluster) {
   }
   ASSERT_EQ(Player::create(s.client("f"), "one more").outcome(), "full");
 
-  GatePtr removal = s.hold(requests(Request::kRemove));
-  ASSERT_EQ(Player::remove(s.client("b"), kName, {.timeout = 100ms}).outcome(), "in_doubt");
+  // The steward rolls because a slot has lost its vote, and gets as far as closing the extent.
+  GatePtr sealing = s.hold(requests(Request::kSeal));
+  Node& wiped = *s.holders().back();
+  wiped.crash();
+  wiped.wipe();
+  wiped.start();
+  ASSERT_TRUE(s.world().run_until([&] {
+    return std::ranges::any_of(sealing->held(), [](const auto& packet) {
+      return packet->request->seal().session() == kName;
+    });
+  }));
   EXPECT_THAT(a.blocks(), ElementsAre("a0"));
   EXPECT_EQ(a.truncate(0).outcome(), "ok");
 }

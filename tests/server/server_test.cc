@@ -116,7 +116,7 @@ class ServerTest : public testing::Test {
   void acknowledge(const wire::Extent& extent) {
     Request request;
     wire::Mark& mark = *request.mutable_accept()->mutable_mark() = extent.mark();
-    mark.add_runs()->set_end(1);
+    mark.mutable_last_run()->set_end(1);
     mark.set_blocks(1);
     for (int slot = 0; slot < extent.slots_size(); ++slot) {
       *request.mutable_accept()->mutable_slot() = slot_ref(extent, slot);
@@ -259,7 +259,7 @@ TEST_F(ServerTest, SaysOfAClosedMarkThatEtcdWentBackFromTheMomentThatItKnows) {
   Request request;
   *request.mutable_accept()->mutable_slot() = slot_;
   wire::Mark& mark = *request.mutable_accept()->mutable_mark();
-  mark.add_runs()->set_end(1);
+  mark.mutable_last_run()->set_end(1);
   mark.set_closed(true);
   ASSERT_EQ(ask(request).status(), Reply::OK);
   etcd_.restore_backup(backup);

@@ -186,7 +186,7 @@ TEST(Store, RefusesMemoryThatIsNotItsOwnAndSaysWhy) {
   EXPECT_THAT(rig.refusal(garbage), HasSubstr("did not write"));
   EXPECT_THAT(rig.refusal(rig.memory, {NodeId{8}, "test"}), HasSubstr("another node"));
   EXPECT_THAT(rig.refusal(rig.memory, {NodeId{7}, "other"}), HasSubstr("another cluster"));
-  EXPECT_THAT(rig.refusal(rig.flipped_at(8)), HasSubstr("format version 17"));
+  EXPECT_THAT(rig.refusal(rig.flipped_at(8)), HasSubstr("format version 18"));
   EXPECT_THAT(rig.refusal(rig.flipped_at(40)), HasSubstr("damaged label"));
   EXPECT_THAT(rig.refusal(rig.flipped_at(56)), HasSubstr("damaged label"));
   EXPECT_THAT(rig.refusal({rig.memory.begin(), rig.memory.end() - 4096}), HasSubstr("a size of"));

@@ -1,0 +1,52 @@
+# A roll that etcd cannot leave half done
+
+## The problem
+
+In 0.1.0 a roll closed the open extent and then published the next one in etcd. Between those two steps
+the session had no open extent, so nothing could confirm a read or name a new owner. A linearizable read
+before the close was meant to show that etcd was well, but a full etcd answers reads. With etcd full and
+one node of 20 dead, stewards closed their extents, and 18 of 20 sessions could not be resumed.
+
+The simulator had not found it for two reasons. Its etcd could be frozen or stopped but never full, and
+every trouble with etcd excused every call that timed out.
+
+## The options
+
+These were compared by reasoning and, for the one that was chosen, in Spin. Only that one was built.
+
+| | etcd writes for a roll | with etcd refusing writes | why not |
+|---|--:|---|---|
+| Prove that etcd takes a write, then close and seal | 2 | fine, unless etcd fills between the steps | It narrows the gap and does not close it |
+| Serve reads from a closed mark, after checking that nothing follows it | 1 | reads work while etcd has a majority | Every read would go to etcd, and a resume could not fence the owner |
+| The closed mark names an extent that etcd hears of afterwards | 1 | everything works, rolls too | See below |
+| **etcd reserves the extent, the closed mark names it, and etcd is told afterwards** | 2 | reads, resumes and writes work; new rolls wait | Chosen |
+
+The third is attractive, because a first write would never wait for etcd. But acknowledged data would then
+live in a chain of extents of any length that etcd does not know. Each link needs a majority of an extent
+that was left because its nodes were failing, and no steward could refresh it. The steward would also have
+to publish an extent on the word of a mark, which a tenant can forge.
+
+With the reservation first, the chain is at most one link beyond the manifest, etcd names every extent
+that holds data, and a seal can only choose among extents that a node placed. That removed the vouchers
+from seals, and two rules that had kept a tenant's closed marks from making a steward place extents without end.
+
+## What it costs
+
+- A second etcd write for each roll. The sealing one is off every caller's path.
+- A successor can be old when it is used, and rolling onto failed nodes would lose the session. So the roller
+  first asks its slots, which takes a round trip and opens the connections that the writes need anyway.
+- Until the seal, a resume needs a majority of both extents. That lasts milliseconds, or as long as etcd is
+  out if it fails just then.
+
+## Deletion
+
+A deletion closed the extent too, and whoever found it closed finished a roll instead, through etcd. Now the
+closed mark says which of the two it is, and a chosen deletion is final. My first version stopped there, so a
+deletion under a full etcd left a session that answered nobody. An old regression test caught that. A deletion
+and an expiry now begin with a transaction that writes, so a full etcd refuses them before anything is closed.
+
+## Evidence
+
+Spin has the three steps, with sealing at any later time or never, and four new planted bugs. The campaign
+draws a full etcd, which excuses writes that time out but no read and no resume; the planted bug
+`AResumerWaitsForTheSeal` shows that it notices.

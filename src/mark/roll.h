@@ -1,0 +1,22 @@
+// What a roll does to a manifest (R6). The gateway applies it to etcd's copy, and a client that
+// meets a closed mark applies it to its own, so both arrive at the same manifest.
+#pragma once
+
+#include "wire/message.pb.h"
+
+namespace shardkeep {
+
+// Seals the open extent and opens `successor`. An extent that ended empty is dropped.
+void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Extent successor);
+
+// The roll that a chosen mark of the view's open extent has decided. The mark must have a
+// successor.
+wire::Roll roll_of(const wire::SessionView& view, const wire::Mark& closed);
+
+// The view after that roll, with the roll noted as `unsealed`.
+wire::SessionView rolled(wire::SessionView view, const wire::Mark& closed);
+
+// One of the view's successors, in the form in which a closed mark names it.
+wire::Successor successor_in(const wire::SessionView& view, int index);
+
+}  // namespace shardkeep

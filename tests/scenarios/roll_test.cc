@@ -1,0 +1,104 @@
+// A roll needs etcd only before it closes the extent, so no state of etcd stops a read or a resume.
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// Lets the owner close its first extent, and keeps etcd from hearing of that.
+Player roll_without_sealing(Scenario& s) {
+  Player a = s.create("a");
+  GatePtr closing = s.hold(closed_marks());
+  EXPECT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_held(closing));
+  s.etcd().fill();
+  return a;
+}
+
+TEST(Roll, AFullEtcdStopsNoReadAndNoResumeWhenARollIsDue) {
+  Scenario s(with_extents_of(2));
+  Player a = s.create("a");
+  s.etcd().fill();
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok() && a.append("a2").ok());
+  s.holders()[3]->power_off();
+  s.wait(3min);
+  EXPECT_EQ(*a.read(2), "a2");
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1", "a2"));
+}
+
+TEST(Roll, EverybodyGoesOnInTheSuccessorWhileEtcdCannotRecordTheRoll) {
+  Scenario s(with_extents_of(2));
+  Player a = roll_without_sealing(s);
+  ASSERT_TRUE(a.append("a2").ok());
+  s.wait(1min);
+  EXPECT_THAT((*s.open("r")).blocks(), ElementsAre("a0", "a1", "a2"));
+  Player b = *s.resume("b");
+  ASSERT_TRUE(b.append("b3").ok());
+  EXPECT_EQ(a.read(0).outcome(), "fenced");
+  EXPECT_EQ(s.position(), 0);
+
+  b.client().crash();
+  s.etcd().make_room();
+  ASSERT_TRUE(s.until_rolled_to(1)) << "the steward seals it";
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0", "a1", "a2", "b3"));
+}
+
+TEST(Roll, AnIdleOwnerFollowsAStewardsRollWithNoEtcdAtAll) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  Node& wiped = *s.holders()[13];
+  wiped.crash();
+  wiped.wipe();
+  wiped.start();
+  ASSERT_TRUE(s.until_rolled_to(1));
+  s.stop_etcd();
+  EXPECT_EQ(*a.read(0), "a0");
+  EXPECT_TRUE(a.append("a1").ok());
+}
+
+TEST(Roll, ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver) {
+  Scenario s(Shape{.nodes_per_rack = 3, .limits = {.extent_records = 2}});
+  Player a = s.create("a");
+  GatePtr reserved = s.hold(replies(Request::kPrepare) | requests(Request::kManifestChanged));
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
+  ASSERT_TRUE(s.world().run_until([&] { return !s.manifest(kName)->successors().empty(); }));
+  const wire::Extent stale = s.manifest(kName)->successors(0);
+  const std::vector<Node*> in_use = s.holders();
+  int wiped = 0;
+  for (Node* node : holders_of(s, stale)) {
+    if (std::ranges::count(in_use, node) > 0) continue;
+    node->crash();
+    node->wipe();
+    node->start();
+    ++wiped;
+  }
+  ASSERT_GT(wiped, 3);
+  reserved.reset();
+  ASSERT_TRUE(s.until_rolled_to(1));
+  ASSERT_NE(open_extent(*s.manifest(kName)).id(), stale.id());
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
+}
+
+TEST(Roll, AFullEtcdRefusesADeletionAndAnExpiryBeforeEitherHasClosedAnything) {
+  Scenario s;
+  Player a = s.create("a", {.ttl = 5s});
+  ASSERT_TRUE(a.append("a0").ok());
+  s.etcd().fill();
+  EXPECT_EQ(Player::remove(s.client("d"), kName).outcome(), "unavailable");
+  s.wait(1min);
+  EXPECT_EQ(*a.read(0), "a0");
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
+}
+
+TEST(Roll, WhoeverMeetsADeletionThatEtcdHasNotRecordedFinishesIt) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  GatePtr erasing = s.hold(requests(Request::kRemove) & from(s.client("d").host()));
+  Player::remove(s.client("d"), kName);
+  ASSERT_TRUE(s.until_held(erasing));
+  s.client("d").crash();
+  EXPECT_EQ(s.resume("b").outcome(), "not_found");
+  EXPECT_EQ(Player::create(s.client("b"), kName).outcome(), "ok");
+}
+
+}  // namespace
+}  // namespace shardkeep::sim

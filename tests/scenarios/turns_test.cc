@@ -1,0 +1,77 @@
+// A stateless worker resumes its session for every turn, writes once, and closes the handle.
+// SHARDKEEP_TURNS=1000000 makes the long test as long as a session's life.
+#include <cstdlib>
+
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+size_t manifest_bytes(Scenario& s) { return s.manifest(kName)->ByteSizeLong(); }
+
+TEST(Turns, AddNoExtentAndNeedNoWriteToEtcd) {
+  Scenario s;
+  s.create("a");
+  s.etcd().fill();
+  std::vector<std::string> expected;
+  for (int turn = 0; turn < 300; ++turn) {
+    Player player = *s.resume(turn % 2 == 0 ? "a" : "b");
+    ASSERT_TRUE(player.append(expected.emplace_back(std::to_string(turn))).ok());
+    player.close();
+  }
+  EXPECT_EQ((*s.resume("c")).blocks(), expected);
+  EXPECT_LT(manifest_bytes(s), kKiB);
+}
+
+// Most turns append. Some rewrite an old block, which leaves old extents sparse but never empty,
+// and the context is cut back whenever it gets long.
+TEST(Turns, KeepTheManifestAtASteadySizeHoweverManyThereAre) {
+  const char* wanted = std::getenv("SHARDKEEP_TURNS");
+  const int turns = wanted ? std::atoi(wanted) : 4000;
+  constexpr uint32_t kKept = 60;
+  Shape shape{.racks = 4, .limits = {.extent_records = 32, .dead_record_slack = 32}};
+  shape.server.founding.set_tolerance(1);
+  Scenario s(shape);
+  s.create("a");
+  Random random(1);
+  std::vector<std::string> expected;
+  int most_extents = 0;
+  for (int turn = 0; turn < turns; ++turn) {
+    Player player = *s.resume(turn % 2 == 0 ? "a" : "b");
+    const std::string text = std::to_string(turn);
+    if (expected.size() == kKept + 10) {
+      expected.resize(kKept);
+      ASSERT_TRUE(player.truncate(kKept).ok());
+    } else if (expected.size() > kKept && random.below(30) == 0) {
+      const uint32_t index = random.below(kKept);
+      ASSERT_TRUE(player.write(index, expected[index] = text).ok());
+    } else {
+      ASSERT_TRUE(player.append(expected.emplace_back(text)).ok());
+    }
+    player.close();
+    most_extents = std::max(most_extents, s.manifest(kName)->extents_size());
+  }
+  RecordProperty("most_extents", most_extents);
+  EXPECT_LE(most_extents, 20);
+  EXPECT_GT(s.position(), turns / 64);
+  EXPECT_EQ((*s.resume("c")).blocks(), expected);
+}
+
+TEST(Turns, ASessionAtTheManifestsLimitRefusesDataUntilItIsTruncated) {
+  Scenario s(Shape{.limits = {.extent_records = 4, .manifest_bytes = 3 * kKiB}});
+  Player a = s.create("a");
+  uint32_t blocks = 0;
+  while (blocks < 200 && a.append("x").ok()) {
+    ++blocks;
+    s.wait(10ms);
+  }
+  ASSERT_EQ(a.append("x").outcome(), "full");
+  Player b = *s.resume("b");
+  EXPECT_EQ(b.blocks().size(), blocks);
+  ASSERT_TRUE(b.truncate(1).ok());
+  s.wait(1s);
+  EXPECT_EQ(*b.append("y"), 1);
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
