@@ -7,8 +7,9 @@
 
 namespace shardkeep {
 
-// An array whose memory and loops go by what has been put into it, not by its highest index, which
-// may be anything that a client claims. A default T stands for nothing.
+// Memory and iteration time depend on the number of elements, not on the highest index. That
+// matters because an index may come from a client, and be arbitrarily large. A default-constructed
+// T means that there is no element.
 template <typename T, uint32_t kPageSize = 16>
 class SparseArray {
  public:

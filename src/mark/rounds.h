@@ -32,11 +32,11 @@ using TallyHandler = std::function<void(const Tally&)>;
                                    TallyHandler done);
 [[nodiscard]] Pending peek_round(Slots& slots, Duration timeout, TallyHandler done);
 
-// As peek_round, but kMajority takes enough slots for a critical write too.
+// Like peek_round, but kMajority also requires enough slots for a critical write.
 [[nodiscard]] Pending fitness_round(Slots& slots, Duration timeout, TallyHandler done);
 
-// As accept_round, for a mark that is chosen already (R10). It asks a bare majority, and the other
-// slots only if one of those fails or is slow.
+// Like accept_round, for a mark that is already chosen (R10). To save messages it asks a bare
+// majority, and asks the other slots only if one of those fails or is slow.
 [[nodiscard]] Pending confirm_round(Slots& slots, const wire::Mark& mark, Duration timeout,
                                     TallyHandler done);
 

@@ -76,7 +76,7 @@ void Connection::read_for_a_turn() {
   }
 }
 
-// True if it ran out of bytes. Otherwise it has arranged for what comes next.
+// Returns true if it needs more bytes. Otherwise it has already scheduled the next step.
 bool Connection::deliver_buffered(size_t& frames_left, Time turn_ends) {
   while (!closed_) {
     switch (reader_.next()) {

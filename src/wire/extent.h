@@ -9,7 +9,8 @@
 namespace shardkeep {
 
 inline constexpr int kMaxSlots = 32;
-// Of a manifest. A second one is reserved only if the nodes of the first have failed, and so on.
+// The most successors that a manifest may reserve. A further one is reserved only if the nodes of
+// the one before it have failed.
 inline constexpr int kMaxSuccessors = 4;
 
 inline int width_of(const wire::Code& code) {
