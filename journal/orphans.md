@@ -38,4 +38,5 @@ longer be used. `spec/expiry.pml` has the rule and four ways to get it wrong.
   to get it back. Asking that no slot at all be left fails the other way: if ten of 200 racks survive, half of
   the sessions keep one useless fragment. The rule is fewer than k slots in every extent.
 - **A poll of all nodes was built and removed.** It looked for slots of an extent that etcd had not been told
-  of. No such extent is ever used, so comparing the manifest in the deletion does the same.
+  of. A successor is reserved in the manifest before it is used, so it is enough to prove the loss of the
+  reserved ones too, and to compare the manifest in the deletion.

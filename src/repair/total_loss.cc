@@ -8,21 +8,20 @@ namespace {
 
 constexpr Duration kReplyTimeout = 1s;
 
-// Takes the extents one at a time, from the open one backwards.
+// Takes the extents one at a time, the latest first.
 class TotalLoss : public Operation {
  public:
   TotalLoss(Workshop& shop, ManifestRead read, const RegisteredNodes& registered,
             std::function<void(bool)> done)
-      : shop_(shop),
-        read_(std::move(read)),
-        registered_(registered),
-        done_(std::move(done)),
-        index_(read_.manifest->extents_size() - 1) {
+      : shop_(shop), read_(std::move(read)), registered_(registered), done_(std::move(done)) {
+    for (const wire::Extent& extent : read_.manifest->extents()) extents_.push_back(&extent);
+    // The owner may have rolled to one of these without telling etcd (R6).
+    for (const auto& successor : read_.manifest->successors()) extents_.push_back(&successor);
     ask_the_slots();
   }
 
  private:
-  const wire::Extent& extent() const { return read_.manifest->extents(index_); }
+  const wire::Extent& extent() const { return *extents_.back(); }
 
   void ask_the_slots() {
     calls_.clear();
@@ -63,7 +62,8 @@ class TotalLoss : public Operation {
     const bool is_open = !extent().mark().closed();
     if (left >= extent().code().k() || (is_open && left >= majority_of(extent())))
       return end(false);
-    --index_ < 0 ? end(true) : ask_the_slots();
+    extents_.pop_back();
+    extents_.empty() ? end(true) : ask_the_slots();
   }
 
   void end(bool proven) {
@@ -76,8 +76,8 @@ class TotalLoss : public Operation {
   const ManifestRead read_;
   const RegisteredNodes& registered_;
   std::function<void(bool)> done_;
-  int index_;
-  std::vector<int> unaccounted_;  // By slot: how many of its nodes may still have it.
+  std::vector<const wire::Extent*> extents_;  // That are yet to be proven lost.
+  std::vector<int> unaccounted_;              // By slot: how many of its nodes may still have it.
   std::vector<Pending> calls_;
   size_t replies_ = 0;
   Pending timer_;

@@ -1,5 +1,5 @@
-// Proves that nothing is left of a session: its open extent can never have a majority again, and
-// no extent has the k slots that it takes to read a block.
+// Proves that nothing is left of a session: neither its open extent nor a reserved successor can
+// ever have a majority again, and no extent has the k slots that it takes to read a block.
 #pragma once
 
 #include <set>

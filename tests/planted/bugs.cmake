@@ -146,3 +146,5 @@ plant(ASessionWithNoHolderExpiresAtOnce campaign repair/orphan_sweeper.cc
 plant(ANodeThatIsDownHasLostItsSlots ASessionWhoseHoldersAreAllDownIsReportedAndKept
   repair/total_loss.cc [[if (is_gone_for_good(node)) return;]]
   [[if (!shop_.membership.is_up(node)) return;]])
+plant(AnExpiryOverlooksASuccessor ASessionThatMayGoOnInASuccessorIsKept repair/total_loss.cc
+  [[extents_.push_back(&successor);]] [[;]])

@@ -115,6 +115,23 @@ TEST_F(Orphans, ASessionThatCanStillBeSalvagedIsReportedOnceAndKept) {
             written_["s"]);
 }
 
+TEST_F(Orphans, ASessionThatMayGoOnInASuccessorIsKept) {
+  start_large();
+  leave_with_ttl("s", 30s);
+  const std::vector<Node*> nodes = holders("s");
+  wire::Request request;
+  request.mutable_prepare()->set_session("s");
+  request.mutable_prepare()->set_session_id(manifest("s").id());
+  request.mutable_prepare()->set_position(1);
+  for (Node* node : nodes) request.mutable_prepare()->add_avoid(raw(node->id()));
+  const wire::Extent successor = ask(*nodes[0], request).view().manifest().successors(0);
+  wipe(nodes);
+  run_for(5min);
+  ASSERT_TRUE(exists("s"));
+  wipe(holders_of(cluster(), successor));
+  EXPECT_TRUE(within(90s, [&] { return !exists("s"); }));
+}
+
 TEST_F(Orphans, ANodeThatIsCutOffFromTheOthersReportsNothing) {
   start_large();
   for (int i = 0; i < 5; ++i) leave(std::to_string(i), 1, 0);
