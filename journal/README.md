@@ -32,7 +32,7 @@ are those of the day when it was written; the release's are in [journal/performa
 - [witness](witness.md): how a node proves after a crash that its memory is unbroken.
 - [membership](membership.md): etcd keeps the list, and nodes tell each other the news.
 - [etcd-client](etcd-client.md): telling a frozen member from a busy one.
-- [full-etcd](full-etcd.md): noticing an etcd that refuses writes, and compacting by volume.
+- [full-etcd](full-etcd.md): noticing an etcd that refuses writes, and keeping tenants from filling it.
 - [collection](collection.md): freeing whole holdings, and only on proof.
 
 ## Repair

@@ -1,4 +1,4 @@
-# Noticing a full etcd
+# A full etcd
 
 **The problem.** With etcd at its quota, `shardkeep status` showed no alarm. Its check of etcd was a linearizable
 read, and a full etcd answers those. Errors said "etcd did not answer in time; check that most of its members
@@ -22,6 +22,21 @@ linearizable read then succeeds and a second probe fails, so that elections rais
 
 A write that is refused as full now ends at once. Before, it was sent again for 3 s, and held one of the node's
 eight turns at etcd's leader meanwhile, which reads need too.
+
+## A quota in etcd
+
+A tenant without a quota on memory could create sessions until etcd was full. One with 30 GiB could do so too, by
+padding its manifests (reasoned).
+
+| option | |
+|---|---|
+| A counter for each tenant in etcd, changed with each manifest | Exact, but all of a tenant's rolls would race for one key, and after a lost rack there are thousands at once |
+| The orphan sweeper adds up each tenant's manifests | It lags by five minutes, in which a tenant can write gigabytes |
+| A limit on the number of slots | Needs no manifest, but must assume the worst padding for every extent |
+| **Each node charges its slots their part of the manifest** | No message and no key is added. It uses the limit that already travels with Ping and Agree |
+
+With a quota of 256 KiB, a simulated tenant that padded every mark and rolled for as long as it could got to
+153 KiB in etcd by itself, and 107 KiB by leaving its rolls to stewards (`tests/access/etcd_quota_test.cc`).
 
 ## Compacting by volume
 

@@ -15,6 +15,9 @@ using wire::Request;
 constexpr const char* kOutOfSlots =
     "the tenant's quota allows no more sessions or extents: delete sessions, or get a token with a "
     "larger `--quota`";
+constexpr const char* kOutOfEtcd =
+    "the tenant's sessions have used up its quota in etcd: delete sessions, or get a token with a "
+    "larger `--etcd-quota`";
 
 bool has_expired(const Claims& claims) {
   return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<uint64_t>(time(nullptr));
@@ -123,23 +126,25 @@ class Guard::GuardedVisit final : public Visit {
 
   void refuse(const Reply& reply, const Responder& respond) {
     if (reply.status() == Reply::DENIED) guard_.runtime_.counters.add("access.denied");
+    if (reply.status() == Reply::FULL) guard_.runtime_.counters.add("access.over_quota");
     respond(reply, {});
   }
 
   // A Ping or an Agree that a gateway sends on a tenant's behalf.
   void place(const Request& request, Responder respond) {
-    if (!guard_.quotas_.has_slot_left(request.slot_limit())) {
-      guard_.runtime_.counters.add("access.over_quota");
-      return respond(reply_of(Reply::FULL, kOutOfSlots), {});
+    Quotas& quotas = guard_.quotas_;
+    if (!quotas.has_slot_left(request.slot_limit())) {
+      return refuse(reply_of(Reply::FULL, kOutOfSlots), respond);
     }
-    if (request.has_agree()) guard_.quotas_.charge_slot(request.slot_limit());
+    if (!quotas.has_room_in_etcd(request.slot_limit())) {
+      return refuse(reply_of(Reply::FULL, kOutOfEtcd), respond);
+    }
+    if (request.has_agree()) quotas.charge_slot(request.slot_limit());
     guard_.node_.handle(request, {}, std::move(respond));
   }
 
   // Never one of the tenant's own making, which could name another tenant.
   void set_slot_limit(Request& request) const {
-    request.clear_slot_limit();
-    if (!has_quota()) return;
     const bool for_a_roll = request.prepare().position() > 0;
     *request.mutable_slot_limit() = guard_.quotas_.slot_limit(*claims_, for_a_roll);
   }
@@ -173,9 +178,10 @@ class Guard::GuardedVisit final : public Visit {
 };
 
 Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const Storage& store,
-                                           FleetSize fleet_size,
+                                           FleetSize fleet_size, FindManifest find_manifest,
                                            const std::filesystem::path& keys_file) {
-  std::unique_ptr<Guard> guard(new Guard(runtime, node, store, std::move(fleet_size), keys_file));
+  std::unique_ptr<Guard> guard(
+      new Guard(runtime, node, store, std::move(fleet_size), std::move(find_manifest), keys_file));
   auto keys = TokenKeys::load(keys_file);
   if (!keys) return keys.error();
   guard->keys_ = *std::move(keys);
@@ -183,13 +189,13 @@ Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const
 }
 
 Guard::Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
-             const std::filesystem::path& keys_file)
+             FindManifest find_manifest, const std::filesystem::path& keys_file)
     : runtime_(runtime),
       node_(node),
       store_(store),
       keys_file_(keys_file),
       watch_({keys_file}),
-      quotas_(runtime.clock, store, std::move(fleet_size)) {}
+      quotas_(runtime.clock, store, std::move(fleet_size), std::move(find_manifest)) {}
 
 std::unique_ptr<Visit> Guard::admit(std::function<bool()> is_node) {
   return std::make_unique<GuardedVisit>(*this, std::move(is_node));

@@ -16,7 +16,7 @@ class Guard final : public Door {
  public:
   // `store` is the one behind `node`. The keys are loaded again whenever their file changes.
   static Result<std::unique_ptr<Guard>> open(Runtime runtime, Service& node, const Storage& store,
-                                             FleetSize fleet_size,
+                                             FleetSize fleet_size, FindManifest find_manifest,
                                              const std::filesystem::path& keys_file);
 
   std::unique_ptr<Visit> admit(std::function<bool()> is_node) override;
@@ -26,7 +26,7 @@ class Guard final : public Door {
   class GuardedVisit;
 
   Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
-        const std::filesystem::path& keys_file);
+        FindManifest find_manifest, const std::filesystem::path& keys_file);
   void refresh_keys();
 
   Runtime runtime_;

@@ -1,5 +1,7 @@
 #include "access/quotas.h"
 
+#include "access/etcd_charge.h"
+
 namespace shardkeep {
 namespace {
 
@@ -49,10 +51,11 @@ bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t
 
 // New sessions get only half, so that those that exist can still roll.
 wire::SlotLimit Quotas::slot_limit(const Claims& claims, bool for_a_roll) const {
-  const uint64_t slots = std::max(share_of(claims) / kShareBytesPerSlot, kFewestSlots);
+  const uint64_t slots = std::max(share_of(claims.quota_bytes) / kShareBytesPerSlot, kFewestSlots);
   wire::SlotLimit limit;
   limit.set_tenant(claims.tenant);
-  limit.set_slots(for_a_roll ? 2 * slots : slots);
+  limit.set_slots(claims.quota_bytes == 0 ? UINT64_MAX : for_a_roll ? 2 * slots : slots);
+  limit.set_etcd_bytes(1 + share_of(claims.etcd_quota_bytes) / (for_a_roll ? 1 : 2));
   return limit;
 }
 
@@ -62,31 +65,51 @@ bool Quotas::has_slot_left(const wire::SlotLimit& limit) {
   return account.slots < limit.slots();
 }
 
+bool Quotas::has_room_in_etcd(const wire::SlotLimit& limit) {
+  if (limit.etcd_bytes() == 0) return true;  // The gateway is of an older version.
+  const Account& account = accounts_[limit.tenant()];
+  recount_if_due(limit.tenant(), account.etcd_bytes >= limit.etcd_bytes());
+  return account.etcd_bytes < limit.etcd_bytes();
+}
+
+void Quotas::charge_slot(const wire::SlotLimit& limit) {
+  Account& account = accounts_[limit.tenant()];
+  ++account.slots;
+  account.etcd_bytes += kUnpublishedSlotBytes;
+}
+
 bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
-  const Account& account = accounts_[claims.tenant];
+  Account& account = accounts_[claims.tenant];
+  if (!std::exchange(account.counts_bytes, true)) account.counted_at = Time::min();
   const auto within = [&] {
     const uint64_t total = account.held_bytes + account.arriving_bytes + bytes;
-    return total - std::min(total, slack_bytes) <= share_of(claims);
+    return total - std::min(total, slack_bytes) <= share_of(claims.quota_bytes);
   };
   recount_if_due(claims.tenant, !within());
   return within();
 }
 
-uint64_t Quotas::share_of(const Claims& claims) const {
-  return claims.quota_bytes / std::max<size_t>(fleet_size_(), 1);
+uint64_t Quotas::share_of(uint64_t quota_bytes) const {
+  return quota_bytes / std::max<size_t>(fleet_size_(), 1);
 }
 
 void Quotas::recount_if_due(const std::string& tenant, bool is_in_the_way) {
   Account& account = accounts_[tenant];
   const Duration period = is_in_the_way ? kShortestCountPeriod : kLongestCountPeriod;
   if (clock_.now() < account.counted_at + period) return;
-  account = {.arriving_bytes = account.arriving_bytes, .counted_at = clock_.now()};
+  account = {.arriving_bytes = account.arriving_bytes,
+             .counts_bytes = account.counts_bytes,
+             .counted_at = clock_.now()};
   const std::string prefix = Claims{tenant}.prefix();
   const auto& sessions = store_.sessions();
   for (auto at = sessions.lower_bound(prefix); at != sessions.end(); ++at) {
     if (!at->first.starts_with(prefix)) break;
     account.slots += at->second.size();
-    for (const HoldingKey key : at->second) account.held_bytes += bytes_of(*store_.find(key));
+    const wire::Manifest* manifest = find_manifest_(at->first);
+    for (const HoldingKey key : at->second) {
+      account.etcd_bytes += etcd_charge(manifest, key.extent);
+      if (account.counts_bytes) account.held_bytes += bytes_of(*store_.find(key));
+    }
   }
 }
 

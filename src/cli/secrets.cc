@@ -99,6 +99,14 @@ void add_secret_commands(CLI::App& app, Status& outcome) {
       ->check(CLI::Range(1.0, 1e18).description(""))
       ->type_name("SIZE")
       ->needs(tenant);
+  token
+      ->add_option("--etcd-quota", order->claims.etcd_quota_bytes,
+                   "The most that the tenant's manifests may take in etcd. Give 5KiB for each "
+                   "session, and 3KiB for each GiB of its blocks (default: 512MiB)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->check(CLI::Range(1.0, 1e18).description(""))
+      ->type_name("SIZE")
+      ->needs(tenant);
   token->add_option("--expires-in", order->lifetime_s, "(default: when its key is retired)")
       ->check(CLI::Range(1.0, 1e10).description(""))
       ->type_name("SECONDS");

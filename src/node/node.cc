@@ -112,6 +112,7 @@ class Node {
     }
     auto guard = Guard::open(
         loop_.runtime(), *server_, server_->store(), [this] { return server_->fleet_size(); },
+        std::bind_front(&Server::cached_manifest, server_.get()),
         std::filesystem::path(config_.tls) / kTokenKeysFile);
     if (!guard) return guard.error();
     guard_ = std::move(*guard);

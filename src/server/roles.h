@@ -22,6 +22,7 @@ class Roles {
 
   bool ready() const { return membership_.ready(); }
   size_t fleet_size() const { return membership_.roster().by_name().size(); }
+  const ManifestCache& cache() const { return cache_; }
   void add_to(wire::NodeReport& report) const;
 
   Bytes landing_for(const wire::Request& request, size_t size);

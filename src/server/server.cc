@@ -178,6 +178,11 @@ bool Server::ready() const { return serving() && parts_->roles()->ready(); }
 
 size_t Server::fleet_size() const { return ready() ? parts_->roles()->fleet_size() : 0; }
 
+const wire::Manifest* Server::cached_manifest(const std::string& session) const {
+  const ManifestRead* read = serving() ? parts_->roles()->cache().find(session) : nullptr;
+  return read ? read->manifest.get() : nullptr;
+}
+
 Pending Server::stop(std::function<void()> done) { return parts_->stop(std::move(done)); }
 
 wire::NodeReport Server::report() const { return parts_->report(); }

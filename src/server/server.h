@@ -63,6 +63,8 @@ class Server : public Service {
   bool ready() const;
   // How many members there are, up or down. 0 until it is ready.
   size_t fleet_size() const;
+  // Of a session that it holds a part of. It may be stale, or null.
+  const wire::Manifest* cached_manifest(const std::string& session) const;
 
   // Stops answering, then leaves a notice that makes repair wait longer for this node. Gives up on
   // the notice after a few seconds without the catalog.

@@ -69,10 +69,12 @@ std::optional<Claims> claims_in(std::string_view token) {
   constexpr size_t kMaxTokenBytes = 256;
   if (token.size() > kMaxTokenBytes) return std::nullopt;
   const auto parts = split(token, '.');
-  if (parts.size() != 5 || parts[0] != "sk1" || !is_tenant(parts[1])) return std::nullopt;
+  if (parts.size() < 5 || parts.size() > 6 || parts[0] != "sk1" || !is_tenant(parts[1]))
+    return std::nullopt;
   Claims claims{.tenant = std::string(parts[1])};
-  const bool numbers =
-      parse_number(parts[2], claims.quota_bytes) && parse_number(parts[3], claims.expiry_unix_s);
+  const bool numbers = parse_number(parts[2], claims.quota_bytes) &&
+                       parse_number(parts[3], claims.expiry_unix_s) &&
+                       (parts.size() == 5 || parse_number(parts[4], claims.etcd_quota_bytes));
   return numbers ? std::optional(claims) : std::nullopt;
 }
 
@@ -117,8 +119,11 @@ Result<std::string> TokenKeys::issue(const Claims& claims) const {
                  fmt::format("a tenant's name has at most {} letters, digits, '-' and '_'",
                              kMaxTenantBytes)};
   }
-  const std::string text =
+  std::string text =
       fmt::format("sk1.{}.{}.{}.", claims.tenant, claims.quota_bytes, claims.expiry_unix_s);
+  if (claims.etcd_quota_bytes != kDefaultEtcdQuotaBytes) {
+    text += fmt::format("{}.", claims.etcd_quota_bytes);
+  }
   return text + sign(keys_.back(), text);
 }
 

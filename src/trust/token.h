@@ -2,6 +2,8 @@
 // asking another. A token has this form:
 //
 //   sk1.<tenant, or nothing for an administrator>.<quota>.<expiry>.<HMAC-SHA-256 of all before it>
+//
+// An etcd quota other than the default follows the expiry, as one more part.
 #pragma once
 
 #include <cstdint>
@@ -14,10 +16,14 @@
 
 namespace shardkeep {
 
+// A quarter of what etcd takes by default.
+inline constexpr uint64_t kDefaultEtcdQuotaBytes = uint64_t{512} << 20;
+
 struct Claims {
   std::string tenant;          // Empty for an administrator.
   uint64_t quota_bytes = 0;    // What the tenant may keep in the cluster. 0 is no limit.
   uint64_t expiry_unix_s = 0;  // 0 is never.
+  uint64_t etcd_quota_bytes = kDefaultEtcdQuotaBytes;  // What its manifests may take in etcd.
 
   // The prefix of the names of all sessions that belong to the bearer.
   std::string prefix() const { return tenant.empty() ? "" : tenant + "/"; }

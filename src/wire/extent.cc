@@ -10,9 +10,7 @@
 namespace shardkeep {
 namespace {
 
-// Marks are bounded so that none has to be refused for a quota. The first bound has room for fields
-// that a later version may add, and the second for the longest rack and address in every slot.
-constexpr size_t kMaxMarkBytes = 256;
+// On top of kMaxMarkBytes. It has room for the longest rack and address in every slot.
 constexpr size_t kMaxSuccessorBytes = kMaxSlots * (2 * kMaxNameBytes + 64);
 
 bool is_well_formed(const wire::Code& code) {

@@ -12,6 +12,9 @@ inline constexpr int kMaxSlots = 32;
 // The most successors that a manifest may reserve. A further one is reserved only if the nodes of
 // the one before it have failed.
 inline constexpr int kMaxSuccessors = 4;
+// Without its successor. Marks are bounded so that none has to be refused for a quota. This leaves
+// room for fields that a later version may add.
+inline constexpr size_t kMaxMarkBytes = 256;
 
 inline int width_of(const wire::Code& code) {
   return static_cast<int>(code.k() + 2 * code.tolerance() + code.extra_slots());

@@ -61,7 +61,8 @@ class GuardTest : public testing::Test {
     EXPECT_TRUE(keys_.add_key());
     EXPECT_TRUE(keys_.save(keys_file_));
     guard_ = *Guard::open(
-        runtime_, inside_, *store_, [this] { return fleet_size_; }, keys_file_);
+        runtime_, inside_, *store_, [this] { return fleet_size_; },
+        [](const std::string&) { return nullptr; }, keys_file_);
     hold(kAlicesExtent, "alice/s");
     hold(kBobsExtent, "bob/s");
   }

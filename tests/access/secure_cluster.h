@@ -15,7 +15,8 @@ class SecureCluster : public Cluster {
     for (Node& node : nodes()) {
       Guard& guard = *guards_.emplace_back(*Guard::open(
           node.process().runtime(), node.server(), node.server().store(),
-          [&node] { return node.server().fleet_size(); }, folder_.path / "keys"));
+          [&node] { return node.server().fleet_size(); },
+          std::bind_front(&Server::cached_manifest, &node.server()), folder_.path / "keys"));
       node.process().serve_by_caller([this, &node, &guard](const Host& caller) -> Service& {
         auto& visit = visits_[{node.name(), caller.name}];
         if (!visit) visit = admit(guard, caller.name.starts_with("node-"));
@@ -25,7 +26,9 @@ class SecureCluster : public Cluster {
   }
 
   // For the clients that are new from now on.
-  void set_quota(uint64_t bytes) { token_ = *keys_.issue({"acme", bytes}); }
+  void set_quota(uint64_t bytes, uint64_t etcd_bytes = kDefaultEtcdQuotaBytes) {
+    token_ = *keys_.issue({.tenant = "acme", .quota_bytes = bytes, .etcd_quota_bytes = etcd_bytes});
+  }
 
   // What a tenant does that speaks the protocol by hand.
   wire::Reply ask(Node& node, const wire::Request& request) {

@@ -18,6 +18,8 @@ TEST(Token, SaysWhatItWasIssuedFor) {
   EXPECT_EQ(claims->prefix(), "acme/");
   EXPECT_EQ(claims->quota_bytes, 5);
   EXPECT_EQ(claims->expiry_unix_s, 7);
+  EXPECT_EQ(claims->etcd_quota_bytes, kDefaultEtcdQuotaBytes);
+  EXPECT_EQ(keys.verify(*keys.issue({"acme", 5, 7, 9})).value().etcd_quota_bytes, 9);
 }
 
 TEST(Token, IsVoidAfterAnyChangeOrUnderAnotherKey) {

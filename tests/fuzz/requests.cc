@@ -59,7 +59,8 @@ class Scene {
   void admit_callers(sim::Node& node, const std::string& keys_file, const TokenKeys& keys) {
     Guard& guard = *guards_.emplace_back(*Guard::open(
         node.process().runtime(), node.server(), node.server().store(),
-        [&node] { return node.server().fleet_size(); }, keys_file));
+        [&node] { return node.server().fleet_size(); },
+        std::bind_front(&Server::cached_manifest, &node.server()), keys_file));
     const std::array<std::string, 5> tokens = {
         "", *keys.issue({}), *keys.issue({kTenant, 32 * kKiB}), *keys.issue({"rival"}), ""};
     auto& visits = visits_.emplace_back();
