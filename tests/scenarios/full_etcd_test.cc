@@ -52,10 +52,18 @@ TEST(FullEtcd, CallsThatNeedItNameTheCauseWhileOtherCallsSucceed) {
   s.create("a");
   s.etcd().fill();
   const Later<Player> created = Player::create(s.client("b"), "other");
-  while (!created.is_ready()) ASSERT_TRUE(s.open("b").ok());
+  for (; !created.is_ready(); s.wait(50ms)) ASSERT_TRUE(s.open("b").ok());
   EXPECT_THAT(created.wait().error().message, HasSubstr("etcd is full"));
   EXPECT_THAT(Player::remove(s.client("b"), kName).wait().error().message,
               HasSubstr("etcd is full"));
+}
+
+TEST(FullEtcd, AWriteThatNeedsARollNamesTheCause) {
+  Scenario s({.racks = 24});
+  Player a = s.create("a");
+  s.etcd().fill();
+  const GatePtr silent = s.network().isolate(s.slots(0, 5));
+  EXPECT_THAT(a.append("waits", kCritical).wait().error().message, HasSubstr("etcd is full"));
 }
 
 TEST(FullEtcd, RefusedWritesDoNotHoldUpTheReadsOfTheCatalog) {
