@@ -16,7 +16,7 @@ class Inspector:
         self._command += ["--seeds", ",".join(addresses), "--probe", programs.probe]
         self._follower = None
 
-    def look(self, when, failed_hosts=()) -> dict:
+    def observation(self, when, failed_hosts=()) -> dict:
         """Counts of sessions, blocks, degraded blocks and lost blocks."""
         skip = ["--skip", ",".join(host.name for host in failed_hosts)] if failed_hosts else []
         process = self._start("--when", when, *skip)

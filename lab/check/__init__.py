@@ -9,7 +9,7 @@ from .catalog import Catalog, load_catalog
 from .faults import Faults
 from .handles import check_existence, check_fencing
 from .history import BadHistory, Violation
-from .holders import check_placement, condition_of, load_sightings
+from .holders import check_placement, condition_of, load_observations
 from .ledger import load_records
 from .linearizable import NoPorcupine
 from .log import Log
@@ -28,7 +28,7 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
     run = Path(run_dir)
     sessions = history.load(run)
     faults = Faults(run)
-    sightings, last_looks = load_sightings(run)
+    observed, last_looks = load_observations(run)
     violations: list[Violation] = []
     reads, ends = {}, []
     for name, calls in sorted(sessions.items()):
@@ -36,14 +36,14 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
         violations += log.violations
         for check_log in LOG_CHECKS:
             violations += check_log(log)
-        violations += check_placement(name, sightings[name], faults)
+        violations += check_placement(name, observed[name], faults)
         ends += lost_ends(log, faults)
-        reads |= lost_reads(log, sightings[name], faults)
-    looks = (look for seen in sightings.values() for look in seen.looks)
-    catalog = load_catalog(run, looks) if reads or ends else Catalog()
+        reads |= lost_reads(log, observed[name], faults)
+    observations = (observation for seen in observed.values() for observation in seen.observations)
+    catalog = load_catalog(run, observations) if reads or ends else Catalog()
     violations += check_lost_ends(run, ends, catalog, faults)
     checksums = {version.checksum for versions in reads.values() for version in versions}
-    blocks = check_lost_blocks(reads, load_records(run, checksums, catalog), sightings, faults)
+    blocks = check_lost_blocks(reads, load_records(run, checksums, catalog), observed, faults)
     violations += blocks
 
     second_opinion, illegal = linearizable.check(sessions) if porcupine else ("skipped", [])
@@ -61,9 +61,11 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
     }
 
 
-def _degraded_by_session(looks: list[dict]) -> dict[str, int]:
+def _degraded_by_session(observations: list[dict]) -> dict[str, int]:
     counts = {
-        look["session"]: sum(condition_of(block, look) == "degraded" for block in look["blocks"])
-        for look in looks
+        observation["session"]: sum(
+            condition_of(block, observation) == "degraded" for block in observation["blocks"]
+        )
+        for observation in observations
     }
     return {name: count for name, count in counts.items() if count}

@@ -1,4 +1,7 @@
-"""python3 -m lab.check check|inspect RUN. Exits with 1 on violations, and 2 if it cannot tell."""
+"""Runs `python3 -m lab.check check|inspect RUN`.
+
+It exits with 1 on violations, and with 2 if it cannot tell.
+"""
 
 import argparse
 import json

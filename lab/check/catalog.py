@@ -1,4 +1,4 @@
-"""Each session's extents, and which node held each slot when, from the changes that etcd.py noted.
+"""Rebuilds each session's extents, and each slot's holders, from the changes that etcd.py noted.
 
 A manifest lists the extents of the log, and may reserve successors for the open one. A successor is
 in use as soon as a closed mark names it, which can be long before etcd lists it in the log.
@@ -27,7 +27,7 @@ class Extent:
     place: Place
     code: dict
     nodes: list[str]  # The first holder of each slot. Repair moves only those of sealed extents.
-    seen_at: float = NEVER  # When a manifest or a look first showed it in the log.
+    seen_at: float = NEVER  # When a manifest or an observation first showed it in the log.
 
 
 @dataclass
@@ -46,7 +46,7 @@ class Catalog:
         )
 
 
-def load_catalog(run: Path, looks: Iterable[dict] = ()) -> Catalog:
+def load_catalog(run: Path, observations: Iterable[dict] = ()) -> Catalog:
     lines = list(Lines(run / "catalog.jsonl"))
     members = [_value_of(line) for line in lines if _kind_of(line) == "members" and line["value"]]
     names = {member[1][0]: member[2][0].decode() for member in members}
@@ -72,21 +72,21 @@ def load_catalog(run: Path, looks: Iterable[dict] = ()) -> Catalog:
         for holder in named[session] - now:
             catalog.terms[holder][-1][1] = line["t"]
         named[session] = now
-    for look in looks:
-        _add_look(catalog, look)
+    for observation in observations:
+        _add_observation(catalog, observation)
     return catalog
 
 
-def _add_look(catalog: Catalog, look: dict) -> None:
-    """What a look shows was so at some time before its end, so that is the time that counts."""
+def _add_observation(catalog: Catalog, observation: dict) -> None:
+    """What an observation shows was so at some time before its end, so its end is what counts."""
     place = None
-    for name, seen in look["extents"].items():
+    for name, seen in observation["extents"].items():
         if extent := catalog.extents.get(name):
-            extent.seen_at, place = min(extent.seen_at, look["until"]), extent.place
+            extent.seen_at, place = min(extent.seen_at, observation["until"]), extent.place
         elif place:  # The watch on etcd missed it, but those before it are sealed all the same.
             place = place[0], place[1] + 1
         if place and not seen.get("unlisted"):
-            catalog.listings[look["session"]].append((look["until"], place))
+            catalog.listings[observation["session"]].append((observation["until"], place))
 
 
 def _kind_of(line: dict) -> str:

@@ -1,4 +1,4 @@
-"""What the lab did to each node, and when."""
+"""Reads the fault log, and says which faults affected a node at a given time."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field

@@ -1,4 +1,4 @@
-"""Who may work on a session: nothing from a deposed owner, and names come and go only when told."""
+"""Checks that a deposed owner achieves nothing, and that only calls create or delete sessions."""
 
 from collections import defaultdict
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""What the inspector saw, and whether blocks sat in distinct racks in the promised number."""
+"""Loads the inspector's observations, and checks that blocks were in enough distinct racks."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -21,9 +21,9 @@ def racks_holding(block: dict, extent: dict) -> int:
     return len({extent["racks"][slot] for slot in block["held"]})
 
 
-def condition_of(block: dict, look: dict) -> str:
+def condition_of(block: dict, observation: dict) -> str:
     """ "full", "degraded" or "lost"."""
-    extent = look["extents"].get(block["extent"])
+    extent = observation["extents"].get(block["extent"])
     if extent is None or len(block["held"]) < extent["k"]:
         return "lost"
     is_full = racks_holding(block, extent) >= full_count(extent, block["critical"])
@@ -31,11 +31,11 @@ def condition_of(block: dict, look: dict) -> str:
 
 
 @dataclass
-class Sightings:
+class SessionObservations:
     """All the inspector's lines about one session name, in the order of their times."""
 
     layouts: list[dict] = field(default_factory=list)  # Every line: each has the manifest.
-    looks: list[dict] = field(default_factory=list)  # Those that have the blocks too.
+    observations: list[dict] = field(default_factory=list)  # Those that have the blocks too.
 
     def excused_slots(self, extent: str, faults: Faults, until: float) -> set[int]:
         """The slots to which a fault has happened, on any node that was seen to hold them."""
@@ -48,21 +48,21 @@ class Sightings:
         }
 
 
-def load_sightings(run: Path) -> tuple[dict[str, Sightings], list[dict] | None]:
-    """By session name; and the looks of the last complete inspection at the end, if any."""
-    sightings = defaultdict(Sightings)
+def load_observations(run: Path) -> tuple[dict[str, SessionObservations], list[dict] | None]:
+    """By session name; and the observations of the last complete inspection at the end, if any."""
+    observed = defaultdict(SessionObservations)
     lines = list(Lines(run / "holders.jsonl"))
     for line in sorted((line for line in lines if "session" in line), key=lambda line: line["t"]):
-        sightings[line["session"]].layouts.append(line)
+        observed[line["session"]].layouts.append(line)
         if "blocks" in line:
-            sightings[line["session"]].looks.append(line)
+            observed[line["session"]].observations.append(line)
     ends = [line["inspected"] for line in lines if "inspected" in line and line["when"] == "end"]
     if not ends:
-        return sightings, None
-    return sightings, [line for line in lines if line.get("inspection") == ends[-1]]
+        return observed, None
+    return observed, [line for line in lines if line.get("inspection") == ends[-1]]
 
 
-def check_placement(session: str, seen: Sightings, faults: Faults) -> Iterator[Violation]:
+def check_placement(session: str, seen: SessionObservations, faults: Faults) -> Iterator[Violation]:
     crowded = {
         name: extent["racks"]
         for line in seen.layouts
@@ -72,20 +72,24 @@ def check_placement(session: str, seen: Sightings, faults: Faults) -> Iterator[V
     for name, racks in crowded.items():
         yield Violation("placement", session, f"extent {name} has two slots in a rack: {racks}")
     short = {}
-    for look in seen.looks:
-        if look["steady"]:  # Otherwise a write may have freed fragments while they were counted.
-            short.update(_short_blocks(look, seen, faults))
+    for observation in seen.observations:
+        if observation[
+            "steady"
+        ]:  # Otherwise a write may have freed fragments while they were counted.
+            short.update(_short_blocks(observation, seen, faults))
     for message in short.values():
         yield Violation("placement", session, message)
 
 
-def _short_blocks(look: dict, seen: Sightings, faults: Faults) -> Iterator[tuple[int, str]]:
+def _short_blocks(
+    observation: dict, seen: SessionObservations, faults: Faults
+) -> Iterator[tuple[int, str]]:
     excused = {
-        name: seen.excused_slots(name, faults, look["until"]) | set(extent["silent"])
-        for name, extent in look["extents"].items()
+        name: seen.excused_slots(name, faults, observation["until"]) | set(extent["silent"])
+        for name, extent in observation["extents"].items()
     }
-    for index, block in enumerate(look["blocks"]):
-        extent = look["extents"].get(block["extent"])
+    for index, block in enumerate(observation["blocks"]):
+        extent = observation["extents"].get(block["extent"])
         if extent is None:
             if not any(excused.values()):
                 yield index, f"no node has a header for block {index}"

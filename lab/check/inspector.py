@@ -57,7 +57,7 @@ class Inspector:
         for name, view in self._views(names, linearizable=False).items():
             yield self._layout(name, view, began)
 
-    def looks(self, names: list[str], linearizable: bool) -> Iterator[dict]:
+    def observe(self, names: list[str], linearizable: bool) -> Iterator[dict]:
         """Likewise, with its blocks."""
         for first in range(0, len(names), SESSIONS_AT_ONCE):
             began = time.monotonic_ns()
@@ -67,18 +67,20 @@ class Inspector:
             marks_after = self._open_marks(views)
             views_after = self._views(list(views), linearizable)
             for name, view in views.items():
-                look = self._layout(name, view, began)
-                for extent_id, extent in look["extents"].items():
+                observation = self._layout(name, view, began)
+                for extent_id, extent in observation["extents"].items():
                     extent["silent"] = sorted(slot for e, slot in silent if e == extent_id)
                 mark = marks[name] or view["manifest"]["extents"][-1]["mark"]
-                look["blocks"], look["gaps"] = blocks_of(view["manifest"], mark, listings[name])
-                look["steady"] = (
+                observation["blocks"], observation["gaps"] = blocks_of(
+                    view["manifest"], mark, listings[name]
+                )
+                observation["steady"] = (
                     linearizable
                     and marks[name] is not None
                     and marks[name] == marks_after[name]
                     and views_after.get(name, {}).get("revision") == view["revision"]
                 )
-                yield look | {"until": time.monotonic_ns()}
+                yield observation | {"until": time.monotonic_ns()}
 
     def _addresses(self) -> list[str]:
         answering = self._answering.items()

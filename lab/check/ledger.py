@@ -1,4 +1,4 @@
-"""The records that held a write's bytes, and each copy of their fragments, from arenas.jsonl."""
+"""Reads arenas.jsonl for the records that held a write's bytes, and their fragments."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field, replace

@@ -1,4 +1,4 @@
-"""A second opinion, by search: hands each session's calls to Porcupine (porcupine/main.go)."""
+"""Checks linearizability a second time, by search, with Porcupine (porcupine/main.go)."""
 
 import json
 import os

@@ -1,9 +1,9 @@
-"""The one order in which a session's writes can have taken effect, and what it implies.
+"""Derives the one order in which a session's writes can have taken effect, and what it implies.
 
 No search is needed. A handle's writes take effect in the order of their calls, and owners follow
 one another in the order of their takeovers. All that is open is which writes in doubt happened.
 A *position* counts entries of that order. A create is a takeover that leaves no blocks, so the
-lives of one name form a single log.
+sessions that have had one name form a single log.
 """
 
 from bisect import bisect_left

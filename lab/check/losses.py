@@ -1,18 +1,21 @@
-"""*Lost* only beyond the tolerance, counted among the holders of the version that was asked for."""
+"""Checks that a block was reported *lost* only after more failures than it tolerates.
+
+The failures are counted among the holders of the version that was asked for.
+"""
 
 from collections.abc import Iterator
 from dataclasses import replace
 
-from .fate import Fate
+from .block_observations import BlockObservations
 from .faults import Faults
+from .fragment_timeline import FragmentTimeline
 from .history import Call, Violation, before
-from .holders import Sightings, promised_count
+from .holders import SessionObservations, promised_count
 from .ledger import Record
 from .log import Log, Version
-from .looks import Looks
 
 
-def lost_reads(log: Log, seen: Sightings, faults: Faults) -> dict[Call, list[Version]]:
+def lost_reads(log: Log, seen: SessionObservations, faults: Faults) -> dict[Call, list[Version]]:
     """Each read that must be judged, with the versions that it may have been about."""
     return {
         call: _versions_asked_for(call, log)
@@ -24,17 +27,17 @@ def lost_reads(log: Log, seen: Sightings, faults: Faults) -> dict[Call, list[Ver
 def check_lost_blocks(
     reads: dict[Call, list[Version]],
     records: dict[int, list[Record]],
-    sightings: dict[str, Sightings],
+    observed: dict[str, SessionObservations],
     faults: Faults,
 ) -> list[Violation]:
     """One violation for each block, however often it was reported."""
     found = {}
     for read, versions in reads.items():
-        looks = Looks(read, sightings[read.session].looks)
+        observations = BlockObservations(read, observed[read.session].observations)
         reasons = [
-            _why_not_lost(read, version, records.get(version.checksum, []), looks, faults)
-            or _why_not_lost(read, version, possible, looks, faults)
-            for version, possible in _possible_records(versions, records, looks)
+            _why_not_lost(read, version, records.get(version.checksum, []), observations, faults)
+            or _why_not_lost(read, version, possible, observations, faults)
+            for version, possible in _possible_records(versions, records, observations)
         ]
         if all(reasons):
             reason = reasons[0] if reasons else "there was no such block"
@@ -54,13 +57,13 @@ def _nearest(lines: list[dict], call: Call) -> dict:
     return min(lines, key=lambda line: abs(line["t"] - call.end), default={})
 
 
-def _is_behind_a_gap(read: Call, seen: Sightings, faults: Faults) -> bool:
+def _is_behind_a_gap(read: Call, seen: SessionObservations, faults: Faults) -> bool:
     """A record of which no header is left could have overwritten the block (R9)."""
-    look = _nearest(seen.looks, read)
+    observation = _nearest(seen.observations, read)
     return any(
         sum(faults.silences(node, read.start, read.end) for node in extent["nodes"])
         >= promised_count(extent, critical=False)
-        for extent in (look["extents"][gap] for gap in look.get("gaps", []))
+        for extent in (observation["extents"][gap] for gap in observation.get("gaps", []))
     )
 
 
@@ -90,43 +93,53 @@ def _was_passed_over(version: Version, read: Call, log: Log) -> bool:
 
 
 def _possible_records(
-    versions: list[Version], records: dict[int, list[Record]], looks: Looks
+    versions: list[Version], records: dict[int, list[Record]], observations: BlockObservations
 ) -> Iterator[tuple[Version, list[Record]]]:
-    """Each version with its records, less those that a look shows too old or too new."""
+    """Each version with its records, less those that an observation shows too old or too new."""
     for version in sorted(versions, key=lambda version: version.position):
         possible = []
         for record in records.get(version.checksum, []):
-            possible = [record] if looks.had_taken_effect(record) else [*possible, record]
-            if looks.was_not_replaced(record):
+            possible = [record] if observations.had_taken_effect(record) else [*possible, record]
+            if observations.was_not_replaced(record):
                 yield version, possible
                 return
         yield version, possible
 
 
 def _why_not_lost(
-    read: Call, version: Version, records: list[Record], looks: Looks, faults: Faults
+    read: Call,
+    version: Version,
+    records: list[Record],
+    observations: BlockObservations,
+    faults: Faults,
 ) -> str:
     """Empty if at some moment of the read it was lost, and to faults alone."""
     is_owed = _is_owed_a_promotion(version, records, read, faults)
-    fates = []
+    timelines = []
     for record in reversed(records):
-        if missed := looks.missed_by_the_ledger(record):
+        if missed := observations.missed_by_the_ledger(record):
             return f"the ledger lacks record {record.name} on slots {sorted(missed)}"
         is_critical = (
             is_owed
             or _is_critical(version, record, read.end)
-            or looks.was_still_critical(record, until=version.surely_bulk_from)
+            or observations.was_still_critical(record, until=version.surely_bulk_from)
         )
         promised = promised_count(record.code, is_critical)
-        fates.append(Fate(record, promised, faults, read.source.host))
-    if not fates:
+        timelines.append(FragmentTimeline(record, promised, faults, read.source.host))
+    if not timelines:
         return "no arena was seen to hold it"
-    changes = {time for fate in fates for time in fate.changes if read.start < time <= read.end}
+    changes = {
+        time for timeline in timelines for time in timeline.changes if read.start < time <= read.end
+    }
     for time in (read.start, *changes):
-        fate = next((fate for fate in fates if fate.is_accounted_for(time)), None)
-        if fate and len(fate.serving(time)) < fate.record.code["k"]:
+        timeline = next(
+            (timeline for timeline in timelines if timeline.is_accounted_for(time)), None
+        )
+        if timeline and len(timeline.serving(time)) < timeline.record.code["k"]:
             return ""
-    return _describe(next((f for f in fates if f.record.seen_at <= read.end), fates[0]), read.end)
+    return _describe(
+        next((f for f in timelines if f.record.seen_at <= read.end), timelines[0]), read.end
+    )
 
 
 def _is_critical(version: Version, record: Record, time: float) -> bool:
@@ -140,7 +153,9 @@ def _is_owed_a_promotion(
 ) -> bool:
     """A truncation may leave a block in the window as bulk only if it could not be read."""
     return any(
-        Fate(record, record.code["k"], faults, p.cause.source.host).is_whole_during(p.cause)
+        FragmentTimeline(record, record.code["k"], faults, p.cause.source.host).is_whole_during(
+            p.cause
+        )
         for p in version.promotions
         if p.is_sure and before(p.cause, read) and read.end < p.until
         if not faults.is_cut(p.cause.source.host, p.cause.start, p.cause.end)
@@ -148,9 +163,9 @@ def _is_owed_a_promotion(
     )
 
 
-def _describe(fate: Fate, time: float) -> str:
-    serving, failed = sorted(fate.serving(time)), sorted(fate.failed(time))
+def _describe(timeline: FragmentTimeline, time: float) -> str:
+    serving, failed = sorted(timeline.serving(time)), sorted(timeline.failed(time))
     return (
-        f"record {fate.record.name}, which is promised {fate.promised} slots, "
+        f"record {timeline.record.name}, which is promised {timeline.promised} slots, "
         f"had {serving} serving and {failed} failed"
     )

@@ -1,4 +1,4 @@
-"""A read gives the exact bytes of the latest write, and a stream leaves no block out."""
+"""Checks that a read gives the bytes of the latest write, and that a stream omits no block."""
 
 from collections.abc import Iterator
 

@@ -1,4 +1,4 @@
-"""Puts what the inspector sees into holders.jsonl: of all sessions at once, or all through a run."""
+"""Runs the inspector, once over all sessions or all through a run, and writes holders.jsonl."""
 
 import json
 import os
@@ -53,10 +53,10 @@ def _inspect_share(run: Path, inspection: int, open_inspector: Callable, names: 
 
 def _inspect(run: Path, inspection: int, inspector: Inspector, names: list) -> Counter:
     counts = Counter()
-    for look in inspector.looks(names, linearizable=True):
-        _record(run, look | {"inspection": inspection})
-        counts.update(condition_of(block, look) for block in look["blocks"])
-        counts.update(sessions=1, blocks=len(look["blocks"]))
+    for observation in inspector.observe(names, linearizable=True):
+        _record(run, observation | {"inspection": inspection})
+        counts.update(condition_of(block, observation) for block in observation["blocks"])
+        counts.update(sessions=1, blocks=len(observation["blocks"]))
     return counts
 
 
@@ -96,8 +96,8 @@ class Follower:
                     self._revisions[layout["session"]] = layout["revision"]
                     _record(self._run, layout)
             self._layouts_due = time.monotonic() + LAYOUT_PERIOD_S
-        for look in self._inspector.looks(sorted(self._suspects), linearizable=False):
-            _record(self._run, look)
+        for observation in self._inspector.observe(sorted(self._suspects), linearizable=False):
+            _record(self._run, observation)
         self._suspects.clear()
 
     def _live_names(self) -> list[str]:

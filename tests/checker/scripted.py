@@ -82,14 +82,14 @@ class Run:
     def wait(self, seconds: int) -> None:
         self.now += seconds * 1_000_000_000
 
-    def look(self, held, critical=False, racks=range(14), record=0, **keys) -> None:
-        """A look at a session of one block. Slot j is on node nj."""
+    def observe(self, held, critical=False, racks=range(14), record=0, **keys) -> None:
+        """An observation of a session of one block. Slot j is on node nj."""
         nodes, racks = [f"n{slot}" for slot in range(14)], [f"r{rack}" for rack in racks]
         extent = CODE | {"nodes": nodes, "racks": racks, "silent": []}
         name = {"extent": "7", "record": record, "ballot": "0"}
         block = name | {"critical": critical, "held": list(held)}
-        look = {"extents": {"7": extent}, "blocks": [block], "gaps": [], "steady": True}
-        self.line("holders", session="s", until=self.now + 1_000_001, **look | keys)
+        observation = {"extents": {"7": extent}, "blocks": [block], "gaps": [], "steady": True}
+        self.line("holders", session="s", until=self.now + 1_000_001, **observation | keys)
 
     def verdict(self, porcupine: bool = False) -> dict:
         return checker.check(self.folder, porcupine=porcupine)

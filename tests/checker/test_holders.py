@@ -1,4 +1,4 @@
-"""Doctored looks: blocks in too few racks."""
+"""Doctored observations: blocks in too few racks."""
 
 import pytest
 
@@ -11,22 +11,22 @@ BULK = range(10)
 )
 def test_a_block_sits_in_the_promised_number_of_racks(run, critical, held, broken):
     run.create(1)
-    run.look(range(held), critical)
+    run.observe(range(held), critical)
     assert run.broken() == broken
 
 
 def test_a_fault_explains_only_its_own_missing_fragment(run):
     run.create(1)
     run.fault("power_off", 9)
-    run.look(range(9))
+    run.observe(range(9))
     assert run.broken() == []
-    run.look(range(8))
+    run.observe(range(8))
     assert run.broken() == ["placement"]
 
 
 def test_two_slots_in_one_rack_are_caught(run):
     run.create(1)
-    run.look(BULK, racks=[*range(13), 12])
+    run.observe(BULK, racks=[*range(13), 12])
     assert run.broken() == ["placement"]
 
 
@@ -35,6 +35,6 @@ def test_the_last_inspection_at_the_end_gives_the_degraded_blocks(run):
     run.fault("power_off", 7, 8, 9)
     assert run.verdict()["blocks_degraded_at_end"] is None
     for inspection, (held, degraded) in enumerate([(9, 1), (7, 0), (8, 1), (10, 0)]):
-        run.look(range(held), inspection=inspection)
+        run.observe(range(held), inspection=inspection)
         run.line("holders", inspected=inspection, when="end")
         assert run.verdict()["blocks_degraded_at_end"] == degraded

@@ -52,10 +52,10 @@ class FakeProbe:
 def test_a_look_follows_closed_marks_to_the_open_extent(extents):
     inspector = Inspector(FakeProbe(extents), ["0"], skip=set())
     inspector.find_nodes()
-    (look,) = inspector.looks(["s"], linearizable=True)
+    (observation,) = inspector.observe(["s"], linearizable=True)
     names = [str(number) for number in range(extents)]
-    assert [name for name, seen in look["extents"].items() if seen["unlisted"]] == names[1:]
-    assert [(block["extent"], len(block["held"])) for block in look["blocks"]] == [
+    assert [name for name, seen in observation["extents"].items() if seen["unlisted"]] == names[1:]
+    assert [(block["extent"], len(block["held"])) for block in observation["blocks"]] == [
         (name, len(NODES)) for name in names
     ]
-    assert look["steady"] and not look["gaps"]
+    assert observation["steady"] and not observation["gaps"]

@@ -32,7 +32,7 @@ def look_at(run, *listed, unlisted=()) -> None:
         | {"unlisted": (extent, nodes) in unlisted}
         for extent, nodes in (*listed, *unlisted)
     }
-    run.look([], extents=extents, blocks=[], steady=False)
+    run.observe([], extents=extents, blocks=[], steady=False)
 
 
 @pytest.mark.parametrize("kind", ["resume", "open"])

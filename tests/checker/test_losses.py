@@ -382,7 +382,7 @@ def test_a_look_settles_whether_an_append_demoted_a_block_only_if_that_is_in_dou
     run.append(owner, 2, **answer)
     run.fault("kill", 0, 1, 2)
     run.read(owner, 0, error="lost")
-    run.look(range(3, 10), critical=still_critical, steady=False)
+    run.observe(range(3, 10), critical=still_critical, steady=False)
     assert flagged(run) == (still_critical and "error" in answer)
 
 
@@ -404,7 +404,7 @@ def test_a_repair_that_only_a_look_saw_fails_the_record(run, arenas, owner, blin
     arenas.store([0] * (blind == "catalog"), on=20)
     run.fault("kill", 1, 2)
     run.read(owner, 0, error="lost")
-    run.look([*[0] * bool(blind), *range(3, 10)], steady=False)
+    run.observe([*[0] * bool(blind), *range(3, 10)], steady=False)
     assert flagged(run) == bool(blind)
 
 
@@ -415,7 +415,7 @@ def test_an_overwrite_in_doubt_excuses_nothing_if_it_never_took_effect(run, aren
     run.fault("kill", 10, 11, 12)
     owner = run.resume(blocks=1)
     assert lose(run, owner) == 0
-    run.read(owner, 0, content=1) if witness == "read" else run.look(BULK)
+    run.read(owner, 0, content=1) if witness == "read" else run.observe(BULK)
     assert flagged(run) == 1
 
 
@@ -423,7 +423,7 @@ def test_a_second_record_excuses_nothing_if_it_never_took_effect(run, arenas, ow
     arenas.store(range(3, 13), record=1)
     run.fault("kill", 10, 11, 12)
     assert lose(run, owner) == 0
-    run.look(BULK)
+    run.observe(BULK)
     assert flagged(run) == 1
 
 
@@ -431,13 +431,13 @@ def test_a_look_excuses_nothing_that_the_ledger_does_not(run, arenas, owner):
     arenas.store(range(3, 13), record=1)
     run.fault("kill", 0, 1, 2)
     run.read(owner, 0, error="lost")
-    run.look(range(3, 10))
+    run.observe(range(3, 10))
     assert flagged(run) == 1
 
 
 def test_a_replaced_record_does_not_cover_for_a_trim_of_its_successor(run, arenas, owner):
     arenas.store(range(3, 13), record=1)
-    run.look(range(3, 13), record=1)
+    run.observe(range(3, 13), record=1)
     arenas.free([10, 11, 12], record=1)
     run.fault("kill", 0, 1, 2)
     assert lose(run, owner) == 1
@@ -447,7 +447,7 @@ def test_a_replaced_record_does_not_cover_for_a_trim_of_its_successor(run, arena
 def test_a_header_is_lost_only_with_all_the_slots_that_must_have_had_it(run, gaps, failed, within):
     owner = run.create(1)
     run.fault("kill", *range(failed))
-    run.look([], gaps=gaps, steady=False)
+    run.observe([], gaps=gaps, steady=False)
     assert lose(run, owner) == within
 
 
@@ -455,7 +455,7 @@ def test_a_gap_is_not_explained_by_failures_that_are_long_over(run, arenas):
     owner = run.create(1)
     for node in BULK:
         arenas.wipe(node)
-    run.look([], gaps=["7"], steady=False)
+    run.observe([], gaps=["7"], steady=False)
     assert lose(run, owner) == 1
 
 

@@ -24,7 +24,7 @@ class AllLost:
     def session_names(self) -> list[str]:
         return NAMES
 
-    def looks(self, names: list[str], linearizable: bool):
+    def observe(self, names: list[str], linearizable: bool):
         for name in names:
             if name == self._unreachable:
                 raise Unreachable(name)
@@ -42,9 +42,9 @@ def recorded(folder) -> list[dict]:
 
 def test_every_session_is_looked_at_once_and_counted(tmp_path):
     counts = watch.inspect_all(tmp_path, partial(nullcontext, AllLost()), "end")
-    *looks, last = recorded(tmp_path)
-    assert sorted(look["session"] for look in looks) == sorted(NAMES)
-    assert {look["inspection"] for look in looks} == {last["inspected"]}
+    *observations, last = recorded(tmp_path)
+    assert sorted(observation["session"] for observation in observations) == sorted(NAMES)
+    assert {observation["inspection"] for observation in observations} == {last["inspected"]}
     assert counts == dict.fromkeys(("sessions", "blocks", "lost"), len(NAMES)) | {"degraded": 0}
 
 

@@ -16,12 +16,12 @@ def assert_the_ledger_agrees_with_the_first_look(run):
         for record in records
         for copy in record.copies
     }
-    look = RunDir(run).notes("holders")[0]
-    assert look["blocks"]
-    for block in look["blocks"]:
-        nodes = look["extents"][block["extent"]]["nodes"]
+    observation = RunDir(run).notes("holders")[0]
+    assert observation["blocks"]
+    for block in observation["blocks"]:
+        nodes = observation["extents"][block["extent"]]["nodes"]
         name = "{extent}/{record}/{ballot}".format(**block)
         found = [copies.get((nodes[slot], f"{name}/{slot}")) for slot in block["held"]]
         found = [copy for copy in found if copy]  # A surplus may be trimmed in between.
-        assert len(found) >= look["extents"][block["extent"]]["k"]
-        assert all(abs(copy.came - look["t"]) < 600e9 for copy in found)  # One clock.
+        assert len(found) >= observation["extents"][block["extent"]]["k"]
+        assert all(abs(copy.came - observation["t"]) < 600e9 for copy in found)  # One clock.

@@ -120,7 +120,7 @@ class _Run:
         for words in self._options.commands_before:
             self._progress(self._cluster.operate(words).strip())
         self._progress("inspecting, and starting the processes that will resume")
-        self._inspector.look("before")
+        self._inspector.observation("before")
         self._monitor.start()
         self._clients.keep_standbys(self._forecast(_STANDBY_HORIZON_S), wait=True)
         self._network.shape()
@@ -184,7 +184,7 @@ class _Run:
         try:
             if not self._options.quick:
                 self._await_repair()
-            self._inspector.look("end", self._faults.failed_hosts())
+            self._inspector.observation("end", self._faults.failed_hosts())
         except LabError as error:  # A workload may leave the metadata store without a majority.
             self._progress(f"{error}\nIt stays unknown how many blocks are degraded.")
         if not self._options.quick:
@@ -201,7 +201,7 @@ class _Run:
         began_s = time.monotonic()
 
         def is_over():
-            degraded = self._inspector.look("end", self._faults.failed_hosts())["degraded"]
+            degraded = self._inspector.observation("end", self._faults.failed_hosts())["degraded"]
             quiet_s = time.monotonic() - self._monitor.repair_seen_s
             if degraded:
                 self._progress(f"awaiting repair: {degraded} blocks are degraded")

@@ -199,9 +199,11 @@ class _Agent:
             inspector = Inspector(probe, [own_address], {host.name for host in skip})
             try:
                 inspector.find_nodes()
-                for look in inspector.looks(names, linearizable=True):
-                    until_ns = look["until"] + self._run_dir.offset_ns
-                    self._run_dir.note("holders", **look | {"until": until_ns, "inspection": when})
+                for observation in inspector.observe(names, linearizable=True):
+                    until_ns = observation["until"] + self._run_dir.offset_ns
+                    self._run_dir.note(
+                        "holders", **observation | {"until": until_ns, "inspection": when}
+                    )
             except Unreachable as error:
                 raise LabError(f"the look {when} failed: {error}") from None
         self._run_dir.note("run", **{f"looked_{when}": True})

@@ -54,8 +54,8 @@ def _common_plan(parts, facts):
 
 def _merge_inspections(parts, survivors, merged, plan):
     for part in parts:
-        for look in part.notes("holders"):
-            merged.note("holders", **look)
+        for observation in part.notes("holders"):
+            merged.note("holders", **observation)
     # An inspection that some machine did not finish would hide degraded blocks.
     if all(own.get("looked_end") for own in survivors):
         merged.note("holders", t=plan.start_ns, inspected="end", when="end")

@@ -1,11 +1,11 @@
-"""What had become of a record's fragments at any moment, as one client would find them."""
+"""Works out which of a record's fragments a given client could reach at any moment."""
 
 from .faults import DESTROYS, Fault, Faults
 from .history import NEVER, Call
 from .ledger import Copy, Record
 
 
-class Fate:
+class FragmentTimeline:
     def __init__(self, record: Record, promised: int, faults: Faults, client_host: str):
         self.record = record
         self.promised = promised
