@@ -123,6 +123,7 @@ bool FakeStorage::put(HoldingKey key, const wire::RecordHeader& header, const By
   record.fragment = {static_cast<uint32_t>(fragment.size())};
   record.state = State::kHeld;
   replace(key, id_of(header), record);
+  keep_if_unusual(key, header);
   return true;
 }
 
@@ -130,13 +131,17 @@ bool FakeStorage::put_header(HoldingKey key, const wire::RecordHeader& header,
                              Purpose /*purpose*/) {
   if (!holding(key).records.find(id_of(header))) {
     replace(key, id_of(header), FakeRecord::of(header));
+    keep_if_unusual(key, header);
   }
   return true;
 }
 
 std::optional<wire::RecordHeader> FakeStorage::header(HoldingKey key, RecordId id) {
   const auto record = holding(key).records.find(id);
-  return record ? std::optional(record->header(id)) : std::nullopt;
+  if (!record) return std::nullopt;
+  const auto& whole_headers = holding(key).whole_headers;
+  const auto whole = whole_headers.find(id);
+  return whole == whole_headers.end() ? record->header(id) : whole->second;
 }
 
 bool FakeStorage::has_fragment(HoldingKey key, RecordId id) const {
@@ -171,6 +176,13 @@ void FakeStorage::drop_fragment(HoldingKey key, RecordId id) {
 
 void FakeStorage::erase_record(HoldingKey key, RecordId id) {
   if (holding(key).records.find(id)) replace(key, id, {.state = State::kErased});
+  holding(key).whole_headers.erase(id);
+}
+
+// Sizes are compared, and not fields, so that a field added to the header later is kept as well.
+void FakeStorage::keep_if_unusual(HoldingKey key, const wire::RecordHeader& header) {
+  if (FakeRecord::of(header).header(id_of(header)).ByteSizeLong() == header.ByteSizeLong()) return;
+  holding(key).whole_headers.try_emplace(id_of(header), header);
 }
 
 void FakeStorage::replace(HoldingKey key, RecordId id, FakeRecord record) {

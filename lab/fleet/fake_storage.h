@@ -21,6 +21,8 @@ struct FakeHolding final : HoldingView {
   Usage usage() const override;
 
   Records records;
+  // The few headers that say more than a FakeRecord keeps, such as the link to a previous run.
+  boost::container::flat_map<RecordId, wire::RecordHeader> whole_headers;
 };
 
 // What outlives a node's process.
@@ -78,6 +80,7 @@ class FakeStorage final : public Storage {
 
  private:
   FakeHolding& holding(HoldingKey key) const;
+  void keep_if_unusual(HoldingKey key, const wire::RecordHeader& header);
   void replace(HoldingKey key, RecordId id, FakeRecord record);
   uint64_t free_bytes(Purpose purpose) const;
 

@@ -1,12 +1,10 @@
 #include "lab/fleet/records.h"
 
-#include "base/check.h"
 #include "coding/reed_solomon.h"
 
 namespace shardkeep::fleet {
 
 FakeRecord FakeRecord::of(const wire::RecordHeader& header) {
-  check(header.block().name().empty(), "a workload's blocks have no names");
   return {.index = header.has_block() ? header.block().index() : kNone,
           .block_bytes = header.block().size(),
           .demotes = header.has_demotes() ? header.demotes() : kNone,
