@@ -39,6 +39,19 @@ it would answer from one state, and a copy of the other would still match. [witn
 The witness covers clean stops as well, so the token is gone, with its swap, its timeout and its exception for a
 restored etcd. A stop still leaves a notice in etcd, which only makes repair wait longer.
 
+## Where there is no proof
+
+A new incarnation must not look ready while its sessions still count on it. Waiting only for the open extents in its own arena
+would do nothing after a reboot, when the arena is empty. Scanning all manifests would have every rebooted node read the whole of etcd.
+So the node asks every member whether the sessions that it stewards, and that name the node, have had a full visit
+that found nothing to do. It needs two clean passes in a row, because a roll can move a session to a steward that has been asked already.
+
+That is at least 8,000 small requests for each rebooted node in a fleet of 4,000, over about 26 s (reasoned, not measured). A node with a new
+name skips it, so founding a cluster costs nothing. Sessions without a majority are not waited for: an operator who starts
+nodes one at a time, each once the last is ready, would otherwise never start the nodes that they need. The first version waited for every member that
+was not known to be down. That hung a test which starts the nodes in turn after a power cut, because a few nodes cannot find out that the rest are
+down. A node now says that it is ready, and goes on asking, while its connections to half of the members fail. Silence still makes it wait.
+
 ## What it costs
 
 - The kernel does not free a segment with its arena. Every start removes those whose arenas are gone.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/campaign/redundancy.h"
+#include "sim/world/dice.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -137,7 +138,25 @@ void Audit::remove(Session& session, bool force) {
   if (removed.is(ErrorCode::kLost) && !force) remove(session, true);
 }
 
+// None of this goes into the ledger of damage, so it excuses no loss.
+void Audit::reboot_in_turn() {
+  World& world = cluster_.world();
+  world.counters().add("audit.reboots_in_turn");
+  for (Node& node : cluster_.nodes()) {
+    if (!node.is_up() || court_.verdict.failed()) continue;
+    world.trace().say("FAULT {} is rebooted", node.name());
+    node.crash();
+    node.lose_witness();
+    if (chance(world.random(), 0.7)) node.wipe();
+    node.start();
+    if (!run_until([&] { return node.is_caught_up(); }, kTimeToRepair)) {
+      return court_.verdict.violation("a rebooted node does not get ready");
+    }
+  }
+}
+
 void Audit::at_end(Mortals& mortals) {
+  if (mix_.reboots_in_turn && !is_short_of_memory()) reboot_in_turn();
   for (Session& session : workload_.sessions()) {
     // Before the resume, which would clear up after a dead writer.
     if (const Result<TenurePtr> observer = get_handle(session, false)) {

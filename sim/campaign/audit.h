@@ -27,6 +27,7 @@ class Audit {
   std::string garbage(Session& session, const TenurePtr& observer);
   void try_owner(Session& session, const TenurePtr& owner);
   bool has_lost_blocks(Session& session, const TenurePtr& handle);
+  void reboot_in_turn();
   void salvage(Session& session);
   void remove(Session& session, bool force);
   std::string remains();

@@ -123,6 +123,7 @@ Mix draw_mix(uint64_t seed) {
   draw_pipelines(random, mix);
   // With few records to a batch, a steward takes a session in many.
   mix.shape.server.repair_batch_records = one_of(random, {1, 10, 16'384});
+  mix.reboots_in_turn = chance(random, 0.15);
   return mix;
 }
 

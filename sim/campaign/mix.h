@@ -68,7 +68,8 @@ struct Mix {
   std::vector<Fault> faults;  // One is listed several times to make it more likely.
   Duration fault_gap{};
   Duration longest_fault{};
-  double ambush_chance = 0;  // Of a fault at a delicate step of the protocol.
+  bool reboots_in_turn = false;  // At the end, each node as soon as the last one is ready.
+  double ambush_chance = 0;      // Of a fault at a delicate step of the protocol.
   // How many racks may lose memory, and how many may lose their votes, in one round.
   size_t racks_to_destroy = 0;
   size_t racks_to_restart = 0;

@@ -7,6 +7,7 @@
 namespace shardkeep::sim {
 
 inline constexpr std::array kRareBranches{
+    "audit.reboots_in_turn",
     "audit.salvages",
     "catalog.own_write_recognised",
     "catalog.resent_to_new_leader",

@@ -32,6 +32,10 @@ void Node::start(int64_t skew_ppm) {
   process_->listen(*server_);
 }
 
+bool Node::is_caught_up() const {
+  return is_up() && server_->ready() && server_->waiting_for().empty();
+}
+
 void Node::crash() {
   if (!is_up()) return;
   world_.trace().say("{} ends", name());

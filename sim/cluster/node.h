@@ -40,6 +40,8 @@ class Node {
 
   bool is_up() const { return server_ != nullptr; }
   bool is_answering() const { return is_up() && process_->is_running() && server_->serving(); }
+  // As `/readyz` would say.
+  bool is_caught_up() const;
   Server& server() { return *server_; }
   Process& process() { return *process_; }  // Of its latest life.
   Host& host() const { return host_; }

@@ -57,6 +57,7 @@ Demand demand_of(const wire::Request& request) {
     case Request::kAgree:
     case Request::kManifestChanged:
     case Request::kGossip:
+    case Request::kCheckRepaired:
     case Request::kAdopt:
     case Request::kRestore:
     case Request::kAlert:

@@ -171,6 +171,10 @@ bool Membership::ready() const {
          parts_->own_.registered_at() > 0;
 }
 
+bool Membership::is_newcomer() const {
+  return parts_->registrar_ && parts_->registrar_->is_newcomer();
+}
+
 const wire::Member& Membership::self() const { return parts_->self(); }
 ClusterId Membership::cluster() const { return parts_->catalog_.stamp().cluster; }
 const Roster& Membership::roster() const { return parts_->roster_; }

@@ -25,6 +25,8 @@ class Membership {
 
   // Whether the list has caught up with the register as it was when this node joined.
   bool ready() const;
+  // Whether this node is the first of its name, so that no older manifest can depend on it.
+  bool is_newcomer() const;
   const wire::Member& self() const;
   ClusterId cluster() const;
   std::string alarm() const;  // Empty, or what an operator should look at.

@@ -47,11 +47,20 @@ Registrar::Registrar(Runtime runtime, Catalog& catalog, const Roster& roster,
 }
 
 void Registrar::sign_in() {
-  const auto edit = [this](const Catalog::Item&) {
+  const auto edit = [this](const Catalog::Item& item) {
+    if (item.value) {
+      predecessor_.emplace().set_registered_at(item.changed_at);
+      std::ignore = predecessor_->mutable_member()->ParseFromString(*item.value);
+    }
     return Catalog::Change{self_.SerializeAsString()};
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
     if (outcome) {
+      signed_in_ = true;
+      // Our roster then sees that node replaced, so that our stewards do not wait for it.
+      if (predecessor_ && predecessor_->member().node() != self_.node()) {
+        listener_.member(*predecessor_);
+      }
       // Someone of the same name may have signed in over us already.
       const bool ours = outcome->item.value == self_.SerializeAsString();
       listener_.registered(outcome->item.changed_at - (ours ? 0 : 1));

@@ -29,6 +29,8 @@ class Registrar {
 
   // Whether the roster is as long as the register was just after signing in.
   bool caught_up() const { return expected_ && roster_.by_name().size() >= *expected_; }
+  // Whether it has signed in, and no node had its name before.
+  bool is_newcomer() const { return signed_in_ && !predecessor_; }
 
  private:
   void sign_in();
@@ -45,6 +47,8 @@ class Registrar {
   wire::Member self_;
   Listener listener_;
   std::optional<uint64_t> expected_;
+  bool signed_in_ = false;
+  std::optional<wire::Rumour> predecessor_;  // What the register had under our name.
   uint64_t next_page_;
   int retries_ = 0;
   Pending signing_in_;

@@ -28,6 +28,13 @@ WebAnswer refusal(unsigned status, const std::string& why) {
   return {.status = status, .body = why + "\n"};
 }
 
+WebAnswer readiness(const wire::NodeReport& report) {
+  if (!report.ready()) return refusal(503, "starting, stopping, or waiting for etcd");
+  if (report.waiting_for().empty()) return {.body = "ready\n"};
+  return refusal(503, "serving, but it is not safe yet to take down the next node: waiting for " +
+                          report.waiting_for());
+}
+
 class Site : public Operation {
  public:
   Site(EventLoop& loop, Service& node, AdminCheck is_admin)
@@ -45,10 +52,7 @@ class Site : public Operation {
     const std::string& path = request.path;
     if (path == "/") return respond({.type = "text/html; charset=utf-8", .body = kPage});
     if (path == "/healthz") return respond({.body = "ok\n"});
-    if (path == "/readyz") {
-      return respond(report().ready() ? WebAnswer{.body = "ready\n"}
-                                      : refusal(503, "starting, stopping, or waiting for etcd"));
-    }
+    if (path == "/readyz") return respond(readiness(report()));
     if (path == "/metrics") {
       return respond({.type = "text/plain; version=0.0.4",
                       .body = metrics_text(report(), members(), loop_.longest_turn())});

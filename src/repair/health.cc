@@ -82,7 +82,10 @@ void Health::settle() {
     return entry.second.flapping && penalty_of(entry.first) >= kPoorPenalty;
   };
   many_flap_ = is_too_many(std::ranges::count_if(penalties_, flaps), kFlappersOneIn);
-  const auto is_fresh = [&](const auto& entry) { return is_recent(entry.second); };
+  // A node that has been replaced is no sign that this one is cut off.
+  const auto is_fresh = [&](const auto& entry) {
+    return is_recent(entry.second) && membership_.find(entry.first);
+  };
   most_seem_down_ = is_too_many(std::ranges::count_if(outages_, is_fresh), 2);
   if (!most_seem_down_) give_up_on_racks();
   on_change_(std::exchange(changed_, {}));

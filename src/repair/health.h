@@ -33,6 +33,8 @@ class Health {
   // Empty if the member list does not have it as down.
   std::optional<Time> grace_ends(NodeId node, int margin);
 
+  // Whether there is news of the node that `on_change` has not been told yet.
+  bool has_news_of(NodeId node) const { return changed_.contains(node); }
   bool is_drained(NodeId node) const;
   bool is_flapping(NodeId node) const;           // For long enough that it is drained too.
   std::set<std::string> flapping_racks() const;  // Those with such a node; the first few.

@@ -50,6 +50,21 @@ void Repair::tell_its_rack(const KnownMember& returned) {
   }
 }
 
+bool Repair::has_repaired(const wire::CheckRepaired& check) const {
+  const NodeId node{check.node()};
+  const KnownMember* known = shop_.membership.find(node);
+  const bool has_noticed = shop_.membership.ready() && known && known->up &&
+                           known->member().incarnation() == check.incarnation() &&
+                           !health_.has_news_of(node);
+  return has_noticed && std::ranges::none_of(shop_.store.sessions(), [&](const auto& held) {
+           const auto& [session, holdings] = held;
+           const ManifestRead* read = shop_.cache.find(session);
+           // This node has restarted too, and has yet to read the session's manifest.
+           if (!read) return shop_.store.find(*holdings.begin())->adopted_at <= started_;
+           return read->manifest && steward_.is_mending(session, *read->manifest, node);
+         });
+}
+
 bool Repair::handle(const wire::Request& request, Responder& respond) {
   if (request.has_restore()) {
     rebuilder_.handle(request, std::move(respond));
@@ -58,6 +73,10 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
   } else if (request.has_penalty()) {
     health_.hear(request.penalty());
     respond({}, {});
+  } else if (request.has_check_repaired()) {
+    wire::Reply reply;
+    if (!has_repaired(request.check_repaired())) reply.set_status(wire::Reply::UNAVAILABLE);
+    respond(reply, {});
   } else if (request.has_alert()) {
     wire::Reply reply;
     if (!steward_.alert(request.alert())) reply.set_status(wire::Reply::NOT_FOUND);

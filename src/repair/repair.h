@@ -29,9 +29,11 @@ class Repair {
 
  private:
   void on_health(const std::set<NodeId>& nodes);
+  bool has_repaired(const wire::CheckRepaired& check) const;
   void tell_its_rack(const KnownMember& returned);
 
   Runtime runtime_;
+  const Time started_ = runtime_.clock.now();
   Context context_;
   Health health_;
   Workshop shop_;

@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "catalog/fleet_pace.h"
 #include "repair/balance.h"
+#include "wire/extent.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -73,6 +74,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     const auto ours = charges_.find(session);
     if (ours == charges_.end()) continue;
     Dossier& dossier = ours->second.dossier;
+    ++ours->second.changes;
     Time turn_at = turn_of(*read.manifest);
     const auto has_left = [&](NodeId node) {
       return nodes.contains(node) && !shop_.membership.is_up(node);
@@ -230,12 +232,44 @@ void Steward::start_visits() {
       if (charge.released) to_reconsider_.insert(session);
       wake_by(shop_.now());
     };
+    const bool verifies = charge.changes_mended < charge.changes &&
+                          charge.dossier.next_full_visit_at() <= shop_.now();
+    charge.dossier.busy |= verifies;  // A visit that fails leaves it so.
+    const auto on_done = [&charge, on_step, verifies, changes = charge.changes] {
+      if (verifies && !charge.dossier.busy) charge.changes_mended = changes;
+      charge.visit = nullptr;
+      on_step();
+    };
     charge.visit = std::make_unique<Visit>(shop_, charge.dossier, *shop_.cache.find(*session),
-                                           on_step, [&charge, on_step] {
-                                             charge.visit = nullptr;
-                                             on_step();
-                                           });
+                                           on_step, on_done);
   }
+}
+
+bool Steward::is_mending(const std::string& session, const wire::Manifest& manifest,
+                         NodeId node) const {
+  const Membership& membership = shop_.membership;
+  const auto is_replaced = [&](NodeId named) { return !membership.find(named); };
+  const auto is_concerned = [&](NodeId named) { return named == node || is_replaced(named); };
+  if (!names_any(manifest, is_concerned)) return false;
+  int voters = 0;
+  bool lacks_a_vote = false;
+  for (const wire::Slot& slot : open_extent(manifest).slots()) {
+    const NodeId holder{slot.holder().node()};
+    const KnownMember* known = membership.find(holder);
+    const bool has_vote = known && known->member().incarnation() == slot.holder().incarnation();
+    voters += has_vote && known->up ? 1 : 0;
+    lacks_a_vote |= !has_vote && is_concerned(holder);
+  }
+  // Repair can do nothing for it, and waiting could keep the nodes that it needs from starting.
+  if (voters < majority_of(open_extent(manifest))) return false;
+  if (to_reconsider_.contains(session)) return true;
+  const auto ours = charges_.find(session);
+  if (ours == charges_.end()) return false;
+  const Charge& charge = ours->second;
+  if (charge.dossier.waiting && names_any(manifest, is_replaced)) return true;
+  // With untraced blocks and no work, its end may be lost although it has a majority (R8).
+  return charge.changes_mended < charge.changes ||
+         (lacks_a_vote && charge.dossier.untraced_blocks == 0);
 }
 
 void Steward::report(wire::RepairReport& report) const {

@@ -30,6 +30,10 @@ class Steward {
   // Says whether the session is ours.
   bool alert(const wire::Alert& alert);
 
+  // Whether the session is ours, or about to be, and repair has not yet made up for what `node`,
+  // or a node that has been replaced, has lost of it.
+  bool is_mending(const std::string& session, const wire::Manifest& manifest, NodeId node) const;
+
   void report(wire::RepairReport& report) const;
 
  private:
@@ -37,6 +41,10 @@ class Steward {
     Dossier dossier;
     Revision revision = 0;
     std::unique_ptr<Visit> visit;
+    // How often its holders have changed, and what that count was at the start of the last full
+    // visit that found nothing to do.
+    uint64_t changes = 1;
+    uint64_t changes_mended = 0;
     bool released = false;  // It is another's now, and goes when the visit ends.
   };
 

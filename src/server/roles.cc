@@ -16,7 +16,7 @@ wire::Holder as_holder(const wire::Member& member) {
 }  // namespace
 
 Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
-             const wire::Member& self, uint32_t repair_batch_records)
+             const wire::Member& self, Witness& witness, uint32_t repair_batch_records)
     : store_(store),
       membership_(runtime, transport, catalog),
       manifests_(runtime, transport, catalog, membership_),
@@ -29,7 +29,8 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& s
       cache_(runtime, store, manifests_, membership_),
       collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_),
       repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address(),
-              repair_batch_records) {
+              repair_batch_records),
+      readiness_(runtime, transport, membership_, witness) {
   membership_.join(self);
 }
 
@@ -37,6 +38,7 @@ void Roles::add_to(wire::NodeReport& report) const {
   report.mutable_memory()->set_index_bytes(report.memory().index_bytes() + cache_.index_bytes());
   *report.mutable_repair() = repair_.report();
   report.set_ready(ready());
+  report.set_waiting_for(waiting_for());
   if (std::string alarm = membership_.alarm(); !alarm.empty()) report.add_alarms(std::move(alarm));
   report.set_etcd_refuses_writes(!write_probe_.alarm().empty());
   if (report.etcd_refuses_writes()) report.add_alarms(write_probe_.alarm());

@@ -10,6 +10,7 @@
 #include "holder/holder.h"
 #include "holder/manifest_cache.h"
 #include "holder/strain.h"
+#include "repair/readiness.h"
 #include "repair/repair.h"
 
 namespace shardkeep {
@@ -18,9 +19,10 @@ class Roles {
  public:
   // The catalog is open, and `self` carries the incarnation.
   Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
-        const wire::Member& self, uint32_t repair_batch_records);
+        const wire::Member& self, Witness& witness, uint32_t repair_batch_records);
 
   bool ready() const { return membership_.ready(); }
+  std::string waiting_for() const { return readiness_.waiting_for(); }
   size_t fleet_size() const { return membership_.roster().by_name().size(); }
   const ManifestCache& cache() const { return cache_; }
   void add_to(wire::NodeReport& report) const;
@@ -40,6 +42,7 @@ class Roles {
   ManifestCache cache_;
   Collector collector_;
   repair::Repair repair_;
+  repair::Readiness readiness_;
 };
 
 }  // namespace shardkeep

@@ -63,6 +63,7 @@ class Server::Parts {
       : runtime_(runtime),
         transport_(transport),
         repair_batch_records_(settings.repair_batch_records),
+        witness_(witness),
         self_(member_of(identity, store->memory_use().capacity_bytes())),
         store_(std::move(store)),
         catalog_(runtime, std::move(etcd), identity.cluster, stamp_of(store_->anchor())) {
@@ -112,7 +113,7 @@ class Server::Parts {
  private:
   void serve() {
     keep_saving_anchor();
-    roles_.emplace(runtime_, transport_, catalog_, *store_, self_, repair_batch_records_);
+    roles_.emplace(runtime_, transport_, catalog_, *store_, self_, witness_, repair_batch_records_);
   }
 
   void keep_saving_anchor() {
@@ -135,6 +136,7 @@ class Server::Parts {
   Runtime runtime_;
   Transport& transport_;
   const uint32_t repair_batch_records_;
+  Witness& witness_;
   wire::Member self_;
   std::unique_ptr<Storage> store_;
   Catalog catalog_;
@@ -175,6 +177,8 @@ Server::~Server() = default;
 bool Server::serving() const { return parts_->roles() != nullptr; }
 
 bool Server::ready() const { return serving() && parts_->roles()->ready(); }
+
+std::string Server::waiting_for() const { return serving() ? parts_->roles()->waiting_for() : ""; }
 
 size_t Server::fleet_size() const { return ready() ? parts_->roles()->fleet_size() : 0; }
 

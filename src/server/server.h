@@ -61,6 +61,8 @@ class Server : public Service {
   bool serving() const;
   // Whether it also knows the members, and so can answer for the catalog.
   bool ready() const;
+  // Once it is ready: empty, or what must happen before the next node may be taken down.
+  std::string waiting_for() const;
   // How many members there are, up or down. 0 until it is ready.
   size_t fleet_size() const;
   // Of a session that it holds a part of. It may be stale, or null.

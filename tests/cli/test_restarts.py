@@ -69,6 +69,26 @@ def test_crashes_of_one_node_after_another_lose_nothing(shell):
     assert_all_are_whole_and_writable(shell)
 
 
+def test_reboots_of_one_node_after_another_lose_nothing_if_each_is_awaited(shell):
+    for node in up(shell)["nodes"]:
+        shell.stop(node, signal.SIGKILL)
+        os.remove(node["arena"])
+        start(shell, [node])
+    assert_all_are_whole_and_writable(shell)
+
+
+def test_a_node_that_lost_its_memory_says_what_it_waits_for(shell):
+    node = up(shell)["nodes"][0]
+    shell.run("repair", "--pause")
+    shell.stop(node, signal.SIGKILL)
+    os.remove(node["arena"])
+    launch(shell, [node])
+    shell.until(lambda: "fragments are restored" in shell.fetch(node["http"], "/readyz")[1])
+    assert "shardkeep_catching_up 1" in shell.fetch(node["http"], "/metrics")[1]
+    shell.run("repair", "--resume")
+    shell.until(lambda: is_ready(shell, node))
+
+
 @pytest.mark.parametrize("in_place", [True, False])
 def test_old_memory_on_every_node_never_gives_a_shorter_session(shell, in_place):
     nodes = up(shell)["nodes"]

@@ -35,6 +35,9 @@ plant(AnyIncarnationVotes campaign holder/holder.cc
 plant(AWitnessMatchesAnyArena campaign store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])
 plant(ACrashCostsTheVotes campaign store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
+plant(ANodeIsReadyBeforeItsRepair campaign repair/readiness.cc [[if (membership_.is_newcomer())]] [[]])
+plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile repair/steward.cc
+  [[return charge.changes_mended < charge.changes ||]] [[return]])
 plant(TheWitnessMissesARemoval campaign store/format.cc
   [[witness.prepare(entry_digest(arena, place));]] [[]])
 
