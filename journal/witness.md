@@ -52,6 +52,11 @@ nodes one at a time, each once the last is ready, would otherwise never start th
 was not known to be down. That hung a test which starts the nodes in turn after a power cut, because a few nodes cannot find out that the rest are
 down. A node now says that it is ready, and goes on asking, while its connections to half of the members fail. Silence still makes it wait.
 
+A session that is lost all the same could be read with `salvage`, but never written. `recover` seals its open extent at the salvaged
+mark. Copying it into a new session would have needed no new rule, but needs the memory twice and cannot keep the name in one step.
+The final mark names an owner that nobody is, because the old one would otherwise follow into the next extent (R7) and append to a shorter
+log without knowing. Read-only handles have no such name, so the manifest counts recoveries for them.
+
 ## What it costs
 
 - The kernel does not free a segment with its arena. Every start removes those whose arenas are gone.

@@ -55,6 +55,12 @@ class Client {
   Result<Session> open(const std::string& name, OpenOptions options = {});
   void open_async(const std::string& name, OpenOptions options, Callback<Session> done);
 
+  // Makes a session whose end is lost writable again, in the state that `salvage` shows.
+  // Acknowledged writes may be missing from it, and all of its handles are fenced. Any other
+  // session is left alone.
+  Result<Recovery> recover(const std::string& name, RecoverOptions options = {});
+  void recover_async(const std::string& name, RecoverOptions options, Callback<Recovery> done);
+
   // Returns the names of the sessions that start with `prefix`, sorted.
   Result<std::vector<std::string>> sessions(const std::string& prefix = "", Timeout timeout = {});
   void sessions_async(const std::string& prefix, Timeout timeout,

@@ -49,6 +49,18 @@ struct RemoveOptions {
   Timeout timeout;
 };
 
+struct RecoverOptions {
+  // Goes ahead even if the session's nodes are only silent. They cannot be told to refuse its
+  // owner, so stop the owner first: whatever it writes to them later is lost.
+  bool force = false;
+  Timeout timeout;
+};
+
+struct Recovery {
+  bool was_lost = false;  // Otherwise nothing was changed, and nothing is missing.
+  uint32_t blocks = 0;
+};
+
 struct WriteOptions {
   // If true, the block stays critical until it is demoted. If empty, an appended block is bulk and
   // an overwritten block keeps its class. A write inside the critical window is always critical.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/campaign/redundancy.h"
+#include "sim/cluster/script.h"
 #include "sim/world/dice.h"
 
 namespace shardkeep::sim {
@@ -124,7 +125,30 @@ void Audit::salvage(Session& session) {
       });
     });
   }
+  if (opened && !is_short_of_memory()) recover(session, handle->log().table().size());
   remove(session, true);
+}
+
+// The referee's model ends here, so these calls bypass it.
+void Audit::recover(Session& session, uint32_t salvaged_blocks) {
+  for (const TenurePtr& tenure : session.tenures) {
+    if (!tenure->handle.expired()) tenure->client->close(tenure->handle.lock());
+  }
+  Client& client = cluster_.client("auditor");
+  const std::string& name = session.referee.name();
+  Later<Recovery> recovery(cluster_.world());
+  client.recover(name, {.force = true}, kScriptTimeout, recovery.callback());
+  if (!recovery.ok()) return court_.verdict.violation("a recovery ends " + recovery.outcome());
+  if ((*recovery).was_lost) cluster_.world().counters().add("audit.recoveries");
+
+  const Later<Player> resumed = Player::resume(client, name);
+  if (!resumed.ok()) return court_.verdict.violation("a recovered session is " + resumed.outcome());
+  Player owner = *resumed;
+  const Later<uint32_t> index = owner.append("recovered");
+  if (!index.ok() || *index != salvaged_blocks || !owner.read(*index).ok()) {
+    court_.verdict.violation("a recovered session does not go on where the salvaged one ended");
+  }
+  owner.handle().close();
 }
 
 void Audit::remove(Session& session, bool force) {

@@ -29,6 +29,7 @@ class Audit {
   bool has_lost_blocks(Session& session, const TenurePtr& handle);
   void reboot_in_turn();
   void salvage(Session& session);
+  void recover(Session& session, uint32_t salvaged_blocks);
   void remove(Session& session, bool force);
   std::string remains();
 

@@ -8,6 +8,7 @@ namespace shardkeep::sim {
 
 inline constexpr std::array kRareBranches{
     "audit.reboots_in_turn",
+    "audit.recoveries",
     "audit.salvages",
     "catalog.own_write_recognised",
     "catalog.resent_to_new_leader",

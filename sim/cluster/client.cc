@@ -2,6 +2,8 @@
 
 #include "session/sessions.h"
 
+#include "session/recover.h"
+
 namespace shardkeep::sim {
 
 Client::Client(World& world, const std::string& name, std::vector<Address> seeds, Limits limits)
@@ -49,6 +51,12 @@ void Client::remove(const std::string& name, const RemoveOptions& options, Durat
                     Callback<Ok> done) {
   run(std::move(done),
       [&](auto end) { return delete_session(*context_, name, options.force, timeout, end); });
+}
+
+void Client::recover(const std::string& name, const RecoverOptions& options, Duration timeout,
+                     Callback<Recovery> done) {
+  run(std::move(done),
+      [&](auto end) { return recover_session(*context_, name, options.force, timeout, end); });
 }
 
 void Client::close(const HandlePtr& handle) {

@@ -25,6 +25,8 @@ class Client {
             Callback<HandlePtr> done);
   void remove(const std::string& name, const RemoveOptions& options, Duration timeout,
               Callback<Ok> done);
+  void recover(const std::string& name, const RecoverOptions& options, Duration timeout,
+               Callback<Recovery> done);
   void close(const HandlePtr& handle);
 
   // Callbacks that are owed never run.

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/config_file.h"
+#include "cli/recover.h"
 #include "cli/secrets.h"
 #include "cli/sessions.h"
 #include "cli/status.h"
@@ -59,6 +60,7 @@ struct Invocation {
   GetOptions get;
   ListOptions list;
   RemoveOptions remove;
+  RecoverOptions recover;
   wire::Steer steer;
   std::string forgotten;
   Status outcome = Ok{};
@@ -217,6 +219,16 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
   rm.callback([&in] { in.outcome = run_rm(in.client, in.session, in.remove); });
 }
 
+void add_recover(CLI::App& app, Invocation& in) {
+  CLI::App& recover = add_client_command(
+      app, in, "recover",
+      "Make a session whose end is lost writable; its last writes may be missing");
+  recover.add_option("SESSION", in.session)->required();
+  recover.add_flag("--force", in.recover.force,
+                   "Even if its nodes may return; stop its owner first");
+  recover.callback([&in] { in.outcome = run_recover(in.client, in.session, in.recover); });
+}
+
 void add_drain_and_undrain(CLI::App& app, Invocation& in) {
   const auto steer = [&in] { in.outcome = run_steer(in.client, in.steer); };
   CLI::App& drain = add_client_command(
@@ -295,6 +307,7 @@ int run(int argc, char** argv) {
   add_status(app, in);
   add_put_and_get(app, in);
   add_ls_and_rm(app, in);
+  add_recover(app, in);
   add_drain_and_undrain(app, in);
   add_forget(app, in);
   add_repair(app, in);

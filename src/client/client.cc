@@ -3,6 +3,7 @@
 #include "client/credentials.h"
 #include "client/seeds.h"
 #include "client/session_impl.h"
+#include "session/recover.h"
 #include "session/sessions.h"
 
 namespace shardkeep {
@@ -69,6 +70,14 @@ void Client::open_async(const std::string& name, OpenOptions options, Callback<S
          });
 }
 
+void Client::recover_async(const std::string& name, RecoverOptions options,
+                           Callback<Recovery> done) {
+  launch(impl_, "recover", options.timeout, std::move(done),
+         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
+           return recover_session(context, name, options.force, timeout, std::move(end));
+         });
+}
+
 void Client::sessions_async(const std::string& prefix, Timeout timeout,
                             Callback<std::vector<std::string>> done) {
   Callback<std::vector<std::string>> shorten = [client = impl_,
@@ -106,6 +115,10 @@ Result<Session> Client::open(const std::string& name, OpenOptions options) {
 Result<std::vector<std::string>> Client::sessions(const std::string& prefix, Timeout timeout) {
   return impl_->wait<std::vector<std::string>>(
       [&](auto done) { sessions_async(prefix, timeout, done); });
+}
+
+Result<Recovery> Client::recover(const std::string& name, RecoverOptions options) {
+  return impl_->wait<Recovery>([&](auto done) { recover_async(name, options, done); });
 }
 
 Status Client::remove(const std::string& name, RemoveOptions options) {

@@ -65,13 +65,15 @@ bool lacks_successor(const wire::Manifest& manifest, const wire::Prepare& prepar
          reserved <= prepare.known_successors() && reserved < kMaxSuccessors;
 }
 
-Verdict seal_in(wire::Manifest& manifest, const wire::Roll& roll) {
+Verdict seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
+  const wire::Roll& roll = seal.roll();
   const auto& successors = manifest.successors();
   const auto successor = std::ranges::find(successors, roll.successor(), &wire::Extent::id);
   if (open_extent(manifest).id() != roll.extent() || successor == successors.end()) {
     return Verdict::kLeave;
   }
   apply_roll(manifest, roll.final_mark(), *successor);
+  if (seal.recovers()) manifest.set_recoveries(manifest.recoveries() + 1);
   return Verdict::kSwap;
 }
 
@@ -247,8 +249,8 @@ void Gateway::seal(Job& job) {
   };
   job.step = manifests_.update(
       seal.session(), SessionId{seal.session_id()},
-      [&seal](wire::Manifest& manifest) { return seal_in(manifest, seal.roll()); },
-      Urgency::kForeground, on_outcome);
+      [&seal](wire::Manifest& manifest) { return seal_in(manifest, seal); }, Urgency::kForeground,
+      on_outcome);
 }
 
 void Gateway::drop(Job& job) {

@@ -20,8 +20,8 @@ constexpr Backoff kBackoff{.first = 5ms, .longest = 30s};
 constexpr int kFruitlessAfterSetback = 7;
 
 constexpr const char* kEndLost =
-    "most nodes of its open extent lost their memory or restarted, so the end of its log is "
-    "unknown: open it with `salvage`, or delete it with `force`";
+    "most nodes of its open extent lost their memory or their votes, so the end of its log is "
+    "unknown: open it with `salvage`, `shardkeep recover` it, or delete it with `force`";
 constexpr const char* kEndUnreachable =
     "most nodes of its open extent do not answer: bring them back";
 constexpr const char* kNoRoom = "nodes are too full to take its fragments: free or add memory";

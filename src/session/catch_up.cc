@@ -119,6 +119,12 @@ class CatchUp : public Operation {
   void find_end(wire::SessionView view) {
     step_ = find_log_end(context_, std::move(view), intent_, [this](Result<LogEnd> end) {
       if (!end) return finish(done_, end.error());
+      // This handle may know of records that are no longer in the log.
+      if (!log_.manifest().extents().empty() &&
+          log_.manifest().recoveries() != end->view.manifest().recoveries()) {
+        return finish(done_, Error{ErrorCode::kFenced,
+                                   "the session was recovered and may lack writes: open it again"});
+      }
       log_.advance(*end);
       survey_.release();
       step_ = fill_gaps(context_, log_, survey_, tolerated_, [this](Result<GapsFilled> filled) {

@@ -303,7 +303,7 @@ Pending Directory::erase(const wire::Manifest& manifest, ExtentId closed,
 Error forgotten_end() {
   return {ErrorCode::kLost,
           "the session moved on after the snapshot from which etcd was restored, so the end of its "
-          "log is unknown; open it with `salvage` to read what is left, then delete it by force"};
+          "log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
 }
 
 Error error_of(const wire::Reply& reply) {

@@ -28,9 +28,10 @@ Error silent_end() {
 }
 
 Error lost_end() {
-  return {ErrorCode::kLost,
-          "most nodes of the session's open extent lost their memory or restarted, so the end of "
-          "its log is unknown; open it with `salvage` to read what is left"};
+  return {
+      ErrorCode::kLost,
+      "most nodes of the session's open extent lost their memory or their votes, so the end of "
+      "its log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
 }
 
 class FindLogEnd : public Operation {

@@ -97,6 +97,29 @@ def test_old_memory_on_every_node_never_gives_a_shorter_session(shell, in_place)
     shell.run("put", "s0", "-", stdin=b"more", code=5)
 
 
+def test_recover_makes_a_lost_session_writable_and_says_what_may_be_missing(shell):
+    nodes = up(shell)["nodes"]
+    assert b"nothing was changed" in shell.run("recover", "s0")
+    shell.run("recover", "", code=2)
+    roll_back_around(shell, nodes, lambda: shell.run("put", "s0", "-", stdin=b"new"))
+    assert "recover" in shell.run("put", "s0", "-", stdin=b"more", code=5)
+
+    report = shell.run("recover", "s0")
+    assert b"1 block," in report and b"Acknowledged writes" in report and b"can be read" in report
+    shell.run("put", "s0", "-", stdin=b"more")
+    assert shell.run("get", "s0") == b"s0more"
+
+
+def test_recover_names_the_blocks_that_are_lost(shell):
+    nodes = up(shell)["nodes"][:3]
+    shell.run("put", "s0", "-", "--block-size", "2", stdin=b"more")
+    shell.stop_all(nodes, signal.SIGKILL)
+    for node in nodes:
+        os.remove(node["arena"])
+    start(shell, nodes)
+    assert shell.run("recover", "s0").endswith(b"truncate them: 0-2\n")
+
+
 def test_a_clean_restart_keeps_the_votes_while_etcd_is_frozen(shell):
     cluster = up(shell)
     nodes = cluster["nodes"]

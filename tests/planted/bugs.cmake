@@ -72,6 +72,12 @@ plant(OnlyLongLivedHandlesCompact KeepTheManifestAtASteadySizeHoweverManyThereAr
 plant(ADeposedOwnerTakesItsBallotBack campaign session/log_end.cc
   [[intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)]] [[false]])
 
+# R8
+plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite session/recover.cc
+  [[mark.set_owner(raw(context_.runtime.random.id<HandleId>()));]] [[]])
+plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite gateway/gateway.cc
+  [[if (seal.recovers())]] [[if (false)]])
+
 # R9
 plant(GapsAreIgnored campaign session/log.cc
   [[version && last_gap() < version->place ? version : nullptr]] [[version]])

@@ -1,0 +1,115 @@
+// Recovering a session whose end is lost.
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+Later<Recovery> recover(Scenario& s, bool force = false) {
+  Later<Recovery> later(s.world());
+  s.client("operator").recover(kName, {.force = force}, kScriptTimeout, later.callback());
+  return later;
+}
+
+// Every node goes back to the memory that it had before `meanwhile`.
+void roll_back_around(Scenario& s, const std::function<void()>& meanwhile) {
+  std::vector<Memory> copies;
+  for (Node& node : s.nodes()) copies.push_back(node.copy_memory());
+  meanwhile();
+  for (size_t i = 0; i < copies.size(); ++i) {
+    s.nodes()[i].crash();
+    s.nodes()[i].set_memory(copies[i]);
+    s.nodes()[i].start();
+  }
+  s.wait(5s);
+}
+
+TEST(Recover, LeavesASessionThatIsNotLostAndItsOwnerAlone) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  EXPECT_FALSE((*recover(s, true)).was_lost);
+  EXPECT_TRUE(a.append("a1").ok());
+  EXPECT_EQ(s.position(), 0);
+}
+
+TEST(Recover, KeepsTheLatestStateThatAnyNodeRemembers) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  GatePtr unaware = s.hold(requests(Request::kAccept) & to(s.slots(0, 6)));
+  ASSERT_TRUE(a.append("a1").ok());
+  unaware->drop();
+  unaware.reset();
+  for (Node& node : s.nodes()) {
+    node.crash();
+    node.lose_witness();
+    node.start();
+  }
+  ASSERT_EQ(s.resume("b").outcome(), "lost");
+
+  EXPECT_EQ((*recover(s)).blocks, 2);
+  Player b = *s.resume("b");
+  EXPECT_TRUE(b.append("b2").ok());
+  EXPECT_THAT(b.blocks(), ElementsAre("a0", "a1", "b2"));
+  EXPECT_FALSE((*recover(s)).was_lost);
+}
+
+TEST(Recover, FollowsARollThatEtcdHasNotHeardOf) {
+  Scenario s(with_extents_of(2));
+  Player a = s.create("a");
+  GatePtr unsealed = s.hold(requests(Request::kSeal));
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
+  s.wait(100ms);
+  ASSERT_TRUE(a.append("a2").ok());
+  a.client().crash();
+  for (Node& node : s.nodes()) {
+    node.crash();
+    node.lose_witness();
+    node.start();
+  }
+  unsealed->drop();
+  unsealed.reset();
+  ASSERT_EQ(s.position(), 0);
+
+  EXPECT_TRUE((*recover(s)).was_lost);
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1", "a2"));
+}
+
+TEST(Recover, EndsEveryHandleThatMayHaveSeenAMissingWrite) {
+  Scenario s;
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  Player reader = *s.open("r");
+  roll_back_around(s, [&] {
+    ASSERT_TRUE(a.append("a1").ok());
+    ASSERT_THAT(reader.blocks(), ElementsAre("a0", "a1"));
+  });
+  GatePtr unaware = s.hold(from(a.host()));
+  EXPECT_EQ((*recover(s)).blocks, 1);
+  unaware.reset();
+
+  EXPECT_EQ(a.append("a2").outcome(), "fenced");
+  EXPECT_EQ(reader.read(0).outcome(), "fenced");
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
+}
+
+TEST(Recover, TakesForceWhileTheNodesMayReturnAndLostBlocksCanThenBeOverwritten) {
+  Scenario s({.racks = 24});
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  a.client().crash();
+  const std::vector<Node*> holders = s.holders();
+  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->power_off();
+  s.wait(10s);
+  EXPECT_EQ(recover(s).outcome(), "lost");
+  EXPECT_EQ(s.position(), 0);
+
+  EXPECT_TRUE((*recover(s, true)).was_lost);
+  Player b = *s.resume("b");
+  EXPECT_THAT(b.blocks(), ElementsAre("<lost>"));
+  EXPECT_TRUE(b.write(0, "again").ok());
+  EXPECT_THAT(b.blocks(), ElementsAre("again"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
