@@ -24,6 +24,11 @@ A healthy session costs the sweeper no message: the member list says that its op
 Expiries go one at a time, at under 100 a second. In the simulator, 2,500 sessions were reported and expired with
 no more than 200 calls to etcd in any second (`Orphans.ThousandsOfSessions...`).
 
+Measured once with 60,000 small sessions on three real nodes and one etcd, on a busy machine: after the power cut
+193 more sessions a second were reported, and all within 320 s. That took 2% of a core in etcd, and 1 to 2% in the
+sweeper. Expiry began after 640 s, with a time to live of 240 s, because reporting, proving and deleting each take
+a sweep. It went at 61 sessions a second for the minute that we watched, with 8% of a core in etcd.
+
 ## When it may delete
 
 An ordinary expiry closes the open extent, which shuts out a late write. Here there is nothing to close, and the
