@@ -1,4 +1,4 @@
-"""Judges a resume, open or refresh that was answered *lost*, by the extents that it can have asked.
+"""Judges a call that reads no block and was answered *lost*, by the extents that it can have asked.
 
 The end of a log is lost only if more slots of the open extent have failed than a critical block
 bears. Which extent that was comes from etcd's own changes and from the arenas, and never from
@@ -10,14 +10,17 @@ from pathlib import Path
 
 from .catalog import Catalog, Extent
 from .faults import Faults
-from .history import NEVER, Call, Violation
+from .history import NEVER, WRITES, Call, Violation
 from .ledger import first_fragments
 from .log import Log
 from .losses import lost_calls
 
+# These read no block, so nothing but the end of the log can be lost for them.
+NEED_ONLY_THE_END = ("resume", "open", "refresh", "delete", *WRITES)
+
 
 def lost_ends(log: Log, faults: Faults) -> list[Call]:
-    return [call for call in lost_calls(log, faults) if call.kind in ("resume", "open", "refresh")]
+    return [call for call in lost_calls(log, faults) if call.kind in NEED_ONLY_THE_END]
 
 
 def check_lost_ends(

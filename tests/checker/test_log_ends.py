@@ -43,6 +43,15 @@ def test_the_end_of_the_log_is_not_lost_within_the_tolerance(run, kind, failed, 
     assert run.broken() == verdict
 
 
+@pytest.mark.parametrize("kind", ["append", "write", "truncate", "delete"])
+@pytest.mark.parametrize("failed, verdict", [(3, WRONG), (7, RIGHT)])
+def test_a_write_or_a_deletion_is_judged_like_a_resume(run, owner, kind, failed, verdict):
+    fail(run, A, failed, "power_off")
+    arguments = {"append": (owner, 2), "write": (owner, 0, 2), "truncate": (owner, 0), "delete": ()}
+    getattr(run, kind)(*arguments[kind], error="lost")
+    assert run.broken() == verdict
+
+
 @pytest.mark.parametrize("frozen, verdict", [(A, RIGHT), (B, WRONG)])
 def test_a_roll_after_the_answer_neither_accuses_nor_excuses(run, arenas, frozen, verdict):
     look_at(run, A)
