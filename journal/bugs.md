@@ -101,5 +101,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - On real processes, four messages misled. A resume advised salvage while nodes were merely frozen (`Advice.WhileMostNodesAreFrozenItIsToWaitAndWaitingWorks`). `status` spoke of nodes that are down with all of them up (`test_status_holds_out_hope_for_lost_blocks_only_while_one_of_their_nodes_is_down`). A quota made nodes log a lack of memory (`TenantTest.AWriteThatTheQuotaRefusesDoesNotCountAsALackOfMemory`). "No space left" did not name the arena that a wiped node had left behind (`test_without_room_for_its_arena_a_node_names_those_that_no_process_uses`).
 - From outside: with etcd full, a roll closed the extent and could not seal it, and 18 of 20 sessions could not be read or resumed ([rolls](rolls.md)). Tests: the `Roll` suite, `test_a_full_etcd_stops_no_read_and_no_resume`.
 - From outside: the manifest of a session that was resumed for every turn grew without end ([short-lived-handles](short-lived-handles.md)). Tests: the `Turns` suite.
-- By a new scenario: once more than half of the machines had been replaced within 45 s, stewards took themselves for cut off, and waited 90 s for a node that could never return. Test: `Readiness.NorDoesReplacingEveryMachineOrLosingEveryWitness`.
 - By a new scenario: once more than half of the machines had been replaced within 45 s, stewards took themselves for cut off, and waited 90 s for a node that could never return. So did a new machine, as a steward, for the one that it had replaced and never heard of. Test: `Readiness.NorDoesReplacingEveryMachineOrLosingEveryWitness`.

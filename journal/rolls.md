@@ -48,5 +48,5 @@ and an expiry now begin with a transaction that writes, so a full etcd refuses t
 ## Evidence
 
 Spin has the three steps, with sealing at any later time or never, and four new planted bugs. The campaign
-draws a full etcd, which excuses writes that time out but no read and no resume; the planted bug
-`AResumerWaitsForTheSeal` shows that it notices.
+draws a full etcd. That excuses a deletion, the calls that meet one half done, and a write that found nodes
+full. The planted bugs `AResumerWaitsForTheSeal` and `AWriteWaitsForTheReservation` show that it notices the rest.

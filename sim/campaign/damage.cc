@@ -1,6 +1,7 @@
 #include "sim/campaign/damage.h"
 
 #include "store/inspect.h"
+#include "wire/extent.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -26,7 +27,26 @@ Damage::Damage(Cluster& cluster) : cluster_(cluster) {
   cluster.network().tap_mishaps([this](const Packet& packet) {
     mishap_at_[std::minmax(packet.from->index, packet.to->index)] = cluster_.world().now();
   });
+  cluster.network().tap([this](const Packet& packet) { overhear(packet); });
+  cluster.tap_manifests([this](const wire::Manifest& manifest) {
+    session_of_[ExtentId{open_extent(manifest).id()}] = manifest.name();
+  });
   watch();
+}
+
+void Damage::overhear(const Packet& packet) {
+  if (packet.reply != nullptr && packet.reply->status() == wire::Reply::FULL) {
+    short_of_room_at_ = cluster_.world().now();
+  }
+  if (packet.request != nullptr && packet.request->accept().mark().deletion()) {
+    sent_a_deletion_.insert(ExtentId{packet.request->accept().slot().extent()});
+  }
+}
+
+bool Damage::was_short_of_room(Duration since) const { return short_of_room_at_ >= since - kSlack; }
+
+bool Damage::was_being_deleted(const std::string& session, Duration since) const {
+  return happened(being_deleted_at_, session, since);
 }
 
 std::shared_ptr<void> Damage::upset() { return begin(upsets_); }
@@ -90,6 +110,14 @@ Racks Damage::without_votes(const Host& client, Duration since) const {
 void Damage::watch() {
   for (const Node& node : cluster_.nodes()) {
     if (!node.is_answering()) note_silent(node);
+  }
+  std::erase_if(sent_a_deletion_, [this](ExtentId extent) {
+    const std::string& session = session_of_.at(extent);
+    const std::optional<wire::Manifest> manifest = cluster_.manifest(session);
+    return !manifest || open_extent(*manifest).id() != raw(extent);
+  });
+  for (const ExtentId extent : sent_a_deletion_) {
+    being_deleted_at_[session_of_.at(extent)] = cluster_.world().now();
   }
   watch_ = cluster_.world().scheduler().after(kWatchInterval, [this] { watch(); });
 }

@@ -42,6 +42,11 @@ class Damage {
   int taken_again(ExtentId extent, RecordId record) const;
   bool was_upset(Duration since) const { return lasted_until(upsets_, since); }
   bool was_etcd_full(Duration since) const { return lasted_until(full_etcd_, since); }
+  // Whether some node has refused a request for lack of memory.
+  bool was_short_of_room(Duration since) const;
+  // Whether the extent that etcd has as the session's open one had been sent a mark that says
+  // *deletion*.
+  bool was_being_deleted(const std::string& session, Duration since) const;
 
  private:
   using Record = std::pair<ExtentId, RecordId>;
@@ -59,6 +64,7 @@ class Damage {
 
   std::shared_ptr<void> begin(Spells& spells);
   static bool lasted_until(const Spells& spells, Duration since);
+  void overhear(const Packet& packet);
   void watch();
   Racks with_silent(Racks racks, const Host& client, Duration since) const;
 
@@ -70,6 +76,10 @@ class Damage {
   std::set<size_t> retired_;
   std::map<size_t, Duration> silent_at_;
   std::map<std::pair<size_t, size_t>, Duration> mishap_at_;
+  std::map<ExtentId, std::string> session_of_;
+  std::set<ExtentId> sent_a_deletion_;
+  std::map<std::string, Duration> being_deleted_at_;
+  Duration short_of_room_at_ = -1h;
   Spells upsets_;
   Spells full_etcd_;
   Pending watch_;

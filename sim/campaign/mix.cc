@@ -108,6 +108,17 @@ void draw_lifetimes(Random& random, Mix& mix) {
   mix.longest_ttl = 5min;
 }
 
+// A call that waits for a full etcd shows only if etcd stays full beyond its deadline, and no other
+// fault excuses it. Chance alone hardly ever arranges that.
+void draw_long_full_etcd(Random& random, Mix& mix) {
+  if (!chance(random, 0.03)) return;
+  mix.faults = {Fault::kEtcdFull, Fault::kEtcdFull, Fault::kClientCrash,
+                one_of(random, {Fault::kCrashToEmpty, Fault::kPause, Fault::kEtcdFull})};
+  mix.round_length = mix.longest_fault = 30s;
+  mix.fault_gap = 10s;
+  mix.ambush_chance = 0.1;
+}
+
 }  // namespace
 
 Mix draw_mix(uint64_t seed) {
@@ -124,6 +135,7 @@ Mix draw_mix(uint64_t seed) {
   // With few records to a batch, a steward takes a session in many.
   mix.shape.server.repair_batch_records = one_of(random, {1, 10, 16'384});
   mix.reboots_in_turn = chance(random, 0.15);
+  draw_long_full_etcd(random, mix);
   return mix;
 }
 

@@ -26,7 +26,7 @@ enum class Fault : uint8_t {
   kRetirement,  // A machine dies for good, and a new one joins its rack.
   kDrain,
   kClientCrash,
-  kEtcdFull,  // It excuses only calls that write.
+  kEtcdFull,  // It excuses only calls that need to write to etcd.
   // From here on they excuse a call that times out, however few racks are affected.
   kSlowHost,
   kPartition,      // Between random sets of hosts, often one way only.

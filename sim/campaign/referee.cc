@@ -127,7 +127,6 @@ void Referee::adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenW
 
 void Referee::remove(Client& client, bool force, Duration timeout, Then then) {
   const CallPtr call = begin(client, nullptr, model_.begin({.kind = Kind::kRemove}), "remove");
-  has_had_a_removal_ = true;
   rivals_[call->number] = UINT32_MAX;
   client.remove(name_, {.force = force}, timeout, [=, this](const Status& status) {
     call->note_answer(status);
@@ -137,7 +136,9 @@ void Referee::remove(Client& client, bool force, Duration timeout, Then then) {
       require(model_.saw(call->number, is_absent), *call, "the session is still there");
     } else if (!status.is(ErrorCode::kInDoubt)) {
       require(model_.refused(call->number), *call, "it took effect all the same");
-      judge_error(*call, status.error());
+      const bool met_a_full_etcd =
+          status.is(ErrorCode::kUnavailable) && court_.damage.was_etcd_full(call->since);
+      if (!met_a_full_etcd) judge_error(*call, status.error());
     }
     call->end(status, then);
   });

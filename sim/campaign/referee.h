@@ -99,7 +99,6 @@ class Referee {
   const uint64_t contents_seed_;
   Model model_;
   size_t calls_in_progress_ = 0;
-  bool has_had_a_removal_ = false;
   CallNumber latest_call_ = 0;
   std::multimap<size_t, CallNumber> writes_by_size_;
   // For each resume and removal, the latest call when it was answered. One that failed may still

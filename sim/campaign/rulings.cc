@@ -65,9 +65,12 @@ void Referee::judge_view(const Call& call, const Handle& handle) {
 
 void Referee::judge_write(const Call& call, const Edit& change, ByteView bytes,
                           const Result<uint32_t>& index) {
-  // A write may need a roll, and a roll needs etcd.
+  // Within the tolerance, only a write that finds its nodes full has to wait for a roll, and so for
+  // etcd.
+  const bool needed_etcd =
+      court_.damage.was_etcd_full(call.since) && court_.damage.was_short_of_room(call.since);
   const bool timed_out = index.is(ErrorCode::kInDoubt) || index.is(ErrorCode::kUnavailable);
-  if (timed_out && !court_.damage.was_etcd_full(call.since)) judge_timeout(call);
+  if (timed_out && !needed_etcd) judge_timeout(call);
   Tenure& tenure = *call.tenure;
   using Outcome = PipelineCheck::Outcome;
   const Outcome failure = index.is(ErrorCode::kInDoubt) ? Outcome::kInDoubt : Outcome::kRefused;
@@ -140,7 +143,7 @@ void Referee::judge_timeout(const Call& call) {
   if (court_.cluster.world().now() - call.since < kAmpleTime || damage.was_upset(call.since))
     return;
   // A session whose deletion has been decided answers nobody until etcd has forgotten it.
-  if (damage.was_etcd_full(call.since) && has_had_a_removal_) return;
+  if (damage.was_etcd_full(call.since) && damage.was_being_deleted(name_, call.since)) return;
   Racks racks = damage.without_votes(call.client.host(), call.since);
   racks.insert(damage.destroyed().begin(), damage.destroyed().end());
   require(std::ssize(racks) > court_.tolerance(false), call,

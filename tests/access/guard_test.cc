@@ -141,7 +141,6 @@ class GuardTest : public testing::Test {
   uint32_t records_ = 0;
 };
 
-// Seal is missing because it needs a voucher too.
 const Kinds kOwnersKinds = {"ping",   "promise", "accept",  "peek",   "put",
                             "get",    "list",    "release", "lookup", "prepare",
                             "create", "seal",    "drop",    "remove", "list_sessions"};

@@ -63,6 +63,13 @@ plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsP
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])
 plant(AResumerWaitsForTheSeal campaign session/log_end.cc
   [[context_.trusts_marks && ]] [[false && ]])
+plant(AWriteWaitsForTheReservation campaign session/roller.cc
+  [[[this] { is_checking_ = false; });]] [[nullptr);]])
+plant(TheOwnerRollsWithoutClosing campaign session/owner.cc
+  [[  step_ = send_mark([this] {
+    step_ = context_.runtime.clock.after({}, [this] { follow(rolled(log_.view(), proposed_)); });
+  });]]
+  [[  step_ = context_.runtime.clock.after({}, [this] { follow(rolled(log_.view(), proposed_)); });]])
 plant(ASuccessorIsNotChecked ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
   session/successor.cc [[tally.outcome == Tally::Outcome::kMajority]] [[true]])
 plant(OnlyLongLivedHandlesCompact KeepTheManifestAtASteadySizeHoweverManyThereAre

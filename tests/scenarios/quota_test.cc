@@ -99,6 +99,7 @@ TEST(Quota, ACriticalWriteMovesOnToNodesWhoseSharesAreFree) {
   ASSERT_TRUE(a.append("moved", kCritical).ok());
   EXPECT_EQ(open_extent(a.handle().log().manifest()).position(), 1);
   EXPECT_GE(shares.takers_of(5), 12);
+  EXPECT_TRUE(s.until_rolled_to(1));
 }
 
 TEST(Quota, NodesThatAreMerelyFullAreDoneWithout) {
