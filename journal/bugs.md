@@ -93,7 +93,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 4022626: a critical block stayed one fragment short for good. Its only other slot was on a node that answered *full* although half of it was free, and only sessions at rest were ever moved for room. A stuck one now leaves such a node. Test: `FullHolder.IsLeftByTheSession`.
 - Seed 5076709: the cure for 4022626 crashed a steward whose census lacked the open extent, because its end could not be found. It now waits. Test: `FullHolder.IsNotLeftWhileTheEndOfTheLogIsUnknown`.
 - Seed 5055494 was the referee's mistake. A node lost its memory, and the cluster was too full to rebuild the fragment. A drain then gave that node another fragment of the same block, and it lost power. That is two fragments, which the referee counted as one rack. It now counts a rack again for a fragment that reached it after it was last destroyed. A reviewer confirmed this from the trace, and narrowed the first form of the rule, which would also have excused two fragments that wrongly shared a rack. Of 259 verdicts of *lost* in 3,000 seeds from 5055000, the rule bears only on that seed's two.
-- By reading, and **not fixed**: the cure for 4022626 weighs what the full holder has, and not what it lacks. If no node can take the missing fragment, but some look emptier, the slot moves on at every visit. With a fragment of 100 kB, and 64 KiB on every node that could take it, that made 126 moves and 127 rolls in a simulated hour, against one roll before. The block kept its other fragments, and the status named the cause.
+- By reading: the cure for 4022626 weighed what the full holder has, and not what it lacks. If no node could take the missing fragment, but some looked emptier, the slot moved on at every visit: 126 moves and 127 rolls in a simulated hour ([repair](repair.md#leaving-a-full-node)). Test: `FullHolder.IsKeptIfNoOtherNodeCouldTakeWhatItLacks`.
 - From outside: a crash of every node lost all sessions although their memory was intact, and so did a clean restart during a pause of etcd ([witness](witness.md)). Tests: `test_restarts.py`, `Execution.ACrashOfEveryNodeWhileEtcdIsAwayLosesNothing`.
 - Seed 1802: a deletion said that a session's nodes were gone, and advised `force`, when they were only silent. Test: `Execution.ADeletionSaysThatSilentNodesMayReturn`.
 - On real processes: a full etcd raised no alarm ([full-etcd](full-etcd.md)). Test: `FullEtcd.RaisesAnAlarmInAnIdleClusterUntilItHasRoomAgain`.

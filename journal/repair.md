@@ -70,3 +70,21 @@ a session's last choice, which is a spare slot with no data. So stewards go by m
 session's holders and 32 random nodes, and move a slot if the source would still be a tenth fuller. In
 `Fleet.NewNodesAndNewRacksTakeTheirShareAndThenNothingMoves` (simulated) a new rack has over 70% of the mean
 within three minutes. It has not been run at the target's size.
+
+## Leaving a full node
+
+A holder can refuse a fragment with half of its memory free, if that lies in small holes. So a stuck session
+treated such a holder as full to the brim, and moved to any node that was not. If that node could not take the
+fragment either, it counted as full in its turn, and the slot moved for ever.
+
+| option | verdict (reasoned) |
+|---|---|
+| Wait longer after each move | It moves for ever, more slowly |
+| Remember the nodes that were tried | The move itself may change the steward, which then knows nothing |
+| Add the missing bytes to what the target must have free | Two nodes with their room in holes still pass the slot back and forth |
+| **Every move must make progress that cannot be undone** | Chosen |
+
+Nodes now tell their largest free piece. A move is made if all that the slot holds and lacks fits in that piece,
+which ends the shortage. Otherwise it must meet the ordinary rule of balancing, with the nodes' true fill, so the
+slot only ever goes to emptier nodes; and the largest missing fragment must fit. Other writers may take the room
+meanwhile, so this holds for a cluster at rest. The simulated hour that had 126 moves now has none.

@@ -75,6 +75,7 @@ class FakeStorage final : public Storage {
   const wire::CatalogAnchor& anchor() const override { return memory_.anchor; }
   void set_anchor(const wire::CatalogAnchor& anchor) override { memory_.anchor = anchor; }
 
+  uint64_t largest_free_bytes() const override { return free_bytes(); }
   uint64_t free_bytes() const override { return free_bytes(Purpose::kNewData); }
   wire::MemoryUse memory_use() const override;
 

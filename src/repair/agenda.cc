@@ -98,6 +98,10 @@ class Stocking {
       if (count <= 0) return;
       if (record.held[slot]) continue;
       --count;
+      loads_[slot] += {.records = 1,
+                       .missing_bytes = size_of(record),
+                       .largest_missing = size_of(record),
+                       .in_open_extent = state_.is_open};
       if (order) {
         order->others.set(slot);
       } else {
@@ -152,6 +156,8 @@ class Stocking {
 Load& Load::operator+=(const Load& other) {
   records += other.records;
   bytes += other.bytes;
+  missing_bytes += other.missing_bytes;
+  largest_missing = std::max(largest_missing, other.largest_missing);
   in_open_extent |= other.in_open_extent;
   return *this;
 }

@@ -26,10 +26,12 @@ struct SlotChange {
   Incarnation incarnation{};       // With kRetire: the one that has the copy.
 };
 
-// The fragments of one session on one node.
+// The fragments of one session that a holder has, and those that it has been ordered to rebuild.
 struct Load {
-  uint64_t records = 0;
+  uint64_t records = 0;  // Of both kinds.
   uint64_t bytes = 0;
+  uint64_t missing_bytes = 0;
+  uint64_t largest_missing = 0;
   bool in_open_extent = false;
 
   Load& operator+=(const Load& other);

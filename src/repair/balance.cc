@@ -14,6 +14,8 @@ constexpr int kNodesDrawn = 32;
 // A move must leave its source fuller than its target by this much, so that none is ever undone.
 constexpr double kGapOfCapacity = 0.01;
 constexpr double kGapOfSource = 0.1;
+// More than the entries of a record take in an arena, with the longest name and all rounding.
+constexpr uint64_t kRecordOverheadBytes = 512;
 
 class Balance : public Operation {
  public:
@@ -25,7 +27,6 @@ class Balance : public Operation {
         full_(std::move(full)),
         done_(std::move(done)),
         loads_(loads) {
-    for (const NodeId node : full_) loads_.try_emplace(node);
     if (!full_.empty()) std::erase_if(loads_, [&](auto& of) { return !full_.contains(of.first); });
     std::set<NodeId> nodes = targets_ = draw_targets();
     for (const auto& [node, load] : loads_) nodes.insert(node);
@@ -51,14 +52,8 @@ class Balance : public Operation {
         const KnownMember* source = shop_.membership.find(source_id);
         const KnownMember* target = shop_.membership.find(target_id);
         if (!source || !target || !room.contains(source_id) || !room.contains(target_id)) continue;
-        const auto moved = static_cast<double>(load.bytes);
-        const double left =
-            !full_.empty()
-                ? 1
-                : fill_of(source->member(), static_cast<double>(room.at(source_id)) + moved);
-        const double taken =
-            fill_of(target->member(), static_cast<double>(room.at(target_id)) - moved);
-        const double gap = left * (1 - kGapOfSource) - kGapOfCapacity - taken;
+        const double gap = gain_of(load, source->member(), room.at(source_id), target->member(),
+                                   room.at(target_id));
         if (gap <= best_gap || !may_move(source->member(), target->member())) continue;
         best_gap = gap;
         source_ = source->member();
@@ -70,6 +65,21 @@ class Balance : public Operation {
     step_ = roll(shop_, view_, {}, [this](const Status& status) {
       status&& refresh() ? begin_moves() : finish(done_, false);
     });
+  }
+
+  // Above 0 if the move is worth making. Neither kind of move can go on for ever: one goes to a
+  // node that is sure to take what is missing, and so ends the shortage, and the other only ever
+  // goes to an emptier node.
+  double gain_of(const Load& load, const wire::Member& source, Room on_source,
+                 const wire::Member& target, Room on_target) const {
+    if (on_target.in_one_piece < load.largest_missing) return 0;
+    const uint64_t needed = load.bytes + load.missing_bytes + load.records * kRecordOverheadBytes;
+    const bool ends_a_shortage = !full_.empty() && on_target.in_one_piece >= needed;
+    const double left =
+        ends_a_shortage ? 1 : fill_of(source, static_cast<double>(on_source.bytes + load.bytes));
+    const double taken = fill_of(target, static_cast<double>(on_target.bytes) -
+                                             static_cast<double>(load.bytes + load.missing_bytes));
+    return left * (1 - kGapOfSource) - kGapOfCapacity - taken;
   }
 
   static double fill_of(const wire::Member& member, double free_bytes) {
@@ -141,7 +151,7 @@ class Balance : public Operation {
   Workshop& shop_;
   const std::shared_ptr<const Topology> topology_;
   wire::SessionView view_;
-  const std::set<NodeId> full_;  // If any, only these are sources, and they count as filled up.
+  const std::set<NodeId> full_;  // If any, only these are sources.
   Callback<bool> done_;
   Loads loads_;
   std::set<NodeId> targets_;
@@ -170,7 +180,8 @@ Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Loads& lo
     for (const wire::Slot& slot : extent.slots()) {
       is_settled &= !slot.has_incoming();
       const NodeId node{slot.holder().node()};
-      if (shop.health.is_shunned(node)) full.insert(node);
+      const bool lacks = loads.contains(node) && loads.at(node).missing_bytes > 0;
+      if (lacks && shop.health.is_shunned(node)) full.insert(node);
     }
   }
   if (full.empty() || !is_settled) return shop.runtime.clock.after({}, [done] { done(false); });

@@ -13,7 +13,8 @@ namespace shardkeep::repair {
                               Callback<bool> done);
 
 // The same, for a session whose repair is stuck on holders without room. Those may even seem to
-// have some, if it lies in small holes. It waits for moves that are under way.
+// have some, if it lies in small holes. A slot goes only to a node that has room for what it lacks
+// too. It waits for moves that are under way.
 [[nodiscard]] Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Loads& loads,
                                        Callback<bool> done);
 

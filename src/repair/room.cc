@@ -14,7 +14,9 @@ class AskForRoom : public Operation {
     ping.mutable_ping();
     for (const NodeId node : nodes) {
       calls_[node] = shop.peer(node).call(ping, [this, node](const wire::Reply& reply) {
-        if (reply.status() == wire::Reply::OK) room_[node] = reply.free_bytes();
+        if (reply.status() == wire::Reply::OK) {
+          room_[node] = {reply.free_bytes(), reply.largest_free_bytes()};
+        }
         const auto finished = calls_.extract(node);
         if (calls_.empty()) end_after({});
       });

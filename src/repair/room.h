@@ -7,7 +7,11 @@
 
 namespace shardkeep::repair {
 
-using FreeBytes = std::map<NodeId, uint64_t>;
+struct Room {
+  uint64_t bytes = 0;
+  uint64_t in_one_piece = 0;
+};
+using FreeBytes = std::map<NodeId, Room>;
 
 // Pings the nodes for their free memory. Those that do not answer soon are left out.
 [[nodiscard]] Pending ask_for_room(Workshop& shop, const std::set<NodeId>& nodes,

@@ -105,7 +105,7 @@ class ChangeSlots : public Operation {
       }
       const std::pair cost(
           shop_.health.fitness(node),
-          -appeal(room.at(node), known->member().capacity_bytes(), shop_.runtime.random));
+          -appeal(room.at(node).bytes, known->member().capacity_bytes(), shop_.runtime.random));
       if (!best || cost < best_cost) std::tie(best, best_cost) = std::pair(&known->member(), cost);
     }
     return best;

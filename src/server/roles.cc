@@ -66,6 +66,7 @@ void Roles::handle(const wire::Request& request, const Bytes& payload, Responder
   wire::Reply reply;
   if (request.has_ping()) {
     reply.set_free_bytes(store_.free_bytes());
+    reply.set_largest_free_bytes(store_.largest_free_bytes());
     strain_.annotate(request, reply);
   } else if (request.has_manifest_changed()) {
     const auto& hint = request.manifest_changed();

@@ -97,9 +97,7 @@ void Arena::remove_entry(Place place) {
 
 Bytes Arena::landing(size_t size, Purpose purpose) {
   if (size == 0 || size > kMaxBlockBytes || cell_bytes(size) > free_bytes(purpose)) return {};
-  // Twice the reserve, so that the table has room for the entries of fragments that fill holes.
-  const uint64_t limit = minus(shared_bytes_, table_.end() + 2 * table_reserve_bytes_);
-  const auto start = fragments_->space.take(cell_bytes(size), limit);
+  const auto start = fragments_->space.take(cell_bytes(size), fragment_limit());
   if (!start) return {};
 
   const Place place(fragments_->mirror(*start, size), size);
@@ -145,6 +143,12 @@ uint64_t Arena::free_bytes(Purpose purpose) const {
   return minus(shared_bytes_, entry_bytes() + fragment_bytes() + kept);
 }
 
+uint64_t Arena::largest_free_bytes(Purpose purpose) const {
+  const FreeSpace& space = fragments_->space;
+  const uint64_t piece = std::max(space.largest_hole(), minus(fragment_limit(), space.end()));
+  return std::min(piece, free_bytes(purpose)) / kFragmentAlignment * kFragmentAlignment;
+}
+
 uint64_t Arena::fragment_bytes() const { return fragments_->space.used_bytes(); }
 
 size_t Arena::index_bytes() const { return table_.index_bytes() + fragments_->space.index_bytes(); }
@@ -153,6 +157,11 @@ bool Arena::is_landing(const Bytes& bytes) const {
   const auto* lent = std::get_deleter<Return>(bytes.owner);
   return lent && lent->fragments == fragments_ && lent->place.size() == bytes.size() &&
          fragments_->loans.at(lent->place.offset()).state == Fragments::Loan::kLanding;
+}
+
+// Twice the reserve, so that the table has room for the entries of fragments that fill holes.
+uint64_t Arena::fragment_limit() const {
+  return minus(shared_bytes_, table_.end() + 2 * table_reserve_bytes_);
 }
 
 uint64_t Arena::table_limit(Purpose purpose) const {

@@ -45,6 +45,7 @@ class Arena {
 
   uint64_t capacity_bytes() const { return memory_.size(); }
   uint64_t free_bytes(Purpose purpose) const;
+  uint64_t largest_free_bytes(Purpose purpose) const;
   uint64_t entry_bytes() const { return table_.used_bytes(); }
   uint64_t fragment_bytes() const;
   size_t index_bytes() const;
@@ -54,6 +55,7 @@ class Arena {
   struct Return;
 
   bool is_landing(const Bytes& bytes) const;
+  uint64_t fragment_limit() const;  // How far the fragments may reach.
   // How far the table may reach.
   uint64_t table_limit(Purpose purpose) const;
 

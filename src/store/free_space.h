@@ -21,6 +21,7 @@ class FreeSpace {
 
   uint64_t end() const { return end_; }
   uint64_t used_bytes() const { return used_bytes_; }
+  uint64_t largest_hole() const { return by_fit_.empty() ? 0 : by_fit_.rbegin()->size; }
   size_t index_bytes() const;
 
  private:

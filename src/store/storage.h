@@ -97,6 +97,8 @@ class Storage {
   virtual void set_anchor(const wire::CatalogAnchor& anchor) = 0;
 
   virtual uint64_t free_bytes() const = 0;
+  // The most of that in one piece. A fragment needs one piece, and the room may lie in small holes.
+  virtual uint64_t largest_free_bytes() const = 0;
   virtual wire::MemoryUse memory_use() const = 0;
 };
 

@@ -76,6 +76,9 @@ class Store final : public Storage {
   void set_anchor(const wire::CatalogAnchor& anchor) override;
 
   uint64_t free_bytes() const override { return arena_.free_bytes(Purpose::kNewData); }
+  uint64_t largest_free_bytes() const override {
+    return arena_.largest_free_bytes(Purpose::kNewData);
+  }
   wire::MemoryUse memory_use() const override;
 
  private:

@@ -286,6 +286,24 @@ TEST_F(FullHolder, IsLeftByTheSession) {
       within(5min, [&] { return !names("s", *shrunk) && status().degraded_blocks() == 0; }));
 }
 
+// The other nodes are empty, and so look better than the holder by every measure but one.
+TEST_F(FullHolder, IsKeptIfNoOtherNodeCouldTakeWhatItLacks) {
+  const std::vector<Node*> named = holders("s");
+  for (Node& node : cluster().nodes()) {
+    if (std::ranges::count(named, &node) > 0) continue;
+    node.crash();
+    node.set_memory(Memory(64 * kKiB));
+    node.start();
+  }
+  run_for(1h);
+  EXPECT_EQ(count("repair.balancings"), 0);
+  EXPECT_LE(count("repair.rolls"), 1);
+  ASSERT_EQ(status().troubles_size(), 1);
+
+  cluster().add_node("new");
+  EXPECT_TRUE(within(5min, [&] { return status().degraded_blocks() == 0; }));
+}
+
 TEST_F(FullHolder, IsNotLeftWhileTheEndOfTheLogIsUnknown) {
   ASSERT_TRUE(cluster().world().run_until([&] { return manifest("s").extents_size() > 1; }, 1min));
   GatePtr votes = cluster().network().hold(requests(Request::kPeek) | requests(Request::kPromise));
