@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "sim/campaign/limits.h"
 #include "sim/campaign/redundancy.h"
+#include "sim/campaign/rest_check.h"
 #include "sim/cluster/script.h"
 #include "sim/world/dice.h"
 
@@ -14,6 +16,7 @@ constexpr int kTries = 3;
 constexpr Duration kTimeToEndCalls = 10min;  // A stream has a deadline for each block.
 constexpr Duration kTimeToRepair = 30min;
 constexpr Duration kTimeToReport = 1min;
+constexpr Duration kTimeToRoll = 1min;
 constexpr Duration kTimeToFree = 30min;
 // Far beyond any sound run. It ends those that spin without letting time pass.
 constexpr uint64_t kMaxEvents = 20'000'000;
@@ -38,6 +41,8 @@ void Audit::after_round() {
   await(1min, [&] { return cluster_.is_ready() ? "" : "a node does not get ready"; });
   cluster_.client("auditor").restart();
   for (Session& session : workload_.sessions()) look_after(session);
+  RestCheck rest(cluster_);
+  await(kTimeToRepair, [&] { return rest.problem(); });
   if (!is_short_of_memory()) court_.damage.forgive();
 }
 
@@ -76,9 +81,20 @@ std::string Audit::garbage(Session& session, const TenurePtr& observer) {
 }
 
 void Audit::try_owner(Session& session, const TenurePtr& owner) {
-  const Status appended = insist("an append", [&](Referee::Then then) {
-    session.referee.write(owner, {.size = 50, .critical = true}, kCallTimeout, std::move(then));
-  });
+  const auto write = [&](Edit::Kind kind) {
+    return insist("an append", [&](Referee::Then then) {
+      Edit edit{.kind = kind, .size = 50, .critical = true};
+      if (mix_.longest_names) edit.name = longest_name(fmt::format("audit-{}", ++names_given_));
+      session.referee.write(owner, edit, kCallTimeout, std::move(then));
+    });
+  };
+  Status appended = write(Edit::Kind::kAppend);
+  if (appended.is(ErrorCode::kInvalid) &&
+      owner->handle.lock()->log().table().size() == mix_.shape.limits.session_blocks) {
+    cluster_.world().counters().add("limits.session_blocks");
+    appended = write(Edit::Kind::kOverwrite);
+  }
+  if (appended && mix_.longest_names) cluster_.world().counters().add("limits.name_bytes");
   if (appended || appended.is(ErrorCode::kFenced) || appended.is(ErrorCode::kLost)) return;
   if (appended.is(ErrorCode::kFull) && is_short_of_memory()) return;
   const size_t manifest_limit = court_.cluster.shape().limits.manifest_bytes;
@@ -86,6 +102,14 @@ void Audit::try_owner(Session& session, const TenurePtr& owner) {
       owner->handle.lock()->log().manifest_bytes() >= manifest_limit)
     return;
   court_.verdict.violation("an append fails on a healed cluster: " + appended.error().message);
+}
+
+// A roll that has failed is tried again with the next write.
+std::string Audit::overfull_extent(Session& session, const TenurePtr& owner) {
+  const char* limit = limit_reached_by_extent(owner->handle.lock()->log(), mix_.shape.limits);
+  if (limit == nullptr || is_short_of_memory()) return "";
+  try_owner(session, owner);
+  return fmt::format("an extent stays open beyond {}", limit);
 }
 
 bool Audit::has_lost_blocks(Session& session, const TenurePtr& handle) {
@@ -190,6 +214,7 @@ void Audit::at_end(Mortals& mortals) {
     if (owner.is(ErrorCode::kLost)) salvage(session);
     if (!owner) continue;
     try_owner(session, *owner);
+    await(kTimeToRoll, [&] { return overfull_extent(session, *owner); });
     has_lost_blocks(session, *owner);
   }
   await(kTimeToFree, [&] {

@@ -26,6 +26,7 @@ class Audit {
   std::string shortfall(Session& session, const TenurePtr& observer);
   std::string garbage(Session& session, const TenurePtr& observer);
   void try_owner(Session& session, const TenurePtr& owner);
+  std::string overfull_extent(Session& session, const TenurePtr& owner);
   bool has_lost_blocks(Session& session, const TenurePtr& handle);
   void reboot_in_turn();
   void salvage(Session& session);
@@ -44,6 +45,7 @@ class Audit {
   Cluster& cluster_;
   const Mix& mix_;
   Workload& workload_;
+  int names_given_ = 0;
 };
 
 }  // namespace shardkeep::sim

@@ -119,6 +119,21 @@ void draw_long_full_etcd(Random& random, Mix& mix) {
   mix.ambush_chance = 0.1;
 }
 
+// The limits of an extent are small in most seeds already.
+void draw_extremes(Random& random, Mix& mix) {
+  Shape& shape = mix.shape;
+  mix.longest_names = chance(random, 0.1);
+  mix.largest_blocks = mix.link_bytes_per_s == 0 && chance(random, 0.03);
+  if (chance(random, 0.05)) {  // Some nodes have room, but not for a whole fragment.
+    mix.max_block_bytes = 200'000;
+    mix.max_blocks = 2;
+    shape.arena_bytes = 2 * kMiB;
+    shape.server.founding.set_max_k(between(random, 1, 2));
+    shape.small_nodes = between(random, 1, shape.racks * shape.nodes_per_rack / 2 + 1);
+  }
+  if (chance(random, 0.1)) shape.limits.session_blocks = mix.max_blocks;
+}
+
 }  // namespace
 
 Mix draw_mix(uint64_t seed) {
@@ -136,6 +151,7 @@ Mix draw_mix(uint64_t seed) {
   mix.shape.server.repair_batch_records = one_of(random, {1, 10, 16'384});
   mix.reboots_in_turn = chance(random, 0.15);
   draw_long_full_etcd(random, mix);
+  draw_extremes(random, mix);
   return mix;
 }
 

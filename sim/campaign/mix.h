@@ -80,8 +80,10 @@ struct Mix {
   int deeds_per_round = 0;
   uint32_t max_blocks = 0;
   uint32_t max_block_bytes = 0;
-  Duration longest_ttl{};  // Of the sessions that have one. Zero if there are none.
-  double impatience = 0;   // The share of calls with a deadline that is too short.
+  Duration longest_ttl{};       // Of the sessions that have one. Zero if there are none.
+  bool longest_names = false;   // Of sessions and of blocks.
+  bool largest_blocks = false;  // A few have the greatest size that is allowed, or one byte more.
+  double impatience = 0;        // The share of calls with a deadline that is too short.
 };
 
 Mix draw_mix(uint64_t seed);

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sim/campaign/contents.h"
+#include "sim/campaign/limits.h"
 #include "sim/campaign/referee_call.h"
 
 namespace shardkeep::sim {
@@ -84,6 +85,8 @@ void Referee::judge_write(const Call& call, const Edit& change, ByteView bytes,
       judge_error(call, index.error());
     return;
   }
+  const std::string excess = find_excess(change, *index, court_.cluster.shape().limits);
+  require(excess.empty(), call, excess);
   require(call.number < tenure.fenced_before, call, "the handle had been fenced for good");
   require(model_.acknowledged(call.number, is_append ? std::optional(*index + 1) : std::nullopt),
           call, fmt::format("it was acknowledged, with index {}", *index));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/campaign/limits.h"
 #include "sim/world/dice.h"
 
 namespace shardkeep::sim {
@@ -22,7 +23,8 @@ bool is_write(Deed deed) {
 
 Workload::Workload(Court& court, const Mix& mix)
     : court_(court), mix_(mix), random_(court.cluster.world().random().next()) {
-  for (int i = 0; i < mix.sessions; ++i) sessions_.emplace_back(court, fmt::format("s{}", i));
+  for (int i = 0; i < mix.sessions; ++i)
+    sessions_.emplace_back(court, name_from(fmt::format("s{}", i)));
 }
 
 // Calls in progress report to their referees as they are dropped.
@@ -161,6 +163,8 @@ void Workload::spoil(const Log& log, Edit& edit) {
 }
 
 Edit Workload::draw_edit(const Log& log, Edit::Kind kind) {
+  Counters& counters = court_.cluster.world().counters();
+  if (const char* limit = limit_reached_by_extent(log, mix_.shape.limits)) counters.add(limit);
   Edit edit{.kind = kind};
   edit.index = random_.below(std::max(1U, log.table().size()));
   if (kind == Edit::Kind::kAppend || kind == Edit::Kind::kOverwrite) {
@@ -168,7 +172,11 @@ Edit Workload::draw_edit(const Log& log, Edit::Kind kind) {
     if (chance(random_, 0.4)) edit.critical = chance(random_, 0.6);
     // A block behind a gap has no name to keep.
     const bool has_gap = log.last_gap().has_value();
-    if (has_gap || chance(random_, 0.2)) edit.name = fmt::format("n{}", ++names_given_);
+    if (has_gap || chance(random_, 0.2)) edit.name = name_from(fmt::format("n{}", ++names_given_));
+    if (mix_.largest_blocks && chance(random_, 0.03)) {
+      edit.size = kMaxBlockBytes + random_.below(2);
+      counters.add("limits.block_bytes");
+    }
   }
   return edit;
 }
@@ -198,6 +206,10 @@ TenurePtr Workload::pick_tenure(Session& session, bool owner) {
   }
   if (able.empty()) return nullptr;
   return chance(random_, 0.6) ? able.back() : one_of(random_, able);
+}
+
+std::string Workload::name_from(std::string name) const {
+  return mix_.longest_names ? longest_name(std::move(name)) : name;
 }
 
 Duration Workload::draw_timeout() {

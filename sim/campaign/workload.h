@@ -41,6 +41,7 @@ class Workload {
   void close(Session& session, const TenurePtr& tenure);
   Referee::ThenWithHandle keep(Session& session);
   TenurePtr pick_tenure(Session& session, bool owner);
+  std::string name_from(std::string name) const;
   Duration draw_timeout();
 
   Court& court_;

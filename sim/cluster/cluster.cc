@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "store/format.h"
 #include "wire/cluster.pb.h"
 
 namespace shardkeep::sim {
@@ -46,7 +47,9 @@ Cluster::Cluster(Shape shape, uint64_t seed)
 Node& Cluster::add_node(const std::string& rack, const std::string& zone) {
   const NodeIdentity identity{
       .name = fmt::format("node-{}", nodes_.size()), .rack = rack, .zone = zone};
-  Node& node = nodes_.emplace_back(world_, etcd_, identity, shape_.server, shape_.arena_bytes);
+  const size_t arena_bytes =
+      std::ssize(nodes_) < shape_.small_nodes ? kMinArenaBytes : shape_.arena_bytes;
+  Node& node = nodes_.emplace_back(world_, etcd_, identity, shape_.server, arena_bytes);
   node.start();
   return node;
 }

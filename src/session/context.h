@@ -5,6 +5,7 @@
 #include "peers/peers.h"
 #include "session/directory.h"
 #include "session/fetcher.h"
+#include "shardkeep/types.h"
 #include "stripe/throttle.h"
 
 namespace shardkeep {
@@ -18,6 +19,8 @@ struct Limits {
   // A session whose manifest is this large takes no more data until some has been truncated or
   // compacted away. That is about 700 extents.
   size_t manifest_bytes = 384 * kKiB;
+
+  uint32_t session_blocks = kMaxBlocks;  // Nodes refuse more than that in any case.
 
   // Records that are sent and not yet acknowledged. A session may always have one.
   size_t pipeline_records = 64;

@@ -75,8 +75,8 @@ Status Outlook::check(const Change& change, uint32_t index) const {
   if (change.name.size() > kMaxNameBytes) {
     return Error{ErrorCode::kInvalid, fmt::format("a name has at most {} bytes", kMaxNameBytes)};
   }
-  if (index >= kMaxBlocks) {
-    return Error{ErrorCode::kInvalid, fmt::format("a session has at most {} blocks", kMaxBlocks)};
+  if (index >= max_blocks_) {
+    return Error{ErrorCode::kInvalid, fmt::format("a session has at most {} blocks", max_blocks_)};
   }
   if (change.name.empty()) return Ok{};
   const auto has_name = [&](uint32_t other) {

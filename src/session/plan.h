@@ -19,8 +19,8 @@ struct Plan {
 // The session as it will be once the records in flight are acknowledged.
 class Outlook {
  public:
-  Outlook(const Log& log, std::vector<const Plan*> in_flight)
-      : log_(log), in_flight_(std::move(in_flight)) {}
+  Outlook(const Log& log, std::vector<const Plan*> in_flight, uint32_t max_blocks)
+      : log_(log), in_flight_(std::move(in_flight)), max_blocks_(max_blocks) {}
 
   // Nothing if the change would have no effect.
   Result<std::optional<Plan>> plan(const Change& change) const;
@@ -47,6 +47,7 @@ class Outlook {
 
   const Log& log_;
   std::vector<const Plan*> in_flight_;
+  uint32_t max_blocks_;
 };
 
 }  // namespace shardkeep

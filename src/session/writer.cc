@@ -79,7 +79,7 @@ std::string Writer::why_late() {
 Outlook Writer::outlook() const {
   std::vector<const Plan*> plans;
   for (const Record& record : records_) plans.push_back(&record.plan);
-  return {log_, std::move(plans)};
+  return {log_, std::move(plans), context_.limits.session_blocks};
 }
 
 void Writer::pump_soon() {

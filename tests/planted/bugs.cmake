@@ -143,6 +143,22 @@ plant(AnOlderRecordReplacesANewerOne campaign repair/block_table.cc
 plant(OnlyTheLastBatchIsRepaired campaign repair/visit.cc
   [[must_wait ? go_on() : run_batch(go_on);]] [[go_on();]])
 
+# Limits
+plant(AnExtentTakesAnyNumberOfRecords campaign session/roller.cc
+  [[length_of(owner_.proposed()) >= limits.extent_records]] [[false]])
+plant(AnExtentTakesAnyNumberOfBytes campaign session/roller.cc
+  [[extent_bytes_ >= limits.extent_bytes]] [[false]])
+plant(ASessionTakesOneBlockTooMany campaign session/plan.cc
+  [[index >= max_blocks_]] [[index > max_blocks_]])
+plant(NodesRefuseTheLongestName campaign wire/extent.cc
+  [[block.name().size() <= kMaxNameBytes]] [[block.name().size() < kMaxNameBytes]])
+
+# Coming to rest
+plant(AStuckSlotMovesToAnyNode campaign repair/balance.cc
+  [[if (on_target.in_one_piece < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
+plant(AMoveIgnoresWhatTheSlotLacks IsKeptIfNoOtherNodeCouldTakeWhatItLacks repair/balance.cc
+  [[if (on_target.in_one_piece < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
+
 # Bounded work
 plant(AStewardListsAWholeSessionAtOnce IsLookedAtRepairedAndDeletedInShortStepsAndLittleMemory
   repair/look.cc [[records > shop_.batch_records]] [[false]])
