@@ -35,6 +35,31 @@ struct Rig : StoreRig {
   uint32_t next = 0;
 };
 
+TEST(Store, ItsLargestFreePieceIsTheLargestFragmentThatFits) {
+  Rig rig;
+  const uint32_t count = rig.fill_up(8 * kKiB, Purpose::kRepair);
+  for (uint32_t i = 0; i + 2 < count; i += 2) rig.store->drop_fragment(kKey, record(i));
+  const uint64_t piece = rig.store->largest_free_bytes();
+  EXPECT_GT(rig.store->free_bytes(), 10 * piece);
+  EXPECT_FALSE(put(*rig.store, kKey, rig.next, piece + 1));
+  EXPECT_TRUE(put(*rig.store, kKey, rig.next, piece));
+}
+
+TEST(Store, AHoldingsUsageFollowsItsRecordsAndOutlivesARestart) {
+  Rig rig;
+  const auto bytes = [&] { return rig.store->find(kKey)->usage().bytes; };
+  const uint64_t empty = bytes();
+  for (uint32_t i = 0; i < 3; ++i) ASSERT_TRUE(put(*rig.store, kKey, i, 1000));
+  const uint64_t whole = bytes();
+  EXPECT_GT(whole, empty + 3000);
+  rig.store->drop_fragment(kKey, record(0));
+  EXPECT_EQ(bytes(), whole - 1000);
+  rig.restart();
+  EXPECT_EQ(bytes(), whole - 1000);
+  for (uint32_t i = 0; i < 3; ++i) rig.store->erase_record(kKey, record(i));
+  EXPECT_EQ(bytes(), empty);
+}
+
 TEST(Store, KeepsFragmentsOfEverySizeHeadersAndVotesOverARestart) {
   Rig rig(20 * kMiB);
   const std::vector<size_t> sizes = {0, 1, 63, 64, 65, 8 * kKiB, 256 * kKiB + 1, 16 * kMiB};
