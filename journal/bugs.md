@@ -90,6 +90,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The audit: an idle handle whose extent a steward had rolled could neither read nor write while etcd had no majority, though a fresh resume could. It asked only for a linearizable manifest. It now makes do with a member's copy that is newer than its own. Test: `Regression.IdleHandlesFollowAStewardsRollWithoutEtcdsMajority`.
 - By reading: a steward that had seen nothing beyond the snapshot could roll an extent again in a restored etcd ([collection](collection.md)). Test: `ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewId`.
 - Seed 4055146: a create took effect twice. Its answer was lost, another client resumed and deleted the session, and the retry made a new one. A create that went out more than once and then meets a rival or a deletion now ends *in doubt*. Test: `Regression.ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice`.
+- Seed 789: a deletion sent its mark, lost its majority and answered *lost*, and the session was deleted when the nodes returned. It now ends *in doubt*. Test: `Regression.ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt`.
 - Seed 4022626: a critical block stayed one fragment short for good. Its only other slot was on a node that answered *full* although half of it was free, and only sessions at rest were ever moved for room. A stuck one now leaves such a node. Test: `FullHolder.IsLeftByTheSession`.
 - Seed 5076709: the cure for 4022626 crashed a steward whose census lacked the open extent, because its end could not be found. It now waits. Test: `FullHolder.IsNotLeftWhileTheEndOfTheLogIsUnknown`.
 - Seed 5055494 was the referee's mistake. A node lost its memory, and the cluster was too full to rebuild the fragment. A drain then gave that node another fragment of the same block, and it lost power. That is two fragments, which the referee counted as one rack. It now counts a rack again for a fragment that reached it after it was last destroyed. A reviewer confirmed this from the trace, and narrowed the first form of the rule, which would also have excused two fragments that wrongly shared a rack. Of 259 verdicts of *lost* in 3,000 seeds from 5055000, the rule bears only on that seed's two.

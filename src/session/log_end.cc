@@ -34,6 +34,12 @@ Error lost_end() {
       "its log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
 }
 
+Error deletion_in_doubt() {
+  return {ErrorCode::kInDoubt,
+          "most of the session's nodes stopped answering while it was being deleted, so it may yet "
+          "be deleted; try again"};
+}
+
 class FindLogEnd : public Operation {
  public:
   FindLogEnd(Context& context, wire::SessionView view, Intent intent, Callback<LogEnd> done)
@@ -109,6 +115,7 @@ class FindLogEnd : public Operation {
 
   void write(const wire::Mark& mark) {
     last_answered_ = now();
+    has_sent_deletion_ |= intent_.kind == Kind::kDelete && mark.deletion();
     step_ = accept_round(*slots_, mark, round_timeout_, [this, mark](const Tally& tally) {
       if (tally.outcome == Outcome::kRefused) return on_refused(tally);
       if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
@@ -257,6 +264,8 @@ class FindLogEnd : public Operation {
   void end(Result<LogEnd> result) {
     step_ = nullptr;
     reload_ = nullptr;
+    // Whoever finds the mark on a slot that returns will finish the deletion.
+    if (has_sent_deletion_ && result.is(ErrorCode::kLost)) result = deletion_in_doubt();
     finish(done_, std::move(result));
   }
 
@@ -266,6 +275,7 @@ class FindLogEnd : public Operation {
   Callback<LogEnd> done_;
   wire::SessionView view_;
   std::unique_ptr<Slots> slots_;
+  bool has_sent_deletion_ = false;
   int refusals_ = 0;
   Time last_answered_{};  // By a majority.
   Duration round_timeout_ = kFirstRoundTimeout;

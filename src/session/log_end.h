@@ -43,7 +43,7 @@ struct Intent {
 // Keeps trying until it is cancelled, or ends with kNotFound if the session was deleted, kLost if
 // the open extent can never have a majority again or (but for kRetake) has had none for a few
 // seconds while the catalog answers, or if a restored catalog may have forgotten what follows it;
-// or kFenced.
+// or kFenced. A deletion whose mark has been sent ends with kInDoubt in place of kLost.
 [[nodiscard]] Pending find_log_end(Context& context, wire::SessionView view, Intent intent,
                                    Callback<LogEnd> done);
 

@@ -74,6 +74,8 @@ plant(ASuccessorIsNotChecked ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsP
   session/successor.cc [[tally.outcome == Tally::Outcome::kMajority]] [[true]])
 plant(OnlyLongLivedHandlesCompact KeepTheManifestAtASteadySizeHoweverManyThereAre
   session/compactor.cc [[if (!victim) return;]] [[return;]])
+plant(ADeletionWhoseMarkWasSentFailsForSure ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt
+  session/log_end.cc [[has_sent_deletion_ && result]] [[false && result]])
 
 # R7
 plant(ADeposedOwnerTakesItsBallotBack campaign session/log_end.cc

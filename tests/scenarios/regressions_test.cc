@@ -309,6 +309,21 @@ TEST(Regression, ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice) {
   }
 }
 
+TEST(Regression, ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  GatePtr marks = s.hold(closed_marks());
+  const Later<Ok> removed = Player::remove(s.client("b"), kName);
+  ASSERT_TRUE(s.until_held(marks));
+  const std::vector<Host*> most = s.slots(0, 9);
+  GatePtr silence = s.hold(from(most) | to(most));
+  marks.reset();
+  EXPECT_EQ(removed.outcome(), "in_doubt");
+  EXPECT_LT(s.world().now(), kScriptTimeout) << "it did not merely time out";
+  silence.reset();
+  EXPECT_EQ(s.resume("c").outcome(), "not_found");
+}
+
 TEST(Regression, AResentCreateThatLostToARivalIsNotInDoubt) {
   Scenario s;
   GatePtr slow = s.hold(requests(Request::kCreate) & from(s.client("a").host()));
