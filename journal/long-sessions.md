@@ -17,6 +17,11 @@ longest of the last minute or two, and each heap the largest of any node, of whi
 | one holder replaced | 871 ms, 1,259 MiB | 8.5 ms, 39 MiB |
 | deleted | 871 ms, 1,225 MiB | 8.5 ms, 37 MiB |
 
+A run towards the limit of 4,194,304 blocks was stopped at 2,263,552 blocks in 540 extents, since writing had
+taken 13 minutes. One holder was then replaced. The steward's heap was 145 MiB, where other holders had about
+110 MiB for their index. The longest turns were 5 to 26 ms, also on nodes that held almost nothing. That points to
+the handling of the manifest, which has not been profiled.
+
 ## The options (reasoned)
 
 | | |
@@ -51,7 +56,10 @@ records before an older batch shows a gap. That is safe, since an older record c
 
 ## What is still not bounded
 
-- Parsing, copying and comparing a manifest are single steps, whose cost grows with its extents.
+- Parsing, copying and comparing a manifest are single steps, whose cost grows with its extents. So the
+  goal of a few milliseconds is met at 150 extents, and not at 500.
 - An owner that cannot roll goes on writing, so an extent has no hard limit. The steps stay short, but the steward's
   memory follows the longest extent, and a holder's index of it is one array.
+- While a slot is being moved off a dead holder, the headers of bulk records count as scarce, so every spare slot
+  is sent them too. In the larger run each such node's heap grew from 8 to 98 MiB.
 - Every roll brings a full visit, so a long session that is being written is listed again and again.
