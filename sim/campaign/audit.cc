@@ -168,6 +168,12 @@ void Audit::recover(Session& session, uint32_t salvaged_blocks) {
   const Later<Player> resumed = Player::resume(client, name);
   if (!resumed.ok()) return court_.verdict.violation("a recovered session is " + resumed.outcome());
   Player owner = *resumed;
+  // A session that has all the blocks that it may have gives up its last one first.
+  const bool is_full = salvaged_blocks == mix_.shape.limits.session_blocks;
+  if (is_full && (owner.handle().log().table().size() != salvaged_blocks ||
+                  !owner.truncate(--salvaged_blocks).ok())) {
+    return court_.verdict.violation("a recovered session is not as long as the salvaged one");
+  }
   const Later<uint32_t> index = owner.append("recovered");
   if (!index.ok() || *index != salvaged_blocks || !owner.read(*index).ok()) {
     court_.verdict.violation("a recovered session does not go on where the salvaged one ended");
