@@ -250,7 +250,13 @@ bool Steward::is_mending(const std::string& session, const wire::Manifest& manif
   const Membership& membership = shop_.membership;
   const auto is_replaced = [&](NodeId named) { return !membership.find(named); };
   const auto is_concerned = [&](NodeId named) { return named == node || is_replaced(named); };
-  if (!names_any(manifest, is_concerned)) return false;
+  // The session is about to roll into a reserved extent, whose votes may be lost already.
+  const bool is_reserved = std::ranges::any_of(manifest.successors(), [&](const auto& extent) {
+    return std::ranges::any_of(extent.slots(), [&](const wire::Slot& slot) {
+      return is_concerned(NodeId{slot.holder().node()});
+    });
+  });
+  if (!is_reserved && !names_any(manifest, is_concerned)) return false;
   int voters = 0;
   bool lacks_a_vote = false;
   for (const wire::Slot& slot : open_extent(manifest).slots()) {
@@ -269,7 +275,7 @@ bool Steward::is_mending(const std::string& session, const wire::Manifest& manif
   if (charge.dossier.waiting && names_any(manifest, is_replaced)) return true;
   // With untraced blocks and no work, its end may be lost although it has a majority (R8).
   return charge.changes_mended < charge.changes ||
-         (lacks_a_vote && charge.dossier.untraced_blocks == 0);
+         ((lacks_a_vote || is_reserved) && charge.dossier.untraced_blocks == 0);
 }
 
 void Steward::report(wire::RepairReport& report) const {
