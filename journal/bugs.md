@@ -103,3 +103,5 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - From outside: with etcd full, a roll closed the extent and could not seal it, and 18 of 20 sessions could not be read or resumed ([rolls](rolls.md)). Tests: the `Roll` suite, `test_a_full_etcd_stops_no_read_and_no_resume`.
 - From outside: the manifest of a session that was resumed for every turn grew without end ([short-lived-handles](short-lived-handles.md)). Tests: the `Turns` suite.
 - By a new scenario: once more than half of the machines had been replaced within 45 s, stewards took themselves for cut off, and waited 90 s for a node that could never return. So did a new machine, as a steward, for the one that it had replaced and never heard of. Test: `Readiness.NorDoesReplacingEveryMachineOrLosingEveryWitness`.
+- Seed 701628: a rebooted node was ready while a reserved extent still named its old incarnation. The session rolled into that extent, and the next reboot took its majority. Test: `Readiness.WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent`.
+- Seeds 703009 and 710329 were mistakes of the campaign's new check of `recover`. It deleted the recovered session by force, which fences nobody, and it did not allow for a manifest at its limit.

@@ -38,6 +38,8 @@ plant(ACrashCostsTheVotes campaign store/witness.cc [[if (!unbroken) renew(fresh
 plant(ANodeIsReadyBeforeItsRepair campaign repair/readiness.cc [[if (membership_.is_newcomer())]] [[]])
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile repair/steward.cc
   [[return charge.changes_mended < charge.changes ||]] [[return]])
+plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
+  repair/steward.cc [[!is_reserved && ]] [[]])
 plant(TheWitnessMissesARemoval campaign store/format.cc
   [[witness.prepare(entry_digest(arena, place));]] [[]])
 

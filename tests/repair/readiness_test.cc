@@ -66,6 +66,25 @@ TEST_F(Readiness, WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile) {
   EXPECT_TRUE(gets_ready(node));
 }
 
+TEST_F(Readiness, WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent) {
+  start();
+  leave("s", 1, 1);
+  run_for(5s);
+  wire::Request request;
+  request.mutable_prepare()->set_session("s");
+  request.mutable_prepare()->set_session_id(manifest("s").id());
+  request.mutable_prepare()->set_position(1);
+  request.mutable_prepare()->add_avoid(raw(holders("s")[0]->id()));
+  ASSERT_EQ(ask(cluster().nodes()[0], request).status(), wire::Reply::OK);
+  std::vector<Node*> reserved = holders_of(cluster(), manifest("s").successors(0));
+  std::erase_if(reserved, [&](Node* node) { return std::ranges::count(holders("s"), node) > 0; });
+  ASSERT_FALSE(reserved.empty());
+
+  reboot(*reserved[0]);
+  ASSERT_TRUE(gets_ready(*reserved[0]));
+  EXPECT_EQ(manifest("s").successors_size(), 0);
+}
+
 TEST_F(Readiness, ANodeThatKeptItsVotesWaitsForNoRepair) {
   start();
   leave("s", 1, 1);
