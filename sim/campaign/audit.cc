@@ -149,8 +149,9 @@ void Audit::salvage(Session& session) {
       });
     });
   }
-  if (opened && !is_short_of_memory()) recover(session, handle->log().table().size());
-  remove(session, true);
+  const bool recovers = opened && !is_short_of_memory();
+  if (recovers) recover(session, handle->log().table().size());
+  remove(session, !recovers);
 }
 
 // The referee's model ends here, so these calls bypass it.
@@ -175,8 +176,13 @@ void Audit::recover(Session& session, uint32_t salvaged_blocks) {
     return court_.verdict.violation("a recovered session is not as long as the salvaged one");
   }
   const Later<uint32_t> index = owner.append("recovered");
+  const bool is_at_its_limit =
+      index.outcome() == "full" &&
+      owner.handle().log().manifest_bytes() >= cluster_.shape().limits.manifest_bytes;
+  if (is_at_its_limit) return owner.handle().close();
   if (!index.ok() || *index != salvaged_blocks || !owner.read(*index).ok()) {
-    court_.verdict.violation("a recovered session does not go on where the salvaged one ended");
+    court_.verdict.violation("a recovered session does not go on where the salvaged one ended: " +
+                             (index.ok() ? "" : index.wait().error().message));
   }
   owner.handle().close();
 }
