@@ -85,6 +85,27 @@ TEST_F(Readiness, WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent) {
   EXPECT_EQ(manifest("s").successors_size(), 0);
 }
 
+TEST_F(Readiness, WaitsForASuccessorThatEtcdHasNotSealed) {
+  start({.nodes_per_rack = 2});
+  Player owner = fill("s", 1, 1);
+  wire::Request request;
+  request.mutable_prepare()->set_session("s");
+  request.mutable_prepare()->set_session_id(manifest("s").id());
+  request.mutable_prepare()->set_position(1);
+  for (Node* node : holders("s")) request.mutable_prepare()->add_avoid(raw(node->id()));
+  const wire::Extent successor = ask(*holders("s")[0], request).view().manifest().successors(0);
+  cluster().etcd().fill();
+  run_for(5s);
+  ASSERT_TRUE(owner.append("in the successor").ok());
+  ASSERT_TRUE(owner.handle().log().view().has_unsealed());
+
+  Node& node = *holders_of(cluster(), successor)[0];
+  reboot(node);
+  EXPECT_FALSE(gets_ready(node));
+  cluster().etcd().make_room();
+  EXPECT_TRUE(gets_ready(node));
+}
+
 TEST_F(Readiness, ANodeThatKeptItsVotesWaitsForNoRepair) {
   start();
   leave("s", 1, 1);
