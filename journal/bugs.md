@@ -105,3 +105,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By a new scenario: once more than half of the machines had been replaced within 45 s, stewards took themselves for cut off, and waited 90 s for a node that could never return. So did a new machine, as a steward, for the one that it had replaced and never heard of. Test: `Readiness.NorDoesReplacingEveryMachineOrLosingEveryWitness`.
 - Seed 701628: a rebooted node was ready while a reserved extent still named its old incarnation. The session rolled into that extent, and the next reboot took its majority. Test: `Readiness.WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent`.
 - Seeds 703009 and 710329 were mistakes of the campaign's new check of `recover`. It deleted the recovered session by force, which fences nobody, and it did not allow for a manifest at its limit.
+- By review: `recover` passed over a successor in which the owner was still writing, so that owner's writes were acknowledged after a resume, and then freed. Test: `Recover.FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers`.

@@ -105,7 +105,7 @@ class FindLogEnd : public Operation {
     if (intent_.kind == Kind::kClaim) mark.set_owner(raw(intent_.handle));
     if (intent_.kind == Kind::kRoll) *mark.mutable_successor() = intent_.successor;
     if (intent_.kind == Kind::kDelete && !is_spared(mark)) mark.set_deletion(true);
-    mark.set_closed(mark.has_successor() || mark.deletion());
+    mark.set_closed(mark.has_successor() || mark.deletion() || intent_.kind == Kind::kAbandon);
   }
 
   bool is_spared(const wire::Mark& mark) const {
@@ -240,8 +240,9 @@ class FindLogEnd : public Operation {
   void move_to(wire::SessionView view) {
     const wire::Extent& extent = open_extent(view.manifest());
     if (extent.id() != slots_->extent().id()) {
-      if (intent_.kind == Kind::kRoll || intent_.only_if_still)
+      if (intent_.kind == Kind::kRoll || intent_.kind == Kind::kAbandon || intent_.only_if_still) {
         return end(LogEnd{view, extent.mark()});
+      }
       if (intent_.kind == Kind::kRetake && extent.mark().owner() != raw(intent_.handle)) {
         return end(fenced_error());
       }

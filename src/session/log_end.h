@@ -29,6 +29,9 @@ struct Intent {
     kRoll,
     // Closes the open extent for good and has etcd forget the session, so it ends with kNotFound.
     kDelete,
+    // Closes the view's open extent with nothing to follow it, so it ends with kLost. It ends as
+    // kRoll does if etcd has moved on from that extent, or has passed it over.
+    kAbandon,
   };
 
   Kind kind = Kind::kObserve;

@@ -2,11 +2,20 @@
 
 #include <fmt/core.h>
 
+#include "mark/roll.h"
 #include "session/log_end.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
 namespace {
+
+Error nodes_may_return() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "most of the session's nodes are silent, and nothing is lost if they "
+              "return: wait for them, or stop its owner and recover it with `force`",
+          .may_return = true};
+}
 
 class Recover : public Operation {
  public:
@@ -36,10 +45,7 @@ class Recover : public Operation {
       }
       if (!found.is(ErrorCode::kLost)) return end(found.error());
       if (!found.error().may_return || force_) return salvage(view);
-      end(Error{.code = ErrorCode::kLost,
-                .message = "most of the session's nodes are silent, and nothing is lost if they "
-                           "return: wait for them, or stop its owner and recover it with `force`",
-                .may_return = true});
+      end(nodes_may_return());
     });
   }
 
@@ -48,7 +54,8 @@ class Recover : public Operation {
       if (!found) return end(found.error());
       const uint64_t lost = open_extent(view.manifest()).id();
       // The remembered mark names a successor, in which the log may have gone on.
-      if (found->view.unsealed().extent() == lost) return seal(view, found->view.unsealed());
+      if (found->view.unsealed().extent() == lost)
+        return close_successors(view, found->view.unsealed());
       if (found->view.has_unsealed()) return seal(found->view, found->view.unsealed());
       if (open_extent(found->view.manifest()).id() != lost)
         return make_sure_it_is_lost(found->view);
@@ -69,9 +76,28 @@ class Recover : public Operation {
         return make_sure_it_is_lost(std::move(next->view));
       }
       roll.set_successor(now.successors().rbegin()->id());
-      seal(next->view, roll);
+      close_successors(next->view, roll);
     };
     step_ = context_.directory.prepare(view.manifest(), {.even_if_full = true}, on_reserved);
+  }
+
+  // The log may have gone on in any reserved successor, without a node remembering which. An owner
+  // that writes there needs nothing from the lost extent, so only that successor can fence it.
+  void close_successors(const wire::SessionView& view, const wire::Roll& roll, int index = 0) {
+    if (index == view.manifest().successors_size()) return seal(view, roll);
+    if (view.manifest().successors(index).id() == roll.successor()) {
+      return close_successors(view, roll, index + 1);
+    }
+    wire::Mark entrance = roll.final_mark();
+    *entrance.mutable_successor() = successor_in(view, index);
+    const auto on_closed = [this, view, roll, index](Result<LogEnd> moved_on) {
+      if (moved_on) return make_sure_it_is_lost(std::move(moved_on->view));
+      if (!moved_on.is(ErrorCode::kLost)) return end(moved_on.error());
+      if (moved_on.error().may_return && !force_) return end(nodes_may_return());
+      close_successors(view, roll, index + 1);
+    };
+    on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; its owner may be fenced: try again"};
+    step_ = find_log_end(context_, rolled(view, entrance), {Intent::Kind::kAbandon}, on_closed);
   }
 
   void seal(const wire::SessionView& view, const wire::Roll& roll) {

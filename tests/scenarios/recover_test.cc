@@ -75,6 +75,32 @@ TEST(Recover, FollowsARollThatEtcdHasNotHeardOf) {
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1", "a2"));
 }
 
+TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers) {
+  Scenario s({.nodes_per_rack = 2});
+  Player a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const std::vector<Node*> first = s.holders();
+  GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(s.client("operator").host()));
+  // The steward rolls to a successor that it finds reserved. This one is on other nodes.
+  Request request;
+  request.mutable_prepare()->set_session(kName);
+  request.mutable_prepare()->set_session_id(s.manifest(kName)->id());
+  request.mutable_prepare()->set_position(1);
+  for (Node* node : first) request.mutable_prepare()->add_avoid(raw(node->id()));
+  const Pending call =
+      s.client("by-hand").process().call(first[0]->host().address, request, {}, [](auto&) {});
+  ASSERT_TRUE(s.until_held(unsealed));
+  ASSERT_TRUE(a.append("a1").ok());
+  for (Node* node : first) node->power_off();
+  for (Node* node : first) node->power_on();
+  s.wait(5s);
+
+  GatePtr unaware = s.hold(requests(Request::kManifestChanged));
+  ASSERT_TRUE((*recover(s)).was_lost);
+  ASSERT_TRUE(s.resume("b").ok());
+  EXPECT_EQ(a.append("a2").outcome(), "fenced");
+}
+
 TEST(Recover, EndsEveryHandleThatMayHaveSeenAMissingWrite) {
   Scenario s;
   Player a = s.create("a");
