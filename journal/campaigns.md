@@ -25,7 +25,7 @@ holders had failed and the answer was right. But no inspection fell into that in
 nine fragments. That record cannot tell the two apart. Newer ones can, since the lab [lists each victim's arena](checker.md).
 
 The trim was then read again for a way to go wrong (two stewards, stale looks, late messages, restarts, moves), and
-none was found. Two cases that had no test now have one in `tests/repair/freeing_test.cc`. The block was
+none was found. Two cases that had no test now have one in `tests/core/repair/freeing_test.cc`. The block was
 read correctly again after the two killed nodes had returned, so no data was lost either way.
 
 **Fifteen minutes more**, on the final code: `tools/lab soak --duration 900s --seed 1044005322`. 65 faults, no

@@ -48,7 +48,7 @@ Between etcd's answer and its arrival, the session may be created and written to
 retired holder as incoming again and count on what it still has. So the collector notes each holding's
 tenure, and whether it was used, *before* it asks. It judges those notes, and spares a holding that no longer
 matches them. Adopting a holding begins a new tenure; repair must do so after its swap, and before it believes
-a listing. Both races have a test in tests/holder/collector_test.cc.
+a listing. Both races have a test in tests/core/holder/garbage_collector_test.cc.
 
 ## An etcd that is not the same
 

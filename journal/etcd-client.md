@@ -6,7 +6,7 @@ from a busy one, and the two call for opposite cures: ask others, or ask less.
 
 ## What it does
 
-The interface to a member (`catalog/kv.h`) is one transaction and compaction. Everything else is in
+The interface to a member (`core/catalog/kv.h`) is one transaction and compaction. Everything else is in
 `KvClient`, which does no IO, so the simulator runs it too.
 
 - **A read of any copy** goes to the member that won the last race. After 2 ms plus three usual read
@@ -86,7 +86,7 @@ as fast as gRPC. Two changes were built:
 
 1. **gRPC**, framed by nghttp2 on the node's own loop, with one connection to a member. The gRPC library
    would have brought its own threads into every node.
-2. **A swap starts from the value that the node has just seen** (`catalog/recent_values.h`). A seal
+2. **A swap starts from the value that the node has just seen** (`core/catalog/recent_values.h`). A seal
    follows its prepare, and repair's second swap its first, so a damaged session costs 2 reads and 3
    writes instead of 4 and 3. The compare finds a stale guess out. An edit that declines, or deletes,
    is run again on a real read, so a guess never decides anything (R14).

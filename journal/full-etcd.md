@@ -36,7 +36,7 @@ padding its manifests (reasoned).
 | **Each node charges its slots their part of the manifest** | No message and no key is added. It uses the limit that already travels with Ping and Agree |
 
 With a quota of 256 KiB, a simulated tenant that padded every mark and rolled for as long as it could got to
-153 KiB in etcd by itself, and 107 KiB by leaving its rolls to stewards (`tests/access/etcd_quota_test.cc`).
+153 KiB in etcd by itself, and 107 KiB by leaving its rolls to stewards (`tests/io/access/etcd_quota_test.cc`).
 
 ## Compacting by volume
 

@@ -17,7 +17,7 @@ The two copies had drifted apart in what they counted as a settled block, in wha
 
 | option | |
 |---|---|
-| a template parameter | would spread through `holder/`, `repair/` and `server/` |
+| a template parameter | would spread through `core/holder/`, `core/repair/` and `core/server/` |
 | the real index on a fake arena | 28 GB for the fleet's index alone |
 | **an interface, `Storage`** | chosen. A call costs one indirect jump. A holding walks its own records, so a listing needs no further look-up |
 

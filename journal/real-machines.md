@@ -118,7 +118,7 @@ The first guess was the windows alone. But `e65f785`, built again and run on tho
 On one machine in mid-storm, the tunnel had nearly 40% of the core and the node 10%.
 
 To tell the rest apart, storms were cut short to 9 s, with the four nodes only stopped, and run in turn on those 25 machines. The variants
-were a throw-away patch of `stripe/throttle.cc`. Up to four calls in each had not ended by then. Seed 1, a figure for each run:
+were a throw-away patch of `core/flow/throttle.cc`. Up to four calls in each had not ended by then. Seed 1, a figure for each run:
 
 | | resume p50, ms | resume p99 | whole state p50, s | frames received, thousands | hedges |
 |---|---|---|---|---|---|

@@ -4,7 +4,7 @@ After three racks fail, repair should end within 6 times its wire time, and leav
 p99 within 1.2 times, and their append p99 within 1.5 times, what it was.
 
 The table is **simulated**: `tools/lab run workloads/power.toml --sim --seed N`, for seeds 1 to 3, lowest and
-highest. The window's rows differ in the `yields_at` of `kBackground` in `stripe/throttle.cc`; its
+highest. The window's rows differ in the `yields_at` of `kBackground` in `core/flow/throttle.cc`; its
 floor was 2 KiB.
 
 | `--before='repair ...'` | repair over wire | read p99 | append p99 |

@@ -6,7 +6,7 @@ docs/operating/security.md says what it is. This is why. The options were weighe
 
 **Where to check.** In the roles, every handler would need a caller, and so would the simulator. A guard
 between the listener and the node has every rule in one `switch`, and an open cluster does not pass
-through it. The price: the simulator's campaign never runs it; `tests/access` tries every kind of request
+through it. The price: the simulator's campaign never runs it; `tests/io/access` tries every kind of request
 by reflection instead.
 
 **Tokens.** A table in etcd would allow revoking one token, but would put etcd on the path of a resume.
@@ -33,7 +33,7 @@ left behind like any bad node, and there is no new path through the protocol.
 
 ## A tenant with a good token
 
-At first a quota bounded only bytes. The attacks are in `tests/access/tenant_test.cc`, on 16 simulated nodes behind
+At first a quota bounded only bytes. The attacks are in `tests/io/access/tenant_test.cc`, on 16 simulated nodes behind
 real guards; "before" is the same test on the code of 24634cb.
 
 | attack | before | after |

@@ -30,7 +30,7 @@ client's thread although the block had long arrived. With `--tests stream --stre
 |---|--:|--:|
 | as it was | 18.4 | 1.9 |
 | the client's own thread takes no blocks, so that it answers sooner; with two or three others | 21.8, 20.4 | 2.6, 2.9 |
-| **a blocking `next` brings along the blocks that are ready** (`client/preview.h`) | 32.2 | 2.9 |
+| **a blocking `next` brings along the blocks that are ready** (`app/client/ready_blocks.h`) | 32.2 | 2.9 |
 | and the client's own thread takes no blocks | 25.9 | 2.7 |
 | or huge pages for the buffers; and for the arenas | 31.7; 31.1 | 2.7 |
 | a later series, with the ready blocks: no extra thread | 13.6 | 1.3 |

@@ -7,7 +7,7 @@ shares. The first storm took 1.8x of wire time, 2.7x at the median, and other se
 were 5.4x their usual p99.
 
 **The design.** All bytes are pulled. Each class has a window that grows until its pieces queue for as long
-as that class tolerates (`stripe/window.h`): at first repair 0.75 ms, bulk 5 ms, critical 10 ms, paced reads without
+as that class tolerates (`core/flow/window.h`): at first repair 0.75 ms, bulk 5 ms, critical 10 ms, paced reads without
 limit but with a small ceiling. Whoever tolerates less yields, on whatever link they meet.
 
 **Against a fixed window** (simulated storm.toml, mean / worst of 6 seeds; 8a4189a, `SHARDKEEP_WINDOW_KIB`):
@@ -66,7 +66,7 @@ to their bulk, 5 ms against 10 did not keep them out of its way.
 | the same with a window that hardly yields (30 ms, 512 KiB) | 16 | 1.22 / 1.36 | 1.41 | 1.11 / 1.28 | 4.51 |
 
 So the floor is what helps the full state, and the holder's word gets nearly all that there is for the tail. That
-word is a bit in replies (`holder/strain.h`). It only lowers the delay that bulk tolerates, so idle links are
+word is a bit in replies (`core/flow/strain.h`). It only lowers the delay that bulk tolerates, so idle links are
 still used. In trace.toml it takes the resume p99 from 1.84x to 1.35x, and costs the full state 1.17x to 1.32x.
 
 A random search over 17 constants (800 points, 8 to 12 seeds each) then found what else matters: a paced read

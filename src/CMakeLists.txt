@@ -9,51 +9,51 @@ shardkeep_layer(wire sk_base protobuf::libprotobuf)
 protobuf_generate(TARGET sk_wire PROTOS ${protos})
 target_include_directories(sk_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 
-shardkeep_layer(store sk_wire sk_coding)
+shardkeep_layer(core/store sk_wire sk_coding)
 
-shardkeep_layer(catalog sk_wire)
+shardkeep_layer(core/catalog sk_wire)
 
-shardkeep_layer(peers sk_wire)
+shardkeep_layer(core/flow sk_wire)
 
-shardkeep_layer(mark sk_peers)
+shardkeep_layer(core/paxos sk_flow)
 
-shardkeep_layer(stripe sk_peers sk_coding)
+shardkeep_layer(core/stripe sk_flow sk_coding)
 
-shardkeep_layer(placement sk_catalog)
+shardkeep_layer(core/placement sk_catalog)
 
-shardkeep_layer(gateway sk_placement sk_mark)
+shardkeep_layer(core/gateway sk_placement sk_paxos)
 
-shardkeep_layer(session sk_mark sk_stripe)
+shardkeep_layer(core/session sk_paxos sk_stripe)
 
-shardkeep_layer(holder sk_store sk_mark sk_catalog)
+shardkeep_layer(core/holder sk_store sk_paxos sk_catalog)
 
-shardkeep_layer(repair sk_holder sk_session sk_placement)
+shardkeep_layer(core/repair sk_holder sk_session sk_placement)
 
-shardkeep_layer(server sk_repair sk_gateway)
+shardkeep_layer(core/server sk_repair sk_gateway)
 
-shardkeep_layer(trust sk_base OpenSSL::SSL)
+shardkeep_layer(io/crypto sk_base OpenSSL::SSL)
 
-shardkeep_layer(net sk_wire sk_trust Threads::Threads)
+shardkeep_layer(io/net sk_wire sk_crypto Threads::Threads)
 
-shardkeep_layer(etcd sk_trust protobuf::libprotobuf Threads::Threads ${NGHTTP2_LIBRARY})
-protobuf_generate(TARGET sk_etcd PROTOS etcd/api.proto)
+shardkeep_layer(io/etcd sk_crypto protobuf::libprotobuf Threads::Threads ${NGHTTP2_LIBRARY})
+protobuf_generate(TARGET sk_etcd PROTOS io/etcd/api.proto)
 target_include_directories(sk_etcd SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 
-shardkeep_layer(access sk_store sk_net)
+shardkeep_layer(io/access sk_store sk_net)
 
-shardkeep_layer(client sk_session sk_net)
+shardkeep_layer(app/client sk_session sk_net)
 
-shardkeep_layer(monitor sk_placement sk_net prometheus-cpp::core)
+shardkeep_layer(io/monitor sk_placement sk_net prometheus-cpp::core)
 # The status page is a part of the program.
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS monitor/page.html)
-file(READ monitor/page.html page)
-file(CONFIGURE OUTPUT monitor/page.inc CONTENT "R\"page(@page@)page\"" @ONLY)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS io/monitor/page.html)
+file(READ io/monitor/page.html page)
+file(CONFIGURE OUTPUT io/monitor/page.inc CONTENT "R\"page(@page@)page\"" @ONLY)
 
-shardkeep_layer(node sk_access sk_server sk_monitor sk_net sk_etcd)
+shardkeep_layer(app/daemon sk_access sk_server sk_monitor sk_net sk_etcd)
 
-shardkeep_layer(cli sk_client sk_node CLI11::CLI11 tomlplusplus::tomlplusplus)
+shardkeep_layer(app/cli sk_client sk_daemon CLI11::CLI11 tomlplusplus::tomlplusplus)
 
-add_executable(shardkeep-program cli/main.cc)
+add_executable(shardkeep-program app/cli/main.cc)
 set_target_properties(shardkeep-program PROPERTIES OUTPUT_NAME shardkeep)
 target_compile_definitions(shardkeep-program PRIVATE SHARDKEEP_VERSION="${PROJECT_VERSION}")
 target_link_libraries(shardkeep-program PRIVATE sk_cli)

@@ -5,10 +5,10 @@
 #include <deque>
 #include <list>
 
-#include "catalog/fleet_pace.h"
-#include "catalog/registrar.h"
-#include "etcd/etcd.h"
-#include "net/event_loop.h"
+#include "core/catalog/fleet_pace.h"
+#include "core/catalog/registrar.h"
+#include "io/etcd/etcd.h"
+#include "io/net/event_loop.h"
 #include "sessions.h"
 
 namespace shardkeep::catalogbench {

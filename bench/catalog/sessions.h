@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/runtime.h"
-#include "catalog/manifests.h"
+#include "core/catalog/manifests.h"
 
 namespace shardkeep::catalogbench {
 

@@ -6,7 +6,7 @@
 #include <thread>
 #include <vector>
 
-#include "net/event_loop.h"
+#include "io/net/event_loop.h"
 
 namespace shardkeep {
 namespace {

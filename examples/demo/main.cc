@@ -3,7 +3,7 @@
 
 #include <future>
 
-#include "cli/progress.h"
+#include "app/cli/progress.h"
 #include "tests/rig/cluster.h"
 #include "tests/rig/content.h"
 

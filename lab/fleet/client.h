@@ -1,11 +1,11 @@
 // A simulated client process. It is the backend on which lab/loadgen's drivers run in virtual time.
 #pragma once
 
+#include "core/session/sessions.h"
 #include "lab/fleet/history.h"
 #include "lab/fleet/preload.h"
 #include "lab/fleet/session.h"
 #include "lab/loadgen/session_driver.h"
-#include "session/sessions.h"
 
 namespace shardkeep::fleet {
 

@@ -1,5 +1,5 @@
-// A node's storage with sizes in place of bytes, and no arena. store/storage.h says what each call
-// does.
+// A node's storage with sizes in place of bytes, and no arena. core/store/storage.h says what each
+// call does.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -9,8 +9,8 @@
 #include <string>
 
 #include "base/runtime.h"
+#include "core/store/storage.h"
 #include "lab/fleet/records.h"
-#include "store/storage.h"
 
 namespace shardkeep::fleet {
 

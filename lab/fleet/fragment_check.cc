@@ -1,6 +1,6 @@
 #include "lab/fleet/fragment_check.h"
 
-#include "stripe/scatter.h"
+#include "core/stripe/scatter.h"
 #include "wire/cluster.pb.h"
 
 namespace shardkeep::fleet {

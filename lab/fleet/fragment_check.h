@@ -3,8 +3,8 @@
 // taken from the session's last owner.
 #pragma once
 
+#include "core/session/log.h"
 #include "lab/fleet/cluster.h"
-#include "session/log.h"
 
 namespace shardkeep::fleet {
 

@@ -4,9 +4,9 @@
 #include <deque>
 #include <optional>
 
+#include "core/server/server.h"
 #include "lab/fleet/etcd.h"
 #include "lab/fleet/fake_storage.h"
-#include "server/server.h"
 
 namespace shardkeep::fleet {
 

@@ -1,11 +1,11 @@
 #include "lab/fleet/preload.h"
 
 #include "base/check.h"
-#include "mark/mark.h"
-#include "placement/code.h"
-#include "placement/placement.h"
-#include "session/context.h"
-#include "stripe/scatter.h"
+#include "core/paxos/mark.h"
+#include "core/placement/code.h"
+#include "core/placement/placement.h"
+#include "core/session/context.h"
+#include "core/stripe/scatter.h"
 
 namespace shardkeep::fleet {
 namespace {

@@ -4,8 +4,8 @@
 // others are recorded if they fail, and count in no latency.
 #pragma once
 
+#include "core/session/handle.h"
 #include "lab/loadgen/backend.h"
-#include "session/handle.h"
 
 namespace shardkeep::fleet {
 

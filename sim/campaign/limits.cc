@@ -1,6 +1,6 @@
 #include "sim/campaign/limits.h"
 
-#include "mark/mark.h"
+#include "core/paxos/mark.h"
 
 namespace shardkeep::sim {
 

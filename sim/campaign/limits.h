@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "session/log.h"
+#include "core/session/log.h"
 #include "sim/model/model.h"
 
 namespace shardkeep::sim {

@@ -1,8 +1,8 @@
 #include "sim/campaign/mortals.h"
 
-#include "catalog/announcer.h"
-#include "sim/world/dice.h"
-#include "store/store.h"
+#include "core/catalog/announcer.h"
+#include "core/store/store.h"
+#include "sim/world/random.h"
 
 namespace shardkeep::sim {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "core/store/format.h"
 #include "sim/cluster/script.h"
-#include "sim/world/dice.h"
 #include "sim/world/match.h"
-#include "store/format.h"
+#include "sim/world/random.h"
 
 namespace shardkeep::sim {
 namespace {

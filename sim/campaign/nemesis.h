@@ -5,9 +5,9 @@
 #include <map>
 #include <set>
 
-#include "sim/campaign/damage.h"
-#include "sim/campaign/mix.h"
+#include "sim/campaign/fault_ledger.h"
 #include "sim/campaign/operator.h"
+#include "sim/campaign/seed_config.h"
 
 namespace shardkeep::sim {
 

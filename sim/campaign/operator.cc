@@ -1,6 +1,6 @@
 #include "sim/campaign/operator.h"
 
-#include "sim/world/dice.h"
+#include "sim/world/random.h"
 
 namespace shardkeep::sim {
 

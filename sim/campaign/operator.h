@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "sim/campaign/damage.h"
+#include "sim/campaign/fault_ledger.h"
 
 namespace shardkeep::sim {
 

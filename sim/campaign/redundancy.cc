@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "sim/cluster/census.h"
+#include "sim/cluster/arena_snapshot.h"
 #include "wire/extent.h"
 
 namespace shardkeep::sim {

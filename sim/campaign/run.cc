@@ -1,6 +1,6 @@
 #include "sim/campaign/run.h"
 
-#include "sim/campaign/audit.h"
+#include "sim/campaign/convergence_check.h"
 #include "sim/campaign/nemesis.h"
 #include "sim/campaign/redundancy.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "sim/campaign/limits.h"
-#include "sim/world/dice.h"
+#include "sim/world/random.h"
 
 namespace shardkeep::sim {
 namespace {

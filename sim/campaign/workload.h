@@ -5,8 +5,8 @@
 #include <deque>
 #include <vector>
 
-#include "sim/campaign/mix.h"
-#include "sim/campaign/referee.h"
+#include "sim/campaign/oracle.h"
+#include "sim/campaign/seed_config.h"
 
 namespace shardkeep::sim {
 

@@ -1,8 +1,8 @@
 #include "sim/cluster/client.h"
 
-#include "session/sessions.h"
+#include "core/session/sessions.h"
 
-#include "session/recover.h"
+#include "core/session/recover.h"
 
 namespace shardkeep::sim {
 

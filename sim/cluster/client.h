@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "session/handle.h"
+#include "core/session/handle.h"
 #include "sim/world/world.h"
 
 namespace shardkeep::sim {

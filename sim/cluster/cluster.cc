@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "store/format.h"
+#include "core/store/format.h"
 #include "wire/cluster.pb.h"
 
 namespace shardkeep::sim {

@@ -4,10 +4,10 @@
 #include <memory>
 #include <vector>
 
-#include "server/server.h"
+#include "core/server/server.h"
+#include "core/store/witness.h"
 #include "sim/etcd/etcd.h"
 #include "sim/world/world.h"
-#include "store/witness.h"
 
 namespace shardkeep::sim {
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "sim/etcd/exchange.h"
-#include "sim/world/dice.h"
+#include "sim/world/random.h"
 
 namespace shardkeep::sim {
 namespace {

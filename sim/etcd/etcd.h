@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "catalog/kv.h"
+#include "core/catalog/kv.h"
 #include "sim/etcd/key_space.h"
 #include "sim/world/world.h"
 

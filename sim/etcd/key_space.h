@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/kv.h"
+#include "core/catalog/kv.h"
 
 namespace shardkeep::sim {
 

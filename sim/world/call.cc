@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "sim/world/dice.h"
+#include "sim/world/random.h"
 #include "sim/world/world.h"
 #include "wire/reply.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "sim/world/dice.h"
+#include "sim/world/random.h"
 
 namespace shardkeep::sim {
 namespace {

@@ -1,4 +1,4 @@
-// The interfaces through which the core sends and serves requests. src/net implements them over
+// The interfaces through which the core sends and serves requests. src/io/net implements them over
 // TCP, and sim/ over a virtual network.
 #pragma once
 

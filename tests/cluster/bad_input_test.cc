@@ -1,8 +1,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
 
-#include "net/address.h"
-#include "net/frame.h"
+#include "io/net/address.h"
+#include "io/net/frame.h"
 #include "tests/cluster/fixture.h"
 
 namespace shardkeep::rig {

@@ -13,7 +13,7 @@ add_library(fuzz_parts STATIC samples.cc small_cluster.cc tamper.cc tape.cc)
 target_link_libraries(fuzz_parts PUBLIC sim_cluster)
 
 # Tracing comparisons is slow, and helps only where the input is parsed as it is.
-foreach(parser sk_net sk_trust)
+foreach(parser sk_net sk_crypto)
   target_compile_options(${parser} PRIVATE -fsanitize-coverage=trace-cmp)
 endforeach()
 
@@ -27,9 +27,9 @@ set_source_files_properties(${generated} TARGET_DIRECTORY sk_wire
   PROPERTIES COMPILE_OPTIONS -fno-sanitize=fuzzer-no-link)
 
 fuzzer(frames 100000 sk_net)
-fuzzer(tokens 100000 sk_trust)
+fuzzer(tokens 100000 sk_crypto)
 fuzzer(http 100000)
-target_sources(fuzz-http PRIVATE ${PROJECT_SOURCE_DIR}/src/monitor/web_request.cc)
+target_sources(fuzz-http PRIVATE ${PROJECT_SOURCE_DIR}/src/io/monitor/web_request.cc)
 target_compile_options(fuzz-http PRIVATE -fsanitize-coverage=trace-cmp)
 fuzzer(manifests 10000)
 fuzzer(arena 10000)

@@ -1,8 +1,8 @@
 // A node starts on an arena with damaged bytes, and with false entries whose checksums are right.
 #include "base/check.h"
 #include "coding/checksum.h"
+#include "core/store/store.h"
 #include "sim/world/world.h"
-#include "store/store.h"
 #include "tests/fuzz/tamper.h"
 
 namespace shardkeep::fuzz {

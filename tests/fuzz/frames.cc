@@ -2,7 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.h"
-#include "net/frame_reader.h"
+#include "io/net/frame_reader.h"
 #include "wire/message.pb.h"
 
 namespace shardkeep::net {

@@ -3,7 +3,7 @@
 #include <boost/beast/http/parser.hpp>
 
 #include "base/check.h"
-#include "monitor/web_request.h"
+#include "io/monitor/web_request.h"
 
 namespace shardkeep {
 namespace {

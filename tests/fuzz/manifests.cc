@@ -1,7 +1,7 @@
 // Whatever passes for a manifest, a mark and a listing must be safe to build a session's table
 // from.
 #include "base/check.h"
-#include "session/log.h"
+#include "core/session/log.h"
 #include "tests/fuzz/tamper.h"
 #include "wire/extent.h"
 

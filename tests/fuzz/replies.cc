@@ -1,6 +1,6 @@
 // A new client runs one short errand. Its answers are those that real nodes gave to the same
 // errand, altered as the input says. It may fail, but not crash.
-#include "session/sessions.h"
+#include "core/session/sessions.h"
 #include "tests/fuzz/small_cluster.h"
 #include "tests/fuzz/tamper.h"
 #include "tests/fuzz/tape.h"

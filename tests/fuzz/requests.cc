@@ -7,8 +7,8 @@
 
 #include <fstream>
 
-#include "access/guard.h"
 #include "coding/checksum.h"
+#include "io/access/guard.h"
 #include "tests/fuzz/samples.h"
 #include "tests/fuzz/small_cluster.h"
 #include "tests/fuzz/tamper.h"

@@ -1,6 +1,6 @@
 // No input is a token, although it may begin like one.
 #include "base/check.h"
-#include "trust/token.h"
+#include "io/crypto/token.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace shardkeep;

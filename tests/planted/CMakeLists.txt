@@ -8,7 +8,7 @@ add_test(NAME Planted.EveryBugStillApplies
 set_tests_properties(Planted.EveryBugStillApplies PROPERTIES
   FIXTURES_SETUP planted RUN_SERIAL ON LABELS planted)
 
-file(GLOB scenario_sources CONFIGURE_DEPENDS ../scenarios/*.cc ../repair/*.cc)
+file(GLOB scenario_sources CONFIGURE_DEPENDS ../scenarios/*.cc ../core/repair/*.cc)
 add_library(planted_scenarios OBJECT EXCLUDE_FROM_ALL ${scenario_sources})
 target_link_libraries(planted_scenarios PUBLIC sim_campaign GTest::gmock_main)
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)

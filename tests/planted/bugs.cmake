@@ -1,186 +1,186 @@
 # plant(name, what must catch it, file under src/, the text, what it becomes)
 
 # R1
-plant(ReadsSkipTheChecksum campaign stripe/gather.cc
+plant(ReadsSkipTheChecksum campaign core/stripe/gather.cc
   [[checksum_ == plan_.header.block().checksum()]] [[true]])
-plant(RecordsOfAnyBallotAreInTheLog campaign mark/runs.cc
+plant(RecordsOfAnyBallotAreInTheLog campaign core/paxos/runs.cc
   [[ballot_at(chosen, record.number) == record.ballot;]] [[covers(chosen, record.number);]])
-plant(HeadersThatComeBeforeTheirLinkAreTakenOnTrust campaign session/log.cc
+plant(HeadersThatComeBeforeTheirLinkAreTakenOnTrust campaign core/session/log.cc
   [[  seen.unplaced.try_emplace(]] [[  table_.learn(extent, header, held), seen.unplaced.try_emplace(]])
-plant(AWithdrawnNumberIsUsedAgain campaign session/writer.cc
+plant(AWithdrawnNumberIsUsedAgain campaign core/session/writer.cc
   [[if (records_.size() < in_flight && owner_.is_open()) owner_.retake();]] [[]])
 
 # R2
-plant(CriticalBlocksAreSpreadLikeBulk campaign session/plan.cc
+plant(CriticalBlocksAreSpreadLikeBulk campaign core/session/plan.cc
   [[plan.stored_as_critical = tier != kBulk ||]] [[plan.stored_as_critical =]])
 plant(AnOverwriteOfACriticalBlockIsSpreadLikeBulk AnAdoptedOverwriteOfACriticalBlockOutlivesThreeRacks
-  session/plan.cc [[|| may_replace_critical;]] [[;]])
-plant(HalfIsAMajority campaign mark/rounds.cc
+  core/session/plan.cc [[|| may_replace_critical;]] [[;]])
+plant(HalfIsAMajority campaign core/paxos/rounds.cc
   [[++granted_ == needed_]] [[++granted_ == needed_ - 1]])
-plant(AWriteWhoseMarkWasSentFailsForSure campaign session/writer.cc
+plant(AWriteWhoseMarkWasSentFailsForSure campaign core/session/writer.cc
   [[record.proposed ? in_doubt(error) : error]] [[error]])
 
 # Pipelines
-plant(OnlyAFailedAppendFailsItsPipeline campaign session/writer.cc
+plant(OnlyAFailedAppendFailsItsPipeline campaign core/session/writer.cc
   [[return fail_queued(0, last_failure_);]]
   [[return fail_queued(write.change.kind == Change::Kind::kAppend ? 0 : queue_.size(), last_failure_);]])
-plant(AWriteRefusedOnArrivalLeavesAHole campaign session/writer.cc
+plant(AWriteRefusedOnArrivalLeavesAHole campaign core/session/writer.cc
   [[if (timeout) note_failure(*change.refusal);]] [[]])
-plant(APipelineGoesOnOnceItsFailureIsTold campaign session/writer.cc
+plant(APipelineGoesOnOnceItsFailureIsTold campaign core/session/writer.cc
   [[change.failures_known.value_or(*failures_told_)]] [[*failures_told_]])
 
 # R3 and R4
-plant(AnyIncarnationVotes campaign holder/holder.cc
+plant(AnyIncarnationVotes campaign core/holder/holder.cc
   [[  if (holding->state.incarnation() != self_.incarnation() ||]] [[  if (false &&]])
-plant(AWitnessMatchesAnyArena campaign store/witness.cc
+plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])
-plant(ACrashCostsTheVotes campaign store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
-plant(ANodeIsReadyBeforeItsRepair campaign repair/readiness.cc [[if (membership_.is_newcomer())]] [[]])
-plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile repair/steward.cc
+plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
+plant(ANodeIsReadyBeforeItsRepair campaign core/repair/readiness.cc [[if (membership_.is_newcomer())]] [[]])
+plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward.cc
   [[return charge.changes_mended < charge.changes ||]] [[return]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
-  repair/steward.cc [[!is_reserved && ]] [[]])
-plant(TheWitnessMissesARemoval campaign store/format.cc
+  core/repair/steward.cc [[!is_reserved && ]] [[]])
+plant(TheWitnessMissesARemoval campaign core/store/format.cc
   [[witness.prepare(entry_digest(arena, place));]] [[]])
 
 # R5
-plant(SlotsAcceptBelowTheirPromise campaign mark/mark.cc
+plant(SlotsAcceptBelowTheirPromise campaign core/paxos/mark.cc
   [[if (mark.ballot() < vote.promised()) return false;]] [[]])
-plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne mark/mark.cc
+plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne core/paxos/mark.cc
   [[if (!vote.has_mark() || precedes(vote.mark(), mark))]] [[]])
-plant(AResumerDoesNotWriteTheMarkBack campaign session/log_end.cc
+plant(AResumerDoesNotWriteTheMarkBack campaign core/session/log_end.cc
   [[    write(mark);]] [[    on_chosen(mark);]])
 plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent
-  session/log_end.cc [[if (!mark.closed()) apply_intent(mark);]]
+  core/session/log_end.cc [[if (!mark.closed()) apply_intent(mark);]]
   [[mark.clear_sequel(), apply_intent(mark);]])
 
 # R6
-plant(TheOwnerFollowsAMarkThatIsNotChosen campaign session/owner.cc
+plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/owner.cc
   [[  find_final_mark();
 }]]
   [[  seen.has_successor() ? follow(rolled(log_.view(), seen)) : find_final_mark();
 }]])
 plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
-  gateway/gateway.cc
+  core/gateway/gateway.cc
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])
-plant(AResumerWaitsForTheSeal campaign session/log_end.cc
+plant(AResumerWaitsForTheSeal campaign core/session/log_end.cc
   [[context_.trusts_marks && ]] [[false && ]])
-plant(AWriteWaitsForTheReservation campaign session/roller.cc
+plant(AWriteWaitsForTheReservation campaign core/session/roller.cc
   [[[this] { is_checking_ = false; });]] [[nullptr);]])
-plant(TheOwnerRollsWithoutClosing campaign session/owner.cc
+plant(TheOwnerRollsWithoutClosing campaign core/session/owner.cc
   [[  step_ = send_mark([this] {
     step_ = context_.runtime.clock.after({}, [this] { follow(rolled(log_.view(), proposed_)); });
   });]]
   [[  step_ = context_.runtime.clock.after({}, [this] { follow(rolled(log_.view(), proposed_)); });]])
 plant(ASuccessorIsNotChecked ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
-  session/successor.cc [[tally.outcome == Tally::Outcome::kMajority]] [[true]])
+  core/session/successor.cc [[tally.outcome == Tally::Outcome::kMajority]] [[true]])
 plant(OnlyLongLivedHandlesCompact KeepTheManifestAtASteadySizeHoweverManyThereAre
-  session/compactor.cc [[if (!victim) return;]] [[return;]])
+  core/session/compactor.cc [[if (!victim) return;]] [[return;]])
 plant(ADeletionWhoseMarkWasSentFailsForSure ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt
-  session/log_end.cc [[has_sent_deletion_ && result]] [[false && result]])
+  core/session/log_end.cc [[has_sent_deletion_ && result]] [[false && result]])
 
 # R7
-plant(ADeposedOwnerTakesItsBallotBack campaign session/log_end.cc
+plant(ADeposedOwnerTakesItsBallotBack campaign core/session/log_end.cc
   [[intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)]] [[false]])
 
 # R8
-plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite session/recover.cc
+plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite core/session/recover.cc
   [[mark.set_owner(raw(context_.runtime.random.id<HandleId>()));]] [[]])
-plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite gateway/gateway.cc
+plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/gateway/gateway.cc
   [[if (seal.recovers())]] [[if (false)]])
 
 # R9
-plant(GapsAreIgnored campaign session/log.cc
+plant(GapsAreIgnored campaign core/session/log.cc
   [[version && last_gap() < version->place ? version : nullptr]] [[version]])
-plant(ADemotionOutlivesAnOverwrite campaign session/table.cc
+plant(ADemotionOutlivesAnOverwrite campaign core/session/table.cc
   [[ || last->second < current->place]] [[]])
 
 # R10
-plant(OwnersReadWithoutConfirming campaign session/handle.cc
+plant(OwnersReadWithoutConfirming campaign core/session/handle.cc
   [[if (writer_) return writer_->owner().confirm(std::move(done));]] [[]])
-plant(ReadersDoNotWriteTheMarkBack campaign session/log_end.cc
+plant(ReadersDoNotWriteTheMarkBack campaign core/session/log_end.cc
   [[tally.holding_highest >= majority_of(slots_->extent())]] [[true]])
 
 # R11
-plant(AFreedVersionReadsLost campaign session/reader.cc
+plant(AFreedVersionReadsLost campaign core/session/reader.cc
   [[is_still_wanted() ? make_sure_it_is_lost() : try_again();]] [[end(lost(false));]])
 
 # R13
-plant(AnUnpublishedExtentIsFreedEarly campaign holder/collector.cc
+plant(AnUnpublishedExtentIsFreedEarly campaign core/holder/garbage_collector.cc
   [[return state.position() <= open_extent(*read.manifest).position();]] [[return true;]])
-plant(DeletedSessionsKeepTheirMemory campaign holder/collector.cc
+plant(DeletedSessionsKeepTheirMemory campaign core/holder/garbage_collector.cc
   [[return state.position() > 0 || claim.used || claim.overdue;]] [[return state.position() > 0;]])
-plant(RecordsInDoubtAreReleased campaign session/writer.cc
+plant(RecordsInDoubtAreReleased campaign core/session/writer.cc
   [[ && !records_.back().proposed) drop_last_record();]] [[) drop_last_record();]])
 
 # R14
-plant(ARivalProvesThatACreateFailed ACreateWhoseSessionWasDeletedAndReplacedIsInDoubt gateway/gateway.cc
+plant(ARivalProvesThatACreateFailed ACreateWhoseSessionWasDeletedAndReplacedIsInDoubt core/gateway/gateway.cc
   [[*deleted ? conflict : reply_of(Reply::EXISTS)]] [[reply_of(Reply::EXISTS)]])
 
 # Repair
-plant(AStewardFreesWhatNoMarkNamesYet campaign repair/tidy.cc
+plant(AStewardFreesWhatNoMarkNamesYet campaign core/repair/gc_plan.cc
   [[state.stock.runs.excludes_for_good(state.mark, record.id)]] [[!state.includes(record.id)]])
-plant(AStewardKeepsSupersededFragments campaign repair/tidy.cc
+plant(AStewardKeepsSupersededFragments campaign core/repair/gc_plan.cc
   [[garbage.superseded.push_back(record);]] [[]])
-plant(AStewardRepairsOnlyUpToThePromise campaign repair/extent_state.cc
+plant(AStewardRepairsOnlyUpToThePromise campaign core/repair/extent_state.cc
   [[bulk_spread(code)).target]] [[bulk_spread(code)).least]])
-plant(AStewardLeavesARestartedSlotAlone campaign repair/casting.cc
+plant(AStewardLeavesARestartedSlotAlone campaign core/repair/slot_assignment.cc
   [[const bool must = !votes || ]] [[const bool must = holder.is_silent() || ]])
-plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherCensusHasCountedOnTheFragment holder/holder.cc
+plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherCensusHasCountedOnTheFragment core/holder/holder.cc
   [[request.stamp() != store_.find(key)->stamp]] [[false]])
 plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment
-  holder/collector.cc [[cache_.learn(session, proof);]]
+  core/holder/garbage_collector.cc [[cache_.learn(session, proof);]]
   [[for (const Claim& c : claims) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
-plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired repair/casting.cc
+plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/slot_assignment.cc
   [[!holder.is_silent() || !state_.needs_the_silent()]] [[true]])
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
-  repair/agenda.cc [[logged_.emplace_back(index, record);]]
+  core/repair/repair_plan.cc [[logged_.emplace_back(index, record);]]
   [[if (state_.if_live(record)) logged_.emplace_back(index, record);]])
-plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff session/log_end.cc
+plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff core/session/log_end.cc
   [[length_of(mark) != length_of(*idle)]] [[false]])
 plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards
-  repair/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
-plant(AnOlderDemotionOutlivesAnOverwrite campaign repair/block_table.cc
+  core/repair/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
+plant(AnOlderDemotionOutlivesAnOverwrite campaign core/repair/block_table.cc
   [[if (!demoted.has_record) demoted.bulk = true;]] [[demoted.bulk = true;]])
-plant(AnOlderRecordReplacesANewerOne campaign repair/block_table.cc
+plant(AnOlderRecordReplacesANewerOne campaign core/repair/block_table.cc
   [[if (entry.has_record) return;]] [[]])
-plant(OnlyTheLastBatchIsRepaired campaign repair/visit.cc
+plant(OnlyTheLastBatchIsRepaired campaign core/repair/repair_pass.cc
   [[must_wait ? go_on() : run_batch(go_on);]] [[go_on();]])
 
 # Limits
-plant(AnExtentTakesAnyNumberOfRecords campaign session/roller.cc
+plant(AnExtentTakesAnyNumberOfRecords campaign core/session/roller.cc
   [[length_of(owner_.proposed()) >= limits.extent_records]] [[false]])
-plant(AnExtentTakesAnyNumberOfBytes campaign session/roller.cc
+plant(AnExtentTakesAnyNumberOfBytes campaign core/session/roller.cc
   [[extent_bytes_ >= limits.extent_bytes]] [[false]])
-plant(ASessionTakesOneBlockTooMany campaign session/plan.cc
+plant(ASessionTakesOneBlockTooMany campaign core/session/plan.cc
   [[index >= max_blocks_]] [[index > max_blocks_]])
 plant(NodesRefuseTheLongestName campaign wire/extent.cc
   [[block.name().size() <= kMaxNameBytes]] [[block.name().size() < kMaxNameBytes]])
 
 # Coming to rest
-plant(AStuckSlotMovesToAnyNode campaign repair/balance.cc
+plant(AStuckSlotMovesToAnyNode campaign core/repair/balance.cc
   [[if (on_target.in_one_piece < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
-plant(AMoveIgnoresWhatTheSlotLacks IsKeptIfNoOtherNodeCouldTakeWhatItLacks repair/balance.cc
+plant(AMoveIgnoresWhatTheSlotLacks IsKeptIfNoOtherNodeCouldTakeWhatItLacks core/repair/balance.cc
   [[if (on_target.in_one_piece < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
 
 # Bounded work
 plant(AStewardListsAWholeSessionAtOnce IsLookedAtRepairedAndDeletedInShortStepsAndLittleMemory
-  repair/look.cc [[records > shop_.batch_records]] [[false]])
+  core/repair/session_scan.cc [[records > shop_.batch_records]] [[false]])
 plant(AStewardTakesAnExtentInOneStep TakesNoLongerStepsWithOneHugeExtentAndTheLongestNames
-  repair/steps.cc [[std::min(begin + kRecordsPerStep, sizes_[list])]] [[sizes_.at(list)]])
+  core/repair/steps.cc [[std::min(begin + kRecordsPerStep, sizes_[list])]] [[sizes_.at(list)]])
 plant(AHoldingIsFreedInOneStep TakesNoLongerStepsWithOneHugeExtentAndTheLongestNames
-  holder/collector.cc [[if (records > left) {]] [[if (false) {]])
+  core/holder/garbage_collector.cc [[if (records > left) {]] [[if (false) {]])
 plant(AnyChangeOfTheManifestEndsALook IsRepairedWhileItsOwnerKeepsChangingTheManifest
-  repair/look.cc [[later_ && !is_batch_as_in(later_->manifest())]] [[later_]])
+  core/repair/session_scan.cc [[later_ && !is_batch_as_in(later_->manifest())]] [[later_]])
 
 # Sessions with no holder
-plant(NobodyReportsASessionWithNoHolder campaign repair/repair.cc [[orphans_.report(report);]] [[]])
-plant(ASessionWithNoHolderNeverExpires campaign repair/orphan_sweeper.cc
+plant(NobodyReportsASessionWithNoHolder campaign core/repair/repair.cc [[orphans_.report(report);]] [[]])
+plant(ASessionWithNoHolderNeverExpires campaign core/repair/orphan_sweeper.cc
   [[met_a_ttl_ |= ttl.has_value();]] [[]])
-plant(ASessionWithNoHolderExpiresAtOnce campaign repair/orphan_sweeper.cc
+plant(ASessionWithNoHolderExpiresAtOnce campaign core/repair/orphan_sweeper.cc
   [[shop_.now() < *suspect().idle_since + *ttl]] [[false]])
 plant(ANodeThatIsDownHasLostItsSlots ASessionWhoseHoldersAreAllDownIsReportedAndKept
-  repair/total_loss.cc [[if (is_gone_for_good(node)) return;]]
+  core/repair/total_loss.cc [[if (is_gone_for_good(node)) return;]]
   [[if (!shop_.membership.is_up(node)) return;]])
-plant(AnExpiryOverlooksASuccessor ASessionThatMayGoOnInASuccessorIsKept repair/total_loss.cc
+plant(AnExpiryOverlooksASuccessor ASessionThatMayGoOnInASuccessorIsKept core/repair/total_loss.cc
   [[extents_.push_back(&successor);]] [[;]])

@@ -10,7 +10,7 @@
 #include <fstream>
 #include <thread>
 
-#include "cli/ask.h"
+#include "app/cli/ask.h"
 
 namespace shardkeep::rig {
 namespace {

@@ -6,8 +6,8 @@
 #include <set>
 #include <stdexcept>
 
-#include "cli/ask.h"
-#include "cli/local_cluster.h"
+#include "app/cli/ask.h"
+#include "app/cli/local_cluster.h"
 #include "shardkeep/client.h"
 
 namespace shardkeep::rig {

@@ -10,9 +10,9 @@
 #include <csignal>
 
 #include "base/check.h"
-#include "etcd/api.pb.h"
-#include "etcd/etcd.h"
-#include "etcd/grpc_client.h"
+#include "io/etcd/api.pb.h"
+#include "io/etcd/etcd.h"
+#include "io/etcd/grpc_client.h"
 
 namespace shardkeep {
 namespace {

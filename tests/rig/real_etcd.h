@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "catalog/kv.h"
-#include "net/event_loop.h"
+#include "core/catalog/kv.h"
+#include "io/net/event_loop.h"
 
 namespace shardkeep {
 

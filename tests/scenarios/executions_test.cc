@@ -1,4 +1,5 @@
-// Executions that broke earlier drafts of the protocol. Those about repair are in tests/repair.
+// Executions that broke earlier drafts of the protocol. Those about repair are in
+// tests/core/repair.
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {

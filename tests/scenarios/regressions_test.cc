@@ -1,5 +1,5 @@
 // One scenario for each bug in the session's code that journal/bugs.md lists.
-#include "peers/latency.h"
+#include "core/flow/latency.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "mark/mark.h"
+#include "core/paxos/mark.h"
 #include "sim/cluster/script.h"
 #include "wire/extent.h"
 

@@ -6,17 +6,21 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 
 # From the bottom up. A folder includes only itself and folders on earlier lines.
-CORE = [
+LAYERS = [
     {"base"},
     {"coding", "wire"},
-    {"peers", "catalog", "store"},
-    {"mark", "stripe", "placement"},
-    {"session", "holder", "gateway"},
-    {"repair"},
-    {"server"},
+    {"core/flow", "core/catalog", "core/store"},
+    {"core/paxos", "core/stripe", "core/placement"},
+    {"core/session", "core/holder", "core/gateway"},
+    {"core/repair"},
+    {"core/server"},
+    {"io/crypto"},
+    {"io/net", "io/etcd"},
+    {"io/access", "io/monitor"},
+    {"app/client", "app/daemon"},
+    {"app/cli"},
 ]
-OUTSIDE = [{"trust"}, {"net", "etcd"}, {"access", "monitor"}, {"client", "node"}, {"cli"}]
-LEVEL = {folder: level for level, line in enumerate(CORE + OUTSIDE) for folder in line}
+LEVEL = {folder: level for level, line in enumerate(LAYERS) for folder in line}
 
 IO_OR_CHANCE = re.compile(
     r"#include <(boost/(asio|beast)|sys/|netinet/|unistd|fcntl|fstream|filesystem|thread|future)"
@@ -32,11 +36,11 @@ def sources(*folders):
 
 
 def folder_of(path):
-    return path.relative_to(ROOT / "src").parts[0]
+    return path.parent.relative_to(ROOT / "src").as_posix()
 
 
 def includes(path):
-    return re.findall(r'^#include "(\w+)/', path.read_text(), re.MULTILINE)
+    return re.findall(r'^#include "([\w/]+)/', path.read_text(), re.MULTILINE)
 
 
 def test_every_folder_has_its_place_in_the_layers():
@@ -58,11 +62,11 @@ def test_the_public_headers_stand_alone():
     assert {other for path in sources("include") for other in includes(path)} == {"shardkeep"}
 
 
-def test_the_core_has_no_socket_no_clock_no_thread_and_no_dice_of_its_own():
+def test_the_core_has_no_socket_no_clock_no_thread_and_no_randomness_of_its_own():
     found = [
         f"{path}: {match.group()}"
         for path in sources("src")
-        if LEVEL[folder_of(path)] < len(CORE)
+        if not folder_of(path).startswith(("io/", "app/"))
         for match in IO_OR_CHANCE.finditer(path.read_text())
     ]
     assert found == []

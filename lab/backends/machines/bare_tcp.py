@@ -62,7 +62,7 @@ def pull(ips, sizes) -> list[float]:
 
 
 def _tuned(connection):
-    """As src/net/tcp.cc does, so that the store gets no credit for better options."""
+    """As src/io/net/tcp.cc does, so that the store gets no credit for better options."""
     options = (
         (socket.TCP_NODELAY, 1),
         (socket.TCP_CONGESTION, b"cubic"),

@@ -10,8 +10,8 @@
 #include <thread>
 #include <tuple>
 
+#include "core/store/inspect.h"
 #include "mapped_file.h"
-#include "store/inspect.h"
 
 namespace shardkeep::load {
 namespace {

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "client/credentials.h"
-#include "net/event_loop.h"
+#include "app/client/credentials.h"
+#include "io/net/event_loop.h"
 
 namespace shardkeep {
 namespace {

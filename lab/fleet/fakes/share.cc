@@ -1,6 +1,6 @@
-// In place of src/catalog/share.cc. Some sixty nodes cache each manifest, which is little to each
-// of them, and 60 GB to a process that is the whole fleet.
-#include "catalog/share.h"
+// In place of src/core/catalog/share.cc. Some sixty nodes cache each manifest, which is little to
+// each of them, and 60 GB to a process that is the whole fleet.
+#include "core/catalog/share.h"
 
 #include <array>
 #include <mutex>

@@ -1,0 +1,42 @@
+#include "sim/campaign/ack_tracker.h"
+
+#include "coding/checksum.h"
+#include "wire/extent.h"
+
+namespace shardkeep::sim {
+
+Receipts::Receipts(Cluster& cluster) {
+  cluster.network().tap([this](const Packet& packet) { overhear(packet); });
+  cluster.tap_manifests([this](const wire::Manifest& manifest) {
+    const auto note = [this](const wire::Extent& extent) {
+      k_[ExtentId{extent.id()}] = static_cast<int>(extent.code().k());
+    };
+    note(open_extent(manifest));
+    std::ranges::for_each(manifest.successors(), note);
+  });
+}
+
+int Receipts::margin_of(ByteView block) const {
+  int margin = -1;
+  const auto found = by_checksum_.find(checksum(block));
+  if (found == by_checksum_.end()) return margin;
+  for (const auto& [record, spread] : found->second) {
+    const auto k = k_.find(record.first);
+    if (k == k_.end()) continue;
+    const auto fragments = static_cast<int>(std::min(spread.slots.size(), spread.racks.size()));
+    margin = std::max(margin, fragments - k->second);
+  }
+  return margin;
+}
+
+void Receipts::overhear(const Packet& packet) {
+  if (packet.reply == nullptr || packet.reply->status() != wire::Reply::OK) return;
+  if (!packet.request->has_put()) return;
+  const wire::Put& put = packet.request->put();
+  Spread& spread = by_checksum_[put.header().block().checksum()]
+                               [{ExtentId{put.slot().extent()}, id_of(put.header())}];
+  spread.slots.insert(put.slot().slot());
+  spread.racks.insert(packet.from->rack);
+}
+
+}  // namespace shardkeep::sim

@@ -1,0 +1,137 @@
+#include "sim/campaign/fault_ledger.h"
+
+#include "core/store/inspect.h"
+#include "wire/extent.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr Duration kWatchInterval = 250ms;
+// A call may share a round of questions that began before it did.
+constexpr Duration kSlack = 4s;
+
+template <typename Key>
+bool happened(const std::map<Key, Duration>& times, const Key& key, Duration since) {
+  const auto found = times.find(key);
+  return found != times.end() && found->second >= since - kSlack;
+}
+
+std::vector<FragmentLocation> fragments_of(Node& node) {
+  const auto fragments = list_fragments(node.memory());
+  return fragments ? *fragments : std::vector<FragmentLocation>{};
+}
+
+}  // namespace
+
+Damage::Damage(Cluster& cluster) : cluster_(cluster) {
+  cluster.network().tap_mishaps([this](const Packet& packet) {
+    mishap_at_[std::minmax(packet.from->index, packet.to->index)] = cluster_.world().now();
+  });
+  cluster.network().tap([this](const Packet& packet) { overhear(packet); });
+  cluster.tap_manifests([this](const wire::Manifest& manifest) {
+    session_of_[ExtentId{open_extent(manifest).id()}] = manifest.name();
+  });
+  watch();
+}
+
+void Damage::overhear(const Packet& packet) {
+  if (packet.reply != nullptr && packet.reply->status() == wire::Reply::FULL) {
+    short_of_room_at_ = cluster_.world().now();
+  }
+  if (packet.request != nullptr && packet.request->accept().mark().deletion()) {
+    sent_a_deletion_.insert(ExtentId{packet.request->accept().slot().extent()});
+  }
+}
+
+bool Damage::was_short_of_room(Duration since) const { return short_of_room_at_ >= since - kSlack; }
+
+bool Damage::was_being_deleted(const std::string& session, Duration since) const {
+  return happened(being_deleted_at_, session, since);
+}
+
+std::shared_ptr<void> Damage::upset() { return begin(upsets_); }
+std::shared_ptr<void> Damage::fill_etcd() { return begin(full_etcd_); }
+
+std::shared_ptr<void> Damage::begin(Spells& spells) {
+  ++spells.in_progress;
+  return {nullptr, [this, &spells](void*) {
+            --spells.in_progress;
+            spells.last_ended = cluster_.world().now();
+          }};
+}
+
+bool Damage::lasted_until(const Spells& spells, Duration since) {
+  return spells.in_progress > 0 || spells.last_ended >= since - kSlack;
+}
+
+// Fragments that shared the rack at one time count once, since they should not have.
+void Damage::note_destroyed(Node& node) {
+  destroyed_.insert(node.rack());
+  Takings& takings = takings_[node.rack()];
+  std::set<Record> taken;
+  for (const FragmentLocation& fragment : fragments_of(node)) {
+    const Record record{fragment.extent, fragment.record};
+    if (!takings[record].slots.contains(fragment.slot)) taken.insert(record);
+  }
+  for (const Record& record : taken) ++takings[record].times;
+  for (Node& neighbour : cluster_.nodes()) {
+    if (neighbour.rack() != node.rack()) continue;
+    for (const FragmentLocation& fragment : fragments_of(neighbour)) {
+      const Record record{fragment.extent, fragment.record};
+      if (taken.contains(record)) takings[record].slots.insert(fragment.slot);
+    }
+  }
+}
+
+int Damage::taken_again(ExtentId extent, RecordId record) const {
+  int again = 0;
+  for (const auto& [rack, takings] : takings_) {
+    const auto found = takings.find({extent, record});
+    if (found != takings.end()) again += found->second.times - 1;
+  }
+  return again;
+}
+
+void Damage::forgive() {
+  takings_.clear();
+  destroyed_.clear();
+  restarted_.clear();
+}
+
+Racks Damage::without_fragments(const Host& client, Duration since) const {
+  return with_silent(destroyed_, client, since);
+}
+
+Racks Damage::without_votes(const Host& client, Duration since) const {
+  return with_silent(restarted_, client, since);
+}
+
+// A node that has been started may take a while to answer.
+void Damage::watch() {
+  for (const Node& node : cluster_.nodes()) {
+    if (!node.is_answering()) note_silent(node);
+  }
+  std::erase_if(sent_a_deletion_, [this](ExtentId extent) {
+    const std::string& session = session_of_.at(extent);
+    const std::optional<wire::Manifest> manifest = cluster_.manifest(session);
+    return !manifest || open_extent(*manifest).id() != raw(extent);
+  });
+  for (const ExtentId extent : sent_a_deletion_) {
+    being_deleted_at_[session_of_.at(extent)] = cluster_.world().now();
+  }
+  watch_ = cluster_.world().scheduler().after(kWatchInterval, [this] { watch(); });
+}
+
+Racks Damage::with_silent(Racks racks, const Host& client, Duration since) const {
+  for (const Node& node : cluster_.nodes()) {
+    const size_t index = node.host().index;
+    if (retired_.contains(index)) continue;
+    if (!node.is_answering() || happened(silent_at_, index, since) ||
+        happened<std::pair<size_t, size_t>>(mishap_at_, std::minmax(index, client.index), since)) {
+      racks.insert(node.rack());
+    }
+  }
+  return racks;
+}
+
+}  // namespace shardkeep::sim

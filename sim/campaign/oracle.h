@@ -1,0 +1,109 @@
+// Makes calls on one session's name, and judges every answer against the promises.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "sim/campaign/ack_tracker.h"
+#include "sim/campaign/fault_ledger.h"
+#include "sim/campaign/pipeline_check.h"
+#include "sim/campaign/verdict.h"
+#include "sim/model/model.h"
+
+namespace shardkeep::sim {
+
+// What all referees of a run share.
+struct Court {
+  explicit Court(Cluster& cluster)
+      : cluster(cluster), verdict(cluster.world().trace()), damage(cluster), receipts(cluster) {}
+
+  // How many racks a block must outlive.
+  int tolerance(bool critical) const;
+
+  Cluster& cluster;
+  Verdict verdict;
+  Damage damage;
+  Receipts receipts;
+};
+
+// A handle, for as long as its client keeps it.
+struct Tenure {
+  Client* client = nullptr;
+  std::weak_ptr<Handle> handle;
+  CallNumber number = 0;
+  bool owns = false;
+  std::set<CallNumber> creators;  // Of the sessions that had the name while it was being made.
+  CallNumber last_acknowledged = number;  // Of its writes.
+  CallNumber fenced_before = UINT32_MAX;  // Calls from this one on began after it was told so.
+  PipelineCheck pipeline;
+  uint64_t failures_before_pipeline = 0;  // What the library keeps for `pipelined` writes.
+};
+using TenurePtr = std::shared_ptr<Tenure>;
+
+class Referee {
+ public:
+  // Runs after the answer has been judged, but not if the client dies first. It may be empty.
+  using Then = std::function<void(const Status&)>;
+  using ThenWithHandle = std::function<void(Result<TenurePtr>)>;
+
+  Referee(Court& court, std::string name);
+
+  void create(Client& client, Window window, Duration timeout, ThenWithHandle then);
+  void resume(Client& client, Duration timeout, ThenWithHandle then);
+  void open(Client& client, Duration timeout, ThenWithHandle then);
+  void remove(Client& client, bool force, Duration timeout, Then then);
+
+  void write(const TenurePtr& tenure, Edit change, Duration timeout, Then then);
+  // With no memory of its own, into the library's.
+  void read(const TenurePtr& tenure, uint32_t index, size_t own_memory_bytes, Duration timeout,
+            Then then);
+  void refresh(const TenurePtr& tenure, Duration timeout, Then then);
+  // Goes on to the end, or to an error.
+  void stream(const TenurePtr& tenure, Blocks which, bool skip_lost, Duration timeout, Then then);
+
+  // Whether some write, acknowledged or not, had these bytes.
+  bool was_ever_written(ByteView bytes) const;
+
+  const std::string& name() const { return name_; }
+  const Model& model() const { return model_; }
+  size_t calls_in_progress() const { return calls_in_progress_; }
+
+ private:
+  class Call;
+  struct Streaming;
+  using CallPtr = std::shared_ptr<Call>;
+
+  CallPtr begin(Client& client, TenurePtr tenure, CallNumber number, std::string what);
+  void adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenWithHandle& then);
+  void pull(const CallPtr& call, const std::shared_ptr<Streaming>& streaming);
+
+  static Model::Test looks_like(const Handle& handle);
+  static std::string describe(const Handle& handle);
+  bool sees(const Call& call, const Model::Test& test);
+  void judge_view(const Call& call, const Handle& handle);
+  void judge_write(const Call& call, const Edit& change, ByteView bytes,
+                   const Result<uint32_t>& index);
+  void judge_placement(const Call& call, uint32_t index, ByteView bytes);
+  void judge_block(const Call& call, uint32_t index, const Block& block);
+  void judge_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
+  void judge_timeout(const Call& call);
+  void judge_lost_block(const Call& call, uint32_t index);
+  void judge_fenced(const Call& call);
+  void judge_stream_error(const Call& call, const Error& error);
+  void judge_stream_end(const Call& call, const Streaming& streaming);
+  void require(bool holds, const Call& call, std::string_view otherwise);
+
+  Court& court_;
+  const std::string name_;
+  const uint64_t contents_seed_;
+  Model model_;
+  size_t calls_in_progress_ = 0;
+  CallNumber latest_call_ = 0;
+  std::multimap<size_t, CallNumber> writes_by_size_;
+  // For each resume and removal, the latest call when it was answered. One that failed may still
+  // depose anybody.
+  std::map<CallNumber, CallNumber> rivals_;
+};
+
+}  // namespace shardkeep::sim

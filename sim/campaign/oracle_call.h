@@ -1,0 +1,53 @@
+// The referee's notes on calls in progress.
+#pragma once
+
+#include "sim/campaign/oracle.h"
+
+namespace shardkeep::sim {
+
+// The call's callback owns it. So it ends without an answer, in doubt, if the client dies.
+class Referee::Call {
+ public:
+  Call(Referee& referee, Client& client, TenurePtr tenure, CallNumber number, std::string what);
+  Call(const Call&) = delete;
+  ~Call() { end(); }
+
+  template <typename T>
+  void note_answer(const Result<T>& result) {
+    count(result ? "ok" : name_of(result.error().code));
+    say(result ? "OK"
+               : fmt::format("{}: {}", name_of(result.error().code), result.error().message));
+  }
+  template <typename T>
+  void end(const Result<T>& result, const Then& then) {
+    end();
+    if (then) then(result ? Status(Ok{}) : result.error());
+  }
+  void end();
+  std::string describe() const;
+
+  Client& client;
+  TenurePtr tenure;
+  const CallNumber number;
+  const Duration since;
+
+ private:
+  void count(std::string_view outcome);
+  void say(std::string_view event);
+
+  Referee& referee_;
+  const std::string what_;
+  bool ended_ = false;
+};
+
+struct Referee::Streaming {
+  StreamId id{};
+  Blocks which{};
+  Duration timeout{};
+  Then then;
+  // An owner's stream is fixed by the writes that were acknowledged when it was made.
+  CallNumber latest_write_owed = 0;
+  std::vector<uint32_t> indexes;  // Handed out so far.
+};
+
+}  // namespace shardkeep::sim

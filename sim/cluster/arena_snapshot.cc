@@ -1,0 +1,46 @@
+#include "sim/cluster/arena_snapshot.h"
+
+#include <map>
+#include <set>
+
+#include "coding/checksum.h"
+#include "core/store/format.h"
+
+namespace shardkeep::sim {
+
+Census::Census(Cluster& cluster) {
+  std::map<ExtentId, SessionId> sessions;
+  for (Node& node : cluster.nodes()) {
+    if (!node.is_up()) continue;
+    scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
+      if (entry.has_holding())
+        sessions[ExtentId{entry.extent()}] = SessionId{entry.holding().session_id()};
+      if (!entry.has_fragment()) return;
+      const wire::StoredFragment& stored = entry.fragment();
+      const ExtentId extent{entry.extent()};
+      const RecordId record{stored.record().number(), Ballot{stored.record().ballot()}};
+      const ByteView bytes = node.memory().subspan(stored.offset(), stored.size());
+      const bool intact = stored.checksum() ==
+                          fragment_checksum(extent, static_cast<int>(entry.slot()), record, bytes);
+      fragments_.push_back({extent, record, entry.slot(), &node, stored.size(), intact});
+    });
+  }
+  for (Fragment& fragment : fragments_) fragment.session = sessions[fragment.extent];
+}
+
+int Census::racks_with(const wire::Extent& extent, RecordId record) const {
+  std::set<std::string> racks;
+  std::set<uint32_t> slots;
+  for (const Fragment& fragment : fragments_) {
+    if (!fragment.intact || raw(fragment.extent) != extent.id() || fragment.record != record)
+      continue;
+    const wire::Slot& slot = extent.slots(static_cast<int>(fragment.slot));
+    const uint64_t node = raw(fragment.node->id());
+    if (slot.holder().node() != node && slot.incoming().node() != node) continue;
+    racks.insert(fragment.node->rack());
+    slots.insert(fragment.slot);
+  }
+  return static_cast<int>(std::min(racks.size(), slots.size()));
+}
+
+}  // namespace shardkeep::sim

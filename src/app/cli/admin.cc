@@ -1,0 +1,82 @@
+#include "app/cli/admin.h"
+
+#include <fmt/core.h>
+
+#include "app/cli/ask.h"
+#include "app/client/credentials.h"
+#include "app/client/seeds.h"
+#include "core/session/catalog_client.h"
+
+namespace shardkeep::cli {
+namespace {
+
+Result<wire::Members> list_members(EventLoop& loop, const ClientOptions& cluster) {
+  const auto seeds = find_seeds(cluster.seeds);
+  if (!seeds) return seeds.error();
+  wire::Request request;
+  request.mutable_list_members();
+  const auto reply = ask_any(loop, *seeds, request, cluster.timeout);
+  if (!reply) return reply.error();
+  return reply->members();
+}
+
+Status send(EventLoop& loop, const ClientOptions& cluster, const wire::Members& members,
+            const wire::Steer& steer) {
+  // One node at a time: a late copy of this order could undo the operator's next one.
+  wire::Request request;
+  *request.mutable_steer() = steer;
+  Error error{ErrorCode::kUnavailable, "no node is up"};
+  int tries = 3;
+  for (const auto& entry : members.entries()) {
+    if (!entry.up() || tries-- <= 0) continue;
+    const auto reply = ask_all(loop, {entry.member().address()}, request, cluster.timeout / 3)[0];
+    if (reply.status() == wire::Reply::INVALID) return error_of(reply);
+    if (reply.status() == wire::Reply::OK) {
+      if (steer.has_drain()) fmt::print("draining; `shardkeep status` says when it is empty\n");
+      return Ok{};
+    }
+    error = {ErrorCode::kInDoubt,
+             "the change needs etcd, and may or may not have been made; try again"};
+  }
+  return error;
+}
+
+}  // namespace
+
+Status run_steer(const ClientOptions& cluster, const wire::Steer& steer) {
+  const auto credentials = find_credentials(cluster);
+  if (!credentials) return credentials.error();
+  EventLoop loop(*credentials);
+  const auto members = list_members(loop, cluster);
+  return members ? send(loop, cluster, *members, steer) : members.error();
+}
+
+Status run_forget(const ClientOptions& cluster, const std::string& name) {
+  const auto credentials = find_credentials(cluster);
+  if (!credentials) return credentials.error();
+  EventLoop loop(*credentials);
+  const auto members = list_members(loop, cluster);
+  if (!members) return members.error();
+  std::vector<wire::Steer> orders;
+  for (const auto& entry : members->entries()) {
+    const wire::Member& member = entry.member();
+    if (member.name() != name && member.rack() != name) continue;
+    if (entry.up()) {
+      return Error{ErrorCode::kInvalid, member.name() +
+                                            " still counts as up: drain it, stop it, and give the "
+                                            "others a few seconds to notice"};
+    }
+    orders.emplace_back().set_forget(member.name());
+  }
+  if (orders.empty()) {
+    return Error{ErrorCode::kNotFound,
+                 "no node or rack has that name; `shardkeep status` lists them"};
+  }
+  for (const wire::Steer& order : orders) {
+    if (auto sent = send(loop, cluster, *members, order); !sent) return sent;
+    fmt::print("{} is forgotten\n", order.forget());
+  }
+  return Ok{};
+}
+
+}  // namespace shardkeep::cli

@@ -1,0 +1,70 @@
+#include "app/cli/ask.h"
+
+#include <algorithm>
+
+namespace shardkeep::cli {
+namespace {
+
+bool is_ok(const wire::Reply& reply) { return reply.status() == wire::Reply::OK; }
+
+std::vector<wire::Reply> ask(EventLoop& loop, const std::vector<Address>& nodes,
+                             const wire::Request& request, Duration patience, bool one_will_do) {
+  std::vector<wire::Reply> replies(nodes.size());
+  if (nodes.empty()) return replies;
+  std::vector<Pending> calls;
+  size_t open = nodes.size();
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    replies[i].set_status(wire::Reply::UNREACHABLE);
+    replies[i].set_detail(nodes[i] + ": no answer");
+    calls.push_back(loop.transport().call(nodes[i], request, {}, [&, i](wire::Reply& reply) {
+      replies[i] = std::move(reply);
+      if (--open == 0 || (one_will_do && is_ok(replies[i]))) loop.stop();
+    }));
+  }
+  const Pending deadline = loop.runtime().clock.after(patience, [&] { loop.stop(); });
+  loop.run();
+  return replies;
+}
+
+}  // namespace
+
+std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& nodes,
+                                 const wire::Request& request, Duration patience) {
+  return ask(loop, nodes, request, patience, /*one_will_do=*/false);
+}
+
+Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
+                            const wire::Request& request, Duration patience) {
+  auto replies = ask(loop, nodes, request, patience, /*one_will_do=*/true);
+  const auto good = std::ranges::find_if(replies, is_ok);
+  if (good != replies.end()) return std::move(*good);
+  for (const wire::Reply& reply : replies) {
+    if (reply.status() == wire::Reply::DENIED) return Error{ErrorCode::kDenied, reply.detail()};
+  }
+  // A node that did answer has more to say than one that could not be reached.
+  std::string why = "there is none to ask";
+  for (const wire::Reply& reply : replies) {
+    why = reply.detail().empty() ? wire::Reply::Status_Name(reply.status()) : reply.detail();
+    if (reply.status() != wire::Reply::UNREACHABLE) break;
+  }
+  return Error{ErrorCode::kUnavailable, "no node could answer (" + why + ")"};
+}
+
+Result<ClusterReport> ask_for_report(EventLoop& loop, const std::vector<Address>& seeds,
+                                     Duration timeout) {
+  wire::Request request;
+  request.mutable_list_members();
+  const auto reply = ask_any(loop, seeds, request, timeout);
+  if (!reply) return reply.error();
+
+  ClusterReport seen;
+  const Pending asking =
+      collect_report(loop.runtime(), loop.transport(), reply->members(), [&](ClusterReport result) {
+        seen = std::move(result);
+        loop.stop();
+      });
+  loop.run();
+  return seen;
+}
+
+}  // namespace shardkeep::cli

@@ -1,0 +1,22 @@
+// Blocking questions to nodes, for the commands that look at a cluster rather than at a session.
+#pragma once
+
+#include <vector>
+
+#include "io/monitor/cluster_report.h"
+#include "io/net/event_loop.h"
+
+namespace shardkeep::cli {
+
+// A reply from each, in order. A node that is silent for `patience` counts as UNREACHABLE.
+std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& nodes,
+                                 const wire::Request& request, Duration patience);
+
+// The first reply that is OK. Without one, says what went wrong.
+Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
+                            const wire::Request& request, Duration patience);
+
+Result<ClusterReport> ask_for_report(EventLoop& loop, const std::vector<Address>& seeds,
+                                     Duration timeout);
+
+}  // namespace shardkeep::cli

@@ -1,0 +1,60 @@
+#include "app/cli/config_file.h"
+
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+
+namespace shardkeep::cli {
+namespace {
+
+void add_value(CLI::Option& option, const toml::node& value) {
+  if (const auto* text = value.as_string()) {
+    option.add_result(text->get());
+  } else if (const auto* number = value.as_integer()) {
+    option.add_result(std::to_string(number->get()));
+  } else if (const auto* fraction = value.as_floating_point()) {
+    option.add_result(fmt::format("{}", fraction->get()));
+  } else if (const auto* flag = value.as_boolean()) {
+    option.add_result(flag->get() ? "true" : "false");
+  } else if (const auto* list = value.as_array(); list != nullptr && !list->empty()) {
+    for (const toml::node& item : *list) add_value(option, item);
+  } else {
+    throw CLI::ValidationError(option.get_name(), "give a string, a number, true, false or a list");
+  }
+}
+
+void apply_setting(std::string key, const toml::node& value, CLI::App& command) {
+  std::ranges::replace(key, '_', '-');
+  CLI::Option* option = command.get_option_no_throw("--" + key);
+  if (option == nullptr || key == "config" || key == "help") {
+    throw CLI::ValidationError(key, "there is no such setting; see --help");
+  }
+  if (option->count() > 0) return;
+  add_value(*option, value);
+  option->run_callback();
+}
+
+}  // namespace
+
+Status apply_config_file(const std::string& path, CLI::App& command) {
+  const auto bad = [&](const toml::source_region& where, std::string_view why) {
+    return Error{ErrorCode::kInvalid, fmt::format("{}:{}: {}", path, where.begin.line, why)};
+  };
+  toml::table settings;
+  try {
+    settings = toml::parse_file(path);
+  } catch (const toml::parse_error& error) {
+    return bad(error.source(), error.description());
+  }
+  for (const auto& [key, value] : settings) {
+    try {
+      apply_setting(std::string(key.str()), value, command);
+    } catch (const CLI::Error& error) {
+      return bad(key.source(), error.what());
+    }
+  }
+  return Ok{};
+}
+
+}  // namespace shardkeep::cli

@@ -1,0 +1,20 @@
+// Fits a local cluster to this machine: ports, memory, names and commands.
+#pragma once
+
+#include <vector>
+
+#include "app/cli/local_cluster.h"
+#include "app/cli/up.h"
+#include "app/daemon/file.h"
+
+namespace shardkeep::cli {
+
+struct ClusterLayout {
+  LocalCluster cluster;     // Nothing runs yet.
+  std::vector<File> ports;  // Keep other clusters off ours until its processes listen.
+};
+
+// Changes nothing. Prints a note wherever it departs from the defaults.
+Result<ClusterLayout> lay_out_cluster(const UpOptions& options);
+
+}  // namespace shardkeep::cli

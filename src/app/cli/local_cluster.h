@@ -1,0 +1,40 @@
+// What `shardkeep up` started, as it is written to cluster.json.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "app/cli/process.h"
+#include "base/ids.h"
+
+namespace shardkeep::cli {
+
+struct LocalProcess {
+  std::string name;
+  std::string rack;  // Of a node.
+  Address address;
+  Address http;  // Of a node.
+  pid_t pid = 0;
+  std::string arena;  // Of a node.
+  std::string log;
+  Command command;
+};
+
+struct LocalCluster {
+  static Result<LocalCluster> load(const std::filesystem::path& file);
+  Status save(const std::filesystem::path& file) const;
+
+  std::vector<Address> seeds() const;
+
+  // Whether a process still runs, or an arena still holds data.
+  bool has_remains() const;
+  // Kills the processes, and deletes all but the logs.
+  Status destroy() const;
+
+  std::string data;  // A folder of our own making, with etcd's data and the nodes' ids.
+  std::vector<LocalProcess> etcd;
+  std::vector<LocalProcess> nodes;
+};
+
+}  // namespace shardkeep::cli

@@ -1,0 +1,342 @@
+// The `shardkeep` program: its words and flags. What each command does is in a file of its own.
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+
+#include "app/cli/admin.h"
+#include "app/cli/config_file.h"
+#include "app/cli/recover.h"
+#include "app/cli/secrets.h"
+#include "app/cli/sessions.h"
+#include "app/cli/status.h"
+#include "app/cli/up.h"
+#include "app/client/seeds.h"
+#include "app/daemon/node.h"
+#include "io/crypto/watched_files.h"
+
+namespace shardkeep::cli {
+namespace {
+
+constexpr const char* kExitCodes =
+    "Exit codes: 0 done, 1 unexpected failure, 2 invalid use or input, 3 not found, 4 exists or "
+    "in\n"
+    "use, 5 data lost, 6 unavailable, 7 a write is in doubt, 8 fenced by another owner, 9 full,\n"
+    "10 denied.";
+
+int exit_code(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalid:
+      return 2;
+    case ErrorCode::kNotFound:
+      return 3;
+    case ErrorCode::kExists:
+      return 4;
+    case ErrorCode::kLost:
+      return 5;
+    case ErrorCode::kUnavailable:
+      return 6;
+    case ErrorCode::kInDoubt:
+      return 7;
+    case ErrorCode::kFenced:
+      return 8;
+    case ErrorCode::kFull:
+      return 9;
+    case ErrorCode::kDenied:
+      return 10;
+  }
+  return 1;
+}
+
+// The options that a command's flags fill in, and how the command went.
+struct Invocation {
+  ClientOptions client;
+  UpOptions up{.dir = default_cluster_dir()};
+  NodeConfig node;
+  std::string config_file;
+  StatusOptions status;
+  std::string session;
+  PutOptions put;
+  GetOptions get;
+  ListOptions list;
+  RemoveOptions remove;
+  RecoverOptions recover;
+  wire::Steer steer;
+  std::string forgotten;
+  Status outcome = Ok{};
+};
+
+template <typename Bytes>
+CLI::Option* add_size(CLI::App& command, const char* flag, Bytes& bytes, const char* help) {
+  const auto with_unit = CLI::AsSizeValue(/*kb_is_1000=*/true).description("");
+  return command.add_option(flag, bytes, help)
+      ->transform(with_unit)
+      ->check(CLI::Range(1.0, 1e18).description(""))
+      ->type_name("SIZE");
+}
+
+void add_seconds(CLI::App& command, const char* flag, std::chrono::milliseconds& time,
+                 const char* help) {
+  const auto set = [&time](double seconds) {
+    time = std::chrono::round<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
+  };
+  command.add_option_function<double>(flag, set, help)
+      ->check(CLI::Range(0.001, 1e9).description(""))
+      ->type_name("SECONDS");
+}
+
+CLI::App& add_client_command(CLI::App& app, Invocation& in, const char* name, const char* help) {
+  CLI::App& command = *app.add_subcommand(name, help);
+  command.add_option("--seeds", in.client.seeds,
+                     "Any nodes, as host:port,... (default: $SHARDKEEP_SEEDS, or else the cluster "
+                     "of a plain `shardkeep up`)");
+  add_seconds(command, "--timeout", in.client.timeout, "For each call (default: 30)");
+  command.add_option("--tls", in.client.tls, "The cluster's ca.pem (default: $SHARDKEEP_TLS)");
+  // There is no --token, which `ps` would show.
+  const auto read_token = [&in](const std::string& path) {
+    const auto token = read_small_file(path);
+    if (!token) throw CLI::ValidationError("--token-file", token.error().message);
+    in.client.token = *token;
+  };
+  command.add_option_function<std::string>("--token-file", read_token,
+                                           "A file with a token (default: $SHARDKEEP_TOKEN)");
+  return command;
+}
+
+void add_up_and_down(CLI::App& app, Invocation& in) {
+  CLI::App& up = *app.add_subcommand("up", "Start a cluster on this machine, with its own etcd");
+  up.add_option("--dir", in.up.dir, "For cluster.json and the logs")->capture_default_str();
+  up.add_option("--racks", in.up.racks)->check(CLI::Range(1, 500))->capture_default_str();
+  up.add_option("--nodes-per-rack", in.up.nodes_per_rack)
+      ->check(CLI::Range(1, 100))
+      ->capture_default_str();
+  add_size(up, "--memory", in.up.memory_bytes,
+           "Of each node (default: 256MiB, or less on a small machine)");
+  up.add_option("--tolerance", in.up.tolerance,
+                "How many racks a critical block outlives (default: 3)")
+      ->check(CLI::Range(1, 100));
+  up.add_option("--etcd-members", in.up.etcd_members)
+      ->check(CLI::Range(1, 7))
+      ->capture_default_str();
+  up.add_option("--tls", in.up.tls, "A folder from `shardkeep certs`: use TLS, and demand tokens");
+  up.add_flag("--detach", in.up.detach, "Return once it is ready, instead of waiting for Ctrl-C");
+  up.callback([&in] { in.outcome = run_up(in.up); });
+
+  CLI::App& down = *app.add_subcommand("down", "Stop a cluster that `up` started; its data goes");
+  down.add_option("--dir", in.up.dir, "As given to `up`")->capture_default_str();
+  down.callback([&in] { in.outcome = run_down(in.up.dir); });
+}
+
+void add_node(CLI::App& app, Invocation& in) {
+  CLI::App& node = *app.add_subcommand("node", "Run one node, until SIGTERM or Ctrl-C");
+  NodeConfig& config = in.node;
+  node.add_option("--config", in.config_file,
+                  "A TOML file whose keys are the flags below. A flag overrides it");
+  node.add_option("--rack", config.rack, "Required: the machines that may fail together");
+  node.add_option("--dir", config.dir, "Required: a folder on disk, for the node's id");
+  node.add_option("--name", config.name, "Unique in the cluster (default: the host's name)");
+  node.add_option("--zone", config.zone, "A group of racks that may fail together");
+  node.add_option("--listen", config.listen, "host:port")->capture_default_str();
+  node.add_option("--advertise", config.advertise, "Where others find it (default: --listen)");
+  node.add_option("--http", config.http,
+                  "host:port for metrics, health and the status page (default: none)");
+  add_size(node, "--memory", config.memory_bytes, "The size of its arena (default: 256MiB)");
+  node.add_option("--arena", config.arena, "The arena's file (default: /dev/shm/shardkeep-<id>)");
+  node.add_option("--etcd", config.etcd, "etcd's members, as host:port,...")
+      ->delimiter(',')
+      ->capture_default_str();
+  node.add_option("--cluster", config.cluster, "Tells apart clusters that share an etcd")
+      ->capture_default_str();
+  node.add_option("--repair-reserve", config.repair_reserve, "The share that only repair may fill")
+      ->check(CLI::Range(0.0, 0.9))
+      ->capture_default_str();
+  node.add_flag("--trust-catalog", config.trust_catalog,
+                "After etcd was restored: take it as it is, and free what it does not name");
+  node.add_option("--tls", config.tls,
+                  "A folder with ca.pem, node.pem, node.key and token.keys: use TLS, and demand "
+                  "tokens. The files may be replaced at any time");
+  node.add_flag("--allow-insecure", config.allow_insecure,
+                "Listen beyond loopback without --tls: whoever reaches the node may do anything");
+  node.add_option("--log-level", config.log_level)
+      ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
+      ->capture_default_str();
+
+  const char* founding = "For the whole cluster, taken from the first node that ever starts";
+  node.add_option("--tolerance", config.tolerance,
+                  "How many racks a critical block outlives (default: 3)")
+      ->check(CLI::Range(1, 100))
+      ->group(founding);
+  node.add_option("--max-k", config.max_k, "The most data fragments of a block (default: 8)")
+      ->group(founding);
+  node.add_option("--critical-parity", config.critical_parity,
+                  "Parity fragments of a critical block (default: the tolerance and one more)")
+      ->group(founding);
+
+  node.callback([&in, &node] {
+    if (!in.config_file.empty()) in.outcome = apply_config_file(in.config_file, node);
+    if (in.outcome) in.outcome = run_node(in.node);
+  });
+}
+
+void add_status(CLI::App& app, Invocation& in) {
+  CLI::App& status =
+      add_client_command(app, in, "status", "Show the nodes, memory, repair and alarms");
+  status.add_flag("--json", in.status.json, "As one line of JSON, with every node's counters");
+  status.add_flag("--watch", in.status.watch, "Again every second, until Ctrl-C");
+  status.callback([&in] { in.outcome = run_status(in.client, in.status); });
+}
+
+void add_put_and_get(CLI::App& app, Invocation& in) {
+  CLI::App& put = add_client_command(
+      app, in, "put", "Append a file to a session, which is created, or taken from its owner");
+  put.add_option("SESSION", in.session)->required();
+  put.add_option("FILE", in.put.file, "- is the standard input")->required();
+  put.add_flag("--critical", in.put.critical, "With more parity, and read first on a resume");
+  put.add_option("--name", in.put.name, "A name for its first block");
+  add_size(put, "--block-size", in.put.block_bytes, "At most 16MiB (default: 2MiB)");
+  add_seconds(put, "--ttl", in.put.ttl, "Delete a new session once it has been idle this long");
+  put.callback([&in] { in.outcome = run_put(in.client, in.session, in.put); });
+
+  CLI::App& get =
+      add_client_command(app, in, "get", "Write a session's blocks to a file; fences nobody");
+  get.add_option("SESSION", in.session)->required();
+  get.add_option("FILE", in.get.file, "Replaced only on success (default: the standard output)");
+  get.add_flag("--critical", in.get.critical, "Only the critical blocks");
+  get.add_flag("--salvage", in.get.salvage,
+               "Even if the end of the log is lost; acknowledged writes may be missing then");
+  get.callback([&in] { in.outcome = run_get(in.client, in.session, in.get); });
+}
+
+void add_ls_and_rm(CLI::App& app, Invocation& in) {
+  CLI::App& ls = add_client_command(app, in, "ls", "List the sessions, or the blocks of one");
+  auto* session = ls.add_option("SESSION", in.session);
+  ls.add_option("--prefix", in.list.prefix, "Only sessions that start with it")->excludes(session);
+  ls.callback([&in] { in.outcome = run_ls(in.client, in.session, in.list); });
+
+  CLI::App& rm = add_client_command(app, in, "rm", "Fence a session's owner, and delete it");
+  rm.add_option("SESSION", in.session)->required();
+  rm.add_flag("--force", in.remove.force, "Without fencing, for a session whose nodes are gone");
+  rm.callback([&in] { in.outcome = run_rm(in.client, in.session, in.remove); });
+}
+
+void add_recover(CLI::App& app, Invocation& in) {
+  CLI::App& recover = add_client_command(
+      app, in, "recover",
+      "Make a session whose end is lost writable; its last writes may be missing");
+  recover.add_option("SESSION", in.session)->required();
+  recover.add_flag("--force", in.recover.force,
+                   "Even if its nodes may return; stop its owner first");
+  recover.callback([&in] { in.outcome = run_recover(in.client, in.session, in.recover); });
+}
+
+void add_drain_and_undrain(CLI::App& app, Invocation& in) {
+  const auto steer = [&in] { in.outcome = run_steer(in.client, in.steer); };
+  CLI::App& drain = add_client_command(
+      app, in, "drain", "Copy all data off a node or a rack, and keep new data away");
+  drain
+      .add_option_function<std::string>("NODE|RACK",
+                                        [&in](const auto& name) { in.steer.set_drain(name); })
+      ->required();
+  drain.callback(steer);
+
+  CLI::App& undrain =
+      add_client_command(app, in, "undrain", "Let a node or a rack hold data again");
+  undrain
+      .add_option_function<std::string>("NODE|RACK",
+                                        [&in](const auto& name) { in.steer.set_undrain(name); })
+      ->required();
+  undrain.callback(steer);
+}
+
+void add_forget(CLI::App& app, Invocation& in) {
+  CLI::App& forget = add_client_command(app, in, "forget",
+                                        "Take a node or a rack that is gone for good off the list");
+  forget.add_option("NODE|RACK", in.forgotten)->required();
+  forget.callback([&in] { in.outcome = run_forget(in.client, in.forgotten); });
+}
+
+void add_repair(CLI::App& app, Invocation& in) {
+  CLI::App& repair =
+      add_client_command(app, in, "repair", "Pause or cap repair, on all nodes and at once");
+  wire::Steer& steer = in.steer;
+  auto* pause = repair.add_flag_callback(
+      "--pause", [&steer] { steer.set_paused(true); }, "Move no data until --resume");
+  repair.add_flag_callback("--resume", [&steer] { steer.set_paused(false); })->excludes(pause);
+  repair
+      .add_option_function<uint64_t>(
+          "--cap", [&steer](uint64_t cap) { steer.set_cap_bytes_per_s(cap); },
+          "The most that each node fetches in a second, such as 50MB; 0 lifts the cap")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+      ->type_name("SIZE");
+
+  const auto add_switch = [&](const char* flag, std::function<void(bool)> set_off,
+                              const char* help) {
+    repair
+        .add_option_function<std::string>(
+            flag, [set_off](const auto& word) { set_off(word == "off"); }, help)
+        ->check(CLI::IsMember({"on", "off"}))
+        ->group("For experiments");
+  };
+  add_switch(
+      "--pacing", [&steer](bool off) { steer.set_unpaced(off); },
+      "Off: repair has no priorities, and does not yield to sessions");
+  add_switch(
+      "--grace", [&steer](bool off) { steer.set_eager(off); },
+      "Off: repair waits for no node, and forgets that it has flapped");
+  repair.require_option();
+  repair.callback([&in] { in.outcome = run_steer(in.client, in.steer); });
+}
+
+// A node has a connection from every client, and `status` one to every node.
+void allow_many_connections() {
+  rlimit files{};
+  if (getrlimit(RLIMIT_NOFILE, &files) != 0) return;
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("shardkeep keeps the state of long-running sessions alive when racks fail.",
+               "shardkeep");
+  app.set_version_flag("--version", SHARDKEEP_VERSION);
+  app.footer(kExitCodes);
+  app.require_subcommand(0, 1);
+  Invocation in;
+  add_up_and_down(app, in);
+  add_node(app, in);
+  add_status(app, in);
+  add_put_and_get(app, in);
+  add_ls_and_rm(app, in);
+  add_recover(app, in);
+  add_drain_and_undrain(app, in);
+  add_forget(app, in);
+  add_repair(app, in);
+  add_secret_commands(app, in.outcome);
+
+  allow_many_connections();
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : exit_code(ErrorCode::kInvalid);
+  }
+  if (app.get_subcommands().empty()) {
+    fmt::print(stderr, "{}", app.help());
+    return exit_code(ErrorCode::kInvalid);
+  }
+  if (in.outcome) return 0;
+  const Error& error = in.outcome.error();
+  fmt::print(stderr, "shardkeep: {} [{}]\n", error.message, name_of(error.code));
+  return exit_code(error.code);
+}
+
+}  // namespace
+}  // namespace shardkeep::cli
+
+int main(int argc, char** argv) {
+  try {
+    return shardkeep::cli::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "shardkeep: %s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,167 @@
+#include "app/cli/sessions.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "app/cli/progress.h"
+#include "app/daemon/file.h"
+
+namespace shardkeep::cli {
+namespace {
+
+// A file goes in chunks, and the blocks of a chunk are pipelined.
+constexpr size_t kChunkBytes = 32 * kMiB;
+constexpr size_t kMaxChunkBlocks = 1024;
+
+using Stream = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+Stream borrow(FILE* stream) {
+  return {stream, [](FILE*) { return 0; }};
+}
+
+// A create that is in doubt made at most an empty session, which the resume then finds. The second
+// round is for one that did not take effect, or a session that was deleted between the two calls.
+Result<Session> create_or_resume(Client& client, const std::string& name,
+                                 const PutOptions& options) {
+  for (int round = 0; round < 2; ++round) {
+    auto created = client.create(name, {.ttl = options.ttl});
+    if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
+    auto resumed = client.resume(name);
+    if (!resumed.is(ErrorCode::kNotFound)) return resumed;
+  }
+  return Error{ErrorCode::kUnavailable,
+               "the session could not be created, and nothing was stored: see `shardkeep status`"};
+}
+
+// Gives the number of bytes.
+Result<uint64_t> upload(FILE* input, uint64_t total_bytes, Session& session,
+                        const PutOptions& options) {
+  const size_t blocks = std::min(kChunkBytes / options.block_bytes, kMaxChunkBlocks);
+  const Bytes chunk = BufferPool().take(blocks * options.block_bytes);
+  WriteOptions write{.critical = options.critical, .name = options.name};
+  Progress progress(total_bytes);
+  while (const size_t bytes = fread(chunk.span.data(), 1, chunk.size(), input)) {
+    const auto stored = session.extend(chunk.span.first(bytes), write, options.block_bytes);
+    if (!stored) return stored.error();
+    write.name.clear();
+    progress.add(bytes);
+  }
+  if (ferror(input) != 0) return file_error("read", options.file);
+  return progress.done_bytes();
+}
+
+Status download(Session& session, FILE* output, const GetOptions& options) {
+  uint64_t total_bytes = 0;
+  for (const BlockInfo& block : session.list()) {
+    if (block.critical || !options.critical) total_bytes += block.size;
+  }
+  Progress progress(total_bytes);
+  BlockStream blocks = options.critical ? session.critical_blocks() : session.blocks();
+  while (true) {
+    const auto next = blocks.next();
+    if (!next) return next.error();
+    if (!next->has_value()) break;
+    const ByteView data = (*next)->data;
+    if (!data.empty() && fwrite(data.data(), data.size(), 1, output) != 1) {
+      return file_error("write", options.file);
+    }
+    progress.add(data.size());
+  }
+  if (fflush(output) != 0) return file_error("write", options.file);
+  return Ok{};
+}
+
+Status download_to(const std::string& path, Session& session, const GetOptions& options) {
+  const Stream output = path == "-" ? borrow(stdout) : Stream(fopen(path.c_str(), "we"), fclose);
+  if (output == nullptr) return file_error("write", options.file);
+  return download(session, output.get(), options);
+}
+
+// Half a session must not be mistaken for all of it, nor replace a good file.
+Status download_and_replace(Session& session, const GetOptions& options) {
+  const std::string draft = fmt::format("{}.{}.part", options.file, getpid());
+  Status done = download_to(draft, session, options);
+  struct stat old {};
+  if (stat(options.file.c_str(), &old) == 0) chmod(draft.c_str(), old.st_mode);
+  if (done && rename(draft.c_str(), options.file.c_str()) != 0) {
+    done = file_error("write", options.file);
+  }
+  if (!done) unlink(draft.c_str());
+  return done;
+}
+
+}  // namespace
+
+Status run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options) {
+  if (options.block_bytes == 0 || options.block_bytes > kMaxBlockBytes) {
+    return Error{ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB"};
+  }
+  const Stream input =
+      options.file == "-" ? borrow(stdin) : Stream(fopen(options.file.c_str(), "re"), fclose);
+  struct stat about {};
+  if (input == nullptr || fstat(fileno(input.get()), &about) != 0) {
+    return file_error("read", options.file);
+  }
+  if (S_ISDIR(about.st_mode)) return Error{ErrorCode::kInvalid, options.file + " is a folder"};
+
+  auto client = Client::connect(cluster);
+  if (!client) return client.error();
+  auto session = create_or_resume(*client, name, options);
+  if (!session) return session.error();
+
+  const uint32_t first = session->size();
+  const auto bytes = upload(input.get(), about.st_size, *session, options);
+  const uint32_t added = session->size() - first;
+  if (!bytes) {
+    Error error = bytes.error();
+    error.message += fmt::format("; {} of the file's blocks were stored before that", added);
+    return error;
+  }
+  fmt::print("{}: appended {} in {} {} block{}, from index {}\n", name, format_bytes(*bytes), added,
+             options.critical ? "critical" : "bulk", added == 1 ? "" : "s", first);
+  return Ok{};
+}
+
+Status run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
+  auto client = Client::connect(cluster);
+  if (!client) return client.error();
+  auto session = client->open(name, {.salvage = options.salvage});
+  if (!session) return session.error();
+
+  struct stat about {};
+  const bool is_special =
+      options.file == "-" || (lstat(options.file.c_str(), &about) == 0 && !S_ISREG(about.st_mode));
+  return is_special ? download_to(options.file, *session, options)
+                    : download_and_replace(*session, options);
+}
+
+Status run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options) {
+  auto client = Client::connect(cluster);
+  if (!client) return client.error();
+  if (name.empty()) {
+    const auto names = client->sessions(options.prefix);
+    if (!names) return names.error();
+    for (const std::string& each : *names) fmt::print("{}\n", each);
+    return Ok{};
+  }
+  const auto session = client->open(name);
+  if (!session) return session.error();
+  fmt::print("{:>7} {:>9}  {:<8}  {}\n", "BLOCK", "BYTES", "CLASS", "NAME");
+  for (const BlockInfo& block : session->list()) {
+    fmt::print("{:>7} {:>9}  {:<8}  {}\n", block.index, block.size,
+               block.critical ? "critical" : "bulk", block.name);
+  }
+  return Ok{};
+}
+
+Status run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options) {
+  auto client = Client::connect(cluster);
+  if (!client) return client.error();
+  return client->remove(name, options);
+}
+
+}  // namespace shardkeep::cli

@@ -1,0 +1,93 @@
+#include "app/cli/status.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/json.hpp>
+#include <thread>
+
+#include "app/cli/ask.h"
+#include "app/cli/progress.h"
+#include "app/cli/repair_status.h"
+#include "app/client/credentials.h"
+#include "app/client/seeds.h"
+#include "core/placement/code.h"
+#include "io/monitor/report_json.h"
+
+namespace shardkeep::cli {
+namespace {
+
+namespace json = boost::json;
+
+// Of a larger cluster, the table shows only the nodes that are not up.
+constexpr size_t kMaxTableRows = 100;
+
+std::string table_of(const std::vector<ClusterReport::Node>& nodes) {
+  std::vector<std::vector<std::string>> rows = {
+      {"NODE", "RACK", "ADDRESS", "STATE", "USED", "FREE"}};
+  for (const auto& [member, state, report] : nodes) {
+    if (nodes.size() > kMaxTableRows && state == "up") continue;
+    const bool down = state == "down";
+    const auto amount = [down](uint64_t bytes) { return down ? "-" : format_bytes(bytes); };
+    rows.push_back({member.name(), member.rack(), member.address(), std::string(state),
+                    amount(used_bytes(report.memory())), amount(report.memory().free_bytes())});
+  }
+  if (rows.size() == 1) return "";
+
+  std::vector<size_t> widths(rows[0].size());
+  for (const auto& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    for (size_t i = 0; i + 1 < row.size(); ++i) text += fmt::format("{:<{}}  ", row[i], widths[i]);
+    text += row.back() + "\n";
+  }
+  return text + "\n";
+}
+
+std::string to_text(const ClusterReport& cluster) {
+  std::string text = table_of(cluster.nodes);
+  text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", cluster.nodes_up,
+                      cluster.nodes.size(), cluster.racks_up, cluster.racks);
+  text += fmt::format(
+      "memory  {} used of {}, {} free for new data\n", format_bytes(used_bytes(cluster.memory)),
+      format_bytes(cluster.memory.capacity_bytes()), format_bytes(cluster.memory.free_bytes()));
+  if (const auto code = code_for(cluster.settings, cluster.racks_up)) {
+    text += fmt::format("code    critical {}+{}, bulk {}+{}, for a tolerance of {}\n", code->k(),
+                        code->critical_parity(), code->k(), code->bulk_parity(), code->tolerance());
+  }
+  text += repair_as_text(cluster);
+  for (const std::string& rack : cluster.flapping_racks) text += "FLAPS   " + rack + "\n";
+  for (const std::string& alarm : cluster.alarms) text += "ALARM   " + alarm + "\n";
+  return text;
+}
+
+std::string render(const Result<ClusterReport>& cluster, bool as_json) {
+  if (!as_json) return cluster ? to_text(*cluster) : cluster.error().message + "\n";
+  const auto object =
+      cluster ? status_json(*cluster) : json::object{{"error", cluster.error().message}};
+  return json::serialize(object) + "\n";
+}
+
+}  // namespace
+
+Status run_status(const ClientOptions& cluster, const StatusOptions& options) {
+  const auto seeds = find_seeds(cluster.seeds);
+  if (!seeds) return seeds.error();
+  const bool redraws = options.watch && !options.json && isatty(STDOUT_FILENO) == 1;
+  const auto credentials = find_credentials(cluster);
+  if (!credentials) return credentials.error();
+  EventLoop loop(*credentials);
+  while (true) {
+    const auto seen = ask_for_report(loop, *seeds, cluster.timeout);
+    if (!seen && !options.watch) return seen.error();
+    fmt::print("{}{}", redraws ? "\x1b[H\x1b[J" : "", render(seen, options.json));
+    std::fflush(stdout);
+    if (!options.watch) return Ok{};
+    std::this_thread::sleep_for(1s);
+  }
+}
+
+}  // namespace shardkeep::cli

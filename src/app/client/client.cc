@@ -1,0 +1,140 @@
+#include "shardkeep/client.h"
+
+#include "app/client/credentials.h"
+#include "app/client/seeds.h"
+#include "app/client/session_impl.h"
+#include "core/session/recover.h"
+#include "core/session/sessions.h"
+
+namespace shardkeep {
+namespace {
+
+using Engine = std::shared_ptr<Client::Impl>;
+
+// Starts `start(context, timeout, callback)` on the client's thread.
+template <typename T, typename Start>
+void launch(const Engine& client, const char* kind, Timeout timeout, Callback<T> done,
+            Start start) {
+  client->post([client, kind, timeout, done = std::move(done), start = std::move(start)] {
+    const Callback<T> keeping_client = [client, kind, done,
+                                        began = client->now()](Result<T> result) {
+      client->call_times().add(kind, client->now() - began, result.ok());
+      done(std::move(result));
+    };
+    client->run(keeping_client, [&](Callback<T> end) {
+      return start(client->context(), client->timeout_or_default(timeout), std::move(end));
+    });
+  });
+}
+
+HandleCallback as_session(const Engine& client, Callback<Session> done) {
+  return [client, done = std::move(done)](Result<std::unique_ptr<Handle>> handle) {
+    if (!handle) return done(handle.error());
+    done(Session(std::make_shared<Session::Impl>(client, *std::move(handle))));
+  };
+}
+
+}  // namespace
+
+Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+Result<Client> Client::connect(const ClientOptions& options) {
+  if (options.timeout.count() <= 0) {
+    return Error{ErrorCode::kInvalid, "the timeout must be positive"};
+  }
+  Result<std::vector<Address>> seeds = find_seeds(options.seeds);
+  if (!seeds) return seeds.error();
+  Result<Credentials> credentials = find_credentials(options);
+  if (!credentials) return credentials.error();
+  return Client(std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials));
+}
+
+void Client::create_async(const std::string& name, CreateOptions options, Callback<Session> done) {
+  launch(impl_, "create", options.timeout, as_session(impl_, std::move(done)),
+         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
+           return create_session(context, name, options, timeout, std::move(end));
+         });
+}
+
+void Client::resume_async(const std::string& name, Timeout timeout, Callback<Session> done) {
+  launch(impl_, "resume", timeout, as_session(impl_, std::move(done)),
+         [name = impl_->full_name(name)](Context& context, Duration limit, auto end) {
+           return resume_session(context, name, limit, std::move(end));
+         });
+}
+
+void Client::open_async(const std::string& name, OpenOptions options, Callback<Session> done) {
+  launch(impl_, "open", options.timeout, as_session(impl_, std::move(done)),
+         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
+           return open_session(context, name, options.salvage, timeout, std::move(end));
+         });
+}
+
+void Client::recover_async(const std::string& name, RecoverOptions options,
+                           Callback<Recovery> done) {
+  launch(impl_, "recover", options.timeout, std::move(done),
+         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
+           return recover_session(context, name, options.force, timeout, std::move(end));
+         });
+}
+
+void Client::sessions_async(const std::string& prefix, Timeout timeout,
+                            Callback<std::vector<std::string>> done) {
+  Callback<std::vector<std::string>> shorten = [client = impl_,
+                                                done = std::move(done)](auto names) {
+    if (names) {
+      for (std::string& name : *names) name = client->short_name(name);
+    }
+    done(std::move(names));
+  };
+  launch(impl_, "list", timeout, std::move(shorten),
+         [prefix = impl_->prefix() + prefix](Context& context, Duration limit, auto end) {
+           return list_sessions(context, prefix, limit, std::move(end));
+         });
+}
+
+void Client::remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done) {
+  launch(impl_, "remove", options.timeout, std::move(done),
+         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
+           return delete_session(context, name, options.force, timeout, std::move(end));
+         });
+}
+
+Result<Session> Client::create(const std::string& name, CreateOptions options) {
+  return impl_->wait<Session>([&](auto done) { create_async(name, options, done); });
+}
+
+Result<Session> Client::resume(const std::string& name, Timeout timeout) {
+  return impl_->wait<Session>([&](auto done) { resume_async(name, timeout, done); });
+}
+
+Result<Session> Client::open(const std::string& name, OpenOptions options) {
+  return impl_->wait<Session>([&](auto done) { open_async(name, options, done); });
+}
+
+Result<std::vector<std::string>> Client::sessions(const std::string& prefix, Timeout timeout) {
+  return impl_->wait<std::vector<std::string>>(
+      [&](auto done) { sessions_async(prefix, timeout, done); });
+}
+
+Result<Recovery> Client::recover(const std::string& name, RecoverOptions options) {
+  return impl_->wait<Recovery>([&](auto done) { recover_async(name, options, done); });
+}
+
+Status Client::remove(const std::string& name, RemoveOptions options) {
+  return impl_->wait<Ok>([&](auto done) { remove_async(name, options, done); });
+}
+
+std::map<std::string, uint64_t> Client::counters() const {
+  return impl_->call([this] {
+    std::map<std::string, uint64_t> values;
+    for (const auto& [name, value] : impl_->context().runtime.counters.values()) {
+      values.emplace(name, value);
+    }
+    impl_->call_times().add_to(values);
+    impl_->crew().add_counters_to(values);
+    return values;
+  });
+}
+
+}  // namespace shardkeep

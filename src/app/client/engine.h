@@ -1,0 +1,96 @@
+// The thread on which a client's core runs, and the ways of getting on and off it.
+#pragma once
+
+#include <future>
+#include <map>
+#include <memory>
+#include <thread>
+
+#include "app/client/call_times.h"
+#include "app/client/read_worker_pool.h"
+#include "core/session/context.h"
+#include "io/net/event_loop.h"
+#include "shardkeep/client.h"
+
+namespace shardkeep {
+
+struct Client::Impl {
+ public:
+  Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout,
+       const Credentials& credentials);
+  ~Impl();
+
+  // These are for the client's own thread.
+  Context& context() { return core_->context; }
+  CallTimes& call_times() { return core_->call_times; }
+  Time now() { return context().runtime.clock.now(); }
+  Crew& crew() { return core_->crew; }
+  // Keeps a call going until its callback runs.
+  template <typename T, typename Start>
+  void run(Callback<T> done, Start start) {
+    const uint64_t id = core_->next_call++;
+    core_->calls[id] = start([core = core_.get(), id, done = std::move(done)](Result<T> result) {
+      const auto finished = core->calls.extract(id);
+      done(std::move(result));
+    });
+  }
+
+  // These are for any thread.
+  // In the cluster, the names of a tenant's sessions begin with this. The tenant never sees it.
+  const std::string& prefix() const { return prefix_; }
+  std::string full_name(const std::string& name) const {
+    return name.empty() ? "" : prefix_ + name;
+  }
+  std::string short_name(const std::string& name) const {
+    return name.starts_with(prefix_) ? name.substr(prefix_.size()) : name;
+  }
+  Duration timeout_or_default(Timeout timeout) const;
+  bool is_own_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
+  void post(std::function<void()> work) { core_->loop.post(std::move(work)); }
+
+  // Runs `work` on the client's thread, and waits for it.
+  template <typename Work>
+  auto call(Work work) {
+    if (is_own_thread()) return work();
+    auto task = std::make_shared<std::packaged_task<decltype(work())()>>(std::move(work));
+    auto result = task->get_future();
+    post([task] { (*task)(); });
+    return result.get();
+  }
+
+  // Makes the blocking form of a call from the other one.
+  template <typename T, typename Start>
+  Result<T> wait(Start start) {
+    if (is_own_thread()) {
+      return Error{ErrorCode::kInvalid, "a callback must not block: use the call's _async form"};
+    }
+    auto promise = std::make_shared<std::promise<Result<T>>>();
+    auto result = promise->get_future();
+    start([promise](Result<T> value) { promise->set_value(std::move(value)); });
+    return result.get();
+  }
+
+ private:
+  struct Core {
+    Core(std::vector<Address> seeds, const Credentials& credentials)
+        : loop(credentials),
+          context(loop.runtime(), loop.transport(), std::move(seeds)),
+          crew(loop, context, [credentials] { return std::make_unique<EventLoop>(credentials); },
+               {}) {
+      context.fetcher = &crew;
+    }
+    EventLoop loop;
+    Context context;
+    CallTimes call_times;
+    Crew crew;
+    uint64_t next_call = 0;
+    std::map<uint64_t, Pending> calls;
+  };
+
+  const std::chrono::milliseconds timeout_;
+  const std::string prefix_;
+  std::shared_ptr<Core> core_;  // Shared with the thread, on which the last user may let go.
+  std::thread thread_;
+};
+
+}  // namespace shardkeep

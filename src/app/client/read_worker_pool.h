@@ -1,0 +1,50 @@
+// Extra threads for streams on links that are faster than one core can copy and checksum.
+//
+// They start when a stream first proves that fast, and only ever do the easy case: a gather that
+// meets any trouble is done again on the client's own thread, which knows the peers and gives
+// verdicts.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "core/session/context.h"
+#include "io/net/event_loop.h"
+
+namespace shardkeep {
+
+// All of it is for the client's own thread.
+class Crew : public Fetcher {
+ public:
+  using MakeLoop = std::function<std::unique_ptr<EventLoop>()>;
+
+  struct Terms {
+    size_t hands = std::thread::hardware_concurrency() >= 4 ? 2 : 0;
+    double fast_bytes_per_s = 1e9;
+    size_t least_backlog_bytes = 64 * kMiB;
+  };
+
+  Crew(EventLoop& home, Context& context, MakeLoop make_loop, Terms terms);
+  ~Crew() override;
+
+  Pending fetch(GatherPlan plan, Callback<Ok> done) override;
+  void add_counters_to(std::map<std::string, uint64_t>& sums);
+
+ private:
+  class Hand;
+  class Errand;
+
+  Hand* choose_hand(const GatherPlan& plan);
+
+  EventLoop& home_;
+  Context& context_;
+  MakeLoop make_loop_;
+  const Terms terms_;
+  std::vector<std::unique_ptr<Hand>> hands_;
+  size_t turn_ = 0;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,59 @@
+#include "app/client/seeds.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/struct.pb.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <sstream>
+
+#include "io/net/address.h"
+
+namespace shardkeep {
+namespace {
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+Result<std::vector<Address>> parse_seeds(const std::string& list, const std::string& source) {
+  auto seeds = parse_address_list(list);
+  if (seeds) return seeds;
+  return Error{ErrorCode::kInvalid, fmt::format("{}: {}", source, seeds.error().message)};
+}
+
+Result<std::vector<Address>> seeds_of_local_cluster() {
+  const std::string path = default_cluster_dir() / "cluster.json";
+  std::ifstream file(path);
+  if (!file) {
+    return Error{ErrorCode::kInvalid,
+                 "no cluster was named: give seeds (host:port,...), set SHARDKEEP_SEEDS, or start "
+                 "a local cluster with `shardkeep up`"};
+  }
+  std::ostringstream text;
+  text << file.rdbuf();
+  google::protobuf::Struct cluster;
+  if (!google::protobuf::util::JsonStringToMessage(text.str(), &cluster).ok()) {
+    return Error{ErrorCode::kInvalid, path + " is damaged: run `shardkeep up` again"};
+  }
+  return parse_seeds((*cluster.mutable_fields())["seeds"].string_value(), path);
+}
+
+}  // namespace
+
+Result<std::vector<Address>> find_seeds(const std::string& given) {
+  if (!given.empty()) return parse_seeds(given, "seeds");
+  const std::string inherited = variable("SHARDKEEP_SEEDS");
+  if (!inherited.empty()) return parse_seeds(inherited, "SHARDKEEP_SEEDS");
+  return seeds_of_local_cluster();
+}
+
+std::filesystem::path default_cluster_dir() {
+  std::filesystem::path state = variable("XDG_STATE_HOME");
+  if (state.empty()) state = std::filesystem::path(variable("HOME")) / ".local/state";
+  return state / "shardkeep";
+}
+
+}  // namespace shardkeep

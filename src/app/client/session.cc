@@ -1,0 +1,261 @@
+#include "shardkeep/session.h"
+
+#include <fmt/core.h>
+
+#include "app/client/ready_blocks.h"
+#include "app/client/session_impl.h"
+
+namespace shardkeep {
+namespace {
+
+using Shared = std::shared_ptr<Session::Impl>;
+using Kind = Change::Kind;
+
+// Starts `start(handle, timeout, callback)` on the client's thread.
+template <typename T, typename Start>
+void launch(const Shared& session, const char* kind, Timeout timeout, Callback<T> done,
+            Start start) {
+  session->client->post([session, kind, timeout, done = std::move(done), start = std::move(start)] {
+    start(*session->handle, session->client->timeout_or_default(timeout),
+          Callback<T>([session, kind, done, began = session->client->now()](Result<T> result) {
+            session->client->call_times().add(kind, session->client->now() - began, result.ok());
+            session->failures_told = session->handle->failures_told();
+            done(std::move(result));
+          }));
+  });
+}
+
+// A write goes ahead only if there has been no failure but these.
+uint64_t failures_known_to(Session::Impl& session, bool pipelined) {
+  if (!pipelined) session.failures_before_pipeline = session.failures_told.load();
+  return session.failures_before_pipeline;
+}
+
+template <typename Options>
+void submit(const Shared& session, Change change, const Options& options, Callback<uint32_t> done) {
+  change.failures_known = failures_known_to(*session, options.pipelined);
+  launch(session, "write", options.timeout, std::move(done),
+         [change = std::move(change)](Handle& handle, Duration limit, auto end) {
+           handle.change(change, limit, std::move(end));
+         });
+}
+
+Callback<uint32_t> without_index(Callback<Ok> done) {
+  return [done = std::move(done)](const Result<uint32_t>& index) {
+    index ? done(Ok{}) : done(index.error());
+  };
+}
+
+// Ends when all its blocks have, since the caller's buffer is in use until then.
+struct Extension {
+  void on_block(size_t number, const Result<uint32_t>& index) {
+    const bool first_failure = !index && (!outcome || outcome->ok());
+    if (first_failure || (number == 0 && !outcome)) outcome = index;
+    if (--blocks_left == 0) done(*outcome);
+  }
+
+  size_t blocks_left = 0;
+  Callback<uint32_t> done;
+  std::optional<Result<uint32_t>> outcome;
+};
+
+void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, size_t block_bytes,
+                   uint64_t failures_known, Duration timeout, Callback<uint32_t> done) {
+  const size_t blocks = block_bytes == 0 ? 0 : (data.size() + block_bytes - 1) / block_bytes;
+  if (block_bytes == 0 || block_bytes > kMaxBlockBytes || blocks > kMaxBlocks) {
+    const Error invalid{ErrorCode::kInvalid,
+                        fmt::format("blocks have 1 to {} bytes, and a session has at most {}",
+                                    kMaxBlockBytes, kMaxBlocks)};
+    return handle.change({.failures_known = failures_known, .refusal = invalid}, timeout,
+                         std::move(done));
+  }
+  const auto extension = std::make_shared<Extension>(Extension{std::max<size_t>(blocks, 1), done});
+  for (size_t number = 0; number < std::max<size_t>(blocks, 1); ++number) {
+    const ByteView rest = data.subspan(number * block_bytes);
+    handle.change({.data = rest.first(std::min(block_bytes, rest.size())),
+                   .critical = options.critical,
+                   .name = number == 0 ? options.name : "",
+                   .chained = number > 0,
+                   .failures_known = failures_known},
+                  timeout, [extension, number](auto index) { extension->on_block(number, index); });
+  }
+}
+
+}  // namespace
+
+struct BlockStream::Impl {
+  Impl(Shared session, Timeout timeout) : session(std::move(session)), timeout(timeout) {}
+  ~Impl() {
+    session->client->call([this] { session->handle->close_stream(id); });
+  }
+
+  const Shared session;
+  const Timeout timeout;
+  StreamId id{};
+  Preview preview;
+};
+
+BlockStream::BlockStream(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+void BlockStream::next_async(Callback<std::optional<Block>> done) {
+  launch(impl_->session, "stream", impl_->timeout, std::move(done),
+         [id = impl_->id, taken_below = impl_->preview.withdraw()](Handle& handle, Duration limit,
+                                                                   auto end) {
+           handle.skip_to(id, taken_below);
+           handle.next(id, limit, std::move(end));
+         });
+}
+
+Result<std::optional<Block>> BlockStream::next() {
+  if (auto block = impl_->session->closed ? std::nullopt : impl_->preview.take()) return block;
+  return impl_->session->client->wait<std::optional<Block>>([&](auto done) {
+    next_async([&stream = *impl_, done](Result<std::optional<Block>> block) {
+      if (block) stream.preview.offer(stream.session->handle->preview(stream.id));
+      done(std::move(block));
+    });
+  });
+}
+
+Session::Session(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+void Session::append_async(ByteView data, WriteOptions options, Callback<uint32_t> done) {
+  Change change{Kind::kAppend, 0, data, options.critical, std::move(options.name)};
+  submit(impl_, std::move(change), options, std::move(done));
+}
+
+void Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
+                           Callback<uint32_t> done) {
+  const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
+  launch(impl_, "extend", options.timeout, std::move(done),
+         [=](Handle& handle, Duration limit, auto end) {
+           submit_blocks(handle, data, options, block_bytes, failures_known, limit, std::move(end));
+         });
+}
+
+void Session::write_async(uint32_t index, ByteView data, WriteOptions options, Callback<Ok> done) {
+  Change change{Kind::kOverwrite, index, data, options.critical, std::move(options.name)};
+  submit(impl_, std::move(change), options, without_index(std::move(done)));
+}
+
+void Session::truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done) {
+  submit(impl_, {Kind::kTruncate, blocks}, options, without_index(std::move(done)));
+}
+
+void Session::demote_async(uint32_t index, EditOptions options, Callback<Ok> done) {
+  submit(impl_, {Kind::kDemote, index}, options, without_index(std::move(done)));
+}
+
+void Session::read_async(uint32_t index, Timeout timeout, Callback<Block> done) {
+  launch(impl_, "read", timeout, std::move(done),
+         [index](Handle& handle, Duration limit, auto end) {
+           handle.read(index, std::nullopt, limit, std::move(end));
+         });
+}
+
+void Session::read_into_async(uint32_t index, ByteSpan into, Timeout timeout,
+                              Callback<Block> done) {
+  launch(impl_, "read", timeout, std::move(done),
+         [index, into](Handle& handle, Duration limit, auto end) {
+           handle.read(index, into, limit, std::move(end));
+         });
+}
+
+void Session::refresh_async(Timeout timeout, Callback<Ok> done) {
+  launch(impl_, "refresh", timeout, std::move(done),
+         [](Handle& handle, Duration limit, auto end) { handle.refresh(limit, std::move(end)); });
+}
+
+Result<uint32_t> Session::append(ByteView data, WriteOptions options) {
+  return impl_->client->wait<uint32_t>([&](auto done) { append_async(data, options, done); });
+}
+
+Result<uint32_t> Session::extend(ByteView data, WriteOptions options, size_t block_bytes) {
+  return impl_->client->wait<uint32_t>(
+      [&](auto done) { extend_async(data, options, block_bytes, done); });
+}
+
+Status Session::write(uint32_t index, ByteView data, WriteOptions options) {
+  return impl_->client->wait<Ok>([&](auto done) { write_async(index, data, options, done); });
+}
+
+Status Session::truncate(uint32_t blocks, EditOptions options) {
+  return impl_->client->wait<Ok>([&](auto done) { truncate_async(blocks, options, done); });
+}
+
+Status Session::demote(uint32_t index, EditOptions options) {
+  return impl_->client->wait<Ok>([&](auto done) { demote_async(index, options, done); });
+}
+
+Result<Block> Session::read(uint32_t index, Timeout timeout) {
+  return impl_->client->wait<Block>([&](auto done) { read_async(index, timeout, done); });
+}
+
+Result<Block> Session::read_into(uint32_t index, ByteSpan into, Timeout timeout) {
+  return impl_->client->wait<Block>(
+      [&](auto done) { read_into_async(index, into, timeout, done); });
+}
+
+Status Session::refresh(Timeout timeout) {
+  return impl_->client->wait<Ok>([&](auto done) { refresh_async(timeout, done); });
+}
+
+BlockStream Session::stream(Blocks which, StreamOptions options) {
+  auto stream = std::make_shared<BlockStream::Impl>(impl_, options.timeout);
+  stream->id =
+      impl_->client->call([&] { return impl_->handle->open_stream(which, std::move(options)); });
+  return BlockStream(std::move(stream));
+}
+
+BlockStream Session::critical_blocks(StreamOptions options) {
+  return stream(Blocks::kCritical, std::move(options));
+}
+
+BlockStream Session::blocks(StreamOptions options) {
+  return stream(Blocks::kAll, std::move(options));
+}
+
+const std::string& Session::name() const { return impl_->name; }
+
+uint32_t Session::size() const {
+  return impl_->client->call([this] { return impl_->handle->log().table().size(); });
+}
+
+Result<BlockInfo> Session::info(uint32_t index) const {
+  return impl_->client->call([&]() -> Result<BlockInfo> {
+    const Table& table = impl_->handle->log().table();
+    if (index >= table.size()) return no_such_block(index, table.size());
+    return table.info(index);
+  });
+}
+
+std::vector<BlockInfo> Session::list() const {
+  return impl_->client->call([this] {
+    const Table& table = impl_->handle->log().table();
+    std::vector<BlockInfo> blocks;
+    blocks.reserve(table.size());
+    for (uint32_t index = 0; index < table.size(); ++index) blocks.push_back(table.info(index));
+    return blocks;
+  });
+}
+
+Result<uint32_t> Session::find(const std::string& block_name) const {
+  return impl_->client->call([&]() -> Result<uint32_t> {
+    const Log& log = impl_->handle->log();
+    if (const auto index = log.table().find(block_name)) return *index;
+    if (log.last_gap()) {
+      return Error{ErrorCode::kLost, "a part of the session is lost, and the name may be in it"};
+    }
+    return Error{ErrorCode::kNotFound, fmt::format("no block is named '{}'", block_name)};
+  });
+}
+
+void Session::close() {
+  impl_->closed = true;
+  if (impl_->client->is_own_thread()) {
+    impl_->client->post([session = impl_] { session->handle->close(); });
+  } else {
+    impl_->client->call([this] { impl_->handle->close(); });
+  }
+}
+
+}  // namespace shardkeep

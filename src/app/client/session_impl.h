@@ -1,0 +1,31 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "app/client/engine.h"
+#include "core/session/handle.h"
+#include "shardkeep/session.h"
+
+namespace shardkeep {
+
+// Every call in progress keeps this alive, and this keeps the client alive.
+struct Session::Impl {
+  Impl(std::shared_ptr<Client::Impl> client, std::unique_ptr<Handle> handle)
+      : client(std::move(client)),
+        name(this->client->short_name(handle->log().manifest().name())),
+        handle(std::move(handle)) {}
+  ~Impl() {
+    client->post([handle = std::move(handle)] { handle->close(); });
+  }
+
+  const std::shared_ptr<Client::Impl> client;
+  const std::string name;
+  std::atomic<uint64_t> failures_told = 0;  // The handle's, for callers on other threads.
+  std::atomic<uint64_t> failures_before_pipeline = 0;
+  std::atomic<bool> closed = false;
+  std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.
+};
+
+}  // namespace shardkeep

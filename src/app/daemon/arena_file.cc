@@ -1,0 +1,96 @@
+#include "app/daemon/arena_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <system_error>
+
+namespace shardkeep {
+namespace {
+
+constexpr std::string_view kDefaultPrefix = "shardkeep-";
+constexpr size_t kIdDigits = 16;
+
+// A node whose folder is wiped draws a new id, and with it a new default arena. The old arena stays
+// in shared memory, where it may take the very room that the new one needs.
+std::string unused_arenas_beside(const std::filesystem::path& path) {
+  std::string text;
+  std::error_code unreadable;
+  for (const auto& entry : std::filesystem::directory_iterator(
+           std::filesystem::absolute(path, unreadable).parent_path(), unreadable)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kDefaultPrefix) || name.size() != kDefaultPrefix.size() + kIdDigits) {
+      continue;
+    }
+    const auto file = File::open(entry.path(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+    if (!file || !entry.is_regular_file(unreadable) || !file->try_lock()) continue;
+    text += fmt::format(
+        ". The arena {} takes {} bytes there, and no process uses it: delete it if its node is "
+        "gone or had its --dir wiped, but not if that node is only stopped",
+        entry.path().string(), entry.file_size(unreadable));
+  }
+  return text;
+}
+
+// Takes the pages now: a sparse file would end the process with SIGBUS when memory runs out.
+Status allocate(const File& file, const std::filesystem::path& path, size_t bytes) {
+  const int error = posix_fallocate(file.descriptor(), 0, static_cast<off_t>(bytes));
+  if (error == 0) return Ok{};
+  unlink(path.c_str());
+  return Error{ErrorCode::kFull,
+               fmt::format("cannot take {} bytes for the arena {} ({}): lower --memory, or make "
+                           "room there{}",
+                           bytes, path.string(), std::generic_category().message(error),
+                           unused_arenas_beside(path))};
+}
+
+Status prepare(const File& file, const std::filesystem::path& path, size_t bytes) {
+  const auto refuse = [&](ErrorCode code, std::string_view why) {
+    return Error{code, fmt::format("the arena {} {}", path.string(), why)};
+  };
+  if (!file.try_lock()) {
+    return refuse(ErrorCode::kExists,
+                  "is in use by another process: stop it, or give this node an --arena of its own");
+  }
+  struct stat about {};
+  if (fstat(file.descriptor(), &about) != 0) return file_error("examine", path);
+  // Anyone may leave a file in /dev/shm, and then read what we put into it.
+  if (!S_ISREG(about.st_mode) || about.st_uid != geteuid() || (about.st_mode & 0077) != 0) {
+    return refuse(ErrorCode::kDenied, "must be a plain file of this user, with mode 600");
+  }
+  if (about.st_size == 0) return allocate(file, path, bytes);
+  if (static_cast<size_t>(about.st_size) != bytes) {
+    return refuse(ErrorCode::kInvalid,
+                  fmt::format("has another size: start with --memory {} to keep what it holds, or "
+                              "delete it to start empty",
+                              about.st_size));
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+std::filesystem::path default_arena_path(NodeId node) {
+  return fmt::format("/dev/shm/{}{:0{}x}", kDefaultPrefix, raw(node), kIdDigits);
+}
+
+Result<ArenaFile> ArenaFile::open(const std::filesystem::path& path, size_t bytes) {
+  auto file = File::open(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+  if (!file) return file.error();
+  if (auto prepared = prepare(*file, path, bytes); !prepared) return prepared.error();
+
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
+                      file->descriptor(), 0);
+  if (memory == MAP_FAILED) return file_error("map", path);
+  madvise(memory, bytes, MADV_DONTDUMP);  // Gigabytes of other people's data.
+  return ArenaFile(std::move(*file), {static_cast<std::byte*>(memory), bytes});
+}
+
+ArenaFile::~ArenaFile() {
+  if (!memory_.empty()) munmap(memory_.data(), memory_.size());
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+
+#include "app/daemon/file.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace shardkeep {
+
+std::filesystem::path default_arena_path(NodeId node);
+
+// A node's memory: a file in shared memory, so that it outlives the process. It is locked, private
+// to this user, and faulted in at once, because a first touch costs more than coding a block.
+class ArenaFile {
+ public:
+  // A new file is all zeros. One that is there already is left as it is, and must have this size.
+  static Result<ArenaFile> open(const std::filesystem::path& path, size_t bytes);
+
+  ArenaFile(ArenaFile&& other) noexcept
+      : file_(std::move(other.file_)), memory_(std::exchange(other.memory_, {})) {}
+  ~ArenaFile();
+
+  ByteSpan memory() const { return memory_; }
+  int descriptor() const { return file_.descriptor(); }
+
+ private:
+  ArenaFile(File file, ByteSpan memory) : file_(std::move(file)), memory_(memory) {}
+
+  File file_;
+  ByteSpan memory_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,29 @@
+#include "app/daemon/file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <system_error>
+
+namespace shardkeep {
+
+Result<File> File::open(const std::filesystem::path& path, int flags) {
+  const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, 0600);
+  if (descriptor < 0) return file_error("open", path);
+  return File(descriptor);
+}
+
+File::~File() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+bool File::try_lock() const { return flock(descriptor_, LOCK_EX | LOCK_NB) == 0; }
+
+Error file_error(std::string_view action, const std::filesystem::path& path) {
+  return {ErrorCode::kInvalid, fmt::format("cannot {} {}: {}", action, path.string(),
+                                           std::generic_category().message(errno))};
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,191 @@
+#include "app/daemon/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+
+#include "app/daemon/arena_file.h"
+#include "app/daemon/stored_id.h"
+#include "app/daemon/witness_segment.h"
+#include "core/server/server.h"
+#include "core/store/storage.h"
+#include "io/access/guard.h"
+#include "io/crypto/tls.h"
+#include "io/etcd/etcd.h"
+#include "io/monitor/alarm_logger.h"
+#include "io/monitor/endpoints.h"
+#include "io/monitor/log.h"
+#include "io/net/address.h"
+#include "io/net/event_loop.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kStartCheckPeriod = 100ms;
+constexpr int kChecksPerComplaint = 50;
+
+// The members are in the order of their making, and each needs those above it.
+class Node {
+ public:
+  Node(NodeConfig config, std::shared_ptr<Tls> tls)
+      : config_(std::move(config)), tls_(std::move(tls)), loop_({.tls = tls_}) {}
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+
+  Status open() {
+    for (const auto step :
+         {&Node::open_etcd, &Node::open_storage, &Node::open_server, &Node::open_monitor}) {
+      if (auto done = (this->*step)(); !done) return done;
+    }
+    return Ok{};
+  }
+
+  void run() {
+    signals_.async_wait([this](auto cancelled, int) {
+      if (!cancelled) stop();
+    });
+    announce_when_ready(1);
+    loop_.run();
+  }
+
+ private:
+  Status open_etcd() {
+    for (const std::string& endpoint : config_.etcd) {
+      auto member = etcd_member(loop_.io(), endpoint, tls_.get());
+      if (!member) return Error{ErrorCode::kInvalid, "--etcd: " + member.error().message};
+      etcd_.push_back(std::move(*member));
+    }
+    return Ok{};
+  }
+
+  Status open_storage() {
+    auto id = StoredId::open(config_.dir, loop_.runtime().random);
+    if (!id) return id.error();
+    id_.emplace(std::move(*id));
+
+    if (config_.arena.empty()) config_.arena = default_arena_path(id_->node);
+    auto arena = ArenaFile::open(config_.arena, config_.memory_bytes);
+    if (!arena) return arena.error();
+    arena_.emplace(std::move(*arena));
+
+    auto witness = open_witness(config_.arena, arena_->descriptor());
+    if (!witness) {
+      spdlog::warn("{}; so this node will lose its votes whenever it restarts",
+                   witness.error().message);
+    }
+    witness_ = witness ? *std::move(witness) : std::make_shared<Witness>();
+    return Ok{};
+  }
+
+  Status open_server() {
+    const NodeIdentity identity{.node = id_->node,
+                                .cluster = config_.cluster,
+                                .name = config_.name,
+                                .address = config_.advertise,
+                                .rack = config_.rack,
+                                .zone = config_.zone};
+    const Incarnation last = witness_->incarnation();
+    auto server = Server::open(loop_.runtime(), loop_.transport(), pointers_to(etcd_),
+                               config_.server_settings(), identity, arena_->memory(), *witness_);
+    if (!server) {
+      return Error{server.error().code, config_.arena + ": " + server.error().message};
+    }
+    server_ = std::move(*server);
+    if (witness_->incarnation() != last && !server_->store().sessions().empty()) {
+      spdlog::warn(
+          "the arena is a copy, is damaged, or has outlived its witness: its fragments are served, "
+          "but its votes no longer count. In a container, keep the IPC namespace with the arena");
+    }
+
+    auto listening = listen();
+    if (!listening) return listening.error();
+    listening_ = std::move(*listening);
+    spdlog::info("{} in rack {} listens at {}, with {} MiB in {}", config_.name, config_.rack,
+                 config_.listen, config_.memory_bytes / kMiB, config_.arena);
+    return Ok{};
+  }
+
+  Result<std::unique_ptr<Listening>> listen() {
+    if (tls_ == nullptr) {
+      return loop_.listen(config_.listen, *server_, {arena_->descriptor(), arena_->memory()});
+    }
+    auto guard = Guard::open(
+        loop_.runtime(), *server_, server_->store(), [this] { return server_->fleet_size(); },
+        std::bind_front(&Server::cached_manifest, server_.get()),
+        std::filesystem::path(config_.tls) / kTokenKeysFile);
+    if (!guard) return guard.error();
+    guard_ = std::move(*guard);
+    return loop_.listen(config_.listen, *guard_);
+  }
+
+  Status open_monitor() {
+    diary_.emplace(loop_.runtime().clock, [this] { return server_->report(); });
+    if (config_.http.empty()) return Ok{};
+    auto site =
+        open_site(loop_, config_.http, *server_, std::bind_front(&Node::may_see_names, this));
+    if (!site) return Error{site.error().code, "--http: " + site.error().message};
+    site_ = std::move(*site);
+    return Ok{};
+  }
+
+  // HTTP is in the clear, so names and tokens do not leave this machine by it.
+  bool may_see_names(std::string_view token) const {
+    if (!config_.allow_insecure && !is_loopback(parse_address(config_.http)->host)) return false;
+    return guard_ == nullptr || guard_->is_administrator(token);
+  }
+
+  void announce_when_ready(int checks) {
+    if (server_->ready()) return spdlog::info("ready");
+    if (checks % kChecksPerComplaint == 0) {
+      spdlog::warn("still waiting for etcd at {}", fmt::join(config_.etcd, ","));
+    }
+    start_check_ = loop_.runtime().clock.after(kStartCheckPeriod,
+                                               [this, checks] { announce_when_ready(checks + 1); });
+  }
+
+  void stop() {
+    spdlog::info("stopping");
+    start_check_.reset();
+    stopping_ = server_->stop([this] { loop_.stop(); });
+    signals_.async_wait([this](auto cancelled, int) {
+      if (!cancelled) loop_.stop();
+    });
+  }
+
+  NodeConfig config_;
+  std::shared_ptr<Tls> tls_;  // Null in a cluster without security, like the guard.
+  EventLoop loop_;
+  boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
+  std::vector<std::unique_ptr<Kv>> etcd_;
+  std::optional<StoredId> id_;
+  std::optional<ArenaFile> arena_;
+  std::shared_ptr<Witness> witness_;
+  std::unique_ptr<Server> server_;
+  std::unique_ptr<Guard> guard_;
+  Pending listening_;
+  std::optional<Diary> diary_;
+  Pending site_;
+  Pending start_check_;
+  Pending stopping_;
+};
+
+}  // namespace
+
+Status run_node(const NodeConfig& given) {
+  auto config = complete(given);
+  if (!config) return config.error();
+
+  start_log(config->name, config->rack, config->log_level);
+  std::signal(SIGPIPE, SIG_IGN);  // A reader of our log that has gone is no reason to die.
+
+  auto tls = config->tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(config->tls);
+  if (!tls) return tls.error();
+
+  Node node(std::move(*config), *std::move(tls));
+  if (auto opened = node.open(); !opened) return opened;
+  node.run();
+  return Ok{};
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,138 @@
+#include "app/daemon/witness_segment.h"
+
+#include <sys/shm.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <climits>
+#include <cstring>
+#include <optional>
+#include <vector>
+
+#include "app/daemon/file.h"
+
+namespace shardkeep {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kMagic = 0x31544957504b53;  // "SKPWIT1"
+
+struct Inode {
+  uint64_t device = 0;
+  uint64_t number = 0;
+  bool operator==(const Inode&) const = default;
+};
+
+struct Segment {
+  std::atomic<uint64_t> magic;  // Stored last.
+  Witness witness;
+  Inode arena;
+  // The top folder of the arena's mount. A process in another container may share our segments and
+  // not our files. It sees another inode there, and then draws no conclusion from `path`.
+  Inode mount;
+  uint64_t mount_path_bytes;  // A prefix of `path`.
+  std::array<char, PATH_MAX> path;
+};
+
+// Nothing if there is no such file, or on any other error: errno tells which.
+std::optional<Inode> inode_at(const fs::path& path) {
+  struct stat about {};
+  if (stat(path.c_str(), &about) != 0) return std::nullopt;
+  return Inode{about.st_dev, about.st_ino};
+}
+
+// Null on failure.
+std::shared_ptr<Segment> attach(int id) {
+  void* memory = shmat(id, nullptr, 0);
+  if (reinterpret_cast<intptr_t>(memory) == -1) return nullptr;
+  return {static_cast<Segment*>(memory), [](Segment* segment) { shmdt(segment); }};
+}
+
+// The segments that may be witnesses. Only this user can write to them.
+std::vector<int> candidate_ids() {
+  shm_info table{};
+  const int last = shmctl(0, SHM_INFO, reinterpret_cast<shmid_ds*>(&table));
+  std::vector<int> ids;
+  for (int index = 0; index <= last; ++index) {
+    shmid_ds about{};
+    const int id = shmctl(index, SHM_STAT, &about);
+    // The mode has a further bit once a segment has been removed.
+    if (id >= 0 && about.shm_segsz == sizeof(Segment) && about.shm_perm.cuid == geteuid() &&
+        about.shm_perm.mode == 0600) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+bool is_orphaned(const Segment& segment) {
+  const std::string path(segment.path.data(), strnlen(segment.path.data(), segment.path.size()));
+  if (inode_at(path.substr(0, segment.mount_path_bytes)) != segment.mount) return false;
+  const std::optional<Inode> there = inode_at(path);
+  return there ? *there != segment.arena : errno == ENOENT;
+}
+
+// `path` is absolute, and has no symbolic links.
+void note_location(Segment& segment, const fs::path& path) {
+  fs::path top = path;
+  segment.mount = segment.arena;
+  while (top.has_relative_path()) {
+    const std::optional<Inode> parent = inode_at(top.parent_path());
+    if (!parent || parent->device != segment.arena.device) break;
+    top = top.parent_path();
+    segment.mount = *parent;
+  }
+  segment.mount_path_bytes = top.native().size();
+  segment.path[path.native().copy(segment.path.data(), segment.path.size() - 1)] = '\0';
+}
+
+// Returns the witness of `wanted`, if there is one, and removes those of deleted arenas.
+std::shared_ptr<Segment> scan(std::optional<Inode> wanted) {
+  std::shared_ptr<Segment> found;
+  for (const int id : candidate_ids()) {
+    auto segment = attach(id);
+    if (!segment || segment->magic != kMagic) continue;
+    if (segment->arena == wanted) {
+      found = std::move(segment);
+    } else if (is_orphaned(*segment)) {
+      shmctl(id, IPC_RMID, nullptr);
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Witness>> open_witness(const fs::path& path, int descriptor) {
+  struct stat about {};
+  std::error_code error;
+  const fs::path absolute = fs::canonical(path, error);
+  if (error || fstat(descriptor, &about) != 0) return file_error("examine", path);
+  const Inode arena{about.st_dev, about.st_ino};
+
+  std::shared_ptr<Segment> segment = scan(arena);
+  if (!segment) {
+    const int id = shmget(IPC_PRIVATE, sizeof(Segment), 0600);
+    if (id >= 0) segment = attach(id);
+    if (!segment) {
+      const Error failure = file_error("make a System V shared memory segment for", path);
+      if (id >= 0) shmctl(id, IPC_RMID, nullptr);
+      return failure;
+    }
+    segment->arena = arena;
+  }
+  if (segment->path.data() != absolute.native()) {
+    // Other nodes pass over the segment while its location is half written.
+    segment->magic = 0;
+    note_location(*segment, absolute);
+    segment->magic = kMagic;
+  }
+  return std::shared_ptr<Witness>(segment, &segment->witness);
+}
+
+void remove_orphaned_witnesses() { scan(std::nullopt); }
+
+}  // namespace shardkeep

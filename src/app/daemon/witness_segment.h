@@ -1,0 +1,23 @@
+// Keeps an arena's witness (R4) in a System V shared memory segment. A segment outlives the process
+// and has no name in any file system, so no backup copies it and no restore puts it back. It lasts
+// as long as the IPC namespace, which in Docker and Kubernetes is as long as /dev/shm lasts.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/store/witness.h"
+#include "shardkeep/result.h"
+
+namespace shardkeep {
+
+// Finds the witness of the arena at `path`, or makes a blank one. A witness belongs to the file's
+// inode, so the caller's lock on `descriptor` covers it too, and a copy of the file has none.
+// It also calls remove_orphaned_witnesses().
+Result<std::shared_ptr<Witness>> open_witness(const std::filesystem::path& path, int descriptor);
+
+// Removes this user's witnesses whose arenas have been deleted. The kernel does not do that, and
+// it allows only a few thousand segments.
+void remove_orphaned_witnesses();
+
+}  // namespace shardkeep

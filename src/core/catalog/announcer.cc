@@ -1,0 +1,53 @@
+#include "core/catalog/announcer.h"
+
+#include <algorithm>
+
+namespace shardkeep {
+namespace {
+
+constexpr size_t kMaxCalls = 8192;
+constexpr Duration kPatience = 5s;
+// A long session has over a hundred holders. Telling all at once would hold up this node's reads.
+constexpr int kHintsAtOnce = 8;
+constexpr Duration kBetweenBursts = 1ms;
+
+}  // namespace
+
+std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
+  std::set<NodeId> nodes;
+  const auto add_nodes = [&](const wire::Extent& extent) {
+    for (const auto& slot : extent.slots()) {
+      nodes.insert(NodeId{slot.holder().node()});
+      if (slot.has_incoming()) nodes.insert(NodeId{slot.incoming().node()});
+    }
+  };
+  std::ranges::for_each(manifest.extents(), add_nodes);
+  std::ranges::for_each(manifest.successors(), add_nodes);
+  return nodes;
+}
+
+void Announcer::announce(const wire::Request& request, const std::set<NodeId>& nodes) {
+  const auto shared = std::make_shared<const wire::Request>(request);
+  const size_t bytes = request.ByteSizeLong();
+  int told = 0;
+  for (const NodeId node : nodes) {
+    const KnownMember* peer = membership_.find(node);
+    if (!peer || !peer->up) continue;
+    if (calls_.size() >= kMaxCalls) calls_.erase(calls_.begin());
+    runtime_.counters.add("catalog.hints");
+    runtime_.counters.add("catalog.hint_bytes", bytes);
+    const uint64_t number = sent_++;
+    calls_[number].timer = runtime_.clock.after(
+        told++ / kHintsAtOnce * kBetweenBursts,
+        [=, this, address = peer->member().address()] { send(number, address, *shared); });
+  }
+}
+
+void Announcer::send(uint64_t number, const Address& address, const wire::Request& request) {
+  const auto forget = [this, number](auto&&...) { calls_.erase(uint64_t{number}); };
+  Call& call = calls_.at(number);
+  call.call = transport_.call(address, request, {}, forget);
+  call.timer = runtime_.clock.after(kPatience, forget);
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,37 @@
+// Tells holders that a manifest has changed. Only a hint, so nothing is sent twice.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/catalog/membership.h"
+#include "wire/transport.h"
+
+namespace shardkeep {
+
+// The holders and the incoming holders of all extents.
+std::set<NodeId> nodes_of(const wire::Manifest& manifest);
+
+class Announcer {
+ public:
+  Announcer(Runtime runtime, Transport& transport, const Membership& membership)
+      : runtime_(runtime), transport_(transport), membership_(membership) {}
+
+  void announce(const wire::Request& request, const std::set<NodeId>& nodes);
+
+ private:
+  struct Call {
+    Pending call;
+    Pending timer;  // Until it is sent, and then until it is given up.
+  };
+
+  void send(uint64_t number, const Address& address, const wire::Request& request);
+
+  Runtime runtime_;
+  Transport& transport_;
+  const Membership& membership_;
+  std::map<uint64_t, Call> calls_;  // Oldest first.
+  uint64_t sent_ = 0;
+};
+
+}  // namespace shardkeep

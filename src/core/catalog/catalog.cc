@@ -1,0 +1,398 @@
+// The keys, under shardkeep/<cluster name>/:
+//   id         the cluster's id
+//   <id>/...   everything else, so a node that is pointed at the wrong etcd can harm nothing there
+#include "core/catalog/catalog.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "base/ids.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr int kTokensKept = 8;
+constexpr int kMaxSwapTries = 32;
+constexpr uint64_t kMeanBytesBetweenCompactions = 32 * kMiB;
+constexpr uint64_t kBytesPerRevision = 128;  // What etcd keeps beside a key and its value.
+constexpr size_t kHeadBytes =
+    2 + kTokensKept * sizeof(uint64_t);  // The tokens, as they are stored.
+
+// A swap that starts from a guess skips the read that would notice a restored etcd. Repair's swaps
+// can do no harm there. A seal can, so it skips the read only for as long as a call may take
+// anyway.
+Duration lifetime_of_guess(Urgency urgency) {
+  return urgency == Urgency::kForeground ? KvClient::kDeadline : 20s;
+}
+
+Error unavailable(std::string why) { return {ErrorCode::kUnavailable, std::move(why)}; }
+
+// Somebody waits for a linearizable read; nobody does for a proof.
+Urgency urgency_of(Consistency consistency) {
+  return consistency == Consistency::kProven ? Urgency::kBackground : Urgency::kForeground;
+}
+
+std::string text_of(ClusterId cluster) { return fmt::format("{:016x}", raw(cluster)); }
+
+ClusterId cluster_in(const KvPage& page) {
+  uint64_t id = 0;
+  for (const KvEntry& entry : page.entries) {
+    std::from_chars(entry.value.data(), entry.value.data() + entry.value.size(), id, 16);
+  }
+  return ClusterId{id};
+}
+
+// The first key after all that start with `prefix`.
+std::string end_of(std::string prefix) {
+  while (prefix.back() == '\xff') prefix.pop_back();
+  prefix.back() = static_cast<char>(static_cast<unsigned char>(prefix.back()) + 1);
+  return prefix;
+}
+
+// How a value begins, which tells it from any other of its key. It is shorter than the value.
+std::string head_of(const KvPage& page) {
+  if (page.entries.empty() || page.entries.front().value.empty()) return {};
+  const std::string& value = page.entries.front().value;
+  return value.substr(0, std::min(kHeadBytes, value.size() - 1));
+}
+
+Result<Catalog::Item> unwrap(const KvEntry& entry, Revision as_of, wire::Stored& stored) {
+  if (!stored.ParseFromString(entry.value)) {
+    return unavailable(fmt::format("the value of {} in etcd is damaged", entry.key));
+  }
+  return Catalog::Item{entry.key, std::move(*stored.mutable_value()), entry.revision, as_of};
+}
+
+Result<Catalog::Item> item_in(const KvPage& page, Revision as_of, wire::Stored& stored) {
+  stored.Clear();
+  if (page.entries.empty()) return Catalog::Item{.as_of = as_of};
+  return unwrap(page.entries.front(), as_of, stored);
+}
+
+}  // namespace
+
+class Catalog::Opening : public Operation {
+ public:
+  Opening(Catalog& catalog, const wire::ClusterSettings& founding, std::function<void()> done)
+      : catalog_(catalog), done_(std::move(done)) {
+    const auto cluster = catalog_.runtime_.random.id<ClusterId>();
+    wire::Stored settings;
+    settings.set_value(founding.SerializeAsString());
+    founding_ = {.conditions = {{.key = catalog_.id_key()}},
+                 .writes = {{catalog_.id_key(), text_of(cluster)},
+                            {catalog_.key_prefix(cluster).append(kSettingsKey),
+                             settings.SerializeAsString()}},
+                 .reads = {{.key = catalog_.id_key()}}};
+    look();
+  }
+
+ private:
+  void look() { ask({.reads = founding_.reads, .serializable = true}); }
+
+  void ask(const KvTxn& txn) {
+    step_ = catalog_.client_.txn(txn, Urgency::kForeground,
+                                 [this](const Result<KvReply>& reply) { on_reply(reply); });
+  }
+
+  void on_reply(const Result<KvReply>& reply) {
+    if (reply && cluster_in(reply->pages[0]) != ClusterId{}) {
+      catalog_.stamp_ = {cluster_in(reply->pages[0]), reply->revision};
+      return finish(done_);
+    }
+    if (reply && reply->pages[0].entries.empty()) return ask(founding_);
+    if (!std::exchange(warned_, true)) {
+      spdlog::warn("waiting for etcd: {}",
+                   reply ? "the cluster's id is damaged" : reply.error().message);
+    }
+    Runtime& runtime = catalog_.runtime_;
+    step_ = runtime.clock.after(runtime.random.around(250ms), [this] { look(); });
+  }
+
+  Catalog& catalog_;
+  std::function<void()> done_;
+  KvTxn founding_;
+  bool warned_ = false;
+  Pending step_;
+};
+
+class Catalog::Update : public Operation {
+ public:
+  Update(Catalog& catalog, std::string key, Edit edit, Urgency urgency, Callback<Outcome> done)
+      : catalog_(catalog),
+        key_(std::move(key)),
+        edit_(std::move(edit)),
+        urgency_(urgency),
+        done_(std::move(done)) {
+    step_ = catalog_.runtime_.clock.after(0s, [this] { guess(); });
+  }
+
+ private:
+  using Is = KvCondition::Is;
+
+  // Only a swap that writes a value can be sure to notice that the guess was stale.
+  void guess() {
+    const Time now = catalog_.runtime_.clock.now();
+    const auto* recent = catalog_.recent_.find(key_, now - lifetime_of_guess(urgency_));
+    if (recent && take(recent->page, recent->as_of)) {
+      if (auto change = edit_(item_); change && change->value) return swap(*std::move(change));
+    }
+    run({}, [this](bool /*succeeded*/) { edit(); });
+  }
+
+  Status take(const KvPage& page, Revision as_of) {
+    auto item = item_in(page, as_of, stored_);
+    if (!item) return item.error();
+    item_ = *std::move(item);
+    head_ = head_of(page);
+    return Ok{};
+  }
+
+  void run(KvTxn txn, std::function<void(bool succeeded)> then) {
+    txn.reads = {{.key = key_}};
+    step_ = catalog_.run(std::move(txn), urgency_, [this, then](Result<KvReply> reply) {
+      if (!reply) return finish(done_, reply.error());
+      was_resent_ |= tries_ > 0 && reply->was_resent;
+      const Status taken = take(reply->pages[0], reply->revision);
+      taken ? then(reply->succeeded) : finish(done_, taken.error());
+    });
+  }
+
+  void edit() {
+    std::optional<Change> change = edit_(item_);
+    change ? swap(*std::move(change)) : end(false);
+  }
+
+  void swap(Change change) {
+    if (++tries_ > kMaxSwapTries) return finish(done_, unavailable("lost too many races in etcd"));
+
+    token_ = catalog_.runtime_.random.next();
+    compared_ = item_.changed_at;
+    deleting_ = !change.value;
+    KvTxn txn{.conditions = std::move(change.also_if), .writes = std::move(change.also_write)};
+    txn.conditions.push_back({.key = key_, .revision = compared_});
+    // A restored etcd gives its revisions out again, to other values.
+    compared_head_ = head_;
+    if (!head_.empty()) {
+      txn.conditions.push_back({.key = key_, .is = Is::kValueAbove, .value = head_});
+      txn.conditions.push_back({.key = key_, .is = Is::kValueBelow, .value = end_of(head_)});
+    }
+    txn.writes.push_back({key_, deleting_ ? std::nullopt : std::optional(wrap(*change.value))});
+    run(std::move(txn), [this](bool succeeded) { on_swapped(succeeded); });
+  }
+
+  // The tokens go first, to be the head. Protobuf reads two messages in a row as one.
+  std::string wrap(std::string& value) {
+    stored_.clear_value();
+    auto& tokens = *stored_.mutable_tokens();
+    if (tokens.size() >= kTokensKept) tokens.erase(tokens.begin());
+    tokens.Add(token_);
+    wire::Stored body;
+    body.set_value(std::move(value));
+    return stored_.SerializeAsString() + body.SerializeAsString();
+  }
+
+  void on_swapped(bool succeeded) {
+    if (succeeded) return end(true);
+    // The swap may have lost to a copy of itself (R14).
+    if (deleting_ ? !item_.value : std::ranges::count(stored_.tokens(), token_) > 0) {
+      catalog_.runtime_.counters.add("catalog.own_write_recognised");
+      return end(true);
+    }
+    if (item_.changed_at == compared_) {
+      if (head_ == compared_head_) return end(false);
+      return finish(done_, catalog_.went_back(fmt::format(
+                               "etcd went back: it has used revision {} twice", compared_)));
+    }
+    catalog_.runtime_.counters.add("catalog.swap_lost");
+    edit();
+  }
+
+  void end(bool applied) { finish(done_, Outcome{applied, std::move(item_), was_resent_}); }
+
+  Catalog& catalog_;
+  std::string key_;
+  Edit edit_;
+  Urgency urgency_;
+  Callback<Outcome> done_;
+  Item item_;
+  std::string head_;
+  wire::Stored stored_;
+  int tries_ = 0;
+  uint64_t token_ = 0;
+  Revision compared_ = 0;
+  std::string compared_head_;
+  bool deleting_ = false;
+  bool was_resent_ = false;
+  Pending step_;
+};
+
+Catalog::Catalog(Runtime runtime, std::vector<Kv*> members, std::string_view cluster_name,
+                 CatalogStamp known)
+    : runtime_(runtime),
+      client_(runtime, std::move(members)),
+      root_(fmt::format("shardkeep/{}/", cluster_name)),
+      stamp_(known) {
+  if (known.went_back) raise_alarm("etcd's revision went back before this node was restarted");
+}
+
+Pending Catalog::open(const wire::ClusterSettings& founding, std::function<void()> done) {
+  if (stamp_.cluster != ClusterId{}) return runtime_.clock.after(0s, std::move(done));
+  return std::make_unique<Opening>(*this, founding, std::move(done));
+}
+
+Pending Catalog::get(std::vector<std::string> keys, Consistency consistency,
+                     Callback<std::vector<Item>> done) {
+  check(keys.size() <= kMaxKeysPerGet, "the keys fit in one transaction");
+  KvTxn txn = reading(consistency);
+  for (std::string& key : keys) txn.reads.push_back({.key = std::move(key)});
+  return run(std::move(txn), urgency_of(consistency), [done](const Result<KvReply>& reply) {
+    if (!reply) return done(reply.error());
+    std::vector<Item> items;
+    wire::Stored stored;
+    for (const KvPage& page : reply->pages) {
+      auto item = item_in(page, reply->revision, stored);
+      if (!item) return done(item.error());
+      items.push_back(*std::move(item));
+    }
+    done(std::move(items));
+  });
+}
+
+Pending Catalog::scan(const Scan& scan, Consistency consistency, Callback<Page> done) {
+  KvTxn txn = reading(consistency);
+  const std::string end = scan.before.empty() ? end_of(scan.prefix) : scan.before;
+  const std::string first = std::clamp(scan.after + '\0', scan.prefix, end);
+  txn.reads.push_back({first, end, scan.limit, scan.keys_only});
+  return run(std::move(txn), urgency_of(consistency), [done](const Result<KvReply>& reply) {
+    if (!reply) return done(reply.error());
+    Page page{.count = reply->pages[0].count};
+    wire::Stored stored;
+    for (const KvEntry& entry : reply->pages[0].entries) {
+      auto item = unwrap(entry, reply->revision, stored);
+      if (!item) return done(item.error());
+      page.items.push_back(*std::move(item));
+    }
+    done(std::move(page));
+  });
+}
+
+Pending Catalog::update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done) {
+  return std::make_unique<Update>(*this, std::move(key), std::move(edit), urgency, std::move(done));
+}
+
+// No revision is below 0, so the put is never made. etcd judges the request as a write all the
+// same.
+Pending Catalog::try_a_write(Callback<Ok> done) {
+  const std::string key = key_prefix(stamp_.cluster) + "probe";
+  KvTxn txn{.conditions = {{key, KvCondition::Is::kBelow, 0}}, .writes = {{key, "1"}}};
+  return client_.txn(std::move(txn), Urgency::kForeground,
+                     [done = std::move(done)](const Result<KvReply>& reply) {
+                       done(reply ? Status(Ok{}) : reply.error());
+                     });
+}
+
+Pending Catalog::compact(Revision before, Callback<Ok> done) {
+  return client_.compact(before, std::move(done));
+}
+
+std::string Catalog::key_prefix(ClusterId cluster) const { return root_ + text_of(cluster) + "/"; }
+
+KvTxn Catalog::reading(Consistency consistency) {
+  KvTxn txn{.serializable = consistency == Consistency::kAnyCopy};
+  // Nothing reads this key, so the write needs no compare and a late copy of it does no harm.
+  if (consistency == Consistency::kProven) txn.writes.push_back({"proof", "1"});
+  return txn;
+}
+
+// Moves the transaction into the cluster's keys and back, and has it read the cluster's id too.
+Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
+  if (stamp_.cluster == ClusterId{} || (!alarm_.empty() && !txn.serializable)) {
+    const Error error = unavailable(alarm_.empty() ? "this node has not reached etcd yet" : alarm_);
+    return runtime_.clock.after(0s, [done, error] { done(error); });
+  }
+  const bool of_one_key = !txn.serializable && txn.reads.size() == 1 && txn.reads[0].end.empty();
+  const auto only_key = of_one_key ? std::optional(txn.reads[0].key) : std::nullopt;
+  const std::string prefix = key_prefix(stamp_.cluster);
+  for (KvCondition& condition : txn.conditions) condition.key.insert(0, prefix);
+  for (KvWrite& write : txn.writes) write.key.insert(0, prefix);
+  for (KvRange& range : txn.reads) {
+    range.key.insert(0, prefix);
+    if (!range.end.empty()) range.end.insert(0, prefix);
+  }
+  txn.reads.push_back({.key = id_key()});
+  compact_by_chance(txn);
+
+  const Revision floor = txn.serializable ? 0 : stamp_.revision;
+  auto on_reply = [this, done, floor, only_key, wrote = !txn.writes.empty(),
+                   skip = prefix.size()](Result<KvReply> reply) {
+    // To our callers kFull would mean that the nodes are full, and that the change was not made.
+    if (!reply) return done(unavailable(reply.error().message));
+    if (const Status trusted = vet(*reply, wrote, floor); !trusted) return done(trusted.error());
+    reply->pages.pop_back();
+    for (KvPage& page : reply->pages) {
+      for (KvEntry& entry : page.entries) entry.key.erase(0, skip);
+    }
+    if (only_key) recent_.note({*only_key, reply->pages[0], reply->revision, runtime_.clock.now()});
+    done(std::move(reply));
+  };
+  return client_.txn(std::move(txn), urgency, std::move(on_reply));
+}
+
+// Every write leaves its predecessor in etcd's history, so a client that changes large manifests
+// quickly could fill etcd between two of HistoryCompactor's turns. With a chance that is in
+// proportion to the bytes, the history stays short without any node knowing what the others write.
+void Catalog::compact_by_chance(const KvTxn& txn) {
+  uint64_t bytes = 0;
+  for (const KvWrite& write : txn.writes) {
+    bytes += kBytesPerRevision + write.key.size() + (write.value ? write.value->size() : 0);
+  }
+  if (bytes == 0 || runtime_.random.below(kMeanBytesBetweenCompactions) >= bytes) return;
+  compaction_ = compact(stamp_.revision, [this](const Status& status) {
+    if (status) runtime_.counters.add("catalog.compacted_for_volume");
+  });
+}
+
+// `floor` is a revision that etcd had reached before the transaction was sent.
+Status Catalog::vet(const KvReply& reply, bool wrote, Revision floor) {
+  const bool ours = cluster_in(reply.pages.back()) == stamp_.cluster;
+  // This shows a restore even to a node that has seen no revision beyond the snapshot.
+  const uint64_t last_id = ours ? std::exchange(etcd_id_, reply.cluster_id) : 0;
+  if (last_id != 0 && last_id != etcd_id_) return went_back("etcd went back: it has a new id");
+  const Revision before = reply.revision - (wrote && reply.succeeded ? 1 : 0);
+  if (ours && before >= floor) {
+    stamp_.revision = std::max(stamp_.revision, reply.revision);
+    if (wrote && !alarm_.empty()) return unavailable(alarm_);
+    return Ok{};
+  }
+  if (wrote) {
+    return ours
+               ? went_back(fmt::format("etcd's revision went back from {} to {}", floor, before))
+               : raise_alarm(fmt::format("etcd does not hold cluster {}", text_of(stamp_.cluster)));
+  }
+  // A read may merely be stale. A write will tell.
+  if (!audit_) audit_ = get({}, Consistency::kProven, [this](const auto&) { audit_ = nullptr; });
+  return unavailable("etcd answered from a state older than this node has seen");
+}
+
+Error Catalog::went_back(std::string what) {
+  stamp_.went_back = true;
+  return raise_alarm(std::move(what));
+}
+
+Error Catalog::raise_alarm(std::string what) {
+  if (alarm_.empty()) {
+    alarm_ = std::move(what) +
+             ". This node changes no manifest and frees nothing until it is restarted with " +
+             (stamp_.went_back ? "--trust-catalog" : "the right etcd, or with --trust-catalog");
+    runtime_.counters.add("catalog.alarm");
+    spdlog::error("{}", alarm_);
+  }
+  return unavailable(alarm_);
+}
+
+}  // namespace shardkeep

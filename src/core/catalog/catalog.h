@@ -1,0 +1,128 @@
+// One cluster's keys in etcd: reading, compare-and-swap, and the checks that this is still the same
+// etcd (R13, R14). Manifests, members and stop notices are built on it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/catalog/kv_client.h"
+#include "core/catalog/recent_values.h"
+#include "wire/cluster.pb.h"
+
+namespace shardkeep {
+
+enum class ClusterId : uint64_t {};  // Drawn by the first node that finds etcd empty.
+
+// What a node knows of the catalog's past. Keep it with the data, and hand it to the next life.
+struct CatalogStamp {
+  ClusterId cluster{};  // Zero if the node has never seen one.
+  Revision revision = 0;
+  // Outlives a restart, because a restored etcd's revision catches up and its contents do not.
+  bool went_back = false;
+  bool operator==(const CatalogStamp&) const = default;
+};
+
+enum class Consistency : uint8_t {
+  kAnyCopy,  // Possibly stale. Works without a quorum.
+  kLinearizable,
+  // Read inside a transaction that writes, because etcd 3.4 can serve a stale "linearizable" read
+  // after a pause. The only kind on which memory may be freed.
+  kProven,
+};
+
+// Every error is kUnavailable unless said otherwise, and comes within a few seconds. The catalog
+// outlives its operations.
+class Catalog {
+ public:
+  static constexpr size_t kMaxKeysPerGet = 100;
+
+  struct Item {
+    std::string key;
+    std::optional<std::string> value;
+    Revision changed_at = 0;
+    Revision as_of = 0;  // Of the whole catalog, when this was read.
+  };
+  struct Page {
+    std::vector<Item> items;
+    uint64_t count = 0;  // Of these and all after them.
+  };
+  struct Scan {
+    std::string prefix;
+    std::string after;  // A whole key, or empty.
+    uint32_t limit = 0;
+    bool keys_only = false;
+    // A whole key, or empty. etcd walks the whole range, whatever the limit.
+    std::string before = {};
+  };
+  struct Change {
+    std::optional<std::string> value;  // None deletes the key.
+    std::vector<KvCondition> also_if = {};
+    std::vector<KvWrite> also_write = {};
+  };
+  struct Outcome {
+    bool applied = false;
+    Item item;                // Linearizable, and no older than the change.
+    bool was_resent = false;  // Then it may have been applied all the same, and deleted since.
+  };
+  using Edit = std::function<std::optional<Change>(const Item&)>;
+
+  Catalog(Runtime runtime, std::vector<Kv*> members, std::string_view cluster_name,
+          CatalogStamp known = {});
+
+  // Learns the cluster's id, or founds the cluster with these settings; tries until it has. With a
+  // known id it finishes at once. Until then everything else fails.
+  [[nodiscard]] Pending open(const wire::ClusterSettings& founding, std::function<void()> done);
+
+  // The more nodes share etcd, the less of it each takes for background work.
+  void set_fleet_size(uint64_t nodes) { client_.set_fleet_size(nodes); }
+  uint64_t fleet_size() const { return client_.fleet_size(); }
+
+  CatalogStamp stamp() const { return stamp_; }
+
+  // Empty, or why this etcd is not trusted. From then on only kAnyCopy reads can succeed.
+  const std::string& alarm() const { return alarm_; }
+  // Raises the alarm, for a caller that finds a committed change undone.
+  Error went_back(std::string what);
+
+  [[nodiscard]] Pending get(std::vector<std::string> keys, Consistency consistency,
+                            Callback<std::vector<Item>> done);
+  [[nodiscard]] Pending scan(const Scan& scan, Consistency consistency, Callback<Page> done);
+
+  // Reads, edits and swaps, again and again while others get in between. Not applied if the edit
+  // returns nothing or `also_if` fails. After an error the change may still come to be applied.
+  // The first edit may be of a stale value; the last one never is.
+  [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done);
+
+  // Finds out whether etcd takes writes, and changes nothing. The error is kFull if etcd is full.
+  [[nodiscard]] Pending try_a_write(Callback<Ok> done);
+
+  [[nodiscard]] Pending compact(Revision before, Callback<Ok> done);
+
+ private:
+  class Opening;
+  class Update;
+
+  std::string id_key() const { return root_ + "id"; }
+  std::string key_prefix(ClusterId cluster) const;
+  KvTxn reading(Consistency consistency);
+  [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done);
+  void compact_by_chance(const KvTxn& txn);
+  Status vet(const KvReply& reply, bool wrote, Revision floor);
+  Error raise_alarm(std::string what);
+
+  Runtime runtime_;
+  KvClient client_;
+  std::string root_;
+  CatalogStamp stamp_;
+  uint64_t etcd_id_ = 0;  // Its own, which a restore under a new token changes.
+  RecentValues recent_;
+  std::string alarm_;
+  Pending audit_;
+  Pending compaction_;
+};
+
+inline constexpr std::string_view kSettingsKey = "settings";
+
+}  // namespace shardkeep

@@ -1,0 +1,64 @@
+// The asking half of gossip. A node follows a few sources: it always has a request waiting at each,
+// learns their news from the answers, and accuses one that falls silent.
+//
+// The sources are the node's successors on several rings, each a different shuffle of the members
+// that are up. So every member has about as many followers, and news crosses the fleet in a number
+// of hops that grows with the logarithm of its size.
+#pragma once
+
+#include <map>
+
+#include "core/catalog/member_list.h"
+#include "wire/transport.h"
+
+namespace shardkeep {
+
+class Follower {
+ public:
+  class Node {
+   public:
+    virtual ~Node() = default;
+    virtual const wire::Member& self() const = 0;
+    virtual wire::Gossip greeting() const = 0;  // All but what depends on the source.
+    virtual void hear(const wire::Rumour& rumour) = 0;
+    virtual void hear(const wire::ClusterSettings& settings, int64_t revision) = 0;
+  };
+
+  Follower(Runtime runtime, Transport& transport, const Roster& roster, Node& node);
+
+  void on_roster_change();
+  // Evidence that this node is not the one that is cut off.
+  void heard_from(const wire::Member& member);
+
+ private:
+  // Silence is counted in ticks, not read from the clock, so a pause of this node accuses nobody.
+  struct Source {
+    NodeId node{};
+    wire::GossipCursor cursor;
+    int silent_ticks = 0;
+    int waiting_ticks = 0;
+    Pending call;
+  };
+
+  void tick();
+  void choose_sources();
+  void watch(Source& source);
+  void knock_on_a_down_member();
+  void ask(Source& source);
+  void on_reply(Source& source, const wire::Reply& reply);
+
+  Runtime runtime_;
+  Transport& transport_;
+  const Roster& roster_;
+  Node& node_;
+  std::map<NodeId, Source> sources_;
+  Source visit_;
+  std::vector<NodeId> down_;
+  bool sources_stale_ = true;
+  uint64_t ticks_ = 0;
+  int ticks_since_heard_ = 0;
+  Pending ticker_;
+  Pending choosing_;
+};
+
+}  // namespace shardkeep

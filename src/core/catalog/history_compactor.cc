@@ -1,0 +1,42 @@
+#include "core/catalog/history_compactor.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr int kCompactors = 3;  // One of them may be unable to reach etcd.
+
+}  // namespace
+
+HistoryCompactor::HistoryCompactor(Runtime runtime, Catalog& catalog, const Membership& membership)
+    : runtime_(runtime), catalog_(catalog), membership_(membership) {
+  timer_ = runtime_.clock.after(runtime_.random.around(kPeriod), [this] { tick(); });
+}
+
+void HistoryCompactor::tick() {
+  timer_ = runtime_.clock.after(kPeriod, [this] { tick(); });
+  if (!membership_.ready() || !is_our_job()) return;
+  reading_ = catalog_.get({}, Consistency::kLinearizable, [this](const auto& read) {
+    if (read) compact();
+  });
+}
+
+bool HistoryCompactor::is_our_job() const {
+  int ahead = 0;
+  for (const auto& [name, peer] : membership_.roster().by_name()) {
+    if (name == membership_.self().name()) return true;
+    if (peer.up && ++ahead == kCompactors) break;
+  }
+  return false;
+}
+
+void HistoryCompactor::compact() {
+  const Revision before = std::exchange(seen_, catalog_.stamp().revision);
+  if (before <= compacted_) return;
+  compacting_ = catalog_.compact(before, [this, before](const Status& status) {
+    if (!status) return;
+    compacted_ = before;
+    runtime_.counters.add("catalog.compacted");
+  });
+}
+
+}  // namespace shardkeep

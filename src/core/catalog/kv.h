@@ -1,0 +1,93 @@
+// One member of etcd, reduced to what the catalog uses: transactions and compaction. There are no
+// leases and no watches. src/io/etcd speaks to the real thing, and the simulator has a stand-in.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "shardkeep/result.h"
+
+namespace shardkeep {
+
+// Counts the store's changes. An empty store is at 1, and a transaction that changes anything adds
+// one. A key's revision is that of its last put, or 0 while it does not exist.
+using Revision = int64_t;
+
+struct KvCondition {
+  // Two are about the key's revision. The others compare its value as unsigned bytes, and fail if
+  // it has none.
+  enum class Is : uint8_t { kAt, kBelow, kValueAbove, kValueBelow };
+  std::string key;
+  Is is = Is::kAt;
+  Revision revision = 0;
+  std::string value = {};
+};
+
+struct KvWrite {
+  std::string key;
+  std::optional<std::string> value;  // None deletes the key.
+};
+
+struct KvRange {
+  std::string key;
+  std::string end;     // Exclusive. Empty asks for `key` alone.
+  uint32_t limit = 0;  // 0 is no limit.
+  bool keys_only = false;
+};
+
+// Atomically: if all conditions hold, does the writes; then, either way, does the reads.
+struct KvTxn {
+  std::vector<KvCondition> conditions;
+  std::vector<KvWrite> writes;  // At most one for a key.
+  std::vector<KvRange> reads;
+  // Only without writes: answer from the member's own copy, however stale, even with no leader.
+  bool serializable = false;
+};
+
+struct KvEntry {
+  std::string key;
+  std::string value;
+  Revision revision = 0;
+};
+
+struct KvPage {
+  std::vector<KvEntry> entries;  // Sorted by key, as unsigned bytes.
+  uint64_t count = 0;            // Of the whole range, whatever the limit.
+};
+
+struct KvReply {
+  uint64_t cluster_id = 0;    // etcd's own.
+  uint64_t term = 0;          // Rises when this member learns that a new leader has taken over.
+  Revision revision = 0;      // Of the copy that answered, after the writes.
+  bool succeeded = false;     // All conditions held.
+  std::vector<KvPage> pages;  // One for each read.
+  bool was_resent = false;    // By KvClient, so another copy may have fared otherwise.
+};
+
+// Every error leaves the outcome open. It is kFull if etcd has reached its quota, and otherwise
+// kUnavailable. A full etcd refuses each transaction that contains a put, whatever its conditions,
+// and still carries out reads, deletions and compactions.
+//
+// A member that is frozen, or that passed the request to a leader that died, may never answer; and
+// a write may commit long after it was cancelled. Deadlines and retries are KvClient's job.
+class Kv {
+ public:
+  virtual ~Kv() = default;
+
+  [[nodiscard]] virtual Pending txn(const KvTxn& txn, Callback<KvReply> done) = 0;
+
+  // Forgets the history before a revision. Succeeds if that is gone already.
+  [[nodiscard]] virtual Pending compact(Revision before, Callback<Ok> done) = 0;
+};
+
+inline std::vector<Kv*> pointers_to(const std::vector<std::unique_ptr<Kv>>& members) {
+  std::vector<Kv*> pointers;
+  for (const auto& member : members) pointers.push_back(member.get());
+  return pointers;
+}
+
+}  // namespace shardkeep

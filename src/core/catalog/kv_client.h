@@ -1,0 +1,73 @@
+// All of etcd's members as one store that answers, or fails, by a deadline.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "core/catalog/decaying_max.h"
+#include "core/catalog/kv.h"
+
+namespace shardkeep {
+
+// Background calls wait behind the others, and get only a few of the turns.
+enum class Urgency : uint8_t { kForeground, kBackground };
+
+// A transaction may be sent to several members, and several copies may be carried out; the reply is
+// that of any one. It outlives its operations.
+//
+// Calls that need the leader take turns, and may wait one deadline for theirs. No node knows what
+// the others are asking, so each goes by how slow etcd has just been (journal/etcd-client.md).
+class KvClient {
+ public:
+  static constexpr Duration kDeadline = 3s;
+  static constexpr size_t kMaxTurns = 8;
+  static constexpr size_t kMaxBackgroundTurns = 2;
+  static constexpr size_t kMaxWaiting = 4096;
+  // A leader that takes this long is busy. Then the fleet shares this many turns, or has one a
+  // node.
+  static constexpr Duration kBusyAfter = 250ms;
+  static constexpr size_t kBusyFleetTurns = 4000;
+  // Nodes rest between background calls so that about this many of them have one under way.
+  static constexpr int kNodesInBackground = 128;
+
+  KvClient(Runtime runtime, std::vector<Kv*> members);
+
+  // Errors are as in Kv. kFull ends the call at once: all members would say the same, and writes
+  // that kept trying would take the turns that reads need.
+  [[nodiscard]] Pending txn(KvTxn txn, Urgency urgency, Callback<KvReply> done);
+
+  void set_fleet_size(uint64_t nodes) { fleet_size_ = nodes; }
+  uint64_t fleet_size() const { return fleet_size_; }
+
+  // One try at one member, without a deadline.
+  [[nodiscard]] Pending compact(Revision before, Callback<Ok> done);
+
+ private:
+  class LocalRead;
+  class LeaderCall;
+  using Ticket = std::pair<Urgency, uint64_t>;
+
+  size_t after(size_t member) const { return (member + 1) % members_.size(); }
+  Duration read_time() const;
+  Duration patience() const;
+  void note_leader_time(Duration taken, Urgency urgency);
+  void give_turns();
+
+  Runtime runtime_;
+  std::vector<Kv*> members_;
+  size_t favourite_ = 0;  // Won the latest race, so it is alive and its connection is warm.
+  uint64_t term_ = 0;
+  Duration usual_read_time_ = 25ms;
+  FadingPeak slowest_read_;
+  FadingPeak slowest_leader_call_;
+
+  std::map<Ticket, LeaderCall*> waiting_;
+  uint64_t tickets_ = 0;
+  size_t turns_ = 0;
+  size_t background_turns_ = 0;
+  uint64_t fleet_size_ = 0;
+  Pending background_rest_;
+};
+
+}  // namespace shardkeep

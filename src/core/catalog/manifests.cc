@@ -1,0 +1,196 @@
+#include "core/catalog/manifests.h"
+
+#include <fmt/format.h>
+
+#include "base/hash.h"
+#include "core/catalog/share.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr std::string_view kPrefix = "sessions/";
+constexpr uint32_t kNamesPerPage = 1000;
+// etcd takes 1.5 MiB. Owners stop adding data at Limits::manifest_bytes, far below this, which
+// leaves room for repair to name an incoming holder in every slot.
+constexpr size_t kMaxManifestBytes = kMiB;
+constexpr uint64_t kGraves = 65536;
+
+std::string key_of(std::string_view name) { return std::string(kPrefix).append(name); }
+
+// A deletion touches the grave of its name, so a late creation can tell that it is late. Names
+// share graves, which bounds the keys, and now and then turns an innocent creation away.
+std::string grave_of(std::string_view name) {
+  return fmt::format("graves/{:04x}", hash_of(name) % kGraves);
+}
+
+// Only its revision matters, but the catalog reads nothing that is not in an envelope.
+std::string grave_value() {
+  wire::Stored stored;
+  stored.set_value("1");
+  return stored.SerializeAsString();
+}
+
+Result<ManifestRead> parse(const Catalog::Item& item) {
+  ManifestRead read{.changed_at = item.changed_at, .as_of = item.as_of};
+  if (!item.value) return read;
+  wire::Manifest manifest;
+  if (!manifest.ParseFromString(*item.value) || !is_well_formed(manifest)) {
+    return Error{ErrorCode::kUnavailable, fmt::format("{} is damaged in etcd", item.key)};
+  }
+  read.manifest = share(manifest, item.changed_at);
+  return read;
+}
+
+}  // namespace
+
+wire::Request hint_of(const std::string& name, const ManifestRead& read) {
+  wire::Request request;
+  wire::ManifestChanged& hint = *request.mutable_manifest_changed();
+  hint.set_session(name);
+  hint.set_revision(read.manifest ? read.changed_at : read.as_of);
+  if (read.manifest) *hint.mutable_manifest() = *read.manifest;
+  return request;
+}
+
+// What the latest run of an edit found out.
+struct Manifests::Attempt {
+  std::set<NodeId> old_holders;
+  std::optional<Error> error;
+
+  std::optional<Catalog::Change> change_to(const wire::Manifest& manifest) {
+    if (!is_well_formed(manifest)) {
+      error = {ErrorCode::kInvalid, "the change would leave the manifest malformed"};
+    } else if (manifest.ByteSizeLong() > kMaxManifestBytes) {
+      error = {ErrorCode::kInvalid,
+               "the session has too many extents; truncate it or start another"};
+    } else {
+      return Catalog::Change{manifest.SerializeAsString()};
+    }
+    return std::nullopt;
+  }
+};
+
+Manifests::Manifests(Runtime runtime, Transport& transport, Catalog& catalog,
+                     const Membership& membership)
+    : catalog_(catalog), announcer_(runtime, transport, membership) {}
+
+Pending Manifests::get(std::string_view name, Consistency consistency,
+                       Callback<ManifestRead> done) {
+  return catalog_.get({key_of(name)}, consistency, [done](const auto& items) {
+    done(items ? parse(items->front()) : items.error());
+  });
+}
+
+Pending Manifests::get_many(const std::vector<std::string>& names, Consistency consistency,
+                            Callback<std::vector<ManifestRead>> done) {
+  std::vector<std::string> keys;
+  keys.reserve(names.size());
+  for (const std::string& name : names) keys.push_back(key_of(name));
+  return catalog_.get(std::move(keys), consistency, [done](const auto& items) {
+    if (!items) return done(items.error());
+    std::vector<ManifestRead> reads;
+    for (const Catalog::Item& item : *items) {
+      auto read = parse(item);
+      if (!read) return done(read.error());
+      reads.push_back(*std::move(read));
+    }
+    done(std::move(reads));
+  });
+}
+
+Pending Manifests::prove(const std::vector<std::string>& names, std::vector<Revision> seen,
+                         Callback<std::vector<ManifestRead>> done) {
+  std::vector<std::string> keys;
+  for (const std::string& name : names) keys.insert(keys.end(), {key_of(name), grave_of(name)});
+  return catalog_.get(std::move(keys), Consistency::kProven, [this, seen, done](const auto& items) {
+    if (!items) return done(items.error());
+    std::vector<ManifestRead> reads;
+    for (size_t i = 0; i < seen.size(); ++i) {
+      const Catalog::Item& manifest = (*items)[2 * i];
+      const Catalog::Item& grave = (*items)[2 * i + 1];
+      const Revision changed_at = (manifest.value ? manifest : grave).changed_at;
+      if (changed_at < seen[i]) return done(lost_change(seen[i]));
+      auto read = parse(manifest);
+      if (!read) return done(read.error());
+      reads.push_back(*std::move(read));
+    }
+    done(std::move(reads));
+  });
+}
+
+Error Manifests::lost_change(Revision changed_at) {
+  return catalog_.went_back(
+      fmt::format("etcd went back: it has lost the change at revision {}", changed_at));
+}
+
+Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
+                          Callback<ManifestOutcome> done) {
+  const auto attempt = std::make_shared<Attempt>();
+  auto edit = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    *attempt = {};
+    if (item.value || prepared_at < 0 || prepared_at > item.as_of) return std::nullopt;
+    auto change = attempt->change_to(manifest);
+    if (change) {
+      change->also_if = {{grave_of(manifest.name()), KvCondition::Is::kBelow, prepared_at + 1}};
+    }
+    return change;
+  };
+  return swap(manifest.name(), attempt, std::move(edit), Urgency::kForeground, std::move(done));
+}
+
+Pending Manifests::deleted_since(std::string_view name, Revision revision, Callback<bool> done) {
+  return catalog_.get({grave_of(name)}, Consistency::kLinearizable,
+                      [revision, done](const auto& items) {
+                        if (!items) return done(items.error());
+                        done(items->front().changed_at > revision);
+                      });
+}
+
+Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
+                          Callback<ManifestOutcome> done) {
+  const auto attempt = std::make_shared<Attempt>();
+  auto edit_item = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    *attempt = {};
+    auto read = parse(item);
+    if (!read || !read->manifest || SessionId{read->manifest->id()} != id) return std::nullopt;
+    wire::Manifest manifest = *read->manifest;
+    attempt->old_holders = nodes_of(manifest);
+    const Verdict verdict = edit(manifest);
+    if (verdict == Verdict::kLeave) return std::nullopt;
+    if (verdict == Verdict::kSwap) return attempt->change_to(manifest);
+    return Catalog::Change{.also_write = {{grave_of(manifest.name()), grave_value()}}};
+  };
+  return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
+}
+
+Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,
+                        Urgency urgency, Callback<ManifestOutcome> done) {
+  auto on_outcome = [this, name, attempt, done](const Result<Catalog::Outcome>& outcome) {
+    if (!outcome) return done(outcome.error());
+    if (attempt->error) return done(*attempt->error);
+    auto now = parse(outcome->item);
+    if (!now) return done(now.error());
+    if (outcome->applied) {
+      std::set<NodeId>& nodes = attempt->old_holders;
+      if (now->manifest) nodes.merge(nodes_of(*now->manifest));
+      announcer_.announce(hint_of(name, *now), nodes);
+    }
+    done(ManifestOutcome{outcome->applied, *std::move(now), outcome->was_resent});
+  };
+  return catalog_.update(key_of(name), std::move(edit), urgency, std::move(on_outcome));
+}
+
+Pending Manifests::list(std::string_view prefix, std::string_view after,
+                        Callback<wire::Names> done) {
+  const Catalog::Scan scan{key_of(prefix), key_of(after), kNamesPerPage, /*keys_only=*/true};
+  return catalog_.scan(scan, Consistency::kLinearizable, [done](const auto& page) {
+    if (!page) return done(page.error());
+    wire::Names names;
+    for (const Catalog::Item& item : page->items) names.add_names(item.key.substr(kPrefix.size()));
+    names.set_more(page->count > page->items.size());
+    done(std::move(names));
+  });
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,75 @@
+// The sessions' manifests in the catalog. Every change is checked for its shape before it is
+// written, and announced to the old and the new holders afterwards.
+#pragma once
+
+#include "core/catalog/announcer.h"
+#include "core/catalog/catalog.h"
+#include "core/catalog/membership.h"
+
+namespace shardkeep {
+
+struct ManifestRead {
+  std::shared_ptr<const wire::Manifest> manifest;  // Null if there is no such session.
+  Revision changed_at = 0;
+  Revision as_of = 0;  // Of the whole catalog.
+};
+
+// Tells a node what was read of the session `name`.
+wire::Request hint_of(const std::string& name, const ManifestRead& read);
+
+struct ManifestOutcome {
+  bool applied = false;
+  ManifestRead now;         // Linearizable, and no older than the change.
+  bool was_resent = false;  // As in Catalog.
+};
+
+// Errors are as in Catalog, and kInvalid for a manifest that is malformed or too large.
+class Manifests {
+ public:
+  enum class Verdict : uint8_t { kLeave, kSwap, kDelete };
+
+  // Runs once for each try, the last time on the latest manifest. It may meet its own change, made
+  // by another node or by an earlier call: then it should leave the manifest alone.
+  using Edit = std::function<Verdict(wire::Manifest&)>;
+
+  Manifests(Runtime runtime, Transport& transport, Catalog& catalog, const Membership& membership);
+
+  [[nodiscard]] Pending get(std::string_view name, Consistency consistency,
+                            Callback<ManifestRead> done);
+  // At most Catalog::kMaxKeysPerGet, in one transaction. The answers are in the same order.
+  [[nodiscard]] Pending get_many(const std::vector<std::string>& names, Consistency consistency,
+                                 Callback<std::vector<ManifestRead>> done);
+
+  // Like a proven get_many, of half as many. `seen` has for each name the latest change that the
+  // caller knows of. If etcd has none as late, it went back, whatever its revision says by now.
+  [[nodiscard]] Pending prove(const std::vector<std::string>& names, std::vector<Revision> seen,
+                              Callback<std::vector<ManifestRead>> done);
+
+  // Raises the catalog's alarm, for a caller that has read a state without that change.
+  Error lost_change(Revision changed_at);
+
+  // Not applied if the name is taken, or may have been deleted since `prepared_at`.
+  [[nodiscard]] Pending create(wire::Manifest manifest, Revision prepared_at,
+                               Callback<ManifestOutcome> done);
+
+  // Whether a session of this name may have been deleted after `revision`. False is certain.
+  [[nodiscard]] Pending deleted_since(std::string_view name, Revision revision,
+                                      Callback<bool> done);
+
+  // The edit runs only while the name belongs to this very session.
+  [[nodiscard]] Pending update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
+                               Callback<ManifestOutcome> done);
+
+  [[nodiscard]] Pending list(std::string_view prefix, std::string_view after,
+                             Callback<wire::Names> done);
+
+ private:
+  struct Attempt;
+  [[nodiscard]] Pending swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,
+                             Urgency urgency, Callback<ManifestOutcome> done);
+
+  Catalog& catalog_;
+  Announcer announcer_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,144 @@
+#include "core/catalog/member_list.h"
+
+#include <tuple>
+
+#include "base/hash.h"
+#include "shardkeep/types.h"
+
+namespace shardkeep {
+namespace {
+
+bool fits(const std::string& label) { return !label.empty() && label.size() <= kMaxNameBytes; }
+
+// Two lives of a node that could not register may use the same epoch.
+auto rank_of(const wire::Rumour& r) {
+  return std::tuple(r.registered_at(), r.epoch(), r.accused(), r.member().incarnation(),
+                    std::string_view(r.member().address()));
+}
+
+uint64_t digest_of(const wire::Rumour& r) {
+  if (r.registered_at() == 0) return 0;
+  const uint64_t life = mix(mix(r.member().node(), r.member().incarnation()), r.registered_at());
+  return mix(life, 2 * r.epoch() + (r.accused() ? 1 : 0));
+}
+
+bool is_same_life(const wire::Rumour& a, const wire::Rumour& b) {
+  return a.registered_at() == b.registered_at() &&
+         a.member().incarnation() == b.member().incarnation() &&
+         a.member().address() == b.member().address() &&
+         a.member().forgotten() == b.member().forgotten();
+}
+
+}  // namespace
+
+bool is_well_formed(const wire::Member& member) {
+  return member.node() != 0 && fits(member.name()) && fits(member.address()) &&
+         fits(member.rack()) && member.zone().size() <= kMaxNameBytes;
+}
+
+bool supersedes(const wire::Rumour& a, const wire::Rumour& b) { return rank_of(a) > rank_of(b); }
+
+bool Roster::merge(const wire::Rumour& rumour) {
+  // Most rumours are old news, and this is the quick way to find that out.
+  const KnownMember* known = find(NodeId{rumour.member().node()});
+  if (known && !supersedes(rumour, known->rumour)) return false;
+
+  if (!is_well_formed(rumour.member()) || rumour.registered_at() <= 0) return false;
+  if (peers_.size() >= kMaxMembers && !peers_.contains(rumour.member().name())) return false;
+  KnownMember& peer = peers_[rumour.member().name()];
+  if (!supersedes(rumour, peer.rumour)) return false;
+
+  digest_ ^= digest_of(peer.rumour) ^ digest_of(rumour);
+  by_sequence_.erase(peer.sequence);
+  peer.sequence = ++sequence_;
+  by_sequence_.emplace_hint(by_sequence_.end(), peer.sequence, &peer);
+
+  bool changed = !is_same_life(rumour, peer.rumour);
+  if (changed) {
+    take_over(peer, rumour);
+  } else {
+    peer.rumour.set_epoch(rumour.epoch());
+    peer.rumour.set_accused(rumour.accused());
+  }
+  if (peer.replaced) return true;
+  if (rumour.accused()) {
+    suspect(peer);
+  } else {
+    verdicts_.erase(&peer);
+    changed |= !std::exchange(peer.up, true);
+  }
+  if (changed) on_change_(peer);
+  return true;
+}
+
+const KnownMember* Roster::find(NodeId node) const {
+  const auto found = by_id_.find(node);
+  return found == by_id_.end() ? nullptr : found->second;
+}
+
+const KnownMember* Roster::find_name(const std::string& name) const {
+  const auto found = peers_.find(name);
+  return found == peers_.end() ? nullptr : &found->second;
+}
+
+uint64_t Roster::collect(uint64_t sequence, int limit, wire::News& news) const {
+  for (auto it = by_sequence_.upper_bound(sequence); it != by_sequence_.end() && limit > 0;
+       ++it, --limit) {
+    *news.add_rumours() = it->second->rumour;
+    sequence = it->first;
+  }
+  return sequence;
+}
+
+void Roster::take_over(KnownMember& peer, const wire::Rumour& rumour) {
+  if (find(peer.id()) == &peer) {
+    const bool stays = peer.id() == NodeId{rumour.member().node()} && !rumour.member().forgotten();
+    stays ? unindex(peer) : retire(peer);
+  }
+  ++members_version_;
+  peer.rumour = rumour;
+  peer.replaced = rumour.member().forgotten();
+  peer.up = false;
+  if (peer.replaced) return;  // Its address may be another's by now.
+
+  const auto contest = [&](auto& index, const auto& key) {
+    const auto rival = index.find(key);
+    if (rival == index.end()) return;
+    if (rival->second->rumour.registered_at() > rumour.registered_at()) {
+      peer.replaced = true;
+    } else {
+      retire(*rival->second);
+    }
+  };
+  contest(by_id_, peer.id());
+  contest(by_address_, std::string_view(peer.member().address()));
+
+  peer.up = !peer.replaced;
+  if (peer.replaced) return;
+  by_id_[peer.id()] = &peer;
+  by_address_[peer.member().address()] = &peer;
+}
+
+void Roster::retire(KnownMember& peer) {
+  unindex(peer);
+  peer.replaced = true;
+  peer.up = false;
+  ++members_version_;
+  on_change_(peer);
+}
+
+void Roster::unindex(const KnownMember& peer) {
+  by_id_.erase(peer.id());
+  by_address_.erase(peer.member().address());
+  verdicts_.erase(&peer);
+}
+
+void Roster::suspect(KnownMember& peer) {
+  if (!peer.up) return;
+  verdicts_[&peer] = clock_.after(kTimeToAnswer, [this, &peer] {
+    peer.up = false;
+    on_change_(peer);
+  });
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,253 @@
+#include "core/catalog/membership.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "core/catalog/gossip_poller.h"
+#include "core/catalog/registrar.h"
+#include "core/catalog/subscribers.h"
+#include "wire/reply.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kHeartbeat = 1s;
+constexpr Duration kGatherNews = 20ms;
+constexpr int kRumoursPerAnswer = 1024;
+constexpr size_t kMaxWaitingFollowers = 1024;
+
+}  // namespace
+
+class Membership::Parts : public Follower::Node {
+ public:
+  Parts(Runtime runtime, Transport& transport, Catalog& catalog)
+      : runtime_(runtime),
+        transport_(transport),
+        catalog_(catalog),
+        process_(runtime.random.next()),
+        roster_(runtime.clock, [this](const KnownMember& peer) { on_change(peer); }) {}
+
+  void join(const wire::Member& self) {
+    check(!follower_, "a node joins once");
+    *own_.mutable_member() = self;
+    follower_.emplace(runtime_, transport_, roster_, *this);
+    if (!is_well_formed(self)) return;
+    registrar_.emplace(
+        runtime_, catalog_, roster_, self,
+        Registrar::Listener{[this](Revision at) { speak_up(at, 0); },
+                            [this](const wire::Rumour& rumour) { hear(rumour); },
+                            [this](const auto& settings, Revision at) { hear(settings, at); }});
+  }
+
+  const wire::Member& self() const override { return own_.member(); }
+
+  wire::Gossip greeting() const override {
+    wire::Gossip gossip;
+    gossip.set_cluster(raw(catalog_.stamp().cluster));
+    gossip.set_settings_revision(settings_revision_);
+    gossip.set_digest(roster_.digest());
+    *gossip.mutable_sender() = own_;
+    return gossip;
+  }
+
+  void hear(const wire::Rumour& rumour) override {
+    const bool about_us =
+        rumour.member().node() == self().node() && rumour.member().name() == self().name();
+    if (!about_us) {
+      if (roster_.merge(rumour)) spread_news();
+    } else if (supersedes(rumour, own_)) {
+      // An accusation, or what an earlier life of this node said.
+      if (rumour.accused()) runtime_.counters.add("membership.refuted");
+      speak_up(rumour.registered_at(), rumour.epoch() + 1);
+    }
+  }
+
+  void hear(const wire::ClusterSettings& settings, Revision revision) override {
+    if (revision <= settings_revision_) return;
+    settings_ = settings;
+    settings_revision_ = revision;
+    spread_news();
+    settings_subscribers_.notify();
+  }
+
+  void handle(const wire::Gossip& gossip, Responder respond) {
+    if (!follower_ || gossip.cluster() != raw(catalog_.stamp().cluster) ||
+        gossip.to() != self().node() || waiting_.size() >= kMaxWaitingFollowers) {
+      return respond(reply_of(wire::Reply::UNAVAILABLE), {});
+    }
+    follower_->heard_from(gossip.sender().member());
+    hear(gossip.sender());
+    if (gossip.has_about_you()) hear(gossip.about_you());
+
+    const uint64_t number = ++requests_;
+    Waiting& waiting = waiting_[number];
+    waiting.sequence = gossip.cursor().process() == process_ ? gossip.cursor().sequence() : 0;
+    if (gossip.digest() == roster_.digest()) waiting.sequence = roster_.sequence();
+    waiting.settings_revision = gossip.settings_revision();
+    waiting.respond = std::move(respond);
+    waiting.timer = runtime_.clock.after(has_news_for(waiting) ? kGatherNews : kHeartbeat,
+                                         [this, number] { answer(number); });
+  }
+
+ private:
+  friend class Membership;
+
+  struct Waiting {
+    uint64_t sequence = 0;
+    Revision settings_revision = 0;
+    Responder respond;
+    Pending timer;
+  };
+
+  void speak_up(Revision registered_at, uint64_t epoch) {
+    if (std::pair(registered_at, epoch) <= std::pair(own_.registered_at(), own_.epoch())) return;
+    own_.set_registered_at(registered_at);
+    own_.set_epoch(epoch);
+    if (roster_.merge(own_)) spread_news();
+  }
+
+  void on_change(const KnownMember& peer) {
+    if (!peer.up && !peer.replaced) runtime_.counters.add("membership.down");
+    follower_->on_roster_change();
+    member_subscribers_.notify(peer);
+  }
+
+  bool has_news_for(const Waiting& waiting) const {
+    return waiting.sequence < roster_.sequence() || waiting.settings_revision < settings_revision_;
+  }
+
+  void spread_news() {
+    if (spreading_) return;
+    spreading_ = runtime_.clock.after(kGatherNews, [this] {
+      spreading_ = nullptr;
+      for (auto it = waiting_.begin(); it != waiting_.end();) {
+        const auto& [number, waiting] = *it++;
+        if (has_news_for(waiting)) answer(number);
+      }
+    });
+  }
+
+  void answer(uint64_t number) {
+    const Waiting waiting = std::move(waiting_.extract(number).mapped());
+    wire::Reply reply;
+    wire::News& news = *reply.mutable_news();
+    const uint64_t sequence = roster_.collect(waiting.sequence, kRumoursPerAnswer, news);
+    news.mutable_cursor()->set_process(process_);
+    news.mutable_cursor()->set_sequence(sequence);
+    if (waiting.settings_revision < settings_revision_) {
+      *news.mutable_settings() = settings_;
+      news.set_settings_revision(settings_revision_);
+    }
+    runtime_.counters.add("membership.rumours_sent", news.rumours_size());
+    waiting.respond(reply, {});
+  }
+
+  Runtime runtime_;
+  Transport& transport_;
+  Catalog& catalog_;
+  uint64_t process_;
+  wire::Rumour own_;  // Not registered, and so ignored by others, while `registered_at` is 0.
+  wire::ClusterSettings settings_;
+  Revision settings_revision_ = 0;
+  Subscribers<const KnownMember&> member_subscribers_;
+  Subscribers<> settings_subscribers_;
+  Roster roster_;
+  std::optional<Follower> follower_;
+  std::optional<Registrar> registrar_;
+  std::map<uint64_t, Waiting> waiting_;
+  uint64_t requests_ = 0;
+  Pending spreading_;
+};
+
+Membership::Membership(Runtime runtime, Transport& transport, Catalog& catalog)
+    : parts_(std::make_unique<Parts>(runtime, transport, catalog)) {}
+
+Membership::~Membership() = default;
+
+void Membership::join(const wire::Member& self) { parts_->join(self); }
+
+bool Membership::ready() const {
+  return parts_->registrar_ && parts_->registrar_->caught_up() && parts_->settings_revision_ > 0 &&
+         parts_->own_.registered_at() > 0;
+}
+
+bool Membership::is_newcomer() const {
+  return parts_->registrar_ && parts_->registrar_->is_newcomer();
+}
+
+const wire::Member& Membership::self() const { return parts_->self(); }
+ClusterId Membership::cluster() const { return parts_->catalog_.stamp().cluster; }
+const Roster& Membership::roster() const { return parts_->roster_; }
+const wire::ClusterSettings& Membership::settings() const { return parts_->settings_; }
+
+std::string Membership::alarm() const {
+  if (parts_->follower_ && !parts_->registrar_) {
+    return "this node cannot join: give it a name, an address and a rack of 1 to 255 bytes each";
+  }
+  if (parts_->own_.registered_at() == 0 || find(NodeId{self().node()})) return "";
+  return fmt::format(
+      "another node has joined under the name {} or at the address {}, and has replaced this one; "
+      "give each node its own",
+      self().name(), self().address());
+}
+
+bool Membership::is_up(NodeId node) const {
+  const KnownMember* peer = find(node);
+  return peer != nullptr && peer->up;
+}
+
+Pending Membership::on_member_change(std::function<void(const KnownMember&)> changed) {
+  return parts_->member_subscribers_.add(std::move(changed));
+}
+
+Pending Membership::on_settings_change(std::function<void()> changed) {
+  return parts_->settings_subscribers_.add(std::move(changed));
+}
+
+Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> edit,
+                                    Callback<Ok> done) {
+  auto edit_item = [edit](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    wire::ClusterSettings settings;
+    if (!item.value || !settings.ParseFromString(*item.value)) return std::nullopt;
+    edit(settings);
+    return Catalog::Change{settings.SerializeAsString()};
+  };
+  auto on_outcome = [this, done](const Result<Catalog::Outcome>& outcome) {
+    if (!outcome) return done(outcome.error());
+    wire::ClusterSettings settings;
+    if (!outcome->applied || !settings.ParseFromString(outcome->item.value.value_or(""))) {
+      return done(Error{ErrorCode::kUnavailable, "the cluster's settings are damaged in etcd"});
+    }
+    parts_->hear(settings, outcome->item.changed_at);
+    done(Ok{});
+  };
+  return parts_->catalog_.update(std::string(kSettingsKey), edit_item, Urgency::kForeground,
+                                 on_outcome);
+}
+
+Pending Membership::forget(const wire::Member& member, Callback<Ok> done) {
+  auto mark = [node = member.node()](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+    wire::Member registered;
+    if (!item.value || !registered.ParseFromString(*item.value) || registered.node() != node) {
+      return std::nullopt;  // A new node has taken the name, which comes to the same.
+    }
+    registered.set_forgotten(true);
+    return Catalog::Change{registered.SerializeAsString()};
+  };
+  auto on_outcome = [this, done](const Result<Catalog::Outcome>& outcome) {
+    if (!outcome) return done(outcome.error());
+    wire::Rumour rumour;
+    rumour.set_registered_at(outcome->item.changed_at);
+    if (rumour.mutable_member()->ParseFromString(outcome->item.value.value_or(""))) {
+      parts_->hear(rumour);
+    }
+    done(Ok{});
+  };
+  return parts_->catalog_.update(member_key(member.name()), mark, Urgency::kForeground, on_outcome);
+}
+
+void Membership::handle(const wire::Gossip& gossip, Responder respond) {
+  parts_->handle(gossip, std::move(respond));
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,59 @@
+// Who is in the cluster, who seems to be up, and the cluster's settings.
+//
+// etcd keeps the register of members and the settings, but nodes learn them, and each other's
+// health, from one another. So an outage of etcd changes no hint, and etcd's load does not grow
+// with the square of the fleet. journal/membership.md has the reasons and the figures.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/catalog/catalog.h"
+#include "core/catalog/member_list.h"
+#include "wire/transport.h"
+
+namespace shardkeep {
+
+class Membership {
+ public:
+  Membership(Runtime runtime, Transport& transport, Catalog& catalog);
+  ~Membership();
+
+  // Call it once, after the catalog is open and the incarnation is settled. Registers this node,
+  // trying for as long as it takes; a node that was a member before rejoins without a quorum.
+  void join(const wire::Member& self);
+
+  // Whether the list has caught up with the register as it was when this node joined.
+  bool ready() const;
+  // Whether this node is the first of its name, so that no older manifest can depend on it.
+  bool is_newcomer() const;
+  const wire::Member& self() const;
+  ClusterId cluster() const;
+  std::string alarm() const;  // Empty, or what an operator should look at.
+
+  const Roster& roster() const;
+  const KnownMember* find(NodeId node) const { return roster().find(node); }
+  bool is_up(NodeId node) const;
+
+  // Runs, until the Pending is destroyed, whenever a member joins, changes (its incarnation, say),
+  // goes down, comes up or is replaced.
+  [[nodiscard]] Pending on_member_change(std::function<void(const KnownMember&)> changed);
+
+  const wire::ClusterSettings& settings() const;
+  [[nodiscard]] Pending on_settings_change(std::function<void()> changed);
+  // The edit may run more than once. Other nodes have the result within about a second.
+  [[nodiscard]] Pending change_settings(std::function<void(wire::ClusterSettings&)> edit,
+                                        Callback<Ok> done);
+
+  // Takes a member off every list. Its name stays in the register, marked, so that old rumours
+  // cannot bring it back. If it is alive after all, it speaks up and is a member again.
+  [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done);
+
+  void handle(const wire::Gossip& gossip, Responder respond);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,42 @@
+// What a node has lately read from etcd or written there. A session's changes come in runs, so this
+// is a good guess for the next swap to start from, and the swap's compare finds out if it is wrong.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "base/bytes.h"
+#include "core/catalog/kv.h"
+
+namespace shardkeep {
+
+class RecentValues {
+ public:
+  static constexpr size_t kMaxCount = 64;
+  static constexpr size_t kMaxValueBytes = 16 * kKiB;
+
+  struct Value {
+    std::string key;
+    KvPage page;  // Of that key alone.
+    Revision as_of = 0;
+    Time noted;
+  };
+
+  void note(Value value) {
+    std::erase_if(values_, [&](const Value& old) { return old.key == value.key; });
+    const auto& entries = value.page.entries;
+    if (!entries.empty() && entries.front().value.size() > kMaxValueBytes) return;
+    if (values_.size() == kMaxCount) values_.pop_front();
+    values_.push_back(std::move(value));
+  }
+
+  const Value* find(const std::string& key, Time noted_since) const {
+    const auto found = std::ranges::find(values_, key, &Value::key);
+    return found != values_.end() && found->noted > noted_since ? &*found : nullptr;
+  }
+
+ private:
+  std::deque<Value> values_;  // Oldest first.
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,134 @@
+#include "core/catalog/registrar.h"
+
+#include <fmt/format.h>
+
+#include <limits>
+
+#include "base/backoff.h"
+#include "base/hash.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Backoff kBackoff{.first = 1s, .longest = 8s};
+constexpr const char* kPrefix = "members/";
+constexpr uint32_t kPageSize = 32;
+
+// Keys are in the order of a hash, so any page is a fair sample of the racks.
+std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kPrefix, hash); }
+
+}  // namespace
+
+std::string member_key(const std::string& name) { return key_at(hash_of(name)) + name; }
+
+Pending read_register(Catalog& catalog, Callback<Register> done) {
+  return catalog.scan({.prefix = kPrefix}, Consistency::kLinearizable, [done](const auto& page) {
+    if (!page) return done(page.error());
+    Register all;
+    for (const Catalog::Item& item : page->items) {
+      all.as_of = item.as_of;
+      if (!all.members.emplace_back().ParseFromString(*item.value)) {
+        return done(Error{ErrorCode::kUnavailable, item.key + " is damaged in etcd"});
+      }
+    }
+    done(std::move(all));
+  });
+}
+
+Registrar::Registrar(Runtime runtime, Catalog& catalog, const Roster& roster,
+                     const wire::Member& self, Listener listener)
+    : runtime_(runtime),
+      catalog_(catalog),
+      roster_(roster),
+      self_(self),
+      listener_(std::move(listener)),
+      next_page_(runtime.random.next()) {
+  sign_in();
+}
+
+void Registrar::sign_in() {
+  const auto edit = [this](const Catalog::Item& item) {
+    if (item.value) {
+      predecessor_.emplace().set_registered_at(item.changed_at);
+      std::ignore = predecessor_->mutable_member()->ParseFromString(*item.value);
+    }
+    return Catalog::Change{self_.SerializeAsString()};
+  };
+  const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
+    if (outcome) {
+      signed_in_ = true;
+      // Our roster then sees that node replaced, so that our stewards do not wait for it.
+      if (predecessor_ && predecessor_->member().node() != self_.node()) {
+        listener_.member(*predecessor_);
+      }
+      // Someone of the same name may have signed in over us already.
+      const bool ours = outcome->item.value == self_.SerializeAsString();
+      listener_.registered(outcome->item.changed_at - (ours ? 0 : 1));
+      return expected_ ? read_settings(Consistency::kLinearizable)
+                       : count(Consistency::kLinearizable);
+    }
+    if (!reading_) count(Consistency::kAnyCopy);
+    signing_in_ = runtime_.clock.after(runtime_.random.around(back_off()), [this] { sign_in(); });
+  };
+  signing_in_ = catalog_.update(member_key(self_.name()), edit, Urgency::kForeground, on_outcome);
+}
+
+// The one read whose cost to etcd grows with the fleet.
+void Registrar::count(Consistency consistency) {
+  const Catalog::Scan scan{.prefix = kPrefix, .limit = 1, .keys_only = true};
+  reading_ = catalog_.scan(scan, consistency, [this, consistency](const auto& page) {
+    if (!page) return read_again_after(back_off());
+    expected_ = page->count;
+    read_settings(consistency);
+  });
+}
+
+void Registrar::read_settings(Consistency consistency) {
+  catalog_.set_fleet_size(members());
+  reading_ = catalog_.get({std::string(kSettingsKey)}, consistency, [=, this](const auto& items) {
+    if (!items) return read_again_after(back_off());
+    const Catalog::Item& item = items->front();
+    wire::ClusterSettings settings;
+    if (item.value && settings.ParseFromString(*item.value)) {
+      listener_.settings(settings, item.changed_at);
+    }
+    read_page(consistency);
+  });
+}
+
+// A page is the share of the hashes that holds about kPageSize members.
+void Registrar::read_page(Consistency consistency) {
+  const uint64_t pages = 1 + members() / kPageSize;
+  const uint64_t page = next_page_++ % pages;
+  const uint64_t span = std::numeric_limits<uint64_t>::max() / pages;
+  const Catalog::Scan scan{.prefix = kPrefix,
+                           .after = key_at(page * span),
+                           .limit = 4 * kPageSize,
+                           .before = page + 1 < pages ? key_at((page + 1) * span) : ""};
+  reading_ = catalog_.scan(scan, consistency, [this](const auto& read) {
+    if (!read) return read_again_after(back_off());
+    for (const Catalog::Item& item : read->items) {
+      wire::Rumour rumour;
+      rumour.set_registered_at(item.changed_at);
+      if (rumour.mutable_member()->ParseFromString(*item.value)) listener_.member(rumour);
+    }
+    // The larger the fleet, the longer each node waits: together they read at most 500 pages a
+    // second while they start, and 40 once they have caught up.
+    const auto count = static_cast<int64_t>(members());
+    read_again_after(caught_up() ? 5s + 25ms * count : 250ms + 2ms * count);
+  });
+}
+
+void Registrar::read_again_after(Duration mean) {
+  reading_ = runtime_.clock.after(runtime_.random.around(mean), [this] {
+    expected_ ? read_settings(Consistency::kAnyCopy) : count(Consistency::kAnyCopy);
+  });
+}
+
+uint64_t Registrar::members() const {
+  return std::max<uint64_t>(roster_.by_name().size(), expected_.value_or(0));
+}
+
+Duration Registrar::back_off() { return kBackoff.delay(retries_++); }
+
+}  // namespace shardkeep

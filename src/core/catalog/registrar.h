@@ -1,0 +1,58 @@
+// A node's dealings with etcd's register of members: it signs in once, and reads a page now and
+// then. Pages give a new node its first sources, and in time mend whatever gossip has missed.
+#pragma once
+
+#include "core/catalog/catalog.h"
+#include "core/catalog/member_list.h"
+
+namespace shardkeep {
+
+std::string member_key(const std::string& name);
+
+// All of the register, read linearizably. It is large, so this is for rare occasions.
+struct Register {
+  std::vector<wire::Member> members;
+  Revision as_of = 0;
+};
+[[nodiscard]] Pending read_register(Catalog& catalog, Callback<Register> done);
+
+class Registrar {
+ public:
+  struct Listener {
+    std::function<void(Revision)> registered;
+    std::function<void(const wire::Rumour&)> member;
+    std::function<void(const wire::ClusterSettings&, Revision)> settings;
+  };
+
+  Registrar(Runtime runtime, Catalog& catalog, const Roster& roster, const wire::Member& self,
+            Listener listener);
+
+  // Whether the roster is as long as the register was just after signing in.
+  bool caught_up() const { return expected_ && roster_.by_name().size() >= *expected_; }
+  // Whether it has signed in, and no node had its name before.
+  bool is_newcomer() const { return signed_in_ && !predecessor_; }
+
+ private:
+  void sign_in();
+  void count(Consistency consistency);
+  void read_settings(Consistency consistency);
+  void read_page(Consistency consistency);
+  void read_again_after(Duration mean);
+  uint64_t members() const;
+  Duration back_off();
+
+  Runtime runtime_;
+  Catalog& catalog_;
+  const Roster& roster_;
+  wire::Member self_;
+  Listener listener_;
+  std::optional<uint64_t> expected_;
+  bool signed_in_ = false;
+  std::optional<wire::Rumour> predecessor_;  // What the register had under our name.
+  uint64_t next_page_;
+  int retries_ = 0;
+  Pending signing_in_;
+  Pending reading_;
+};
+
+}  // namespace shardkeep

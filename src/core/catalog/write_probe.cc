@@ -1,0 +1,58 @@
+#include "core/catalog/write_probe.h"
+
+#include <fmt/format.h>
+
+namespace shardkeep {
+namespace {
+
+// All nodes together probe at most 40 times a second, however large the fleet.
+constexpr Duration kPause = 5s;
+constexpr Duration kPausePerMember = 25ms;
+// One node is enough to raise the alarm, but it is over only when every node has probed again.
+constexpr int kSoonerUnderAlarm = 4;
+
+constexpr const char* kConsequence =
+    "Sessions cannot be created or deleted, and repair cannot move slots";
+
+}  // namespace
+
+WriteProbe::WriteProbe(Runtime runtime, Catalog& catalog) : runtime_(runtime), catalog_(catalog) {
+  probe_later();
+}
+
+void WriteProbe::probe_later() {
+  Duration pause = kPause + kPausePerMember * static_cast<int64_t>(catalog_.fleet_size());
+  if (!alarm_.empty()) pause /= kSoonerUnderAlarm;
+  step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { probe(false); });
+}
+
+void WriteProbe::probe(bool has_just_read) {
+  step_ = catalog_.try_a_write([this, has_just_read](const Status& status) {
+    if (!status) return on_failure(status.error(), has_just_read);
+    alarm_.clear();
+    probe_later();
+  });
+}
+
+// Any error but kFull may be an election or an outage. It counts only if a read through the leader
+// then succeeds, and a second write fails too.
+void WriteProbe::on_failure(const Error& error, bool has_just_read) {
+  if (error.code == ErrorCode::kFull) {
+    alarm_ = fmt::format(
+        "etcd is full (NOSPACE). {}. Run `etcdctl defrag --cluster`, or raise "
+        "--quota-backend-bytes on every member; then run `etcdctl alarm disarm`",
+        kConsequence);
+  } else if (has_just_read) {
+    alarm_ = fmt::format(
+        "etcd answers reads, but its writes fail ({}). {}. Check its log, its disks and "
+        "`etcdctl alarm list`",
+        error.message, kConsequence);
+  } else {
+    step_ = catalog_.get({}, Consistency::kLinearizable,
+                         [this](const auto& read) { read ? probe(true) : probe_later(); });
+    return;
+  }
+  probe_later();
+}
+
+}  // namespace shardkeep

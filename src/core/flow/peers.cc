@@ -1,0 +1,224 @@
+#include "core/flow/peers.h"
+
+#include <memory>
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kWatchInterval = 250ms;
+constexpr Duration kPingInterval = 500ms;
+constexpr Duration kWatchedAfterLastUse = 10s;
+constexpr Duration kFirstProbation = 500ms;
+constexpr Duration kLongestProbation = 30s;
+// Rare enough that no node is found to be crawling on the word of one process.
+constexpr Duration kComplaintInterval = 1s;
+constexpr Duration kCrawlingBelievedFor = 10s;
+constexpr Duration kCrawling = 100ms;
+constexpr Duration kLongestCrawl = 500ms;
+constexpr Duration kRelapseWithin = 5s;
+constexpr Duration kLongestWitnessedGap = 1s;
+constexpr Duration kPieceLatencyFreshFor = 250ms;
+constexpr size_t kMaxUnattendedCalls = 64;
+
+// Whether a healthy node answers within a round trip, so that silence means something.
+bool is_prompt(const wire::Request& request) {
+  return request.has_get() || request.has_accept() || request.has_promise() || request.has_peek() ||
+         request.has_list() || request.has_ping();
+}
+
+}  // namespace
+
+// When its caller loses interest, a call without buffers stays out, for its answer's sake: most
+// rounds end at a majority, and the stragglers are the very nodes that we want to know about.
+class Peer::Call : public Operation {
+ public:
+  Call(Peer& peer, const wire::Request& request, ReplyHandler on_reply, CallBuffers buffers)
+      : peer_(peer),
+        prompt_(is_prompt(request)),
+        may_stay_out_(prompt_ && buffers.landing.empty()),
+        caller_(std::make_shared<Caller>(Caller{this, std::move(on_reply)})) {
+    const Time sent = peer.peers_.runtime_.clock.now();
+    if (prompt_) {
+      ++peer.prompt_calls_;
+      peer.waiting_since_ = peer.waiting_since_.value_or(sent);
+      peer.start_watching();
+    }
+    const bool timed = prompt_ && !is_background(request.priority());
+    auto handler = [&peer, caller = caller_, sent, timed](wire::Reply& reply) {
+      const bool attended = caller->call != nullptr;
+      if (attended) caller->call->end();
+      peer.on_reply(reply);
+      if (timed && !peer.unreachable_) peer.peers_.latency_.add(peer.last_heard_ - sent);
+      if (!attended) return peer.on_unattended_reply();
+      if (caller->on_reply) finish(caller->on_reply, reply);
+    };
+    call_ = peer.peers_.transport_.call(peer.address_, request, buffers, std::move(handler));
+  }
+
+  ~Call() override {
+    if (!caller_->call) return;
+    end();
+    caller_->on_reply = nullptr;
+    if (may_stay_out_) peer_.keep(std::move(call_));
+  }
+
+ private:
+  struct Caller {
+    Call* call;
+    ReplyHandler on_reply;
+  };
+
+  void end() {
+    caller_->call = nullptr;
+    if (prompt_) --peer_.prompt_calls_;
+  }
+
+  Peer& peer_;
+  const bool prompt_;
+  const bool may_stay_out_;
+  std::shared_ptr<Caller> caller_;
+  Pending call_;
+};
+
+Pending Peer::call(const wire::Request& request, ReplyHandler on_reply, CallBuffers buffers) {
+  last_wanted_ = peers_.runtime_.clock.now();
+  if (waiting_since_) start_watching();
+  return std::make_unique<Call>(*this, request, std::move(on_reply), buffers);
+}
+
+void Peer::tell(const wire::Request& request) {
+  keep(peers_.transport_.call(address_, request, {}, [this](wire::Reply& reply) {
+    on_reply(reply);
+    on_unattended_reply();
+  }));
+}
+
+void Peer::ping() {
+  last_wanted_ = peers_.runtime_.clock.now();
+  if (!waiting_since_) send_ping();
+  start_watching();
+}
+
+void Peer::send_ping() {
+  const Time now = peers_.runtime_.clock.now();
+  if (!pinged_since_ || now - last_pinged_ > 2 * kPingInterval) pinged_since_ = peers_.witnessed_;
+  last_pinged_ = now;
+  waiting_since_ = waiting_since_.value_or(last_pinged_);
+  wire::Request request;
+  request.mutable_ping();
+  tell(request);
+}
+
+void Peer::keep(Pending call) {
+  if (unattended_.size() == kMaxUnattendedCalls) {
+    unattended_.erase(unattended_.begin());
+    unattended_answers_ -=
+        std::min<size_t>(unattended_answers_, 1);  // It may have been that one's.
+  }
+  unattended_.push_back(std::move(call));
+}
+
+void Peer::on_unattended_reply() {
+  if (++unattended_answers_ < unattended_.size()) return;
+  unattended_answers_ = 0;
+  unattended_.clear();
+}
+
+void Peer::on_reply(const wire::Reply& reply) {
+  const Time now = peers_.runtime_.clock.now();
+  unreachable_ = reply.status() == wire::Reply::UNREACHABLE;
+  if (unreachable_) {
+    waiting_since_ = waiting_since_.value_or(now);
+    start_watching();
+    return;
+  }
+  said_crawling_ = reply.crawling();
+  last_heard_ = now;
+  pinged_since_.reset();
+  peers_.witnessed_ +=
+      std::min(now - std::exchange(peers_.last_heard_any_, now), kLongestWitnessedGap);
+  waiting_since_ = prompt_calls_ > 0 ? std::optional(now) : std::nullopt;
+}
+
+Duration Peer::witnessed_silence(Time now) const {
+  if (!pinged_since_ || now - last_pinged_ > 2 * kPingInterval) return {};
+  return std::min(silence(now), peers_.witnessed_ - *pinged_since_);
+}
+
+Standing Peer::standing(Time now) {
+  if (unreachable_ || silence(now) > peers_.patience()) {
+    last_wanted_ = now;
+    start_watching();
+    return Standing::kSilent;
+  }
+  if (said_crawling_ && now - last_heard_ < kCrawlingBelievedFor) return Standing::kCrawling;
+  if (now < probation_ends_) return Standing::kOnProbation;
+  return last_heard_ == Time::min() ? Standing::kUntried : Standing::kGood;
+}
+
+void Peer::put_on_probation() {
+  const Time now = peers_.runtime_.clock.now();
+  complain(now);
+  if (now < probation_ends_) return;
+  const bool relapsed = probation_ends_ > now - 2 * probation_term_ - kRelapseWithin;
+  probation_term_ = relapsed ? std::min(4 * probation_term_, kLongestProbation) : kFirstProbation;
+  probation_ends_ = now + probation_term_;
+  peers_.runtime_.counters.add("peer.probations");
+  ping();
+}
+
+void Peer::complain(Time now) {
+  if (last_complaint_ > now - kComplaintInterval) return;
+  last_complaint_ = now;
+  wire::Request request;
+  request.mutable_ping()->set_complaint(true);
+  tell(request);
+}
+
+void Peer::on_overdue_arrived(Duration latency, Time now) {
+  if (latency < kCrawling) return;
+  complain(now);
+  crawled_at_ = now;
+  crawled_for_ = std::min(latency, kLongestCrawl);
+}
+
+std::optional<Duration> Peer::piece_latency(Time now) const {
+  if (last_piece_ < now - kPieceLatencyFreshFor) return std::nullopt;
+  return piece_latency_;
+}
+
+void Peer::add_piece_latency(Duration latency, Time now) {
+  piece_latency_ = (piece_latency(now).value_or(latency) + latency) / 2;
+  last_piece_ = now;
+}
+
+void Peer::start_watching() {
+  if (!std::exchange(watched_, true)) peers_.watched_.push_back(this);
+  peers_.watch_silent_peers();
+}
+
+// Keeps asking a silent peer for as long as anybody cares. Says whether that is so.
+bool Peer::watch(Time now) {
+  if (!waiting_since_ || now - last_wanted_ > kWatchedAfterLastUse) return false;
+  const bool due = now - last_pinged_ >= kPingInterval && silence(now) > peers_.patience();
+  if (due) send_ping();
+  return true;
+}
+
+Peer& Peers::at(const Address& address) {
+  return peers_.try_emplace(address, *this, address).first->second;
+}
+
+void Peers::watch_silent_peers() {
+  if (watch_) return;
+  watch_ = runtime_.clock.after(kWatchInterval, [this] {
+    watch_ = nullptr;
+    const Time now = runtime_.clock.now();
+    for (Peer* peer : std::exchange(watched_, {})) {
+      peer->watched_ = false;
+      if (peer->watch(now)) peer->start_watching();
+    }
+  });
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,82 @@
+#include "core/flow/slots.h"
+
+#include <algorithm>
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kFullFor = 500ms;
+// Long enough for a waiting record to be refused again several times.
+constexpr Duration kAtQuotaFor = 4 * kFullFor;
+
+}  // namespace
+
+Slots::Slots(Peers& peers, const wire::SessionView& view)
+    : peers_(peers), extent_(open_extent(view.manifest())), full_until_(size(), Time::min()) {
+  for (const auto& slot : extent_.slots()) {
+    slot_peers_.push_back(&peers.at(address_of(view, NodeId{slot.holder().node()})));
+  }
+}
+
+void Slots::note(int slot, const wire::Reply& reply) {
+  switch (reply.status()) {
+    case wire::Reply::WRONG_INCARNATION:
+    case wire::Reply::NO_SLOT:
+      gone_[slot] = true;
+      break;
+    case wire::Reply::FULL:
+      full_until_[slot] = peers_.runtime().clock.now() + kFullFor;
+      why_full_ = reply.detail();
+      if (!why_full_.empty()) quota_refused_at_ = peers_.runtime().clock.now();
+      break;
+    case wire::Reply::DENIED:
+      denied_[slot] = true;
+      break;
+    case wire::Reply::OK:
+      gone_[slot] = false;
+      denied_[slot] = false;
+      break;
+    default:
+      break;
+  }
+}
+
+bool Slots::is_at_quota() const {
+  return quota_refused_at_ > peers_.runtime().clock.now() - kAtQuotaFor;
+}
+
+bool Slots::is_short_of_room() const {
+  return std::ranges::max(full_until_) > peers_.runtime().clock.now() - kFullFor;
+}
+
+SlotMask Slots::failed(Duration silence) {
+  const Time now = peers_.runtime().clock.now();
+  SlotMask mask = gone_ | denied_;
+  for (int slot = 0; slot < size(); ++slot) {
+    const bool silent =
+        peer(slot).standing(now) == Standing::kSilent && peer(slot).silence(now) >= silence;
+    if (silent) mask.set(slot);
+  }
+  return mask;
+}
+
+SlotMask Slots::unfit(Duration silence) {
+  SlotMask mask = failed(silence);
+  for (int slot = 0; slot < size(); ++slot) {
+    if (is_full(slot, peers_.runtime().clock.now())) mask.set(slot);
+  }
+  return mask;
+}
+
+std::vector<NodeId> Slots::to_avoid() {
+  const Time now = peers_.runtime().clock.now();
+  std::vector<NodeId> nodes;
+  for (int slot = 0; slot < size(); ++slot) {
+    if (is_full(slot, now) || denied_[slot] || peer(slot).standing(now) == Standing::kSilent) {
+      nodes.push_back(NodeId{extent_.slots(slot).holder().node()});
+    }
+  }
+  return nodes;
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "core/flow/peers.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+
+using SlotMask = std::bitset<kMaxSlots>;
+
+// The slots of an open extent, as this process finds them.
+class Slots {
+ public:
+  Slots(Peers& peers, const wire::SessionView& view);
+
+  const wire::Extent& extent() const { return extent_; }
+  int size() const { return extent_.slots_size(); }
+  Peer& peer(int slot) { return *slot_peers_[slot]; }
+  Peers& peers() { return peers_; }
+
+  // Learns from a reply to a Promise, an Accept, a Peek or a Put.
+  void note(int slot, const wire::Reply& reply);
+
+  // The incarnation that agreed to the slot is no more (R3).
+  bool is_gone(int slot) const { return gone_[slot]; }
+  bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
+  // What the last slot that was full said about it. Mostly nothing.
+  const std::string& why_full() const { return why_full_; }
+  bool has_met_quota() const { return quota_refused_at_ != Time::min(); }
+  // Lately, that is. The slot that refused may have got room since, or failed.
+  bool is_at_quota() const;
+  // Some slot is full, or was until just now and has yet to be asked again.
+  bool is_short_of_room() const;
+  void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
+
+  // The slots that are gone, refuse our token, or have been silent for at least `silence`.
+  SlotMask failed(Duration silence = {});
+  // Those, and the ones that are full.
+  SlotMask unfit(Duration silence = {});
+  // The nodes to keep out of the next extent. One that merely restarted is as good as any.
+  std::vector<NodeId> to_avoid();
+
+ private:
+  Peers& peers_;
+  wire::Extent extent_;
+  std::vector<Peer*> slot_peers_;
+  SlotMask gone_;
+  SlotMask denied_;
+  std::vector<Time> full_until_;
+  std::string why_full_;
+  Time quota_refused_at_ = Time::min();
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,334 @@
+#include "core/gateway/gateway.h"
+
+#include <algorithm>
+
+#include "core/gateway/new_extent.h"
+#include "core/gateway/slot_check.h"
+#include "core/paxos/roll.h"
+#include "shardkeep/types.h"
+#include "wire/extent.h"
+#include "wire/reply.h"
+
+namespace shardkeep {
+namespace {
+
+using Verdict = Manifests::Verdict;
+using wire::Reply;
+using wire::Request;
+
+constexpr int kMaxIdsInRequest = 4096;
+
+// Messages may quote a session's name, which need not be the UTF-8 that `detail` must be.
+Reply refusal_for(const Error& error) {
+  std::string detail = error.message;
+  std::ranges::replace_if(
+      detail, [](unsigned char c) { return c >= 0x80; }, '?');
+  return reply_of(error.code == ErrorCode::kInvalid ? Reply::INVALID : Reply::UNAVAILABLE, detail);
+}
+
+bool is_name(const std::string& name) { return !name.empty() && name.size() <= kMaxNameBytes; }
+
+bool is_well_formed(const Request& request) {
+  switch (request.body_case()) {
+    case Request::kLookup:
+      return is_name(request.lookup().session());
+    case Request::kPrepare:
+      return is_name(request.prepare().session()) && request.prepare().session_id() != 0 &&
+             request.prepare().avoid_size() <= kMaxIdsInRequest &&
+             request.prepare().full_size() <= kMaxIdsInRequest;
+    case Request::kCreate:
+      return shardkeep::is_well_formed(request.create().manifest()) &&
+             request.create().manifest().id() != 0 &&
+             request.create().manifest().successors().empty();
+    case Request::kSeal:
+      return is_name(request.seal().session()) && request.seal().roll().final_mark().closed();
+    case Request::kDrop:
+      return is_name(request.drop().session()) && request.drop().extents_size() <= kMaxIdsInRequest;
+    case Request::kRemove:
+      return is_name(request.remove().session());
+    case Request::kListSessions:
+      return request.list_sessions().prefix().size() <= kMaxNameBytes &&
+             request.list_sessions().after().size() <= kMaxNameBytes;
+    default:
+      return request.has_list_members();
+  }
+}
+
+bool is_session(const ManifestRead& read, uint64_t session_id) {
+  return read.manifest && read.manifest->id() == session_id;
+}
+
+// Whether the Prepare still calls for a new extent.
+bool lacks_successor(const wire::Manifest& manifest, const wire::Prepare& prepare) {
+  const auto reserved = static_cast<uint32_t>(manifest.successors_size());
+  return open_extent(manifest).position() + 1 == prepare.position() &&
+         reserved <= prepare.known_successors() && reserved < kMaxSuccessors;
+}
+
+Verdict seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
+  const wire::Roll& roll = seal.roll();
+  const auto& successors = manifest.successors();
+  const auto successor = std::ranges::find(successors, roll.successor(), &wire::Extent::id);
+  if (open_extent(manifest).id() != roll.extent() || successor == successors.end()) {
+    return Verdict::kLeave;
+  }
+  apply_roll(manifest, roll.final_mark(), *successor);
+  if (seal.recovers()) manifest.set_recoveries(manifest.recoveries() + 1);
+  return Verdict::kSwap;
+}
+
+Verdict drop_from(wire::Manifest& manifest, const wire::Drop& drop) {
+  auto& extents = *manifest.mutable_extents();
+  const int before = extents.size();
+  for (int i = before - 2; i >= 0; --i) {
+    if (std::ranges::count(drop.extents(), extents[i].id()) > 0) extents.DeleteSubrange(i, 1);
+  }
+  return extents.size() < before ? Verdict::kSwap : Verdict::kLeave;
+}
+
+}  // namespace
+
+Gateway::Gateway(Runtime runtime, Transport& transport, Manifests& manifests,
+                 const Membership& membership, StandingOf standing_of)
+    : runtime_(runtime),
+      transport_(transport),
+      manifests_(manifests),
+      membership_(membership),
+      standing_of_(std::move(standing_of)),
+      topology_(membership.roster()),
+      silences_(runtime, transport) {}
+
+bool Gateway::serves(const Request& request) {
+  return request.has_lookup() || request.has_prepare() || request.has_create() ||
+         request.has_seal() || request.has_drop() || request.has_remove() ||
+         request.has_list_sessions() || request.has_list_members();
+}
+
+void Gateway::handle(const Request& request, Responder respond) {
+  if (!is_well_formed(request)) {
+    return respond(reply_of(Reply::INVALID, "malformed request; a name has 1 to 255 bytes"), {});
+  }
+  if (!membership_.ready()) {
+    return respond(reply_of(Reply::UNAVAILABLE, "this node is still learning the member list"), {});
+  }
+  if (jobs_.size() >= kMaxRequests) {
+    return respond(reply_of(Reply::UNAVAILABLE, "this node is busy; ask another"), {});
+  }
+  const uint64_t number = ++jobs_started_;
+  start(jobs_[number] = {number, request, std::move(respond)});
+}
+
+void Gateway::start(Job& job) {
+  switch (job.request.body_case()) {
+    case Request::kLookup:
+      if (job.request.lookup().writable()) return lookup(job, Consistency::kProven);
+      return lookup(job, job.request.lookup().linearizable() ? Consistency::kLinearizable
+                                                             : Consistency::kAnyCopy);
+    case Request::kPrepare:
+      return prepare(job);
+    case Request::kCreate:
+      return job.request.has_slot_limit() ? create_if_counted(job) : create(job);
+    case Request::kSeal:
+      return seal(job);
+    case Request::kDrop:
+      return drop(job);
+    case Request::kRemove:
+      return remove(job);
+    case Request::kListSessions:
+      return list_sessions(job);
+    default:
+      return list_members(job);
+  }
+}
+
+void Gateway::lookup(Job& job, Consistency consistency) {
+  const auto on_read = [this, &job, consistency](const Result<ManifestRead>& read) {
+    if (read && read->manifest) return answer(job, with_view(Reply::OK, *read));
+    // A member's own copy may be older than the session.
+    if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLinearizable);
+    answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
+  };
+  job.step = manifests_.get(job.request.lookup().session(), consistency, on_read);
+}
+
+void Gateway::prepare(Job& job) {
+  const auto on_read = [this, &job](Result<ManifestRead> read) {
+    const wire::Prepare& prepare = job.request.prepare();
+    if (!read) return answer(job, refusal_for(read.error()));
+    wire::Manifest manifest = read->manifest ? *read->manifest : wire::Manifest();
+    if (prepare.position() == 0) {
+      if (read->manifest) return answer(job, with_view(Reply::CONFLICT, *read));
+      manifest.set_id(prepare.session_id());
+    } else {
+      if (!is_session(*read, prepare.session_id())) return answer(job, reply_of(Reply::NOT_FOUND));
+      const uint64_t open = open_extent(*read->manifest).position();
+      if (prepare.position() <= open) return answer(job, with_view(Reply::CONFLICT, *read));
+      if (prepare.position() > open + 1) {
+        return answer(job, reply_of(Reply::INVALID, "that is not the session's next position"));
+      }
+      if (!lacks_successor(manifest, prepare)) return answer(job, with_view(Reply::OK, *read));
+    }
+    place(job, std::move(manifest), read->as_of);
+  };
+  // An extent that cannot be reserved keeps its slots until the session rolls. So after one such
+  // failure, etcd has to show that it takes writes before more slots are given out.
+  const bool in_doubt = reservation_failed_ && job.request.prepare().position() > 0;
+  const Consistency consistency = in_doubt ? Consistency::kProven : Consistency::kLinearizable;
+  job.step = manifests_.get(job.request.prepare().session(), consistency, on_read);
+}
+
+void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
+  Placer placer{runtime_, transport_, membership_, silences_, standing_of_, topology_.get()};
+  const auto on_placed = [this, &job, as_of](Reply reply) {
+    if (!reply.has_prepared()) return answer(job, reply);
+    if (job.request.prepare().position() > 0) return reserve(job, reply.prepared().extent());
+    reply.mutable_prepared()->set_revision(as_of);
+    answer(job, reply);
+  };
+  job.step = new_extent(std::move(placer), job.request, std::move(manifest), on_placed);
+}
+
+void Gateway::reserve(Job& job, const wire::Extent& successor) {
+  const wire::Prepare& prepare = job.request.prepare();
+  const auto edit = [&prepare, successor](wire::Manifest& manifest) {
+    if (!lacks_successor(manifest, prepare)) return Verdict::kLeave;
+    *manifest.add_successors() = successor;
+    return Verdict::kSwap;
+  };
+  const auto on_outcome = [this, &job, &prepare](const Result<ManifestOutcome>& outcome) {
+    reservation_failed_ = !outcome;
+    Reply reply = view_after(outcome, prepare.session_id());
+    if (reply.has_view() && open_extent(reply.view().manifest()).position() >= prepare.position()) {
+      reply.set_status(Reply::CONFLICT);
+    }
+    answer(job, reply);
+  };
+  job.step = manifests_.update(prepare.session(), SessionId{prepare.session_id()}, edit,
+                               Urgency::kForeground, on_outcome);
+}
+
+// A quota counts sessions by their slots, and nodes free those that wait too long to be published.
+// An earlier copy of the request may have got through, so the outcome stays open.
+void Gateway::create_if_counted(Job& job) {
+  const wire::Extent& extent = open_extent(job.request.create().manifest());
+  job.step = check_slots(runtime_, transport_, membership_, extent, [this, &job](bool held) {
+    if (held) return create(job);
+    answer(job, reply_of(Reply::UNAVAILABLE, "the new session's nodes do not confirm its slots"));
+  });
+}
+
+void Gateway::create(Job& job) {
+  const wire::Create& create = job.request.create();
+  const auto on_outcome = [this, &job, &create](const Result<ManifestOutcome>& outcome) {
+    if (!outcome || is_session(outcome->now, create.manifest().id())) {
+      return answer(job, view_after(outcome, create.manifest().id()));
+    }
+    Reply conflict = reply_of(Reply::CONFLICT);
+    conflict.set_was_resent(outcome->was_resent);
+    if (!outcome->now.manifest) return answer(job, conflict);
+    // Another session has the name. Unless one was deleted meanwhile, no copy of this request has
+    // got through. Nor will one, since deleting that session turns later copies away.
+    job.step =
+        manifests_.deleted_since(create.manifest().name(), create.prepared_at(),
+                                 [this, &job, conflict](const Result<bool>& deleted) {
+                                   if (!deleted) return answer(job, refusal_for(deleted.error()));
+                                   answer(job, *deleted ? conflict : reply_of(Reply::EXISTS));
+                                 });
+  };
+  job.step = manifests_.create(create.manifest(), create.prepared_at(), on_outcome);
+}
+
+void Gateway::seal(Job& job) {
+  const wire::Seal& seal = job.request.seal();
+  const auto on_outcome = [this, &job, &seal](const Result<ManifestOutcome>& outcome) {
+    const Reply reply = view_after(outcome, seal.session_id());
+    if (reply.has_view() && open_extent(reply.view().manifest()).id() == seal.roll().extent()) {
+      return answer(job, reply_of(Reply::CONFLICT));
+    }
+    answer(job, reply);
+  };
+  job.step = manifests_.update(
+      seal.session(), SessionId{seal.session_id()},
+      [&seal](wire::Manifest& manifest) { return seal_in(manifest, seal); }, Urgency::kForeground,
+      on_outcome);
+}
+
+void Gateway::drop(Job& job) {
+  const wire::Drop& drop = job.request.drop();
+  job.step = manifests_.update(
+      drop.session(), SessionId{drop.session_id()},
+      [&drop](wire::Manifest& manifest) { return drop_from(manifest, drop); }, Urgency::kForeground,
+      [this, &job, &drop](const auto& outcome) {
+        answer(job, view_after(outcome, drop.session_id()));
+      });
+}
+
+void Gateway::remove(Job& job) {
+  const wire::Delete& remove = job.request.remove();
+  const auto edit = [&remove](const wire::Manifest& manifest) {
+    const uint64_t closed = remove.closed_extent();
+    return closed == 0 || closed == open_extent(manifest).id() ? Verdict::kDelete : Verdict::kLeave;
+  };
+  const auto on_outcome = [this, &job, &remove](const Result<ManifestOutcome>& outcome) {
+    if (outcome && outcome->applied) return answer(job, reply_of(Reply::OK));
+    Reply reply = view_after(outcome, remove.session_id());
+    if (reply.has_view()) reply.set_status(Reply::CONFLICT);
+    answer(job, reply);
+  };
+  job.step = manifests_.update(remove.session(), SessionId{remove.session_id()}, edit,
+                               Urgency::kForeground, on_outcome);
+}
+
+void Gateway::list_sessions(Job& job) {
+  const wire::ListSessions& list = job.request.list_sessions();
+  job.step = manifests_.list(list.prefix(), list.after(), [this, &job](Result<wire::Names> names) {
+    if (!names) return answer(job, refusal_for(names.error()));
+    Reply reply;
+    *reply.mutable_names() = *std::move(names);
+    answer(job, reply);
+  });
+}
+
+void Gateway::list_members(Job& job) {
+  Reply reply;
+  wire::Members& members = *reply.mutable_members();
+  members.set_cluster(raw(membership_.cluster()));
+  *members.mutable_settings() = membership_.settings();
+  for (const auto& [name, peer] : membership_.roster().by_name()) {
+    if (peer.replaced) continue;
+    wire::Members::Entry& entry = *members.add_entries();
+    *entry.mutable_member() = peer.member();
+    entry.set_up(peer.up);
+  }
+  answer(job, reply);
+}
+
+void Gateway::answer(Job& job, const Reply& reply) {
+  const auto ended = jobs_.extract(job.number);
+  ended.mapped().respond(reply, {});
+}
+
+Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
+  Reply reply = reply_of(status);
+  wire::SessionView& view = *reply.mutable_view();
+  *view.mutable_manifest() = *read.manifest;
+  view.set_fleet_size(membership_.roster().by_name().size());
+  view.set_revision(read.changed_at);
+  for (const NodeId node : nodes_of(*read.manifest)) {
+    const KnownMember* peer = membership_.find(node);
+    if (!peer) continue;
+    wire::Contact& contact = *view.add_contacts();
+    contact.set_node(raw(node));
+    contact.set_address(peer->member().address());
+    contact.set_up(membership_.is_up(node));
+  }
+  return reply;
+}
+
+Reply Gateway::view_after(const Result<ManifestOutcome>& outcome, uint64_t session_id) const {
+  if (!outcome) return refusal_for(outcome.error());
+  if (!is_session(outcome->now, session_id)) return reply_of(Reply::NOT_FOUND);
+  return with_view(Reply::OK, outcome->now);
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,63 @@
+// Serves wire/gateway.proto and ListMembers: the clients' way to the catalog.
+#pragma once
+
+#include <map>
+
+#include "core/catalog/manifests.h"
+#include "core/catalog/membership.h"
+#include "core/gateway/recent_timeouts.h"
+#include "core/placement/placement.h"
+#include "wire/transport.h"
+
+namespace shardkeep {
+
+class Gateway {
+ public:
+  static constexpr size_t kMaxRequests = 4096;
+
+  // `standing_of` adds to what the gateway knows of nodes by itself: drains and flap penalties.
+  Gateway(Runtime runtime, Transport& transport, Manifests& manifests, const Membership& membership,
+          StandingOf standing_of = nullptr);
+
+  static bool serves(const wire::Request& request);
+  void handle(const wire::Request& request, Responder respond);
+
+ private:
+  // Each step of a request replaces the one before, and the answer ends it.
+  struct Job {
+    uint64_t number = 0;
+    wire::Request request;
+    Responder respond;
+    Pending step;
+  };
+
+  void start(Job& job);
+  void lookup(Job& job, Consistency consistency);
+  void prepare(Job& job);
+  void place(Job& job, wire::Manifest manifest, Revision as_of);
+  void reserve(Job& job, const wire::Extent& successor);
+  void create_if_counted(Job& job);
+  void create(Job& job);
+  void seal(Job& job);
+  void drop(Job& job);
+  void remove(Job& job);
+  void list_sessions(Job& job);
+  void list_members(Job& job);
+
+  void answer(Job& job, const wire::Reply& reply);
+  wire::Reply with_view(wire::Reply::Status status, const ManifestRead& read) const;
+  wire::Reply view_after(const Result<ManifestOutcome>& outcome, uint64_t session_id) const;
+
+  Runtime runtime_;
+  Transport& transport_;
+  Manifests& manifests_;
+  const Membership& membership_;
+  StandingOf standing_of_;
+  TopologyCache topology_;
+  Silences silences_;
+  bool reservation_failed_ = false;
+  uint64_t jobs_started_ = 0;
+  std::map<uint64_t, Job> jobs_;
+};
+
+}  // namespace shardkeep

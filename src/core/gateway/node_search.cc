@@ -1,0 +1,238 @@
+#include "core/gateway/node_search.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/placement/code.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr size_t kSpareRacks = 3;
+constexpr int kChoices = 2;
+constexpr Duration kWaitForSecondChoice = 5ms;
+// Only a silence this long makes the code narrower.
+constexpr Duration kGiveUp = 500ms;
+constexpr Duration kMostPatience = 1s;
+
+bool has_room(uint64_t free_bytes, uint64_t capacity_bytes) {
+  return free_bytes > std::min<uint64_t>(capacity_bytes / 64, 16 * kMiB);
+}
+
+}  // namespace
+
+NodeSearch::NodeSearch(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
+                       std::function<void(Findings)> done)
+    : placer_(placer),
+      manifest_(manifest),
+      wishes_(std::move(wishes)),
+      done_(std::move(done)),
+      salt_(placer.runtime.random.next()),
+      began_(now()),
+      probes_(racks().size()) {
+  for (const NodeId node : wishes_.avoid) {
+    const KnownMember* peer = placer_.membership.find(node);
+    const auto rack = peer ? placer_.topology->index_of(peer->member().rack()) : std::nullopt;
+    if (rack) probes_[*rack].suspect = true;
+  }
+  step_after(0s);
+}
+
+void NodeSearch::step_after(Duration delay) {
+  timer_ = placer_.runtime.clock.after(delay, [this] { step(); });
+}
+
+// Plans afresh from all that is known by now, and asks whomever the plan needs.
+void NodeSearch::step() {
+  std::vector<Fitness> standings(racks().size());
+  for (size_t rack = 0; rack < standings.size(); ++rack) standings[rack] = standing_of(rack);
+  const auto usable =
+      static_cast<int>(std::ssize(standings) - std::ranges::count(standings, Fitness::kOut));
+  const auto code = code_for(placer_.membership.settings(), usable);
+  if (!code) {
+    if (!std::exchange(last_resort_, true)) return step();
+    if (wishes_.even_if_full && needs_room_) return make_do_with_full_nodes();
+    return end({.refusal = refusal(usable)});
+  }
+
+  const auto plan = choose_racks(*placer_.topology, standings, manifest_, *code, kSpareRacks);
+  for (const size_t rack : plan) probe_rack(rack);
+  if (first_wave_ == 0) first_wave_ = probed_;
+
+  Findings findings{.code = *code, .patience = patience()};
+  for (int slot = 0; slot < width_of(*code); ++slot) {
+    const auto node = choice_in(plan[slot]);
+    if (!node) return step_after(std::max(kWaitForSecondChoice, (now() - began_) / 16));
+    findings.nodes.push_back(*node);
+  }
+  end(std::move(findings));
+}
+
+void NodeSearch::make_do_with_full_nodes() {
+  placer_.runtime.counters.add("gateway.made_do_with_full_nodes");
+  needs_room_ = false;
+  for (RackProbes& rack : probes_) {
+    for (auto& [node, probe] : rack.nodes) {
+      if (probe.state == Probe::State::kFull) probe.state = Probe::State::kHasRoom;
+    }
+  }
+  step();
+}
+
+// As far as is known without this search's probes.
+Fitness NodeSearch::standing_of(const Rack& rack, NodeId node) const {
+  const KnownMember* peer = placer_.membership.find(node);
+  if (!peer || wishes_.full.contains(node) || wishes_.failed.contains(node)) return Fitness::kOut;
+
+  Fitness standing = placer_.standing_of ? placer_.standing_of(rack, node) : Fitness::kGood;
+  if (!peer->up || wishes_.avoid.contains(node)) standing = Fitness::kOut;
+  if (placer_.silences.silent_since(node)) standing = std::max(standing, Fitness::kPoor);
+  return last_resort_ ? std::min(standing, Fitness::kPoor) : standing;
+}
+
+Fitness NodeSearch::standing_of(size_t rack) const {
+  const RackProbes& probes = probes_[rack];
+  // One late node may be paused. With a second sign, the whole rack has probably gone.
+  const auto late = std::ranges::count_if(probes.nodes, [&](auto& p) { return is_late(p.second); });
+  const bool seems_gone = late + (probes.suspect ? 1 : 0) >= 2;
+
+  return best_standing(racks()[rack], [&](const Rack& r, NodeId node) {
+    const Fitness known = standing_of(r, node);
+    const auto found = probes.nodes.find(node);
+    if (found == probes.nodes.end()) return seems_gone ? std::max(known, Fitness::kPoor) : known;
+    const Probe& probe = found->second;
+    if (probe.state == Probe::State::kHasRoom) return known;
+    if (probe.state != Probe::State::kWaiting ||
+        now() - probe.silent_since >= std::max(kGiveUp, patience())) {
+      return Fitness::kOut;
+    }
+    return is_late(probe) ? std::max(known, Fitness::kPoor) : known;
+  });
+}
+
+// A node is late only beside the others. When all are slow, this node or the whole cluster is busy,
+// and a search that went on to ask every rack would make it busier.
+Duration NodeSearch::patience() const {
+  const Duration usual = half_answered_at_.value_or(now()) - began_;
+  return std::clamp(3 * usual, wishes_.patience, kMostPatience);
+}
+
+bool NodeSearch::is_late(const Probe& probe) const {
+  return probe.state == Probe::State::kWaiting && now() - probe.asked >= patience();
+}
+
+// Keeps two probes going until one has found room.
+void NodeSearch::probe_rack(size_t rack) {
+  auto& probes = probes_[rack].nodes;
+  int hopeful = 0;
+  for (const auto& [node, probe] : probes) {
+    if (probe.state == Probe::State::kHasRoom &&
+        standing_of(racks()[rack], node) != Fitness::kOut) {
+      return;
+    }
+    if (probe.state == Probe::State::kWaiting && !is_late(probe)) ++hopeful;
+  }
+  if (hopeful >= kChoices) return;
+  const auto known = [this](const Rack& r, NodeId node) { return standing_of(r, node); };
+  for (const NodeId node : candidates_in(racks()[rack], known, salt_)) {
+    if (probes.contains(node)) continue;
+    probe(rack, node);
+    if (++hopeful == kChoices) return;
+  }
+}
+
+void NodeSearch::probe(size_t rack, NodeId node) {
+  const wire::Member& member = placer_.membership.find(node)->member();
+  Probe& probe = probes_[rack].nodes[node];
+  probe.asked = now();
+  probe.silent_since = placer_.silences.silent_since(node).value_or(now());
+  ++probed_;
+  placer_.runtime.counters.add("gateway.probes");
+  wire::Request ping;
+  ping.mutable_ping();
+  if (wishes_.slot_limit) *ping.mutable_slot_limit() = *wishes_.slot_limit;
+  probe.call = placer_.transport.call(
+      member.address(), ping, {},
+      [this, node, &probe, capacity_bytes = member.capacity_bytes()](wire::Reply& reply) {
+        on_reply(node, probe, capacity_bytes, reply);
+      });
+}
+
+void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
+                          const wire::Reply& reply) {
+  if (2 * ++answered_ >= first_wave_ && !half_answered_at_) half_answered_at_ = now();
+  if (reply.status() == wire::Reply::FULL) {  // It would not agree, not even just to vote.
+    probe.state = Probe::State::kFailed;
+    wishes_.full.insert(node);
+    why_full_ = reply.detail();
+  } else if (reply.status() != wire::Reply::OK) {
+    probe.state = Probe::State::kFailed;
+  } else if (needs_room_ && !has_room(reply.free_bytes(), capacity_bytes)) {
+    probe.state = Probe::State::kFull;
+  } else {
+    probe.state = Probe::State::kHasRoom;
+    probe.appeal = appeal(reply.free_bytes(), capacity_bytes, placer_.runtime.random);
+  }
+  step_after(0s);  // Once for all the replies that have arrived together.
+}
+
+std::optional<NodeId> NodeSearch::choice_in(size_t rack) const {
+  std::optional<std::tuple<Fitness, double, NodeId>> best;
+  for (const auto& [node, probe] : probes_[rack].nodes) {
+    if (probe.state == Probe::State::kWaiting && now() - probe.asked < kWaitForSecondChoice) {
+      return std::nullopt;
+    }
+    const std::tuple candidate(standing_of(racks()[rack], node), -probe.appeal, node);
+    if (probe.state != Probe::State::kHasRoom || std::get<0>(candidate) == Fitness::kOut) continue;
+    if (!best || candidate < *best) best = candidate;
+  }
+  return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;
+}
+
+wire::Reply NodeSearch::refusal(int usable_racks) const {
+  int full_racks = 0;
+  for (size_t rack = 0; rack < racks().size(); ++rack) {
+    const auto is_full = [&](const Rack::Node& node) {
+      const auto probe = probes_[rack].nodes.find(node.id);
+      return wishes_.full.contains(node.id) ||
+             (probe != probes_[rack].nodes.end() && probe->second.state == Probe::State::kFull);
+    };
+    if (standing_of(rack) == Fitness::kOut && std::ranges::any_of(racks()[rack].nodes, is_full)) {
+      ++full_racks;
+    }
+  }
+  const int needed = fewest_racks(placer_.membership.settings());
+  wire::Reply reply;
+  if (usable_racks + full_racks >= needed) {
+    reply.set_status(wire::Reply::FULL);
+    reply.set_detail(fmt::format(
+        "the cluster is full: new data needs room in {} racks, and {} have none; delete or "
+        "truncate sessions, or add nodes",
+        needed, full_racks));
+    if (!why_full_.empty()) reply.set_detail(why_full_);
+  } else {
+    reply.set_status(wire::Reply::TOO_FEW_RACKS);
+    reply.set_detail(fmt::format(
+        "new data needs {} racks, and at most {} of the cluster's {} are up; bring racks back or "
+        "add some, or found a small cluster with a lower tolerance (1 needs 3 racks, 2 needs 5)",
+        needed, usable_racks + full_racks, racks().size()));
+  }
+  return reply;
+}
+
+void NodeSearch::end(Findings findings) {
+  for (RackProbes& rack : probes_) {
+    for (auto& [node, probe] : rack.nodes) {
+      probe.call = nullptr;
+      const KnownMember* peer = placer_.membership.find(node);
+      if (peer && is_late(probe))
+        placer_.silences.note(node, peer->member().address(), probe.asked);
+    }
+  }
+  timer_ = nullptr;
+  finish(done_, std::move(findings));
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,95 @@
+// Finds a live node with room for each slot of a session's next extent, by pinging two nodes in
+// each of the racks that it wants and in a few more. It does not wait for the member list to notice
+// a failure: a rack that is late gives way to one that has answered.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "core/catalog/membership.h"
+#include "core/gateway/recent_timeouts.h"
+#include "core/placement/placement.h"
+
+namespace shardkeep {
+
+// What placing an extent needs of the node that does it.
+struct Placer {
+  Runtime runtime;
+  Transport& transport;
+  const Membership& membership;
+  Silences& silences;
+  StandingOf standing_of;  // May be null.
+  std::shared_ptr<const Topology> topology;
+};
+
+class NodeSearch : public Operation {
+ public:
+  struct Wishes {
+    Duration patience{};     // How long a node may take, at least, before others are preferred.
+    std::set<NodeId> avoid;  // Taken only if the extent could not be placed otherwise.
+    std::set<NodeId> full;
+    std::set<NodeId> failed;
+    bool even_if_full = false;
+    std::optional<wire::SlotLimit> slot_limit;
+  };
+  struct Findings {
+    wire::Code code;
+    std::vector<NodeId> nodes;  // By slot. Empty if there is no place: then see `refusal`.
+    wire::Reply refusal;
+    Duration patience{};  // That it came to have.
+  };
+
+  // The placer and the manifest outlive it.
+  NodeSearch(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
+             std::function<void(Findings)> done);
+
+ private:
+  struct Probe {
+    enum class State : uint8_t { kWaiting, kHasRoom, kFull, kFailed };
+    State state = State::kWaiting;
+    Time asked;
+    Time silent_since;
+    double appeal = 0;
+    Pending call;
+  };
+  struct RackProbes {
+    std::map<NodeId, Probe> nodes;
+    bool suspect = false;  // It has a node that the caller avoids.
+  };
+
+  void step();
+  void make_do_with_full_nodes();
+  void step_after(Duration delay);
+  Fitness standing_of(const Rack& rack, NodeId node) const;
+  Fitness standing_of(size_t rack) const;
+  Duration patience() const;
+  bool is_late(const Probe& probe) const;
+  void probe_rack(size_t rack);
+  void probe(size_t rack, NodeId node);
+  void on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply);
+  std::optional<NodeId> choice_in(size_t rack) const;
+  wire::Reply refusal(int usable_racks) const;
+  void end(Findings findings);
+
+  Time now() const { return placer_.runtime.clock.now(); }
+  const std::vector<Rack>& racks() const { return placer_.topology->racks(); }
+
+  const Placer& placer_;
+  const wire::Manifest& manifest_;
+  Wishes wishes_;
+  std::function<void(Findings)> done_;
+  uint64_t salt_;
+  const Time began_;
+  int probed_ = 0;
+  int first_wave_ = 0;  // Probes.
+  int answered_ = 0;
+  std::optional<Time> half_answered_at_;  // Of the first wave.
+  bool last_resort_ = false;              // Hints and wishes no longer put a node out.
+  bool needs_room_ = true;
+  std::string why_full_;  // In the words of a node that is at the slot limit.
+  std::vector<RackProbes> probes_;
+  Pending timer_;
+};
+
+}  // namespace shardkeep

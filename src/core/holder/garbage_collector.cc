@@ -1,0 +1,192 @@
+#include "core/holder/garbage_collector.h"
+
+#include <algorithm>
+
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+// Nobody votes or writes in an extent before it is in the manifest.
+bool has_been_used(const HoldingView& holding) {
+  return holding.state.has_vote() || holding.record_from({});
+}
+
+// Without a search through the manifest for each of a long session's holdings, if it is still
+// there.
+const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id, uint64_t position) {
+  const auto at =
+      std::ranges::lower_bound(manifest.extents(), position, {}, &wire::Extent::position);
+  return at != manifest.extents().end() && at->id() == raw(id) ? &*at : find_extent(manifest, id);
+}
+
+bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
+  if (slot >= static_cast<uint32_t>(extent.slots_size())) return false;
+  const wire::Slot& named = extent.slots(static_cast<int>(slot));
+  return named.holder().node() == raw(node) || named.incoming().node() == raw(node);
+}
+
+}  // namespace
+
+Collector::Collector(Runtime runtime, NodeId self, Storage& store, ManifestCache& cache,
+                     Manifests& manifests, const Membership& membership)
+    : runtime_(runtime),
+      self_(self),
+      store_(store),
+      cache_(cache),
+      manifests_(manifests),
+      membership_(membership),
+      subscription_(cache.on_change([this](const std::string& session) {
+        if (!seems_to_have_garbage(session)) return;
+        littered_.insert(session);
+        look_soon();
+      })) {
+  look_after(kIdlePause);
+}
+
+void Collector::suspect(const std::string& session) {
+  if (!store_.sessions().contains(session)) return;
+  suspects_.insert(session);
+  look_soon();
+}
+
+// Not at once: one change reaches hundreds of nodes at the same instant.
+void Collector::look_soon() {
+  if (std::exchange(idle_, false)) look_after(usual_pause());
+}
+
+void Collector::look_after(Duration pause) {
+  step_ = runtime_.clock.after(runtime_.random.around(std::max(pause, usual_pause())),
+                               [this] { look(); });
+}
+
+Duration Collector::usual_pause() const {
+  return kPausePerMember * std::max<int64_t>(std::ssize(membership_.roster().by_name()), 20);
+}
+
+void Collector::look() {
+  std::erase_if(suspects_, [&](const auto& name) { return !store_.sessions().contains(name); });
+  patrol();
+  std::erase_if(littered_, [&](const auto& name) { return !seems_to_have_garbage(name); });
+  std::vector<std::string> sessions;
+  std::ranges::set_union(suspects_, littered_, std::back_inserter(sessions));
+  idle_ = sessions.empty();
+  if (idle_) return look_after(kIdlePause);
+
+  // Drawn at random, so that none waits for ever behind others.
+  const size_t count = std::min(sessions.size(), kSessionsPerProof);
+  const auto first = static_cast<std::ptrdiff_t>(runtime_.random.below(sessions.size()));
+  std::rotate(sessions.begin(), sessions.begin() + first, sessions.end());
+  sessions.resize(count);
+  prove(sessions);
+}
+
+// For garbage that no change of a manifest announces. Going through all sessions at once would hold
+// up the node's reads for milliseconds.
+void Collector::patrol() {
+  const auto& sessions = store_.sessions();
+  auto next = sessions.upper_bound(patrolled_up_to_);
+  for (size_t left = std::min(sessions.size(), kSessionsPerPatrol); left > 0; --left, ++next) {
+    if (next == sessions.end()) next = sessions.begin();
+    littered_.insert(patrolled_up_to_ = next->first);
+  }
+}
+
+bool Collector::seems_to_have_garbage(const std::string& session) const {
+  const ManifestRead* known = cache_.find(session);
+  return known && std::ranges::any_of(claims_of(session), [&](const Claim& claim) {
+           return is_garbage(claim, *known);
+         });
+}
+
+void Collector::prove(const std::vector<std::string>& sessions) {
+  std::vector<std::vector<Claim>> claims;
+  std::vector<Revision> seen;
+  for (const auto& session : sessions) {
+    seen.push_back(cache_.latest_change(session));
+    claims.push_back(claims_of(session));
+    suspects_.erase(session);
+  }
+  runtime_.counters.add("collector.proofs");
+  step_ = manifests_.prove(sessions, std::move(seen), [=, this](auto proofs) {
+    if (!proofs) {
+      suspects_.insert(sessions.begin(), sessions.end());
+      return look_after(kIdlePause);
+    }
+    for (size_t i = 0; i < sessions.size(); ++i) collect(sessions[i], claims[i], (*proofs)[i]);
+    free_some();
+  });
+}
+
+void Collector::collect(const std::string& session, const std::vector<Claim>& claims,
+                        const ManifestRead& proof) {
+  cache_.learn(session, proof);
+  if (cache_.latest_change(session) > proof.as_of) {
+    runtime_.counters.add("collector.outdated_proofs");
+    return;
+  }
+  for (const Claim& claim : claims) {
+    if (store_.find(claim.key) && is_garbage(claim, proof)) proven_.push_back(claim);
+  }
+}
+
+// A holding loses its records from the last to the first, and goes together with the last of them.
+// If it is adopted meanwhile, its steward finds the rest missing and sends them again.
+void Collector::free_some() {
+  for (size_t left = kRecordsFreedPerStep; left > 0 && !proven_.empty();) {
+    const Claim claim = proven_.front();
+    if (!still_holds(claim)) {
+      runtime_.counters.add("collector.outdated_proofs");
+      proven_.pop_front();
+      continue;
+    }
+    const HoldingView& holding = *store_.find(claim.key);
+    const size_t records = holding.usage().records;
+    if (records > left) {
+      for (; left > 0; --left) store_.erase_record(claim.key, *holding.last_record());
+      break;
+    }
+    left -= std::min(records + 1, left);
+    const std::string session = holding.state.session();
+    store_.erase(claim.key);
+    proven_.pop_front();
+    runtime_.counters.add("collector.holdings_freed");
+    cache_.forget_unless_held(session);
+  }
+  if (proven_.empty()) return look_after(usual_pause());
+  step_ = runtime_.clock.after({}, [this] { free_some(); });
+}
+
+bool Collector::still_holds(const Claim& claim) const {
+  const HoldingView* holding = store_.find(claim.key);
+  return holding && holding->tenure == claim.tenure && has_been_used(*holding) == claim.used;
+}
+
+std::vector<Collector::Claim> Collector::claims_of(const std::string& session) const {
+  std::vector<Claim> claims;
+  const auto held = store_.sessions().find(session);
+  if (held == store_.sessions().end()) return claims;
+  for (const HoldingKey key : held->second) {
+    const HoldingView& holding = *store_.find(key);
+    const bool overdue = runtime_.clock.now() - holding.adopted_at > kPatienceForCreation;
+    claims.push_back({key, holding.tenure, has_been_used(holding), overdue});
+  }
+  return claims;
+}
+
+bool Collector::is_garbage(const Claim& claim, const ManifestRead& read) const {
+  const wire::StoredHolding& state = store_.find(claim.key)->state;
+  // Deleted, unless this is a first extent whose session is yet to be created.
+  if (!read.manifest) return state.position() > 0 || claim.used || claim.overdue;
+  // Deleted, or it lost the name. Once the winner is deleted, a late Create is refused.
+  if (read.manifest->id() != state.session_id()) return true;
+  if (const wire::Extent* extent =
+          find_extent(*read.manifest, claim.key.extent, state.position())) {
+    return !names(*extent, claim.key.slot, self_);
+  }
+  // Dropped, or it lost its position. While that is free the extent may yet be published, however
+  // late, and without its slots nobody could tell where the log ends.
+  return state.position() <= open_extent(*read.manifest).position();
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,265 @@
+#include "core/holder/holder.h"
+
+#include <algorithm>
+
+#include "coding/checksum.h"
+#include "core/paxos/mark.h"
+#include "shardkeep/types.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+using wire::Reply;
+
+// A page of a listing ends at the first new number beyond either of these. Reading and sending
+// one takes a fraction of a millisecond.
+constexpr size_t kListingPageBytes = 128 * kKiB;
+constexpr int kListingPageRecords = 512;
+// Room for the longest name, and for fields that a later version may add.
+constexpr size_t kMaxHeaderBytes = kKiB;
+
+HoldingKey key_of(const wire::SlotRef& slot) { return {ExtentId{slot.extent()}, slot.slot()}; }
+
+bool is_sound(const wire::Agree& slot) {
+  return slot.extent() != 0 && slot.slot() < kMaxSlots && slot.session_id() != 0 &&
+         !slot.session().empty() && slot.session().size() <= kMaxNameBytes;
+}
+
+wire::StoredHolding state_of(const wire::Agree& slot) {
+  wire::StoredHolding state;
+  state.set_session(slot.session());
+  state.set_session_id(slot.session_id());
+  state.set_position(slot.position());
+  return state;
+}
+
+Answer plain(Reply::Status status, const char* detail = nullptr) {
+  Answer answer;
+  answer.reply.set_status(status);
+  if (detail) answer.reply.set_detail(detail);
+  return answer;
+}
+
+}  // namespace
+
+bool is_storable(const wire::RecordHeader& header) {
+  return is_well_formed(header) && header.ByteSizeLong() <= kMaxHeaderBytes;
+}
+
+Answer piece_of(const Bytes& fragment, const wire::Get& request) {
+  if (uint64_t{request.offset()} + request.length() > fragment.size()) {
+    return plain(Reply::INVALID, "the range lies beyond the fragment");
+  }
+  Answer answer{{}, fragment.slice(request.offset(), request.length())};
+  if (request.verify() && request.length() == 0) answer.reply.set_checksum(checksum(fragment.span));
+  return answer;
+}
+
+Holder::Holder(Runtime runtime, Storage& store, wire::Holder self)
+    : runtime_(runtime), store_(store), self_(std::move(self)) {}
+
+Bytes Holder::landing_for(const wire::Request& request, size_t size) {
+  if (!request.has_put() || !store_.find(key_of(request.put().slot()))) return {};
+  Bytes landing = store_.landing(size, Purpose::kNewData);
+  if (landing.size() < size) runtime_.counters.add("holder.full");
+  return landing;
+}
+
+std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& payload) {
+  switch (request.body_case()) {
+    case wire::Request::kAgree:
+      return agree(request.agree());
+    case wire::Request::kPromise:
+      return promise(request.promise());
+    case wire::Request::kAccept:
+      return accept(request.accept());
+    case wire::Request::kPeek:
+      return peek(request.peek());
+    case wire::Request::kPut:
+      return put(request.put(), payload);
+    case wire::Request::kGet:
+      return get(request.get());
+    case wire::Request::kList:
+      return list(request.list());
+    case wire::Request::kRelease:
+      return release(request.release());
+    case wire::Request::kAdopt:
+      return adopt(request.adopt());
+    default:
+      return std::nullopt;
+  }
+}
+
+// A node with no room for data agrees too, and says so: its vote may be what a roll needs.
+Answer Holder::agree(const wire::Agree& request) {
+  if (!is_sound(request)) {
+    return plain(Reply::INVALID, "an agreement needs an extent, a slot and a session");
+  }
+  const HoldingKey key{ExtentId{request.extent()}, request.slot()};
+  if (store_.find(key)) return plain(Reply::EXISTS, "this node has agreed to that slot before");
+
+  wire::StoredHolding state = state_of(request);
+  state.set_incarnation(self_.incarnation());
+  if (!store_.adopt(key, state)) return full();
+
+  Answer answer;
+  *answer.reply.mutable_agreed() = self_;
+  answer.reply.set_free_bytes(store_.free_bytes());
+  return answer;
+}
+
+// Without an incarnation, a holding that begins here never votes (R3).
+Answer Holder::adopt(const wire::Adopt& request) {
+  if (!is_sound(request.slot()) || !std::ranges::all_of(request.headers(), is_storable)) {
+    return plain(Reply::INVALID, "the slot or one of its headers is malformed");
+  }
+  const HoldingKey key{ExtentId{request.slot().extent()}, request.slot().slot()};
+  if (!store_.adopt(key, state_of(request.slot()))) return full();
+  for (const auto& header : request.headers()) {
+    if (!store_.put_header(key, header, Purpose::kControl)) return full();
+  }
+  return plain(Reply::OK);
+}
+
+Answer Holder::promise(const wire::Promise& request) {
+  if (auto away = turn_away(request.slot())) return std::move(*away);
+  wire::Vote vote = vote_of(request.slot());
+  if (!try_promise(vote, Ballot{request.ballot()}))
+    return with_vote(Reply::REFUSED, request.slot());
+  if (!store_.set_vote(key_of(request.slot()), vote)) return full();
+  return with_vote(Reply::OK, request.slot());
+}
+
+Answer Holder::accept(const wire::Accept& request) {
+  if (!request.has_mark() || !is_well_formed(request.mark())) {
+    return plain(Reply::INVALID, "the mark is malformed");
+  }
+  if (auto away = turn_away(request.slot())) return std::move(*away);
+  wire::Vote vote = vote_of(request.slot());
+  if (!try_accept(vote, request.mark())) return with_vote(Reply::REFUSED, request.slot());
+  return store_.set_vote(key_of(request.slot()), vote) ? plain(Reply::OK) : full();
+}
+
+Answer Holder::peek(const wire::Peek& request) {
+  if (auto away = turn_away(request.slot())) return std::move(*away);
+  return with_vote(Reply::OK, request.slot());
+}
+
+Answer Holder::put(const wire::Put& request, const Bytes& payload) {
+  const auto& header = request.header();
+  if (!request.has_header() || !is_storable(header) || payload.size() > kMaxBlockBytes) {
+    return plain(Reply::INVALID, "the record is malformed");
+  }
+  if (auto away = turn_away(request.slot())) return std::move(*away);
+  const HoldingKey key = key_of(request.slot());
+  const RecordId id = id_of(header);
+  if (!takes_records(vote_of(request.slot()), id.ballot)) {
+    return with_vote(Reply::REFUSED, request.slot());
+  }
+  if (const auto known = store_.header(key, id)) {
+    if (known->SerializeAsString() != header.SerializeAsString()) {
+      return plain(Reply::INVALID, "another record has this number and ballot");
+    }
+    if (store_.verify(key, id)) return plain(Reply::OK);
+  }
+  const int slot = static_cast<int>(key.slot);
+  if (request.checksum() != fragment_checksum(key.extent, slot, id, payload.span)) {
+    // The transport skips a payload that got no landing. That may be for a tenant's quota, so only
+    // landing_for() counts it as a lack of memory.
+    if (payload.size() == 0 && header.block().size() > 0) return plain(Reply::FULL);
+    runtime_.counters.add("holder.corrupt_puts");
+    return plain(Reply::CORRUPT);
+  }
+  const Purpose purpose = payload.size() == 0 ? Purpose::kControl : Purpose::kNewData;
+  if (!store_.put(key, header, payload, request.checksum(), purpose)) return full();
+  runtime_.counters.add("holder.stored_bytes", payload.size());
+  return plain(Reply::OK);
+}
+
+Answer Holder::get(const wire::Get& request) {
+  const HoldingKey key = key_of(request.slot());
+  const RecordId id{request.number(), Ballot{request.ballot()}};
+  if (!store_.find(key)) return plain(Reply::NO_SLOT);
+  if (request.verify() && !store_.verify(key, id)) return plain(Reply::NO_FRAGMENT);
+  const auto fragment = store_.fragment(key, id);
+  if (!fragment) return plain(Reply::NO_FRAGMENT);
+  Answer answer = piece_of(*fragment, request);
+  runtime_.counters.add("holder.served_bytes", answer.payload.size());
+  return answer;
+}
+
+Answer Holder::list(const wire::List& request) {
+  const HoldingKey key = key_of(request.slot());
+  const HoldingView* holding = store_.find(key);
+  if (!holding) return plain(Reply::NO_SLOT);
+
+  Answer answer;
+  wire::Listing& listing = *answer.reply.mutable_listing();
+  listing.set_incarnation(self_.incarnation());
+  if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
+  size_t page_bytes = 0;
+  RecordId id{request.from()};
+  for (auto at = holding->record_from(id); at; at = holding->record_after(id)) {
+    const bool is_full =
+        page_bytes >= kListingPageBytes || listing.entries_size() >= kListingPageRecords;
+    if (is_full && at->id.number != id.number) {
+      listing.set_next(at->id.number);
+      break;
+    }
+    id = at->id;
+    if (auto header = store_.header(key, id)) {
+      auto& entry = *listing.add_entries();
+      *entry.mutable_header() = std::move(*header);
+      entry.set_held(at->has_fragment);
+      page_bytes += entry.ByteSizeLong();
+    }
+  }
+  return answer;
+}
+
+Answer Holder::release(const wire::Release& request) {
+  const HoldingKey key = key_of(request.slot());
+  if (!store_.find(key)) return plain(Reply::NO_SLOT);
+  for (const auto& record : request.superseded()) store_.drop_fragment(key, id_of(record));
+  for (const auto& record : request.abandoned()) store_.erase_record(key, id_of(record));
+  if (request.surplus().empty()) return plain(Reply::OK);
+  if (request.stamp() == 0 || request.stamp() != store_.find(key)->stamp) {
+    runtime_.counters.add("holder.trims_refused");
+    return plain(Reply::CONFLICT);
+  }
+  for (const auto& record : request.surplus()) store_.drop_fragment(key, id_of(record));
+  return plain(Reply::OK);
+}
+
+std::optional<Answer> Holder::turn_away(const wire::SlotRef& slot) {
+  const HoldingView* holding = store_.find(key_of(slot));
+  if (!holding) {
+    Answer answer = plain(Reply::NO_SLOT);
+    *answer.reply.mutable_agreed() = self_;
+    return answer;
+  }
+  if (holding->state.incarnation() != self_.incarnation() ||
+      slot.incarnation() != self_.incarnation()) {
+    runtime_.counters.add("holder.wrong_incarnation");
+    return with_vote(Reply::WRONG_INCARNATION, slot);
+  }
+  return std::nullopt;
+}
+
+const wire::Vote& Holder::vote_of(const wire::SlotRef& slot) const {
+  return store_.find(key_of(slot))->state.vote();
+}
+
+Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const {
+  Answer answer = plain(status);
+  *answer.reply.mutable_vote() = vote_of(slot);
+  return answer;
+}
+
+Answer Holder::full() {
+  runtime_.counters.add("holder.full");
+  return plain(Reply::FULL);
+}
+
+}  // namespace shardkeep

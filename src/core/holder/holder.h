@@ -1,0 +1,54 @@
+// A node's side of wire/slot.proto: it votes, and stores and serves fragments. Every request is
+// answered at once, and any field of one may hold anything.
+#pragma once
+
+#include <optional>
+
+#include "base/runtime.h"
+#include "core/store/storage.h"
+#include "wire/message.pb.h"
+
+namespace shardkeep {
+
+struct Answer {
+  wire::Reply reply;
+  Bytes payload;
+};
+
+bool is_storable(const wire::RecordHeader& header);
+// The answer to a Get, given the fragment that it names.
+Answer piece_of(const Bytes& fragment, const wire::Get& request);
+
+class Holder {
+ public:
+  // `self` names this node and its present incarnation.
+  Holder(Runtime runtime, Storage& store, wire::Holder self);
+
+  Bytes landing_for(const wire::Request& request, size_t size);
+
+  // Nothing if the request is not one for a holder.
+  std::optional<Answer> answer(const wire::Request& request, const Bytes& payload);
+
+ private:
+  Answer agree(const wire::Agree& request);
+  Answer adopt(const wire::Adopt& request);
+  Answer promise(const wire::Promise& request);
+  Answer accept(const wire::Accept& request);
+  Answer peek(const wire::Peek& request);
+  Answer put(const wire::Put& request, const Bytes& payload);
+  Answer get(const wire::Get& request);
+  Answer list(const wire::List& request);
+  Answer release(const wire::Release& request);
+
+  // The answer for a slot that is not here, or in which this incarnation has no say (R3).
+  std::optional<Answer> turn_away(const wire::SlotRef& slot);
+  const wire::Vote& vote_of(const wire::SlotRef& slot) const;
+  Answer with_vote(wire::Reply::Status status, const wire::SlotRef& slot) const;
+  Answer full();
+
+  Runtime runtime_;
+  Storage& store_;
+  wire::Holder self_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,148 @@
+#include "core/holder/manifest_cache.h"
+
+#include <algorithm>
+
+#include "core/catalog/share.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+
+class ManifestCache::Subscription : public Operation {
+ public:
+  Subscription(ManifestCache& cache, uint64_t number) : cache_(cache), number_(number) {}
+  ~Subscription() override { cache_.subscribers_.erase(number_); }
+
+ private:
+  ManifestCache& cache_;
+  uint64_t number_;
+};
+
+ManifestCache::ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
+                             const Membership& membership)
+    : runtime_(runtime), store_(store), manifests_(manifests), membership_(membership) {
+  sweep_after(500ms);
+}
+
+const ManifestRead* ManifestCache::find(const std::string& session) const {
+  const auto found = known_.find(session);
+  return found == known_.end() ? nullptr : &found->second;
+}
+
+Revision ManifestCache::latest_change(const std::string& session) const {
+  const auto found = latest_changes_.find(session);
+  return found == latest_changes_.end() ? 0 : found->second;
+}
+
+Pending ManifestCache::on_change(std::function<void(const std::string&)> changed) {
+  subscribers_.emplace(++subscriptions_, std::move(changed));
+  return std::make_unique<Subscription>(*this, subscriptions_);
+}
+
+void ManifestCache::learn(const std::string& session, const ManifestRead& read) {
+  if (!store_.sessions().contains(session)) return;
+  // Only a restored etcd says this. A steward that believed it would roll an extent a second time.
+  const Revision latest = latest_change(session);
+  if (read.manifest && read.changed_at < latest && latest <= read.as_of) {
+    std::ignore = manifests_.lost_change(latest);
+    return;
+  }
+  latest_changes_[session] = std::max(latest, read.changed_at);
+  const auto [entry, first] = known_.try_emplace(session);
+  ManifestRead& known = entry->second;
+  if (read.as_of < known.as_of) return;
+  known.as_of = read.as_of;
+  if (!first && read.changed_at == known.changed_at) return;
+  known = read;
+  tell(session);
+}
+
+bool ManifestCache::hear(const wire::ManifestChanged& hint) {
+  const auto held = store_.sessions().find(hint.session());
+  if (held == store_.sessions().end() || !is_well_formed(hint.manifest()) ||
+      hint.manifest().name() != hint.session() || hint.revision() <= 0) {
+    return false;
+  }
+  const bool ours = std::ranges::any_of(held->second, [&](HoldingKey key) {
+    return store_.find(key)->state.session_id() == hint.manifest().id();
+  });
+  if (ours)
+    learn(hint.session(),
+          {share(hint.manifest(), hint.revision()), hint.revision(), hint.revision()});
+  return ours;
+}
+
+void ManifestCache::forget_unless_held(const std::string& session) {
+  if (store_.sessions().contains(session)) return;
+  latest_changes_.erase(session);
+  if (known_.erase(session) > 0) tell(session);
+}
+
+size_t ManifestCache::index_bytes() const {
+  constexpr size_t kParsedSlotBytes = 160;
+  size_t bytes = 0;
+  for (const auto& [session, read] : known_) {
+    bytes += sizeof read + 2 * session.size();
+    if (!read.manifest) continue;
+    for (const auto& extent : read.manifest->extents()) {
+      bytes += (extent.slots_size() + 2) * kParsedSlotBytes;
+    }
+  }
+  return bytes;
+}
+
+// A node that has just started knows no manifest, and its stewards are blind until it does. So
+// unknown sessions come first, and from any copy, which needs no quorum.
+void ManifestCache::sweep() {
+  if (auto unknown = unknown_sessions(); !unknown.empty()) {
+    const bool hurry = unknown.size() == kSessionsPerRead;
+    read(std::move(unknown), Consistency::kAnyCopy, hurry);
+  } else if (auto next = next_sessions(); !next.empty()) {
+    read(std::move(next), Consistency::kLinearizable, false);
+  } else {
+    sweep_after(std::max(usual_pause(), kPauseBetweenSweeps));
+  }
+}
+
+void ManifestCache::read(std::vector<std::string> sessions, Consistency consistency, bool hurry) {
+  runtime_.counters.add("manifest_cache.reads");
+  const Time began = runtime_.clock.now();
+  step_ = manifests_.get_many(sessions, consistency, [=, this](auto reads) {
+    if (!reads) return sweep_after(std::max(usual_pause(), kPauseBetweenSweeps));
+    for (size_t i = 0; i < sessions.size(); ++i) learn(sessions[i], (*reads)[i]);
+    // Even in a hurry a node waits ten times as long as etcd took, so that a whole fleet that
+    // starts at once slows down as etcd does.
+    sweep_after(hurry ? 10 * (runtime_.clock.now() - began) + 10ms : usual_pause());
+  });
+}
+
+void ManifestCache::sweep_after(Duration pause) {
+  step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { sweep(); });
+}
+
+Duration ManifestCache::usual_pause() const {
+  return kPausePerMember * std::max<int64_t>(std::ssize(membership_.roster().by_name()), 20);
+}
+
+std::vector<std::string> ManifestCache::unknown_sessions() const {
+  std::vector<std::string> unknown;
+  for (const auto& [session, holdings] : store_.sessions()) {
+    if (!known_.contains(session)) unknown.push_back(session);
+    if (unknown.size() == kSessionsPerRead) break;
+  }
+  return unknown;
+}
+
+std::vector<std::string> ManifestCache::next_sessions() {
+  std::vector<std::string> next;
+  auto at = known_.upper_bound(swept_up_to_);
+  for (; at != known_.end() && next.size() < kSessionsPerRead; ++at) next.push_back(at->first);
+  swept_up_to_ = next.empty() ? "" : next.back();
+  for (const auto& session : next) forget_unless_held(session);
+  return next;
+}
+
+void ManifestCache::tell(const std::string& session) {
+  for (const auto& [number, changed] : subscribers_) changed(session);
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,68 @@
+// The manifests of the sessions that this node holds slots of. They may be stale: act on one only
+// through a compare-and-swap or a proof. Hints keep them fresh, and a slow sweep covers for lost
+// ones.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "core/catalog/manifests.h"
+#include "core/store/storage.h"
+
+namespace shardkeep {
+
+class ManifestCache {
+ public:
+  // All sweeps together read about a thousand manifests a second, however large the fleet.
+  static constexpr size_t kSessionsPerRead = 10;
+  static constexpr Duration kPausePerMember = 10ms;
+  static constexpr Duration kPauseBetweenSweeps = 3s;
+
+  ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
+                const Membership& membership);
+
+  // Null until the first news of the session. Without a manifest, it did not exist then.
+  const ManifestRead* find(const std::string& session) const;
+  const std::map<std::string, ManifestRead>& by_session() const { return known_; }
+  // The latest revision at which the session's manifest is known to have changed, or 0.
+  Revision latest_change(const std::string& session) const;
+
+  // Runs, until the Pending is destroyed, whenever find() has a new answer for a session, null
+  // included. It runs in the midst of other work: take a note, and act from a timer.
+  [[nodiscard]] Pending on_change(std::function<void(const std::string& session)> changed);
+
+  // Takes what anyone has read from the catalog, if it is newer and this node holds a part of it.
+  void learn(const std::string& session, const ManifestRead& read);
+  // Believes a hint only if it carries the manifest of a session held here, and says whether it
+  // did.
+  bool hear(const wire::ManifestChanged& hint);
+  void forget_unless_held(const std::string& session);
+
+  size_t index_bytes() const;
+
+ private:
+  class Subscription;
+
+  void sweep();
+  void read(std::vector<std::string> sessions, Consistency consistency, bool hurry);
+  void sweep_after(Duration pause);
+  Duration usual_pause() const;
+  std::vector<std::string> unknown_sessions() const;
+  std::vector<std::string> next_sessions();
+  void tell(const std::string& session);
+
+  Runtime runtime_;
+  const Storage& store_;
+  Manifests& manifests_;
+  const Membership& membership_;
+  std::map<std::string, ManifestRead> known_;
+  std::map<std::string, Revision> latest_changes_;
+  std::map<uint64_t, std::function<void(const std::string&)>> subscribers_;
+  uint64_t subscriptions_ = 0;
+  std::string swept_up_to_;  // Empty between sweeps.
+  Pending step_;
+};
+
+}  // namespace shardkeep

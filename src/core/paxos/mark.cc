@@ -1,0 +1,47 @@
+#include "core/paxos/mark.h"
+
+#include <tuple>
+
+namespace shardkeep {
+
+bool precedes(const wire::Mark& a, const wire::Mark& b) {
+  return std::tuple(a.ballot(), length_of(a), a.closed()) <
+         std::tuple(b.ballot(), length_of(b), b.closed());
+}
+
+bool includes(const wire::Run& run, RecordId record) {
+  return run.start() <= record.number && record.number < run.end() &&
+         run.ballot() == raw(record.ballot);
+}
+
+bool next_record_starts_a_run(const wire::Mark& mark) {
+  return mark.has_last_run() && mark.last_run().ballot() != mark.ballot();
+}
+
+void add_record(wire::Mark& mark) {
+  const uint32_t length = length_of(mark);
+  if (next_record_starts_a_run(mark)) mark.mutable_last_run()->set_start(length);
+  mark.mutable_last_run()->set_ballot(mark.ballot());
+  mark.mutable_last_run()->set_end(length + 1);
+}
+
+Ballot ballot_above(Ballot seen, Random& random) {
+  return Ballot{((raw(seen) >> 32) + 1) << 32 | random.next() >> 32};
+}
+
+bool try_promise(wire::Vote& vote, Ballot ballot) {
+  if (raw(ballot) <= vote.promised()) return false;
+  vote.set_promised(raw(ballot));
+  return true;
+}
+
+bool try_accept(wire::Vote& vote, const wire::Mark& mark) {
+  if (mark.ballot() < vote.promised()) return false;
+  vote.set_promised(mark.ballot());
+  if (!vote.has_mark() || precedes(vote.mark(), mark)) *vote.mutable_mark() = mark;
+  return true;
+}
+
+bool takes_records(const wire::Vote& vote, Ballot ballot) { return raw(ballot) >= vote.promised(); }
+
+}  // namespace shardkeep

@@ -1,0 +1,49 @@
+#include "core/paxos/roll.h"
+
+#include "core/paxos/mark.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+
+void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Extent successor) {
+  wire::Extent& open = *manifest.mutable_extents()->rbegin();
+  successor.set_position(open.position() + 1);
+  successor.set_after_resume(open.mark().owner() != final_mark.owner());
+  successor.mutable_mark()->set_owner(final_mark.owner());
+  successor.mutable_mark()->set_blocks(final_mark.blocks());
+  *open.mutable_mark() = final_mark;
+  if (length_of(final_mark) == 0) manifest.mutable_extents()->RemoveLast();
+  *manifest.add_extents() = std::move(successor);
+  manifest.clear_successors();
+}
+
+wire::Roll roll_of(const wire::SessionView& view, const wire::Mark& closed) {
+  wire::Roll roll;
+  roll.set_extent(open_extent(view.manifest()).id());
+  roll.set_successor(closed.successor().extent().id());
+  *roll.mutable_final_mark() = closed;
+  roll.mutable_final_mark()->clear_sequel();
+  return roll;
+}
+
+wire::SessionView rolled(wire::SessionView view, const wire::Mark& closed) {
+  *view.mutable_unsealed() = roll_of(view, closed);
+  apply_roll(*view.mutable_manifest(), view.unsealed().final_mark(), closed.successor().extent());
+  for (const wire::Contact& contact : closed.successor().contacts()) {
+    if (address_of(view, NodeId{contact.node()}).empty()) *view.add_contacts() = contact;
+  }
+  return view;
+}
+
+wire::Successor successor_in(const wire::SessionView& view, int index) {
+  wire::Successor successor;
+  *successor.mutable_extent() = view.manifest().successors(index);
+  for (const wire::Slot& slot : successor.extent().slots()) {
+    wire::Contact& contact = *successor.add_contacts();
+    contact.set_node(slot.holder().node());
+    contact.set_address(address_of(view, NodeId{contact.node()}));
+  }
+  return successor;
+}
+
+}  // namespace shardkeep

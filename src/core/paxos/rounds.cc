@@ -1,0 +1,177 @@
+#include "core/paxos/rounds.h"
+
+#include <memory>
+#include <vector>
+
+#include "core/paxos/mark.h"
+
+namespace shardkeep {
+namespace {
+
+using Outcome = Tally::Outcome;
+
+// This is shorter than a read waits for a silent holder, so confirming never delays a read further.
+constexpr Duration kAskTheRestAfter = 4ms;
+
+wire::SlotRef& slot_field(wire::Request& request) {
+  if (request.has_promise()) return *request.mutable_promise()->mutable_slot();
+  if (request.has_accept()) return *request.mutable_accept()->mutable_slot();
+  return *request.mutable_peek()->mutable_slot();
+}
+
+enum class Manner : uint8_t { kAskAll, kHearAll, kHearEnoughToWrite, kMajorityFirst };
+
+int quorum_for(const wire::Extent& extent, Manner manner) {
+  const auto to_write = static_cast<int>(extent.code().k() + extent.code().tolerance());
+  return std::max(majority_of(extent), manner == Manner::kHearEnoughToWrite ? to_write : 0);
+}
+
+class Round : public Operation {
+ public:
+  Round(Slots& slots, wire::Request request, Duration timeout, Manner manner, TallyHandler done)
+      : slots_(slots),
+        request_(std::move(request)),
+        hear_all_(manner == Manner::kHearAll),
+        needed_(quorum_for(slots.extent(), manner)),
+        done_(std::move(done)) {
+    Clock& clock = slots.peers().runtime().clock;
+    tally_.highest = tally_.remembered = slots.extent().mark();
+    if (manner == Manner::kMajorityFirst && ask_a_good_majority(clock.now())) {
+      widen_ = clock.after(kAskTheRestAfter, [this] { ask_the_rest(); });
+    } else {
+      ask_the_rest();
+    }
+    timer_ = clock.after(timeout, [this] { end(failure()); });
+  }
+
+ private:
+  // Asks the lowest slots first. They hold the data, so the request usually shares a packet with a
+  // read.
+  bool ask_a_good_majority(Time now) {
+    const size_t majority = majority_of(slots_.extent());
+    for (int slot = 0; slot < slots_.size() && asked_.count() < majority; ++slot) {
+      if (!slots_.is_gone(slot) && slots_.peer(slot).standing(now) == Standing::kGood) ask(slot);
+    }
+    return asked_.count() == majority;
+  }
+
+  void ask_the_rest() {
+    for (int slot = 0; slot < slots_.size(); ++slot) {
+      if (!asked_[slot]) ask(slot);
+    }
+  }
+
+  void ask(int slot) {
+    asked_.set(slot);
+    slot_field(request_) = slot_ref(slots_.extent(), slot);
+    calls_.push_back(slots_.peer(slot).call(
+        request_, [this, slot](const wire::Reply& reply) { on_reply(slot, reply); }));
+  }
+
+  void on_reply(int slot, const wire::Reply& reply) {
+    slots_.note(slot, reply);
+    const wire::Mark& mark = reply.vote().has_mark() ? reply.vote().mark() : slots_.extent().mark();
+    const bool sound = is_well_formed(mark);
+    if (sound && precedes(tally_.remembered, mark)) tally_.remembered = mark;
+
+    if (sound && reply.status() == wire::Reply::REFUSED) {
+      count(reply.vote(), mark);
+      return end(Outcome::kRefused);
+    }
+    if (sound && reply.status() == wire::Reply::OK) {
+      count(reply.vote(), mark);
+      if (++granted_ == needed_) return end(Outcome::kMajority);
+    } else {
+      ++failed_;
+      if (slots_.is_gone(slot)) ++gone_;
+      ask_the_rest();
+    }
+    const bool all_in = granted_ + failed_ == slots_.size();
+    if (all_in || (!hear_all_ && blocks_majority(gone_))) end(failure());
+  }
+
+  void count(const wire::Vote& vote, const wire::Mark& mark) {
+    tally_.promised = std::max(tally_.promised, Ballot{vote.promised()});
+    tally_.closed_before_restore |= vote.closed_before_restore();
+    if (precedes(tally_.highest, mark)) {
+      tally_.highest = mark;
+      tally_.holding_highest = 0;
+    }
+    if (!precedes(mark, tally_.highest)) ++tally_.holding_highest;
+  }
+
+  bool blocks_majority(int missing) const { return slots_.size() - missing < needed_; }
+
+  Outcome failure() const {
+    return blocks_majority(gone_) ? Outcome::kImpossible : Outcome::kTooFew;
+  }
+
+  void end(Outcome outcome) {
+    calls_.clear();
+    timer_ = nullptr;
+    widen_ = nullptr;
+    Tally tally = std::move(tally_);
+    tally.outcome = outcome;
+    finish(done_, tally);
+  }
+
+  Slots& slots_;
+  wire::Request request_;
+  const bool hear_all_;
+  const int needed_;
+  TallyHandler done_;
+  Tally tally_;
+  int granted_ = 0;
+  int failed_ = 0;
+  int gone_ = 0;
+  std::vector<Pending> calls_;
+  SlotMask asked_;
+  Pending widen_;
+  Pending timer_;
+};
+
+wire::Request accept_request(const wire::Mark& mark) {
+  wire::Request request;
+  *request.mutable_accept()->mutable_mark() = mark;
+  return request;
+}
+
+wire::Request peek_request() {
+  wire::Request request;
+  request.mutable_peek();
+  return request;
+}
+
+}  // namespace
+
+Pending promise_round(Slots& slots, Ballot ballot, Duration timeout, TallyHandler done) {
+  wire::Request request;
+  request.mutable_promise()->set_ballot(raw(ballot));
+  return std::make_unique<Round>(slots, std::move(request), timeout, Manner::kAskAll,
+                                 std::move(done));
+}
+
+Pending accept_round(Slots& slots, const wire::Mark& mark, Duration timeout, TallyHandler done) {
+  return std::make_unique<Round>(slots, accept_request(mark), timeout, Manner::kAskAll,
+                                 std::move(done));
+}
+
+Pending confirm_round(Slots& slots, const wire::Mark& mark, Duration timeout, TallyHandler done) {
+  return std::make_unique<Round>(slots, accept_request(mark), timeout, Manner::kMajorityFirst,
+                                 std::move(done));
+}
+
+Pending peek_round(Slots& slots, Duration timeout, TallyHandler done) {
+  return std::make_unique<Round>(slots, peek_request(), timeout, Manner::kAskAll, std::move(done));
+}
+
+Pending fitness_round(Slots& slots, Duration timeout, TallyHandler done) {
+  return std::make_unique<Round>(slots, peek_request(), timeout, Manner::kHearEnoughToWrite,
+                                 std::move(done));
+}
+
+Pending salvage_round(Slots& slots, Duration timeout, TallyHandler done) {
+  return std::make_unique<Round>(slots, peek_request(), timeout, Manner::kHearAll, std::move(done));
+}
+
+}  // namespace shardkeep

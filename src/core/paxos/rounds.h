@@ -1,0 +1,47 @@
+// The proposer's side of the Paxos register. A round sends one request to the slots of an open
+// extent, and tallies the replies until a majority decides it. The Slots must outlive the round.
+#pragma once
+
+#include <functional>
+
+#include "core/flow/slots.h"
+
+namespace shardkeep {
+
+struct Tally {
+  enum class Outcome : uint8_t {
+    kMajority,
+    kRefused,     // Some slot has promised a higher ballot.
+    kTooFew,      // No majority answered in this round.
+    kImpossible,  // So many slots are gone that there can never be a majority.
+  };
+
+  Outcome outcome = Outcome::kTooFew;
+  Ballot promised{};                   // The highest ballot that any slot reported.
+  wire::Mark highest;                  // The highest mark of the slots that counted or refused.
+  int holding_highest = 0;             // How many of those slots hold exactly that mark.
+  wire::Mark remembered;               // The highest mark from any node, even one without a vote.
+  bool closed_before_restore = false;  // Whether any slot that counted reported this.
+};
+
+using TallyHandler = std::function<void(const Tally&)>;
+
+[[nodiscard]] Pending promise_round(Slots& slots, Ballot ballot, Duration timeout,
+                                    TallyHandler done);
+[[nodiscard]] Pending accept_round(Slots& slots, const wire::Mark& mark, Duration timeout,
+                                   TallyHandler done);
+[[nodiscard]] Pending peek_round(Slots& slots, Duration timeout, TallyHandler done);
+
+// Like peek_round, but kMajority also requires enough slots for a critical write.
+[[nodiscard]] Pending fitness_round(Slots& slots, Duration timeout, TallyHandler done);
+
+// Like accept_round, for a mark that is already chosen (R10). To save messages it asks a bare
+// majority, and asks the other slots only if one of those fails or is slow.
+[[nodiscard]] Pending confirm_round(Slots& slots, const wire::Mark& mark, Duration timeout,
+                                    TallyHandler done);
+
+// Like peek_round, but if there is no majority it waits for every slot's reply, so that
+// `remembered` is as high as it can be.
+[[nodiscard]] Pending salvage_round(Slots& slots, Duration timeout, TallyHandler done);
+
+}  // namespace shardkeep

@@ -1,0 +1,74 @@
+#include "core/placement/code.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+uint32_t max_k_of(const wire::ClusterSettings& settings) {
+  return settings.max_k() == 0 ? kDefaultMaxK : settings.max_k();
+}
+
+uint32_t critical_parity_of(const wire::ClusterSettings& settings) {
+  return settings.critical_parity() == 0 ? tolerance_of(settings) + 1 : settings.critical_parity();
+}
+
+// Allows k = 1, which is plain replication, only below the default tolerance. An operator who
+// lowers the tolerance has few machines.
+uint32_t min_k_of(const wire::ClusterSettings& settings) {
+  return std::min(max_k_of(settings), tolerance_of(settings) < kDefaultTolerance ? 1U : 3U);
+}
+
+// Extra slots let a session be written through as many failures as its critical blocks can be read
+// through, without a roll and so without etcd. They are left out if they would take the racks that
+// repair needs after those failures.
+uint32_t extra_slots_for(const wire::Code& code, int racks) {
+  const auto failures = static_cast<int>(code.critical_parity());
+  const int room = std::min(racks - failures, kMaxSlots) - width_of(code);
+  return std::clamp(room, 0, failures - static_cast<int>(code.tolerance()));
+}
+
+}  // namespace
+
+Status validate(const wire::ClusterSettings& settings) {
+  const uint64_t tolerance = tolerance_of(settings);
+  if (max_k_of(settings) + 2 * tolerance > kMaxSlots) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("max_k plus twice the tolerance must be at most {}", kMaxSlots)};
+  }
+  if (critical_parity_of(settings) < tolerance || critical_parity_of(settings) > 2 * tolerance) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("with a tolerance of {0}, critical_parity must be from {0} to {1}",
+                             tolerance, 2 * tolerance)};
+  }
+  return Ok{};
+}
+
+uint32_t tolerance_of(const wire::ClusterSettings& settings) {
+  return settings.tolerance() == 0 ? kDefaultTolerance : settings.tolerance();
+}
+
+int fewest_racks(const wire::ClusterSettings& settings) {
+  return static_cast<int>(min_k_of(settings) + 2 * tolerance_of(settings));
+}
+
+std::optional<wire::Code> code_for(const wire::ClusterSettings& settings, int racks) {
+  if (!validate(settings) || racks < fewest_racks(settings)) return std::nullopt;
+  const uint32_t tolerance = tolerance_of(settings);
+  wire::Code code;
+  code.set_k(std::min(max_k_of(settings), racks - 2 * tolerance));
+  code.set_tolerance(tolerance);
+  code.set_critical_parity(critical_parity_of(settings));
+  // A bulk record's header must survive `tolerance` failures even if its bytes do not. Otherwise it
+  // leaves a gap in the log, and the critical blocks before the gap read as lost (R9). With k = 1
+  // that takes one more copy.
+  code.set_bulk_parity(code.k() == 1 ? tolerance : std::max(1U, tolerance - 1));
+  code.set_extra_slots(extra_slots_for(code, racks));
+  return code;
+}
+
+}  // namespace shardkeep

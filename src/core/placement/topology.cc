@@ -1,0 +1,47 @@
+#include "core/placement/topology.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/hash.h"
+
+namespace shardkeep {
+
+Topology::Topology(const std::vector<const wire::Member*>& members) {
+  std::map<std::string_view, std::vector<const wire::Member*>> by_rack;
+  for (const wire::Member* member : members) by_rack[member->rack()].push_back(member);
+
+  std::map<std::string_view, size_t> zones;  // A zone is identified by its first rack's index.
+  for (const auto& [name, nodes] : by_rack) {
+    Rack rack{.name = std::string(name), .hash = hash_of(name), .zone = racks_.size()};
+    std::string_view zone;
+    for (const wire::Member* node : nodes) {
+      const uint64_t capacity_bytes = std::max<uint64_t>(node->capacity_bytes(), 1);
+      rack.nodes.push_back({NodeId{node->node()}, capacity_bytes});
+      rack.capacity_bytes += static_cast<double>(capacity_bytes);
+      zone = std::max<std::string_view>(zone, node->zone());  // The nodes' labels may disagree.
+    }
+    if (!zone.empty()) rack.zone = zones.try_emplace(zone, rack.zone).first->second;
+    racks_.push_back(std::move(rack));
+  }
+}
+
+std::optional<size_t> Topology::index_of(std::string_view rack) const {
+  const auto found = std::ranges::lower_bound(racks_, rack, std::less<>(), &Rack::name);
+  if (found == racks_.end() || found->name != rack) return std::nullopt;
+  return found - racks_.begin();
+}
+
+std::shared_ptr<const Topology> TopologyCache::get() {
+  if (!topology_ || version_ != roster_.members_version()) {
+    std::vector<const wire::Member*> members;
+    for (const auto& [name, peer] : roster_.by_name()) {
+      if (!peer.replaced) members.push_back(&peer.member());
+    }
+    topology_ = std::make_shared<Topology>(members);
+    version_ = roster_.members_version();
+  }
+  return topology_;
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,51 @@
+// The cluster's members, grouped by rack and zone, in the form that placement needs.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "core/catalog/member_list.h"
+
+namespace shardkeep {
+
+struct Rack {
+  struct Node {
+    NodeId id{};
+    uint64_t capacity_bytes = 0;
+  };
+
+  std::string name;
+  uint64_t hash = 0;
+  size_t zone = 0;  // A rack without a zone label counts as a zone of its own.
+  // The total over all its nodes, up or down, so that every node ranks the racks the same way.
+  double capacity_bytes = 0;
+  std::vector<Node> nodes;
+};
+
+class Topology {
+ public:
+  explicit Topology(const std::vector<const wire::Member*>& members);
+
+  const std::vector<Rack>& racks() const { return racks_; }  // Sorted by name.
+  std::optional<size_t> index_of(std::string_view rack) const;
+
+ private:
+  std::vector<Rack> racks_;
+};
+
+// Caches the topology, and rebuilds it on demand when the members have changed.
+class TopologyCache {
+ public:
+  explicit TopologyCache(const Roster& roster) : roster_(roster) {}
+  std::shared_ptr<const Topology> get();
+
+ private:
+  const Roster& roster_;
+  uint64_t version_ = 0;
+  std::shared_ptr<const Topology> topology_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,75 @@
+#include "core/repair/admin_service.h"
+
+#include <algorithm>
+#include <set>
+
+#include "wire/reply.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr size_t kMaxChanges = 16;
+constexpr int kMaxDrained = 4096;
+
+void apply(const wire::Steer& steer, wire::RepairSettings& settings) {
+  std::set<std::string> drained(settings.drained().begin(), settings.drained().end());
+  if (steer.has_drain()) drained.insert(steer.drain());
+  if (steer.has_undrain()) drained.erase(steer.undrain());
+  settings.mutable_drained()->Assign(drained.begin(), drained.end());
+  if (steer.has_paused()) settings.set_paused(steer.paused());
+  if (steer.has_cap_bytes_per_s()) settings.set_cap_bytes_per_s(steer.cap_bytes_per_s());
+  if (steer.has_unpaced()) settings.set_unpaced(steer.unpaced());
+  if (steer.has_eager()) settings.set_eager(steer.eager());
+}
+
+}  // namespace
+
+void Steering::handle(const wire::Steer& steer, Responder respond) {
+  if (const auto refusal = refusal_of(steer)) return respond(*refusal, {});
+  const uint64_t number = ++changes_begun_;
+  const auto done = [this, number, respond = std::move(respond)](const Status& status) {
+    const auto finished = changes_.extract(number);
+    respond(status ? wire::Reply() : reply_of(wire::Reply::UNAVAILABLE, status.error().message),
+            {});
+  };
+  const auto edit = [steer](wire::ClusterSettings& settings) {
+    apply(steer, *settings.mutable_repair());
+  };
+  changes_[number] =
+      steer.has_forget()
+          ? membership_.forget(membership_.roster().find_name(steer.forget())->member(), done)
+          : membership_.change_settings(edit, done);
+}
+
+std::optional<wire::Reply> Steering::refusal_of(const wire::Steer& steer) const {
+  if (!membership_.ready() || changes_.size() >= kMaxChanges) {
+    return reply_of(wire::Reply::UNAVAILABLE, "this node is starting or busy; ask another");
+  }
+  if (steer.has_forget()) {
+    const KnownMember* known = membership_.roster().find_name(steer.forget());
+    if (known && !known->up) return std::nullopt;
+    return reply_of(wire::Reply::INVALID, "only a member that is down can be forgotten");
+  }
+  const auto& drained = membership_.settings().repair().drained();
+  const auto is_unknown = [&](const std::string& name) {
+    return !is_node_or_rack(name) && std::ranges::count(drained, name) == 0;
+  };
+  if ((steer.has_drain() && is_unknown(steer.drain())) ||
+      (steer.has_undrain() && is_unknown(steer.undrain()))) {
+    return reply_of(wire::Reply::INVALID,
+                    "no node or rack has that name; `shardkeep status` lists them");
+  }
+  if (steer.has_drain() && drained.size() >= kMaxDrained) {
+    return reply_of(wire::Reply::INVALID,
+                    "too many names are drained; undrain those that are gone");
+  }
+  return std::nullopt;
+}
+
+bool Steering::is_node_or_rack(const std::string& name) const {
+  return std::ranges::any_of(membership_.roster().by_name(), [&](const auto& entry) {
+    return !entry.second.replaced && (entry.first == name || entry.second.member().rack() == name);
+  });
+}
+
+}  // namespace shardkeep::repair

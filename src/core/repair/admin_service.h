@@ -1,0 +1,26 @@
+// Serves an operator's requests to drain, undrain, pause, cap and forget. They go into etcd, and
+// gossip brings them to every node within about a second.
+#pragma once
+
+#include <map>
+
+#include "core/catalog/membership.h"
+
+namespace shardkeep::repair {
+
+class Steering {
+ public:
+  explicit Steering(Membership& membership) : membership_(membership) {}
+
+  void handle(const wire::Steer& steer, Responder respond);
+
+ private:
+  std::optional<wire::Reply> refusal_of(const wire::Steer& steer) const;
+  bool is_node_or_rack(const std::string& name) const;
+
+  Membership& membership_;
+  uint64_t changes_begun_ = 0;
+  std::map<uint64_t, Pending> changes_;
+};
+
+}  // namespace shardkeep::repair

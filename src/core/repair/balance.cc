@@ -1,0 +1,191 @@
+#include "core/repair/balance.h"
+
+#include <algorithm>
+
+#include "core/repair/free_memory.h"
+#include "core/repair/manifest_changes.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr Duration kShortestPause = 20s;
+constexpr Duration kPausePerMember = 150ms;
+constexpr int kNodesDrawn = 32;
+// A move must leave its source fuller than its target by this much, so that none is ever undone.
+constexpr double kGapOfCapacity = 0.01;
+constexpr double kGapOfSource = 0.1;
+// More than the entries of a record take in an arena, with the longest name and all rounding.
+constexpr uint64_t kRecordOverheadBytes = 512;
+
+class Balance : public Operation {
+ public:
+  Balance(Workshop& shop, wire::SessionView view, const Loads& loads, std::set<NodeId> full,
+          Callback<bool> done)
+      : shop_(shop),
+        topology_(shop.health.topology()),
+        view_(std::move(view)),
+        full_(std::move(full)),
+        done_(std::move(done)),
+        loads_(loads) {
+    if (!full_.empty()) std::erase_if(loads_, [&](auto& of) { return !full_.contains(of.first); });
+    std::set<NodeId> nodes = targets_ = draw_targets();
+    for (const auto& [node, load] : loads_) nodes.insert(node);
+    step_ = ask_for_room(shop, nodes, [this](const FreeBytes& room) { on_room(room); });
+  }
+
+ private:
+  std::set<NodeId> draw_targets() {
+    std::set<NodeId> nodes;
+    Random& random = shop_.runtime.random;
+    for (int i = 0; i < kNodesDrawn && !loads_.empty(); ++i) {
+      const Rack& rack = topology_->racks()[random.below(topology_->racks().size())];
+      const NodeId node = rack.nodes[random.below(rack.nodes.size())].id;
+      if (shop_.health.fitness_for_repair(node) == Fitness::kGood) nodes.insert(node);
+    }
+    return nodes;
+  }
+
+  void on_room(const FreeBytes& room) {
+    double best_gap = 0;
+    for (const auto& [source_id, load] : loads_) {
+      for (const NodeId target_id : targets_) {
+        const KnownMember* source = shop_.membership.find(source_id);
+        const KnownMember* target = shop_.membership.find(target_id);
+        if (!source || !target || !room.contains(source_id) || !room.contains(target_id)) continue;
+        const double gap = gain_of(load, source->member(), room.at(source_id), target->member(),
+                                   room.at(target_id));
+        if (gap <= best_gap || !may_move(source->member(), target->member())) continue;
+        best_gap = gap;
+        source_ = source->member();
+        target_ = target->member();
+      }
+    }
+    if (best_gap == 0) return finish(done_, false);
+    if (!loads_.at(NodeId{source_.node()}).in_open_extent) return begin_moves();
+    step_ = roll(shop_, view_, {}, [this](const Status& status) {
+      status&& refresh() ? begin_moves() : finish(done_, false);
+    });
+  }
+
+  // Above 0 if the move is worth making. Neither kind of move can go on for ever: one goes to a
+  // node that is sure to take what is missing, and so ends the shortage, and the other only ever
+  // goes to an emptier node.
+  double gain_of(const Load& load, const wire::Member& source, Room on_source,
+                 const wire::Member& target, Room on_target) const {
+    if (on_target.in_one_piece < load.largest_missing) return 0;
+    const uint64_t needed = load.bytes + load.missing_bytes + load.records * kRecordOverheadBytes;
+    const bool ends_a_shortage = !full_.empty() && on_target.in_one_piece >= needed;
+    const double left =
+        ends_a_shortage ? 1 : fill_of(source, static_cast<double>(on_source.bytes + load.bytes));
+    const double taken = fill_of(target, static_cast<double>(on_target.bytes) -
+                                             static_cast<double>(load.bytes + load.missing_bytes));
+    return left * (1 - kGapOfSource) - kGapOfCapacity - taken;
+  }
+
+  static double fill_of(const wire::Member& member, double free_bytes) {
+    return 1 - free_bytes / static_cast<double>(std::max<uint64_t>(member.capacity_bytes(), 1));
+  }
+
+  // Within the rack; or to one that is new to the session, and whose zone has room for it.
+  bool may_move(const wire::Member& source, const wire::Member& target) const {
+    if (source.rack() == target.rack()) return true;
+    const auto zone_of = [&](const std::string& rack) {
+      const auto index = topology_->index_of(rack);
+      return index ? topology_->racks()[*index].zone : SIZE_MAX;
+    };
+    return std::ranges::all_of(view_.manifest().extents(), [&](const wire::Extent& extent) {
+      uint32_t in_zone = 0;
+      for (const wire::Slot& slot : extent.slots()) {
+        const std::string& rack = slot.holder().rack();
+        if (rack == target.rack()) return false;
+        if (rack != source.rack() && zone_of(rack) == zone_of(target.rack())) ++in_zone;
+      }
+      return in_zone < std::max(extent.code().bulk_parity(), 1U);
+    });
+  }
+
+  // A session keeps one set of racks, so if it leaves a rack, it does so with all its extents.
+  void begin_moves() {
+    const bool changes_rack = source_.rack() != target_.rack();
+    wire::Manifest after = view_.manifest();
+    for (wire::Extent& extent : *after.mutable_extents()) {
+      for (wire::Slot& slot : *extent.mutable_slots()) {
+        if (!extent.mark().closed() || slot.has_incoming()) continue;
+        const bool on_source = slot.holder().node() == source_.node();
+        if (!on_source && !(changes_rack && slot.holder().rack() == source_.rack())) continue;
+        name_incoming(slot, on_source ? target_ : neighbour_of_target(), shop_.runtime.random);
+        slot.set_balances(true);
+      }
+    }
+    shop_.runtime.counters.add("repair.balancings");
+    step_ = swap_slots(shop_, view_.manifest(), after, [=, this](const Status& status) {
+      if (!status || !changes_rack || !refresh()) return finish(done_, status.ok());
+      step_ = roll(shop_, view_, nodes_in(source_.rack(), Fitness::kOut),
+                   [this](const Status&) { finish(done_, true); });
+    });
+  }
+
+  const wire::Member& neighbour_of_target() {
+    const std::vector<NodeId> nodes = nodes_in(target_.rack(), Fitness::kGood);
+    if (nodes.empty()) return target_;
+    return shop_.membership.find(nodes[shop_.runtime.random.below(nodes.size())])->member();
+  }
+
+  std::vector<NodeId> nodes_in(const std::string& rack, Fitness worst) const {
+    std::vector<NodeId> nodes;
+    const auto index = topology_->index_of(rack);
+    if (!index) return nodes;
+    for (const Rack::Node& node : topology_->racks()[*index].nodes) {
+      if (shop_.health.fitness_for_repair(node.id) <= worst) nodes.push_back(node.id);
+    }
+    return nodes;
+  }
+
+  bool refresh() {
+    const ManifestRead* read = shop_.cache.find(view_.manifest().name());
+    if (!read || !read->manifest || read->manifest->id() != view_.manifest().id()) return false;
+    view_ = view_of(shop_, *read);
+    return true;
+  }
+
+  Workshop& shop_;
+  const std::shared_ptr<const Topology> topology_;
+  wire::SessionView view_;
+  const std::set<NodeId> full_;  // If any, only these are sources.
+  Callback<bool> done_;
+  Loads loads_;
+  std::set<NodeId> targets_;
+  wire::Member source_;
+  wire::Member target_;
+  Pending step_;
+};
+
+}  // namespace
+
+Duration balancing_pause(Workshop& shop) {
+  const auto members = std::ssize(shop.membership.roster().by_name());
+  return shop.runtime.random.around(std::max(kShortestPause, kPausePerMember * members));
+}
+
+Pending balance(Workshop& shop, wire::SessionView view, const Loads& loads, Callback<bool> done) {
+  return std::make_unique<Balance>(shop, std::move(view), loads, std::set<NodeId>{},
+                                   std::move(done));
+}
+
+Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Loads& loads,
+                         Callback<bool> done) {
+  std::set<NodeId> full;
+  bool is_settled = true;
+  for (const wire::Extent& extent : view.manifest().extents()) {
+    for (const wire::Slot& slot : extent.slots()) {
+      is_settled &= !slot.has_incoming();
+      const NodeId node{slot.holder().node()};
+      const bool lacks = loads.contains(node) && loads.at(node).missing_bytes > 0;
+      if (lacks && shop.health.is_shunned(node)) full.insert(node);
+    }
+  }
+  if (full.empty() || !is_settled) return shop.runtime.clock.after({}, [done] { done(false); });
+  return std::make_unique<Balance>(shop, std::move(view), loads, std::move(full), std::move(done));
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,65 @@
+#include "core/repair/damage_reporter.h"
+
+#include "core/catalog/manifests.h"
+#include "core/paxos/mark.h"
+#include "core/repair/steward.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr Duration kTick = 1s;
+constexpr Duration kMarkExpectedWithin = 5s;
+constexpr int kMaxDoublings = 6;
+
+}  // namespace
+
+Lookout::Lookout(Workshop& shop) : shop_(shop) {
+  timer_ = shop.runtime.clock.after(shop.runtime.random.around(kTick), [this] { tick(); });
+}
+
+void Lookout::tick() {
+  timer_ = shop_.runtime.clock.after(kTick, [this] { tick(); });
+  for (const std::string& session : shop_.store.take_damaged()) raise(session);
+  find_strays();
+  for (auto at = alerts_.begin(); at != alerts_.end();) {
+    at = send(at->first, at->second) ? std::next(at) : alerts_.erase(at);
+  }
+}
+
+void Lookout::raise(const std::string& session) {
+  shop_.runtime.counters.add("repair.alerts");
+  alerts_[session] = {.look = true};
+}
+
+void Lookout::find_strays() {
+  std::erase_if(last_put_, [&](const auto& entry) {
+    if (shop_.now() - entry.second < kMarkExpectedWithin) return false;
+    const HoldingView* holding = shop_.store.find(entry.first);
+    const auto last = holding ? holding->last_record() : std::nullopt;
+    if (last && !includes(holding->state.vote().mark().last_run(), *last)) {
+      raise(holding->state.session());
+    }
+    return true;
+  });
+}
+
+// Says whether the alert is still wanted.
+bool Lookout::send(const std::string& session, Alert& alert) {
+  const ManifestRead* read = shop_.cache.find(session);
+  if (!shop_.store.sessions().contains(session)) return false;
+  if (!read || !read->manifest || shop_.now() < alert.next_try) return true;
+  const std::optional<NodeId> steward = steward_of(*read->manifest, shop_.membership);
+  if (!steward) return true;
+  Peer& peer = shop_.peer(*steward);
+  if (alert.tries > 0) peer.tell(hint_of(read->manifest->name(), *read));
+  alert.next_try = shop_.now() + kTick * (1 << std::min(alert.tries++, kMaxDoublings));
+  wire::Request request;
+  request.mutable_alert()->set_session(session);
+  request.mutable_alert()->set_look(alert.look);
+  alert.call = peer.call(request, [this, session](const wire::Reply& reply) {
+    if (reply.status() == wire::Reply::OK) alerts_.erase(std::string(session));
+  });
+  return true;
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,39 @@
+// A holder's part in repair: it tells a session's steward what only a holder can see, which is a
+// fragment that it has dropped as corrupt, and a record whose writer never came back with a mark.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "core/repair/repair_context.h"
+
+namespace shardkeep::repair {
+
+class Lookout {
+ public:
+  explicit Lookout(Workshop& shop);
+
+  void on_put(HoldingKey key) { last_put_[key] = shop_.now(); }
+  // Makes sure that the session's new steward knows, in case it has missed a hint.
+  void hand_over(const std::string& session) { alerts_[session]; }
+
+ private:
+  struct Alert {
+    bool look = false;
+    int tries = 0;
+    Time next_try{};
+    Pending call;
+  };
+
+  void tick();
+  void raise(const std::string& session);
+  void find_strays();
+  bool send(const std::string& session, Alert& alert);
+
+  Workshop& shop_;
+  std::map<HoldingKey, Time> last_put_;
+  std::map<std::string, Alert> alerts_;  // Only of sessions that are held here.
+  Pending timer_;
+};
+
+}  // namespace shardkeep::repair

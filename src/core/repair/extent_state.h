@@ -1,0 +1,59 @@
+// One extent as a census found it: the facts from which an agenda is drawn up. They are gathered
+// record by record, so that deciding what to do with the slots needs no loop over the records.
+#pragma once
+
+#include "core/repair/block_table.h"
+#include "core/repair/inventory.h"
+
+namespace shardkeep::repair {
+
+struct LiveRecord : ListedRecord {
+  bool critical = false;
+  int wanted = 0;  // Its class's n.
+  int margin = 0;
+  SlotMask held;  // By either node of the slot.
+
+  int missing() const { return wanted - static_cast<int>(held.count()); }
+};
+
+struct ExtentState {
+  // `mark` was chosen before the census began, and `blocks` is at that mark or a later one.
+  ExtentState(const Health& health, const ExtentStock& stock, const wire::Mark& mark,
+              const BlockTable& blocks);
+  // Is called once for each record of the stock.
+  void add(const ListedRecord& record);
+
+  const wire::Extent& extent;
+  const ExtentStock& stock;
+  const BlockTable& blocks;
+  const ExtentId id;
+  const bool is_open;
+  const wire::Mark& mark;
+
+  SlotMask silent;   // A node of the slot did not answer.
+  SlotMask staying;  // Its holder has answered, and is not on its way out.
+  // How many more slots may fail before a block, a header or the vote is lost.
+  int margin = kMaxSlots;
+  uint32_t logged = 0;    // The number of the mark's records that were listed.
+  bool is_short = false;  // A live record has fewer fragments than its n.
+  bool silent_may_have_a_lost_block = false;
+  int most_wanted = 0;  // The highest n of a block that can be read.
+  // Where a node lacks a header of the log, or a fragment that the slot's other node has and that
+  // is not surplus.
+  ListedRecord::Slots holders_lack;
+  ListedRecord::Slots incoming_lack;
+  SlotMask incoming_could_add;  // It lacks its fragment of a short block that can be read.
+
+  bool includes(RecordId record) const { return stock.runs.includes(mark, record); }
+  int width() const { return extent.slots_size(); }
+  int k() const { return static_cast<int>(extent.code().k()); }
+  bool is_whole_census() const { return stock.from == 0; }
+  // Whether something is lost that silent nodes may still have enough of.
+  bool needs_the_silent() const;
+  // Empty unless the record, which is in the log, is the latest for its block.
+  std::optional<LiveRecord> if_live(const ListedRecord& record) const;
+};
+
+bool is_leaving(const Health& health, NodeId node);
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,49 @@
+#include "core/repair/free_memory.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr Duration kPatience = 500ms;
+
+class AskForRoom : public Operation {
+ public:
+  AskForRoom(Workshop& shop, const std::set<NodeId>& nodes,
+             std::function<void(const FreeBytes&)> done)
+      : clock_(shop.runtime.clock), done_(std::move(done)) {
+    wire::Request ping;
+    ping.mutable_ping();
+    for (const NodeId node : nodes) {
+      calls_[node] = shop.peer(node).call(ping, [this, node](const wire::Reply& reply) {
+        if (reply.status() == wire::Reply::OK) {
+          room_[node] = {reply.free_bytes(), reply.largest_free_bytes()};
+        }
+        const auto finished = calls_.extract(node);
+        if (calls_.empty()) end_after({});
+      });
+    }
+    end_after(calls_.empty() ? Duration{} : kPatience);
+  }
+
+ private:
+  void end_after(Duration delay) {
+    timer_ = clock_.after(delay, [this] {
+      calls_.clear();
+      finish(done_, FreeBytes(std::move(room_)));
+    });
+  }
+
+  Clock& clock_;
+  std::function<void(const FreeBytes&)> done_;
+  FreeBytes room_;
+  std::map<NodeId, Pending> calls_;
+  Pending timer_;
+};
+
+}  // namespace
+
+Pending ask_for_room(Workshop& shop, const std::set<NodeId>& nodes,
+                     std::function<void(const FreeBytes&)> done) {
+  return std::make_unique<AskForRoom>(shop, nodes, std::move(done));
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,14 @@
+// Frees what may go in an extent (R13): what the owner's releases missed, and what a writer left
+// behind when it died. It also finds fragments beyond a record's n.
+#pragma once
+
+#include "core/repair/repair_plan.h"
+#include "core/repair/steps.h"
+
+namespace shardkeep::repair {
+
+// For the records of one step: sends the releases, adds surpluses to the orders, and notes strays.
+void tidy(Workshop& shop, const Findings& findings, const ExtentState& state, const Step& step,
+          Agenda& agenda, Orders& orders);
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,246 @@
+#include "core/repair/inventory.h"
+
+#include <algorithm>
+#include <list>
+
+#include "wire/extent.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr Duration kTick = 50ms;
+// The listings of a long session, all at once, would hold up this node's reads for milliseconds.
+constexpr Duration kBetweenExtents = 1ms;
+// How long a node may be silent, if the member list has it as down and if it does not.
+constexpr Duration kPatienceWithTheDown = 500ms;
+constexpr Duration kPatience = 2s;
+
+bool comes_before(const ListedRecord& record, RecordId id) { return record.id < id; }
+
+ListedRecord keep(wire::RecordHeader& header, google::protobuf::Arena& arena) {
+  using google::protobuf::Arena;
+  ListedRecord record{id_of(header)};
+  if (const std::string& name = header.block().name(); !name.empty()) {
+    char* kept = Arena::CreateArray<char>(&arena, name.size());
+    record.name = {kept, name.copy(kept, name.size())};
+    header.mutable_block()->clear_name();
+  }
+  record.header = &(*Arena::CreateMessage<wire::RecordHeader>(&arena) = header);
+  return record;
+}
+
+class TakeCensus : public Operation {
+ public:
+  TakeCensus(Workshop& shop, const wire::Manifest& manifest, const Scope& scope, uint64_t stamp,
+             std::set<NodeId>& silent, std::function<void(Census)> done)
+      : shop_(shop), stamp_(stamp), silent_(silent), passed_over_(silent), done_(std::move(done)) {
+    google::protobuf::ArenaOptions options;
+    options.max_block_size = 64 * kKiB;
+    census_.headers = std::make_unique<google::protobuf::Arena>(options);
+    for (const wire::Extent& extent : manifest.extents()) {
+      const auto from = scope.find(ExtentId{extent.id()});
+      if (from != scope.end()) census_.extents.emplace_back(extent, from->second);
+    }
+    unasked_ = census_.extents.size();
+    if (unasked_ > 0) ask_about_the_next(manifest);
+    tick_after(is_complete() ? Duration{} : kTick);
+  }
+
+ private:
+  struct Question {
+    ExtentStock& extent;
+    Stock& stock;
+    Duration waited{};
+    Pending call;
+  };
+  using QuestionAt = std::list<Question>::iterator;
+
+  void ask_about_the_next(const wire::Manifest& manifest) {
+    ask_about(manifest, census_.extents[--unasked_]);
+    if (is_complete()) tick_after({});
+    if (unasked_ == 0) return;
+    pause_ =
+        shop_.runtime.clock.after(kBetweenExtents, [&, this] { ask_about_the_next(manifest); });
+  }
+
+  bool is_complete() const { return questions_.empty() && unasked_ == 0; }
+
+  void ask_about(const wire::Manifest& manifest, ExtentStock& extent) {
+    for (auto& [holder, incoming] : extent.slots) {
+      if (!passed_over_.contains(holder.node)) list(add(extent, holder), extent.from);
+      if (!incoming || passed_over_.contains(incoming->node)) continue;
+      // Until it has adopted the slot, it may be about to free what it lists as garbage.
+      const QuestionAt question = add(extent, *incoming);
+      call(question, adopt_request(manifest, extent.extent, holder.slot),
+           [=, this](const wire::Reply& reply) {
+             if (reply.status() == wire::Reply::OK) return list(question, question->extent.from);
+             if (reply.status() == wire::Reply::FULL) shop_.health.shun(question->stock.node);
+             close(question, reply.status() == wire::Reply::FULL ? Stock::Answer::kEmpty
+                                                                 : Stock::Answer::kSilent);
+           });
+    }
+  }
+
+  QuestionAt add(ExtentStock& extent, Stock& stock) {
+    return questions_.insert(questions_.end(), {extent, stock});
+  }
+
+  void call(QuestionAt question, const wire::Request& request, ReplyHandler on_reply) {
+    question->waited = {};
+    question->call = shop_.peer(question->stock.node).call(request, std::move(on_reply));
+  }
+
+  void list(QuestionAt question, uint32_t from) {
+    wire::Request request;
+    request.set_priority(wire::PACED);
+    wire::List& list = *request.mutable_list();
+    list.mutable_slot()->set_extent(question->extent.extent.id());
+    list.mutable_slot()->set_slot(question->stock.slot);
+    list.set_from(from);
+    list.set_stamp(stamp_);
+    call(question, request, [=, this](wire::Reply& reply) {
+      if (reply.status() == wire::Reply::NO_SLOT) return close(question, Stock::Answer::kEmpty);
+      if (reply.status() != wire::Reply::OK) return close(question, Stock::Answer::kSilent);
+      question->stock.incarnation = Incarnation{reply.listing().incarnation()};
+      question->extent.add(question->stock, *reply.mutable_listing(), *census_.headers);
+      const uint32_t next = reply.listing().next();
+      next > from ? this->list(question, next) : close(question, Stock::Answer::kListed);
+    });
+  }
+
+  void close(QuestionAt question, Stock::Answer answer) {
+    question->extent.conclude(question->stock, answer);
+    if (answer == Stock::Answer::kSilent) silent_.insert(question->stock.node);
+    questions_.erase(question);
+    if (is_complete()) tick_after({});
+  }
+
+  // Time is counted in ticks, so a pause of this process does not pass for the holders' silence.
+  void tick_after(Duration delay) {
+    timer_ = shop_.runtime.clock.after(delay, [this] {
+      for (auto next = questions_.begin(); next != questions_.end();) {
+        const QuestionAt question = next++;
+        question->waited += kTick;
+        if (is_overdue(*question)) close(question, Stock::Answer::kSilent);
+      }
+      if (!is_complete()) return tick_after(kTick);
+      timer_ = nullptr;
+      finish(done_, std::move(census_));
+    });
+  }
+
+  // A node that is down and has long owed us another answer is not waited for again.
+  bool is_overdue(const Question& question) const {
+    const NodeId node = question.stock.node;
+    if (shop_.membership.is_up(node)) return question.waited >= kPatience;
+    return std::max(question.waited, shop_.peer(node).silence(shop_.now())) >= kPatienceWithTheDown;
+  }
+
+  Workshop& shop_;
+  const uint64_t stamp_;
+  std::set<NodeId>& silent_;
+  const std::set<NodeId> passed_over_;
+  std::function<void(Census)> done_;
+  Census census_;
+  size_t unasked_ = 0;  // So many of the first extents.
+  std::list<Question> questions_;
+  Pending timer_;
+  Pending pause_;
+};
+
+}  // namespace
+
+void ListedRecord::copy_header_to(wire::RecordHeader& whole) const {
+  whole = *header;
+  if (!name.empty()) whole.mutable_block()->set_name(std::string(name));
+}
+
+ExtentStock::ExtentStock(const wire::Extent& extent, uint32_t from)
+    : extent(extent), from(from), slots(extent.slots_size()) {
+  for (int slot = 0; slot < extent.slots_size(); ++slot) {
+    const wire::Slot& named = extent.slots(slot);
+    slots[slot].holder = {NodeId{named.holder().node()}, slot};
+    if (!named.has_incoming()) continue;
+    slots[slot].incoming = Stock{NodeId{named.incoming().node()}, slot, true};
+    if (named.reversed()) std::swap(slots[slot].holder.node, slots[slot].incoming->node);
+  }
+}
+
+ListedRecord ExtentStock::at(size_t index) const {
+  const auto only = [](ListedRecord::Slots slots, SlotMask listed) {
+    return ListedRecord::Slots{slots.header & listed, slots.fragment & listed};
+  };
+  const ListedRecord& record = records_[index];
+  return {record.id, record.header, record.name, only(record.holders, listed_holders_),
+          only(record.incoming, listed_incoming_)};
+}
+
+std::optional<ListedRecord> ExtentStock::find(RecordId id) const {
+  const auto found = std::lower_bound(records_.begin(), records_.end(), id, comes_before);
+  if (found == records_.end() || found->id != id) return std::nullopt;
+  return at(found - records_.begin());
+}
+
+// All slots list nearly the same records in the same order, so there is rarely a need to search,
+// and new records belong at the end or near it.
+void ExtentStock::add(const Stock& stock, wire::Listing& page, google::protobuf::Arena& headers) {
+  std::vector<ListedRecord> added;
+  auto next = records_.begin();
+  std::optional<RecordId> last;
+  for (auto& entry : *page.mutable_entries()) {
+    const RecordId id = id_of(entry.header());
+    if (!is_well_formed(entry.header()) || id.number < from || id <= last) continue;
+    last = id;
+    runs.learn(entry.header());
+    if (next != records_.end() && next->id < id) {
+      next = std::lower_bound(next, records_.end(), id, comes_before);
+    }
+    const bool is_known = next != records_.end() && next->id == id;
+    if (!is_known) added.push_back(keep(*entry.mutable_header(), headers));
+    ListedRecord& record = is_known ? *next++ : added.back();
+    ListedRecord::Slots& side = stock.is_incoming ? record.incoming : record.holders;
+    side.header.set(stock.slot);
+    side.fragment.set(stock.slot, entry.held());
+  }
+  if (added.empty()) return;
+  const auto first_added = records_.insert(records_.end(), added.begin(), added.end());
+  std::inplace_merge(std::lower_bound(records_.begin(), first_added, added[0].id, comes_before),
+                     first_added, records_.end(),
+                     [](const ListedRecord& a, const ListedRecord& b) { return a.id < b.id; });
+}
+
+void ExtentStock::conclude(Stock& stock, Stock::Answer answer) {
+  stock.answer = answer;
+  (stock.is_incoming ? listed_incoming_ : listed_holders_).set(stock.slot, stock.is_listed());
+}
+
+std::vector<size_t> Census::sizes() const {
+  std::vector<size_t> sizes;
+  sizes.reserve(extents.size());
+  for (const ExtentStock& stock : extents) sizes.push_back(stock.size());
+  return sizes;
+}
+
+Pending take_census(Workshop& shop, const wire::Manifest& manifest, const Scope& scope,
+                    uint64_t stamp, std::set<NodeId>& silent, std::function<void(Census)> done) {
+  return std::make_unique<TakeCensus>(shop, manifest, scope, stamp, silent, std::move(done));
+}
+
+wire::Slot unreversed(wire::Slot slot) {
+  if (slot.reversed() && slot.has_incoming()) slot.mutable_holder()->Swap(slot.mutable_incoming());
+  slot.clear_reversed();
+  return slot;
+}
+
+wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot) {
+  wire::Request request;
+  wire::Agree& adopted = *request.mutable_adopt()->mutable_slot();
+  adopted.set_extent(extent.id());
+  adopted.set_slot(slot);
+  adopted.set_session(manifest.name());
+  adopted.set_session_id(manifest.id());
+  adopted.set_position(extent.position());
+  return request;
+}
+
+}  // namespace shardkeep::repair

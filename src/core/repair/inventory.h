@@ -1,0 +1,115 @@
+// Asks every holder of some extents what it has. Unlike a reader's survey, it waits for all of
+// them, and keeps their answers apart. It is also the steward's own probe of those that seem down.
+#pragma once
+
+#include <google/protobuf/arena.h>
+
+#include <boost/container/deque.hpp>
+#include <map>
+#include <optional>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "core/flow/slots.h"
+#include "core/paxos/runs.h"
+#include "core/repair/repair_context.h"
+
+namespace shardkeep::repair {
+
+// One record, and the slots that listed it. It owns nothing, so a census is cheap to destroy.
+struct ListedRecord {
+  struct Slots {
+    SlotMask header;
+    SlotMask fragment;
+  };
+
+  RecordId id;
+  // Without its name: as a string, each name would have to be freed by itself.
+  const wire::RecordHeader* header = nullptr;
+  std::string_view name;
+  Slots holders;
+  Slots incoming;
+
+  void copy_header_to(wire::RecordHeader& whole) const;
+  SlotMask headers() const { return holders.header | incoming.header; }
+  SlotMask fragments() const { return holders.fragment | incoming.fragment; }
+};
+
+// One node's part in one slot.
+struct Stock {
+  enum class Answer : uint8_t { kSilent, kEmpty, kListed };
+
+  NodeId node{};
+  int slot = 0;
+  bool is_incoming = false;
+  Answer answer = Answer::kSilent;
+  Incarnation incarnation{};
+
+  bool is_listed() const { return answer == Answer::kListed; }
+  bool is_silent() const { return answer == Answer::kSilent; }
+  bool has_header(const ListedRecord& record) const { return side(record).header[slot]; }
+  bool has_fragment(const ListedRecord& record) const { return side(record).fragment[slot]; }
+
+ private:
+  const ListedRecord::Slots& side(const ListedRecord& record) const {
+    return is_incoming ? record.incoming : record.holders;
+  }
+};
+
+// The old holder and the new one, even if the slot is `reversed`.
+struct SlotStock {
+  Stock holder;
+  std::optional<Stock> incoming;
+};
+
+class ExtentStock {
+ public:
+  ExtentStock(const wire::Extent& extent, uint32_t from);
+
+  const wire::Extent& extent;
+  const uint32_t from;  // Earlier records were not asked about.
+  std::vector<SlotStock> slots;
+  Runs runs;  // By the links in the listed headers.
+
+  // All records that anyone has, in the log or not, are numbered in the order of their ids. A node
+  // that fell silent in the middle of its listing counts for none of them.
+  size_t size() const { return records_.size(); }
+  ListedRecord at(size_t index) const;
+  std::optional<ListedRecord> find(RecordId id) const;
+
+  void add(const Stock& stock, wire::Listing& page, google::protobuf::Arena& headers);
+  void conclude(Stock& stock, Stock::Answer answer);
+
+ private:
+  using Blocks = boost::container::deque_options_t<boost::container::block_size<64>>;
+
+  boost::container::deque<ListedRecord, void, Blocks> records_;
+  SlotMask listed_holders_;
+  SlotMask listed_incoming_;
+};
+
+struct Census {
+  std::vector<ExtentStock> extents;  // In the manifest's order.
+  std::unique_ptr<google::protobuf::Arena> headers;
+
+  // The number of records of each extent, as `in_steps` takes them.
+  std::vector<size_t> sizes() const;
+};
+
+// The first record to ask about, in each extent that is to be asked about at all.
+using Scope = std::map<ExtentId, uint32_t>;
+
+// The slots remember the stamp, unless it is 0: see trim.h. Nodes in `silent` are not asked, and
+// those that do not answer are added, so that a series of censuses waits for each only once. The
+// manifest must outlive the census.
+[[nodiscard]] Pending take_census(Workshop& shop, const wire::Manifest& manifest,
+                                  const Scope& scope, uint64_t stamp, std::set<NodeId>& silent,
+                                  std::function<void(Census)> done);
+
+wire::Slot unreversed(wire::Slot slot);
+
+// Without headers.
+wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot);
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,50 @@
+// What a steward has learned of a session's log, and how it learns more. The headers themselves are
+// kept only for the few extents that are being looked at.
+#pragma once
+
+#include "core/repair/block_table.h"
+#include "core/repair/inventory.h"
+#include "core/session/log_end.h"
+
+namespace shardkeep::repair {
+
+struct LogSummary {
+  BlockTable blocks;
+  // The newest end that `blocks` knows: the manifest's revision, its open extent, and that one's
+  // number of records.
+  int64_t revision = 0;
+  ExtentId open{};
+  uint64_t position = 0;
+  uint32_t length = 0;
+
+  void set_end(const wire::SessionView& view, const wire::Mark& mark);
+  // Cutting off so many blocks would take too long for one event. A new summary is made instead.
+  bool is_cut_deeply_by(const wire::Mark& mark) const;
+};
+
+// An extent's final mark, or `open` if it has none yet.
+const wire::Mark& mark_of(const wire::Extent& extent, const wire::Mark& open);
+
+// Learns the extents of a census, which are older than all that the summary knows.
+[[nodiscard]] Pending learn_older(Workshop& shop, LogSummary& summary, const Census& census,
+                                  const wire::Mark& open, std::function<void()> done);
+
+// Learns an extent's records from number `from` on, which are newer than all that the summary
+// knows. It ends with false if one is missing, and the summary is then of no more use.
+[[nodiscard]] Pending learn_newer(Workshop& shop, LogSummary& summary, const ExtentStock& stock,
+                                  const wire::Mark& mark, uint32_t from,
+                                  std::function<void(bool)> done);
+
+// Finds the end of the log again, starting from `view`, and learns what has been written since the
+// summary's end. It ends with the view that it has reached. After an error the summary is of no
+// more use.
+[[nodiscard]] Pending learn_up_to_now(Workshop& shop, LogSummary& summary, wire::SessionView view,
+                                      std::set<NodeId>& silent, Callback<wire::SessionView> done);
+
+// How long a steward tries to find the end of a log.
+inline constexpr Duration kPatienceWithTheEnd = 4s;
+
+// The error of a look that has to begin again.
+Error outdated();
+
+}  // namespace shardkeep::repair

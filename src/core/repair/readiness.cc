@@ -1,0 +1,99 @@
+#include "core/repair/readiness.h"
+
+#include <fmt/core.h>
+
+#include "base/printable.h"
+
+namespace shardkeep::repair {
+namespace {
+
+// A pass over 4,000 members takes about 13 s. It may need a new connection to each.
+constexpr size_t kMembersPerBatch = 32;
+constexpr Duration kPauseBetweenBatches = 100ms;
+constexpr Duration kReplyTimeout = 2s;
+// A session can pass from a steward that has not been asked yet to one that has. The next pass
+// finds it.
+constexpr int kCleanPassesNeeded = 2;
+
+}  // namespace
+
+Readiness::Readiness(Runtime runtime, Transport& transport, Membership& membership,
+                     Witness& witness)
+    : runtime_(runtime), transport_(transport), membership_(membership), witness_(witness) {
+  if (witness.is_caught_up()) return;
+  timer_ = runtime_.clock.after(0s, [this] { begin_pass(); });
+  subscription_ = membership.on_member_change([this](const KnownMember&) {
+    if (membership_.is_newcomer()) witness_.set_caught_up();
+  });
+}
+
+std::string Readiness::waiting_for() const {
+  return witness_.is_caught_up() || most_are_stopped_ ? "" : waiting_for_;
+}
+
+void Readiness::begin_pass() {
+  if (witness_.is_caught_up()) return;
+  if (!membership_.ready()) {
+    timer_ = runtime_.clock.after(kPauseBetweenBatches, [this] { begin_pass(); });
+    return;
+  }
+  if (clean_passes_ == kCleanPassesNeeded) return witness_.set_caught_up();
+  ++clean_passes_;
+  confirmations_ = unreachable_ = 0;
+  for (const auto& [name, member] : membership_.roster().by_name()) to_ask_.push_back(member.id());
+  // Nodes that start together should not all ask the same member at once.
+  std::ranges::shuffle(to_ask_, runtime_.random.engine());
+  ask_next_batch();
+}
+
+void Readiness::ask_next_batch() {
+  wire::Request request;
+  request.mutable_check_repaired()->set_node(membership_.self().node());
+  request.mutable_check_repaired()->set_incarnation(membership_.self().incarnation());
+  while (!to_ask_.empty() && unconfirmed_.size() < kMembersPerBatch) {
+    const NodeId member = to_ask_.back();
+    to_ask_.pop_back();
+    // The sessions of a member that is down have other stewards.
+    if (!membership_.is_up(member)) continue;
+    unconfirmed_[member] =
+        transport_.call(membership_.find(member)->member().address(), request, {},
+                        [this, member](const wire::Reply& reply) { on_reply(member, reply); });
+  }
+  awaited_replies_ = unconfirmed_.size();
+  timer_ = runtime_.clock.after(unconfirmed_.empty() ? 0s : kReplyTimeout, [this] { end_batch(); });
+}
+
+void Readiness::on_reply(NodeId member, const wire::Reply& reply) {
+  // INVALID comes from a version that does not know the question, and never will.
+  if (reply.status() == wire::Reply::OK || reply.status() == wire::Reply::INVALID) {
+    ++confirmations_;
+    unconfirmed_.erase(member);
+  } else if (reply.status() == wire::Reply::UNREACHABLE) {
+    ++unreachable_;
+    clean_passes_ = 0;  // The next pass will show whether it is down.
+    unconfirmed_.erase(member);
+  }
+  if (--awaited_replies_ == 0) timer_ = runtime_.clock.after(0s, [this] { end_batch(); });
+}
+
+// Members that have repair left, or did not answer, are asked again before any other.
+void Readiness::end_batch() {
+  for (const auto& [member, call] : std::exchange(unconfirmed_, {})) {
+    clean_passes_ = 0;
+    most_are_stopped_ = false;
+    to_ask_.push_back(member);
+    if (const KnownMember* known = membership_.find(member)) {
+      waiting_for_ = fmt::format("{} to report that this node's votes and fragments are restored",
+                                 printable(known->member().name()));
+    }
+  }
+  // The first nodes to start after a power cut are too few to find out that the others are down,
+  // and must not hold up their start. They go on asking.
+  if (to_ask_.empty()) {
+    most_are_stopped_ = unreachable_ >= confirmations_;
+  }
+  timer_ = runtime_.clock.after(kPauseBetweenBatches,
+                                [this] { to_ask_.empty() ? begin_pass() : ask_next_batch(); });
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,269 @@
+#include "core/repair/rebuilder.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "coding/checksum.h"
+#include "coding/reed_solomon.h"
+#include "wire/reply.h"
+
+namespace shardkeep::repair {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+using wire::Reply;
+
+// Enough to keep the window full between blocks. Less urgent jobs do not count against these.
+constexpr size_t kFetchesAtOnce = 4;
+constexpr size_t kFetchesAtOnceUnpaced = 64;
+constexpr size_t kMaxJobsHandingOn = 32;
+constexpr Seconds kRateOver = 2s;
+
+bool is_copy(const wire::Restore& order) {
+  return order.sources_size() == 1 && order.sources(0).slot() == order.slot() &&
+         order.others().empty();
+}
+
+bool is_sound(const wire::Restore& order) {
+  SlotMask slots;
+  const auto is_new = [&](uint32_t slot) {
+    return slot < kMaxSlots && !slots[slot] && slots.set(slot).any();
+  };
+  if (order.k() < 1 || order.k() > kMaxSlots || !is_storable(order.header())) return false;
+  if (!std::ranges::all_of(order.sources(), is_new, &wire::Restore::Site::slot)) return false;
+  slots.reset();
+  return is_new(order.slot()) &&
+         std::ranges::all_of(order.others(), is_new, &wire::Restore::Site::slot);
+}
+
+size_t fragment_bytes(const wire::Restore& order) {
+  return fragment_size(order.header().block().size(), static_cast<int>(order.k()));
+}
+
+}  // namespace
+
+Rebuilder::FragmentName Rebuilder::Job::name() const {
+  return {{ExtentId{order.extent()}, order.slot()}, id_of(order.header())};
+}
+
+Rebuilder::Rebuilder(Workshop& shop)
+    : shop_(shop), subscription_(shop.membership.on_settings_change([this] { on_settings(); })) {}
+
+void Rebuilder::on_settings() {
+  next_start_ = Time::min();
+  while (shop_.settings().paused() && !jobs_.empty()) {
+    end(jobs_.begin()->second, Reply::UNAVAILABLE);
+  }
+  pump_after({});
+}
+
+void Rebuilder::handle(const wire::Request& request, Responder respond) {
+  const wire::Restore& order = request.restore();
+  if (!is_sound(order)) return respond(reply_of(Reply::INVALID), {});
+  if (shop_.settings().paused() || jobs_.size() >= kMaxJobs) {
+    return respond(reply_of(Reply::UNAVAILABLE), {});
+  }
+  const auto priority = std::clamp(request.priority(), wire::REPAIR_NO_MARGIN, wire::MAINTENANCE);
+  Job job{{priority, !is_copy(order), ++jobs_taken_}, order, std::move(respond)};
+
+  // A steward that has started over, or its successor, asks again for what is under way.
+  if (const auto twin = by_name_.find(job.name()); twin != by_name_.end()) {
+    if (twin->second->stage != Stage::kQueued) {
+      return std::exchange(twin->second->respond, job.respond)(reply_of(Reply::UNAVAILABLE), {});
+    }
+    end(*twin->second, Reply::UNAVAILABLE);
+  }
+  const Turn turn = job.turn;
+  Job& queued = jobs_[turn] = std::move(job);
+  by_name_[queued.name()] = &queued;
+  enter(queued, Stage::kQueued);
+  pump_after({});
+}
+
+void Rebuilder::enter(Job& job, Stage stage) {
+  job.stage = stage;
+  job.deadline = shop_.runtime.clock.after(stage == Stage::kFetching ? kLongestFetch : kLongestWait,
+                                           [this, &job] { end(job, Reply::UNAVAILABLE); });
+}
+
+void Rebuilder::pump_after(Duration delay) {
+  pump_ = shop_.runtime.clock.after(delay, [this] { pump(); });
+}
+
+// Copies wait for nothing but each other, so two nodes that hand on to each other cannot stall.
+void Rebuilder::pump() {
+  const size_t at_once = shop_.settings().unpaced() ? kFetchesAtOnceUnpaced : kFetchesAtOnce;
+  const size_t handing_on = std::ranges::count(
+      jobs_, Stage::kHandingOn, [](const auto& entry) { return entry.second.stage; });
+  size_t fetching = 0;
+  for (auto next = jobs_.begin(); next != jobs_.end() && fetching < at_once;) {
+    Job& job = (next++)->second;
+    if (job.stage == Stage::kHandingOn) continue;
+    if (job.stage == Stage::kQueued) {
+      if (job.decodes() && handing_on >= kMaxJobsHandingOn) continue;
+      if (next_start_ > shop_.now()) return pump_after(next_start_ - shop_.now());
+      start(job);
+    }
+    ++fetching;
+  }
+}
+
+void Rebuilder::start(Job& job) {
+  const auto [key, id] = job.name();
+  if (!shop_.store.find(key)) return end(job, Reply::NO_SLOT);
+  job.lacks_own = !shop_.store.verify(key, id);
+  if (!job.lacks_own && job.order.others().empty()) return end(job, Reply::OK);
+  const size_t size = fragment_bytes(job.order);
+  if (job.lacks_own && size > 0) {
+    job.fragment = shop_.store.landing(size, Purpose::kRepair);
+    if (job.fragment.size() < size) return end(job, Reply::FULL);
+  }
+
+  if (const uint64_t cap = shop_.settings().cap_bytes_per_s(); cap > 0) {
+    const auto bytes = static_cast<double>(job.decodes() ? size * job.order.k() : size);
+    const Seconds takes(bytes / static_cast<double>(cap));
+    next_start_ = shop_.now() + std::chrono::duration_cast<Duration>(takes);
+  }
+  enter(job, Stage::kFetching);
+  job.decodes() ? rebuild(job) : copy(job);
+}
+
+// The source checks its fragment and names its checksum. The rest is a read like any other.
+void Rebuilder::copy(Job& job) {
+  wire::Request request;
+  request.set_priority(job.priority());
+  wire::Get& get = *request.mutable_get();
+  get.mutable_slot()->set_extent(job.order.extent());
+  get.mutable_slot()->set_slot(job.order.slot());
+  get.set_number(job.order.header().number());
+  get.set_ballot(job.order.header().ballot());
+  get.set_verify(true);
+  const Address source = shop_.address_of(NodeId{job.order.sources(0).node()});
+  const auto on_reply = [this, &job, source](const Reply& reply) {
+    if (reply.status() != Reply::OK) return end(job, Reply::NO_FRAGMENT);
+    GatherPlan plan{.k = 1,
+                    .header = job.order.header(),
+                    .sources = {{0, source}},
+                    .into = job.fragment.span,
+                    .first_slot = static_cast<int>(job.order.slot())};
+    plan.header.mutable_block()->set_checksum(reply.checksum());
+    fetch(job, std::move(plan), [this, &job] { end(job, keep(job)); });
+  };
+  job.steps[job.order.slot()] = shop_.context.peers.at(source).call(request, on_reply);
+  job.steps[kMaxSlots] =
+      shop_.runtime.clock.after(kSilenceBeforeLost, [this, &job] { end(job, Reply::NO_FRAGMENT); });
+}
+
+void Rebuilder::rebuild(Job& job) {
+  job.block = shop_.runtime.buffers.take(job.order.header().block().size());
+  GatherPlan plan{
+      .k = static_cast<int>(job.order.k()), .header = job.order.header(), .into = job.block.span};
+  for (const auto& site : job.order.sources()) {
+    plan.sources.push_back({static_cast<int>(site.slot()), shop_.address_of(NodeId{site.node()})});
+    if (NodeId{site.node()} == shop_.self()) plan.own_slot = static_cast<int>(site.slot());
+  }
+  fetch(job, std::move(plan), [this, &job] {
+    shop_.runtime.counters.add("repair.bytes_decoded", job.block.size());
+    encode(job);
+    const Reply::Status status = job.lacks_own ? keep(job) : Reply::OK;
+    if (status != Reply::OK || job.offers.empty()) return end(job, status);
+    enter(job, Stage::kHandingOn);
+    job.steps.clear();
+    for (const auto& site : job.order.others()) hand_on(job, site);
+    pump_after({});
+  });
+}
+
+void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
+  plan.extent = ExtentId{job.order.extent()};
+  plan.priority = job.priority();
+  plan.likely.set();
+  if (shop_.settings().unpaced())
+    job.own_inflow = std::make_unique<Throttle>(shop_.runtime, Throttle::Direction::kIn);
+  Throttle& inflow = job.own_inflow ? *job.own_inflow : shop_.context.inflow;
+  const auto on_fetched = [this, &job, then = std::move(then)](const Status& status) {
+    status ? then() : end(job, Reply::NO_FRAGMENT);
+  };
+  job.steps.erase(kMaxSlots);
+  job.steps[job.order.slot()] = gather(shop_.context.peers, inflow, std::move(plan), on_fetched);
+}
+
+// The block has passed its checksum, so its fragments are the very ones that its writer made.
+void Rebuilder::encode(Job& job) {
+  const Bytes block = std::move(job.block);
+  Fragments fragments(block.span, static_cast<int>(job.order.k()), shop_.runtime.buffers);
+  const int own = static_cast<int>(job.order.slot());
+  std::vector<int> slots;
+  if (job.lacks_own) slots.push_back(own);
+  for (const auto& site : job.order.others()) slots.push_back(static_cast<int>(site.slot()));
+  fragments.prepare(slots);
+  for (const int slot : slots) {
+    if (slot == own) {
+      copy_bytes(fragments.of(slot), job.fragment.span);
+    } else {
+      job.offers[slot] = shop_.runtime.buffers.copy(fragments.of(slot));
+    }
+  }
+}
+
+Reply::Status Rebuilder::keep(Job& job) {
+  const auto [key, id] = job.name();
+  const Bytes fragment = std::move(job.fragment);
+  if (!shop_.store.find(key)) return Reply::NO_SLOT;
+  const uint64_t sum = fragment_checksum(key.extent, static_cast<int>(key.slot), id, fragment.span);
+  if (!shop_.store.put(key, job.order.header(), fragment, sum, Purpose::kRepair))
+    return Reply::FULL;
+  shop_.runtime.counters.add("repair.bytes_rebuilt", fragment.size());
+  recent_bytes_ =
+      static_cast<double>(bytes_per_s()) * kRateOver.count() + static_cast<double>(fragment.size());
+  recent_as_of_ = shop_.now();
+  return Reply::OK;
+}
+
+void Rebuilder::hand_on(Job& job, const wire::Restore::Site& site) {
+  wire::Request request;
+  request.set_priority(job.priority());
+  wire::Restore& order = *request.mutable_restore() = job.order;
+  order.set_slot(site.slot());
+  order.clear_others();
+  order.clear_sources();
+  order.add_sources()->set_slot(site.slot());
+  order.mutable_sources(0)->set_node(raw(shop_.self()));
+  job.steps[site.slot()] =
+      shop_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
+        if (reply.status() == Reply::FULL) job.result.add_full(site.node());
+        job.has_helped |= reply.status() == Reply::OK;
+        job.offers.erase(site.slot());
+        if (job.offers.empty())
+          end(job, job.lacks_own || job.has_helped ? Reply::OK : Reply::UNAVAILABLE);
+      });
+}
+
+std::optional<Answer> Rebuilder::answer(const wire::Get& get) const {
+  const ExtentId extent{get.slot().extent()};
+  const RecordId id{get.number(), Ballot{get.ballot()}};
+  for (auto at = by_name_.lower_bound({{extent, 0}, {}});
+       at != by_name_.end() && at->first.first.extent == extent; ++at) {
+    const auto offer = at->second->offers.find(get.slot().slot());
+    if (at->first.second == id && offer != at->second->offers.end()) {
+      return piece_of(offer->second, get);
+    }
+  }
+  return std::nullopt;
+}
+
+void Rebuilder::end(Job& job, Reply::Status status) {
+  by_name_.erase(job.name());
+  const auto ended = jobs_.extract(job.turn);
+  Reply reply = reply_of(status);
+  *reply.mutable_restored() = job.result;
+  job.respond(reply, {});
+  pump_after({});
+}
+
+uint64_t Rebuilder::bytes_per_s() const {
+  const double faded = recent_bytes_ * std::exp(-Seconds(shop_.now() - recent_as_of_) / kRateOver);
+  return static_cast<uint64_t>(faded / kRateOver.count());
+}
+
+}  // namespace shardkeep::repair

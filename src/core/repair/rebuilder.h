@@ -1,0 +1,81 @@
+// Does the work that stewards hand to this node: it fetches fragments, or reads blocks and rebuilds
+// them. The most urgent goes first, whichever steward it is from. Every byte is pulled by the node
+// that receives it, so all of repair is paced by the receivers' windows (core/flow/throttle.h).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "core/holder/holder.h"
+#include "core/repair/repair_context.h"
+#include "core/stripe/gather.h"
+
+namespace shardkeep::repair {
+
+class Rebuilder {
+ public:
+  static constexpr size_t kMaxJobs = 4096;
+  static constexpr Duration kLongestWait = 60s;  // In the queue, and for others to fetch.
+  // The largest block at a window's floor. Its steward gives up sooner, and then asks again.
+  static constexpr Duration kLongestFetch = 5min;
+
+  explicit Rebuilder(Workshop& shop);
+
+  void handle(const wire::Request& request, Responder respond);
+  // For a fragment that was rebuilt here and waits to be fetched by its holder.
+  std::optional<Answer> answer(const wire::Get& get) const;
+
+  uint64_t bytes_per_s() const;
+
+ private:
+  using FragmentName = std::pair<HoldingKey, RecordId>;
+  // Copies go before rebuilds, since a node that has rebuilt the fragment may be waiting.
+  using Turn = std::tuple<wire::Priority, bool, uint64_t>;
+  enum class Stage : uint8_t { kQueued, kFetching, kHandingOn };
+
+  struct Job {
+    Turn turn;
+    wire::Restore order;
+    Responder respond;
+    Stage stage = Stage::kQueued;
+    bool lacks_own = false;
+    bool has_helped = false;  // Another node has got its fragment.
+    Bytes fragment;
+    Bytes block;
+    std::map<uint32_t, Bytes> offers;  // By slot.
+    wire::Restored result;
+    std::unique_ptr<Throttle> own_inflow;
+    std::map<uint32_t, Pending> steps;  // By slot.
+    Pending deadline;
+
+    wire::Priority priority() const { return std::get<0>(turn); }
+    bool decodes() const { return std::get<1>(turn); }
+    FragmentName name() const;
+  };
+
+  void on_settings();
+  void enter(Job& job, Stage stage);
+  void pump_after(Duration delay);
+  void pump();
+  void start(Job& job);
+  void copy(Job& job);
+  void rebuild(Job& job);
+  void fetch(Job& job, GatherPlan plan, std::function<void()> then);
+  void encode(Job& job);
+  wire::Reply::Status keep(Job& job);
+  void hand_on(Job& job, const wire::Restore::Site& site);
+  void end(Job& job, wire::Reply::Status status);
+
+  Workshop& shop_;
+  std::map<Turn, Job> jobs_;
+  std::map<FragmentName, Job*> by_name_;
+  uint64_t jobs_taken_ = 0;
+  Time next_start_ = Time::min();  // Under the operator's cap.
+  double recent_bytes_ = 0;
+  Time recent_as_of_{};
+  Pending pump_;
+  Pending subscription_;
+};
+
+}  // namespace shardkeep::repair

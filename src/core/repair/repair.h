@@ -1,0 +1,48 @@
+// All of repair in one node. docs/repair.md is the guide to this folder.
+#pragma once
+
+#include "core/repair/admin_service.h"
+#include "core/repair/damage_reporter.h"
+#include "core/repair/orphan_sweeper.h"
+#include "core/repair/rebuilder.h"
+#include "core/repair/scrubber.h"
+#include "core/repair/steward.h"
+
+namespace shardkeep::repair {
+
+class Repair {
+ public:
+  // Make it before the node joins, so that it misses no news of members.
+  Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membership& membership,
+         Manifests& manifests, ManifestCache& cache, Storage& store, const Address& own_address,
+         uint32_t batch_records);
+
+  // For placing new extents: drains, and penalties for flapping.
+  Fitness fitness(NodeId node) const { return health_.fitness(node); }
+
+  // Takes the request if it is for repair, and says whether it did.
+  bool handle(const wire::Request& request, Responder& respond);
+  // Learns from a request that this node has answered as a holder.
+  void overhear(const wire::Request& request, const Answer& answer);
+
+  wire::RepairReport report() const;
+
+ private:
+  void on_health(const std::set<NodeId>& nodes);
+  bool has_repaired(const wire::CheckRepaired& check) const;
+  void tell_its_rack(const KnownMember& returned);
+
+  Runtime runtime_;
+  const Time started_ = runtime_.clock.now();
+  Context context_;
+  Health health_;
+  Workshop shop_;
+  Lookout lookout_;
+  Steward steward_;
+  OrphanSweeper orphans_;
+  Rebuilder rebuilder_;
+  Scrubber scrubber_;
+  Steering steering_;
+};
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "core/holder/manifest_cache.h"
+#include "core/repair/health.h"
+#include "core/session/context.h"
+
+namespace shardkeep::repair {
+
+// What the parts of repair in one node share. It outlives them.
+struct Workshop {
+  Runtime& runtime;
+  Context& context;  // A steward talks to slots and to the catalog as any client does.
+  Membership& membership;
+  Manifests& manifests;
+  ManifestCache& cache;
+  Storage& store;
+  Health& health;
+  uint32_t batch_records;  // See ServerSettings.
+
+  Time now() const { return runtime.clock.now(); }
+  NodeId self() const { return NodeId{membership.self().node()}; }
+  const wire::RepairSettings& settings() const { return membership.settings().repair(); }
+
+  // Empty if the node is not a member. Calls to that are UNREACHABLE.
+  Address address_of(NodeId node) const {
+    const KnownMember* known = membership.find(node);
+    return known ? known->member().address() : Address();
+  }
+  Peer& peer(NodeId node) const { return context.peers.at(address_of(node)); }
+};
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,73 @@
+// What a steward finds wrong with a session, and what it means to do about it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/placement/placement.h"
+#include "core/repair/task_list.h"
+
+namespace shardkeep::repair {
+
+// A change to one slot of a sealed extent (R13).
+struct SlotChange {
+  enum class Kind : uint8_t {
+    kBegin,    // Names an incoming holder.
+    kRetire,   // The incoming holder becomes the holder.
+    kCancel,   // The incoming holder goes.
+    kReverse,  // As kRetire, but the old holder is still named.
+  };
+
+  Kind kind = Kind::kBegin;
+  ExtentId extent{};
+  int slot = 0;
+  Fitness worst = Fitness::kPoor;  // With kBegin: the worst incoming holder that will do.
+  Incarnation incarnation{};       // With kRetire: the one that has the copy.
+};
+
+// The fragments of one session that a holder has, and those that it has been ordered to rebuild.
+struct Load {
+  uint64_t records = 0;  // Of both kinds.
+  uint64_t bytes = 0;
+  uint64_t missing_bytes = 0;
+  uint64_t largest_missing = 0;
+  bool in_open_extent = false;
+
+  Load& operator+=(const Load& other);
+};
+using Loads = std::map<NodeId, Load>;
+
+// What concerns the session as a whole. It grows batch by batch, and has nothing for each record.
+struct Agenda {
+  bool roll = false;
+  std::vector<SlotChange> changes;
+  bool has_work = false;  // Either of those, or errands in some batch.
+
+  Loads loads;
+  uint64_t bytes_left = 0;
+  bool has_strays = false;  // Records that are not in the log, and may yet come to be.
+  bool unsure = false;      // A holder is silent, but not known to be down.
+  std::optional<Time> grace_ends;
+  std::string obstacle;  // In words, for an operator.
+};
+
+// One batch of a look.
+struct Findings {
+  const wire::Manifest& manifest;
+  // Chosen before the census began. Later records were still being written while it was taken.
+  const wire::Mark& mark;
+  const std::vector<ExtentState>& extents;
+  // At that mark or a later one. It says which records are live, and their classes.
+  BlockTable& blocks;
+  // Without the catalog, redundancy can still be restored on the extents' spare slots.
+  bool may_swap = true;
+  bool may_free = true;
+};
+
+// Adds the batch to the agenda and to the table's counts, and fills in its orders. It sends the
+// releases as it goes, and nothing else.
+[[nodiscard]] Pending plan_batch(Workshop& shop, const Findings& findings, Agenda& agenda,
+                                 Orders& orders, std::function<void()> done);
+
+}  // namespace shardkeep::repair

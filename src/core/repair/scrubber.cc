@@ -1,0 +1,41 @@
+#include "core/repair/scrubber.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr size_t kRecordCostsBytes = 8 * kKiB;  // Parsing its entries takes about as long.
+
+}  // namespace
+
+Scrubber::Scrubber(Runtime& runtime, Storage& store) : runtime_(runtime), store_(store) {
+  step_after(kPauseBetweenRounds);
+}
+
+void Scrubber::step_after(Duration pause) {
+  timer_ = runtime_.clock.after(runtime_.random.around(pause), [this] { step(); });
+}
+
+void Scrubber::step() {
+  size_t bytes = 0;
+  for (auto key = store_.holding_from(key_); key; key = store_.holding_after(key_)) {
+    if (std::exchange(key_, *key) != *key) record_ = {};
+    const HoldingView& holding = *store_.find(key_);
+    for (auto at = holding.record_from(record_); at; at = holding.record_after(record_)) {
+      record_ = at->id;
+      if (bytes >= kBytesPerStep) return step_after(kPauseBetweenSteps);
+      bytes += scrub(key_, record_, at->fragment_bytes);
+    }
+  }
+  runtime_.counters.add("scrub.rounds");
+  key_ = {};
+  record_ = {};
+  step_after(kPauseBetweenRounds);
+}
+
+size_t Scrubber::scrub(HoldingKey key, RecordId id, size_t size) {
+  if (store_.header(key, id)) store_.verify(key, id);
+  runtime_.counters.add("scrub.bytes", size);
+  return size + kRecordCostsBytes;
+}
+
+}  // namespace shardkeep::repair

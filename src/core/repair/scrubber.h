@@ -1,0 +1,30 @@
+// Checks all that this node holds against its checksums, round and round. The store drops what is
+// corrupt, and the lookout tells the steward.
+#pragma once
+
+#include "core/store/storage.h"
+
+namespace shardkeep::repair {
+
+class Scrubber {
+ public:
+  // 16 MiB a second: a few thousandths of a core, and 90 minutes for a node with 87 GB.
+  static constexpr size_t kBytesPerStep = 2 * kMiB;
+  static constexpr Duration kPauseBetweenSteps = 125ms;
+  static constexpr Duration kPauseBetweenRounds = 30s;
+
+  Scrubber(Runtime& runtime, Storage& store);
+
+ private:
+  void step_after(Duration pause);
+  void step();
+  size_t scrub(HoldingKey key, RecordId id, size_t size);
+
+  Runtime& runtime_;
+  Storage& store_;
+  HoldingKey key_;  // Where the next step begins.
+  RecordId record_;
+  Pending timer_;
+};
+
+}  // namespace shardkeep::repair

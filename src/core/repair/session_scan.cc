@@ -1,0 +1,210 @@
+#include "core/repair/session_scan.h"
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+#include "core/repair/manifest_changes.h"
+#include "core/repair/steps.h"
+
+namespace shardkeep::repair {
+namespace {
+
+// Each costs a call to every slot.
+constexpr size_t kExtentsPerBatch = 64;
+
+bool is_unchanged(const wire::Extent& extent, const wire::Extent* now) {
+  return now && now->mark().closed() == extent.mark().closed() && have_same_slots(extent, *now);
+}
+
+}  // namespace
+
+Look::Look(Workshop& shop, Dossier& dossier, const ManifestRead& read, bool full, bool settle,
+           Callback<Ok> done)
+    : shop_(shop),
+      dossier_(dossier),
+      full_(full),
+      done_(std::move(done)),
+      stamp_(shop.runtime.random.next() | 1),
+      view_(view_of(shop, read)) {
+  const Intent intent{settle ? Intent::Kind::kSettle : Intent::Kind::kObserve};
+  // The mark with which the open extent started was chosen too, if long ago.
+  const auto without = [this](End end) { on_end(open_extent(view_.manifest()).mark(), end); };
+  step_ = find_log_end(shop.context, view_, intent, [this, without](Result<LogEnd> found) {
+    if (found.is(ErrorCode::kNotFound)) return conclude(found.error());
+    if (!found) {
+      const bool for_good = found.is(ErrorCode::kLost) && !found.error().may_return;
+      return without(for_good ? End::kLost : End::kUnreachable);
+    }
+    view_ = std::move(found->view);
+    learn(shop_, view_);
+    on_end(std::move(found->mark), End::kKnown);
+  });
+  deadline_ =
+      shop.runtime.clock.after(kPatienceWithTheEnd, [without] { without(End::kUnreachable); });
+}
+
+// The bookmark leaves the dossier, so that a look that is cut short leaves none half updated.
+void Look::on_end(wire::Mark mark, End end) {
+  deadline_ = nullptr;
+  mark_ = std::move(mark);
+  end_ = end;
+  const ExtentId open{open_extent(view_.manifest()).id()};
+  std::optional<Bookmark> last = std::exchange(dossier_.bookmark, std::nullopt);
+  full_ |= end != End::kKnown || !last || last->summary.revision != view_.revision() ||
+           last->summary.open != open || last->summary.is_cut_deeply_by(mark_);
+  if (full_) {
+    summary_.set_end(view_, mark_);
+  } else {
+    before_ = *std::move(last);
+    summary_ = std::exchange(before_.summary, {});
+  }
+  summary_.blocks.resize(mark_.blocks());
+  next_scope_ = {{open, length_of(mark_)}};
+  rewind(std::exchange(done_, nullptr));
+}
+
+void Look::rewind(Callback<Ok> done) {
+  unlisted_ = view_.manifest().extents_size() - (end_ == End::kKnown ? 0 : 1);
+  next_batch(std::move(done));
+}
+
+// The owner may drop extents faster than a long look ends. Those are passed over, once the records
+// that took their place have been learned.
+void Look::next_batch(Callback<Ok> done) {
+  done_ = std::move(done);
+  states_.clear();
+  census_ = {};
+  const ManifestRead* read = shop_.cache.find(view_.manifest().name());
+  if (end_ == End::kKnown && full_ && unlisted_ < view_.manifest().extents_size() && read &&
+      read->manifest && read->manifest->id() == view_.manifest().id() &&
+      read->changed_at > latest().revision()) {
+    return catch_up(view_of(shop_, *read), [this] { list_batch(); });
+  }
+  list_batch();
+}
+
+void Look::list_batch() {
+  Scope scope;
+  uint64_t records = 0;
+  for (; unlisted_ > 0; --unlisted_) {
+    const wire::Extent& extent = view_.manifest().extents(unlisted_ - 1);
+    const ExtentId id{extent.id()};
+    if (!full_ && !before_.scope.contains(id)) continue;
+    if (later_ && !find_extent(later_->manifest(), id)) continue;
+    const uint32_t from = full_ ? 0 : before_.scope.at(id);
+    const uint32_t length = length_of(mark_of(extent, mark_));
+    records += length - std::min(from, length);
+    if (scope.size() == kExtentsPerBatch || (!scope.empty() && records > shop_.batch_records))
+      break;
+    scope[id] = from;
+  }
+  step_ = take_census(shop_, view_.manifest(), scope, stamp_, silent_, [this](Census census) {
+    census_ = std::move(census);
+    learn_batch();
+  });
+}
+
+void Look::learn_batch() {
+  const bool had_gap = summary_.blocks.has_gap();
+  const auto judge = [this, had_gap] {
+    is_learned_ |= !has_more();
+    examine([this, had_gap] {
+      const bool has_new_gap = summary_.blocks.has_gap() && !had_gap;
+      if (!has_new_gap && std::ranges::none_of(states_, &ExtentState::is_short)) {
+        return conclude(Ok{});
+      }
+      look_again(has_new_gap);
+    });
+  };
+  if (is_learned_) return judge();
+  if (full_) {
+    step_ = learn_older(shop_, summary_, census_, mark_, judge);
+    return;
+  }
+  const ExtentStock& newest = census_.extents.back();
+  if (newest.extent.mark().closed()) return judge();
+  step_ = learn_newer(shop_, summary_, newest, mark_, summary_.length, [this, judge](bool whole) {
+    if (!whole) return conclude(outdated());
+    summary_.set_end(view_, mark_);
+    follow_demotions(judge);
+  });
+}
+
+// The next visit goes back as far as the blocks that have become bulk, to trim them.
+void Look::follow_demotions(std::function<void()> then) {
+  const auto work = [this](const Step& step) {
+    for (size_t i = step.begin; i < step.end; ++i) {
+      const ListedRecord record = census_.extents.back().at(i);
+      if (record.id.number < before_.listed_up_to || !record.header->has_demotes()) continue;
+      const auto place = summary_.blocks.place_of(record.header->demotes());
+      if (!place || !census_.extents.back().runs.includes(mark_, record.id)) continue;
+      uint32_t& first = next_scope_.try_emplace(place->extent, UINT32_MAX).first->second;
+      first = std::min(first, place->number);
+      dossier_.short_visit_at = std::min(dossier_.short_visit_at, shop_.now() + 500ms);
+    }
+  };
+  step_ = in_steps(shop_.runtime.clock, {census_.extents.back().size()}, work, std::move(then));
+}
+
+void Look::examine(std::function<void()> then) {
+  states_.clear();
+  const auto work = [this](const Step& step) {
+    const ExtentStock& stock = census_.extents[step.list];
+    if (step.begin == 0) {
+      states_.emplace_back(shop_.health, stock, mark_of(stock.extent, mark_), summary_.blocks);
+    }
+    for (size_t i = step.begin; i < step.end; ++i) states_.back().add(stock.at(i));
+  };
+  step_ = in_steps(shop_.runtime.clock, census_.sizes(), work, std::move(then));
+}
+
+// A record that is still live at a mark chosen after the census cannot have been released during
+// it.
+void Look::look_again(bool has_new_gap) {
+  const auto go_on = [this, has_new_gap] { has_new_gap ? check_manifest() : conclude(Ok{}); };
+  if (end_ != End::kKnown) return go_on();
+  catch_up(latest(), [this, go_on] { examine(go_on); });
+}
+
+void Look::catch_up(wire::SessionView view, std::function<void()> then) {
+  step_ = learn_up_to_now(shop_, summary_, std::move(view), silent_,
+                          [this, then = std::move(then)](Result<wire::SessionView> reached) {
+                            if (!reached) return conclude(reached.error());
+                            if (reached->revision() != view_.revision() ||
+                                raw(summary_.open) != open_extent(view_.manifest()).id()) {
+                              later_ = *std::move(reached);
+                            }
+                            then();
+                          });
+}
+
+// An extent that has been dropped looks just like one that is lost.
+void Look::check_manifest() {
+  const std::string& name = view_.manifest().name();
+  step_ = shop_.manifests.get(name, Consistency::kLinearizable, [this, &name](const auto& read) {
+    if (!read || read->changed_at == view_.revision()) return conclude(Ok{});
+    shop_.cache.learn(name, *read);
+    conclude(read->manifest && is_batch_as_in(*read->manifest) ? Status(Ok{}) : outdated());
+  });
+}
+
+bool Look::is_batch_as_in(const wire::Manifest& manifest) const {
+  return std::ranges::all_of(census_.extents, [&](const ExtentStock& stock) {
+    return is_unchanged(stock.extent, find_extent(manifest, ExtentId{stock.extent.id()}));
+  });
+}
+
+void Look::conclude(Status status) {
+  step_ = nullptr;
+  deadline_ = nullptr;
+  if (status && later_ && !is_batch_as_in(later_->manifest())) status = outdated();
+  failed_ = !status;
+  finish(done_, std::move(status));
+}
+
+void Look::leave_bookmark() {
+  if (!is_learned_ || failed_ || later_ || end_ != End::kKnown) return;
+  dossier_.bookmark = {std::move(summary_), std::move(next_scope_), length_of(mark_)};
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,75 @@
+// Looks after the sessions that fall to this node: decides which those are, and when each is
+// visited. A session that nobody writes and whose holders are well costs a visit every few minutes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "core/repair/repair_pass.h"
+
+namespace shardkeep::repair {
+
+inline constexpr int kMaxTroubles = 100;  // That one node's report names.
+
+// By rendezvous hash among the open extent's holders that are up and still have their vote: those
+// know the manifest, and see every mark. Nodes that disagree waste some work, and harm nothing.
+std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership);
+
+// Whether the manifest names a member that is down. A node that was forgotten or replaced is none.
+bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership);
+
+class Steward {
+ public:
+  // `on_handover` runs for a session that has passed to another node.
+  Steward(Workshop& shop, std::function<void(const std::string& session)> on_handover);
+
+  void on_health(const std::set<NodeId>& nodes);
+  // A Promise, an Accept or a Put for one of the session's slots on this node.
+  void overhear(const std::string& session, const wire::Request& request);
+  // Says whether the session is ours.
+  bool alert(const wire::Alert& alert);
+
+  // Whether the session is ours, or about to be, and repair has not yet made up for what `node`,
+  // or a node that has been replaced, has lost of it.
+  bool is_mending(const std::string& session, const wire::Manifest& manifest, NodeId node) const;
+
+  void report(wire::RepairReport& report) const;
+
+ private:
+  struct Charge {
+    Dossier dossier;
+    Revision revision = 0;
+    std::unique_ptr<Visit> visit;
+    // How often its holders have changed, and what that count was at the start of the last full
+    // visit that found nothing to do.
+    uint64_t changes = 1;
+    uint64_t changes_mended = 0;
+    bool released = false;  // It is another's now, and goes when the visit ends.
+  };
+
+  void on_more_room();
+  bool is_balancing() const { return shop_.now() < balancing_until_; }
+  void on_settings();
+  void reconsider(const std::string& session);
+  Time turn_of(const wire::Manifest& manifest) const;
+  void visit_now(Charge& charge);
+  void wake_by(Time time);
+  void wake();
+  void start_visits();
+
+  Workshop& shop_;
+  std::function<void(const std::string&)> on_handover_;
+  const Time started_;
+  size_t members_ = 0;
+  int drained_ = 0;
+  Time balancing_until_ = Time::min();
+  std::map<std::string, Charge> charges_;
+  std::set<std::string> to_reconsider_;
+  Time wake_at_ = Time::max();
+  Pending timer_;
+  Pending manifest_subscription_;
+  Pending settings_subscription_;
+};
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,70 @@
+// What nodes are to be asked to do for one batch of extents. An order only points into the batch,
+// and becomes a request when its turn comes, since a request takes twenty times the memory.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "core/repair/extent_state.h"
+
+namespace shardkeep::repair {
+
+// One request to one node.
+struct Errand {
+  NodeId node{};
+  wire::Request request;
+  SlotMask helpers;  // Those of a Restore's sources that may do the work in the node's place.
+};
+
+// Gives the next errand that is not for one of these nodes, or nothing if none is left.
+using Errands = std::function<std::optional<Errand>(const std::set<NodeId>& failing)>;
+
+struct Cast {
+  const ExtentState& state;
+  // By slot: the node that takes what the slot lacks. Null if there is none just now.
+  std::vector<const Stock*> keepers;
+  // It is likely to count again soon, or to be replaced: nothing is rebuilt elsewhere for it.
+  SlotMask awaited;
+};
+
+// A slot's keeper is to make sure that it has the slot, and to add the headers of these records.
+struct AdoptOrder {
+  const Cast* cast = nullptr;
+  int slot = 0;
+  std::vector<uint32_t> records;  // Indexes in the extent's stock.
+};
+
+// A slot's keeper is to get its fragment of a record: from the slot's holder if that has it, and
+// otherwise by a rebuild, which serves the `others` too.
+struct RestoreOrder {
+  const Cast* cast = nullptr;
+  int slot = 0;
+  uint32_t record = 0;  // Its index in the extent's stock.
+  SlotMask others;
+};
+
+// A live record that seems to have fragments beyond its n.
+struct Surplus {
+  ExtentId extent{};
+  RecordId record;
+  int wanted = 0;
+  SlotMask slots;    // These have one to spare,
+  SlotMask staying;  // if n lower ones of these have theirs.
+};
+
+struct Orders {
+  std::deque<Cast> casts;
+  std::vector<Surplus> surpluses;
+  std::vector<AdoptOrder> adoptions;
+  std::map<wire::Priority, std::vector<RestoreOrder>> restores;
+
+  bool has_errands() const { return !adoptions.empty() || !restores.empty(); }
+};
+
+// The arguments must outlive the result. Restores come with the most urgent first.
+Errands adoptions_of(const Orders& orders, const wire::Manifest& manifest);
+Errands restores_of(const Orders& orders);
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,81 @@
+#include "core/server/roles.h"
+
+#include "wire/reply.h"
+
+namespace shardkeep {
+namespace {
+
+wire::Holder as_holder(const wire::Member& member) {
+  wire::Holder holder;
+  holder.set_node(member.node());
+  holder.set_incarnation(member.incarnation());
+  holder.set_rack(member.rack());
+  return holder;
+}
+
+}  // namespace
+
+Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
+             const wire::Member& self, Witness& witness, uint32_t repair_batch_records)
+    : store_(store),
+      membership_(runtime, transport, catalog),
+      manifests_(runtime, transport, catalog, membership_),
+      gateway_(runtime, transport, manifests_, membership_,
+               [this](const Rack&, NodeId node) { return repair_.fitness(node); }),
+      compactor_(runtime, catalog, membership_),
+      write_probe_(runtime, catalog),
+      holder_(runtime, store, as_holder(self)),
+      strain_(runtime),
+      cache_(runtime, store, manifests_, membership_),
+      collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_),
+      repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address(),
+              repair_batch_records),
+      readiness_(runtime, transport, membership_, witness) {
+  membership_.join(self);
+}
+
+void Roles::add_to(wire::NodeReport& report) const {
+  report.mutable_memory()->set_index_bytes(report.memory().index_bytes() + cache_.index_bytes());
+  *report.mutable_repair() = repair_.report();
+  report.set_ready(ready());
+  report.set_waiting_for(waiting_for());
+  if (std::string alarm = membership_.alarm(); !alarm.empty()) report.add_alarms(std::move(alarm));
+  report.set_etcd_refuses_writes(!write_probe_.alarm().empty());
+  if (report.etcd_refuses_writes()) report.add_alarms(write_probe_.alarm());
+}
+
+Bytes Roles::landing_for(const wire::Request& request, size_t size) {
+  return holder_.landing_for(request, size);
+}
+
+void Roles::handle(const wire::Request& request, const Bytes& payload, Responder respond) {
+  if (!strain_.admit(request)) {
+    wire::Reply reply = reply_of(wire::Reply::UNAVAILABLE);
+    strain_.annotate(request, reply);
+    return respond(reply, {});
+  }
+  if (repair_.handle(request, respond)) return;
+  if (auto answer = holder_.answer(request, payload)) {
+    repair_.overhear(request, *answer);
+    strain_.annotate(request, answer->reply);
+    return respond(answer->reply, std::move(answer->payload));
+  }
+  if (request.has_gossip()) return membership_.handle(request.gossip(), std::move(respond));
+  if (Gateway::serves(request)) return gateway_.handle(request, std::move(respond));
+
+  wire::Reply reply;
+  if (request.has_ping()) {
+    reply.set_free_bytes(store_.free_bytes());
+    reply.set_largest_free_bytes(store_.largest_free_bytes());
+    strain_.annotate(request, reply);
+  } else if (request.has_manifest_changed()) {
+    const auto& hint = request.manifest_changed();
+    if (!cache_.hear(hint)) collector_.suspect(hint.session());
+  } else {
+    reply.set_status(wire::Reply::INVALID);
+    reply.set_detail("this node does not know the request; is it older than the sender?");
+  }
+  respond(reply, {});
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,48 @@
+// What runs in a node while it serves: one incarnation's roles, and the routing between them.
+#pragma once
+
+#include "core/catalog/history_compactor.h"
+#include "core/catalog/manifests.h"
+#include "core/catalog/membership.h"
+#include "core/catalog/write_probe.h"
+#include "core/flow/strain.h"
+#include "core/gateway/gateway.h"
+#include "core/holder/garbage_collector.h"
+#include "core/holder/holder.h"
+#include "core/holder/manifest_cache.h"
+#include "core/repair/readiness.h"
+#include "core/repair/repair.h"
+
+namespace shardkeep {
+
+class Roles {
+ public:
+  // The catalog is open, and `self` carries the incarnation.
+  Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
+        const wire::Member& self, Witness& witness, uint32_t repair_batch_records);
+
+  bool ready() const { return membership_.ready(); }
+  std::string waiting_for() const { return readiness_.waiting_for(); }
+  size_t fleet_size() const { return membership_.roster().by_name().size(); }
+  const ManifestCache& cache() const { return cache_; }
+  void add_to(wire::NodeReport& report) const;
+
+  Bytes landing_for(const wire::Request& request, size_t size);
+  void handle(const wire::Request& request, const Bytes& payload, Responder respond);
+
+ private:
+  Storage& store_;
+  Membership membership_;
+  Manifests manifests_;
+  Gateway gateway_;
+  HistoryCompactor compactor_;
+  WriteProbe write_probe_;
+  Holder holder_;
+  Strain strain_;
+  ManifestCache cache_;
+  Collector collector_;
+  repair::Repair repair_;
+  repair::Readiness readiness_;
+};
+
+}  // namespace shardkeep

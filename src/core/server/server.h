@@ -1,0 +1,88 @@
+// A whole node without its IO: the same object runs in `shardkeep node` and in the simulator.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "core/catalog/kv.h"
+#include "shardkeep/result.h"
+#include "wire/transport.h"
+
+namespace shardkeep {
+
+class Storage;
+class Witness;
+
+struct NodeIdentity {
+  NodeId node{};
+  std::string cluster = "shardkeep";  // The cluster's name. An arena belongs to one.
+  std::string name;
+  Address address;  // Where others reach this node.
+  std::string rack;
+  std::string zone;
+};
+
+struct ServerSettings {
+  // The share of the arena that only repair may fill (R12).
+  double repair_reserve = 0.05;
+  // A steward works on extents of at most so many records at a time, or on one extent. This bounds
+  // its memory, at about 4 MB a visit. A session of 8 GB in blocks of 2 MiB fits, dead records and
+  // all.
+  uint32_t repair_batch_records = 16'384;
+  // The cluster's settings, if this node is the one that founds it.
+  wire::ClusterSettings founding;
+  // Ends an alarm about the catalog: takes etcd as it is now, and frees what it does not name.
+  bool trust_catalog = false;
+};
+
+class Server : public Service {
+ public:
+  // Opens the arena, which is all zeros or what an earlier life of this node left, and begins to
+  // start. Fails, with the arena untouched, if it is too small or belongs to something else. The
+  // arena is aligned to 8 bytes and outlives the server and every payload that the server lent. The
+  // witness outlives the server too. If it matches the arena, the node keeps its votes (R4).
+  static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
+                                              std::vector<Kv*> etcd, const ServerSettings& settings,
+                                              const NodeIdentity& identity, ByteSpan arena,
+                                              Witness& witness);
+  // The same, on storage that is open already, with a witness that has begun.
+  static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
+                                              std::vector<Kv*> etcd, const ServerSettings& settings,
+                                              const NodeIdentity& identity,
+                                              std::unique_ptr<Storage> store, Witness& witness);
+
+  // Without `stop`, as good as a crash: it writes nothing and sends nothing.
+  ~Server() override;
+
+  // Until then, and after `stop`, everything but NodeStatus is answered UNAVAILABLE.
+  bool serving() const;
+  // Whether it also knows the members, and so can answer for the catalog.
+  bool ready() const;
+  // Once it is ready: empty, or what must happen before the next node may be taken down.
+  std::string waiting_for() const;
+  // How many members there are, up or down. 0 until it is ready.
+  size_t fleet_size() const;
+  // Of a session that it holds a part of. It may be stale, or null.
+  const wire::Manifest* cached_manifest(const std::string& session) const;
+
+  // Stops answering, then leaves a notice that makes repair wait longer for this node. Gives up on
+  // the notice after a few seconds without the catalog.
+  [[nodiscard]] Pending stop(std::function<void()> done);
+
+  wire::NodeReport report() const;
+  const Storage& store() const;
+
+  Bytes landing_for(const wire::Request& request, size_t size) override;
+  void handle(const wire::Request& request, Bytes payload, Responder respond) override;
+
+ private:
+  class Parts;
+  explicit Server(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,331 @@
+#include "core/session/catalog_client.h"
+
+#include <algorithm>
+#include <list>
+#include <memory>
+
+#include "base/backoff.h"
+#include "base/check.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr size_t kMaxLearnedGateways = 32;
+constexpr size_t kMaxAttemptsOut = 8;
+// If a cold client's first seed is silent. Thousands resume at once, so it does not begin with
+// more.
+constexpr int kColdAttempts = 3;
+// A gateway that answers pings and nothing else most likely waits for a busy etcd, as all would.
+constexpr Duration kSlowAfter = 1s;
+// One gateway may have old keys, or a clock that is ahead.
+constexpr int kDenialsBelieved = 3;
+constexpr Backoff kBackoff{.first = 10ms, .longest = 500ms, .growth_percent = 150};
+constexpr Duration kAskForACopyAfter = 1s;
+
+bool is_definite(const wire::Reply& reply) {
+  if (reply.has_view() && !is_well_formed(reply.view().manifest())) return false;
+  if (reply.has_prepared() && !is_well_formed(reply.prepared().extent())) return false;
+  return reply.status() != wire::Reply::UNREACHABLE && reply.status() != wire::Reply::UNAVAILABLE;
+}
+
+wire::Request lookup_request(const std::string& name, Freshness freshness) {
+  wire::Request request;
+  request.mutable_lookup()->set_session(name);
+  request.mutable_lookup()->set_linearizable(freshness != Freshness::kMaybeStale);
+  request.mutable_lookup()->set_writable(freshness == Freshness::kWritable);
+  return request;
+}
+
+}  // namespace
+
+// Asks one gateway, and another whenever all that were asked are silent, slow or have failed.
+class Directory::Question : public Operation {
+ public:
+  Question(Directory& directory, wire::Request request, ReplyHandler done)
+      : directory_(directory),
+        clock_(directory.peers_.runtime().clock),
+        request_(std::move(request)),
+        done_(std::move(done)),
+        followed_(directory.favourite_),
+        next_(followed_) {
+    ask(next_gateway(clock_.now()), clock_.now());
+    set_timer();
+  }
+
+ private:
+  struct Attempt {
+    size_t gateway;
+    Time sent;
+    Pending call;
+  };
+
+  bool is_cheap() const { return request_.has_lookup() && !request_.lookup().linearizable(); }
+  Peer& peer(size_t gateway) { return directory_.peers_.at(directory_.gateways_[gateway]); }
+
+  size_t next_gateway(Time now) {
+    const size_t count = directory_.gateways_.size();
+    for (size_t skipped = 0; skipped + 1 < count; ++skipped, ++next_) {
+      if (peer(next_ % count).standing(now) != Standing::kSilent) break;
+    }
+    return next_++ % count;
+  }
+
+  void ask_more() {
+    const Time now = clock_.now();
+    const size_t most =
+        is_cheap() ? std::min<size_t>(kColdAttempts, directory_.gateways_.size()) : 1;
+    for (size_t i = 0; i < most; ++i) {
+      const size_t gateway = next_gateway(now);
+      ask(gateway, now);
+      if (peer(gateway).standing(now) == Standing::kGood) break;
+    }
+  }
+
+  void ask(size_t gateway, Time now) {
+    ++asked_;
+    if (attempts_.size() == kMaxAttemptsOut) attempts_.pop_front();
+    const auto attempt = attempts_.insert(attempts_.end(), {gateway, now, nullptr});
+    peer(gateway).ping();  // Tells a dead gateway from one that waits for etcd.
+    attempt->call = peer(gateway).call(
+        request_, [this, attempt](wire::Reply& reply) { on_reply(attempt, reply); });
+  }
+
+  void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
+    // Whoever gets as far as waiting for etcd has accepted the token.
+    if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
+    const bool doubted = reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBelieved;
+    if (doubted || !is_definite(reply)) {
+      if (!reply.detail().empty()) {
+        directory_.last_failure_ = {reply.detail(), request_.body_case(), clock_.now()};
+      }
+      attempts_.erase(attempt);
+      return;
+    }
+    if (directory_.last_failure_.kind == request_.body_case()) directory_.last_failure_ = {};
+    directory_.favourite_ = attempt->gateway;
+    directory_.learn_gateways(reply.view());
+    attempts_.clear();
+    timer_ = nullptr;
+    if (asked_ > 1) reply.set_was_resent(true);
+    finish(done_, reply);
+  }
+
+  bool needs_another(Time now) {
+    bool any_alive = false;
+    for (const Attempt& attempt : attempts_) {
+      const Standing standing = peer(attempt.gateway).standing(now);
+      if (standing == Standing::kSilent || (is_cheap() && standing == Standing::kUntried)) continue;
+      if (now - attempt.sent < kSlowAfter * std::ssize(attempts_)) return false;
+      any_alive = true;
+    }
+    return !any_alive || is_cheap() || may_try_a_quicker_one(now);
+  }
+
+  // If every question that waits did so, they would double the load of a busy cluster. So one goes
+  // ahead, and the others follow if it finds a gateway that answers. Going back to a favourite that
+  // has failed this question would keep it from ever getting further.
+  bool may_try_a_quicker_one(Time now) {
+    if (std::exchange(followed_, directory_.favourite_) != directory_.favourite_ &&
+        std::ranges::count(attempts_, followed_, &Attempt::gateway) == 0) {
+      next_ = followed_;
+      return true;
+    }
+    if (now < directory_.next_trial_at_) return false;
+    directory_.next_trial_at_ = now + kSlowAfter;
+    return true;
+  }
+
+  void set_timer() {
+    timer_ = clock_.after(kBackoff.delay(hedges_), [this] {
+      if (needs_another(clock_.now())) {
+        directory_.peers_.runtime().counters.add("directory.hedges");
+        ++hedges_;
+        ask_more();
+      }
+      set_timer();
+    });
+  }
+
+  Directory& directory_;
+  Clock& clock_;
+  const wire::Request request_;
+  ReplyHandler done_;
+  size_t followed_;
+  size_t next_;
+  int asked_ = 0;
+  int denials_ = 0;
+  int hedges_ = 0;
+  std::list<Attempt> attempts_;
+  Pending timer_;
+};
+
+class Directory::Refresh : public Operation {
+ public:
+  Refresh(Directory& directory, const wire::Manifest& known, int64_t seen_revision,
+          Callback<Refreshed> done)
+      : directory_(directory), seen_revision_(seen_revision), done_(std::move(done)) {
+    known_.set_name(known.name());
+    known_.set_id(known.id());
+    current_ = directory.reload(known_, Freshness::kLinearizable, [this](auto view) {
+      view ? end(Refreshed{*std::move(view), Freshness::kLinearizable}) : end(view.error());
+    });
+    ask_for_a_copy_later();
+  }
+
+ private:
+  // Later each time, as the majority may only be busy.
+  void ask_for_a_copy_later() {
+    Runtime& runtime = directory_.peers_.runtime();
+    copy_ = runtime.clock.after(runtime.random.around(++copies_ * kAskForACopyAfter), [this] {
+      copy_ = directory_.reload(known_, Freshness::kMaybeStale, [this](auto view) {
+        if (!view || view->revision() <= seen_revision_) return ask_for_a_copy_later();
+        directory_.peers_.runtime().counters.add("directory.made_do_with_a_copy");
+        end(Refreshed{*std::move(view), Freshness::kMaybeStale});
+      });
+    });
+  }
+
+  void end(Result<Refreshed> result) {
+    current_ = nullptr;
+    copy_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Directory& directory_;
+  wire::Manifest known_;
+  const int64_t seen_revision_;
+  Callback<Refreshed> done_;
+  int copies_ = 0;
+  Pending current_;
+  Pending copy_;
+};
+
+Directory::Directory(Peers& peers, std::vector<Address> seeds)
+    : peers_(peers),
+      gateways_(std::move(seeds)),
+      max_gateways_(gateways_.size() + kMaxLearnedGateways) {
+  check(!gateways_.empty(), "a directory has a seed");
+  // Seeds are often listed rack by rack, and racks fail together.
+  std::ranges::shuffle(gateways_, peers.runtime().random.engine());
+}
+
+void Directory::learn_gateways(const wire::SessionView& view) {
+  for (const auto& contact : view.contacts()) {
+    if (gateways_.size() == max_gateways_) return;
+    if (!contact.address().empty() && std::ranges::count(gateways_, contact.address()) == 0) {
+      gateways_.push_back(contact.address());
+    }
+  }
+}
+
+std::string Directory::with_last_failure(const std::string& message, Duration span) const {
+  const bool is_recent = last_failure_.at >= peers_.runtime().clock.now() - span;
+  return is_recent ? message + " (" + last_failure_.why + ")" : message;
+}
+
+Pending Directory::ask(wire::Request request, ReplyHandler done) {
+  return std::make_unique<Question>(*this, std::move(request), std::move(done));
+}
+
+Pending Directory::ask_for_view(wire::Request request, uint64_t session_id,
+                                Callback<wire::SessionView> done) {
+  return ask(std::move(request), [session_id, done = std::move(done)](wire::Reply& reply) {
+    if (reply.status() != wire::Reply::OK || !reply.has_view()) return done(error_of(reply));
+    if (session_id != 0 && reply.view().manifest().id() != session_id) {
+      return done(Error{ErrorCode::kNotFound, "the session was deleted"});
+    }
+    done(std::move(*reply.mutable_view()));
+  });
+}
+
+Pending Directory::lookup(const std::string& name, Freshness freshness,
+                          Callback<wire::SessionView> done) {
+  return ask_for_view(lookup_request(name, freshness), 0, std::move(done));
+}
+
+Pending Directory::reload(const wire::Manifest& known, Freshness freshness,
+                          Callback<wire::SessionView> done) {
+  return ask_for_view(lookup_request(known.name(), freshness), known.id(), std::move(done));
+}
+
+Pending Directory::refresh(const wire::Manifest& known, int64_t seen_revision,
+                           Callback<Refreshed> done) {
+  return std::make_unique<Refresh>(*this, known, seen_revision, std::move(done));
+}
+
+Pending Directory::prepare(const wire::Manifest& manifest, const Shunned& shunned,
+                           Callback<Preparation> done) {
+  wire::Request request;
+  wire::Prepare& prepare = *request.mutable_prepare();
+  prepare.set_session(manifest.name());
+  prepare.set_session_id(manifest.id());
+  prepare.set_position(manifest.extents().empty() ? 0 : open_extent(manifest).position() + 1);
+  prepare.set_even_if_full(shunned.even_if_full);
+  prepare.set_known_successors(manifest.successors_size());
+  for (const NodeId node : shunned.avoid) prepare.add_avoid(raw(node));
+  for (const NodeId node : shunned.full) prepare.add_full(raw(node));
+  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+    if (reply.status() == wire::Reply::OK && reply.has_prepared()) {
+      return done(Preparation{.prepared = reply.prepared()});
+    }
+    if (reply.has_view()) return done(Preparation{.view = reply.view()});
+    done(error_of(reply));
+  });
+}
+
+Pending Directory::seal(const wire::Manifest& manifest, const wire::Roll& roll,
+                        Callback<wire::SessionView> done) {
+  wire::Request request;
+  wire::Seal& seal = *request.mutable_seal();
+  seal.set_session(manifest.name());
+  seal.set_session_id(manifest.id());
+  *seal.mutable_roll() = roll;
+  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+    if (reply.status() == wire::Reply::CONFLICT) return done(forgotten_end());
+    reply.has_view() ? done(std::move(*reply.mutable_view())) : done(error_of(reply));
+  });
+}
+
+Pending Directory::erase(const wire::Manifest& manifest, ExtentId closed,
+                         Callback<wire::SessionView> done) {
+  wire::Request request;
+  request.mutable_remove()->set_session(manifest.name());
+  request.mutable_remove()->set_session_id(manifest.id());
+  request.mutable_remove()->set_closed_extent(raw(closed));
+  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+    if (reply.has_view()) return done(std::move(*reply.mutable_view()));
+    if (reply.status() != wire::Reply::OK) return done(error_of(reply));
+    done(Error{ErrorCode::kNotFound, "the session was deleted"});
+  });
+}
+
+Error forgotten_end() {
+  return {ErrorCode::kLost,
+          "the session moved on after the snapshot from which etcd was restored, so the end of its "
+          "log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
+}
+
+Error error_of(const wire::Reply& reply) {
+  const auto error = [&](ErrorCode code, const char* fallback) {
+    return Error{code, reply.detail().empty() ? fallback : reply.detail()};
+  };
+  switch (reply.status()) {
+    case wire::Reply::NOT_FOUND:
+      return error(ErrorCode::kNotFound, "there is no session of that name");
+    case wire::Reply::EXISTS:
+      return error(ErrorCode::kExists, "a session of that name exists: resume it or delete it");
+    case wire::Reply::FULL:
+      return error(ErrorCode::kFull, "the cluster is full: delete sessions or add nodes");
+    case wire::Reply::DENIED:
+      return error(ErrorCode::kDenied, "not permitted");
+    case wire::Reply::INVALID:
+      return error(ErrorCode::kInvalid, "the node rejected the request");
+    case wire::Reply::TOO_FEW_RACKS:
+      return error(ErrorCode::kUnavailable, "too few racks are up");
+    default:
+      return error(ErrorCode::kUnavailable, "the node gave an unexpected answer");
+  }
+}
+
+}  // namespace shardkeep

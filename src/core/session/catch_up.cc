@@ -1,0 +1,160 @@
+#include "core/session/catch_up.h"
+
+#include <memory>
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kFirstTick = 10ms;
+constexpr Duration kSlowestTick = 200ms;
+constexpr Duration kSuspectManifestAfter = 50ms;
+
+class FillGaps : public Operation {
+ public:
+  FillGaps(Context& context, Log& log, Survey& survey, std::optional<LogPlace> tolerated,
+           Callback<GapsFilled> done)
+      : context_(context),
+        log_(log),
+        survey_(survey),
+        tolerated_(tolerated),
+        done_(std::move(done)) {
+    if (is_complete()) {
+      timer_ = context.runtime.clock.after({}, [this] { end(GapsFilled{.complete = true}); });
+      return;
+    }
+    watch_ = survey.watch([this] {
+      if (is_complete()) end(GapsFilled{.complete = true});
+    });
+    ask();
+  }
+
+ private:
+  bool is_complete() const { return log_.last_gap() <= tolerated_; }
+
+  // Time is counted in ticks, so a pause of this process does not pass for the slots' silence.
+  void ask() {
+    survey_.ask_for_gaps();
+    const Duration tick = std::min(kFirstTick + waited_, kSlowestTick);
+    timer_ = context_.runtime.clock.after(tick, [this, tick] {
+      // While the catalog does not answer either, it may be we who are cut off.
+      if (!reload_) waited_ += tick;
+      const bool first_look = !looked_ && waited_ >= kSuspectManifestAfter;
+      if (!reload_ && (first_look || waited_ >= kSilenceBeforeLost)) reload();
+      ask();
+    });
+  }
+
+  void reload() {
+    looked_ = true;
+    const bool last_look = waited_ >= kSilenceBeforeLost;
+    reload_ = context_.directory.refresh(
+        log_.manifest(), log_.newest_revision(), [this, last_look](auto refreshed) {
+          const Pending finished = std::move(reload_);
+          if (!refreshed) return end(refreshed.error());
+          wire::SessionView& view = refreshed->view;
+          log_.update_holders(view);
+          if (view.revision() > log_.view().revision() && differs_in_extents(view)) {
+            return end(GapsFilled{.newer_view = std::move(view)});
+          }
+          const bool has_new_holders = std::exchange(revision_, view.revision()) != view.revision();
+          const bool proves_nothing = refreshed->freshness == Freshness::kMaybeStale;
+          if (last_look && (proves_nothing || has_new_holders || awaits_live_holder(view))) {
+            waited_ = kSilenceBeforeLost / 2;
+          } else if (last_look) {
+            context_.runtime.counters.add("table.gaps_left");
+            end(GapsFilled{.complete = is_complete()});
+          }
+        });
+  }
+
+  // A holder that answers other nodes is only slow, or we are.
+  bool awaits_live_holder(const wire::SessionView& view) const {
+    const Time now = context_.runtime.clock.now();
+    return std::ranges::any_of(view.contacts(), [&](const wire::Contact& contact) {
+      return contact.up() &&
+             context_.peers.at(contact.address()).silence(now) > kSilenceBeforeLost / 2;
+    });
+  }
+
+  bool differs_in_extents(const wire::SessionView& view) const {
+    return !std::ranges::equal(view.manifest().extents(), log_.manifest().extents(), {},
+                               &wire::Extent::id, &wire::Extent::id);
+  }
+
+  void end(Result<GapsFilled> result) {
+    watch_ = nullptr;
+    timer_ = nullptr;
+    reload_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Context& context_;
+  Log& log_;
+  Survey& survey_;
+  const std::optional<LogPlace> tolerated_;
+  Callback<GapsFilled> done_;
+  Duration waited_{};
+  bool looked_ = false;
+  int64_t revision_ = 0;
+  Pending watch_;
+  Pending timer_;
+  Pending reload_;
+};
+
+class CatchUp : public Operation {
+ public:
+  CatchUp(Context& context, Log& log, Survey& survey, wire::SessionView view, Intent intent,
+          Callback<Ok> done)
+      : context_(context),
+        log_(log),
+        survey_(survey),
+        intent_(intent),
+        tolerated_(log.last_gap()),
+        done_(std::move(done)) {
+    if (log.manifest().extents().empty()) survey.ask_ahead(view);
+    find_end(std::move(view));
+  }
+
+ private:
+  void find_end(wire::SessionView view) {
+    step_ = find_log_end(context_, std::move(view), intent_, [this](Result<LogEnd> end) {
+      if (!end) return finish(done_, end.error());
+      // This handle may know of records that are no longer in the log.
+      if (!log_.manifest().extents().empty() &&
+          log_.manifest().recoveries() != end->view.manifest().recoveries()) {
+        return finish(done_, Error{ErrorCode::kFenced,
+                                   "the session was recovered and may lack writes: open it again"});
+      }
+      log_.advance(*end);
+      survey_.release();
+      step_ = fill_gaps(context_, log_, survey_, tolerated_, [this](Result<GapsFilled> filled) {
+        if (!filled) return finish(done_, filled.error());
+        if (!filled->newer_view) return finish(done_, Ok{});
+        context_.runtime.counters.add("table.stale_manifests");
+        find_end(*std::move(filled->newer_view));
+      });
+    });
+  }
+
+  Context& context_;
+  Log& log_;
+  Survey& survey_;
+  const Intent intent_;
+  const std::optional<LogPlace> tolerated_;
+  Callback<Ok> done_;
+  Pending step_;
+};
+
+}  // namespace
+
+Pending fill_gaps(Context& context, Log& log, Survey& survey, std::optional<LogPlace> tolerated,
+                  Callback<GapsFilled> done) {
+  return std::make_unique<FillGaps>(context, log, survey, tolerated, std::move(done));
+}
+
+Pending catch_up(Context& context, Log& log, Survey& survey, wire::SessionView view, Intent intent,
+                 Callback<Ok> done) {
+  return std::make_unique<CatchUp>(context, log, survey, std::move(view), intent, std::move(done));
+}
+
+}  // namespace shardkeep

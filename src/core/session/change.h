@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "core/session/table.h"
+#include "shardkeep/result.h"
+
+namespace shardkeep {
+
+// A write, as it was asked for. It becomes a record when its turn comes: see plan.h.
+struct Change {
+  enum class Kind : uint8_t {
+    kAppend,
+    kOverwrite,
+    kTruncate,  // To `index` blocks.
+    kDemote,
+    // The rest are the owner's own housekeeping, and do nothing unless the block is still the
+    // version at `place`.
+    kMove,     // Writes the block again as it is.
+    kPromote,  // Writes it again into the critical window.
+    kRepeatDemotion,
+  };
+
+  Kind kind = Kind::kAppend;
+  uint32_t index = 0;
+  ByteView data;
+  std::optional<bool> critical;
+  std::string name;
+  // It continues the change before it, so its time starts to run only when it is next in line.
+  bool chained = false;
+  // Handle::failures_told() as the caller knew it, if the change comes from another thread. It
+  // fails if there has been a failure since, or it would take the place of the write that failed.
+  std::optional<uint64_t> failures_known;
+  // Set if the call is already known to be wrong. It still goes to the writer, which fails the rest
+  // of its pipeline too.
+  std::optional<Error> refusal;
+  LogPlace place;
+  std::shared_ptr<void> keep_alive;
+};
+
+}  // namespace shardkeep

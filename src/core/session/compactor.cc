@@ -1,0 +1,218 @@
+#include "core/session/compactor.h"
+
+#include "core/paxos/mark.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr uint32_t kLooksPerExtent = 8;
+constexpr size_t kSparseBelowOneIn = 4;
+constexpr size_t kOverdueFactor = 2;
+// A batch is given up after this long, since the caller's writes are waiting behind it.
+constexpr Duration kLongestHold = 250ms;
+
+Change move_of(const Block& block, LogPlace place) {
+  return {.kind = Change::Kind::kMove,
+          .index = block.info.index,
+          .data = block.data,
+          .place = place,
+          .keep_alive = block.owner};
+}
+
+Change repeated_demotion(uint32_t index, LogPlace place) {
+  return {.kind = Change::Kind::kRepeatDemotion, .index = index, .place = place};
+}
+
+}  // namespace
+
+Compactor::Compactor(Context& context, Log& log, Reader& reader, Writer& writer)
+    : context_(context), log_(log), reader_(reader), writer_(writer) {
+  if (log.manifest().extents_size() > 1 && !log.view().has_unsealed()) catch_up();
+}
+
+// The batch is as large as the pipeline, which is as much as a turn can write without waiting.
+void Compactor::catch_up() {
+  if (writer_.owner().fenced() || log_.last_gap()) return;
+  const std::map<uint64_t, Usage> usage = usage_by_position();
+  // An extent that an earlier handle has emptied needs only one request, which outlives this one.
+  if (const auto unused = unused_extents(usage); !unused.empty()) {
+    busy_ = true;
+    return drop(unused);
+  }
+  const std::optional<uint64_t> victim = choose_victim(usage, kOverdueFactor);
+  if (!victim) return;
+  context_.runtime.counters.add("compaction.batches_before_writes");
+  busy_ = true;
+  writer_.hold_callers(true);
+  step_ = context_.runtime.clock.after(kLongestHold, [this] { end_catching_up(); });
+  size_t records = 0;
+  size_t bytes = 0;
+  const Limits& limits = context_.limits;
+  for (const uint32_t index : usage.at(*victim).demotions) {
+    if (++records > limits.pipeline_records) break;
+    writer_.submit(repeated_demotion(index, log_.table().version(index)->place), std::nullopt,
+                   nullptr);
+  }
+  for (const uint32_t index : usage.at(*victim).blocks) {
+    if (++records > limits.pipeline_records || bytes >= limits.pipeline_bytes) break;
+    const Version& version = *log_.table().version(index);
+    bytes += version.size;
+    const auto on_read = [this, index, place = version.place](const Result<Block>& block) {
+      if (block) writer_.submit(move_of(*block, place), std::nullopt, nullptr);
+      batch_.erase(uint32_t{index});
+      if (batch_.empty()) end_catching_up();
+    };
+    batch_[index] = reader_.read({.index = index, .confirmed = true}, on_read);
+  }
+  if (batch_.empty()) end_catching_up();
+}
+
+void Compactor::end_catching_up() {
+  batch_.clear();
+  writer_.hold_callers(false);
+  rest(false);
+}
+
+LogPlace Compactor::log_end() const {
+  return {open_extent(log_.manifest()).position(), length_of(log_.mark())};
+}
+
+void Compactor::on_progress() {
+  const LogPlace end = log_end();
+  const bool truncated = log_.table().size() < last_size_;
+  last_size_ = log_.table().size();
+  const bool due =
+      truncated || stalled_ || end.position != last_look_.position ||
+      end.number > last_look_.number + context_.limits.extent_records / kLooksPerExtent;
+  if (busy_ || !due) return;
+  last_look_ = end;
+  stalled_ = false;
+  rest(true);
+}
+
+void Compactor::rest(bool look_again) {
+  busy_ = look_again;
+  step_ = look_again ? context_.runtime.clock.after({}, [this] { look(); }) : nullptr;
+}
+
+// A pass does nothing while other writes to its blocks are in flight. The next must wait for them.
+void Compactor::end_pass() {
+  stalled_ = log_end() == pass_began_at_;
+  rest(!stalled_);
+}
+
+std::map<uint64_t, Compactor::Usage> Compactor::usage_by_position() const {
+  std::map<uint64_t, Usage> usage;
+  for (const wire::Extent& extent : log_.manifest().extents()) usage[extent.position()];
+  for (uint32_t index = 0; index < log_.table().size(); ++index) {
+    const Version* version = log_.table().version(index);
+    if (!version) continue;
+    usage[version->place.position].blocks.push_back(index);
+    usage[version->place.position].bytes += version->size;
+    const std::optional<LogPlace> demotion = log_.table().demotion(index);
+    if (demotion && demotion->position != version->place.position) {
+      usage[demotion->position].demotions.push_back(index);
+    }
+  }
+  return usage;
+}
+
+std::vector<ExtentId> Compactor::unused_extents(const std::map<uint64_t, Usage>& usage) const {
+  std::vector<ExtentId> unused;
+  for (const wire::Extent& extent : log_.manifest().extents()) {
+    if (extent.mark().closed() && usage.at(extent.position()).records() == 0) {
+      unused.push_back(ExtentId{extent.id()});
+    }
+  }
+  return unused;
+}
+
+void Compactor::look() {
+  // With a gap in the log, we cannot know what is live.
+  if (writer_.owner().fenced() || log_.last_gap()) return rest(false);
+  // etcd cannot drop an extent that it still takes for the open one.
+  stalled_ = log_.view().has_unsealed();
+  if (stalled_) return rest(false);
+  const std::map<uint64_t, Usage> usage = usage_by_position();
+  if (const auto unused = unused_extents(usage); !unused.empty()) return drop(unused);
+  // A move that finds no room may force a roll, and so leave one more sparse extent to compact.
+  if (failed_after_writes_ == writer_.callers_writes()) return rest(false);
+  const std::optional<uint64_t> victim = choose_victim(usage, 1);
+  if (!victim) return rest(false);
+  context_.runtime.counters.add("compaction.extents_emptied");
+  to_move_ = usage.at(*victim);
+  pass_began_at_ = log_end();
+  move_next();
+}
+
+// Most sparse extents empty by themselves, so one is taken only when they have piled up.
+std::optional<uint64_t> Compactor::choose_victim(const std::map<uint64_t, Usage>& usage,
+                                                 size_t slack) const {
+  const Limits& limits = context_.limits;
+  size_t sparse = 0;
+  size_t dead = 0;
+  std::optional<uint64_t> victim;
+  for (const wire::Extent& extent : log_.manifest().extents()) {
+    if (!extent.mark().closed()) continue;
+    const Usage& own = usage.at(extent.position());
+    const size_t records = length_of(extent.mark());
+    dead += records - std::min(records, own.records());
+    const bool is_sparse = own.bytes * kSparseBelowOneIn < limits.extent_bytes &&
+                           own.records() * kSparseBelowOneIn < limits.extent_records;
+    if (is_sparse) ++sparse;
+    if (!is_sparse && own.records() * 2 >= records) continue;
+    if (!victim || own.bytes < usage.at(*victim).bytes) victim = extent.position();
+  }
+  const bool due = sparse > slack * limits.sparse_extents ||
+                   dead > slack * (2 * size_t{log_.table().size()} + limits.dead_record_slack);
+  return due ? victim : std::nullopt;
+}
+
+void Compactor::drop(const std::vector<ExtentId>& extents) {
+  wire::Request request;
+  request.mutable_drop()->set_session(log_.manifest().name());
+  request.mutable_drop()->set_session_id(log_.manifest().id());
+  for (const ExtentId extent : extents) request.mutable_drop()->add_extents(raw(extent));
+  step_ = context_.directory.ask(std::move(request), [this, extents](const wire::Reply& reply) {
+    if (reply.status() != wire::Reply::OK) return rest(false);
+    context_.runtime.counters.add("compaction.extents_dropped", extents.size());
+    log_.forget_extents(extents);
+    rest(true);
+  });
+}
+
+void Compactor::move_next() {
+  const bool is_block = !to_move_.blocks.empty();
+  std::vector<uint32_t>& indexes = is_block ? to_move_.blocks : to_move_.demotions;
+  while (!indexes.empty() && !log_.table().version(indexes.back())) indexes.pop_back();
+  if (indexes.empty()) return end_pass();
+  const uint32_t index = indexes.back();
+  indexes.pop_back();
+  const LogPlace place = log_.table().version(index)->place;
+  if (!is_block) {
+    if (!log_.table().demotion(index)) return end_pass();  // It has been written again since.
+    return submit(repeated_demotion(index, place));
+  }
+  step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK},
+                       [this, place](Result<Block> block) {
+                         if (!block)
+                           return block.is(ErrorCode::kNotFound) ? end_pass() : rest(false);
+                         submit(move_of(*block, place));
+                       });
+}
+
+void Compactor::give_up() {
+  failed_after_writes_ = writer_.callers_writes();
+  rest(false);
+}
+
+void Compactor::submit(Change change) {
+  writer_.submit(std::move(change), std::nullopt,
+                 [weak = std::weak_ptr(self_)](const Result<uint32_t>& moved) {
+                   if (const auto self = weak.lock()) {
+                     moved ? (*self)->move_next() : (*self)->give_up();
+                   }
+                 });
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <vector>
+
+#include "core/flow/peers.h"
+#include "core/flow/throttle.h"
+#include "core/session/catalog_client.h"
+#include "core/session/fetcher.h"
+#include "shardkeep/types.h"
+
+namespace shardkeep {
+
+// The bounds on what a client holds, and on what it lets a session grow to.
+struct Limits {
+  // An extent is rolled once it reaches any of these.
+  size_t extent_bytes = 512 * kMiB;
+  uint32_t extent_records = 4096;
+
+  // A session whose manifest is this large takes no more data until some has been truncated or
+  // compacted away. That is about 700 extents.
+  size_t manifest_bytes = 384 * kKiB;
+
+  uint32_t session_blocks = kMaxBlocks;  // Nodes refuse more than that in any case.
+
+  // Records that are sent and not yet acknowledged. A session may always have one.
+  size_t pipeline_records = 64;
+  size_t pipeline_bytes = 16 * kMiB;
+  size_t client_pipeline_bytes = 128 * kMiB;
+  size_t queued_writes = size_t{1} << 20;
+
+  size_t read_ahead_blocks = 1024;
+
+  // A session is compacted when it has more sparse extents than this, or when its sealed extents
+  // have more dead records than twice the live ones plus this slack.
+  size_t sparse_extents = 8;
+  size_t dead_record_slack = 1024;
+};
+
+// What all sessions of one process share. It must outlive them.
+struct Context {
+  Context(Runtime& runtime, Transport& transport, std::vector<Address> seeds, Limits limits = {})
+      : runtime(runtime),
+        limits(limits),
+        peers(runtime, transport),
+        inflow(runtime, Throttle::Direction::kIn),
+        outflow(runtime, Throttle::Direction::kOut),
+        directory(peers, std::move(seeds)) {}
+
+  Runtime& runtime;
+  const Limits limits;
+  Peers peers;
+  Throttle inflow;
+  Throttle outflow;
+  Directory directory;
+  size_t pipeline_bytes = 0;
+  // Whether to enter a successor on the word of a closed mark. A node does not, since a tenant can
+  // write any mark and could point it at another tenant's extent: it has etcd record the roll
+  // first.
+  bool trusts_marks = true;
+  Fetcher* fetcher = nullptr;  // Optional.
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,150 @@
+#include "core/session/handle.h"
+
+#include "core/session/compactor.h"
+#include "core/session/stream.h"
+#include "core/session/writer.h"
+
+namespace shardkeep {
+namespace {
+
+Error closed_error() { return {ErrorCode::kInvalid, "the handle is closed"}; }
+
+}  // namespace
+
+Handle::Handle(Context& context)
+    : context_(context),
+      outbox_(context.runtime.clock),
+      survey_(context, log_),
+      reader_(context, log_, survey_, [this](auto done) { return confirm(std::move(done)); }) {}
+
+Handle::~Handle() = default;
+
+void Handle::start_as_creator(const wire::SessionView& view, const wire::Extent& first) {
+  const wire::Extent& open = open_extent(view.manifest());
+  log_.advance(LogEnd{view, open.mark()});
+  become_owner(HandleId{first.mark().owner()});
+  if (open.id() != first.id() && writer_->owner().is_open()) writer_->owner().retake();
+}
+
+Pending Handle::start(wire::SessionView view, Intent intent, Callback<Ok> done) {
+  auto on_caught_up = [this, intent, done = std::move(done)](const Status& status) {
+    if (status && intent.kind == Intent::Kind::kClaim) become_owner(intent.handle);
+    if (status && intent.kind == Intent::Kind::kObserve) {
+      observer_.emplace(context_.runtime.clock, [this, intent](Callback<Ok> observed) {
+        return catch_up(context_, log_, survey_, log_.view(), intent, std::move(observed));
+      });
+    }
+    done(status);
+  };
+  return catch_up(context_, log_, survey_, std::move(view), intent, std::move(on_caught_up));
+}
+
+void Handle::become_owner(HandleId id) {
+  writer_ = std::make_unique<Writer>(context_, log_, reader_, outbox_, id,
+                                     [this] { compactor_->on_progress(); });
+  compactor_ = std::make_unique<Compactor>(context_, log_, reader_, *writer_);
+}
+
+Pending Handle::confirm(Callback<Ok> done) {
+  if (writer_) return writer_->owner().confirm(std::move(done));
+  if (observer_) return observer_->join(std::move(done));
+  return context_.runtime.clock.after({}, [done = std::move(done)] { done(Ok{}); });  // Salvaged.
+}
+
+// Gives a piece of work a deadline, and keeps it until it has ended.
+template <typename T, typename Start>
+void Handle::run(Duration timeout, Callback<T> done, Start start) {
+  if (closed_) return outbox_.post(std::move(done), closed_error());
+  const uint64_t id = next_id_++;
+  const auto end = [this, id, done = std::move(done)](Result<T> result) {
+    outbox_.post(done, std::move(result));
+    calls_.erase(uint64_t{id});
+  };
+  Call& call = calls_[id];
+  call.fail = end;
+  call.deadline = context_.runtime.clock.after(timeout, [end] {
+    end(Error{ErrorCode::kUnavailable, "too few of the session's nodes answered in time"});
+  });
+  call.work = start(end);
+}
+
+void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
+  if (closed_) return outbox_.post(std::move(done), closed_error());
+  if (!writer_) {
+    return outbox_.post(std::move(done),
+                        Error{ErrorCode::kInvalid, "the handle is read-only: resume to write"});
+  }
+  writer_->submit(std::move(change), timeout, std::move(done));
+}
+
+uint64_t Handle::failures_told() const { return writer_ ? writer_->failures_told() : 0; }
+
+void Handle::read(uint32_t index, std::optional<ByteSpan> into, Duration timeout,
+                  Callback<Block> done) {
+  ReadRequest request{.index = index, .longest_wait = timeout * 3 / 4};
+  if (into) {
+    request.place = [memory = *into](const BlockInfo&) { return memory; };
+    // A read that is cut short leaves bytes that are unverified or unconfirmed.
+    done = [memory = into->first(std::min(into->size(), kMaxBlockBytes)),
+            done = std::move(done)](Result<Block> block) {
+      if (!block) std::ranges::fill(memory, std::byte{0});
+      done(std::move(block));
+    };
+  }
+  run(timeout, std::move(done), [&](auto end) { return reader_.read(std::move(request), end); });
+}
+
+void Handle::refresh(Duration timeout, Callback<Ok> done) {
+  run(timeout, std::move(done), [&](auto end) { return confirm(end); });
+}
+
+StreamId Handle::open_stream(Blocks which, StreamOptions options) {
+  const StreamId id{next_id_++};
+  if (!closed_) {
+    streams_[id] =
+        std::make_unique<Stream>(context_, reader_, which, std::move(options), !!writer_);
+  }
+  return id;
+}
+
+void Handle::next(StreamId stream, Duration timeout, Callback<std::optional<Block>> done) {
+  const auto found = streams_.find(stream);
+  if (found == streams_.end()) return outbox_.post(std::move(done), closed_error());
+  if (found->second->is_awaited()) {
+    return outbox_.post(std::move(done), Error{ErrorCode::kInvalid,
+                                               "wait for one block before asking for the next"});
+  }
+  if (writer_ && writer_->owner().fenced()) found->second->fail(*writer_->owner().fenced());
+  awaiting_[stream] = next_id_;
+  run(timeout, std::move(done), [&](auto end) { return found->second->next(end); });
+}
+
+std::vector<Block> Handle::preview(StreamId stream) const {
+  const auto found = streams_.find(stream);
+  return found == streams_.end() ? std::vector<Block>{} : found->second->preview();
+}
+
+void Handle::skip_to(StreamId stream, uint32_t index) {
+  const auto found = streams_.find(stream);
+  if (found != streams_.end()) found->second->skip_to(index);
+}
+
+void Handle::close_stream(StreamId stream) {
+  const auto call = calls_.find(awaiting_[stream]);
+  if (call != calls_.end()) finish(call->second.fail, closed_error());
+  awaiting_.erase(stream);
+  streams_.erase(stream);
+}
+
+void Handle::close() {
+  closed_ = true;
+  const Error closed{ErrorCode::kUnavailable, "the handle was closed"};
+  while (!calls_.empty()) finish(calls_.begin()->second.fail, closed);
+  streams_.clear();
+  observer_.reset();
+  if (writer_) writer_->owner().fence(closed);
+  compactor_ = nullptr;
+  outbox_.flush();
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,77 @@
+// An open session, as its owner or read-only: the core of the public Session, without threads.
+// Each callback runs once, from a timer of its own, so it may call or destroy the handle. Buffers
+// are in use until then. Destroying the handle drops the callbacks that are still owed.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "core/session/change.h"
+#include "core/session/outbox.h"
+#include "core/session/reader.h"
+
+namespace shardkeep {
+
+class Compactor;
+class Stream;
+class Writer;
+
+enum class StreamId : uint64_t {};
+
+class Handle {
+ public:
+  explicit Handle(Context& context);
+  ~Handle();
+
+  // One of these comes first: see sessions.h.
+  void start_as_creator(const wire::SessionView& view, const wire::Extent& first);
+  [[nodiscard]] Pending start(wire::SessionView view, Intent intent, Callback<Ok> done);
+
+  // Gives the index of the block concerned.
+  void change(Change change, Duration timeout, Callback<uint32_t> done);
+  // Into `into` if there is one, else into a buffer from the pool.
+  void read(uint32_t index, std::optional<ByteSpan> into, Duration timeout, Callback<Block> done);
+  void refresh(Duration timeout, Callback<Ok> done);
+
+  StreamId open_stream(Blocks which, StreamOptions options);
+  void next(StreamId stream, Duration timeout, Callback<std::optional<Block>> done);
+  std::vector<Block> preview(StreamId stream) const;  // As in Stream.
+  void skip_to(StreamId stream, uint32_t index);
+  void close_stream(StreamId stream);
+
+  // Rises just before the callback of a write that takes those behind it down with it.
+  uint64_t failures_told() const;
+
+  const Log& log() const { return log_; }
+
+  // Ends every call in progress, and runs their callbacks before it returns.
+  void close();
+
+ private:
+  struct Call {
+    Pending work;
+    Pending deadline;
+    std::function<void(Error)> fail;
+  };
+
+  template <typename T, typename Start>
+  void run(Duration timeout, Callback<T> done, Start start);
+  void become_owner(HandleId id);
+  Pending confirm(Callback<Ok> done);
+
+  Context& context_;
+  Outbox outbox_;
+  Log log_;
+  Survey survey_;
+  Reader reader_;
+  std::unique_ptr<Writer> writer_;
+  std::unique_ptr<Compactor> compactor_;
+  std::optional<Coalescer<Ok>> observer_;  // Of a read-only handle that follows the owner.
+  std::map<StreamId, std::unique_ptr<Stream>> streams_;
+  std::map<StreamId, uint64_t> awaiting_;  // The latest call on each stream.
+  std::map<uint64_t, Call> calls_;
+  uint64_t next_id_ = 1;
+  bool closed_ = false;
+};
+
+}  // namespace shardkeep

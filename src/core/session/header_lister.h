@@ -1,0 +1,55 @@
+// Lists the slots of a session, and feeds what they have into its Log.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "core/session/log.h"
+#include "core/stripe/sources.h"
+
+namespace shardkeep {
+
+// It lives as long as its Log, because a listing that comes after the table is complete still says
+// where fragments are.
+class Survey {
+ public:
+  Survey(Context& context, Log& log) : context_(context), log_(log) {}
+
+  // Asks before the end of the log is known, to save a round trip. The answers wait for `release`.
+  void ask_ahead(const wire::SessionView& view);
+  void release();
+
+  // Asks about the records that the log has not seen, unless that question is out already.
+  void ask_for_gaps();
+
+  // Runs after each listing that was learned, until the Pending is destroyed, which it may do.
+  [[nodiscard]] Pending watch(std::function<void()> on_news);
+
+ private:
+  class Watch;
+  using Key = std::tuple<ExtentId, int, Address>;
+
+  struct Question {
+    Time sent;
+    Pending call;
+  };
+  struct Answer {
+    ExtentId extent;
+    int slot;
+    wire::Listing listing;
+  };
+
+  void ask(const wire::SessionView& view, const wire::Extent& extent);
+  void ask(const Key& key, uint32_t from);
+  void on_reply(const Key& key, uint32_t from, wire::Reply& reply);
+
+  Context& context_;
+  Log& log_;
+  std::map<Key, Question> questions_;
+  std::optional<std::vector<Answer>> held_back_;
+  std::vector<Watch*> watches_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,303 @@
+#include "core/session/log_end.h"
+
+#include <memory>
+
+#include "base/backoff.h"
+#include "core/paxos/mark.h"
+#include "core/paxos/roll.h"
+#include "core/paxos/rounds.h"
+#include "core/stripe/sources.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kFirstRoundTimeout = 250ms;
+constexpr Duration kLongestRoundTimeout = 4s;
+constexpr Backoff kBackoff{.first = 4ms, .longest = 500ms};
+
+using Kind = Intent::Kind;
+using Outcome = Tally::Outcome;
+
+Error silent_end() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "most nodes of the session's open extent do not answer, so the end of its log is "
+              "unknown for now; wait and try again, as the session comes back if they return with "
+              "their memory (see `shardkeep status`)",
+          .may_return = true};
+}
+
+Error lost_end() {
+  return {
+      ErrorCode::kLost,
+      "most nodes of the session's open extent lost their memory or their votes, so the end of "
+      "its log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
+}
+
+Error deletion_in_doubt() {
+  return {ErrorCode::kInDoubt,
+          "most of the session's nodes stopped answering while it was being deleted, so it may yet "
+          "be deleted; try again"};
+}
+
+class FindLogEnd : public Operation {
+ public:
+  FindLogEnd(Context& context, wire::SessionView view, Intent intent, Callback<LogEnd> done)
+      : context_(context),
+        intent_(std::move(intent)),
+        promised_(intent_.own),
+        done_(std::move(done)) {
+    adopt(std::move(view));
+    begin();
+  }
+
+ private:
+  bool only_reads() const {
+    return intent_.kind == Kind::kObserve || intent_.kind == Kind::kSalvage;
+  }
+
+  void adopt(wire::SessionView view) {
+    step_ = nullptr;
+    last_answered_ = now();
+    view_ = std::move(view);
+    slots_ = std::make_unique<Slots>(context_.peers, view_);
+  }
+
+  void begin() {
+    const auto on_peek = [this](const Tally& tally) { on_peeked(tally); };
+    if (intent_.kind == Kind::kSalvage) {
+      step_ = salvage_round(*slots_, kSilenceBeforeLost, on_peek);
+    } else if (intent_.kind == Kind::kObserve) {
+      step_ = peek_round(*slots_, round_timeout_, on_peek);
+    } else {
+      take_ballot();
+    }
+  }
+
+  void on_peeked(const Tally& tally) {
+    if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+    if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
+    if (tally.holding_highest >= majority_of(slots_->extent())) return on_chosen(tally.highest);
+    count("mark.reader_write_backs");
+    write(tally.highest);
+  }
+
+  void take_ballot() {
+    promised_ = ballot_above(promised_, context_.runtime.random);
+    step_ = promise_round(*slots_, promised_, round_timeout_,
+                          [this, ballot = promised_](const Tally& t) { on_promised(ballot, t); });
+  }
+
+  void on_promised(Ballot ballot, const Tally& tally) {
+    if (tally.outcome == Outcome::kRefused) return on_refused(tally);
+    if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+    if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
+    wire::Mark mark = tally.highest;
+    if (intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)) {
+      return end(fenced_error());
+    }
+    mark.set_ballot(raw(ballot));
+    if (!mark.closed()) apply_intent(mark);
+    write(mark);
+  }
+
+  void apply_intent(wire::Mark& mark) const {
+    if (intent_.kind == Kind::kClaim) mark.set_owner(raw(intent_.handle));
+    if (intent_.kind == Kind::kRoll) *mark.mutable_successor() = intent_.successor;
+    if (intent_.kind == Kind::kDelete && !is_spared(mark)) mark.set_deletion(true);
+    mark.set_closed(mark.has_successor() || mark.deletion() || intent_.kind == Kind::kAbandon);
+  }
+
+  bool is_spared(const wire::Mark& mark) const {
+    const std::optional<wire::Mark>& idle = intent_.only_if_still;
+    return idle && (mark.owner() != idle->owner() || length_of(mark) != length_of(*idle));
+  }
+
+  void write(const wire::Mark& mark) {
+    last_answered_ = now();
+    has_sent_deletion_ |= intent_.kind == Kind::kDelete && mark.deletion();
+    step_ = accept_round(*slots_, mark, round_timeout_, [this, mark](const Tally& tally) {
+      if (tally.outcome == Outcome::kRefused) return on_refused(tally);
+      if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+      on_chosen(mark);
+    });
+  }
+
+  // A successor is used only after a majority hold the closed mark, so every majority has a slot
+  // that says so.
+  static bool may_go_on_unseen(const Tally& tally) {
+    return tally.closed_before_restore && tally.highest.closed();
+  }
+
+  void give_up_unless_sealed(const wire::Mark& mark) {
+    step_ = nullptr;
+    reload([this, mark] {
+      intent_.kind == Kind::kSalvage ? end(LogEnd{view_, mark}) : end(forgotten_end());
+    });
+  }
+
+  // The first refusal usually just tells us the ballot. More of them mean a duel.
+  void on_refused(const Tally& tally) {
+    count("mark.refusals");
+    last_answered_ = now();
+    if (intent_.kind == Kind::kRetake && deposes(tally.highest, intent_.handle, intent_.own)) {
+      return end(fenced_error());
+    }
+    promised_ = std::max(promised_, tally.promised);
+    if (refusals_++ > 0) return after_backoff([this] { take_ballot(); });
+    if (only_reads()) return after_backoff([this] { begin(); });
+    take_ballot();
+  }
+
+  // The manifest may be stale (R8). The rounds go on meanwhile, as etcd may be the one that is
+  // down.
+  void on_no_majority(const Tally& tally) {
+    count("mark.no_majority");
+    round_timeout_ = std::min(2 * round_timeout_, kLongestRoundTimeout);
+    after_backoff([this] { begin(); });
+    if (reload_) return;
+    reload([this, tally, was_long = is_long_unanswered()] {
+      if (intent_.kind == Kind::kSalvage) return settle_for(tally.remembered);
+      if (tally.outcome == Outcome::kImpossible) return end(lost_end());
+      if (was_long && is_long_unanswered() && most_are_silent_or_gone()) end(silent_end());
+    });
+  }
+
+  // Rounds also fail when this process is paused or its link is slow. Then the slots answer our
+  // pings all the same, or at least those of other nodes.
+  bool most_are_silent_or_gone() {
+    int present = 0;
+    for (const Source& source : sources_of(view_, slots_->extent())) {
+      const bool answers = slots_->peer(source.slot).standing(now()) != Standing::kSilent;
+      present +=
+          !slots_->is_gone(source.slot) && (answers || is_said_to_be_up(view_, source.address));
+    }
+    return present < majority_of(slots_->extent());
+  }
+
+  Time now() const { return context_.runtime.clock.now(); }
+  bool is_long_unanswered() const { return now() - last_answered_ >= kSilenceBeforeLost; }
+
+  void settle_for(const wire::Mark& mark) {
+    can_follow(mark) ? move_to(rolled(view_, mark)) : end(LogEnd{view_, mark});
+  }
+
+  void on_chosen(const wire::Mark& mark) {
+    if (!mark.closed()) return end(LogEnd{view_, mark});
+    count("mark.found_closed");
+    reload_ = nullptr;
+    if (mark.deletion()) return finish_deletion();
+    if (!can_follow(mark)) return give_up_unless_sealed(mark);
+    // A deletion names the open extent to etcd, so etcd must know of that extent first.
+    if (context_.trusts_marks && intent_.kind != Kind::kDelete) {
+      count("mark.followed");
+      return move_to(rolled(view_, mark));
+    }
+    step_ = context_.directory.seal(view_.manifest(), roll_of(view_, mark),
+                                    [this](Result<wire::SessionView> view) {
+                                      view ? move_to(*std::move(view)) : end(view.error());
+                                    });
+  }
+
+  bool can_follow(const wire::Mark& mark) const {
+    return mark.has_successor() &&
+           !find_extent(view_.manifest(), ExtentId{mark.successor().extent().id()});
+  }
+
+  // Nobody is told "not found" before etcd agrees, or a create that follows could be told "exists".
+  void finish_deletion() {
+    step_ = context_.directory.erase(view_.manifest(), ExtentId{slots_->extent().id()},
+                                     [this](Result<wire::SessionView> view) {
+                                       if (!view) return end(view.error());
+                                       after_backoff([this, newer = *view] { move_to(newer); });
+                                     });
+  }
+
+  // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.
+  void reload(std::function<void()> if_same, int64_t seen_revision = 0) {
+    reload_ = context_.directory.refresh(
+        view_.manifest(), std::max(seen_revision, view_.revision()),
+        [this, if_same = std::move(if_same)](Result<Refreshed> refreshed) {
+          const Pending finished = std::move(reload_);
+          if (!refreshed) return end(refreshed.error());
+          wire::SessionView& view = refreshed->view;
+          const wire::Extent& open = open_extent(view.manifest());
+          // etcd may not have heard yet of the roll by which we got here.
+          const bool is_behind = open.position() < slots_->extent().position();
+          if (!is_behind && open.id() != slots_->extent().id()) return move_to(std::move(view));
+          if (refreshed->freshness == Freshness::kMaybeStale) {
+            return reload(if_same, view.revision());
+          }
+          if (sources_of(view, slots_->extent()) != sources_of(view_, slots_->extent())) {
+            *view_.mutable_contacts() = view.contacts();
+            return move_to(is_behind ? view_ : std::move(view));
+          }
+          *view_.mutable_contacts() = view.contacts();
+          if_same();
+        });
+  }
+
+  void move_to(wire::SessionView view) {
+    const wire::Extent& extent = open_extent(view.manifest());
+    if (extent.id() != slots_->extent().id()) {
+      if (intent_.kind == Kind::kRoll || intent_.kind == Kind::kAbandon || intent_.only_if_still) {
+        return end(LogEnd{view, extent.mark()});
+      }
+      if (intent_.kind == Kind::kRetake && extent.mark().owner() != raw(intent_.handle)) {
+        return end(fenced_error());
+      }
+      promised_ = intent_.own = {};  // Ballots belong to one extent.
+      refusals_ = 0;
+      retries_ = 0;
+    }
+    reload_ = nullptr;
+    adopt(std::move(view));
+    begin();
+  }
+
+  void after_backoff(std::function<void()> then) {
+    const Duration delay = context_.runtime.random.around(kBackoff.delay(retries_++));
+    step_ = context_.runtime.clock.after(delay, std::move(then));
+  }
+
+  void count(std::string_view event) { context_.runtime.counters.add(event); }
+
+  void end(Result<LogEnd> result) {
+    step_ = nullptr;
+    reload_ = nullptr;
+    // Whoever finds the mark on a slot that returns will finish the deletion.
+    if (has_sent_deletion_ && result.is(ErrorCode::kLost)) result = deletion_in_doubt();
+    finish(done_, std::move(result));
+  }
+
+  Context& context_;
+  Intent intent_;
+  Ballot promised_;
+  Callback<LogEnd> done_;
+  wire::SessionView view_;
+  std::unique_ptr<Slots> slots_;
+  bool has_sent_deletion_ = false;
+  int refusals_ = 0;
+  Time last_answered_{};  // By a majority.
+  Duration round_timeout_ = kFirstRoundTimeout;
+  int retries_ = 0;
+  Pending step_;
+  Pending reload_;
+};
+
+}  // namespace
+
+Pending find_log_end(Context& context, wire::SessionView view, Intent intent,
+                     Callback<LogEnd> done) {
+  return std::make_unique<FindLogEnd>(context, std::move(view), std::move(intent), std::move(done));
+}
+
+bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
+  return seen.ballot() > raw(ballot) && seen.owner() != raw(handle);
+}
+
+Error fenced_error() {
+  return {ErrorCode::kFenced, "the session was resumed elsewhere or deleted; this handle is done"};
+}
+
+}  // namespace shardkeep

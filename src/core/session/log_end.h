@@ -1,0 +1,59 @@
+// Finds where a session's log ends: R5, R8, and the read-only half of R10. It follows closed marks
+// and the manifest to the extent that is really open, and finishes a deletion that a mark has
+// decided.
+#pragma once
+
+#include "core/session/context.h"
+
+namespace shardkeep {
+
+struct LogEnd {
+  wire::SessionView view;
+  wire::Mark mark;  // Of the view's open extent. A majority have accepted it.
+};
+
+struct Intent {
+  enum class Kind : uint8_t {
+    // Disturbs nobody if it can help it.
+    kObserve,
+    // As kObserve, but without a majority it settles for the highest mark that any node remembers.
+    kSalvage,
+    // Takes a new ballot and leaves the owner, so that whatever is outside the mark stays outside.
+    kSettle,
+    // As kSettle, but ends with kFenced unless `handle` is the owner (R7).
+    kRetake,
+    // Makes `handle` the owner.
+    kClaim,
+    // Closes the view's open extent, and ends as soon as it knows a later one. The result's mark is
+    // then the one with which that extent started.
+    kRoll,
+    // Closes the open extent for good and has etcd forget the session, so it ends with kNotFound.
+    kDelete,
+    // Closes the view's open extent with nothing to follow it, so it ends with kLost. It ends as
+    // kRoll does if etcd has moved on from that extent, or has passed it over.
+    kAbandon,
+  };
+
+  Kind kind = Kind::kObserve;
+  HandleId handle{};
+  Ballot own{};               // With kRetake: the one under which `handle` has been writing.
+  wire::Successor successor;  // With kRoll.
+  // With kDelete: the session is spared if it has been written or resumed since this mark of the
+  // view's open extent.
+  std::optional<wire::Mark> only_if_still;
+};
+
+// Keeps trying until it is cancelled, or ends with kNotFound if the session was deleted, kLost if
+// the open extent can never have a majority again or (but for kRetake) has had none for a few
+// seconds while the catalog answers, or if a restored catalog may have forgotten what follows it;
+// or kFenced. A deletion whose mark has been sent ends with kInDoubt in place of kLost.
+[[nodiscard]] Pending find_log_end(Context& context, wire::SessionView view, Intent intent,
+                                   Callback<LogEnd> done);
+
+// Whether a mark that a slot reports proves that the holder of `ballot` has been replaced. Its own
+// mark was chosen, so any higher one that names another handle comes from a later resume.
+bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot);
+
+Error fenced_error();
+
+}  // namespace shardkeep

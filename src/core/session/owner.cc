@@ -1,0 +1,165 @@
+#include "core/session/owner.h"
+
+#include "core/paxos/mark.h"
+#include "core/paxos/roll.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kRoundTimeout = 2s;
+constexpr Duration kRetryAfter = 100ms;
+// How long to look for another's closed mark on a majority before taking a ballot to decide it.
+constexpr Duration kFollowTimeout = 250ms;
+
+}  // namespace
+
+Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
+    : context_(context),
+      log_(log),
+      handle_(handle),
+      listener_(listener),
+      slots_(std::make_unique<Slots>(context.peers, log.view())),
+      proposed_(log.mark()),
+      rounds_(context.runtime.clock, [this](auto done) { return start_round(std::move(done)); }) {
+  if (log.mark().owner() != raw(handle)) {
+    state_ = State::kFenced;
+    fenced_ = fenced_error();
+  } else {
+    seal();
+  }
+}
+
+void Owner::propose(uint32_t blocks_after) {
+  add_record(proposed_);
+  proposed_.set_blocks(blocks_after);
+  rounds_.kick();
+}
+
+Pending Owner::start_round(Callback<Ok> done) {
+  if (fenced_) return context_.runtime.clock.after({}, [done, why = *fenced_] { done(why); });
+  if (!is_open()) return std::make_unique<Operation>();  // Waits for open() to restart it.
+  return send_mark([done = std::move(done)] { done(Ok{}); });
+}
+
+Pending Owner::send_mark(std::function<void()> on_chosen) {
+  auto on_tally = [this, mark = proposed_, on_chosen = std::move(on_chosen)](const Tally& tally) {
+    if (tally.outcome == Tally::Outcome::kRefused) return on_refused(tally.highest);
+    if (tally.outcome != Tally::Outcome::kMajority) return retake();
+    std::vector<Version> truncated = log_.advance(mark);
+    on_chosen();
+    listener_.on_chosen(std::move(truncated));
+  };
+  const auto round = precedes(log_.mark(), proposed_) ? accept_round : confirm_round;
+  return round(*slots_, proposed_, kRoundTimeout, std::move(on_tally));
+}
+
+void Owner::roll(const wire::Successor& successor) {
+  context_.runtime.counters.add("owner.rolls");
+  interrupt();
+  proposed_.set_closed(true);
+  *proposed_.mutable_successor() = successor;
+  step_ = send_mark([this] {
+    step_ = context_.runtime.clock.after({}, [this] { follow(rolled(log_.view(), proposed_)); });
+  });
+}
+
+// Somebody else has closed the extent. Its slots say where the log goes on. So does the manifest,
+// which is the only place left to look if that was long ago and the slots have been freed.
+void Owner::find_final_mark() {
+  context_.runtime.counters.add("owner.rolls_followed");
+  interrupt();
+  step_ = peek_round(*slots_, kFollowTimeout, [this](const Tally& tally) {
+    const bool is_final = tally.outcome == Tally::Outcome::kMajority &&
+                          tally.holding_highest >= majority_of(slots_->extent()) &&
+                          !tally.closed_before_restore && tally.highest.has_successor();
+    is_final ? follow(rolled(log_.view(), tally.highest)) : retake();
+  });
+  reload_ = context_.directory.reload(log_.manifest(), Freshness::kMaybeStale, [this](auto view) {
+    if (view && open_extent(view->manifest()).position() > slots_->extent().position())
+      follow(*view);
+  });
+}
+
+// Tells etcd of the latest roll. Nothing waits for this but the next roll.
+void Owner::seal() {
+  if (!log_.view().has_unsealed()) return seal_.reset();
+  seal_ = context_.directory.seal(log_.manifest(), log_.view().unsealed(), [this](auto view) {
+    if (view) {
+      log_.note_sealed(*view);
+      return listener_.on_sealed();
+    }
+    if (view.is(ErrorCode::kNotFound)) return fence(fenced_error());
+    if (view.is(ErrorCode::kLost) || view.is(ErrorCode::kDenied)) return fence(view.error());
+    seal_ = context_.runtime.clock.after(kRetryAfter, [this] { seal(); });
+  });
+}
+
+// Ballot 0 of a later extent is ours if that extent names us, whoever published it. Should anybody
+// have been there first, our next round is refused.
+void Owner::follow(const wire::SessionView& view) {
+  const wire::Extent& extent = open_extent(view.manifest());
+  if (extent.mark().owner() != raw(handle_)) return fence(fenced_error());
+  listener_.on_chosen(log_.advance(LogEnd{view, extent.mark()}));
+  open();
+}
+
+void Owner::on_refused(const wire::Mark& seen) {
+  if (deposes(seen, handle_, Ballot{proposed_.ballot()})) return fence(fenced_error());
+  // Whoever holds the higher ballot gets a moment to finish, so that a resume does not have to
+  // fight the handle that it replaces.
+  if (!seen.closed()) return retake(context_.peers.patience());
+  find_final_mark();
+}
+
+void Owner::retake(Duration delay) {
+  context_.runtime.counters.add("owner.retakes");
+  interrupt();
+  step_ = context_.runtime.clock.after(delay, [this] { take_new_ballot(); });
+}
+
+void Owner::take_new_ballot() {
+  const Intent intent{Intent::Kind::kRetake, handle_, Ballot{proposed_.ballot()}};
+  step_ = find_log_end(context_, log_.view(), intent, [this](Result<LogEnd> end) {
+    if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
+    if (end.is(ErrorCode::kLost) && end.error().may_return) {
+      // Reads are told. The handle has nowhere else to go, so it waits on for the silent slots.
+      rounds_.fail(end.error());
+      return retake();
+    }
+    if (!end) return fence(end.error());
+    // Handles never return, so nobody else has written since: the table needs only our own records.
+    listener_.on_chosen(log_.advance(*end));
+    open();
+  });
+}
+
+void Owner::interrupt() {
+  state_ = State::kBusy;
+  step_ = nullptr;
+  reload_ = nullptr;
+  rounds_.restart();
+  listener_.on_interrupted();
+}
+
+void Owner::open() {
+  step_ = nullptr;
+  reload_ = nullptr;
+  rounds_.restart();
+  slots_ = std::make_unique<Slots>(context_.peers, log_.view());
+  proposed_ = log_.mark();
+  state_ = State::kOpen;
+  seal();
+  listener_.on_open();
+}
+
+void Owner::fence(Error why) {
+  if (fenced_) return;
+  context_.runtime.counters.add("owner.fenced");
+  interrupt();
+  state_ = State::kFenced;
+  fenced_ = std::move(why);
+  seal_ = nullptr;
+  listener_.on_fenced();
+}
+
+}  // namespace shardkeep

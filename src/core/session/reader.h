@@ -1,0 +1,51 @@
+// Reads blocks by index: R10 and R11.
+#pragma once
+
+#include <functional>
+
+#include "core/session/catch_up.h"
+#include "core/session/coalescer.h"
+
+namespace shardkeep {
+
+struct ReadRequest {
+  uint32_t index = 0;
+  wire::Priority priority = wire::PACED;
+  // Gives the memory for the block. Left empty, it comes from the pool.
+  std::function<ByteSpan(const BlockInfo&)> place;
+  // The log has been confirmed since the caller's own call began, so need not be again.
+  bool confirmed = false;
+  // These three are GatherPlan's.
+  size_t backlog_bytes = 0;
+  std::optional<Duration> longest_wait;
+  std::optional<Time> waiting_since;
+};
+
+class Reader {
+ public:
+  // `confirm` brings the log up to date by a round that begins after the call, or says why not.
+  using Confirm = std::function<Pending(Callback<Ok>)>;
+
+  Reader(Context& context, Log& log, Survey& survey, Confirm confirm);
+
+  // Has no deadline of its own.
+  [[nodiscard]] Pending read(ReadRequest request, Callback<Block> done);
+  [[nodiscard]] Pending confirm(Callback<Ok> done) { return confirm_(std::move(done)); }
+
+  const Log& log() const { return log_; }
+
+ private:
+  class Read;
+
+  Pending reload_holders(Callback<Freshness> done);
+
+  Context& context_;
+  Log& log_;
+  Confirm confirm_;
+  Coalescer<Freshness> holders_;
+  Coalescer<GapsFilled> gaps_;
+};
+
+Error no_such_block(uint32_t index, uint32_t blocks);
+
+}  // namespace shardkeep

@@ -1,0 +1,153 @@
+#include "core/session/recover.h"
+
+#include <fmt/core.h>
+
+#include "core/paxos/roll.h"
+#include "core/session/log_end.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+Error nodes_may_return() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "most of the session's nodes are silent, and nothing is lost if they "
+              "return: wait for them, or stop its owner and recover it with `force`",
+          .may_return = true};
+}
+
+class Recover : public Operation {
+ public:
+  Recover(Context& context, std::string name, bool force, Duration timeout, Callback<Recovery> done)
+      : context_(context), name_(std::move(name)), force_(force), done_(std::move(done)) {
+    deadline_ = context.runtime.clock.after(timeout, [this] { end(on_timeout_); });
+    if (name_.empty() || name_.size() > kMaxNameBytes) {
+      step_ = context.runtime.clock.after({}, [this] {
+        end(Error{ErrorCode::kInvalid, fmt::format("a name has 1 to {} bytes", kMaxNameBytes)});
+      });
+      return;
+    }
+    step_ = context.directory.lookup(name_, Freshness::kLinearizable, [this](auto view) {
+      if (!view) return end(view.error());
+      recoveries_before_ = view->manifest().recoveries();
+      make_sure_it_is_lost(*std::move(view));
+    });
+  }
+
+ private:
+  // While a majority may still exist, an owner may be writing to it, and we could not fence it.
+  void make_sure_it_is_lost(wire::SessionView view) {
+    step_ = find_log_end(context_, view, {Intent::Kind::kObserve}, [this, view](auto found) {
+      if (found) {
+        const bool was_lost = found->view.manifest().recoveries() != recoveries_before_;
+        return end(Recovery{was_lost, found->mark.blocks()});
+      }
+      if (!found.is(ErrorCode::kLost)) return end(found.error());
+      if (!found.error().may_return || force_) return salvage(view);
+      end(nodes_may_return());
+    });
+  }
+
+  void salvage(const wire::SessionView& view) {
+    step_ = find_log_end(context_, view, {Intent::Kind::kSalvage}, [this, view](auto found) {
+      if (!found) return end(found.error());
+      const uint64_t lost = open_extent(view.manifest()).id();
+      // The remembered mark names a successor, in which the log may have gone on.
+      if (found->view.unsealed().extent() == lost)
+        return close_successors(view, found->view.unsealed());
+      if (found->view.has_unsealed()) return seal(found->view, found->view.unsealed());
+      if (open_extent(found->view.manifest()).id() != lost)
+        return make_sure_it_is_lost(found->view);
+      reserve_successor(view, found->mark);
+    });
+  }
+
+  // Those that are reserved already may have failed too, or hold records that follow missing ones.
+  void reserve_successor(const wire::SessionView& view, const wire::Mark& final_mark) {
+    wire::Roll roll;
+    roll.set_extent(open_extent(view.manifest()).id());
+    *roll.mutable_final_mark() = final_mark;
+    const auto on_reserved = [this, roll](Result<Preparation> next) mutable {
+      if (!next) return end(next.error());
+      const wire::Manifest& now = next->view.manifest();
+      if (now.extents().empty()) return end(Error{ErrorCode::kUnavailable, "a malformed answer"});
+      if (open_extent(now).id() != roll.extent() || now.successors().empty()) {
+        return make_sure_it_is_lost(std::move(next->view));
+      }
+      roll.set_successor(now.successors().rbegin()->id());
+      close_successors(next->view, roll);
+    };
+    step_ = context_.directory.prepare(view.manifest(), {.even_if_full = true}, on_reserved);
+  }
+
+  // The log may have gone on in any reserved successor, without a node remembering which. An owner
+  // that writes there needs nothing from the lost extent, so only that successor can fence it.
+  void close_successors(const wire::SessionView& view, const wire::Roll& roll, int index = 0) {
+    if (index == view.manifest().successors_size()) return seal(view, roll);
+    if (view.manifest().successors(index).id() == roll.successor()) {
+      return close_successors(view, roll, index + 1);
+    }
+    wire::Mark entrance = roll.final_mark();
+    *entrance.mutable_successor() = successor_in(view, index);
+    const auto on_closed = [this, view, roll, index](Result<LogEnd> moved_on) {
+      if (moved_on) return make_sure_it_is_lost(std::move(moved_on->view));
+      if (!moved_on.is(ErrorCode::kLost)) return end(moved_on.error());
+      if (moved_on.error().may_return && !force_) return end(nodes_may_return());
+      close_successors(view, roll, index + 1);
+    };
+    on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; its owner may be fenced: try again"};
+    step_ = find_log_end(context_, rolled(view, entrance), {Intent::Kind::kAbandon}, on_closed);
+  }
+
+  void seal(const wire::SessionView& view, const wire::Roll& roll) {
+    wire::Request request;
+    wire::Seal& seal = *request.mutable_seal();
+    seal.set_session(view.manifest().name());
+    seal.set_session_id(view.manifest().id());
+    seal.set_recovers(true);
+    *seal.mutable_roll() = roll;
+    wire::Mark& mark = *seal.mutable_roll()->mutable_final_mark();
+    mark.set_closed(true);
+    mark.clear_sequel();
+    // The old owner would otherwise follow into the next extent, unaware of any missing write (R7).
+    mark.set_owner(raw(context_.runtime.random.id<HandleId>()));
+
+    on_timeout_ = {ErrorCode::kInDoubt,
+                   "no answer in time; the session may yet be recovered, without its last writes"};
+    step_ =
+        context_.directory.ask(std::move(request), [this, view, roll](const wire::Reply& reply) {
+          // A restored etcd has forgotten the successor.
+          if (reply.status() == wire::Reply::CONFLICT && !view.has_unsealed()) {
+            return reserve_successor(view, roll.final_mark());
+          }
+          if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
+          make_sure_it_is_lost(reply.view());  // The successor may be lost as well.
+        });
+  }
+
+  void end(Result<Recovery> result) {
+    step_ = nullptr;
+    deadline_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Context& context_;
+  const std::string name_;
+  const bool force_;
+  uint32_t recoveries_before_ = 0;
+  Callback<Recovery> done_;
+  Error on_timeout_{ErrorCode::kUnavailable,
+                    "no answer in time, and nothing was changed: see `shardkeep status`"};
+  Pending step_;
+  Pending deadline_;
+};
+
+}  // namespace
+
+Pending recover_session(Context& context, const std::string& name, bool force, Duration timeout,
+                        Callback<Recovery> done) {
+  return std::make_unique<Recover>(context, name, force, timeout, std::move(done));
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,116 @@
+#include "core/session/roller.h"
+
+#include "core/catalog/fleet_pace.h"
+#include "core/paxos/mark.h"
+
+namespace shardkeep {
+namespace {
+
+// Spread out, because a power event makes slots of thousands of sessions bad at the same instant.
+constexpr Duration kMeanSilenceBeforeRoll = 3s;
+constexpr Duration kPauseWhenStuck = 100ms;
+constexpr Duration kPauseAfterFailure = 2s;
+constexpr Duration kLongestDrain = 200ms;
+
+}  // namespace
+
+Roller::Roller(Context& context, const Log& log, Owner& owner, std::function<void(Error)> on_full)
+    : context_(context),
+      log_(log),
+      owner_(owner),
+      on_full_(std::move(on_full)),
+      bad_after_(context.runtime.random.around(kMeanSilenceBeforeRoll) +
+                 turn_at_the_catalog(log.view().fleet_size(), log.manifest().id())) {
+  on_open();
+}
+
+void Roller::on_interrupted() {
+  step_ = nullptr;
+  next_.reset();
+  is_checking_ = false;
+}
+
+void Roller::on_open() {
+  extent_bytes_ = 0;
+  const ExtentId open{open_extent(log_.manifest()).id()};
+  for (uint32_t index = 0; index < log_.table().size(); ++index) {
+    const Version* version = log_.table().version(index);
+    if (version && version->extent == open) extent_bytes_ += version->size;
+  }
+}
+
+bool Roller::is_due() const {
+  const Limits& limits = context_.limits;
+  const Time now = context_.runtime.clock.now();
+  if (stuck_) return last_prepared_ < now - kPauseWhenStuck;
+  if (last_prepared_ >= now - kPauseAfterFailure) return false;
+  return extent_bytes_ >= limits.extent_bytes ||
+         length_of(owner_.proposed()) >= limits.extent_records ||
+         owner_.slots().unfit(bad_after_).any();
+}
+
+void Roller::consider(bool stuck, bool drained) {
+  stuck_ = stuck;
+  drained_ = drained;
+  if (next_ && (stuck || drained)) return roll();
+  if (!step_ && !log_.view().has_unsealed() && is_due()) prepare();
+}
+
+// The gateway may reach nodes that we cannot, so those that we left stay out while they are silent.
+std::vector<NodeId> Roller::nodes_to_avoid() {
+  const Time now = context_.runtime.clock.now();
+  std::erase_if(left_behind_, [&](const auto& entry) {
+    return entry.second->standing(now) != Standing::kSilent;
+  });
+  for (const NodeId node : owner_.slots().to_avoid()) {
+    left_behind_[node] = &context_.peers.at(address_of(log_.view(), node));
+  }
+  std::vector<NodeId> nodes;
+  for (const auto& [node, peer] : left_behind_) nodes.push_back(node);
+  return nodes;
+}
+
+// A node may have room in the gateway's eyes, and still none for this block. Unless we say so, the
+// session rolls from such nodes to such nodes until the write times out.
+void Roller::note_full_slots() {
+  const Slots& slots = owner_.slots();
+  for (int slot = 0; slot < slots.size(); ++slot) {
+    if (slots.is_full(slot, context_.runtime.clock.now())) {
+      found_full_.insert(NodeId{slots.extent().slots(slot).holder().node()});
+    }
+  }
+}
+
+void Roller::prepare() {
+  if (stuck_) {
+    context_.runtime.counters.add("owner.stuck");
+    note_full_slots();
+  }
+  is_checking_ = true;
+  step_ = find_successor(
+      context_, log_.view(), {nodes_to_avoid(), found_full_},
+      [this](auto result) { on_prepared(std::move(result)); }, [this] { is_checking_ = false; });
+}
+
+void Roller::on_prepared(Result<SuccessorSearch> result) {
+  is_checking_ = false;
+  const Pending finished = std::move(step_);
+  // Only a roll that was forced by failures, or that failed, makes the next one wait.
+  if (!result || owner_.slots().unfit().any()) last_prepared_ = context_.runtime.clock.now();
+  if (!result) found_full_.clear();
+  if (result.is(ErrorCode::kNotFound)) return owner_.fence(fenced_error());
+  if (result.is(ErrorCode::kDenied)) return owner_.fence(result.error());
+  if (result.is(ErrorCode::kFull) && stuck_) {
+    const std::string& why = owner_.slots().why_full();
+    return on_full_(why.empty() ? result.error() : Error{ErrorCode::kFull, why});
+  }
+  if (!result) return;
+  if (result->moved_on) return owner_.retake();
+  next_ = std::move(result->successor);
+  step_ = context_.runtime.clock.after(stuck_ || drained_ ? Duration{} : kLongestDrain,
+                                       [this] { roll(); });
+}
+
+void Roller::roll() { owner_.roll(wire::Successor(*next_)); }
+
+}  // namespace shardkeep

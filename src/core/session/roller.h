@@ -1,0 +1,56 @@
+// Decides when the owner moves to a new extent, and has that extent ready before the old one is
+// closed (R6). Writes go on meanwhile, on the spare slots if need be.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "core/session/owner.h"
+#include "core/session/successor.h"
+
+namespace shardkeep {
+
+class Roller {
+ public:
+  // `on_full` runs when a write is stuck and the cluster has no room for a new extent.
+  Roller(Context& context, const Log& log, Owner& owner, std::function<void(Error)> on_full);
+
+  void on_record(size_t bytes) { extent_bytes_ += bytes; }
+  void on_acknowledged() { found_full_.clear(); }
+  void on_interrupted();
+  void on_open();
+
+  // `stuck`: the oldest record cannot reach enough slots. `drained`: no record is being stored.
+  // The owner must be open, and may have begun to roll when this returns.
+  void consider(bool stuck, bool drained);
+
+  // The roll needs nothing more from etcd, and writes wait for its last round trips. A handle that
+  // lives for a single write could otherwise never finish one.
+  bool holds_writes() const { return next_ || is_checking_; }
+
+ private:
+  bool is_due() const;
+  void prepare();
+  void on_prepared(Result<SuccessorSearch> result);
+  std::vector<NodeId> nodes_to_avoid();
+  void note_full_slots();
+  void roll();
+
+  Context& context_;
+  const Log& log_;
+  Owner& owner_;
+  std::function<void(Error)> on_full_;
+  const Duration bad_after_;
+  size_t extent_bytes_ = 0;
+  bool stuck_ = false;
+  bool drained_ = true;
+  Time last_prepared_ = Time::min();
+  std::map<NodeId, Peer*> left_behind_;
+  std::set<NodeId> found_full_;  // Since the last write that got through.
+  bool is_checking_ = false;  // The manifest had a successor already, whose slots are being asked.
+  std::optional<wire::Successor> next_;
+  Pending step_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,237 @@
+#include "core/session/sessions.h"
+
+#include <fmt/core.h>
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kRetryAfter = 20ms;
+// Enough for a cluster that has only just started, or that has just lost racks, to count them
+// again.
+constexpr Duration kPatienceWithFewRacks = 3s;
+
+// A call that is a chain of steps under one deadline.
+template <typename T>
+class Chain : public Operation {
+ public:
+  Chain(Context& context, Duration timeout, Callback<T> done)
+      : context_(context), done_(std::move(done)) {
+    deadline_ = context.runtime.clock.after(timeout, [this, timeout] {
+      on_timeout_.message = context_.directory.with_last_failure(on_timeout_.message, timeout);
+      end(on_timeout_);
+    });
+  }
+
+ protected:
+  // Otherwise it ends the call.
+  bool accepts_name(const std::string& name) {
+    if (!name.empty() && name.size() <= kMaxNameBytes) return true;
+    step_ = context_.runtime.clock.after({}, [this] {
+      end(Error{ErrorCode::kInvalid, fmt::format("a name has 1 to {} bytes", kMaxNameBytes)});
+    });
+    return false;
+  }
+
+  void from_now_on_in_doubt() {
+    on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; the change may yet take effect"};
+  }
+
+  void no_longer_in_doubt() { on_timeout_ = {ErrorCode::kUnavailable, "no answer in time"}; }
+
+  void blame_timeout_on(std::string cause) { on_timeout_.message = std::move(cause); }
+
+  void end(Result<T> result) {
+    step_ = nullptr;
+    deadline_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Context& context_;
+  std::unique_ptr<Handle> handle_;
+  Pending step_;
+
+ private:
+  Callback<T> done_;
+  Error on_timeout_{ErrorCode::kUnavailable,
+                    "no answer in time: check the seed addresses, and `shardkeep status`"};
+  Pending deadline_;
+};
+
+class Create : public Chain<std::unique_ptr<Handle>> {
+ public:
+  Create(Context& context, const std::string& name, const CreateOptions& options, Duration timeout,
+         HandleCallback done)
+      : Chain(context, timeout, std::move(done)),
+        give_up_on_racks_(context.runtime.clock.now() +
+                          std::min(timeout / 2, kPatienceWithFewRacks)) {
+    manifest_.set_name(name);
+    manifest_.set_critical_first(options.critical_first);
+    manifest_.set_critical_last(options.critical_last);
+    manifest_.set_ttl_ms(std::max<int64_t>(0, options.ttl.count()));
+    if (accepts_name(name)) prepare();
+  }
+
+ private:
+  void prepare() {
+    manifest_.clear_extents();
+    manifest_.set_id(raw(context_.runtime.random.id<SessionId>()));
+    step_ = context_.directory.prepare(manifest_, {}, [this](Result<Preparation> result) {
+      if (result.is(ErrorCode::kUnavailable) && context_.runtime.clock.now() < give_up_on_racks_) {
+        return retry(10 * kRetryAfter);
+      }
+      if (!result) return end(result.error());
+      if (result->prepared) return publish(*result->prepared);
+      end(Error{ErrorCode::kExists,
+                fmt::format("session '{}' exists: resume it or delete it", manifest_.name())});
+    });
+  }
+
+  void publish(const wire::Prepared& prepared) {
+    wire::Extent& first = *manifest_.add_extents() = prepared.extent();
+    first.mutable_mark()->set_owner(raw(context_.runtime.random.id<HandleId>()));
+    wire::Request request;
+    *request.mutable_create()->mutable_manifest() = manifest_;
+    request.mutable_create()->set_prepared_at(prepared.revision());
+    from_now_on_in_doubt();
+    step_ = context_.directory.ask(std::move(request), [this](const wire::Reply& reply) {
+      const bool raced = reply.status() == wire::Reply::CONFLICT;
+      // Trying again could create it a second time.
+      if (reply.was_resent() && raced) {
+        return end(Error{ErrorCode::kInDoubt,
+                         "a session was deleted meanwhile, and may have been this one: resume it, "
+                         "or create it again"});
+      }
+      if (raced) {
+        no_longer_in_doubt();
+        return retry(kRetryAfter);
+      }
+      if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
+      auto handle = std::make_unique<Handle>(context_);
+      handle->start_as_creator(reply.view(), manifest_.extents(0));
+      end(std::move(handle));
+    });
+  }
+
+  void retry(Duration delay) {
+    step_ = context_.runtime.clock.after(delay, [this] { prepare(); });
+  }
+
+  const Time give_up_on_racks_;
+  wire::Manifest manifest_;
+};
+
+class Open : public Chain<std::unique_ptr<Handle>> {
+ public:
+  Open(Context& context, const std::string& name, Intent intent, Duration timeout,
+       HandleCallback done)
+      : Chain(context, timeout, std::move(done)), name_(name), intent_(intent) {
+    if (accepts_name(name)) look_up(Freshness::kMaybeStale);
+  }
+
+ private:
+  void look_up(Freshness freshness) {
+    step_ = context_.directory.lookup(name_, freshness, [this](Result<wire::SessionView> view) {
+      if (!view) return end(view.error());
+      blame_timeout_on("too few of the session's nodes answered in time: see `shardkeep status`");
+      handle_ = std::make_unique<Handle>(context_);
+      step_ = handle_->start(*std::move(view), intent_, [this](const Status& status) {
+        if (status) return end(std::move(handle_));
+        // The manifest was that of a deleted session, and there may be a new one of that name.
+        if (status.is(ErrorCode::kNotFound)) return look_up(Freshness::kLinearizable);
+        end(status.error());
+      });
+    });
+  }
+
+  const std::string name_;
+  const Intent intent_;
+};
+
+// The closed mark decides the deletion and fences the owner, and etcd is told afterwards (R6).
+class Delete : public Chain<Ok> {
+ public:
+  Delete(Context& context, const std::string& name, bool force, Duration timeout, Callback<Ok> done)
+      : Chain(context, timeout, std::move(done)) {
+    if (!accepts_name(name)) return;
+    step_ = context.directory.lookup(name, Freshness::kWritable, [this, force](auto view) {
+      if (!view) return end(view.error());
+      from_now_on_in_doubt();
+      const auto on_outcome = [this](const auto& left) {
+        conclude(left ? Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"}
+                      : left.error());
+      };
+      step_ = force ? context_.directory.erase(view->manifest(), ExtentId{}, on_outcome)
+                    : find_log_end(context_, *view, {Intent::Kind::kDelete}, on_outcome);
+    });
+  }
+
+ private:
+  // Both ways of deleting end by not finding the session.
+  void conclude(const Error& error) {
+    if (error.code == ErrorCode::kNotFound) return end(Ok{});
+    if (error.code != ErrorCode::kLost) return end(error);
+    if (error.may_return) {
+      return end(Error{.code = ErrorCode::kLost,
+                       .message = "most of the session's nodes are silent: wait for them, or "
+                                  "delete it with `force` if they are gone for good",
+                       .may_return = true});
+    }
+    end(Error{ErrorCode::kLost, "the session's nodes are gone: delete it with `force`"});
+  }
+};
+
+class List : public Chain<std::vector<std::string>> {
+ public:
+  List(Context& context, const std::string& prefix, Duration timeout,
+       Callback<std::vector<std::string>> done)
+      : Chain(context, timeout, std::move(done)) {
+    request_.mutable_list_sessions()->set_prefix(prefix);
+    next_page();
+  }
+
+ private:
+  void next_page() {
+    step_ = context_.directory.ask(request_, [this](const wire::Reply& reply) {
+      if (reply.status() != wire::Reply::OK) return end(error_of(reply));
+      const auto& page = reply.names().names();
+      names_.insert(names_.end(), page.begin(), page.end());
+      if (!reply.names().more() || page.empty()) return end(std::move(names_));
+      request_.mutable_list_sessions()->set_after(names_.back());
+      next_page();
+    });
+  }
+
+  wire::Request request_;
+  std::vector<std::string> names_;
+};
+
+}  // namespace
+
+Pending create_session(Context& context, const std::string& name, const CreateOptions& options,
+                       Duration timeout, HandleCallback done) {
+  return std::make_unique<Create>(context, name, options, timeout, std::move(done));
+}
+
+Pending resume_session(Context& context, const std::string& name, Duration timeout,
+                       HandleCallback done) {
+  const Intent intent{Intent::Kind::kClaim, context.runtime.random.id<HandleId>()};
+  return std::make_unique<Open>(context, name, intent, timeout, std::move(done));
+}
+
+Pending open_session(Context& context, const std::string& name, bool salvage, Duration timeout,
+                     HandleCallback done) {
+  const Intent intent{salvage ? Intent::Kind::kSalvage : Intent::Kind::kObserve};
+  return std::make_unique<Open>(context, name, intent, timeout, std::move(done));
+}
+
+Pending delete_session(Context& context, const std::string& name, bool force, Duration timeout,
+                       Callback<Ok> done) {
+  return std::make_unique<Delete>(context, name, force, timeout, std::move(done));
+}
+
+Pending list_sessions(Context& context, const std::string& prefix, Duration timeout,
+                      Callback<std::vector<std::string>> done) {
+  return std::make_unique<List>(context, prefix, timeout, std::move(done));
+}
+
+}  // namespace shardkeep

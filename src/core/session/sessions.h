@@ -1,0 +1,26 @@
+// Creating, resuming, opening, listing and deleting sessions: the core of the public Client.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/session/handle.h"
+
+namespace shardkeep {
+
+using HandleCallback = Callback<std::unique_ptr<Handle>>;
+
+[[nodiscard]] Pending create_session(Context& context, const std::string& name,
+                                     const CreateOptions& options, Duration timeout,
+                                     HandleCallback done);
+[[nodiscard]] Pending resume_session(Context& context, const std::string& name, Duration timeout,
+                                     HandleCallback done);
+[[nodiscard]] Pending open_session(Context& context, const std::string& name, bool salvage,
+                                   Duration timeout, HandleCallback done);
+[[nodiscard]] Pending delete_session(Context& context, const std::string& name, bool force,
+                                     Duration timeout, Callback<Ok> done);
+[[nodiscard]] Pending list_sessions(Context& context, const std::string& prefix, Duration timeout,
+                                    Callback<std::vector<std::string>> done);
+
+}  // namespace shardkeep

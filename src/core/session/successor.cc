@@ -1,0 +1,86 @@
+#include "core/session/successor.h"
+
+#include <memory>
+
+#include "core/paxos/roll.h"
+#include "core/paxos/rounds.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kCheckTimeout = 1s;
+
+// A successor may have been reserved long ago, and a roll to nodes that have failed since would
+// lose the session. So its slots are asked first, which also opens the connections that writes will
+// use.
+class FindSuccessor : public Operation {
+ public:
+  FindSuccessor(Context& context, wire::SessionView view, Shunned shunned,
+                Callback<SuccessorSearch> done, std::function<void()> on_asking)
+      : context_(context),
+        view_(std::move(view)),
+        shunned_(std::move(shunned)),
+        done_(std::move(done)),
+        on_asking_(std::move(on_asking)) {
+    try_next();
+  }
+
+ private:
+  void try_next() {
+    if (tried_ == view_.manifest().successors_size()) return reserve();
+    const wire::Successor successor = successor_in(view_, tried_++);
+    wire::SessionView entered;
+    *entered.mutable_manifest()->add_extents() = successor.extent();
+    *entered.mutable_contacts() = successor.contacts();
+    slots_ = std::make_unique<Slots>(context_.peers, entered);
+    step_ = fitness_round(*slots_, kCheckTimeout, [this, successor](const Tally& tally) {
+      if (tally.outcome == Tally::Outcome::kMajority) return end(SuccessorSearch{successor});
+      context_.runtime.counters.add("roll.successors_passed_over");
+      for (const NodeId node : slots_->to_avoid()) shunned_.avoid.push_back(node);
+      try_next();
+    });
+  }
+
+  void reserve() {
+    if (on_asking_) on_asking_();
+    step_ = context_.directory.prepare(view_.manifest(), shunned_, [this](Result<Preparation> got) {
+      if (!got) return end(got.error());
+      const wire::Manifest& manifest = got->view.manifest();
+      if (got->prepared || manifest.id() != view_.manifest().id()) {
+        return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});
+      }
+      if (open_extent(manifest).id() != open_extent(view_.manifest()).id()) {
+        return end(SuccessorSearch{.moved_on = std::move(got->view)});
+      }
+      if (manifest.successors_size() <= tried_) {
+        return end(Error{ErrorCode::kUnavailable, "the nodes reserved for it do not answer"});
+      }
+      view_ = std::move(got->view);
+      try_next();
+    });
+  }
+
+  void end(Result<SuccessorSearch> result) {
+    step_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Context& context_;
+  wire::SessionView view_;
+  Shunned shunned_;
+  Callback<SuccessorSearch> done_;
+  std::function<void()> on_asking_;
+  int tried_ = 0;
+  std::unique_ptr<Slots> slots_;
+  Pending step_;
+};
+
+}  // namespace
+
+Pending find_successor(Context& context, wire::SessionView view, Shunned shunned,
+                       Callback<SuccessorSearch> done, std::function<void()> on_asking) {
+  return std::make_unique<FindSuccessor>(context, std::move(view), std::move(shunned),
+                                         std::move(done), std::move(on_asking));
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,84 @@
+// Which record holds each block of a session (R9).
+//
+// Every block below the session's length was written after the last truncation that reached it. So
+// the table is simply the latest record for each index, cut to the length that the mark states, and
+// records may be learned in any order and any number of times.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/sparse_array.h"
+#include "core/flow/slots.h"
+#include "shardkeep/types.h"
+
+namespace shardkeep {
+
+// Where a record stands in the session's log.
+struct LogPlace {
+  uint64_t position = 0;  // Of its extent.
+  uint32_t number = 0;
+  auto operator<=>(const LogPlace&) const = default;
+};
+
+// What a record with a block says, without its name. An owner and a steward each keep one for every
+// block, so it is plain and small.
+struct Version {
+  static Version of(LogPlace place, ExtentId extent, const wire::RecordHeader& header,
+                    SlotMask held = {});
+  RecordId record() const { return {place.number, ballot}; }
+  wire::RecordHeader header() const;
+
+  LogPlace place;
+  ExtentId extent{};
+  Ballot ballot{};
+  uint64_t checksum = 0;
+  uint32_t index = 0;
+  uint32_t size = 0;
+  wire::RecordHeader::Class tier = wire::RecordHeader::BULK;
+  SlotMask held;  // The slots that were seen to have a fragment.
+};
+
+class Table {
+ public:
+  using Class = wire::RecordHeader::Class;
+
+  uint32_t size() const { return size_; }
+  // Gives the versions that fall off the end.
+  std::vector<Version> resize(uint32_t blocks);
+
+  // Takes a record that is in the log, and gives the version that it supersedes.
+  std::optional<Version> learn(const wire::Extent& extent, const wire::RecordHeader& header,
+                               SlotMask held);
+
+  // The latest record known for the block; null if there is none.
+  const Version* version(uint32_t index) const;
+  // Calls `see` with each of them, by index. A false mark may claim millions of blocks beyond
+  // those.
+  template <typename See>
+  void for_each_version(See see) const {
+    versions_.for_each(0, [&](uint32_t /*index*/, const Version& version) {
+      if (version.extent != ExtentId{}) see(version);
+    });
+  }
+  // The record that made it bulk, if one did.
+  std::optional<LogPlace> demotion(uint32_t index) const;
+  Class class_of(uint32_t index) const;
+  BlockInfo info(uint32_t index) const;
+  const std::string& name_of(uint32_t index) const;
+  std::optional<uint32_t> find(const std::string& name) const;
+
+ private:
+  std::optional<Version> replace(uint32_t index, const Version& version, const std::string& name);
+
+  uint32_t size_ = 0;
+  SparseArray<Version> versions_;  // Without an extent where none is known.
+  std::map<uint32_t, LogPlace> last_demotions_;
+  std::map<uint32_t, std::string> name_by_index_;
+  std::set<std::pair<std::string, uint32_t>> names_;
+};
+
+}  // namespace shardkeep

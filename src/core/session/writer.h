@@ -1,0 +1,108 @@
+// The owner's pipeline. A change waits in the queue, becomes a record, is scattered over the slots,
+// enters the mark once all earlier records have, and is acknowledged when that mark is chosen (R2).
+// A caller's write that fails, of whatever kind and for whatever reason, fails all those behind it.
+#pragma once
+
+#include <deque>
+
+#include "core/session/outbox.h"
+#include "core/session/plan.h"
+#include "core/session/reader.h"
+#include "core/session/release.h"
+#include "core/session/roller.h"
+
+namespace shardkeep {
+
+class Writer : Owner::Listener {
+ public:
+  // `on_progress` runs when records have been acknowledged or the extent has changed.
+  Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, HandleId handle,
+         std::function<void()> on_progress);
+  ~Writer() override;
+
+  // Without a timeout, the change is housekeeping: nothing fails for being queued behind it.
+  void submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done);
+
+  // While this is set, callers' writes stay in the queue and housekeeping goes ahead of them.
+  void hold_callers(bool hold);
+
+  Owner& owner() { return owner_; }
+  // How many have been acknowledged, not counting housekeeping.
+  uint64_t callers_writes() const { return callers_writes_; }
+  uint64_t failures_told() const { return *failures_told_; }
+
+ private:
+  struct Write {
+    uint64_t id = 0;
+    Change change;
+    std::optional<Duration> timeout;
+    Callback<uint32_t> done;
+    Pending deadline;
+    std::optional<std::vector<uint32_t>> to_promote;  // Of a truncation, once it is next in line.
+  };
+
+  struct Record {
+    Write write;
+    Plan plan;
+    ExtentId extent{};
+    Time sent{};
+    Pending scatter;
+    std::optional<SlotMask> held;
+    bool proposed = false;
+    bool given_up = false;  // Its caller has been told that it is in doubt.
+  };
+
+  void on_interrupted() override;
+  void on_chosen(std::vector<Version> truncated) override;
+  void on_open() override;
+  void on_sealed() override;
+  void on_fenced() override;
+
+  Outlook outlook() const;
+  void arm(Write& write);
+  std::string why_late();
+  void pump_soon();
+  void pump();
+  bool has_room_for(const Write& write) const;
+  bool promotes_first(Write& truncation);
+  Result<std::optional<Plan>> plan_next() const;
+  void start_next();
+  void send(Write write, Plan plan);
+  void propose_stored();
+  bool is_stuck();
+
+  void on_full(const Error& full);
+  void note_failure(const Error& error);
+  void fail_from(uint64_t id, const Error& error);
+  void fail(size_t first_record, size_t first_queued, const Error& error);
+  void fail_queued(size_t first, const Error& error);
+  void drop_last_record();
+
+  Context& context_;
+  Log& log_;
+  Reader& reader_;
+  Outbox& outbox_;
+  std::function<void()> on_progress_;
+  Owner owner_;
+  Roller roller_;
+  Releaser releaser_;
+  uint64_t next_id_ = 1;
+  std::deque<Write> queue_;
+  std::deque<Record> records_;
+  size_t record_bytes_ = 0;
+  uint64_t callers_writes_ = 0;
+  uint64_t failures_ = 0;
+  Error last_failure_;  // As it is told to the writes behind it.
+  // Shared with the outbox, whose callbacks may destroy this.
+  std::shared_ptr<uint64_t> failures_told_ = std::make_shared<uint64_t>(0);
+  Pending promotion_;
+  bool holds_callers_ = false;
+  // After a quota has ended an extent, one record tries the next alone. If that has a full slot
+  // too, a pipeline would use up the other slots' shares for nothing, and they would pass for full.
+  bool met_quota_ = false;
+  bool is_trying_for_room_ = false;
+  Pending pump_;
+  Pending watch_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,174 @@
+#include "core/store/arena.h"
+
+#include <algorithm>
+#include <map>
+
+#include "shardkeep/types.h"
+
+namespace shardkeep {
+namespace {
+
+uint64_t minus(uint64_t a, uint64_t b) { return a - std::min(a, b); }
+
+uint64_t cell_bytes(uint64_t fragment_size) { return round_up(fragment_size, kFragmentAlignment); }
+
+}  // namespace
+
+// Fragments grow downwards, so `space` counts from `top`.
+struct Arena::Fragments {
+  struct Loan {
+    int owners = 0;
+    enum { kLanding, kStored, kRemoved } state = kStored;
+  };
+
+  // Turns an offset in the arena into a start in `space`, and back.
+  uint64_t mirror(uint64_t at, uint64_t size) const { return top - at - cell_bytes(size); }
+
+  void give_back(Place place) {
+    space.give_back(mirror(place.offset(), place.size()), cell_bytes(place.size()));
+  }
+
+  void end_loan(Place place) {
+    const auto loan = loans.find(place.offset());
+    if (--loan->second.owners > 0) return;
+    if (loan->second.state != Loan::kStored) give_back(place);
+    loans.erase(loan);
+  }
+
+  uint64_t top = 0;
+  FreeSpace space;
+  std::map<uint64_t, Loan> loans;  // By offset.
+};
+
+// What the last owner of a loan runs.
+struct Arena::Return {
+  void operator()(void*) const { fragments->end_loan(place); }
+
+  std::shared_ptr<Fragments> fragments;
+  Place place;
+};
+
+Arena::Arena(ByteSpan memory, Witness& witness, double repair_reserve)
+    : memory_(memory),
+      witness_(witness),
+      shared_bytes_(memory.size() / kFragmentAlignment * kFragmentAlignment - kTableStart),
+      table_reserve_bytes_(std::max(memory.size() / 128, 4 * kKiB)),
+      repair_reserve_bytes_(
+          static_cast<uint64_t>(static_cast<double>(memory.size()) * repair_reserve)),
+      fragments_(std::make_shared<Fragments>()) {
+  fragments_->top = kTableStart + shared_bytes_;
+}
+
+void Arena::recover_entry(Place place) {
+  table_.claim(place.offset() - kTableStart, round_up(place.size(), kEntryAlignment));
+}
+
+bool Arena::recover_fragment(uint64_t offset, uint64_t size) {
+  if (size == 0) return true;
+  return size <= kMaxBlockBytes && offset % kFragmentAlignment == 0 &&
+         offset >= kTableStart + table_.end() && offset <= minus(fragments_->top, size) &&
+         fragments_->space.claim(fragments_->mirror(offset, size), cell_bytes(size));
+}
+
+std::optional<Place> Arena::add_entry(const wire::StoredEntry& entry, Purpose purpose) {
+  const size_t size = bytes_for(entry);
+  const uint64_t rounded = round_up(size, kEntryAlignment);
+  const uint64_t limit = table_limit(purpose);
+  if (size > kMaxEntryBytes || table_.used_bytes() + rounded > limit) return std::nullopt;
+  const auto start = table_.take(rounded, limit);
+  if (!start) return std::nullopt;
+
+  const Place place(kTableStart + *start, size);
+  set_table_bytes(memory_, table_.end());
+  write_entry(memory_, witness_, place, entry);
+  return place;
+}
+
+std::optional<wire::StoredEntry> Arena::entry_at(Place place) const {
+  return place.empty() ? std::nullopt : read_entry(memory_, place);
+}
+
+void Arena::remove_entry(Place place) {
+  if (place.empty()) return;
+  erase_entry(memory_, witness_, place);
+  table_.give_back(place.offset() - kTableStart, round_up(place.size(), kEntryAlignment));
+  set_table_bytes(memory_, table_.end());
+}
+
+Bytes Arena::landing(size_t size, Purpose purpose) {
+  if (size == 0 || size > kMaxBlockBytes || cell_bytes(size) > free_bytes(purpose)) return {};
+  const auto start = fragments_->space.take(cell_bytes(size), fragment_limit());
+  if (!start) return {};
+
+  const Place place(fragments_->mirror(*start, size), size);
+  fragments_->loans[place.offset()].state = Fragments::Loan::kLanding;
+  return lend(place);
+}
+
+std::optional<Place> Arena::add_fragment(const Bytes& bytes, Purpose purpose) {
+  if (bytes.size() == 0) return Place();
+  Bytes cell = bytes;
+  if (!is_landing(bytes)) {
+    cell = landing(bytes.size(), purpose);
+    if (cell.size() == 0) return std::nullopt;
+    copy_bytes(bytes.span, cell.span);
+  }
+  const Place place(cell.span.data() - memory_.data(), cell.size());
+  fragments_->loans.at(place.offset()).state = Fragments::Loan::kStored;
+  return place;
+}
+
+Bytes Arena::lend(Place fragment) {
+  if (fragment.empty()) return {};
+  ++fragments_->loans[fragment.offset()].owners;
+  const ByteSpan span = memory_.subspan(fragment.offset(), fragment.size());
+  return {span, std::shared_ptr<void>(span.data(), Return{fragments_, fragment})};
+}
+
+void Arena::remove_fragment(Place fragment) {
+  if (fragment.empty()) return;
+  const auto loan = fragments_->loans.find(fragment.offset());
+  if (loan == fragments_->loans.end()) {
+    fragments_->give_back(fragment);
+  } else {
+    loan->second.state = Fragments::Loan::kRemoved;
+  }
+}
+
+uint64_t Arena::free_bytes(Purpose purpose) const {
+  constexpr uint64_t kEntriesOfARecordBytes = 256;
+  if (entry_bytes() + kEntriesOfARecordBytes > table_limit(purpose)) return 0;
+  const uint64_t kept =
+      2 * table_reserve_bytes_ + (purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0);
+  return minus(shared_bytes_, entry_bytes() + fragment_bytes() + kept);
+}
+
+uint64_t Arena::largest_free_bytes(Purpose purpose) const {
+  const FreeSpace& space = fragments_->space;
+  const uint64_t piece = std::max(space.largest_hole(), minus(fragment_limit(), space.end()));
+  return std::min(piece, free_bytes(purpose)) / kFragmentAlignment * kFragmentAlignment;
+}
+
+uint64_t Arena::fragment_bytes() const { return fragments_->space.used_bytes(); }
+
+size_t Arena::index_bytes() const { return table_.index_bytes() + fragments_->space.index_bytes(); }
+
+bool Arena::is_landing(const Bytes& bytes) const {
+  const auto* lent = std::get_deleter<Return>(bytes.owner);
+  return lent && lent->fragments == fragments_ && lent->place.size() == bytes.size() &&
+         fragments_->loans.at(lent->place.offset()).state == Fragments::Loan::kLanding;
+}
+
+// Twice the reserve, so that the table has room for the entries of fragments that fill holes.
+uint64_t Arena::fragment_limit() const {
+  return minus(shared_bytes_, table_.end() + 2 * table_reserve_bytes_);
+}
+
+uint64_t Arena::table_limit(Purpose purpose) const {
+  const uint64_t below_fragments = shared_bytes_ - fragments_->space.end();
+  if (purpose == Purpose::kVote) return below_fragments;
+  if (purpose == Purpose::kControl) return minus(below_fragments, table_reserve_bytes_ / 4);
+  return minus(below_fragments, table_reserve_bytes_);
+}
+
+}  // namespace shardkeep

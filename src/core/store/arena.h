@@ -1,0 +1,71 @@
+// Shares a span of memory between entries and fragments, keeps the reserves, and keeps a fragment's
+// bytes in place while anyone uses them. What the entries mean is the store's business.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/bytes.h"
+#include "core/store/format.h"
+#include "core/store/free_space.h"
+
+namespace shardkeep {
+
+// What memory is wanted for. Each may use a reserve that those before it must leave (R12).
+enum class Purpose {
+  kNewData,
+  kRepair,
+  kControl,  // Slots, and records without a payload: a full cluster can still roll and truncate.
+  kVote,     // A full cluster can still be resumed.
+};
+
+class Arena {
+ public:
+  // `memory` has passed claim_arena().
+  Arena(ByteSpan memory, Witness& witness, double repair_reserve);
+
+  // A restart first passes every entry by rising offset, then every fragment by falling offset.
+  void recover_entry(Place place);
+  // False if it lies where no fragment can.
+  bool recover_fragment(uint64_t offset, uint64_t size);
+
+  std::optional<Place> add_entry(const wire::StoredEntry& entry, Purpose purpose);
+  std::optional<wire::StoredEntry> entry_at(Place place) const;
+  // Does nothing if the place is empty, as does remove_fragment().
+  void remove_entry(Place place);
+
+  // Memory to receive a fragment in, or none. Given back with its last owner, unless it is added.
+  // Owners may outlive the arena, but are dropped on its thread.
+  Bytes landing(size_t size, Purpose purpose);
+  // Takes a landing as it lies, and copies anything else.
+  std::optional<Place> add_fragment(const Bytes& bytes, Purpose purpose);
+  Bytes lend(Place fragment);
+  // Its memory is reused only once it is no longer lent.
+  void remove_fragment(Place fragment);
+
+  uint64_t capacity_bytes() const { return memory_.size(); }
+  uint64_t free_bytes(Purpose purpose) const;
+  uint64_t largest_free_bytes(Purpose purpose) const;
+  uint64_t entry_bytes() const { return table_.used_bytes(); }
+  uint64_t fragment_bytes() const;
+  size_t index_bytes() const;
+
+ private:
+  struct Fragments;
+  struct Return;
+
+  bool is_landing(const Bytes& bytes) const;
+  uint64_t fragment_limit() const;  // How far the fragments may reach.
+  // How far the table may reach.
+  uint64_t table_limit(Purpose purpose) const;
+
+  ByteSpan memory_;
+  Witness& witness_;
+  uint64_t shared_bytes_;  // Between the label and the end of the last fragment.
+  uint64_t table_reserve_bytes_;
+  uint64_t repair_reserve_bytes_;
+  FreeSpace table_;
+  std::shared_ptr<Fragments> fragments_;  // Shared with the owners of what is lent.
+};
+
+}  // namespace shardkeep

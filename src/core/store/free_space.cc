@@ -1,0 +1,73 @@
+#include "core/store/free_space.h"
+
+#include <limits>
+
+#include "base/check.h"
+
+namespace shardkeep {
+
+std::optional<uint64_t> FreeSpace::take(uint64_t size, uint64_t max_end) {
+  const auto fit = by_fit_.lower_bound({0, size, std::numeric_limits<uint64_t>::max()});
+  if (fit != by_fit_.end()) {
+    const Hole hole = *fit;
+    remove_hole(hole);
+    add_hole(hole.start + size, hole.size - size);
+    used_bytes_ += size;
+    return hole.start;
+  }
+  if (end_ + size > max_end) return std::nullopt;
+  const uint64_t start = end_;
+  claim(start, size);
+  return start;
+}
+
+void FreeSpace::give_back(uint64_t start, uint64_t size) {
+  uint64_t stop = start + size;
+  check(stop <= end_ && size <= used_bytes_, "only what was taken is given back");
+  used_bytes_ -= size;
+
+  if (const auto after = by_start_.find(stop); after != by_start_.end()) {
+    stop += after->second.size;
+    remove_hole(after->second);
+  }
+  if (const auto next = by_start_.lower_bound(stop); next != by_start_.begin()) {
+    const Hole before = std::prev(next)->second;
+    check(before.start + before.size <= start, "nothing is given back twice");
+    if (before.start + before.size == start) {
+      start = before.start;
+      remove_hole(before);
+    }
+  }
+  if (stop == end_) {
+    end_ = start;
+  } else {
+    add_hole(start, stop - start);
+  }
+}
+
+bool FreeSpace::claim(uint64_t start, uint64_t size) {
+  if (start < end_) return false;
+  add_hole(end_, start - end_);
+  end_ = start + size;
+  used_bytes_ += size;
+  return true;
+}
+
+size_t FreeSpace::index_bytes() const {
+  constexpr size_t kTwoTreeNodesBytes = 80 + 64;
+  return by_start_.size() * kTwoTreeNodesBytes;
+}
+
+void FreeSpace::add_hole(uint64_t start, uint64_t size) {
+  if (size == 0) return;
+  const Hole hole{start, size, ++holes_made_};
+  by_start_.emplace(start, hole);
+  by_fit_.insert(hole);
+}
+
+void FreeSpace::remove_hole(Hole hole) {
+  by_start_.erase(hole.start);
+  by_fit_.erase(hole);
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,251 @@
+#include "core/store/store.h"
+
+#include "coding/checksum.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+wire::StoredEntry entry_of(HoldingKey key) {
+  wire::StoredEntry entry;
+  entry.set_extent(raw(key.extent));
+  entry.set_slot(key.slot);
+  return entry;
+}
+
+wire::StoredEntry holding_entry(HoldingKey key, const wire::StoredHolding& state) {
+  wire::StoredEntry entry = entry_of(key);
+  *entry.mutable_holding() = state;
+  return entry;
+}
+
+wire::StoredEntry fragment_entry(HoldingKey key, RecordId id, Place place, uint64_t checksum) {
+  wire::StoredEntry entry = entry_of(key);
+  auto& fragment = *entry.mutable_fragment();
+  *fragment.mutable_record() = record_ref(id);
+  fragment.set_offset(place.offset());
+  fragment.set_size(place.size());
+  fragment.set_checksum(checksum);
+  return entry;
+}
+
+RecordInfo info_of(const std::pair<RecordId, HeldRecord>& entry) {
+  return {entry.first, entry.second.has_fragment(), entry.second.fragment.size()};
+}
+
+}  // namespace
+
+std::optional<RecordInfo> Holding::record_from(RecordId id) const {
+  const auto found = records.lower_bound(id);
+  return found == records.end() ? std::nullopt : std::optional(info_of(*found));
+}
+
+std::optional<RecordInfo> Holding::record_after(RecordId id) const {
+  const auto found = records.upper_bound(id);
+  return found == records.end() ? std::nullopt : std::optional(info_of(*found));
+}
+
+std::optional<RecordId> Holding::last_record() const {
+  return records.empty() ? std::nullopt : std::optional(records.rbegin()->first);
+}
+
+Holding::Usage Holding::usage() const { return {records.size(), entry.size() + record_bytes}; }
+
+Store::Store(Runtime runtime, ByteSpan memory, Witness& witness, double repair_reserve)
+    : runtime_(runtime), arena_(memory, witness, repair_reserve) {}
+
+const Holding* Store::find(HoldingKey key) const {
+  const auto found = holdings_.find(key);
+  return found == holdings_.end() ? nullptr : &found->second;
+}
+
+std::optional<HoldingKey> Store::holding_from(HoldingKey key) const {
+  const auto found = holdings_.lower_bound(key);
+  return found == holdings_.end() ? std::nullopt : std::optional(found->first);
+}
+
+bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
+  if (!holdings_.contains(key)) {
+    const auto entry = arena_.add_entry(holding_entry(key, state), Purpose::kControl);
+    if (!entry) return false;
+    Holding& holding = holdings_[key];
+    holding.state = state;
+    holding.entry = *entry;
+  }
+  begin_tenure(key, holdings_.at(key));
+  return true;
+}
+
+void Store::erase(HoldingKey key) {
+  Holding& holding = holdings_.at(key);
+  // This first: after a crash, the records of a holding that is gone are swept away.
+  arena_.remove_entry(holding.entry);
+  for (auto& [id, record] : holding.records) {
+    release_fragment(holding, record);
+    arena_.remove_entry(record.header_entry);
+  }
+  const auto session = sessions_.find(holding.state.session());
+  session->second.erase(key);
+  if (session->second.empty()) sessions_.erase(session);
+  holdings_.erase(key);
+}
+
+bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
+  Holding& holding = holdings_.at(key);
+  // Every read of an owner repeats its mark.
+  if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
+  wire::StoredEntry entry = holding_entry(key, holding.state);
+  *entry.mutable_holding()->mutable_vote() = vote;
+  if (!replace_entry(std::move(entry), holding.entry, holding.version, Purpose::kVote))
+    return false;
+  *holding.state.mutable_vote() = vote;
+  return true;
+}
+
+bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
+                uint64_t checksum, Purpose purpose) {
+  const RecordId id = id_of(header);
+  if (has_fragment(key, id)) return true;
+  const bool had_header = find_record(key, id) != nullptr;
+  const auto place = arena_.add_fragment(fragment, purpose);
+  if (!place) return false;
+
+  const auto entry = put_header(key, header, purpose)
+                         ? arena_.add_entry(fragment_entry(key, id, *place, checksum), purpose)
+                         : std::nullopt;
+  if (!entry) {
+    arena_.remove_fragment(*place);
+    if (!had_header) erase_record(key, id);
+    return false;
+  }
+  Holding& holding = holdings_.at(key);
+  holding.record_bytes += place->size();
+  HeldRecord& record = holding.records.at(id);
+  record.fragment_entry = *entry;
+  record.fragment = *place;
+  ++fragment_count_;
+  return true;
+}
+
+bool Store::put_header(HoldingKey key, const wire::RecordHeader& header, Purpose purpose) {
+  Holding& holding = holdings_.at(key);
+  if (holding.records.contains(id_of(header))) return true;
+  wire::StoredEntry entry = entry_of(key);
+  *entry.mutable_header() = header;
+  const auto place = arena_.add_entry(entry, purpose);
+  if (!place) return false;
+  holding.records[id_of(header)] = {.header_entry = *place};
+  holding.record_bytes += place->size();
+  return true;
+}
+
+std::optional<wire::RecordHeader> Store::header(HoldingKey key, RecordId id) {
+  const HeldRecord* record = find_record(key, id);
+  if (!record) return std::nullopt;
+  if (auto entry = arena_.entry_at(record->header_entry)) {
+    return std::move(*entry->mutable_header());
+  }
+  runtime_.counters.add("store.corrupt_headers");
+  damaged_.insert(holdings_.at(key).state.session());
+  erase_record(key, id);
+  return std::nullopt;
+}
+
+bool Store::has_fragment(HoldingKey key, RecordId id) const {
+  const HeldRecord* record = find_record(key, id);
+  return record && record->has_fragment();
+}
+
+std::optional<Bytes> Store::fragment(HoldingKey key, RecordId id) {
+  if (!has_fragment(key, id)) return std::nullopt;
+  return arena_.lend(find_record(key, id)->fragment);
+}
+
+bool Store::verify(HoldingKey key, RecordId id) {
+  const auto bytes = fragment(key, id);
+  if (!bytes) return false;
+  const auto entry = arena_.entry_at(find_record(key, id)->fragment_entry);
+  const int slot = static_cast<int>(key.slot);
+  if (entry &&
+      entry->fragment().checksum() == fragment_checksum(key.extent, slot, id, bytes->span)) {
+    return true;
+  }
+  runtime_.counters.add("store.corrupt_fragments");
+  damaged_.insert(holdings_.at(key).state.session());
+  drop_fragment(key, id);
+  return false;
+}
+
+void Store::drop_fragment(HoldingKey key, RecordId id) {
+  Holding& holding = holdings_.at(key);
+  if (has_fragment(key, id)) release_fragment(holding, holding.records.at(id));
+}
+
+void Store::erase_record(HoldingKey key, RecordId id) {
+  Holding& holding = holdings_.at(key);
+  auto& records = holding.records;
+  const auto found = records.find(id);
+  if (found == records.end()) return;
+  release_fragment(holding, found->second);
+  holding.record_bytes -= found->second.header_entry.size();
+  arena_.remove_entry(found->second.header_entry);
+  records.erase(found);
+}
+
+void Store::set_anchor(const wire::CatalogAnchor& anchor) {
+  anchor_ = anchor;
+  wire::StoredEntry entry;
+  *entry.mutable_anchor() = anchor;
+  replace_entry(std::move(entry), anchor_entry_, anchor_version_, Purpose::kVote);
+}
+
+wire::MemoryUse Store::memory_use() const {
+  constexpr size_t kTreeNodesOfAHoldingBytes = 256;
+  wire::MemoryUse use;
+  use.set_capacity_bytes(arena_.capacity_bytes());
+  use.set_free_bytes(free_bytes());
+  use.set_fragment_bytes(arena_.fragment_bytes());
+  use.set_header_bytes(arena_.entry_bytes());
+  use.set_fragments(fragment_count_);
+  use.set_holdings(holdings_.size());
+  size_t index_bytes = arena_.index_bytes();
+  for (const auto& [key, holding] : holdings_) {
+    use.set_headers(use.headers() + holding.records.size());
+    index_bytes += kTreeNodesOfAHoldingBytes + sizeof holding + 2 * holding.entry.size() +
+                   holding.records.capacity() * sizeof *holding.records.begin();
+  }
+  use.set_index_bytes(index_bytes);
+  return use;
+}
+
+const HeldRecord* Store::find_record(HoldingKey key, RecordId id) const {
+  const auto& records = holdings_.at(key).records;
+  const auto found = records.find(id);
+  return found == records.end() ? nullptr : &found->second;
+}
+
+void Store::begin_tenure(HoldingKey key, Holding& holding) {
+  holding.tenure = ++tenures_;
+  holding.adopted_at = runtime_.clock.now();
+  sessions_[holding.state.session()].insert(key);
+}
+
+bool Store::replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version,
+                          Purpose purpose) {
+  entry.set_version(version + 1);
+  const auto added = arena_.add_entry(entry, purpose);
+  if (!added) return false;
+  arena_.remove_entry(std::exchange(place, *added));
+  ++version;
+  return true;
+}
+
+void Store::release_fragment(Holding& holding, HeldRecord& record) {
+  if (!record.has_fragment()) return;
+  holding.record_bytes -= record.fragment.size();
+  arena_.remove_entry(std::exchange(record.fragment_entry, {}));
+  arena_.remove_fragment(std::exchange(record.fragment, {}));
+  --fragment_count_;
+}
+
+}  // namespace shardkeep

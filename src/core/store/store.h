@@ -1,0 +1,107 @@
+// All that a node holds: an index over the entries of its arena. A change is in the arena when the
+// call returns. If the process is killed during a call, the next start finds a holding's state
+// before or after it, and each fragment whole or absent.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/runtime.h"
+#include "core/store/arena.h"
+#include "core/store/storage.h"
+
+namespace shardkeep {
+
+struct HeldRecord {
+  Place header_entry;
+  Place fragment_entry;
+  Place fragment;
+
+  // Headers outlive their fragments (R9). An empty fragment is still a fragment.
+  bool has_fragment() const { return !fragment_entry.empty(); }
+};
+
+struct Holding final : HoldingView {
+  std::optional<RecordInfo> record_from(RecordId id) const override;
+  std::optional<RecordInfo> record_after(RecordId id) const override;
+  std::optional<RecordId> last_record() const override;
+  Usage usage() const override;
+
+  boost::container::flat_map<RecordId, HeldRecord> records;
+  uint64_t record_bytes = 0;  // Of their headers and fragments.
+  Place entry;
+  uint64_t version = 0;
+};
+
+// storage.h says what each call does.
+class Store final : public Storage {
+ public:
+  // Reads the table and none of the fragments. Fails, changing nothing, if the memory is neither
+  // blank nor `owner`'s arena. Otherwise the witness then names the incarnation to serve as (R4).
+  // It must outlive the store.
+  static Result<std::unique_ptr<Store>> open(Runtime runtime, ByteSpan memory, Witness& witness,
+                                             const ArenaOwner& owner, double repair_reserve);
+
+  const Holding* find(HoldingKey key) const override;
+  std::optional<HoldingKey> holding_from(HoldingKey key) const override;
+  const std::map<HoldingKey, Holding>& holdings() const { return holdings_; }
+  const std::map<std::string, std::set<HoldingKey>>& sessions() const override { return sessions_; }
+
+  [[nodiscard]] bool adopt(HoldingKey key, const wire::StoredHolding& state) override;
+
+  void erase(HoldingKey key) override;
+  [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote) override;
+  void set_stamp(HoldingKey key, uint64_t stamp) override { holdings_.at(key).stamp = stamp; }
+
+  Bytes landing(size_t size, Purpose purpose) override { return arena_.landing(size, purpose); }
+  [[nodiscard]] bool put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
+                         uint64_t checksum, Purpose purpose) override;
+  [[nodiscard]] bool put_header(HoldingKey key, const wire::RecordHeader& header,
+                                Purpose purpose) override;
+
+  std::optional<wire::RecordHeader> header(HoldingKey key, RecordId id) override;
+  bool has_fragment(HoldingKey key, RecordId id) const override;
+  std::optional<Bytes> fragment(HoldingKey key, RecordId id) override;
+  bool verify(HoldingKey key, RecordId id) override;
+  std::set<std::string> take_damaged() override { return std::exchange(damaged_, {}); }
+
+  void drop_fragment(HoldingKey key, RecordId id) override;
+  void erase_record(HoldingKey key, RecordId id) override;
+
+  const wire::CatalogAnchor& anchor() const override { return anchor_; }
+  void set_anchor(const wire::CatalogAnchor& anchor) override;
+
+  uint64_t free_bytes() const override { return arena_.free_bytes(Purpose::kNewData); }
+  uint64_t largest_free_bytes() const override {
+    return arena_.largest_free_bytes(Purpose::kNewData);
+  }
+  wire::MemoryUse memory_use() const override;
+
+ private:
+  class Recovery;
+
+  Store(Runtime runtime, ByteSpan memory, Witness& witness, double repair_reserve);
+
+  const HeldRecord* find_record(HoldingKey key, RecordId id) const;
+  void begin_tenure(HoldingKey key, Holding& holding);
+  // Writes the next version of an entry, then removes the one at `place`.
+  bool replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version, Purpose purpose);
+  void release_fragment(Holding& holding, HeldRecord& record);
+
+  Runtime runtime_;
+  Arena arena_;
+  std::map<HoldingKey, Holding> holdings_;
+  std::map<std::string, std::set<HoldingKey>> sessions_;
+  std::set<std::string> damaged_;
+  uint64_t tenures_ = 0;
+  uint64_t fragment_count_ = 0;
+  wire::CatalogAnchor anchor_;
+  Place anchor_entry_;
+  uint64_t anchor_version_ = 0;
+};
+
+}  // namespace shardkeep

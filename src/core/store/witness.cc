@@ -1,0 +1,34 @@
+#include "core/store/witness.h"
+
+#include <atomic>
+
+namespace shardkeep {
+namespace {
+
+// One store that cannot be torn, and that no other is moved across.
+void publish(uint64_t& word, uint64_t value) {
+  std::atomic_ref(word).store(value, std::memory_order_release);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+}  // namespace
+
+bool Witness::begin(uint64_t found, Incarnation fresh) {
+  const bool unbroken = incarnation_ != 0 && (found == digest_ || found == next_digest_);
+  // The incarnation changes first, so that the old one is never paired with the new digest.
+  if (!unbroken) renew(fresh);
+  // The node is about to answer from this state, so the other one must not match any more.
+  publish(digest_, found);
+  publish(next_digest_, found);
+  return unbroken;
+}
+
+void Witness::renew(Incarnation fresh) { publish(incarnation_, raw(fresh)); }
+
+void Witness::prepare(uint64_t entry_digest) { publish(next_digest_, digest_ ^ entry_digest); }
+
+void Witness::commit() { publish(digest_, next_digest_); }
+
+void Witness::set_caught_up() { publish(caught_up_, incarnation_); }
+
+}  // namespace shardkeep

@@ -1,0 +1,47 @@
+// Reads one block from any k of its fragments.
+//
+// The fragments are cut into rows, and every row is fetched from whichever k holders are quickest
+// when its turn comes. So a degraded read moves the same bytes as a healthy one, and going around a
+// slow holder costs a piece, not a fragment.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "core/flow/throttle.h"
+#include "core/stripe/sources.h"
+#include "shardkeep/result.h"
+
+namespace shardkeep {
+
+struct GatherPlan {
+  ExtentId extent{};
+  int k = 0;
+  wire::RecordHeader header;
+  std::vector<Source> sources;
+  SlotMask likely;  // These are asked first, and the others only if they do not suffice.
+  wire::Priority priority = wire::PACED;
+  size_t backlog_bytes = 0;  // About how much its stream has left to read, this block included.
+  // Optional. If its turn has not come by then, it ends with kUnavailable. An overloaded reader
+  // that began every block just before its deadline would finish none.
+  std::optional<Duration> longest_wait;
+  // Optional. It takes the place in the queue that it would have had if it had come then.
+  std::optional<Time> waiting_since;
+  ByteSpan into;  // Of exactly the block's size.
+  // Added to every source's slot. With it, one fragment can be read as a block whose k is 1.
+  int first_slot = 0;
+  // A source in this very process. Its pieces cross no link, so they tell the window nothing.
+  std::optional<int> own_slot;
+  // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
+  // of them is out of date. It must not destroy the gather.
+  std::function<void()> on_short;
+  // Runs whenever a slot is late with a piece. It must not end anything.
+  std::function<void(int slot)> on_late;
+};
+
+// Ends with the block verified against its checksum; with kLost if fewer than k of these sources
+// have good fragments and answer (the first half of R11); or with kUnavailable if fragments that
+// are sound by themselves keep making a block that is not. It has no deadline of its own.
+[[nodiscard]] Pending gather(Peers& peers, Throttle& inflow, GatherPlan plan, Callback<Ok> done);
+
+}  // namespace shardkeep

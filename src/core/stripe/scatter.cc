@@ -1,0 +1,261 @@
+#include "core/stripe/scatter.h"
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "coding/checksum.h"
+#include "coding/reed_solomon.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kRetryAfter = 100ms;
+constexpr Duration kLateWithoutYardstick = 500ms;
+constexpr Duration kLateOnOurOwnLink = 3s;
+constexpr Duration kTrustedFor = 100ms;
+constexpr Duration kFirstAnswerDue = 3ms;
+constexpr Duration kResendAfter = 3s;
+constexpr Duration kDistrustSilenceOf = 1s;
+
+// Not yet silent, since patience grows with a storm's queues. But it has never answered at all.
+bool is_doubtful(Peer& peer, Time now) {
+  return peer.standing(now) == Standing::kUntried && peer.silence(now) > kFirstAnswerDue;
+}
+
+class Scatter : public Operation, Throttle::Consumer {
+ public:
+  Scatter(Slots& slots, Throttle& outflow, const wire::RecordHeader& header, ByteView block,
+          Spread spread, std::function<void(const Scattered&)> done)
+      : slots_(slots),
+        outflow_(outflow),
+        ticket_(outflow.ticket(wire::PACED)),
+        runtime_(slots.peers().runtime()),
+        spread_(spread),
+        fragments_(block, static_cast<int>(slots.extent().code().k()), runtime_.buffers),
+        has_payload_(!block.empty()),
+        puts_(slots.size()),
+        done_(std::move(done)),
+        started_(runtime_.clock.now()) {
+    request_.set_priority(wire::PACED);
+    *request_.mutable_put()->mutable_header() = header;
+    // Fragments leave a few at a time, so ask everybody now rather than meet the dead one by one.
+    for (int slot = 0; slot < slots.size(); ++slot) {
+      if (slots.peer(slot).last_heard() < started_ - kTrustedFor) slots.peer(slot).ping();
+    }
+    outflow_.want(ticket_, *this);
+  }
+
+  ~Scatter() override { stop(); }
+
+ private:
+  enum class State : uint8_t { kUnsent, kSent, kLate, kStored };
+
+  struct Put {
+    State state = State::kUnsent;
+    Throttle::Flight flight;
+    Time not_before = Time::min();
+    Pending call;
+  };
+
+  int needed() const { return has_payload_ ? spread_.needed_on(slots_) : spread_.least; }
+
+  int count(State state) const {
+    return static_cast<int>(std::ranges::count(puts_, state, &Put::state));
+  }
+
+  // A fragment on a node that has failed since does not keep the promise.
+  SlotMask held(Time now) {
+    SlotMask mask;
+    for (int slot = 0; slot < slots_.size(); ++slot) {
+      mask[slot] = puts_[slot].state == State::kStored && !slots_.is_gone(slot) &&
+                   slots_.peer(slot).silence(now) < kDistrustSilenceOf;
+    }
+    return mask;
+  }
+
+  // The slots that could take a fragment now, best first.
+  std::vector<int> candidates(Time now) {
+    std::vector<int> result;
+    for (int slot = 0; slot < slots_.size(); ++slot) {
+      const bool open = puts_[slot].state == State::kUnsent && now >= puts_[slot].not_before;
+      const bool fit = !slots_.is_gone(slot) && !(has_payload_ && slots_.is_full(slot, now));
+      if (open && fit && slots_.peer(slot).standing(now) != Standing::kSilent) {
+        result.push_back(slot);
+      }
+    }
+    std::ranges::stable_sort(result, {}, [&](int slot) { return rank(slots_.peer(slot), now); });
+    return result;
+  }
+
+  // Spares are for slots that have failed us, not for those that we have only just asked: the more
+  // slots a session's blocks are on, the more ways there are for three racks to hurt it.
+  static Standing rank(Peer& peer, Time now) {
+    return is_doubtful(peer, now) ? Standing::kOnProbation
+                                  : std::max(peer.standing(now), Standing::kUntried);
+  }
+
+  // The slots that are still to get a fragment, best first.
+  std::vector<int> choose(Time now) {
+    const int expected = static_cast<int>(held(now).count()) + count(State::kSent);
+    if (expected >= spread_.target) return {};
+    std::vector<int> chosen = candidates(now);
+    chosen.resize(std::min<size_t>(chosen.size(), spread_.target - expected));
+    // In the midst of failures, a fragment beyond the promise is not worth waiting for a slow node.
+    // Otherwise it is: repair would have to read the whole block to add it.
+    while (slots_.unfit(kDistrustSilenceOf).any() && expected + std::ssize(chosen) > needed() &&
+           !chosen.empty() && slots_.peer(chosen.back()).standing(now) >= Standing::kOnProbation) {
+      chosen.pop_back();
+    }
+    return chosen;
+  }
+
+  bool pull() override {
+    if (!timer_) set_timer();
+    const Time now = runtime_.clock.now();
+    std::vector<int> chosen = choose(now);
+    if (chosen.empty()) return false;
+    fragments_.prepare(chosen);
+    if (has_payload_ && !block_checksum_) {
+      block_checksum_ = fragments_.block_checksum();
+      request_.mutable_put()->mutable_header()->mutable_block()->set_checksum(*block_checksum_);
+    }
+    // A fragment for a dead node holds its part of the window until it is late. So one that owes us
+    // an answer goes last, when we know more, and a doubtful one must answer first.
+    std::erase_if(chosen, [&](int slot) { return is_doubtful(slots_.peer(slot), now); });
+    if (chosen.empty()) return false;
+    send(*std::ranges::min_element(chosen, {},
+                                   [&](int slot) { return slots_.peer(slot).silence(now); }));
+    return true;
+  }
+
+  void send(int slot) {
+    const ByteView fragment = fragments_.of(slot);
+    auto& put = *request_.mutable_put();
+    *put.mutable_slot() = slot_ref(slots_.extent(), slot);
+    put.set_checksum(fragment_checksum(ExtentId{slots_.extent().id()}, slot, id_of(put.header()),
+                                       fragments_.checksum_of(slot), fragment.size()));
+    auto on_reply = [this, slot](const wire::Reply& reply) { on_put(slot, reply); };
+    puts_[slot] = {.state = State::kSent,
+                   .flight = outflow_.on_asked(wire::PACED, fragment.size()),
+                   .call = slots_.peer(slot).call(request_, on_reply, {.payload = fragment})};
+  }
+
+  void on_put(int slot, const wire::Reply& reply) {
+    const Time now = runtime_.clock.now();
+    slots_.note(slot, reply);
+    if (reply.status() == wire::Reply::REFUSED) return end({.refusal = reply.vote()});
+    Put& put = puts_[slot];
+    const bool stored = reply.status() == wire::Reply::OK;
+    if (put.state == State::kSent) {
+      stored ? outflow_.on_arrived(put.flight) : outflow_.on_given_up(put.flight);
+      if (stored) slowest_ = std::max(slowest_, now - put.flight.asked);
+    }
+    put = {.state = stored ? State::kStored : State::kUnsent, .not_before = now + kRetryAfter};
+    advance(now);
+  }
+
+  void advance(Time now) {
+    const SlotMask mask = held(now);
+    const int stored = static_cast<int>(mask.count());
+    if (stored >= spread_.target) return end({.held = mask});
+    if (!choose(now).empty()) return outflow_.want(ticket_, *this);
+    if (stored >= needed() && count(State::kSent) == 0) {
+      runtime_.counters.add("write.short_of_target");
+      end({.held = mask});
+    }
+  }
+
+  // How long a fragment takes depends on its size and our link, so the yardstick is its siblings.
+  bool is_late(int slot, Time now) {
+    Peer& peer = slots_.peer(slot);
+    const Duration waited = now - puts_[slot].flight.asked;
+    const Duration patience = slots_.peers().patience();
+    if (waited < patience) return false;
+    if (peer.last_heard() < now - patience) peer.ping();
+    if (peer.silence(now) > 2 * patience) return true;
+    // If nothing passes it, our own link is slow, and more copies would only make that worse.
+    Duration limit =
+        outflow_.is_overtaken(puts_[slot].flight) ? kLateWithoutYardstick : kLateOnOurOwnLink;
+    if (3 * count(State::kStored) >= spread_.target)
+      limit = std::max(2 * patience, slowest_ * 5 / 2);
+    // When the links are full everybody is slow, and each hedge makes the next one likelier.
+    return waited > 4 * limit ||
+           (waited > limit && outflow_.spend_on_hedge(puts_[slot].flight.bytes));
+  }
+
+  void on_timer() {
+    const Time now = runtime_.clock.now();
+    for (int slot = 0; slot < slots_.size(); ++slot) {
+      Put& put = puts_[slot];
+      const Duration waited = now - put.flight.asked;
+      if (put.state == State::kSent && is_late(slot, now)) {
+        runtime_.counters.add("write.hedges");
+        put.state = State::kLate;
+        outflow_.on_given_up(put.flight);
+      } else if (put.state == State::kLate && waited > kResendAfter &&
+                 waited > (now - started_) / 2) {
+        put = {};
+      }
+    }
+    set_timer();
+    advance(now);
+  }
+
+  void set_timer() {
+    const Duration waited = runtime_.clock.now() - started_;
+    const Duration interval = std::min(kRetryAfter, slots_.peers().patience() / 4 + waited / 16);
+    timer_ = runtime_.clock.after(interval, [this] { on_timer(); });
+  }
+
+  void stop() {
+    outflow_.withdraw(ticket_);
+    for (const Put& put : std::exchange(puts_, {})) {
+      if (put.state == State::kSent) outflow_.on_given_up(put.flight);
+    }
+    timer_ = nullptr;
+  }
+
+  void end(Scattered result) {
+    result.block_checksum = block_checksum_.value_or(0);
+    for (int slot = 0; slot < slots_.size(); ++slot) {
+      if (puts_[slot].state == State::kLate) slots_.peer(slot).put_on_probation();
+    }
+    stop();
+    finish(done_, result);
+  }
+
+  Slots& slots_;
+  Throttle& outflow_;
+  const Throttle::Ticket ticket_;
+  Runtime& runtime_;
+  const Spread spread_;
+  Fragments fragments_;
+  const bool has_payload_;
+  std::optional<uint64_t> block_checksum_;
+  wire::Request request_;
+  std::vector<Put> puts_;
+  std::function<void(const Scattered&)> done_;
+  const Time started_;
+  Duration slowest_{};  // Of the fragments that were stored in time.
+  Pending timer_;
+};
+
+}  // namespace
+
+Spread critical_spread(const wire::Code& code) {
+  return {static_cast<int>(code.k() + code.critical_parity()),
+          static_cast<int>(code.k() + code.tolerance())};
+}
+
+Spread bulk_spread(const wire::Code& code) {
+  const int fragments = static_cast<int>(code.k() + code.bulk_parity());
+  return {fragments, fragments};
+}
+
+Pending scatter(Slots& slots, Throttle& outflow, const wire::RecordHeader& header, ByteView block,
+                Spread spread, std::function<void(const Scattered&)> done) {
+  return std::make_unique<Scatter>(slots, outflow, header, block, spread, std::move(done));
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,70 @@
+// The nodes that may have a fragment of one record, and what a reader has found out about them.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "core/flow/slots.h"
+
+namespace shardkeep {
+
+// How long a holder may stay silent before a read does without it for good (R11).
+inline constexpr Duration kSilenceBeforeLost = 3s;
+
+struct Source {
+  int slot = 0;
+  Address address;
+  bool operator==(const Source&) const = default;
+};
+
+// Every holder of the extent, incoming ones included.
+std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent& extent);
+
+class Sources {
+ public:
+  enum class Has : uint8_t { kProbably, kProbablyNot, kYes, kNo };
+
+  struct Holder {
+    int slot = 0;
+    Peer* peer = nullptr;
+    Has has = Has::kProbably;
+    Time not_before = Time::min();
+    Time next_probe = Time::min();
+    Duration unheard{};  // While we have been searching.
+    Pending probe;
+  };
+
+  // `get` names the record. `on_news` runs when a probe is answered, and may destroy this.
+  Sources(Peers& peers, const std::vector<Source>& sources, SlotMask likely, wire::Request get,
+          std::function<void()> on_news);
+
+  std::vector<Holder>& holders() { return holders_; }
+
+  Pending get(Holder& holder, size_t offset, ByteSpan into, ReplyHandler on_reply);
+  void verify_from_now_on() { get_.mutable_get()->set_verify(true); }
+  void note(Holder& holder, const wire::Reply& reply);
+
+  // Worth asking for bytes. One that has confirmed its fragment stays so through a short silence.
+  static bool is_usable(Holder& holder, Time now);
+
+  // Asks everybody, likely or not, whether they have the fragment. Call it on every tick for as
+  // long as the usable holders do not suffice.
+  void search(Time now);
+  void stop_searching();
+
+  SlotMask possible() const;    // Have not said no, and have not been silent for too long.
+  SlotMask not_denied() const;  // Have not said no.
+
+ private:
+  void count_earlier_silence(Time now);
+  void probe(Holder& holder, Time now);
+
+  Clock& clock_;
+  const uint32_t first_slot_;
+  wire::Request get_;
+  std::function<void()> on_news_;
+  std::vector<Holder> holders_;
+  std::optional<Time> last_search_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,219 @@
+#include "io/access/guard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/access/rules.h"
+#include "io/access/vouchers.h"
+#include "wire/reply.h"
+
+namespace shardkeep {
+namespace {
+
+using wire::Reply;
+using wire::Request;
+
+constexpr const char* kOutOfSlots =
+    "the tenant's quota allows no more sessions or extents: delete sessions, or get a token with a "
+    "larger `--quota`";
+constexpr const char* kOutOfEtcd =
+    "the tenant's sessions have used up its quota in etcd: delete sessions, or get a token with a "
+    "larger `--etcd-quota`";
+
+bool has_expired(const Claims& claims) {
+  return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<uint64_t>(time(nullptr));
+}
+
+}  // namespace
+
+class Guard::GuardedVisit final : public Visit {
+ public:
+  GuardedVisit(Guard& guard, std::function<bool()> is_node)
+      : guard_(guard), is_node_(std::move(is_node)) {}
+
+  bool is_stranger() override { return rank() == Rank::kStranger; }
+
+  Bytes landing_for(const Request& request, size_t size) override {
+    if (!request.has_put() || refusal_of(request)) return {};
+    if (has_quota()) {
+      reservation_ = guard_.quotas_.reserve(*claims_, size);
+      // Without a landing, the holder answers FULL.
+      over_quota_ = !reservation_;
+      if (over_quota_) return {};
+    }
+    return guard_.node_.landing_for(request, size);
+  }
+
+  void handle(const Request& request, Bytes payload, Responder respond) override {
+    reservation_.reset();
+    if (std::exchange(over_quota_, false)) respond = blaming_the_quota(std::move(respond));
+    if (request.has_hello()) return respond(greet(request.hello()), {});
+    if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
+    if (!claims_ || claims_->tenant.empty()) {
+      if (request.has_slot_limit()) return place(request, std::move(respond));
+      return guard_.node_.handle(request, std::move(payload), std::move(respond));
+    }
+    if (request.has_prepare()) return prepare(request, std::move(respond));
+    if (request.has_create()) return create(request, std::move(respond));
+    if (has_quota() && !guard_.quotas_.charge(*claims_, request, payload.size())) {
+      return blaming_the_quota(std::move(respond))(reply_of(Reply::FULL), {});
+    }
+    guard_.node_.handle(request, std::move(payload), std::move(respond));
+  }
+
+ private:
+  Reply greet(const wire::Hello& hello) {
+    if (std::exchange(greeted_, true)) return reply_of(Reply::INVALID, "say hello once");
+    token_ = hello.token();
+    keys_version_ = 0;
+    return reply_of(is_stranger() ? Reply::DENIED : Reply::OK);
+  }
+
+  // A signature is checked once for each version of the keys, and the expiry every time.
+  Rank rank() {
+    if (is_node_()) return Rank::kNode;
+    guard_.refresh_keys();
+    if (std::exchange(keys_version_, guard_.keys_version_) != guard_.keys_version_) {
+      claims_ = guard_.keys_.verify(token_);
+      prefix_ = claims_ ? claims_->prefix() : "";
+    }
+    if (!claims_ || has_expired(*claims_)) return Rank::kStranger;
+    return claims_->tenant.empty() ? Rank::kAdministrator : Rank::kTenant;
+  }
+
+  bool has_quota() const { return claims_ && claims_->quota_bytes != 0; }
+
+  Responder blaming_the_quota(Responder respond) {
+    guard_.runtime_.counters.add("access.over_quota");
+    return [respond = std::move(respond)](Reply reply, Bytes payload) {
+      if (reply.status() == Reply::FULL) {
+        reply.set_detail(
+            "the tenant's quota is used up: delete sessions, or get a token with a larger "
+            "`--quota`");
+      }
+      respond(reply, std::move(payload));
+    };
+  }
+
+  std::optional<Reply> refusal_of(const Request& request) {
+    const Demand demand = demand_of(request);
+    const Rank rank = this->rank();
+    if (rank < demand.rank) return reply_of(Reply::DENIED, why_not(rank, demand.rank));
+    if (rank != Rank::kTenant) return std::nullopt;
+    if ((request.has_put() || request.has_prepare()) && has_quota() &&
+        !guard_.quotas_.knows_shares()) {
+      return reply_of(Reply::UNAVAILABLE, "this node is still learning the member list");
+    }
+    const std::string* session = demand.session;
+    if (demand.slot != nullptr) {
+      const auto* holding =
+          guard_.store_.find({ExtentId{demand.slot->extent()}, demand.slot->slot()});
+      // Not left to the node, whose repair serves fragments of slots that it does not hold.
+      if (holding == nullptr) return reply_of(Reply::NO_SLOT);
+      session = &holding->state.session();
+    }
+    if (session == nullptr || session->starts_with(prefix_)) return std::nullopt;
+    return reply_of(Reply::DENIED, "that is not this tenant's");
+  }
+
+  const char* why_not(Rank rank, Rank needed) const {
+    if (needed == Rank::kNode) return "only a node may ask that";
+    if (rank != Rank::kStranger) return "that takes an administrator's token";
+    if (token_.empty()) return "this cluster needs a token: set SHARDKEEP_TOKEN";
+    if (claims_) return "the token has expired: connect again with a new one (`shardkeep token`)";
+    return "the token is not signed by a present key of this cluster: connect again with a new one "
+           "(`shardkeep token`)";
+  }
+
+  void refuse(const Reply& reply, const Responder& respond) {
+    if (reply.status() == Reply::DENIED) guard_.runtime_.counters.add("access.denied");
+    if (reply.status() == Reply::FULL) guard_.runtime_.counters.add("access.over_quota");
+    respond(reply, {});
+  }
+
+  // A Ping or an Agree that a gateway sends on a tenant's behalf.
+  void place(const Request& request, Responder respond) {
+    Quotas& quotas = guard_.quotas_;
+    if (!quotas.has_slot_left(request.slot_limit())) {
+      return refuse(reply_of(Reply::FULL, kOutOfSlots), respond);
+    }
+    if (!quotas.has_room_in_etcd(request.slot_limit())) {
+      return refuse(reply_of(Reply::FULL, kOutOfEtcd), respond);
+    }
+    if (request.has_agree()) quotas.charge_slot(request.slot_limit());
+    guard_.node_.handle(request, {}, std::move(respond));
+  }
+
+  // Never one of the tenant's own making, which could name another tenant.
+  void set_slot_limit(Request& request) const {
+    const bool for_a_roll = request.prepare().position() > 0;
+    *request.mutable_slot_limit() = guard_.quotas_.slot_limit(*claims_, for_a_roll);
+  }
+
+  void prepare(Request request, Responder respond) {
+    set_slot_limit(request);
+    auto on_reply = [&keys = guard_.keys_, prepare = request.prepare(),
+                     respond = std::move(respond)](Reply reply, const Bytes& /*payload*/) {
+      if (reply.has_prepared()) add_voucher(keys, prepare, *reply.mutable_prepared());
+      respond(reply, {});
+    };
+    guard_.node_.handle(request, {}, std::move(on_reply));
+  }
+
+  void create(Request request, Responder respond) {
+    set_slot_limit(request);
+    const bool good = redeem_vouchers(guard_.keys_, *request.mutable_create());
+    if (good) return guard_.node_.handle(request, {}, std::move(respond));
+    refuse(reply_of(Reply::DENIED, "that is not what was prepared for this session"), respond);
+  }
+
+  Guard& guard_;
+  std::function<bool()> is_node_;
+  bool greeted_ = false;
+  std::string token_;
+  uint64_t keys_version_ = 0;
+  std::optional<Claims> claims_;
+  std::string prefix_;
+  Pending reservation_;      // For the fragment that is arriving.
+  bool over_quota_ = false;  // It got none.
+};
+
+Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const Storage& store,
+                                           FleetSize fleet_size, FindManifest find_manifest,
+                                           const std::filesystem::path& keys_file) {
+  std::unique_ptr<Guard> guard(
+      new Guard(runtime, node, store, std::move(fleet_size), std::move(find_manifest), keys_file));
+  auto keys = TokenKeys::load(keys_file);
+  if (!keys) return keys.error();
+  guard->keys_ = *std::move(keys);
+  return guard;
+}
+
+Guard::Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
+             FindManifest find_manifest, const std::filesystem::path& keys_file)
+    : runtime_(runtime),
+      node_(node),
+      store_(store),
+      keys_file_(keys_file),
+      watch_({keys_file}),
+      quotas_(runtime.clock, store, std::move(fleet_size), std::move(find_manifest)) {}
+
+std::unique_ptr<Visit> Guard::admit(std::function<bool()> is_node) {
+  return std::make_unique<GuardedVisit>(*this, std::move(is_node));
+}
+
+bool Guard::is_administrator(std::string_view token) {
+  refresh_keys();
+  const auto claims = keys_.verify(token);
+  return claims && claims->tenant.empty() && !has_expired(*claims);
+}
+
+void Guard::refresh_keys() {
+  if (!watch_.changed(runtime_.clock.now())) return;
+  auto keys = TokenKeys::load(keys_file_);
+  if (!keys) return spdlog::warn("keeping the old token keys: {}", keys.error().message);
+  keys_ = *std::move(keys);
+  ++keys_version_;
+  spdlog::info("loaded {} token keys", keys_.size());
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "io/access/quotas.h"
+#include "io/crypto/token.h"
+#include "io/crypto/watched_files.h"
+#include "io/net/authenticator.h"
+
+namespace shardkeep {
+
+// Stands between the connections and a node, and lets through only what each caller may ask. The
+// core behind it knows nothing of tenants. It outlives its visits.
+class Guard final : public Door {
+ public:
+  // `store` is the one behind `node`. The keys are loaded again whenever their file changes.
+  static Result<std::unique_ptr<Guard>> open(Runtime runtime, Service& node, const Storage& store,
+                                             FleetSize fleet_size, FindManifest find_manifest,
+                                             const std::filesystem::path& keys_file);
+
+  std::unique_ptr<Visit> admit(std::function<bool()> is_node) override;
+  bool is_administrator(std::string_view token);
+
+ private:
+  class GuardedVisit;
+
+  Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
+        FindManifest find_manifest, const std::filesystem::path& keys_file);
+  void refresh_keys();
+
+  Runtime runtime_;
+  Service& node_;
+  const Storage& store_;
+  std::filesystem::path keys_file_;
+  WatchedFiles watch_;
+  TokenKeys keys_;
+  uint64_t keys_version_ = 1;
+  Quotas quotas_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,116 @@
+#include "io/access/quotas.h"
+
+#include "io/access/etcd_charge.h"
+
+namespace shardkeep {
+namespace {
+
+// Roughly what they take beyond their headers, in the arena's table and in the index.
+constexpr uint64_t kRecordBytes = 256;
+constexpr uint64_t kHoldingBytes = 1024;
+
+// Far more than a slot takes in the arena: it also brings a manifest, on the node and in etcd.
+constexpr uint64_t kShareBytesPerSlot = 16 * kKiB;
+constexpr uint64_t kFewestSlots = 64;
+
+constexpr uint64_t kSlackBytes = 256 * kKiB;
+constexpr Duration kShortestCountPeriod = 100ms;
+constexpr Duration kLongestCountPeriod = 10s;  // Repair adds to a tenant's bytes unseen.
+
+uint64_t bytes_of(const HoldingView& holding) {
+  const HoldingView::Usage usage = holding.usage();
+  return kHoldingBytes + kRecordBytes * usage.records + usage.bytes;
+}
+
+}  // namespace
+
+class Quotas::Reservation final : public Operation {
+ public:
+  Reservation(Account& account, uint64_t bytes) : account_(account), bytes_(bytes) {
+    account_.arriving_bytes += bytes_;
+  }
+  ~Reservation() override { account_.arriving_bytes -= bytes_; }
+
+ private:
+  Account& account_;
+  uint64_t bytes_;
+};
+
+Pending Quotas::reserve(const Claims& claims, uint64_t bytes) {
+  if (!fits(claims, bytes + kRecordBytes, 0)) return nullptr;
+  return std::make_unique<Reservation>(accounts_[claims.tenant], bytes);
+}
+
+bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t fragment_bytes) {
+  if (!request.has_put()) return true;
+  const uint64_t bytes = kRecordBytes + request.put().header().ByteSizeLong();
+  if (fragment_bytes == 0 && !fits(claims, bytes, kSlackBytes)) return false;
+  accounts_[claims.tenant].held_bytes += bytes + fragment_bytes;
+  return true;
+}
+
+// New sessions get only half, so that those that exist can still roll.
+wire::SlotLimit Quotas::slot_limit(const Claims& claims, bool for_a_roll) const {
+  const uint64_t slots = std::max(share_of(claims.quota_bytes) / kShareBytesPerSlot, kFewestSlots);
+  wire::SlotLimit limit;
+  limit.set_tenant(claims.tenant);
+  limit.set_slots(claims.quota_bytes == 0 ? UINT64_MAX : for_a_roll ? 2 * slots : slots);
+  limit.set_etcd_bytes(1 + share_of(claims.etcd_quota_bytes) / (for_a_roll ? 1 : 2));
+  return limit;
+}
+
+bool Quotas::has_slot_left(const wire::SlotLimit& limit) {
+  const Account& account = accounts_[limit.tenant()];
+  recount_if_due(limit.tenant(), account.slots >= limit.slots());
+  return account.slots < limit.slots();
+}
+
+bool Quotas::has_room_in_etcd(const wire::SlotLimit& limit) {
+  if (limit.etcd_bytes() == 0) return true;  // The gateway is of an older version.
+  const Account& account = accounts_[limit.tenant()];
+  recount_if_due(limit.tenant(), account.etcd_bytes >= limit.etcd_bytes());
+  return account.etcd_bytes < limit.etcd_bytes();
+}
+
+void Quotas::charge_slot(const wire::SlotLimit& limit) {
+  Account& account = accounts_[limit.tenant()];
+  ++account.slots;
+  account.etcd_bytes += kUnpublishedSlotBytes;
+}
+
+bool Quotas::fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes) {
+  Account& account = accounts_[claims.tenant];
+  if (!std::exchange(account.counts_bytes, true)) account.counted_at = Time::min();
+  const auto within = [&] {
+    const uint64_t total = account.held_bytes + account.arriving_bytes + bytes;
+    return total - std::min(total, slack_bytes) <= share_of(claims.quota_bytes);
+  };
+  recount_if_due(claims.tenant, !within());
+  return within();
+}
+
+uint64_t Quotas::share_of(uint64_t quota_bytes) const {
+  return quota_bytes / std::max<size_t>(fleet_size_(), 1);
+}
+
+void Quotas::recount_if_due(const std::string& tenant, bool is_in_the_way) {
+  Account& account = accounts_[tenant];
+  const Duration period = is_in_the_way ? kShortestCountPeriod : kLongestCountPeriod;
+  if (clock_.now() < account.counted_at + period) return;
+  account = {.arriving_bytes = account.arriving_bytes,
+             .counts_bytes = account.counts_bytes,
+             .counted_at = clock_.now()};
+  const std::string prefix = Claims{tenant}.prefix();
+  const auto& sessions = store_.sessions();
+  for (auto at = sessions.lower_bound(prefix); at != sessions.end(); ++at) {
+    if (!at->first.starts_with(prefix)) break;
+    account.slots += at->second.size();
+    const wire::Manifest* manifest = find_manifest_(at->first);
+    for (const HoldingKey key : at->second) {
+      account.etcd_bytes += etcd_charge(manifest, key.extent);
+      if (account.counts_bytes) account.held_bytes += bytes_of(*store_.find(key));
+    }
+  }
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,67 @@
+// What each tenant may keep on this node and in etcd: docs/security.md has the rules.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "core/store/storage.h"
+#include "io/crypto/token.h"
+#include "wire/message.pb.h"
+
+namespace shardkeep {
+
+// How many nodes the cluster has, or 0 while that is not known.
+using FleetSize = std::function<size_t()>;
+// The manifest that this node has cached for a session, or null.
+using FindManifest = std::function<const wire::Manifest*(const std::string& session)>;
+
+// Holds each tenant to this node's even share of its quota, so that no node has to ask another. The
+// store knows nothing of tenants, so this adds up what it lets in, and counts afresh when that sum
+// is in the way or has grown old.
+class Quotas {
+ public:
+  Quotas(const Clock& clock, const Storage& store, FleetSize fleet_size, FindManifest find_manifest)
+      : clock_(clock),
+        store_(store),
+        fleet_size_(std::move(fleet_size)),
+        find_manifest_(std::move(find_manifest)) {}
+
+  bool knows_shares() const { return fleet_size_() > 0; }
+
+  // Room for a fragment that is on its way, for as long as the result lives. Null if there is none.
+  [[nodiscard]] Pending reserve(const Claims& claims, uint64_t bytes);
+  // Charges for a request that has arrived, with its fragment if any. Records without bytes may go
+  // a little beyond the share, because truncating is a way back below it. Marks are never refused.
+  [[nodiscard]] bool charge(const Claims& claims, const wire::Request& request,
+                            uint64_t fragment_bytes);
+
+  // Slots have a limit apart from bytes, so that a session can roll when the share is used up.
+  wire::SlotLimit slot_limit(const Claims& claims, bool for_a_roll) const;
+  bool has_slot_left(const wire::SlotLimit& limit);
+  bool has_room_in_etcd(const wire::SlotLimit& limit);
+  void charge_slot(const wire::SlotLimit& limit);
+
+ private:
+  struct Account {
+    uint64_t held_bytes = 0;
+    uint64_t arriving_bytes = 0;
+    uint64_t slots = 0;
+    uint64_t etcd_bytes = 0;
+    bool counts_bytes = false;  // That takes a walk over all records, so only under a quota.
+    Time counted_at = Time::min();
+  };
+  class Reservation;
+
+  bool fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes);
+  uint64_t share_of(uint64_t quota_bytes) const;
+  void recount_if_due(const std::string& tenant, bool is_in_the_way);
+
+  const Clock& clock_;
+  const Storage& store_;
+  FleetSize fleet_size_;
+  FindManifest find_manifest_;
+  std::map<std::string, Account> accounts_;  // As many as there are tenants with a signed token.
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,71 @@
+#include "io/access/rules.h"
+
+namespace shardkeep {
+namespace {
+
+Demand owner_of(const std::string& session) { return {Rank::kTenant, &session}; }
+Demand owner_of(const wire::SlotRef& slot) { return {Rank::kTenant, nullptr, &slot}; }
+
+}  // namespace
+
+// No default: a new kind of request does not compile until it has a rule.
+Demand demand_of(const wire::Request& request) {
+  using wire::Request;
+  switch (request.body_case()) {
+    case Request::kHello:
+      return {Rank::kStranger};
+    case Request::kPing:
+      return {Rank::kTenant};
+
+    case Request::kPromise:
+      return owner_of(request.promise().slot());
+    case Request::kAccept:
+      return owner_of(request.accept().slot());
+    case Request::kPeek:
+      return owner_of(request.peek().slot());
+    case Request::kPut:
+      return owner_of(request.put().slot());
+    case Request::kGet:
+      return owner_of(request.get().slot());
+    // Stamps are the stewards'.
+    case Request::kList:
+      return request.list().stamp() == 0 ? owner_of(request.list().slot()) : Demand{Rank::kNode};
+    case Request::kRelease:
+      return request.release().surplus().empty() ? owner_of(request.release().slot())
+                                                 : Demand{Rank::kNode};
+
+    case Request::kLookup:
+      return owner_of(request.lookup().session());
+    case Request::kPrepare:
+      return owner_of(request.prepare().session());
+    case Request::kCreate:
+      return owner_of(request.create().manifest().name());
+    case Request::kSeal:
+      return owner_of(request.seal().session());
+    case Request::kDrop:
+      return owner_of(request.drop().session());
+    case Request::kRemove:
+      return owner_of(request.remove().session());
+    case Request::kListSessions:
+      return owner_of(request.list_sessions().prefix());
+
+    case Request::kNodeStatus:
+    case Request::kListMembers:
+    case Request::kSteer:
+      return {Rank::kAdministrator};
+
+    case Request::kAgree:
+    case Request::kManifestChanged:
+    case Request::kGossip:
+    case Request::kCheckRepaired:
+    case Request::kAdopt:
+    case Request::kRestore:
+    case Request::kAlert:
+    case Request::kPenalty:
+    case Request::BODY_NOT_SET:
+      break;
+  }
+  return {Rank::kNode};
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,140 @@
+#include "io/crypto/certificates.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+
+#include "io/crypto/tls.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr int kAuthorityDays = 3650;
+constexpr long kClockSlackSeconds = 3600;
+
+using Bio = Owned<BIO, BIO_free>;
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+struct Identity {
+  Owned<EVP_PKEY, EVP_PKEY_free> key;
+  Owned<X509, X509_free> certificate;
+};
+
+Error failure(const std::string& what) {
+  return {ErrorCode::kInvalid, fmt::format("cannot {}: {}", what, take_openssl_error())};
+}
+
+bool describe(X509* certificate, const std::string& title, int days) {
+  uint64_t serial = 0;
+  if (RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) != 1) return false;
+  // The serial keeps the names of two authorities apart while one replaces the other.
+  const std::string name = fmt::format("shardkeep {} {:08x}", title, serial >> 32);
+  return X509_set_version(certificate, X509_VERSION_3) == 1 &&
+         ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1) == 1 &&
+         X509_gmtime_adj(X509_getm_notBefore(certificate), -kClockSlackSeconds) != nullptr &&
+         X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr) != nullptr &&
+         X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                                    reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1,
+                                    0) == 1;
+}
+
+// Without an issuer, the certificate is self-signed.
+Result<Identity> issue(const std::string& title, int days, const Extensions& extensions,
+                       const Identity* issuer) {
+  Identity made;
+  made.key.reset(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  made.certificate.reset(X509_new());
+  if (issuer == nullptr) issuer = &made;
+  X509* certificate = made.certificate.get();
+  bool good = made.key && certificate != nullptr && describe(certificate, title, days) &&
+              X509_set_pubkey(certificate, made.key.get()) == 1 &&
+              X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer->certificate.get(), certificate, nullptr, nullptr, 0);
+  for (const auto& [id, value] : extensions) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        good ? X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()) : nullptr);
+    good = extension && X509_add_ext(certificate, extension.get(), -1) == 1;
+  }
+  if (good && X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0) return made;
+  return failure("make the certificate of the " + title);
+}
+
+std::string_view text_in(const Bio& memory) {
+  char* text = nullptr;
+  const long size = BIO_get_mem_data(memory.get(), &text);
+  return {text, static_cast<size_t>(size)};
+}
+
+Status save(const Identity& identity, const std::string& stem) {
+  const Bio key(BIO_new(BIO_s_secmem()));
+  const Bio certificate(BIO_new(BIO_s_mem()));
+  if (PEM_write_bio_PrivateKey(key.get(), identity.key.get(), {}, {}, 0, {}, {}) != 1 ||
+      PEM_write_bio_X509(certificate.get(), identity.certificate.get()) != 1) {
+    return failure("write " + stem);
+  }
+  const Status saved = replace_file(stem + ".key", text_in(key), Secrecy::kSecret);
+  return saved ? replace_file(stem + ".pem", text_in(certificate), Secrecy::kPublic) : saved;
+}
+
+Result<Identity> load(const std::string& stem) {
+  const Bio key(BIO_new_file((stem + ".key").c_str(), "r"));
+  const Bio certificate(BIO_new_file((stem + ".pem").c_str(), "r"));
+  Identity identity;
+  if (key && certificate) {
+    identity.key.reset(PEM_read_bio_PrivateKey(key.get(), {}, {}, {}));
+    identity.certificate.reset(PEM_read_bio_X509(certificate.get(), {}, {}, {}));
+  }
+  if (identity.key && identity.certificate &&
+      X509_check_private_key(identity.certificate.get(), identity.key.get()) == 1) {
+    return identity;
+  }
+  return failure(fmt::format("sign with {0}.key and the first certificate in {0}.pem", stem));
+}
+
+Result<Identity> find_or_make_authority(const std::filesystem::path& folder) {
+  std::error_code ignored;
+  if (exists(folder / kAuthorityFile, ignored)) return load(folder / "ca");
+  auto authority = issue("authority", kAuthorityDays,
+                         {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                          {NID_key_usage, "critical,keyCertSign"},
+                          {NID_subject_key_identifier, "hash"}},
+                         nullptr);
+  if (!authority) return authority;
+  if (Status saved = save(*authority, folder / "ca"); !saved) return saved.error();
+  return authority;
+}
+
+Extensions leaf_for(const std::vector<std::string>& hosts) {
+  std::vector<std::string> names;
+  for (const std::string& host : hosts) {
+    in6_addr number{};
+    const bool numeric = inet_pton(AF_INET, host.c_str(), &number) == 1 ||
+                         inet_pton(AF_INET6, host.c_str(), &number) == 1;
+    names.push_back((numeric ? "IP:" : "DNS:") + host);
+  }
+  return {{NID_basic_constraints, "critical,CA:FALSE"},
+          {NID_key_usage, "critical,digitalSignature"},
+          {NID_ext_key_usage, "serverAuth,clientAuth"},
+          {NID_authority_key_identifier, "keyid"},
+          {NID_subject_alt_name, fmt::format("{}", fmt::join(names, ","))}};
+}
+
+}  // namespace
+
+Status make_certificates(const std::filesystem::path& folder, const CertificateOptions& options) {
+  std::error_code ignored;  // If this fails, writing a file there reports the error.
+  create_directories(folder, ignored);
+  const auto authority = find_or_make_authority(folder);
+  if (!authority) return authority.error();
+  const auto make = [&](const std::string& title, const std::vector<std::string>& hosts) -> Status {
+    const auto leaf = issue(title, options.days, leaf_for(hosts), &*authority);
+    return leaf ? save(*leaf, folder / title) : leaf.error();
+  };
+  const Status made = make("etcd", options.etcd_hosts);
+  return made ? make("node", {kNodeName}) : made;
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,110 @@
+#include "io/crypto/tls.h"
+
+#include <openssl/x509v3.h>
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr long kMaxPeerCertificatesBytes = 16 * kKiB;
+
+// Prefers X25519 for the key exchange, because a new client makes dozens of handshakes at once. A
+// host's default may prefer P-384, which costs five times as much and adds no strength beyond that
+// of the cipher and the certificates. The first list needs OpenSSL 3.5. A library that accepts
+// neither list, as under FIPS, keeps its default.
+void prefer_a_quick_key_exchange(SSL_CTX* context) {
+  // The first list needs OpenSSL 3.5. One that takes neither, as under FIPS, keeps its default.
+  for (const char* groups :
+       {"X25519MLKEM768:X25519:P-256:P-384:P-521", "X25519:P-256:P-384:P-521"}) {
+    if (SSL_CTX_set1_groups_list(context, groups) == 1) break;
+  }
+  ERR_clear_error();
+}
+
+void set_policy(SSL_CTX* context) {
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(
+      context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  prefer_a_quick_key_exchange(context);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_max_cert_list(context, kMaxPeerCertificatesBytes);
+  // Session resumption is off, because it would skip the check of a certificate that is no longer
+  // trusted.
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // Most of a node's connections are idle. The peer has the authority's certificate already.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Tls>> Tls::for_client(const std::filesystem::path& authority) {
+  std::error_code ignored;
+  return open({is_directory(authority, ignored) ? authority / kAuthorityFile : authority});
+}
+
+Result<std::shared_ptr<Tls>> Tls::for_node(const std::filesystem::path& folder) {
+  return open({folder / kAuthorityFile, folder / kNodeCertificateFile, folder / kNodeKeyFile});
+}
+
+Result<std::shared_ptr<Tls>> Tls::open(Files files) {
+  std::shared_ptr<Tls> tls(new Tls(std::move(files)));
+  if (Status loaded = tls->load(); !loaded) return loaded.error();
+  return tls;
+}
+
+Status Tls::load() {
+  const auto bad = [](const std::filesystem::path& file) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("cannot use {}: {}; `shardkeep certs` makes such files", file.string(),
+                             take_openssl_error())};
+  };
+  ERR_clear_error();
+  Context context(SSL_CTX_new(TLS_method()));
+  check(context != nullptr, "OpenSSL has memory for a context");
+  set_policy(context.get());
+  if (SSL_CTX_load_verify_file(context.get(), files_[0].c_str()) != 1) return bad(files_[0]);
+  if (files_.size() > 1) {
+    if (SSL_CTX_use_certificate_chain_file(context.get(), files_[1].c_str()) != 1) {
+      return bad(files_[1]);
+    }
+    if (SSL_CTX_use_PrivateKey_file(context.get(), files_[2].c_str(), SSL_FILETYPE_PEM) != 1 ||
+        SSL_CTX_check_private_key(context.get()) != 1) {
+      return bad(files_[2]);
+    }
+  }
+  context_ = std::move(context);
+  return Ok{};
+}
+
+TlsSession Tls::start(const std::string& peer_name) {
+  const std::lock_guard lock(mutex_);
+  if (watch_.changed(std::chrono::steady_clock::now())) {
+    if (const Status loaded = load(); !loaded) {
+      spdlog::warn("keeping the old certificates: {}", loaded.error().message);
+    }
+  }
+  TlsSession session(SSL_new(context_.get()));
+  check(session != nullptr, "OpenSSL has memory for a session");
+  SSL_set_hostflags(session.get(),
+                    X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+  check(SSL_set1_host(session.get(), peer_name.c_str()) == 1, "a peer's name can be checked");
+  return session;
+}
+
+TlsSession Tls::start_calling(const std::string& name) {
+  TlsSession session = start(name);
+  SSL_set_connect_state(session.get());
+  return session;
+}
+
+TlsSession Tls::start_serving() {
+  TlsSession session = start(kNodeName);
+  SSL_set_accept_state(session.get());
+  return session;
+}
+
+}  // namespace shardkeep

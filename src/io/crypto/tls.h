@@ -1,0 +1,54 @@
+// Loads a process's certificates and starts TLS 1.3 sessions that trust only the cluster's own
+// certificate authority.
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <mutex>
+
+#include "io/crypto/openssl.h"
+#include "io/crypto/watched_files.h"
+
+namespace shardkeep {
+
+// The files in a folder of credentials.
+inline constexpr const char* kAuthorityFile = "ca.pem";
+inline constexpr const char* kNodeCertificateFile = "node.pem";
+inline constexpr const char* kNodeKeyFile = "node.key";
+inline constexpr const char* kTokenKeysFile = "token.keys";
+
+// A peer is a node if it has a certificate for this name. Addresses are not used for that, because
+// they change and can be taken over.
+inline constexpr const char* kNodeName = "node.shardkeep.internal";
+
+using TlsSession = Owned<SSL, SSL_free>;
+
+// Reloads the files when they change, so new connections use the current certificates. If the new
+// files do not load, the last good ones stay in use. This class is thread-safe.
+class Tls {
+ public:
+  // `authority` is a ca.pem, or its folder.
+  static Result<std::shared_ptr<Tls>> for_client(const std::filesystem::path& authority);
+  static Result<std::shared_ptr<Tls>> for_node(const std::filesystem::path& folder);
+
+  // The other end must have a certificate for `name`, which may be an IP address.
+  TlsSession start_calling(const std::string& name);
+  // A client need not present a certificate. If it does, that must be a node's.
+  TlsSession start_serving();
+
+ private:
+  using Files = std::vector<std::filesystem::path>;  // The authority; a certificate; its key.
+  using Context = Owned<SSL_CTX, SSL_CTX_free>;
+
+  explicit Tls(Files files) : files_(std::move(files)), watch_(files_) {}
+  static Result<std::shared_ptr<Tls>> open(Files files);
+  Status load();
+  TlsSession start(const std::string& peer_name);
+
+  Files files_;
+  std::mutex mutex_;  // Guards the two members below.
+  WatchedFiles watch_;
+  Context context_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,23 @@
+// Implements the catalog's Kv interface for one member of a real etcd cluster, over gRPC.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "core/catalog/kv.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace shardkeep {
+
+class Tls;
+
+// `endpoint` is "host:port", "http://host:port" or, given `tls`, "https://host:port"; anything else
+// is kInvalid. Connects on first use. Use it on the thread that runs `io`, and destroy it before
+// `io` and `tls`.
+Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string_view endpoint,
+                                        Tls* tls = nullptr);
+
+}  // namespace shardkeep

@@ -1,0 +1,196 @@
+#include "io/etcd/grpc_client.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+
+#include "io/crypto/tls.h"
+#include "io/etcd/grpc_streams.h"
+
+namespace shardkeep {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+// A cancelled call is left to finish, so that its connection stays open for reuse. If the
+// connection then stays silent this long, the machine may be gone, so it takes no more calls.
+constexpr Duration kDrainTime = 2s;
+constexpr size_t kMaxAbandonedCalls = 256;
+constexpr std::array<uint8_t, 3> kHttp2Only = {2, 'h', '2'};
+
+std::string authority_of(const GrpcClient::Server& server) {
+  const bool is_ipv6 = server.host.find(':') != std::string::npos;
+  return (is_ipv6 ? "[" + server.host + "]" : server.host) + ":" + server.port;
+}
+
+}  // namespace
+
+// Handlers and calls share ownership of the connection, so it lives until the last of them has
+// ended.
+class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(asio::io_context& io, const Server& server)
+      : server_(server),
+        streams_(authority_of(server), server.tls != nullptr),
+        resolver_(io),
+        socket_(io),
+        drain_(io) {}
+
+  bool takes_calls() const {
+    return !retired_ && streams_.can_begin() &&
+           streams_.open() < waiting_.size() + kMaxAbandonedCalls;
+  }
+
+  Pending call(std::string_view method, std::string_view request, Callback<std::string> done) {
+    const GrpcStreams::Id id = streams_.begin(method, request);
+    waiting_[id] = std::move(done);
+    std::exchange(dialled_, true) ? send() : resolve();
+    return std::make_unique<Call>(shared_from_this(), id);
+  }
+
+  // It closes as soon as nobody waits on it.
+  void retire() {
+    retired_ = true;
+    if (waiting_.empty()) close();
+  }
+
+ private:
+  struct Call : Operation {
+    Call(std::shared_ptr<Connection> on, GrpcStreams::Id id) : on(std::move(on)), id(id) {}
+    ~Call() override { on->abandon(id); }
+
+    std::shared_ptr<Connection> on;
+    GrpcStreams::Id id;
+  };
+
+  // A handler that goes on with `next` unless the step failed.
+  template <typename Next>
+  auto then(Next next) {
+    return [self = shared_from_this(), next](error_code error, const auto&... result) {
+      if (!self->closed_) error ? self->fail(error.message()) : next(result...);
+    };
+  }
+
+  void resolve() {
+    // Numeric addresses skip the resolver, because it starts a thread.
+    error_code not_numeric;
+    const auto found =
+        resolver_.resolve(server_.host, server_.port, tcp::resolver::numeric_host, not_numeric);
+    if (!not_numeric) return connect(found);
+    resolver_.async_resolve(server_.host, server_.port,
+                            then([this](const auto& endpoints) { connect(endpoints); }));
+  }
+
+  void connect(const tcp::resolver::results_type& endpoints) {
+    asio::async_connect(socket_, endpoints, then([this](const auto& /*endpoint*/) {
+                          error_code ignored;
+                          socket_.set_option(tcp::no_delay(true), ignored);
+                          server_.tls == nullptr ? on_connected() : shake_hands();
+                        }));
+  }
+
+  void shake_hands() {
+    TlsSession session = server_.tls->start_calling(server_.host);
+    SSL_set_alpn_protos(session.get(), kHttp2Only.data(), kHttp2Only.size());
+    secured_.emplace(socket_, session.release());
+    secured_->async_handshake(asio::ssl::stream_base::client, then([this] { on_connected(); }));
+  }
+
+  void on_connected() {
+    may_send_ = true;
+    send();
+    receive();
+  }
+
+  void send() {
+    if (!may_send_ || closed_) return;
+    output_ = streams_.take_output();
+    if (output_.empty()) return;
+    may_send_ = false;
+    const auto sent = then([this](size_t /*bytes*/) {
+      may_send_ = true;
+      send();
+    });
+    secured_ ? asio::async_write(*secured_, asio::buffer(output_), sent)
+             : asio::async_write(socket_, asio::buffer(output_), sent);
+  }
+
+  void receive() {
+    const auto received = then([this](size_t bytes) { on_received({input_.data(), bytes}); });
+    secured_ ? secured_->async_read_some(asio::buffer(input_), received)
+             : socket_.async_read_some(asio::buffer(input_), received);
+  }
+
+  void on_received(std::string_view bytes) {
+    if (std::exchange(draining_, false)) drain_.cancel();
+    const bool understood = streams_.put_input(bytes);
+    send();
+    while (auto ended = streams_.take_ended()) answer(ended->id, std::move(ended->reply));
+    if (!understood || (!streams_.can_begin() && streams_.open() == 0)) {
+      return fail("it does not speak gRPC, or is shutting down");
+    }
+    if (retired_) retire();
+    if (!closed_) receive();
+  }
+
+  void answer(GrpcStreams::Id id, Result<std::string> reply) {
+    if (const auto call = waiting_.extract(id)) call.mapped()(std::move(reply));
+  }
+
+  void abandon(GrpcStreams::Id id) {
+    if (waiting_.erase(id) == 0) return;
+    if (retired_) return retire();
+    if (std::exchange(draining_, true)) return;
+    drain_.expires_after(kDrainTime);
+    drain_.async_wait([self = shared_from_this()](error_code cancelled) {
+      if (!cancelled && self->draining_) self->retire();
+    });
+  }
+
+  void fail(const std::string& why) {
+    close();
+    while (!waiting_.empty()) answer(waiting_.begin()->first, Error{ErrorCode::kUnavailable, why});
+  }
+
+  void close() {
+    retired_ = closed_ = true;
+    error_code ignored;
+    socket_.close(ignored);
+    resolver_.cancel();
+    drain_.cancel();
+  }
+
+  const Server server_;
+  GrpcStreams streams_;
+  std::map<GrpcStreams::Id, Callback<std::string>> waiting_;  // Bounded by the callers.
+  tcp::resolver resolver_;
+  tcp::socket socket_;
+  std::optional<asio::ssl::stream<tcp::socket&>> secured_;
+  asio::steady_timer drain_;
+  std::string output_;
+  std::array<char, 16 * kKiB> input_;
+  bool dialled_ = false;
+  bool may_send_ = false;
+  bool draining_ = false;
+  bool retired_ = false;
+  bool closed_ = false;
+};
+
+GrpcClient::~GrpcClient() {
+  if (connection_) connection_->retire();
+}
+
+Pending GrpcClient::call(std::string_view method, std::string_view request,
+                         Callback<std::string> done) {
+  if (!connection_ || !connection_->takes_calls()) {
+    if (connection_) connection_->retire();
+    connection_ = std::make_shared<Connection>(io_, server_);
+  }
+  return connection_->call(method, request, std::move(done));
+}
+
+}  // namespace shardkeep

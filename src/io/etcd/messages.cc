@@ -1,0 +1,83 @@
+#include "io/etcd/messages.h"
+
+#include "io/etcd/api.pb.h"
+
+namespace shardkeep {
+namespace {
+
+using Request = etcd::TxnRequest;
+
+void fill(Request::Compare& compare, const KvCondition& condition) {
+  using Is = KvCondition::Is;
+  compare.set_key(condition.key);
+  compare.set_relation(condition.is == Is::kAt           ? Request::Compare::EQUAL
+                       : condition.is == Is::kValueAbove ? Request::Compare::GREATER
+                                                         : Request::Compare::LESS);
+  if (condition.is == Is::kAt || condition.is == Is::kBelow) {
+    compare.set_target(Request::Compare::MOD_REVISION);
+    compare.set_mod_revision(condition.revision);
+  } else {
+    compare.set_target(Request::Compare::VALUE);
+    compare.set_value(condition.value);
+  }
+}
+
+void fill(Request::Step& step, const KvWrite& write) {
+  if (!write.value) return step.mutable_erase()->set_key(write.key);
+  step.mutable_put()->set_key(write.key);
+  step.mutable_put()->set_value(*write.value);
+}
+
+void fill(Request::Range& range, const KvRange& read, bool serializable) {
+  range.set_key(read.key);
+  range.set_end(read.end);
+  range.set_limit(read.limit);
+  range.set_keys_only(read.keys_only);
+  range.set_serializable(serializable);
+}
+
+KvPage page_from(etcd::TxnResponse::Range& range) {
+  KvPage page{.count = static_cast<uint64_t>(range.count())};
+  for (auto& entry : *range.mutable_entries()) {
+    page.entries.push_back(
+        {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()});
+  }
+  return page;
+}
+
+}  // namespace
+
+std::string encode_txn(const KvTxn& txn) {
+  Request request;
+  for (const KvCondition& condition : txn.conditions) fill(*request.add_compare(), condition);
+  for (const KvWrite& write : txn.writes) fill(*request.add_success(), write);
+  for (const KvRange& read : txn.reads) {
+    Request::Step& step = *request.add_success();
+    fill(*step.mutable_range(), read, txn.serializable);
+    if (!txn.conditions.empty()) *request.add_failure() = step;
+  }
+  return request.SerializeAsString();
+}
+
+std::string encode_compaction(Revision before) {
+  etcd::CompactionRequest request;
+  request.set_revision(before);
+  return request.SerializeAsString();
+}
+
+Result<KvReply> decode_reply(const std::string& bytes, size_t reads) {
+  etcd::TxnResponse response;
+  const bool parsed = response.ParseFromString(bytes);
+  KvReply reply{.cluster_id = response.header().cluster_id(),
+                .term = response.header().raft_term(),
+                .revision = response.header().revision(),
+                .succeeded = response.succeeded()};
+  for (auto& step : *response.mutable_steps()) {
+    if (step.has_range()) reply.pages.push_back(page_from(*step.mutable_range()));
+  }
+  // Rejects a reply with a page missing, which would otherwise look like a key that does not exist.
+  if (parsed && reply.pages.size() == reads && reply.revision > 0) return reply;
+  return Error{ErrorCode::kUnavailable, "its answer is not that of etcd's v3 API"};
+}
+
+}  // namespace shardkeep

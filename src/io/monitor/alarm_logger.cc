@@ -1,0 +1,62 @@
+#include "io/monitor/alarm_logger.h"
+
+#include <fmt/format.h>
+
+#include "io/monitor/log.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kPeriod = 5s;
+constexpr Duration kRecent = 1min;
+
+}  // namespace
+
+Diary::Diary(Clock& clock, std::function<wire::NodeReport()> report)
+    : clock_(clock), report_(std::move(report)), timer_(clock.after(kPeriod, [this] { look(); })) {}
+
+void Diary::look() {
+  timer_ = clock_.after(kPeriod, [this] { look(); });
+  const wire::NodeReport report = report_();
+  if (!report.serving()) return;
+  const wire::RepairReport& repair = report.repair();
+  note_alarms(fmt::format("{}", fmt::join(report.alarms(), "; ")));
+  note("blocks_lost", repair.lost_blocks() > 0,
+       fmt::format("{} blocks are lost; `shardkeep status` names the sessions, and says whether "
+                   "nodes that are down could bring them back",
+                   repair.lost_blocks()));
+  note("blocks_degraded", repair.degraded_blocks() > 0,
+       fmt::format("{} blocks of the sessions that this node looks after are short of fragments",
+                   repair.degraded_blocks()));
+  note("full", is_growing(report, "holder.full"), "this node refuses data for lack of memory");
+  note("corrupt_fragments", is_growing(report, "store.corrupt_fragments"),
+       "fragments have failed their checksums and were dropped; check this machine's memory");
+  note("version_mismatch", is_growing(report, "net.version_mismatches"),
+       "a client or a node speaks another version of the protocol, and is refused");
+}
+
+void Diary::note(const std::string& event, bool holds, const std::string& message) {
+  if (holds) {
+    if (open_events_.insert(event).second) log_event(spdlog::level::warn, event, message);
+  } else if (open_events_.erase(event) > 0) {
+    log_event(spdlog::level::info, event, "over");
+  }
+}
+
+// An alarm that comes while another stands gets its line too.
+void Diary::note_alarms(const std::string& alarms) {
+  if (std::exchange(alarms_, alarms) != alarms && !alarms.empty()) open_events_.erase("alarm");
+  note("alarm", !alarms.empty(), alarms);
+}
+
+bool Diary::is_growing(const wire::NodeReport& report, const std::string& name) {
+  Growth& growth = counters_[name];
+  for (const auto& counter : report.counters()) {
+    if (counter.name() == name && counter.value() > growth.value) {
+      growth = {counter.value(), clock_.now() + kRecent};
+    }
+  }
+  return clock_.now() < growth.recent_until;
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,166 @@
+#include "io/monitor/cluster_report.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "core/placement/code.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr Duration kPatience = 2s;
+constexpr size_t kNodesAskedAboutTheCatalog = 3;
+// A node that asks a whole fleet has its own work to do in between.
+constexpr size_t kNodesPerTurn = 32;
+constexpr Duration kPauseBetweenTurns = 10ms;
+
+void add(wire::MemoryUse& sum, const wire::MemoryUse& part) {
+  sum.set_capacity_bytes(sum.capacity_bytes() + part.capacity_bytes());
+  sum.set_free_bytes(sum.free_bytes() + part.free_bytes());
+  sum.set_fragment_bytes(sum.fragment_bytes() + part.fragment_bytes());
+  sum.set_header_bytes(sum.header_bytes() + part.header_bytes());
+  sum.set_index_bytes(sum.index_bytes() + part.index_bytes());
+  sum.set_fragments(sum.fragments() + part.fragments());
+}
+
+// A node that was cut off has seen the others come and go, so one opinion is not enough.
+std::vector<std::string> flapping_racks_of(const ClusterReport& cluster) {
+  std::map<std::string, int> votes;
+  for (const auto& node : cluster.nodes) {
+    for (const auto& rack : node.report.repair().flapping_racks()) ++votes[rack];
+  }
+  std::vector<std::string> racks;
+  for (const auto& [rack, count] : votes) {
+    if (3 * count > cluster.nodes_up) racks.push_back(rack);
+  }
+  return racks;
+}
+
+// Trouble with etcd raises the same alarm on every node, so each text is listed once.
+std::vector<std::string> alarms_of(const std::vector<ClusterReport::Node>& nodes) {
+  std::map<std::string_view, std::vector<std::string_view>> names_by_alarm;
+  for (const auto& node : nodes) {
+    for (const auto& alarm : node.report.alarms()) {
+      names_by_alarm[alarm].emplace_back(node.member.name());
+    }
+  }
+  std::vector<std::string> alarms;
+  for (const auto& [alarm, names] : names_by_alarm) {
+    const std::string others =
+        names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "";
+    alarms.push_back(fmt::format("{}{}: {}", names.front(), others, alarm));
+  }
+  return alarms;
+}
+
+void sum_up(ClusterReport& cluster) {
+  std::set<std::string> racks;
+  std::set<std::string> racks_up;
+  for (const auto& [member, state, report] : cluster.nodes) {
+    racks.insert(member.rack());
+    if (state == "up") {
+      ++cluster.nodes_up;
+      racks_up.insert(member.rack());
+    }
+    add(cluster.memory, report.memory());
+  }
+  cluster.alarms = alarms_of(cluster.nodes);
+  cluster.racks = static_cast<int>(racks.size());
+  cluster.racks_up = static_cast<int>(racks_up.size());
+  cluster.flapping_racks = flapping_racks_of(cluster);
+
+  if (const int needed = fewest_racks(cluster.settings); cluster.racks_up < needed) {
+    cluster.alarms.push_back(
+        fmt::format("new data needs {} racks, and {} are up", needed, cluster.racks_up));
+  }
+  if (!cluster.catalog_answers) {
+    cluster.alarms.emplace_back("etcd has no quorum: sessions cannot be created or deleted");
+  }
+}
+
+class Collecting : public Operation {
+ public:
+  Collecting(Runtime runtime, Transport& transport, const wire::Members& members,
+             std::function<void(ClusterReport)> done)
+      : runtime_(runtime),
+        transport_(transport),
+        cluster_{.cluster_id = members.cluster(), .settings = members.settings()},
+        done_(std::move(done)) {
+    for (const auto& entry : members.entries()) cluster_.nodes.push_back({entry.member(), "down"});
+    ask_more_nodes();
+  }
+
+ private:
+  void ask_more_nodes() {
+    wire::Request request;
+    request.mutable_node_status();
+    const size_t end = std::min(cluster_.nodes.size(), calls_.size() + kNodesPerTurn);
+    while (calls_.size() < end) {
+      ClusterReport::Node& node = cluster_.nodes[calls_.size()];
+      calls_.push_back(transport_.call(node.member.address(), request, {},
+                                       [this, &node](auto& reply) { on_report(node, reply); }));
+    }
+    timer_ = end < cluster_.nodes.size()
+                 ? runtime_.clock.after(kPauseBetweenTurns, [this] { ask_more_nodes(); })
+                 : runtime_.clock.after(kPatience, [this] { ask_about_the_catalog(); });
+  }
+
+  void on_report(ClusterReport::Node& node, const wire::Reply& reply) {
+    const wire::NodeReport& report = reply.report();
+    if (report.member().node() == node.member.node()) {
+      node = {report.member(), report.serving() ? "up" : "starting", report};
+    }
+    if (++answers_ == cluster_.nodes.size()) ask_about_the_catalog();
+  }
+
+  void ask_about_the_catalog() {
+    calls_.clear();
+    answers_ = 0;
+    std::vector<Address> asked;
+    for (const auto& node : cluster_.nodes) {
+      if (node.state == "up") asked.push_back(node.member.address());
+    }
+    std::ranges::shuffle(asked, runtime_.random.engine());
+    asked.resize(std::min(asked.size(), kNodesAskedAboutTheCatalog));
+    wire::Request request;
+    request.mutable_list_sessions()->set_prefix("\xff");  // Linearizable, and as good as empty.
+    for (const Address& address : asked) {
+      calls_.push_back(transport_.call(address, request, {}, [this](const wire::Reply& reply) {
+        cluster_.catalog_answers = reply.status() == wire::Reply::OK;
+        if (cluster_.catalog_answers || ++answers_ == calls_.size()) end();
+      }));
+    }
+    timer_ = runtime_.clock.after(asked.empty() ? 0s : kPatience, [this] { end(); });
+  }
+
+  void end() {
+    calls_.clear();
+    timer_ = nullptr;
+    sum_up(cluster_);
+    finish(done_, std::move(cluster_));
+  }
+
+  Runtime runtime_;
+  Transport& transport_;
+  ClusterReport cluster_;
+  std::function<void(ClusterReport)> done_;
+  std::vector<Pending> calls_;
+  size_t answers_ = 0;
+  Pending timer_;
+};
+
+}  // namespace
+
+Pending collect_report(Runtime runtime, Transport& transport, const wire::Members& members,
+                       std::function<void(ClusterReport)> done) {
+  return std::make_unique<Collecting>(runtime, transport, members, std::move(done));
+}
+
+uint64_t used_bytes(const wire::MemoryUse& memory) {
+  return memory.fragment_bytes() + memory.header_bytes() + memory.index_bytes();
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,141 @@
+#include "io/monitor/endpoints.h"
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+#include <vector>
+
+#include "io/monitor/http_server.h"
+#include "io/monitor/metrics.h"
+#include "io/monitor/report_json.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr const char* kPage =
+#include "io/monitor/page.inc"
+    ;
+
+// However many people watch, a report serves for this long: 1 s, and 9 s with 4,000 nodes.
+constexpr Duration kShortestFreshness = 1s;
+constexpr Duration kFreshnessPerNode = 2ms;
+constexpr size_t kMaxWaitingForAReport = 64;
+
+WebAnswer json_answer(std::string body) {
+  return {.type = "application/json", .body = std::move(body)};
+}
+
+WebAnswer refusal(unsigned status, const std::string& why) {
+  return {.status = status, .body = why + "\n"};
+}
+
+WebAnswer readiness(const wire::NodeReport& report) {
+  if (!report.ready()) return refusal(503, "starting, stopping, or waiting for etcd");
+  if (report.waiting_for().empty()) return {.body = "ready\n"};
+  return refusal(503, "serving, but it is not safe yet to take down the next node: waiting for " +
+                          report.waiting_for());
+}
+
+class Site : public Operation {
+ public:
+  Site(EventLoop& loop, Service& node, AdminCheck is_admin)
+      : loop_(loop), node_(node), is_admin_(std::move(is_admin)) {}
+
+  Status listen(const Address& address) {
+    auto server = serve_http(loop_, address, std::bind_front(&Site::handle, this));
+    if (!server) return server.error();
+    server_ = std::move(*server);
+    return Ok{};
+  }
+
+ private:
+  void handle(const WebRequest& request, const WebResponder& respond) {
+    const std::string& path = request.path;
+    if (path == "/") return respond({.type = "text/html; charset=utf-8", .body = kPage});
+    if (path == "/healthz") return respond({.body = "ok\n"});
+    if (path == "/readyz") return respond(readiness(report()));
+    if (path == "/metrics") {
+      return respond({.type = "text/plain; version=0.0.4",
+                      .body = metrics_text(report(), members(), loop_.longest_turn())});
+    }
+    if (path == "/status.json") return from_a_report(overview_, respond);
+    if (path != "/troubles.json" && path != "/session.json")
+      return respond(refusal(404, "no such page"));
+
+    if (!is_admin_(request.token))
+      return respond(refusal(403, "this takes an administrator's token"));
+    path == "/session.json" ? look_up(request.query, respond) : from_a_report(troubles_, respond);
+  }
+
+  void from_a_report(const std::string& text, const WebResponder& respond) {
+    if (loop_.runtime().clock.now() < stale_at_) return respond(json_answer(text));
+    if (!collecting_) {
+      if (!report().ready()) return respond(refusal(503, "this node is not ready: ask another"));
+      collecting_ = collect_report(loop_.runtime(), loop_.transport(), members(),
+                                   std::bind_front(&Site::on_report, this));
+    }
+    if (waiting_.size() == kMaxWaitingForAReport)
+      return respond(refusal(503, "too many are asking"));
+    waiting_.emplace_back([&text, respond] { respond(json_answer(text)); });
+  }
+
+  void on_report(const ClusterReport& seen) {
+    overview_ = boost::json::serialize(overview_json(seen));
+    troubles_ = boost::json::serialize(troubles_json(seen));
+    stale_at_ = loop_.runtime().clock.now() + kShortestFreshness +
+                kFreshnessPerNode * std::ssize(seen.nodes);
+    for (const auto& answer : std::exchange(waiting_, {})) answer();
+    collecting_ = nullptr;
+  }
+
+  void look_up(const std::string& session, const WebResponder& respond) {
+    wire::Request request;
+    request.mutable_lookup()->set_session(session);
+    node_.handle(request, {}, [respond, known = members()](const wire::Reply& reply, const Bytes&) {
+      if (reply.status() == wire::Reply::NOT_FOUND) return respond(refusal(404, "no such session"));
+      if (reply.status() == wire::Reply::INVALID)
+        return respond(refusal(400, "that is not a session's name"));
+      if (reply.status() != wire::Reply::OK) return respond(refusal(503, "etcd does not answer"));
+      respond(json_answer(boost::json::serialize(session_json(reply.view(), known))));
+    });
+  }
+
+  wire::NodeReport report() {
+    wire::Request request;
+    request.mutable_node_status();
+    return ask(request).report();
+  }
+
+  wire::Members members() {
+    wire::Request request;
+    request.mutable_list_members();
+    return ask(request).members();
+  }
+
+  // For what a node answers at once, from its memory.
+  wire::Reply ask(const wire::Request& request) {
+    const auto kept = std::make_shared<wire::Reply>();
+    node_.handle(request, {}, [kept](const wire::Reply& reply, const Bytes&) { *kept = reply; });
+    return std::move(*kept);
+  }
+
+  EventLoop& loop_;
+  Service& node_;
+  AdminCheck is_admin_;
+  std::string overview_;
+  std::string troubles_;
+  Time stale_at_ = Time::min();
+  std::vector<std::function<void()>> waiting_;
+  Pending collecting_;
+  Pending server_;
+};
+
+}  // namespace
+
+Result<Pending> open_site(EventLoop& loop, const Address& address, Service& node,
+                          AdminCheck is_admin) {
+  auto site = std::make_unique<Site>(loop, node, std::move(is_admin));
+  if (auto listening = site->listen(address); !listening) return listening.error();
+  return Pending(std::move(site));
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,22 @@
+// What a node shows over HTTP. Nothing here changes anything.
+//
+//   /  /status.json            the status page, and the report that it draws
+//   /metrics /healthz /readyz  for Prometheus and for supervisors
+//   /troubles.json             the sessions that repair cannot put right  } These name sessions, so
+//   /session.json?NAME         where one session lives                    } only an administrator
+//   may.
+#pragma once
+
+#include <functional>
+
+#include "io/net/event_loop.h"
+
+namespace shardkeep {
+
+using AdminCheck = std::function<bool(std::string_view token)>;
+
+// Serves until the result is destroyed. It asks `node` what any client could ask it.
+Result<Pending> open_site(EventLoop& loop, const Address& address, Service& node,
+                          AdminCheck is_admin);
+
+}  // namespace shardkeep

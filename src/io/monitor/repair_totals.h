@@ -1,0 +1,31 @@
+// The sum of what the stewards report.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "io/monitor/cluster_report.h"
+
+namespace shardkeep {
+
+struct RepairTotals {
+  explicit RepairTotals(const ClusterReport& cluster);
+
+  bool is_idle() const { return busy_sessions == 0 && degraded_blocks == 0; }
+  std::optional<uint64_t> seconds_left() const;
+
+  uint64_t sessions = 0;
+  uint64_t busy_sessions = 0;
+  uint64_t waiting_sessions = 0;
+  uint64_t troubled_sessions = 0;
+  uint64_t degraded_blocks = 0;
+  uint64_t lost_blocks = 0;
+  uint64_t bytes_left = 0;
+  uint64_t bytes_per_s = 0;
+  std::map<uint32_t, uint64_t> blocks_by_margin;
+  std::map<std::string, wire::RepairReport::Trouble> troubles;  // By session.
+  std::map<std::string, uint64_t> holdings_by_drained_name;
+};
+
+}  // namespace shardkeep

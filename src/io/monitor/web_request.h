@@ -1,0 +1,12 @@
+#pragma once
+
+#include <boost/beast/http/fields.hpp>
+#include <boost/beast/http/message.hpp>
+
+#include "io/monitor/http_server.h"
+
+namespace shardkeep {
+
+WebRequest simplified(const boost::beast::http::request_header<>& request);
+
+}  // namespace shardkeep

@@ -1,0 +1,107 @@
+#include "io/net/dial.h"
+
+#include <algorithm>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "io/net/address.h"
+#include "io/net/limits.h"
+
+namespace shardkeep::net {
+namespace {
+
+using Resolver = boost::asio::ip::tcp::resolver;
+
+class Dial final : public Operation {
+ public:
+  Dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketRole role,
+       Callback<std::unique_ptr<ByteStream>> done)
+      : io_(io), runtime_(runtime), role_(role), done_(std::move(done)) {
+    fail_after(kDialTimeout, "no answer");
+    const auto address = parse_address(to);
+    if (!address) {
+      fail_after(0s, address.error().message);
+      return;
+    }
+    boost::system::error_code not_a_number;
+    const auto ip = boost::asio::ip::make_address(address->host, not_a_number);
+    if (not_a_number) {
+      resolve(*address);
+    } else {
+      endpoints_.emplace_back(ip, address->port);
+      attempt();
+    }
+  }
+
+ private:
+  void resolve(const HostPort& address) {
+    resolver_.emplace(io_).async_resolve(
+        address.host, std::to_string(address.port), Resolver::numeric_service,
+        [this, alive = std::weak_ptr(alive_)](auto error, const Resolver::results_type& found) {
+          if (alive.expired()) return;
+          if (error || found.empty()) return fail_after(0s, error.message());
+          endpoints_.assign(found.begin(), found.end());
+          attempt();
+        });
+  }
+
+  void attempt() {
+    if (attempts_ > 0) runtime_.counters.add("net.redials");
+    redial_ = runtime_.clock.after(redial_delay_, [this] { attempt(); });
+    redial_delay_ = std::min(2 * redial_delay_, kMaxRedialDelay);
+
+    auto started = start_connecting(io_, endpoints_[attempts_++ % endpoints_.size()], role_);
+    if (!started) return on_failure(started.error().message);
+    Socket& socket = sockets_.emplace_back(std::move(*started));
+    socket.async_wait(Socket::wait_write, [this, &socket, alive = std::weak_ptr(alive_)](auto) {
+      if (alive.expired()) return;
+      if (const int error = connect_error(socket)) return on_failure(describe_errno(error));
+      end(make_tcp_stream(io_, socket.release()));
+    });
+  }
+
+  // A name may have several addresses, of which only one listens.
+  void on_failure(const std::string& why) {
+    if (++failures_ >= endpoints_.size()) return fail_after(0s, why);
+    redial_ = runtime_.clock.after(0s, [this] { attempt(); });
+  }
+
+  void fail_after(Duration delay, const std::string& why) {
+    deadline_ = runtime_.clock.after(delay, [this, why] {
+      end(Error{ErrorCode::kUnavailable, why});
+    });
+  }
+
+  void end(Result<std::unique_ptr<ByteStream>> result) {
+    alive_.reset();
+    redial_.reset();
+    deadline_.reset();
+    sockets_.clear();
+    finish(done_, std::move(result));
+  }
+
+  boost::asio::io_context& io_;
+  Runtime& runtime_;
+  SocketRole role_;
+  Callback<std::unique_ptr<ByteStream>> done_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
+  std::optional<Resolver> resolver_;
+  std::vector<Endpoint> endpoints_;
+  std::list<Socket> sockets_;
+  size_t attempts_ = 0;
+  size_t failures_ = 0;
+  Duration redial_delay_ = kFirstRedialDelay;
+  Pending redial_;
+  Pending deadline_;
+};
+
+}  // namespace
+
+Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketRole role,
+             Callback<std::unique_ptr<ByteStream>> done) {
+  runtime.counters.add("net.dials");
+  return std::make_unique<Dial>(io, runtime, to, role, std::move(done));
+}
+
+}  // namespace shardkeep::net

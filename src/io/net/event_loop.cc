@@ -1,0 +1,71 @@
+#include "io/net/event_loop.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <random>
+
+#include "base/check.h"
+#include "io/net/rpc_client.h"
+#include "io/net/rpc_server.h"
+#include "io/net/timers.h"
+#include "io/net/turn_meter.h"
+
+namespace shardkeep {
+namespace {
+
+uint64_t fresh_seed() {
+  std::random_device device;
+  return uint64_t{device()} << 32 | device();
+}
+
+}  // namespace
+
+struct EventLoop::Impl {
+  explicit Impl(Credentials given) : credentials(std::move(given)) {}
+
+  Credentials credentials;
+  // No concurrency hint: with one, posts from the loop itself could be overtaken by later ones.
+  boost::asio::io_context io;
+  net::Timers timers{io};
+  Random random{fresh_seed()};
+  Counters counters;
+  BufferPool buffers;
+  Runtime runtime{timers, random, counters, buffers};
+  net::Caller caller{io, runtime, credentials};
+  net::TurnMeter turns;
+};
+
+EventLoop::EventLoop(Credentials credentials)
+    : impl_(std::make_unique<Impl>(std::move(credentials))) {}
+EventLoop::~EventLoop() = default;
+
+Runtime& EventLoop::runtime() { return impl_->runtime; }
+Transport& EventLoop::transport() { return impl_->caller; }
+boost::asio::io_context& EventLoop::io() { return impl_->io; }
+Duration EventLoop::longest_turn() const { return impl_->turns.longest(); }
+
+Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service,
+                                                     net::MappedFile mapped) {
+  return net::listen(impl_->io, impl_->runtime, address, {.service = &service, .mapped = mapped});
+}
+
+Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Door& door) {
+  check(impl_->credentials.tls != nullptr, "a door needs TLS");
+  return net::listen(impl_->io, impl_->runtime, address,
+                     {.door = &door, .tls = impl_->credentials.tls.get()});
+}
+
+void EventLoop::run() {
+  {
+    const auto even_when_idle = boost::asio::make_work_guard(impl_->io);
+    impl_->turns.start();
+    while (impl_->io.run_one() > 0) impl_->turns.end_turn();
+  }
+  impl_->io.restart();
+}
+
+void EventLoop::stop() { impl_->io.stop(); }
+
+void EventLoop::post(std::function<void()> work) { boost::asio::post(impl_->io, std::move(work)); }
+
+}  // namespace shardkeep

@@ -1,0 +1,54 @@
+// An event loop for one thread, with real sockets and timers. It provides the Runtime and the
+// Transport of a real process.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/runtime.h"
+#include "io/net/authenticator.h"
+#include "io/net/credentials.h"
+#include "io/net/mapped_file.h"
+#include "shardkeep/result.h"
+#include "wire/transport.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace shardkeep {
+
+class Listening : public Operation {
+ public:
+  virtual uint16_t port() const = 0;
+};
+
+// Only `post` and `stop` may be called from another thread. Every Pending that came from the loop
+// must be destroyed before it.
+class EventLoop {
+ public:
+  explicit EventLoop(Credentials credentials = {});
+  ~EventLoop();
+
+  Runtime& runtime();
+  Transport& transport();
+  boost::asio::io_context& io();
+  // The most processor time that one event has taken in the last minute or two.
+  Duration longest_turn() const;
+
+  // Serves requests at `address` until the result is destroyed. Port 0 takes any free port.
+  Result<std::unique_ptr<Listening>> listen(const Address& address, Service& service,
+                                            net::MappedFile mapped = {});
+  // The same over TLS, with a separate service for each connection. `door` must outlive the result.
+  Result<std::unique_ptr<Listening>> listen(const Address& address, Door& door);
+
+  void run();  // Runs until `stop`, even if that was called first. It may be called again.
+  void stop();
+  void post(std::function<void()> work);  // Runs on the loop's thread, in the order of posting.
+
+ private:
+  struct Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace shardkeep

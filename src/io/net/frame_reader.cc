@@ -1,0 +1,75 @@
+#include "io/net/frame_reader.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace shardkeep::net {
+
+FrameReader::FrameReader(FrameKind kind)
+    : kind_(kind),
+      buffer_(std::make_unique_for_overwrite<std::byte[]>(kReadAheadBytes)),
+      capacity_(kReadAheadBytes) {}
+
+FrameReader::Event FrameReader::next() { return in_payload_ ? continue_payload() : next_header(); }
+
+FrameReader::Event FrameReader::next_header() {
+  if (unread().size() < kPrefixBytes) return wait_for(kPrefixBytes);
+  const auto prefix = parse_prefix(kind_, unread().first<kPrefixBytes>());
+  if (!prefix || prefix->header_bytes > max_header_bytes_) return Event::kMalformed;
+  const size_t head_bytes = kPrefixBytes + prefix->header_bytes;
+  if (unread().size() < head_bytes) return wait_for(head_bytes);
+
+  prefix_ = *prefix;
+  header_ = unread().subspan(kPrefixBytes, prefix_.header_bytes);
+  begin_ += head_bytes;
+  in_payload_ = true;
+  payload_left_bytes_ = prefix_.payload_bytes;
+  return Event::kHeader;
+}
+
+FrameReader::Event FrameReader::continue_payload() {
+  const size_t bytes = std::min(unread().size(), payload_left_bytes_);
+  if (!landing_.empty()) {
+    std::memcpy(landing_.data(), unread().data(), bytes);
+    landing_ = landing_.subspan(bytes);
+  }
+  begin_ += bytes;
+  payload_left_bytes_ -= bytes;
+  if (payload_left_bytes_ > 0) return wait_for(0);
+  in_payload_ = false;
+  return Event::kFrameEnd;
+}
+
+// Moves what is unread to the front of a buffer that holds `bytes`. Only a long header needs more
+// than the usual buffer, and only until it has been read.
+FrameReader::Event FrameReader::wait_for(size_t bytes) {
+  const ByteView kept = unread();
+  const size_t capacity = std::max(bytes, kReadAheadBytes);
+  if (capacity != capacity_) {
+    auto resized = std::make_unique_for_overwrite<std::byte[]>(capacity);
+    std::memcpy(resized.get(), kept.data(), kept.size());
+    buffer_ = std::move(resized);
+    capacity_ = capacity;
+  } else if (begin_ > 0) {
+    std::memmove(buffer_.get(), kept.data(), kept.size());
+  }
+  begin_ = 0;
+  end_ = kept.size();
+  return Event::kNeedsBytes;
+}
+
+FrameReader::Room FrameReader::room() {
+  Room room;
+  if (!landing_.empty()) room.push_back({landing_.data(), landing_.size()});
+  room.push_back({buffer_.get() + end_, capacity_ - end_});
+  return room;
+}
+
+void FrameReader::received(size_t bytes) {
+  const size_t landed_bytes = std::min(bytes, landing_.size());
+  landing_ = landing_.subspan(landed_bytes);
+  payload_left_bytes_ -= landed_bytes;
+  end_ += bytes - landed_bytes;
+}
+
+}  // namespace shardkeep::net

@@ -1,0 +1,64 @@
+// Splits an incoming stream of bytes into frames.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <boost/container/static_vector.hpp>
+#include <memory>
+
+#include "io/net/frame.h"
+#include "io/net/limits.h"
+
+namespace shardkeep::net {
+
+// Headers pass through a small buffer. Payloads are read from the socket straight into their
+// destination, to avoid a copy.
+class FrameReader {
+ public:
+  enum class Event : uint8_t {
+    kNeedsBytes,  // Read into `room`, and report with `received`.
+    kHeader,      // `prefix` and `header` are there. Unless `land_in` is called, the payload is
+                  // skipped.
+    kFrameEnd,
+    kMalformed,
+  };
+  using Room = boost::container::static_vector<iovec, 2>;
+
+  explicit FrameReader(FrameKind kind);
+
+  Event next();
+  void allow_headers_of(size_t bytes) { max_header_bytes_ = bytes; }
+
+  Room room();
+  void received(size_t bytes);
+
+  FrameKind kind() const { return kind_; }
+  const FramePrefix& prefix() const { return prefix_; }
+  ByteView header() const { return header_; }  // Valid until the next call of `next`.
+  std::optional<uint8_t> malformed_version() const {
+    return in_payload_ ? std::nullopt : other_version(unread());
+  }
+  void land_in(ByteSpan memory) { landing_ = memory; }  // It must have exactly the payload's size.
+  void skip_rest_of_payload() { landing_ = {}; }
+
+ private:
+  Event next_header();
+  Event continue_payload();
+  Event wait_for(size_t bytes);
+  ByteView unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
+
+  FrameKind kind_;
+  size_t max_header_bytes_ = kMaxHeaderBytes;
+  std::unique_ptr<std::byte[]> buffer_;
+  size_t capacity_ = 0;
+  size_t begin_ = 0;
+  size_t end_ = 0;
+
+  FramePrefix prefix_;
+  ByteView header_;
+  bool in_payload_ = false;
+  size_t payload_left_bytes_ = 0;
+  ByteSpan landing_;  // For what is left of the payload.
+};
+
+}  // namespace shardkeep::net

@@ -1,0 +1,39 @@
+// The client side of the transport: sends requests over TCP and matches replies to them.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <map>
+#include <memory>
+
+#include "io/net/credentials.h"
+#include "wire/transport.h"
+
+namespace shardkeep::net {
+
+// Opens up to three connections to a peer, each when a call first needs it: one for background
+// traffic, one for requests with a payload, and one for small requests, which must not wait behind
+// payloads.
+class Caller final : public Transport {
+ public:
+  Caller(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials)
+      : io_(io), runtime_(runtime), credentials_(credentials) {}
+
+  Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
+               ReplyHandler on_reply) override;
+
+ private:
+  class Line;
+  enum class Traffic : uint8_t { kSmall, kPayload, kBackground };
+  using Route = std::pair<Address, Traffic>;
+
+  Line& line_for(const Route& route);
+  void close_idle_lines();
+
+  boost::asio::io_context& io_;
+  Runtime& runtime_;
+  const Credentials& credentials_;
+  std::map<Route, std::shared_ptr<Line>> lines_;
+  Pending idle_check_;
+};
+
+}  // namespace shardkeep::net

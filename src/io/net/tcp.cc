@@ -1,0 +1,166 @@
+#include "io/net/tcp.h"
+
+#include <netinet/tcp.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <bit>
+#include <system_error>
+
+#include "io/net/limits.h"
+
+namespace shardkeep::net {
+namespace {
+
+// Linux 6.15 has these, and our headers may not.
+constexpr int kTcpRtoMaxMs = 44;
+constexpr int kTcpRtoMinUs = 45;
+
+// Sets all socket options, and ignores failures. They are set before the handshake, and an accepted
+// socket inherits them from the listening one.
+void tune(int socket, SocketRole role) {
+  const auto set = [socket](int level, int option, int value) {
+    setsockopt(socket, level, option, &value, sizeof value);
+  };
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // Keeps the kernel's unsent data small. A frame in our own queue can still be overtaken or
+  // cancelled, but one in the kernel cannot.
+  set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, role == SocketRole::kBackground ? 64 << 10 : 256 << 10);
+  // Our own windows bound what is in flight. CUBIC leaves slow start as soon as it sees a queue,
+  // and BBR paces by the share that it last had, so either would be a second and lower bound.
+  constexpr std::string_view kCongestionControl = "reno";
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+             kCongestionControl.size());
+  set(IPPROTO_TCP, kTcpRtoMinUs, 20'000);
+  set(IPPROTO_TCP, kTcpRtoMaxMs, 1000);
+
+  if (role == SocketRole::kServing) {
+    set(SOL_SOCKET, SO_REUSEADDR, 1);
+    // Keepalives detect a client that has lost power, which would otherwise pin a half-sent
+    // fragment and its replies for ever.
+    set(SOL_SOCKET, SO_KEEPALIVE, 1);
+    set(IPPROTO_TCP, TCP_KEEPIDLE, 20);
+    set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+    set(IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
+  } else {
+    // Give up before retransmissions are so far apart that we would miss the peer's return.
+    set(IPPROTO_TCP, TCP_USER_TIMEOUT, 3000);
+  }
+}
+
+Error last_error() { return {ErrorCode::kUnavailable, describe_errno(errno)}; }
+
+// Opens a socket and runs `start` on it, which returns whether it succeeded.
+Result<Socket> open_socket(boost::asio::io_context& io, const Endpoint& endpoint, SocketRole role,
+                           const std::function<bool(int)>& start) {
+  const int descriptor =
+      socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return last_error();
+  tune(descriptor, role);
+  if (start(descriptor)) return Socket(io, descriptor);
+  Error error = last_error();
+  close(descriptor);
+  return error;
+}
+
+class TcpStream final : public ByteStream {
+ public:
+  TcpStream(boost::asio::io_context& io, int descriptor, MappedFile mapped)
+      : socket_(io, descriptor), mapped_(mapped) {}
+
+  Transfer read(std::span<iovec> into) override {
+    msghdr message{.msg_iov = into.data(), .msg_iovlen = into.size()};
+    const ssize_t bytes = recvmsg(socket_.native_handle(), &message, 0);
+    return bytes == 0 ? Transfer{.error = ECONNRESET} : outcome(bytes);
+  }
+
+  Transfer write(std::span<iovec> from) override {
+    size_t sent_bytes = 0;
+    while (!from.empty()) {
+      const size_t to_copy =
+          std::ranges::find_if(from, [this](auto& piece) { return goes_from_file(piece); }) -
+          from.begin();
+      const auto run = from.first(std::max<size_t>(to_copy, 1));
+      from = from.subspan(run.size());
+      const Transfer sent =
+          outcome(to_copy > 0 ? copy_out(run, !from.empty()) : send_from_file(run[0]));
+      sent_bytes += sent.bytes;
+      if (sent.bytes < size_of(run)) return {sent_bytes, sent.error};
+    }
+    return {sent_bytes};
+  }
+
+  void when_readable(std::function<void()> ready) override {
+    socket_.async_wait(Socket::wait_read, [ready = std::move(ready)](auto) { ready(); });
+  }
+
+  void when_writable(std::function<void()> ready) override {
+    socket_.async_wait(Socket::wait_write, [ready = std::move(ready)](auto) { ready(); });
+  }
+
+ private:
+  size_t offset_in_file(const iovec& piece) const {
+    return std::bit_cast<uintptr_t>(piece.iov_base) -
+           std::bit_cast<uintptr_t>(mapped_.memory.data());
+  }
+
+  bool goes_from_file(const iovec& piece) const {
+    return piece.iov_len >= kMinSendfileBytes && offset_in_file(piece) < mapped_.memory.size();
+  }
+
+  ssize_t send_from_file(const iovec& piece) {
+    auto offset = static_cast<off_t>(offset_in_file(piece));
+    return sendfile(socket_.native_handle(), mapped_.descriptor, &offset, piece.iov_len);
+  }
+
+  ssize_t copy_out(std::span<iovec> pieces, bool more_follows) {
+    const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+    return sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL | (more_follows ? MSG_MORE : 0));
+  }
+
+  static Transfer outcome(ssize_t bytes) {
+    if (bytes >= 0) return {.bytes = static_cast<size_t>(bytes)};
+    return {.error = errno == EAGAIN || errno == EINTR ? 0 : errno};
+  }
+
+  Socket socket_;
+  MappedFile mapped_;
+};
+
+}  // namespace
+
+Result<Socket> start_connecting(boost::asio::io_context& io, const Endpoint& to, SocketRole role) {
+  return open_socket(io, to, role, [&](int socket) {
+    return connect(socket, to.data(), to.size()) == 0 || errno == EINPROGRESS;
+  });
+}
+
+int connect_error(Socket& socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  if (getsockopt(socket.native_handle(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) return errno;
+  return error;
+}
+
+Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at) {
+  return open_socket(io, at, SocketRole::kServing, [&](int socket) {
+    return bind(socket, at.data(), at.size()) == 0 && listen(socket, SOMAXCONN) == 0;
+  });
+}
+
+uint16_t local_port(Socket& socket) {
+  Endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  getsockname(socket.native_handle(), endpoint.data(), &size);
+  return endpoint.port();
+}
+
+std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor,
+                                            MappedFile mapped) {
+  return std::make_unique<TcpStream>(io, descriptor, mapped);
+}
+
+std::string describe_errno(int error) { return std::generic_category().message(error); }
+
+}  // namespace shardkeep::net

@@ -1,0 +1,36 @@
+// Non-blocking TCP sockets.
+//
+// Asio is used only to wait for readiness. Its own reads and writes would keep using a buffer until
+// the loop has processed their cancellation, and its sockets are not closed on exec.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <memory>
+
+#include "io/net/mapped_file.h"
+#include "io/net/stream.h"
+#include "shardkeep/result.h"
+
+namespace shardkeep::net {
+
+using Endpoint = boost::asio::ip::tcp::endpoint;
+using Socket = boost::asio::posix::stream_descriptor;
+
+enum class SocketRole : uint8_t { kForeground, kBackground, kServing };
+
+// The socket becomes writable when the attempt has ended; `connect_error` then gives 0 or an errno.
+Result<Socket> start_connecting(boost::asio::io_context& io, const Endpoint& to, SocketRole role);
+int connect_error(Socket& socket);
+
+Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at);
+uint16_t local_port(Socket& socket);
+
+// Takes over a connected, non-blocking descriptor.
+std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor,
+                                            MappedFile mapped = {});
+
+std::string describe_errno(int error);
+
+}  // namespace shardkeep::net

@@ -1,0 +1,298 @@
+#include "core/catalog/stop_notice.h"
+#include "tests/core/catalog/rig.h"
+
+namespace shardkeep {
+namespace {
+
+struct CatalogTest : ClusterTest {
+  CatalogTest() { start(3); }
+
+  Catalog& catalog(int node = 0) { return nodes[node]->catalog; }
+
+  static std::optional<Catalog::Change> add_x(const Catalog::Item& item) {
+    return Catalog::Change{item.value.value_or("") + "x"};
+  }
+  Result<Catalog::Outcome> append(int node = 0) {
+    return await<Catalog::Outcome>(
+        [&](auto done) { return catalog(node).update("key", add_x, Urgency::kForeground, done); });
+  }
+  Result<std::vector<Catalog::Item>> get(Consistency consistency) {
+    return await<std::vector<Catalog::Item>>(
+        [&](auto done) { return catalog().get({"key"}, consistency, done); });
+  }
+};
+
+TEST_F(CatalogTest, NodesThatFoundAClusterAtOnceAgreeOnItsId) {
+  EXPECT_NE(catalog(0).stamp().cluster, ClusterId{});
+  EXPECT_EQ(catalog(0).stamp().cluster, catalog(1).stamp().cluster);
+  EXPECT_EQ(catalog(0).stamp().cluster, catalog(2).stamp().cluster);
+}
+
+TEST_F(CatalogTest, AnyThreeFrozenMembersCostMilliseconds) {
+  ASSERT_TRUE(append());
+  for (int first = 0; first < 3 * etcd.size(); ++first) {
+    for (int i = 0; i < 3; ++i) etcd.freeze((first + i) % etcd.size());
+    const Duration began = world.now();
+    const bool writes = first % 2 == 0;
+    EXPECT_TRUE(writes ? append().ok() : get(Consistency::kAnyCopy).ok());
+    EXPECT_LT(world.now() - began, writes ? 50ms : 5ms);
+    for (int i = 0; i < 3; ++i) etcd.thaw((first + i) % etcd.size());
+  }
+}
+
+TEST_F(CatalogTest, WithOneMemberLeftOnlyItsOwnCopyCanBeRead) {
+  ASSERT_TRUE(append());
+  for (int member = 1; member < etcd.size(); ++member) etcd.freeze(member);
+  EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
+  EXPECT_TRUE(get(Consistency::kLinearizable).is(ErrorCode::kUnavailable));
+  EXPECT_TRUE(append().is(ErrorCode::kUnavailable));
+}
+
+TEST_F(CatalogTest, AWriteThatTheOldLeaderLostIsSentAgainRightAfterTheElection) {
+  sim::GatePtr lost = world.network().hold(sim::etcd_writes());
+  bool done = false;
+  const Pending update = catalog().update("key", add_x, Urgency::kForeground,
+                                          [&](const auto& outcome) { done = outcome.ok(); });
+  ASSERT_TRUE(world.run_until([&] { return !lost->held().empty(); }));
+  etcd.hold_election(600ms);
+  world.run_for(590ms);
+  lost->drop();
+  lost.reset();
+  EXPECT_TRUE(world.run_until([&] { return done; }, 110ms));
+}
+
+TEST_F(CatalogTest, ASwapWhoseReplyIsLostIsAppliedOnceEvenIfOthersFollow) {
+  const sim::GatePtr lost =
+      world.network().hold(sim::etcd_write_replies() & sim::to(nodes[0]->process.host()));
+  std::optional<Result<Catalog::Outcome>> outcome;
+  const Pending update =
+      catalog().update("key", add_x, Urgency::kForeground, [&](auto o) { outcome = o; });
+  ASSERT_TRUE(world.run_until([&] { return !lost->held().empty(); }));
+  lost->drop();
+  ASSERT_TRUE(append(1));
+  ASSERT_TRUE(world.run_until([&] { return !lost->held().empty(); }));
+  lost->release();
+  ASSERT_TRUE(world.run_until([&] { return outcome.has_value(); }));
+  EXPECT_TRUE((*outcome)->applied);
+  EXPECT_EQ((*outcome)->item.value, "xx");
+}
+
+TEST_F(CatalogTest, ASwapNeedsNoReadOfAKeyThatTheNodeHasJustSeen) {
+  ASSERT_TRUE(get(Consistency::kLinearizable));
+  const sim::GatePtr reads =
+      world.network().hold(sim::from(nodes[0]->process.host()) & ~sim::etcd_writes());
+  ASSERT_TRUE(append());
+  EXPECT_EQ(append()->item.value, "xx");
+}
+
+TEST_F(CatalogTest, AStaleMemoryOfAKeyDecidesNothing) {
+  const auto update = [&](const Catalog::Edit& edit) {
+    return *await<Catalog::Outcome>(
+        [&](auto done) { return catalog().update("key", edit, Urgency::kForeground, done); });
+  };
+  const auto erase = [](const Catalog::Item& item) {
+    return item.value ? std::optional(Catalog::Change{}) : std::nullopt;
+  };
+  ASSERT_TRUE(append() && append(1));
+  EXPECT_EQ(append()->item.value, "xxx");
+  ASSERT_TRUE(append(1));
+  EXPECT_EQ(update([](const auto&) { return std::nullopt; }).item.value, "xxxx");
+  ASSERT_TRUE(await<Catalog::Outcome>(
+      [&](auto done) { return catalog(1).update("key", erase, Urgency::kForeground, done); }));
+  EXPECT_FALSE(update(erase).applied);
+}
+
+TEST_F(CatalogTest, RacingUpdatesAllTakeEffect) {
+  std::vector<Pending> updates;
+  for (int i = 0; i < 12; ++i) {
+    updates.push_back(catalog(i % 3).update("key", add_x, Urgency::kForeground, [](auto) {}));
+  }
+  world.run_for(1s);
+  EXPECT_EQ(get(Consistency::kProven)->front().value, std::string(12, 'x'));
+}
+
+TEST_F(CatalogTest, WritesInFlightAreBoundedAndBackgroundOnesLeaveRoom) {
+  sim::GatePtr gate = world.network().hold(sim::etcd_writes());
+  std::vector<Pending> updates;
+  int applied = 0;
+  const auto begin_twenty = [&](Urgency urgency) {
+    for (int i = 0; i < 20; ++i) {
+      updates.push_back(catalog().update(std::to_string(updates.size()), add_x, urgency,
+                                         [&](const auto& outcome) { applied += outcome.ok(); }));
+    }
+    world.run_for(200ms);
+  };
+  begin_twenty(Urgency::kBackground);
+  EXPECT_EQ(gate->held().size(), KvClient::kMaxBackgroundTurns);
+  begin_twenty(Urgency::kForeground);
+  EXPECT_EQ(gate->held().size(), KvClient::kMaxTurns);
+  gate.reset();
+  world.run_for(1s);
+  EXPECT_EQ(applied, 40);
+}
+
+TEST_F(CatalogTest, ACallThatWaitsInABusyEtcdIsNotSentAgain) {
+  const sim::GatePtr queue =
+      world.network().hold(sim::etcd_write_replies() & sim::to(nodes[0]->process.host()));
+  const Pending update = catalog().update("own", add_x, Urgency::kForeground, [](auto) {});
+  for (const Duration began = world.now(); world.now() - began < 2500ms; world.run_for(10ms)) {
+    ASSERT_TRUE(append(1));
+  }
+  EXPECT_EQ(queue->held().size(), 1);
+}
+
+TEST_F(CatalogTest, ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain) {
+  const auto writes_sent_of_twenty = [&] {
+    catalog().set_fleet_size(KvClient::kBusyFleetTurns);
+    const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
+    std::vector<Pending> proofs;
+    for (int i = 0; i < 20; ++i) {
+      proofs.push_back(catalog().get({}, Consistency::kProven, [](auto) {}));
+    }
+    world.run_for(10ms);
+    return gate->held().size();
+  };
+  const Duration usual = std::exchange(etcd.habits().commit_time, 900ms);
+  ASSERT_TRUE(append());
+  etcd.habits().commit_time = usual;
+  EXPECT_EQ(writes_sent_of_twenty(), 1);
+  world.run_for(5s);
+  EXPECT_EQ(writes_sent_of_twenty(), KvClient::kMaxBackgroundTurns);
+}
+
+TEST_F(CatalogTest, TheNodesOfAFleetShareTheTurnsOfASlowEtcd) {
+  const auto writes_sent_of_twenty = [&](size_t fleet_size) {
+    const Duration usual = std::exchange(etcd.habits().commit_time, 900ms);
+    EXPECT_TRUE(append());
+    etcd.habits().commit_time = usual;
+    catalog().set_fleet_size(fleet_size);
+    const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
+    std::vector<Pending> updates;
+    for (int i = 0; i < 20; ++i) {
+      updates.push_back(
+          catalog().update(std::to_string(i), add_x, Urgency::kForeground, [](auto) {}));
+    }
+    world.run_for(100ms);
+    return gate->held().size();
+  };
+  EXPECT_EQ(writes_sent_of_twenty(3), KvClient::kMaxTurns);
+  EXPECT_EQ(writes_sent_of_twenty(1200), 3);
+  EXPECT_EQ(writes_sent_of_twenty(4000), 1);
+}
+
+TEST_F(CatalogTest, ANodeOfALargeFleetWaitsOutACrowdBeforeItHedgesARead) {
+  const auto hedges_while_etcd_takes_100_ms = [&](size_t fleet_size) {
+    world.run_for(1min);  // It has only known a quick etcd.
+    catalog().set_fleet_size(fleet_size);
+    const uint64_t before = world.count("catalog.read_hedged");
+    for (int member = 0; member < etcd.size(); ++member) etcd.freeze(member);
+    const Pending read = catalog().get({"key"}, Consistency::kAnyCopy, [](auto) {});
+    world.run_for(100ms);
+    for (int member = 0; member < etcd.size(); ++member) etcd.thaw(member);
+    return world.count("catalog.read_hedged") - before;
+  };
+  EXPECT_GT(hedges_while_etcd_takes_100_ms(3), 0);
+  EXPECT_EQ(hedges_while_etcd_takes_100_ms(4000), 0);
+}
+
+TEST_F(CatalogTest, ANodeOfALargeFleetRestsBetweenBackgroundCallsOnly) {
+  const auto time_for_ten = [&](Consistency consistency) {
+    const Duration began = world.now();
+    catalog().set_fleet_size(20 * KvClient::kNodesInBackground);
+    for (int i = 0; i < 10; ++i) EXPECT_TRUE(get(consistency));
+    return world.now() - began;
+  };
+  const Duration resting = time_for_ten(Consistency::kProven);
+  EXPECT_GT(resting, 5 * time_for_ten(Consistency::kLinearizable));
+}
+
+TEST_F(CatalogTest, AnotherEtcdIsAnAlarmAndNeverSaysThatAKeyIsGone) {
+  ASSERT_TRUE(append());
+  etcd.replace_with_empty_cluster();
+  EXPECT_FALSE(get(Consistency::kAnyCopy));
+  EXPECT_FALSE(get(Consistency::kLinearizable));
+  world.run_for(1s);
+  EXPECT_NE(catalog().alarm(), "");
+  EXPECT_FALSE(get(Consistency::kProven));
+}
+
+TEST_F(CatalogTest, ARevisionThatWentBackIsAnAlarmThatOutlastsCatchingUp) {
+  const Revision backup = etcd.keys().revision();
+  ASSERT_TRUE(append());
+  etcd.restore_backup(backup);
+  EXPECT_FALSE(get(Consistency::kProven));
+  EXPECT_NE(catalog().alarm(), "");
+  for (int i = 0; i < 10; ++i) etcd.commit({.writes = {{"other", "1"}}});
+  EXPECT_FALSE(get(Consistency::kProven));
+  EXPECT_FALSE(append());
+}
+
+TEST_F(CatalogTest, ASwapDoesNotOverwriteAnotherValueThatARestoredEtcdGaveTheSameRevision) {
+  const auto put = [&](int node, const std::string& value) {
+    const auto edit = [&](const Catalog::Item&) { return Catalog::Change{value}; };
+    return await<Catalog::Outcome>(
+        [&](auto done) { return catalog(node).update("key", edit, Urgency::kBackground, done); });
+  };
+  const Revision backup = etcd.keys().revision();
+  const Revision forgotten = put(0, std::string(1000, 'x') + "a")->item.changed_at;
+  etcd.restore_backup(backup);
+  const std::string confirmed = std::string(1000, 'x') + "b";
+  ASSERT_EQ(put(1, confirmed)->item.changed_at, forgotten);
+
+  EXPECT_FALSE(put(0, "late"));
+  EXPECT_NE(catalog(0).alarm(), "");
+  EXPECT_TRUE(get(Consistency::kAnyCopy)->front().value == confirmed);
+}
+
+// A seal that lost its race must not win it after all, once etcd has forgotten the winner.
+TEST_F(CatalogTest, AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdAlone) {
+  ASSERT_TRUE(append(1));
+  const Revision backup = etcd.keys().revision();
+  for (int i = 0; i < 100; ++i) etcd.commit({.writes = {{"other", "1"}}});
+  ASSERT_TRUE(get(Consistency::kLinearizable));
+  ASSERT_TRUE(append(1));
+  world.run_for(KvClient::kDeadline + 1s);
+  etcd.restore_backup(backup);
+
+  EXPECT_FALSE(append(0));
+  EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
+}
+
+TEST_F(CatalogTest, ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewId) {
+  ASSERT_TRUE(append(0));
+  const Revision backup = etcd.keys().revision();
+  etcd.commit({.writes = {{"unheard of", "1"}}});
+  world.run_for(KvClient::kDeadline + 1s);
+  etcd.restore_backup(backup);
+  etcd.renew_id();
+
+  EXPECT_FALSE(append(0));
+  EXPECT_FALSE(append(0));
+  EXPECT_TRUE(catalog(0).stamp().went_back);
+  EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, "x");
+}
+
+TEST_F(CatalogTest, EveryStopNoticeHasALaterRevision) {
+  Revision last = 0;
+  for (int stop = 0; stop < 2; ++stop) {
+    ASSERT_TRUE(
+        await<Ok>([&](auto done) { return leave_stop_notice(catalog(), NodeId{1}, done); }));
+    world.run_for(1s);
+    const auto found = await<std::vector<Revision>>([&](auto done) {
+      return find_stop_notices(catalog(), {NodeId{1}, NodeId{2}}, done);
+    });
+    EXPECT_GT(found->at(0), last);
+    EXPECT_EQ(found->at(1), 0);
+    last = found->at(0);
+  }
+}
+
+TEST_F(CatalogTest, HistoryIsCompactedEvenIfTheFirstNodeIsDown) {
+  nodes[0]->process.pause();
+  ASSERT_TRUE(append(1));
+  world.run_for(4 * HistoryCompactor::kPeriod);
+  EXPECT_GT(world.count("catalog.compacted"), 0);
+}
+
+}  // namespace
+}  // namespace shardkeep

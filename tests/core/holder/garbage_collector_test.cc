@@ -1,0 +1,318 @@
+#include "core/holder/garbage_collector.h"
+
+#include "sim/etcd/etcd.h"
+#include "sim/world/match.h"
+#include "tests/core/store/rig.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr uint64_t kSelf = 7;
+constexpr uint64_t kOther = 8;
+constexpr uint64_t kSessionId = 1;
+
+// A process's way to the manifests. It has joined nobody, so it sends no hints.
+struct CatalogAccess {
+  CatalogAccess(sim::Etcd& etcd, sim::Process& process)
+      : kv(etcd.connect(process, 0)),
+        catalog(process.runtime(), {kv.get()}, "test"),
+        membership(process.runtime(), process, catalog),
+        manifests(process.runtime(), process, catalog, membership) {
+    bool open = false;
+    const Pending opening = catalog.open({}, [&] { open = true; });
+    EXPECT_TRUE(process.world().run_until([&] { return open; }));
+  }
+
+  std::unique_ptr<Kv> kv;
+  Catalog catalog;
+  Membership membership;
+  Manifests manifests;
+};
+
+// Extents of one slot, at positions equal to their ids less 100.
+wire::Manifest manifest_of(const std::string& name, std::vector<uint64_t> extents) {
+  wire::Manifest manifest;
+  manifest.set_name(name);
+  manifest.set_id(kSessionId);
+  for (const uint64_t id : extents) {
+    wire::Extent& extent = *manifest.add_extents();
+    extent.set_id(id);
+    extent.set_position(id - 100);
+    extent.mutable_code()->set_k(1);
+    extent.add_slots()->mutable_holder()->set_node(kSelf);
+    extent.mutable_mark()->set_closed(id != extents.back());
+  }
+  return manifest;
+}
+
+wire::Slot& first_slot(wire::Manifest& manifest) {
+  return *manifest.mutable_extents(0)->mutable_slots(0);
+}
+
+class CollectorTest : public testing::Test {
+ protected:
+  void hold(uint64_t extent, uint64_t position, const std::string& session = "s") {
+    wire::StoredHolding state = state_of(session);
+    state.set_position(position);
+    ASSERT_TRUE(store_.adopt({ExtentId{extent}, 0}, state));
+  }
+  void use(uint64_t extent) { ASSERT_TRUE(put(store_, {ExtentId{extent}, 0}, 0, 100)); }
+  bool holds(uint64_t extent) const { return store_.find({ExtentId{extent}, 0}) != nullptr; }
+  bool soon_frees(uint64_t extent) {
+    return world_.run_until([&] { return !holds(extent); }, 15s);
+  }
+
+  template <typename Start>
+  ManifestRead applied(Start start) {
+    std::optional<Result<ManifestOutcome>> outcome;
+    const Pending pending = start([&](Result<ManifestOutcome> result) { outcome = result; });
+    world_.run_until([&] { return outcome.has_value(); });
+    EXPECT_TRUE((*outcome.value()).applied);
+    return (**outcome).now;
+  }
+  ManifestRead create(const wire::Manifest& manifest) {
+    const Revision now = writer_.catalog.stamp().revision;
+    return applied([&](auto done) { return writer_.manifests.create(manifest, now, done); });
+  }
+  ManifestRead change(const std::function<void(wire::Manifest&)>& edit,
+                      Manifests::Verdict verdict = Manifests::Verdict::kSwap) {
+    const auto run = [&](wire::Manifest& manifest) {
+      edit(manifest);
+      return verdict;
+    };
+    return applied([&](auto done) {
+      return writer_.manifests.update("s", SessionId{kSessionId}, run, Urgency::kForeground, done);
+    });
+  }
+  void remove() {
+    change([](auto&) {}, Manifests::Verdict::kDelete);
+  }
+  static wire::ManifestChanged hint_of(const wire::Manifest& manifest, Revision revision) {
+    wire::ManifestChanged hint;
+    hint.set_session(manifest.name());
+    hint.set_revision(revision);
+    *hint.mutable_manifest() = manifest;
+    return hint;
+  }
+
+  // Returns once etcd has carried out a proof, whose answer waits at the gate.
+  sim::GatePtr catch_a_proof() {
+    auto gate = world_.network().hold(sim::etcd_write_replies() & sim::to(rig_.process.host()));
+    EXPECT_TRUE(world_.run_until([&] { return !gate->held().empty(); }));
+    return gate;
+  }
+
+  StoreRig rig_{kMiB};
+  sim::World& world_ = rig_.world;
+  Store& store_ = *rig_.store;
+  sim::Etcd etcd_{world_, 1};
+  CatalogAccess writer_{etcd_, world_.spawn("writer")};
+  CatalogAccess node_{etcd_, rig_.process};
+  ManifestCache cache_{rig_.process.runtime(), store_, node_.manifests, node_.membership};
+  Collector collector_{rig_.process.runtime(), NodeId{kSelf},   store_, cache_,
+                       node_.manifests,        node_.membership};
+};
+
+TEST_F(CollectorTest, KeepsWhatTheManifestNamesAndWritesNothingToEtcd) {
+  hold(100, 0);
+  hold(101, 1);
+  use(100);
+  auto manifest = manifest_of("s", {100, 101});
+  first_slot(manifest).mutable_holder()->set_node(kOther);
+  first_slot(manifest).mutable_incoming()->set_node(kSelf);
+  create(manifest);
+  world_.run_for(1h);
+  EXPECT_TRUE(holds(100) && holds(101));
+  EXPECT_EQ(world_.count("collector.proofs"), 0);
+}
+
+TEST_F(CollectorTest, FindsGarbageThatNoChangeAnnouncesAmongMoreSessionsThanOneLookTakesIn) {
+  constexpr uint64_t kSessions = 3 * Collector::kSessionsPerPatrol;
+  for (uint64_t i = 0; i < kSessions; ++i) hold(1000 + i, 0, "never created " + std::to_string(i));
+  world_.run_for(Collector::kPatienceForCreation - 1s);
+  EXPECT_EQ(store_.sessions().size(), kSessions);
+  world_.run_for(30s);
+  EXPECT_TRUE(store_.sessions().empty());
+}
+
+TEST_F(CollectorTest, FreesADeletedSessionWithinSecondsThoughNoHintArrives) {
+  hold(100, 0);
+  hold(101, 1);
+  create(manifest_of("s", {100, 101}));
+  use(100);
+  remove();
+  EXPECT_TRUE(soon_frees(100) && soon_frees(101));
+  EXPECT_EQ(rig_.used_bytes(), 0);
+  EXPECT_TRUE(cache_.by_session().empty());
+}
+
+TEST_F(CollectorTest, FreesADroppedExtentARetiredSlotAndTheLoserOfAPosition) {
+  for (const uint64_t extent : {100, 101, 102}) hold(extent, extent - 100);
+  hold(902, 2);
+  auto manifest = manifest_of("s", {101, 102});
+  first_slot(manifest).mutable_holder()->set_node(kOther);
+  create(manifest);
+  EXPECT_TRUE(soon_frees(100) && soon_frees(101) && soon_frees(902));
+  EXPECT_TRUE(holds(102));
+}
+
+TEST_F(CollectorTest, FreesTheSlotsOfAnEarlierSessionOfTheSameName) {
+  hold(900, 5);
+  auto manifest = manifest_of("s", {100});
+  manifest.set_id(kSessionId + 1);
+  create(manifest);
+  EXPECT_TRUE(soon_frees(900));
+}
+
+TEST_F(CollectorTest, KeepsAPreparedExtentForAsLongAsItsPositionIsFree) {
+  create(manifest_of("s", {100}));
+  hold(901, 1);
+  world_.run_for(1h);
+  ASSERT_TRUE(holds(901));
+  change([](auto& manifest) { manifest = manifest_of("s", {100, 101}); });
+  EXPECT_TRUE(soon_frees(901));
+}
+
+TEST_F(CollectorTest, FreesTheFirstExtentOfASessionThatNeverCameOnlyAfterALongWait) {
+  hold(100, 0);
+  collector_.suspect("s");
+  world_.run_for(Collector::kPatienceForCreation - 1s);
+  ASSERT_TRUE(holds(100));
+  EXPECT_TRUE(soon_frees(100));
+}
+
+TEST_F(CollectorTest, AProofFromBeforeTheSessionWasCreatedFreesNothing) {
+  for (const Duration wait : {Duration(0s), Collector::kPatienceForCreation}) {
+    const uint64_t extent = wait == 0s ? 100 : 200;
+    const std::string name = std::to_string(extent);
+    hold(extent, 0, name);
+    world_.run_for(wait);
+    collector_.suspect(name);
+    auto gate = catch_a_proof();
+    auto manifest = manifest_of(name, {100});
+    manifest.mutable_extents(0)->set_id(extent);
+    create(manifest);
+    use(extent);
+    gate.reset();
+    EXPECT_FALSE(soon_frees(extent));
+  }
+}
+
+TEST_F(CollectorTest, AProofFromBeforeARetiredHolderWasAdoptedAgainFreesNothing) {
+  hold(100, 0);
+  use(100);
+  auto manifest = manifest_of("s", {100, 101});
+  first_slot(manifest).mutable_holder()->set_node(kOther);
+  create(manifest);
+  auto gate = catch_a_proof();
+  change([](auto& manifest) { first_slot(manifest).mutable_incoming()->set_node(kSelf); });
+  hold(100, 0);
+  gate.reset();
+  EXPECT_FALSE(soon_frees(100));
+  EXPECT_EQ(world_.count("collector.outdated_proofs"), 1);
+}
+
+TEST_F(CollectorTest, AProofThatIsOlderThanAHintFreesNothing) {
+  hold(100, 0);
+  auto manifest = manifest_of("s", {100, 101});
+  first_slot(manifest).mutable_holder()->set_node(kOther);
+  create(manifest);
+  auto gate = catch_a_proof();
+  const ManifestRead read =
+      change([](auto& manifest) { first_slot(manifest).mutable_incoming()->set_node(kSelf); });
+  cache_.hear(hint_of(*read.manifest, read.changed_at));
+  gate.reset();
+  EXPECT_FALSE(soon_frees(100));
+}
+
+TEST_F(CollectorTest, AFalseHintFreesNothing) {
+  hold(100, 0);
+  use(100);
+  const ManifestRead read = create(manifest_of("s", {100}));
+  ASSERT_TRUE(cache_.hear(hint_of(manifest_of("s", {101}), read.changed_at + 1)));
+  collector_.suspect("s");
+  EXPECT_FALSE(soon_frees(100));
+  EXPECT_GT(world_.count("collector.proofs"), 0);
+}
+
+TEST_F(CollectorTest, AStaleCopyOfEtcdFreesNothing) {
+  const Pending stale = etcd_.hold_back_copy(0);
+  hold(101, 1);
+  create(manifest_of("s", {101}));
+  ASSERT_TRUE(world_.run_until([&] { return cache_.find("s") != nullptr; }));
+  ASSERT_FALSE(cache_.find("s")->manifest);
+  collector_.suspect("s");  // Or the next sweep may put the cache right before any proof.
+  EXPECT_FALSE(soon_frees(101));
+  EXPECT_GT(world_.count("collector.proofs"), 0);
+}
+
+TEST_F(CollectorTest, AnEtcdThatWentBackFreesNothing) {
+  const Revision backup = writer_.catalog.stamp().revision;
+  hold(101, 1);
+  create(manifest_of("s", {101}));
+  world_.run_for(10s);
+  etcd_.restore_backup(backup);
+  world_.run_for(1h);
+  EXPECT_TRUE(holds(101));
+  EXPECT_NE(node_.catalog.alarm(), "");
+}
+
+TEST_F(CollectorTest, AnotherEtcdFreesNothing) {
+  hold(101, 1);
+  create(manifest_of("s", {101}));
+  etcd_.replace_with_empty_cluster();
+  world_.run_for(1h);
+  EXPECT_TRUE(holds(101));
+  EXPECT_NE(node_.catalog.alarm(), "");
+}
+
+TEST_F(CollectorTest, CatchesUpAfterEtcdWasAway) {
+  hold(101, 1);
+  etcd_.freeze(0);
+  collector_.suspect("s");
+  EXPECT_FALSE(soon_frees(101));
+  etcd_.thaw(0);
+  EXPECT_TRUE(soon_frees(101));
+}
+
+TEST_F(CollectorTest, ManyDeletionsShareTheirProofs) {
+  for (uint64_t i = 1; i <= 1000; ++i) hold(i, 1, std::to_string(i));
+  EXPECT_TRUE(world_.run_until([&] { return store_.holdings().empty(); }));
+  EXPECT_LT(world_.count("collector.proofs"), 100);
+}
+
+TEST_F(CollectorTest, TheCacheTellsOfEachChangeOnceAndNeverGoesBack) {
+  std::vector<int> extents_seen;
+  const Pending watching = cache_.on_change([&](const std::string& session) {
+    const ManifestRead* read = cache_.find(session);
+    extents_seen.push_back(read && read->manifest ? read->manifest->extents_size() : 0);
+  });
+  const ManifestRead first = create(manifest_of("s", {100}));
+  hold(100, 0);
+  use(100);
+  world_.run_for(30s);
+  const ManifestRead second = change([](auto& manifest) {
+    manifest = manifest_of("s", {100, 101});
+  });
+  cache_.hear(hint_of(*second.manifest, second.changed_at));
+  cache_.hear(hint_of(*first.manifest, first.changed_at));
+  EXPECT_EQ(extents_seen, (std::vector{1, 2}));
+  world_.run_for(30s);
+  EXPECT_EQ(extents_seen, (std::vector{1, 2}));
+  remove();
+  ASSERT_TRUE(soon_frees(100));
+  EXPECT_EQ(extents_seen, (std::vector{1, 2, 0, 0}));
+}
+
+TEST_F(CollectorTest, TheCacheIgnoresHintsAboutSessionsThatAreNotHeld) {
+  hold(100, 0);
+  auto namesake = manifest_of("s", {100});
+  namesake.set_id(kSessionId + 1);
+  EXPECT_FALSE(cache_.hear(hint_of(namesake, 1000)));
+  EXPECT_FALSE(cache_.hear(hint_of(manifest_of("t", {100}), 1000)));
+  EXPECT_FALSE(cache_.hear(hint_of(manifest_of("s", {}), 1000)));
+  EXPECT_TRUE(cache_.by_session().empty());
+}
+
+}  // namespace
+}  // namespace shardkeep

@@ -1,0 +1,267 @@
+#include "core/holder/holder.h"
+
+#include "core/paxos/mark.h"
+#include "core/store/inspect.h"
+#include "tests/core/store/rig.h"
+
+namespace shardkeep {
+namespace {
+
+using wire::Reply;
+using wire::Request;
+
+class HolderTest : public testing::Test {
+ protected:
+  HolderTest() {
+    restart_as(1);
+    EXPECT_EQ(status(agree()), Reply::OK);
+  }
+
+  void restart_as(uint64_t incarnation) {
+    rig_.restart();
+    wire::Holder self;
+    self.set_node(7);
+    self.set_incarnation(incarnation);
+    holder_.emplace(rig_.process.runtime(), *rig_.store, self);
+  }
+
+  Answer ask(const Request& request) { return holder_->answer(request, {}).value(); }
+  Reply::Status status(const Request& request) { return ask(request).reply.status(); }
+
+  Request agree() const {
+    Request request;
+    request.mutable_agree()->set_extent(slot_.extent());
+    request.mutable_agree()->set_slot(slot_.slot());
+    request.mutable_agree()->set_session("s");
+    request.mutable_agree()->set_session_id(1);
+    return request;
+  }
+  Request promise(uint64_t ballot) const {
+    Request request;
+    *request.mutable_promise()->mutable_slot() = slot_;
+    request.mutable_promise()->set_ballot(ballot);
+    return request;
+  }
+  Request accept(uint64_t ballot, int records) const {
+    Request request;
+    *request.mutable_accept()->mutable_slot() = slot_;
+    request.mutable_accept()->mutable_mark()->set_ballot(ballot);
+    while (records-- > 0) add_record(*request.mutable_accept()->mutable_mark());
+    return request;
+  }
+  Request peek() const {
+    Request request;
+    *request.mutable_peek()->mutable_slot() = slot_;
+    return request;
+  }
+  Request get(uint32_t number, uint32_t offset, uint32_t length, bool verify = false) const {
+    Request request;
+    *request.mutable_get()->mutable_slot() = slot_;
+    request.mutable_get()->set_number(number);
+    request.mutable_get()->set_ballot(raw(record(number).ballot));
+    request.mutable_get()->set_offset(offset);
+    request.mutable_get()->set_length(length);
+    request.mutable_get()->set_verify(verify);
+    return request;
+  }
+  Request list(uint32_t from = 0) const {
+    Request request;
+    *request.mutable_list()->mutable_slot() = slot_;
+    request.mutable_list()->set_from(from);
+    return request;
+  }
+  Request release(uint32_t superseded, uint32_t abandoned) const {
+    Request request;
+    *request.mutable_release()->mutable_slot() = slot_;
+    *request.mutable_release()->add_superseded() = record_ref(record(superseded));
+    *request.mutable_release()->add_abandoned() = record_ref(record(abandoned));
+    return request;
+  }
+
+  // As a transport delivers it. `checksum_slot` is the slot that the sender had in mind.
+  Reply::Status put(const wire::RecordHeader& header, size_t size, int checksum_slot = 3) {
+    std::vector<std::byte> bytes(size);
+    fill(bytes, header.number());
+    Request request;
+    *request.mutable_put()->mutable_slot() = slot_;
+    *request.mutable_put()->mutable_header() = header;
+    request.mutable_put()->set_checksum(
+        fragment_checksum(kKey.extent, checksum_slot, id_of(header), bytes));
+    const Bytes landing = holder_->landing_for(request, size);
+    if (landing.size() > 0) std::ranges::copy(bytes, landing.span.begin());
+    return holder_->answer(request, landing)->reply.status();
+  }
+  Reply::Status put(uint32_t number, size_t size) { return put(header_of(number, size), size); }
+
+  static wire::SlotRef our_slot() {
+    wire::SlotRef slot;
+    slot.set_extent(raw(kKey.extent));
+    slot.set_slot(kKey.slot);
+    slot.set_incarnation(1);
+    return slot;
+  }
+
+  StoreRig rig_{4 * kMiB};
+  wire::SlotRef slot_ = our_slot();
+  std::optional<Holder> holder_;
+};
+
+TEST_F(HolderTest, ServesARangeStraightFromTheArena) {
+  ASSERT_EQ(put(0, 1000), Reply::OK);
+  const Answer whole = ask(get(0, 0, 1000));
+  EXPECT_TRUE(is_filled(whole.payload.span, 0));
+  EXPECT_EQ(whole.payload.span.data(), &rig_.memory[list_fragments(rig_.memory)->at(0).offset]);
+  EXPECT_EQ(ask(get(0, 990, 10)).payload.span.data(), whole.payload.span.data() + 990);
+  EXPECT_EQ(status(get(0, 0, 0)), Reply::OK);
+  EXPECT_EQ(status(get(0, 991, 10)), Reply::INVALID);
+  EXPECT_EQ(status(get(0, 0xffffffff, 2)), Reply::INVALID);
+  EXPECT_EQ(status(get(1, 0, 0)), Reply::NO_FRAGMENT);
+}
+
+TEST_F(HolderTest, RefusesLowerBallotsAndKeepsTheHighestMark) {
+  ASSERT_EQ(status(accept(5, 2)), Reply::OK);
+  ASSERT_EQ(status(accept(5, 1)), Reply::OK);
+  const Reply promised = ask(promise(6)).reply;
+  EXPECT_EQ(promised.status(), Reply::OK);
+  EXPECT_EQ(length_of(promised.vote().mark()), 2);
+
+  restart_as(1);
+  EXPECT_EQ(status(promise(6)), Reply::REFUSED);
+  EXPECT_EQ(ask(accept(5, 3)).reply.vote().promised(), 6);
+  EXPECT_EQ(put(0, 10), Reply::REFUSED);
+  EXPECT_EQ(length_of(ask(peek()).reply.vote().mark()), 2);
+  EXPECT_EQ(rig_.store->memory_use().fragment_bytes(), 0);
+}
+
+TEST_F(HolderTest, ASecondAgreementDoesNotResetTheVote) {
+  ASSERT_EQ(status(promise(6)), Reply::OK);
+  EXPECT_EQ(status(agree()), Reply::EXISTS);
+  EXPECT_EQ(ask(peek()).reply.vote().promised(), 6);
+}
+
+TEST_F(HolderTest, ANewIncarnationServesFragmentsAndHasNoSayWhicheverOneIsAskedFor) {
+  ASSERT_EQ(put(0, 10), Reply::OK);
+  ASSERT_EQ(status(accept(5, 1)), Reply::OK);
+  restart_as(2);
+  for (const uint64_t asked : {1, 2}) {
+    slot_.set_incarnation(asked);
+    for (const Request& request : {promise(9), accept(9, 2), peek()}) {
+      EXPECT_EQ(status(request), Reply::WRONG_INCARNATION);
+    }
+    EXPECT_EQ(put(1, 10), Reply::WRONG_INCARNATION);
+    EXPECT_EQ(ask(peek()).reply.vote().promised(), 5);
+    EXPECT_EQ(status(get(0, 0, 10, true)), Reply::OK);
+    EXPECT_EQ(ask(list()).reply.listing().entries_size(), 1);
+  }
+}
+
+TEST_F(HolderTest, NoRequestBringsAFreedSlotBack) {
+  rig_.store->erase(kKey);
+  for (const Request& request :
+       {promise(9), accept(9, 2), peek(), get(0, 0, 0, true), list(), release(0, 1)}) {
+    EXPECT_EQ(status(request), Reply::NO_SLOT);
+  }
+  EXPECT_EQ(put(0, 10), Reply::NO_SLOT);
+  EXPECT_EQ(rig_.used_bytes(), 0);
+}
+
+TEST_F(HolderTest, RefusesAFragmentThatWasMeantForAnotherSlot) {
+  EXPECT_EQ(put(header_of(0, 10), 10, 4), Reply::CORRUPT);
+  EXPECT_EQ(ask(list()).reply.listing().entries_size(), 0);
+}
+
+TEST_F(HolderTest, ARepeatedPutCostsNothingAndCannotChangeTheRecord) {
+  ASSERT_EQ(put(0, 100), Reply::OK);
+  const uint64_t used = rig_.used_bytes();
+  EXPECT_EQ(put(0, 100), Reply::OK);
+  EXPECT_EQ(put(0, 200), Reply::INVALID);
+  EXPECT_EQ(rig_.used_bytes(), used);
+}
+
+TEST_F(HolderTest, WhenFullItRefusesDataAndStillTruncatesVotesAndAgrees) {
+  uint32_t number = 0;
+  while (put(number, 64 * kKiB) == Reply::OK) ++number;
+  EXPECT_EQ(put(number, 64 * kKiB), Reply::FULL);
+  while (put(number, 1) == Reply::OK) ++number;
+  EXPECT_EQ(put(number, 1), Reply::FULL);
+  EXPECT_EQ(put(0, 64 * kKiB), Reply::OK);
+  EXPECT_EQ(put(number, 0), Reply::OK);
+  EXPECT_EQ(status(accept(5, 1)), Reply::OK);
+  EXPECT_EQ(status(release(0, 1)), Reply::OK);
+  EXPECT_EQ(put(number + 1, 64 * kKiB), Reply::OK);
+  slot_.set_slot(4);
+  EXPECT_EQ(status(agree()), Reply::OK);
+}
+
+TEST_F(HolderTest, ASupersededRecordKeepsItsHeaderAndAnAbandonedOneDoesNot) {
+  for (uint32_t i = 0; i < 3; ++i) ASSERT_EQ(put(i, 10), Reply::OK);
+  ASSERT_EQ(status(release(0, 1)), Reply::OK);
+  ASSERT_EQ(status(release(50, 51)), Reply::OK);
+  const wire::Listing listing = ask(list()).reply.listing();
+  ASSERT_EQ(listing.entries_size(), 2);
+  EXPECT_FALSE(listing.entries(0).held());
+  EXPECT_EQ(listing.entries(1).header().number(), 2);
+  EXPECT_TRUE(listing.entries(1).held());
+}
+
+TEST_F(HolderTest, ChecksAFragmentOnlyWhenAskedAndThenDropsACorruptOne) {
+  ASSERT_EQ(put(0, 100), Reply::OK);
+  rig_.memory[list_fragments(rig_.memory)->at(0).offset + 50] ^= std::byte{1};
+  EXPECT_EQ(status(get(0, 0, 10)), Reply::OK);
+  EXPECT_EQ(status(get(0, 0, 10, true)), Reply::NO_FRAGMENT);
+  EXPECT_EQ(status(get(0, 0, 10)), Reply::NO_FRAGMENT);
+  EXPECT_FALSE(ask(list()).reply.listing().entries(0).held());
+}
+
+TEST_F(HolderTest, NeverListsADamagedHeader) {
+  for (uint32_t i = 0; i < 3; ++i) ASSERT_EQ(put(i, 10), Reply::OK);
+  const Place header = rig_.store->find(kKey)->records.at(record(1)).header_entry;
+  rig_.memory[header.offset() + header.size() - 1] ^= std::byte{1};
+  const wire::Listing listing = ask(list()).reply.listing();
+  ASSERT_EQ(listing.entries_size(), 2);
+  EXPECT_EQ(listing.entries(1).header().number(), 2);
+}
+
+TEST_F(HolderTest, PagesNameEveryHeaderOnceEvenWhereBallotsShareANumber) {
+  std::vector<RecordId> written, listed;
+  for (uint32_t i = 0; i < 3000; ++i) {
+    wire::RecordHeader header = header_of(i / 7, 0);
+    header.set_ballot(i % 7);
+    header.mutable_block()->set_name(std::string(255, 'n'));
+    ASSERT_EQ(put(header, 0), Reply::OK);
+    written.push_back(id_of(header));
+  }
+  int pages = 0;
+  for (std::optional<uint32_t> from = 0; from; ++pages) {
+    const wire::Listing page = ask(list(*from)).reply.listing();
+    for (const auto& entry : page.entries()) listed.push_back(id_of(entry.header()));
+    from = page.has_next() ? std::optional(page.next()) : std::nullopt;
+  }
+  EXPECT_EQ(listed, written);
+  EXPECT_GT(pages, 3);
+}
+
+TEST_F(HolderTest, MalformedRequestsAreInvalidAndChangeNothing) {
+  const Contents before = contents_of(*rig_.store);
+  slot_.set_slot(4);
+  std::vector<Request> bad(5, agree());
+  bad[0].mutable_agree()->set_extent(0);
+  bad[1].mutable_agree()->set_slot(kMaxSlots);
+  bad[2].mutable_agree()->set_session("");
+  bad[3].mutable_agree()->set_session(std::string(256, 's'));
+  bad[4].mutable_agree()->set_session_id(0);
+  slot_ = our_slot();
+  bad.push_back(accept(5, 1));
+  bad.back().mutable_accept()->mutable_mark()->mutable_last_run()->set_ballot(6);
+  bad.push_back(accept(5, 1));
+  bad.back().mutable_accept()->clear_mark();
+  for (const Request& request : bad) EXPECT_EQ(status(request), Reply::INVALID);
+
+  wire::RecordHeader header = header_of(0, 10);
+  header.mutable_block()->set_name(std::string(256, 'n'));
+  EXPECT_EQ(put(header, 10), Reply::INVALID);
+  EXPECT_EQ(contents_of(*rig_.store), before);
+}
+
+}  // namespace
+}  // namespace shardkeep

@@ -1,0 +1,218 @@
+#include "tests/core/repair/rig.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using testing::ElementsAre;
+using wire::Request;
+using Freeing = RepairTest;
+
+Match trims() {
+  return requests(Request::kRelease) &
+         [](const Packet& packet) { return packet.request->release().surplus_size() > 0; };
+}
+
+TEST_F(Freeing, BlocksThatLeaveTheWindowAreTrimmedWithinSecondsWithoutListingEverything) {
+  start({.racks = 20, .limits = {.extent_records = 40}});
+  Player owner = fill("s", 0, 0, {.critical_last = 2});
+  size_t listed = 0;
+  cluster().network().tap([&](const Packet& packet) {
+    if (packet.reply) listed += packet.reply->listing().entries_size();
+  });
+  for (int blocks = 1; blocks <= 50; ++blocks) {
+    listed = 0;
+    ASSERT_TRUE(owner.append(text_of("x")).ok());
+    run_for(3s);
+    Counts wanted(blocks, kBulkCopies);
+    std::fill(wanted.end() - std::min(blocks, 2), wanted.end(), kCriticalCopies);
+    ASSERT_EQ(copies("s"), wanted);
+    if (blocks == 39) {
+      EXPECT_LT(listed, 39 * kBulkCopies / 2);
+    }
+  }
+}
+
+TEST_F(Freeing, AHedgedWriteIsTrimmedToItsN) {
+  start();
+  Player owner = fill("s", 0, 0);
+  GatePtr gate = cluster().network().hold(requests(Request::kPut) & to(holders("s")[3]->host()));
+  ASSERT_TRUE(owner.append(text_of("x")).ok());
+  gate = nullptr;
+  run_for(10ms);
+  ASSERT_THAT(copies("s"), ElementsAre(kBulkCopies + 1));
+  run_for(3s);
+  EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies));
+  const wire::RepairReport report = status();
+  ASSERT_EQ(report.margins_size(), 1);
+  EXPECT_EQ(report.margins(0).margin(), 2) << "it must not count what it has freed";
+}
+
+TEST_F(Freeing, DemotingABlockThatHasNineFragmentsLeftFreesNone) {
+  start();
+  steer([](wire::Steer& s) { s.set_paused(true); });
+  Player owner = fill("s", 0, 0, {.critical_last = 1});
+  ASSERT_TRUE(owner.append(text_of("first")).ok());
+  const auto old = holders("s");
+  for (int i = 0; i < 3; ++i) old[i]->power_off();
+  ASSERT_TRUE(owner.append(text_of("second")).ok());
+  run_for(20min);
+  EXPECT_EQ(copies("s")[0], 9);
+  steer([](wire::Steer& s) { s.set_paused(false); });
+  run_for(10s);
+  EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies, kCriticalCopies));
+  EXPECT_TRUE(owner.blocks() == Texts({text_of("first"), text_of("second")}));
+}
+
+TEST_F(Freeing, ALateTrimIsRefusedOnceAnotherCensusHasCountedOnTheFragment) {
+  start();
+  Player owner = fill("s", 1, 0);
+  GatePtr gate = cluster().network().hold(trims());
+  ASSERT_TRUE(owner.demote(0).ok());
+  ASSERT_TRUE(within(5s, [&] { return gate->held().size() == 2; }));
+  const auto old = holders("s");
+  Node& first_steward = steward("s");
+  first_steward.process().pause();
+  int lost = 0;
+  for (int slot = 0; lost < 2; ++slot) {
+    if (old[slot] == &first_steward) continue;
+    old[slot]->power_off();
+    ++lost;
+  }
+  run_for(10s);
+  ASSERT_GE(copies("s")[0], kBulkCopies);
+  const Counts before = copies("s");
+  gate->release(from(first_steward.host()));
+  run_for(10ms);
+  EXPECT_GT(count("holder.trims_refused"), 0);
+  EXPECT_EQ(copies("s"), before);
+}
+
+TEST_F(Freeing, ATrimCountsOnlyTheFragmentsThatAreThereAfterItsSlotWasStamped) {
+  start();
+  steer([](wire::Steer& s) { s.set_paused(true); });
+  Player owner = fill("s", 1, 0);
+  Node& in_charge = steward("s");
+  GatePtr second_look = cluster().network().hold(
+      requests(Request::kList) & from(in_charge.host()) &
+      [](const Packet& packet) { return packet.request->list().stamp() == 0; });
+  ASSERT_TRUE(owner.demote(0).ok());
+  ASSERT_TRUE(within(5s, [&] { return !second_look->held().empty(); }));
+  holders("s")[holders("s")[0] == &in_charge ? 1 : 0]->power_off();
+  second_look = nullptr;
+  run_for(5s);
+  EXPECT_EQ(count("repair.trims"), 1);
+  EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies));
+}
+
+TEST_F(Freeing, ALateTrimIsRefusedByANodeThatHasRestartedSince) {
+  start();
+  Player owner = fill("s", 1, 0);
+  GatePtr gate = cluster().network().hold(trims());
+  ASSERT_TRUE(owner.demote(0).ok());
+  ASSERT_TRUE(within(5s, [&] { return gate->held().size() == 2; }));
+  const Request late = *gate->held()[0]->request;
+  Node& holder = *holders("s")[late.release().slot().slot()];
+  GatePtr no_new_stamp = cluster().network().hold(requests(Request::kList));
+  holder.crash();
+  holder.start();
+  ASSERT_TRUE(within(5s, [&] { return holder.is_answering(); }));
+  gate->drop();
+  gate = nullptr;
+  EXPECT_EQ(ask(holder, late).status(), wire::Reply::CONFLICT);
+  EXPECT_THAT(copies("s"), ElementsAre(kCriticalCopies));
+}
+
+TEST_F(Freeing, WhatTheOwnersReleasesMissedIsFreedOnceTheSessionIsQuiet) {
+  start();
+  Player owner = fill("s", 0, 4);
+  run_for(3s);
+  GatePtr gate = cluster().network().hold(requests(Request::kRelease) & from(owner.host()));
+  ASSERT_TRUE(owner.write(0, text_of("newer")).ok());
+  ASSERT_TRUE(owner.truncate(2).ok());
+  run_for(1s);
+  ASSERT_EQ(copies("s").size(), 5);
+  run_for(35s);
+  EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies, kBulkCopies));
+}
+
+TEST_F(Freeing, ARecordOfAWriterThatDiedIsFreedEvenIfTheStewardNeverSawIt) {
+  start();
+  Player owner = fill("s", 0, 1);
+  run_for(1min);
+  Node& in_charge = steward("s");
+  GatePtr gate = cluster().network().hold(from(owner.host()) &
+                                          (requests(Request::kAccept) | to(in_charge.host())));
+  const auto unfinished = owner.write(0, text_of("never acknowledged"));
+  run_for(1s);
+  owner.client().crash();
+  gate->drop();
+  ASSERT_EQ(copies("s").size(), 2);
+  EXPECT_TRUE(within(40s, [&] { return is_whole("s"); }));
+  expect_intact("s");
+}
+
+TEST_F(Freeing, AWriterThatWasTakenForDeadSendsItsRecordAgain) {
+  start();
+  Player owner = fill("s", 0, 1);
+  GatePtr gate = cluster().network().hold(requests(Request::kAccept) & from(owner.host()));
+  const auto slow = owner.append(written_["s"].emplace_back(text_of("slow")), {.timeout = 5min});
+  run_for(100ms);
+  owner.client().process().pause();
+  ASSERT_TRUE(within(40s, [&] { return copies("s").size() == 1; }));
+  gate = nullptr;
+  owner.client().process().resume();
+  EXPECT_TRUE(slow.ok());
+  expect_intact("s");
+}
+
+TEST_F(Freeing, AnIdleSessionCostsAVisitEveryFewMinutesAndIsNeverRolled) {
+  start();
+  Player owner = fill("s", 2, 2);
+  run_for(1min);
+  const uint64_t visits = count("repair.full_visits") + count("repair.short_visits");
+  for (int minute = 0; minute < 60; ++minute) {
+    ASSERT_TRUE(owner.read(0).ok());
+    run_for(1min);
+  }
+  EXPECT_LE(count("repair.full_visits") + count("repair.short_visits") - visits, 12);
+  EXPECT_EQ(count("repair.rolls") + count("owner.retakes"), 0);
+  EXPECT_EQ(status().sessions(), 1);
+}
+
+TEST_F(Freeing, ASessionExpiresOnlyAfterItsTimeToLiveWithNoWriteAndNoResume) {
+  start();
+  Player owner = fill("s", 1, 1, {.ttl = 20s});
+  leave("for ever", 1, 0);
+  run_for(19s);
+  ASSERT_TRUE(owner.append("late").ok());
+  run_for(19s);
+  ASSERT_TRUE(Player::resume(cluster().client("heir"), "s").ok());
+  run_for(20s);
+  EXPECT_TRUE(cluster().manifest("s"));
+  run_for(5s);
+  EXPECT_FALSE(cluster().manifest("s"));
+  EXPECT_EQ(fragment_bytes(), kCriticalCopies * kFragmentBytes);
+}
+
+TEST_F(Freeing, AWriteJustBeforeTheStewardClosesCallsTheExpiryOff) {
+  start();
+  Player owner = fill("s", 1, 0, {.ttl = 5s});
+  GatePtr gate = cluster().network().hold(requests(Request::kPromise) & ~from(owner.host()));
+  ASSERT_TRUE(within(10s, [&] { return !gate->held().empty(); }));
+  ASSERT_TRUE(owner.append(written_["s"].emplace_back("in time")).ok());
+  gate = nullptr;
+  run_for(4s);
+  EXPECT_EQ(count("repair.expiries_called_off"), 1);
+  expect_intact("s");
+}
+
+TEST_F(Freeing, ASessionExpiresAlthoughItsStewardDies) {
+  start();
+  fill("s", 1, 0, {.ttl = 10s});
+  run_for(5s);
+  steward("s").power_off();
+  EXPECT_TRUE(within(30s, [&] { return !cluster().manifest("s"); }));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim

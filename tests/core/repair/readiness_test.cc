@@ -1,0 +1,155 @@
+// When a node that has lost its votes or its memory says that the next one may go.
+#include "tests/core/repair/rig.h"
+
+namespace shardkeep::sim {
+namespace {
+
+class Readiness : public RepairTest {
+ protected:
+  void leave_many() {
+    for (int i = 0; i < 30; ++i) leave("s" + std::to_string(i), 1, 2);
+  }
+  void expect_all_intact() {
+    for (const auto& [session, texts] : written_) expect_intact(session);
+  }
+  static void reboot(Node& node) {
+    node.power_off();
+    node.power_on();
+  }
+  bool gets_ready(Node& node, Duration limit = 1min) {
+    return cluster().world().run_until([&] { return node.is_caught_up(); }, limit);
+  }
+  void pause_repair(bool paused) {
+    ASSERT_EQ(steer([=](wire::Steer& s) { s.set_paused(paused); }).status(), wire::Reply::OK);
+    run_for(2s);
+  }
+};
+
+TEST_F(Readiness, RebootingEveryNodeAsSoonAsTheLastIsReadyLosesNothing) {
+  start({.racks = 15, .nodes_per_rack = 3});
+  leave_many();
+  for (Node& node : cluster().nodes()) {
+    reboot(node);
+    ASSERT_TRUE(gets_ready(node)) << node.name() << " waits for " << node.server().waiting_for();
+    for (const auto& [session, texts] : written_) {
+      ASSERT_THAT(copies(session), testing::Pointwise(testing::Ge(), {12, 10, 10})) << session;
+    }
+  }
+  expect_all_intact();
+}
+
+TEST_F(Readiness, NorDoesReplacingEveryMachineOrLosingEveryWitness) {
+  start({.racks = 14});
+  leave_many();
+  for (const bool replaced : {true, false}) {
+    for (Node& node : cluster().nodes()) {
+      node.crash();
+      replaced ? node.replace_identity() : node.lose_witness();
+      node.start();
+      ASSERT_TRUE(gets_ready(node));
+    }
+  }
+  expect_all_intact();
+}
+
+TEST_F(Readiness, WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile) {
+  start();
+  leave("s", 1, 1);
+  pause_repair(true);
+  Node& node = *holders("s")[0];
+  reboot(node);
+  EXPECT_FALSE(gets_ready(node));
+  node.crash();
+  node.start();
+  EXPECT_FALSE(gets_ready(node));
+  pause_repair(false);
+  EXPECT_TRUE(gets_ready(node));
+}
+
+TEST_F(Readiness, WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent) {
+  start();
+  leave("s", 1, 1);
+  run_for(5s);
+  wire::Request request;
+  request.mutable_prepare()->set_session("s");
+  request.mutable_prepare()->set_session_id(manifest("s").id());
+  request.mutable_prepare()->set_position(1);
+  request.mutable_prepare()->add_avoid(raw(holders("s")[0]->id()));
+  ASSERT_EQ(ask(cluster().nodes()[0], request).status(), wire::Reply::OK);
+  std::vector<Node*> reserved = holders_of(cluster(), manifest("s").successors(0));
+  std::erase_if(reserved, [&](Node* node) { return std::ranges::count(holders("s"), node) > 0; });
+  ASSERT_FALSE(reserved.empty());
+
+  reboot(*reserved[0]);
+  ASSERT_TRUE(gets_ready(*reserved[0]));
+  EXPECT_EQ(manifest("s").successors_size(), 0);
+}
+
+TEST_F(Readiness, WaitsForASuccessorThatEtcdHasNotSealed) {
+  start({.nodes_per_rack = 2});
+  Player owner = fill("s", 1, 1);
+  wire::Request request;
+  request.mutable_prepare()->set_session("s");
+  request.mutable_prepare()->set_session_id(manifest("s").id());
+  request.mutable_prepare()->set_position(1);
+  for (Node* node : holders("s")) request.mutable_prepare()->add_avoid(raw(node->id()));
+  const wire::Extent successor = ask(*holders("s")[0], request).view().manifest().successors(0);
+  cluster().etcd().fill();
+  run_for(5s);
+  ASSERT_TRUE(owner.append("in the successor").ok());
+  ASSERT_TRUE(owner.handle().log().view().has_unsealed());
+
+  Node& node = *holders_of(cluster(), successor)[0];
+  reboot(node);
+  EXPECT_FALSE(gets_ready(node));
+  cluster().etcd().make_room();
+  EXPECT_TRUE(gets_ready(node));
+}
+
+TEST_F(Readiness, ANodeThatKeptItsVotesWaitsForNoRepair) {
+  start();
+  leave("s", 1, 1);
+  pause_repair(true);
+  Node& node = *holders("s")[0];
+  reboot(*holders("s")[1]);
+  node.crash();
+  node.start();
+  EXPECT_TRUE(gets_ready(node));
+}
+
+TEST_F(Readiness, DoesNotWaitForSessionsThatAreLostNorForNodesThatAreDown) {
+  start();
+  leave_many();
+  cluster().nodes().back().power_off();
+  for (size_t i = 0; i < 12; ++i) reboot(cluster().nodes()[i]);
+  for (size_t i = 0; i < 12; ++i) EXPECT_TRUE(gets_ready(cluster().nodes()[i], 3min));
+}
+
+TEST_F(Readiness, AfterAPowerCutOfEverythingNodesCanBeStartedInTurn) {
+  start({.racks = 14, .nodes_per_rack = 2});
+  leave("s", 1, 1);
+  for (Node& node : cluster().nodes()) {
+    node.crash();
+    node.wipe();
+  }
+  for (Node& node : cluster().nodes()) {
+    node.start();
+    ASSERT_TRUE(gets_ready(node)) << node.name() << " waits for " << node.server().waiting_for();
+  }
+}
+
+TEST_F(Readiness, ANodeThatIsCutOffFromTheOthersWaits) {
+  start();
+  leave("s", 1, 1);
+  Node& node = *holders("s")[0];
+  std::vector<Host*> others;
+  for (Node& other : cluster().nodes()) {
+    if (&other != &node) others.push_back(&other.host());
+  }
+  const GatePtr cut = cluster().network().cut({&node.host()}, others);
+  reboot(node);
+  EXPECT_FALSE(gets_ready(node));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim

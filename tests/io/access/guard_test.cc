@@ -1,0 +1,298 @@
+#include "io/access/guard.h"
+
+#include <gmock/gmock.h>
+
+#include "coding/checksum.h"
+#include "core/holder/holder.h"
+#include "core/store/store.h"
+#include "sim/world/world.h"
+#include "tests/io/access/folder.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+using testing::IsEmpty;
+using testing::UnorderedElementsAreArray;
+using wire::Reply;
+using wire::Request;
+using Kinds = std::vector<std::string>;
+
+constexpr uint64_t kAlicesExtent = 1;
+constexpr uint64_t kBobsExtent = 2;
+
+// A real holder. Whatever else gets through is noted, and Prepare makes the extent 77.
+struct Inside : Service {
+  Bytes landing_for(const Request& request, size_t size) override {
+    return holder.landing_for(request, size);
+  }
+  void handle(const Request& request, Bytes payload, Responder respond) override {
+    seen.push_back(request);
+    Answer answer = holder.answer(request, payload).value_or(Answer{});
+    if (request.has_prepare()) answer.reply.mutable_prepared()->mutable_extent()->set_id(77);
+    respond(answer.reply, {});
+  }
+
+  Inside(Runtime runtime, Store& store) : holder(runtime, store, {}) {}
+  Holder holder;
+  std::vector<Request> seen;
+};
+
+// Points every field that can name a session or a slot at the given ones.
+void aim(Message& message, const std::string& session, uint64_t extent) {
+  const auto* fields = message.GetDescriptor();
+  for (int i = 0; i < fields->field_count(); ++i) {
+    const FieldDescriptor* field = fields->field(i);
+    if (field->name() == "session" || field->name() == "prefix" || field->name() == "name") {
+      message.GetReflection()->SetString(&message, field, session);
+    } else if (field->name() == "extent") {
+      message.GetReflection()->SetUInt64(&message, field, extent);
+    } else if (field->message_type() && (field->name() == "slot" || field->name() == "manifest")) {
+      aim(*message.GetReflection()->MutableMessage(&message, field), session, extent);
+    }
+  }
+}
+
+class GuardTest : public testing::Test {
+ protected:
+  GuardTest() {
+    EXPECT_TRUE(keys_.add_key());
+    EXPECT_TRUE(keys_.save(keys_file_));
+    guard_ = *Guard::open(
+        runtime_, inside_, *store_, [this] { return fleet_size_; },
+        [](const std::string&) { return nullptr; }, keys_file_);
+    hold(kAlicesExtent, "alice/s");
+    hold(kBobsExtent, "bob/s");
+  }
+
+  void hold(uint64_t extent, const std::string& session) {
+    wire::StoredHolding state;
+    state.set_session(session);
+    EXPECT_TRUE(store_->adopt({ExtentId{extent}, 0}, state));
+  }
+
+  static Reply ask(Visit& visit, const Request& request, Bytes payload = {}) {
+    std::optional<Reply> reply;
+    visit.handle(request, std::move(payload), [&](const Reply& got, auto) { reply = got; });
+    return reply.value();
+  }
+
+  std::unique_ptr<Visit> with_token(const std::string& token) {
+    auto visit = guard_->admit([] { return false; });
+    Request request;
+    request.mutable_hello()->set_token(token);
+    ask(*visit, request);
+    return visit;
+  }
+  std::unique_ptr<Visit> as(const Claims& claims) { return with_token(*keys_.issue(claims)); }
+
+  // Tries every kind of request that the protocol has.
+  Kinds kinds_let_in(Visit& visit, const std::string& session, uint64_t extent) {
+    Kinds kinds;
+    const auto* bodies = Request::descriptor()->FindOneofByName("body");
+    for (int i = 0; i < bodies->field_count(); ++i) {
+      Request request;
+      aim(*Request::GetReflection()->MutableMessage(&request, bodies->field(i)), session, extent);
+      inside_.seen.clear();
+      ask(visit, request);
+      if (!inside_.seen.empty()) kinds.push_back(bodies->field(i)->name());
+    }
+    return kinds;
+  }
+
+  static Request put_request(uint64_t extent, uint32_t number, size_t size) {
+    Request request;
+    request.mutable_put()->mutable_slot()->set_extent(extent);
+    request.mutable_put()->mutable_header()->set_number(number);
+    if (size > 0) request.mutable_put()->mutable_header()->mutable_block()->set_size(size);
+    const std::vector<std::byte> zeros(size);
+    request.mutable_put()->set_checksum(fragment_checksum(ExtentId{extent}, 0, {number}, zeros));
+    return request;
+  }
+  Reply::Status put(Visit& visit, uint64_t extent, size_t size) {
+    const Request request = put_request(extent, records_++, size);
+    const Bytes landing = size > 0 ? visit.landing_for(request, size) : Bytes{};
+    std::ranges::fill(landing.span, std::byte{});
+    return ask(visit, request, landing).status();
+  }
+  static Reply::Status ping(Visit& visit) {
+    Request request;
+    request.mutable_ping();
+    return ask(visit, request).status();
+  }
+  void publish_keys() {
+    ASSERT_TRUE(keys_.save(keys_file_));
+    world_.run_for(2s);
+  }
+
+  sim::World world_{1};
+  Runtime runtime_ = world_.spawn("node").runtime();
+  std::vector<std::byte> arena_ = std::vector<std::byte>(16 * kMiB);
+  Witness witness_;
+  std::unique_ptr<Store> store_ = *Store::open(runtime_, arena_, witness_, {NodeId{1}, "c"}, 0.05);
+  Inside inside_{runtime_, *store_};
+  TemporaryFolder folder_;
+  std::filesystem::path keys_file_ = folder_.path / "token.keys";
+  TokenKeys keys_;
+  std::unique_ptr<Guard> guard_;
+  size_t fleet_size_ = 1;
+  uint32_t records_ = 0;
+};
+
+const Kinds kOwnersKinds = {"ping",   "promise", "accept",  "peek",   "put",
+                            "get",    "list",    "release", "lookup", "prepare",
+                            "create", "seal",    "drop",    "remove", "list_sessions"};
+
+TEST_F(GuardTest, LetsNothingInWithoutAGoodToken) {
+  TokenKeys others;
+  ASSERT_TRUE(others.add_key());
+  for (const auto& visit : {guard_->admit([] { return false; }), with_token(""),
+                            with_token(*others.issue({})), as({.expiry_unix_s = 1})}) {
+    EXPECT_THAT(kinds_let_in(*visit, "alice/s", kAlicesExtent), IsEmpty());
+    EXPECT_EQ(visit->landing_for(put_request(kAlicesExtent, 0, 100), 100).size(), 0);
+    EXPECT_TRUE(visit->is_stranger());
+  }
+}
+
+TEST_F(GuardTest, LetsATenantAtItsOwnSessionsAndNothingElse) {
+  const auto alice = as({"alice"});
+  EXPECT_THAT(kinds_let_in(*alice, "alice/s", kAlicesExtent),
+              UnorderedElementsAreArray(kOwnersKinds));
+  for (const char* name : {"bob/s", "alice", "alice2/s", ""}) {
+    EXPECT_EQ(kinds_let_in(*alice, name, kBobsExtent), Kinds{"ping"});
+  }
+  EXPECT_EQ(kinds_let_in(*alice, "bob/s", /*extent that is not here*/ 3), Kinds{"ping"});
+  EXPECT_EQ(alice->landing_for(put_request(kBobsExtent, 0, 100), 100).size(), 0);
+}
+
+TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
+  Kinds expected = kOwnersKinds;
+  expected.insert(expected.end(), {"node_status", "list_members", "steer"});
+  EXPECT_THAT(kinds_let_in(*as({}), "bob/s", kBobsExtent), UnorderedElementsAreArray(expected));
+
+  Request list;
+  list.mutable_list()->mutable_slot()->set_extent(kAlicesExtent);
+  list.mutable_list()->set_stamp(1);
+  EXPECT_EQ(ask(*as({"alice"}), list).status(), Reply::DENIED);
+
+  const int all_but_hello = Request::descriptor()->FindOneofByName("body")->field_count() - 1;
+  EXPECT_EQ(kinds_let_in(*guard_->admit([] { return true; }), "bob/s", kBobsExtent).size(),
+            all_but_hello);
+}
+
+TEST_F(GuardTest, LetsATenantPublishOnlyAnExtentThatWasMadeForThatSession) {
+  const auto alice = as({"alice"});
+  Request request;
+  request.mutable_prepare()->set_session("alice/s");
+  const wire::Extent made = ask(*alice, request).prepared().extent();
+  wire::Extent stolen = made;
+  stolen.set_id(kBobsExtent);
+
+  const auto status = [&](const std::string& session, const wire::Extent& extent) {
+    Request create;
+    create.mutable_create()->mutable_manifest()->set_name(session);
+    *create.mutable_create()->mutable_manifest()->add_extents() = extent;
+    *create.mutable_create()->mutable_manifest()->add_extents() = made;
+    return ask(*alice, create).status();
+  };
+  EXPECT_EQ(status("alice/s", stolen), Reply::DENIED);
+  EXPECT_EQ(status("alice/t", made), Reply::DENIED);
+  EXPECT_EQ(status("alice/s", made), Reply::OK);
+  EXPECT_EQ(inside_.seen.back().create().manifest().extents(0).voucher(), "");
+}
+
+TEST_F(GuardTest, EndsATokenOnOpenConnectionsWhenItsKeyIsRetired) {
+  const auto old_bearer = as({"alice"});
+  ASSERT_TRUE(keys_.add_key());
+  const auto new_bearer = as({"alice"});
+  EXPECT_EQ(ping(*new_bearer), Reply::DENIED);
+  publish_keys();
+  EXPECT_EQ(ping(*old_bearer), Reply::OK);
+  EXPECT_EQ(ping(*new_bearer), Reply::OK);
+  keys_.retire_all_but_newest();
+  publish_keys();
+  EXPECT_EQ(ping(*old_bearer), Reply::DENIED);
+  EXPECT_EQ(ping(*new_bearer), Reply::OK);
+}
+
+TEST_F(GuardTest, KeepsItsKeysIfTheirFileIsDamaged) {
+  ASSERT_TRUE(replace_file(keys_file_, "half a fi", Secrecy::kSecret));
+  world_.run_for(2s);
+  EXPECT_EQ(ping(*as({"alice"})), Reply::OK);
+}
+
+TEST_F(GuardTest, HoldsATenantToItsQuotaUntilItFreesSomething) {
+  const auto alice = as({"alice", kMiB});
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(put(*alice, kAlicesExtent, 300 * kKiB), Reply::OK);
+  EXPECT_EQ(put(*alice, kAlicesExtent, 300 * kKiB), Reply::FULL);
+  world_.run_for(1min);
+  EXPECT_EQ(put(*as({"alice", kMiB}), kAlicesExtent, 300 * kKiB), Reply::FULL);
+  EXPECT_EQ(put(*as({"bob", kMiB}), kBobsExtent, 300 * kKiB), Reply::OK);
+
+  store_->drop_fragment({ExtentId{kAlicesExtent}, 0}, {0});
+  world_.run_for(1s);
+  EXPECT_EQ(put(*alice, kAlicesExtent, 300 * kKiB), Reply::OK);
+}
+
+TEST_F(GuardTest, AllowsOnlyItsEvenShareOfAQuota) {
+  const auto alice = as({"alice", 10 * kMiB});
+  fleet_size_ = 0;
+  EXPECT_EQ(put(*alice, kAlicesExtent, 600 * kKiB), Reply::UNAVAILABLE);
+  fleet_size_ = 10;
+  EXPECT_EQ(put(*alice, kAlicesExtent, 600 * kKiB), Reply::OK);
+  EXPECT_EQ(put(*alice, kAlicesExtent, 600 * kKiB), Reply::FULL);
+  fleet_size_ = 5;
+  EXPECT_EQ(put(*alice, kAlicesExtent, 600 * kKiB), Reply::OK);
+}
+
+TEST_F(GuardTest, CountsWhatATenantHidesInMarksAgainstItsQuota) {
+  const auto alice = as({"alice", 64 * kKiB});
+  Request request;
+  wire::Mark& mark = *request.mutable_accept()->mutable_mark();
+  mark.set_closed(true);
+  mark.mutable_successor()->add_contacts()->set_address(std::string(2 * kKiB, 'x'));
+  wire::Extent& successor = *mark.mutable_successor()->mutable_extent();
+  successor.set_id(1);
+  successor.mutable_code()->set_k(1);
+  successor.add_slots();
+  for (uint64_t extent = 100; extent < 116; ++extent) {
+    hold(extent, "alice/s");
+    request.mutable_accept()->mutable_slot()->set_extent(extent);
+    EXPECT_EQ(ask(*alice, request).status(), Reply::OK);
+  }
+  EXPECT_EQ(put(*alice, kAlicesExtent, 30 * kKiB), Reply::FULL);
+  EXPECT_EQ(put(*alice, kAlicesExtent, 4 * kKiB), Reply::OK);
+}
+
+TEST_F(GuardTest, LetsNoTenantChargeSlotsToAnotherOrLearnHowManyItHas) {
+  Request request;
+  request.mutable_slot_limit()->set_tenant("bob");
+  request.mutable_ping();
+  EXPECT_EQ(ask(*as({"alice"}), request).status(), Reply::OK);
+  request.mutable_prepare()->set_session("alice/s");
+  for (const uint64_t quota_bytes : {size_t{0}, kMiB}) {
+    ask(*as({"alice", quota_bytes}), request);
+    EXPECT_NE(inside_.seen.back().slot_limit().tenant(), "bob");
+  }
+}
+
+TEST_F(GuardTest, LetsATenantAtItsQuotaTruncateButNotWithoutEnd) {
+  const auto alice = as({"alice", 1});
+  EXPECT_EQ(put(*alice, kAlicesExtent, 0), Reply::OK);
+  while (records_ < 2000 && put(*alice, kAlicesExtent, 0) == Reply::OK) continue;
+  EXPECT_LT(records_, 2000);
+}
+
+TEST_F(GuardTest, CountsHalfSentFragmentsAgainstTheQuota) {
+  auto staller = as({"alice", kMiB});
+  const size_t size = 600 * kKiB;
+  EXPECT_EQ(staller->landing_for(put_request(kAlicesExtent, 99, size), size).size(), size);
+  EXPECT_EQ(put(*as({"alice", kMiB}), kAlicesExtent, size), Reply::FULL);
+  staller.reset();
+  EXPECT_EQ(put(*as({"alice", kMiB}), kAlicesExtent, size), Reply::OK);
+}
+
+}  // namespace
+}  // namespace shardkeep

@@ -1,0 +1,69 @@
+// A simulated cluster with a real guard before each node. Every client is the tenant "acme".
+#pragma once
+
+#include "io/access/guard.h"
+#include "sim/cluster/script.h"
+#include "tests/io/access/folder.h"
+
+namespace shardkeep::sim {
+
+class SecureCluster : public Cluster {
+ public:
+  SecureCluster(Shape shape, uint64_t quota_bytes) : Cluster(std::move(shape)) {
+    check(keys_.add_key().ok() && keys_.save(folder_.path / "keys").ok(), "keys can be made");
+    set_quota(quota_bytes);
+    for (Node& node : nodes()) {
+      Guard& guard = *guards_.emplace_back(*Guard::open(
+          node.process().runtime(), node.server(), node.server().store(),
+          [&node] { return node.server().fleet_size(); },
+          std::bind_front(&Server::cached_manifest, &node.server()), folder_.path / "keys"));
+      node.process().serve_by_caller([this, &node, &guard](const Host& caller) -> Service& {
+        auto& visit = visits_[{node.name(), caller.name}];
+        if (!visit) visit = admit(guard, caller.name.starts_with("node-"));
+        return *visit;
+      });
+    }
+  }
+
+  // For the clients that are new from now on.
+  void set_quota(uint64_t bytes, uint64_t etcd_bytes = kDefaultEtcdQuotaBytes) {
+    token_ = *keys_.issue({.tenant = "acme", .quota_bytes = bytes, .etcd_quota_bytes = etcd_bytes});
+  }
+
+  // What a tenant does that speaks the protocol by hand.
+  wire::Reply ask(Node& node, const wire::Request& request) {
+    Later<wire::Reply> reply(world());
+    const Pending call = client("by-hand").process().call(
+        node.host().address, request, {},
+        [done = reply.callback()](wire::Reply& answer) { done(answer); });
+    return *reply;
+  }
+  wire::Reply ask(const wire::Request& request) {
+    return ask(nodes()[asked_++ % nodes().size()], request);
+  }
+
+  size_t most_slots_on_a_node() {
+    size_t most = 0;
+    for (Node& node : nodes())
+      most = std::max<size_t>(most, node.server().store().memory_use().holdings());
+    return most;
+  }
+
+ private:
+  std::unique_ptr<Visit> admit(Guard& guard, bool is_node) {
+    auto visit = guard.admit([is_node] { return is_node; });
+    wire::Request hello;
+    hello.mutable_hello()->set_token(is_node ? "" : token_);
+    visit->handle(hello, {}, [](const wire::Reply&, const Bytes&) {});
+    return visit;
+  }
+
+  TemporaryFolder folder_;
+  TokenKeys keys_;
+  std::string token_;
+  std::vector<std::unique_ptr<Guard>> guards_;
+  std::map<std::pair<std::string, std::string>, std::unique_ptr<Visit>> visits_;
+  size_t asked_ = 0;
+};
+
+}  // namespace shardkeep::sim

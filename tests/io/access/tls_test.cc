@@ -1,0 +1,162 @@
+#include "io/crypto/tls.h"
+
+#include <gmock/gmock.h>
+
+#include "io/crypto/certificates.h"
+#include "io/net/limits.h"
+#include "io/net/rpc_server.h"
+#include "tests/io/access/folder.h"
+#include "tests/io/net/rig.h"
+
+namespace shardkeep::net {
+namespace {
+
+using testing::HasSubstr;
+using wire::Reply;
+
+// Echoes for whoever has said hello, and notes whether that was a node.
+struct EchoDoor : Door {
+  struct EchoVisit : Visit {
+    EchoVisit(EchoDoor& door, std::function<bool()> is_node)
+        : door(door), is_node(std::move(is_node)) {}
+    bool is_stranger() override { return !greeted || door.knows_nobody; }
+    Bytes landing_for(const wire::Request& request, size_t size) override {
+      return door.echo.landing_for(request, size);
+    }
+    void handle(const wire::Request& request, Bytes payload, Responder respond) override {
+      if (request.has_hello()) door.callers.emplace_back(is_node(), request.hello().token());
+      greeted |= request.has_hello();
+      door.echo.handle(request, std::move(payload), std::move(respond));
+    }
+    EchoDoor& door;
+    std::function<bool()> is_node;
+    bool greeted = false;
+  };
+  std::unique_ptr<Visit> admit(std::function<bool()> is_node) override {
+    return std::make_unique<EchoVisit>(*this, std::move(is_node));
+  }
+
+  Echo echo;
+  bool knows_nobody = false;
+  std::vector<std::pair<bool, std::string>> callers;
+};
+
+struct Authority : TemporaryFolder {
+  Authority() { EXPECT_TRUE(make_certificates(path, {})); }
+  void take(const char* file, const std::filesystem::path& from) const {
+    copy_file(from, path / file, std::filesystem::copy_options::overwrite_existing);
+  }
+};
+
+class TlsTest : public Rig {
+ protected:
+  // On a connection of its own.
+  Reply ask_with(Credentials credentials, const wire::Request& request = numbered(1),
+                 CallBuffers buffers = {}) {
+    EventLoop caller(std::move(credentials));
+    std::optional<Reply> reply;
+    const Pending call = caller.transport().call(at_port(secured_->port()), request, buffers,
+                                                 [&](Reply& got) { reply = got; });
+    run_until([&] {
+      caller.io().restart();
+      caller.io().poll();
+      return reply.has_value();
+    });
+    return reply.value();
+  }
+  static Credentials client_of(const Authority& authority) {
+    return {*Tls::for_client(authority.path), "token"};
+  }
+
+  Authority ours_;
+  Authority theirs_;
+  std::shared_ptr<Tls> tls_ = *Tls::for_node(ours_.path);
+  EchoDoor door_;
+  std::unique_ptr<Listening> secured_ =
+      *listen(loop.io(), loop.runtime(), "127.0.0.1:0", {.door = &door_, .tls = tls_.get()});
+};
+
+TEST_F(TlsTest, CarriesPayloadsOfAnySizeBothWays) {
+  for (const size_t size : {size_t{1}, 16 * kKiB - 30, 16 * kKiB, kMiB + 1, kMaxPayloadBytes}) {
+    const auto sent = pattern(size);
+    std::vector<std::byte> echoed(size);
+    EXPECT_EQ(ask_with(client_of(ours_), numbered(1), {sent, echoed}).status(), Reply::OK);
+    EXPECT_TRUE(sent == echoed) << size;
+  }
+}
+
+TEST_F(TlsTest, TakesOnlyANodesCertificateForANode) {
+  EXPECT_EQ(ask_with(client_of(ours_)).status(), Reply::OK);
+  EXPECT_EQ(ask_with({*Tls::for_node(ours_.path)}).status(), Reply::OK);
+
+  theirs_.take("ca.pem", ours_.path / "ca.pem");
+  EXPECT_EQ(ask_with({*Tls::for_node(theirs_.path)}).status(), Reply::UNREACHABLE);
+  theirs_.take("node.pem", ours_.path / "etcd.pem");
+  theirs_.take("node.key", ours_.path / "etcd.key");
+  EXPECT_EQ(ask_with({*Tls::for_node(theirs_.path)}).status(), Reply::UNREACHABLE);
+
+  EXPECT_EQ(door_.callers, (decltype(door_.callers){{false, "token"}, {true, ""}}));
+}
+
+TEST_F(TlsTest, ShowsNoTokenToAServerThatItDoesNotTrust) {
+  EXPECT_THAT(ask_with(client_of(theirs_)).detail(), HasSubstr("TLS: unable to get local issuer"));
+  EXPECT_EQ(ask_with({}).status(), Reply::UNREACHABLE);
+  EXPECT_TRUE(door_.echo.seen.empty());
+}
+
+TEST_F(TlsTest, TakesUpNewCertificatesButNotHalfOfThem) {
+  const Credentials before = client_of(ours_);
+  const Credentials after = client_of(theirs_);
+  ours_.take("node.pem", theirs_.path / "node.pem");
+  EXPECT_EQ(ask_with(before).status(), Reply::OK);
+  EXPECT_EQ(ask_with(after).status(), Reply::UNREACHABLE);
+  ours_.take("node.key", theirs_.path / "node.key");
+  run_for(1100ms);
+  EXPECT_EQ(ask_with(after).status(), Reply::OK);
+  EXPECT_EQ(ask_with(before).status(), Reply::UNREACHABLE);
+}
+
+// The key exchange that the two agree on, or nothing.
+std::string shake_hands(const TlsSession& caller, const TlsSession& server) {
+  BIO* near = nullptr;
+  BIO* far = nullptr;
+  BIO_new_bio_pair(&near, 0, &far, 0);
+  SSL_set_bio(caller.get(), near, near);
+  SSL_set_bio(server.get(), far, far);
+  SSL_do_handshake(caller.get());
+  SSL_do_handshake(server.get());
+  // One round trip must do.
+  if (SSL_do_handshake(caller.get()) != 1 || SSL_do_handshake(server.get()) != 1) return "";
+  return SSL_group_to_name(caller.get(), SSL_get_negotiated_group(caller.get()));
+}
+
+TEST_F(TlsTest, ExchangesKeysByX25519WhateverTheHostPrefers) {
+  EXPECT_THAT(shake_hands(client_of(ours_).tls->start_calling(kNodeName), tls_->start_serving()),
+              testing::ContainsRegex("^[xX]25519"));
+}
+
+TEST_F(TlsTest, ServesACallerThatHasOnlyNistCurves) {
+  for (const char* curve : {"secp256r1", "secp384r1", "secp521r1"}) {
+    const TlsSession caller = client_of(ours_).tls->start_calling(kNodeName);
+    ASSERT_EQ(SSL_set1_groups_list(caller.get(), curve), 1);
+    EXPECT_EQ(shake_hands(caller, tls_->start_serving()), curve);
+  }
+}
+
+TEST_F(TlsTest, ReadsLongHeadersOnlyFromThoseWhomItKnows) {
+  wire::Request request;
+  request.mutable_lookup()->set_session(std::string(kMaxStrangerHeaderBytes, 'x'));
+  EXPECT_EQ(ask_with(client_of(ours_), request).status(), Reply::OK);
+  door_.knows_nobody = true;
+  EXPECT_EQ(ask_with(client_of(ours_), request).status(), Reply::UNREACHABLE);
+}
+
+TEST_F(TlsTest, DismissesACallerThatNeverSaysWhoItIs) {
+  const PlainSocket mute;
+  mute.connect_to(secured_->port());
+  run_until([&] { return mute.was_closed(); });
+  EXPECT_EQ(count("net.strangers_dismissed"), 1);
+}
+
+}  // namespace
+}  // namespace shardkeep::net

@@ -1,0 +1,153 @@
+#include <gmock/gmock.h>
+
+#include "io/net/limits.h"
+#include "tests/io/net/rig.h"
+
+namespace shardkeep::net {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Calls = Rig;
+
+TEST_F(Calls, PayloadsOfEverySizeComeBackExactly) {
+  for (const size_t size : {size_t{0}, size_t{1}, kReadAheadBytes - 30, kReadAheadBytes,
+                            256 * kKiB + 1, kMaxPayloadBytes}) {
+    const auto sent = pattern(size, size);
+    std::vector<std::byte> landing(size);
+    EXPECT_EQ(ask(numbered(1), {sent, landing}).status(), wire::Reply::OK);
+    EXPECT_TRUE(landing == sent) << size;
+  }
+  EXPECT_EQ(count("net.dials"), 2);  // For requests with a payload, and without.
+  EXPECT_GT(count("net.bytes_sent"), 2 * kMaxPayloadBytes);
+  EXPECT_EQ(count("net.bytes_sent"), count("net.bytes_received"));
+}
+
+TEST_F(Calls, AHeaderMayBeLongerThanTheReadAhead) {
+  wire::Request request;
+  request.mutable_lookup()->set_session(std::string(kMiB, 'x'));
+  EXPECT_TRUE(ask(request).detail() == request.lookup().session());
+  EXPECT_EQ(ask(numbered(7)).free_bytes(), 7);
+}
+
+TEST_F(Calls, EachGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
+  Random random(5);
+  const auto source = pattern(2 * kMiB);
+  std::deque<std::vector<std::byte>> payloads;
+  std::deque<std::vector<std::byte>> landings;
+  for (uint32_t i = 0; i < 1500; ++i) {
+    const size_t size = random.below(size_t{2} << random.below(20));
+    payloads.emplace_back(source.begin() + i, source.begin() + i + static_cast<long>(size));
+    start(address, numbered(i, wire::Priority(random.below(9))),
+          {payloads.back(), landings.emplace_back(size)});
+    for (auto turns = random.below(3); turns > 0; --turns) run_one();
+    const size_t victim = i - random.below(std::min(i + 1, 20U));
+    if (random.below(2) == 0 && !calls[victim].reply) {
+      calls[victim].pending.reset();
+      payloads[victim] = std::vector<std::byte>();  // Freed, for the sanitizer to guard.
+      landings[victim] = std::vector<std::byte>();
+    }
+  }
+  for (uint32_t i = 0; i < calls.size(); ++i) {
+    if (calls[i].pending == nullptr) continue;
+    ASSERT_EQ(await(calls[i]).free_bytes(), i);
+    ASSERT_TRUE(landings[i] == payloads[i]);
+  }
+  EXPECT_EQ(count("net.dials"), 3);
+}
+
+TEST_F(Calls, TheMoreUrgentLeaveFirst) {
+  start(address, numbered(3, wire::RESUME_BULK));
+  start(address, numbered(2, wire::PACED));
+  start(address, numbered(1, wire::CONTROL));
+  await(calls.front());
+  EXPECT_THAT(echo.seen, ElementsAre(1, 2, 3));
+}
+
+TEST_F(Calls, OneThatIsCancelledBeforeItLeavesNeverArrives) {
+  start(address, numbered(1)).pending.reset();
+  ask(numbered(2));
+  EXPECT_THAT(echo.seen, ElementsAre(2));
+  EXPECT_FALSE(calls.front().reply);
+}
+
+TEST_F(Calls, CancellingAHalfReceivedReplyLeavesTheLandingAlone) {
+  const auto sent = pattern(kMaxPayloadBytes);
+  std::vector<std::byte> landing(sent.size());
+  Call& call = start(address, numbered(1), {sent, landing});
+  run_until([&] { return landing[0] == sent[0] && landing[1] == sent[1]; });
+  ASSERT_FALSE(call.reply);
+  call.pending.reset();
+  const auto at_cancellation = landing;
+  std::vector<std::byte> small(100);
+  EXPECT_EQ(ask(numbered(2), {pattern(100), small}).free_bytes(), 2);  // On the same connection.
+  EXPECT_TRUE(landing == at_cancellation);
+}
+
+TEST_F(Calls, AReplyOfTheWrongSizeIsInvalidAndLandsNowhere) {
+  const auto sent = pattern(100);
+  std::vector<std::byte> landing(99);
+  EXPECT_EQ(ask(numbered(1), {sent, landing}).status(), wire::Reply::INVALID);
+  EXPECT_EQ(landing, std::vector<std::byte>(99));
+  landing.resize(100);
+  EXPECT_EQ(ask(numbered(2), {sent, landing}).status(), wire::Reply::OK);
+}
+
+TEST_F(Calls, APayloadWithNowhereToLandIsSkipped) {
+  echo.has_room = false;
+  EXPECT_EQ(ask(numbered(1), {pattern(kMiB), {}}).status(), wire::Reply::OK);
+  EXPECT_EQ(ask(numbered(2), {pattern(1), {}}).free_bytes(), 2);
+}
+
+TEST_F(Calls, AnOversizedRequestIsRefusedByItsSender) {
+  const std::vector<std::byte> huge(kMaxPayloadBytes + 1);
+  EXPECT_EQ(ask(numbered(1), {huge, {}}).status(), wire::Reply::INVALID);
+  EXPECT_TRUE(echo.seen.empty());
+}
+
+TEST_F(Calls, ALostServerFailsThemAndIsDialledAgain) {
+  echo.holds = true;
+  Call& open = start(address, numbered(1));
+  run_until([&] { return !echo.held.empty(); });
+  listening.reset();
+  EXPECT_EQ(await(open).status(), wire::Reply::UNREACHABLE);
+  echo.held.front()({}, {});  // The caller has gone, so this does nothing.
+  EXPECT_THAT(ask(numbered(2)).detail(), HasSubstr("refused"));
+
+  echo.holds = false;
+  listening = *loop.listen(address, echo);
+  EXPECT_EQ(ask(numbered(3)).status(), wire::Reply::OK);
+}
+
+TEST_F(Calls, HostNamesAreLookedUp) {
+  const Address named = "localhost:" + std::to_string(listening->port());
+  EXPECT_EQ(await(start(named, numbered(1))).status(), wire::Reply::OK);
+}
+
+TEST_F(Calls, ABadAddressIsUnreachableButNotBeforeTheCallReturns) {
+  Call& call = start("no port", numbered(1));
+  EXPECT_FALSE(call.reply);
+  EXPECT_EQ(await(call).status(), wire::Reply::UNREACHABLE);
+}
+
+// The kernel drops a SYN that finds the queue of its listener full.
+TEST_F(Calls, ALostSynIsFollowedByFreshAttemptsAndThenGivenUp) {
+  PlainSocket server;
+  PlainSocket filler;
+  const uint16_t port = server.listen_anywhere(0);
+  filler.connect_to(port);
+  EXPECT_THAT(await(start(at_port(port), numbered(1))).detail(), HasSubstr("no answer"));
+
+  const uint64_t redials = count("net.redials");
+  start(at_port(port), numbered(2));
+  run_until([&] { return count("net.redials") > redials; });
+  const PlainSocket from_filler(server.take_caller());
+  run_until([&] { return count("net.bytes_sent") > 0; });
+}
+
+TEST_F(Calls, APortInUseIsReported) {
+  EXPECT_THAT(loop.listen(address, echo).error().message, HasSubstr("in use"));
+}
+
+}  // namespace
+}  // namespace shardkeep::net
