@@ -42,11 +42,11 @@ class CountedKv : public Kv {
 
 class Node {
  public:
-  Node(EventLoop& loop, const Share& share, int number, Roster& roster, Tally& tally)
+  Node(EventLoop& loop, const Share& share, int number, MemberList& member_list, Tally& tally)
       : runtime_(loop.runtime()),
         share_(share),
         number_(number),
-        roster_(roster),
+        member_list_(member_list),
         tally_(tally),
         catalog_(runtime_, connect(loop), "bench"),
         membership_(runtime_, loop.transport(), catalog_),
@@ -119,9 +119,9 @@ class Node {
     const Try open = [this](Done done) { return catalog_.open({}, [done] { done(true); }); };
     const Try join = [this](Done done) {
       const Registrar::Listener listener{[done](Revision) { done(true); },
-                                         [this](const auto& rumour) { roster_.merge(rumour); },
+                                         [this](const auto& rumour) { member_list_.merge(rumour); },
                                          [](const wire::ClusterSettings&, Revision) {}};
-      registrar_.emplace(runtime_, catalog_, roster_, self_, listener);
+      registrar_.emplace(runtime_, catalog_, member_list_, self_, listener);
       return Pending();
     };
     run(kSignIn, 0s, {open, join});
@@ -145,7 +145,7 @@ class Node {
   // A roll prepares and seals. Then another node swaps twice, with no time for copying in between.
   void mend(int session, Node& steward) {
     const Duration turn =
-        share_.spread ? turn_at_the_catalog(share_.fleet_nodes, runtime_.random.next()) : 0s;
+        share_.spread ? catalog_stagger(share_.fleet_nodes, runtime_.random.next()) : 0s;
     const Time hinted = runtime_.clock.now() + kDownHint + turn;
     const Try seal = updating(session, rolling(runtime_.random), Urgency::kForeground);
     run(kRoll, Duration(runtime_.random.below(kAppendGap.count())) + turn,
@@ -176,7 +176,7 @@ class Node {
   Runtime runtime_;
   const Share& share_;
   const int number_;
-  Roster& roster_;
+  MemberList& member_list_;
   Tally& tally_;
   Phase phase_ = kWait;
   wire::Member self_;
@@ -192,15 +192,15 @@ class Node {
 
 void play(const Share& share, Tally& tally) {
   EventLoop loop;
-  std::optional<Roster> roster;  // Shared by these nodes, as if they gossiped.
+  std::optional<MemberList> member_list;  // Shared by these nodes, as if they gossiped.
   std::deque<Node> nodes;
   for (Phase played = kWait; tally.phase != kEnd;) {
     if (const Phase phase = tally.phase; phase != played && phase != kEnd) {
       if (phase == kColdStart || phase == kRestart) {
         nodes.clear();
-        roster.emplace(loop.runtime().clock, [](const auto&) {});
+        member_list.emplace(loop.runtime().clock, [](const auto&) {});
         for (int i = 0; i < share.nodes; ++i) {
-          nodes.emplace_back(loop, share, share.first_node + i, *roster, tally);
+          nodes.emplace_back(loop, share, share.first_node + i, *member_list, tally);
         }
       }
       for (size_t i = 0; i < nodes.size(); ++i)

@@ -7,7 +7,7 @@
 namespace shardkeep::catalogbench {
 namespace {
 
-using Verdict = Manifests::Verdict;
+using EditAction = Manifests::EditAction;
 
 constexpr int kWidth = 14;
 
@@ -34,13 +34,13 @@ void add_extent(wire::Manifest& manifest, uint64_t id, Random& random) {
   }
 }
 
-Verdict change_sealed_slots(wire::Manifest& manifest, bool with_incoming,
-                            void (*change)(wire::Slot&)) {
-  if (manifest.extents(0).slots(0).has_incoming() != with_incoming) return Verdict::kLeave;
+EditAction change_sealed_slots(wire::Manifest& manifest, bool with_incoming,
+                               void (*change)(wire::Slot&)) {
+  if (manifest.extents(0).slots(0).has_incoming() != with_incoming) return EditAction::kLeave;
   for (wire::Extent& extent : *manifest.mutable_extents()) {
     if (extent.mark().closed()) change(*extent.mutable_slots(0));
   }
-  return Verdict::kSwap;
+  return EditAction::kSwap;
 }
 
 }  // namespace
@@ -62,20 +62,20 @@ wire::Manifest draw_manifest(int session, Random& random) {
 
 Manifests::Edit rolling(Random& random) {
   return [&random, id = random.next()](wire::Manifest& manifest) {
-    if (manifest.extents().rbegin()->id() == id) return Verdict::kLeave;
+    if (manifest.extents().rbegin()->id() == id) return EditAction::kLeave;
     add_extent(manifest, id, random);
-    return Verdict::kSwap;
+    return EditAction::kSwap;
   };
 }
 
-Verdict name_incoming(wire::Manifest& manifest) {
+EditAction name_incoming(wire::Manifest& manifest) {
   return change_sealed_slots(manifest, false, [](wire::Slot& slot) {
     *slot.mutable_incoming() = slot.holder();
     slot.mutable_incoming()->set_rack("rack200");
   });
 }
 
-Verdict retire_holder(wire::Manifest& manifest) {
+EditAction retire_holder(wire::Manifest& manifest) {
   return change_sealed_slots(manifest, true, [](wire::Slot& slot) {
     *slot.mutable_holder() = slot.incoming();
     slot.clear_incoming();

@@ -17,7 +17,7 @@ wire::Manifest draw_manifest(int session, Random& random);
 
 // Each leaves a manifest alone that has had the change already.
 Manifests::Edit rolling(Random& random);
-Manifests::Verdict name_incoming(wire::Manifest& manifest);
-Manifests::Verdict retire_holder(wire::Manifest& manifest);
+Manifests::EditAction name_incoming(wire::Manifest& manifest);
+Manifests::EditAction retire_holder(wire::Manifest& manifest);
 
 }  // namespace shardkeep::catalogbench

@@ -34,7 +34,7 @@ class Source : public Service {
   ~Source() override { loop_.stop(); }
 
   Address address() const { return fmt::format("127.0.0.1:{}", listening_->port()); }
-  Bytes landing_for(const wire::Request&, size_t) override { return {}; }
+  Bytes receive_buffer_for(const wire::Request&, size_t) override { return {}; }
   void handle(const wire::Request& request, Bytes, Responder respond) override {
     respond({}, {memory_.next(request.get().length())});
   }
@@ -53,7 +53,7 @@ void run(size_t servers, size_t reply_bytes, size_t in_flight) {
     addresses.push_back(sources.emplace_back(kMemoryBytes / servers).address());
   }
   EventLoop loop;
-  Memory landing(kMemoryBytes);
+  Memory receive_buffer(kMemoryBytes);
   wire::Request request;
   request.mutable_get()->set_length(reply_bytes);
 
@@ -61,7 +61,7 @@ void run(size_t servers, size_t reply_bytes, size_t in_flight) {
   std::vector<Pending> calls(in_flight);
   const std::function<void(size_t)> call = [&](size_t i) {
     calls[i] = loop.transport().call(addresses[i % servers], request,
-                                     {.landing = landing.next(reply_bytes)},
+                                     {.receive_buffer = receive_buffer.next(reply_bytes)},
                                      [&, i](const wire::Reply& reply) {
                                        if (reply.status() == wire::Reply::OK) ++replies;
                                        call(i);

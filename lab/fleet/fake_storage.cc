@@ -61,7 +61,7 @@ void Memory::count(const FakeRecord& record, int64_t times) {
 FakeStorage::FakeStorage(Runtime runtime, Memory& memory, double repair_reserve)
     : runtime_(runtime), memory_(memory), repair_reserve_(repair_reserve) {
   for (auto& [key, holding] : memory.holdings) {
-    holding.tenure = holding.stamp = 0;
+    holding.generation = holding.stamp = 0;
     holding.adopted_at = runtime.clock.now();
   }
 }
@@ -88,7 +88,7 @@ bool FakeStorage::adopt(HoldingKey key, const wire::StoredHolding& state) {
   const auto [entry, is_new] = memory_.holdings.try_emplace(key);
   FakeHolding& adopted = entry->second;
   if (is_new) adopted.state = state;
-  adopted.tenure = ++tenures_;
+  adopted.generation = ++generations_;
   adopted.adopted_at = runtime_.clock.now();
   memory_.sessions[adopted.state.session()].insert(key);
   return true;
@@ -111,7 +111,7 @@ bool FakeStorage::set_vote(HoldingKey key, const wire::Vote& vote) {
   return true;
 }
 
-Bytes FakeStorage::landing(size_t size, Purpose purpose) {
+Bytes FakeStorage::receive_buffer(size_t size, Purpose purpose) {
   return size == 0 || size > free_bytes(purpose) ? Bytes{} : runtime_.buffers.take(size);
 }
 

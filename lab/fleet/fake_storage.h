@@ -57,7 +57,7 @@ class FakeStorage final : public Storage {
   [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote) override;
   void set_stamp(HoldingKey key, uint64_t stamp) override { holding(key).stamp = stamp; }
 
-  Bytes landing(size_t size, Purpose purpose) override;
+  Bytes receive_buffer(size_t size, Purpose purpose) override;
   [[nodiscard]] bool put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
                          uint64_t checksum, Purpose purpose) override;
   [[nodiscard]] bool put_header(HoldingKey key, const wire::RecordHeader& header,
@@ -91,7 +91,7 @@ class FakeStorage final : public Storage {
   // The way down the tree is a dozen cache misses, and was a tenth of the whole simulation.
   mutable boost::unordered_flat_map<uint64_t, FakeHolding*> lookup_cache_;
   std::set<std::string> damaged_;
-  uint64_t tenures_ = 0;
+  uint64_t generations_ = 0;
 };
 
 }  // namespace shardkeep::fleet

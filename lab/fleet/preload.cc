@@ -37,9 +37,9 @@ void cut_into_extents(PreloadedSession& session, const wire::Code& code) {
   }
 }
 
-class Placer {
+class PlacementContext {
  public:
-  Placer(Cluster& cluster, const std::vector<const wire::Member*>& members)
+  PlacementContext(Cluster& cluster, const std::vector<const wire::Member*>& members)
       : cluster_(cluster), random_(cluster.seed), topology_(members) {
     for (size_t i = 0; i < members.size(); ++i)
       sites_[NodeId{members[i]->node()}] = {members[i], i};
@@ -114,8 +114,8 @@ class Placer {
       if (memory.fragment_bytes > memory.capacity_bytes) {
         throw std::runtime_error("the preload does not fit in the nodes' memory");
       }
-      const double drawn =
-          appeal(memory.capacity_bytes - memory.fragment_bytes, memory.capacity_bytes, random_);
+      const double drawn = placement_score(memory.capacity_bytes - memory.fragment_bytes,
+                                           memory.capacity_bytes, random_);
       if (drawn > best.first) best = {drawn, &sites_.at(node)};
     }
     return *best.second;
@@ -136,7 +136,7 @@ void preload(Cluster& cluster, std::deque<PreloadedSession>& sessions) {
   for (const Node& node : cluster.nodes) {
     pointers.push_back(&members.emplace_back(node.server()->report().member()));
   }
-  Placer placer(cluster, pointers);
+  PlacementContext placer(cluster, pointers);
   cluster.engine.for_each(sessions.size(),
                           [&](size_t i) { cut_into_extents(sessions[i], placer.code()); });
   std::vector<PreloadedSession*> growing;

@@ -106,8 +106,10 @@ class Process::Message final : public Task {
 
 class Process::Call final : public Operation {
  public:
-  Call(Process& process, size_t landing_bytes, ReplyHandler on_reply)
-      : landing_bytes(landing_bytes), on_reply(std::move(on_reply)), process_(process) {
+  Call(Process& process, size_t receive_buffer_bytes, ReplyHandler on_reply)
+      : receive_buffer_bytes(receive_buffer_bytes),
+        on_reply(std::move(on_reply)),
+        process_(process) {
     if (process.free_places_.empty()) {
       process.free_places_.push_back(process.calls_.size());
       process.calls_.emplace_back();
@@ -123,7 +125,7 @@ class Process::Call final : public Operation {
   }
 
   CallId id;
-  size_t landing_bytes;
+  size_t receive_buffer_bytes;
   ReplyHandler on_reply;
   std::unique_ptr<Message> unsent;
   Pending transfer;
@@ -168,7 +170,7 @@ void Process::at(Time time, std::function<void()> task) {
 
 Pending Process::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                       ReplyHandler on_reply) {
-  auto call = std::make_unique<Call>(*this, buffers.landing.size(), std::move(on_reply));
+  auto call = std::make_unique<Call>(*this, buffers.receive_buffer.size(), std::move(on_reply));
   Host* callee = network_.find(to);
   auto owned = std::make_unique<Message>(*this, callee, call->id);
   Message& message = *owned;
@@ -181,7 +183,7 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   const size_t connection = kConnectionsPerPeer * callee->index + connection_for(request, buffers);
   message.queue = queue_for(request);
   message.dialled = dials(connection);
-  const size_t bytes = std::max(buffers.payload.size(), buffers.landing.size());
+  const size_t bytes = std::max(buffers.payload.size(), buffers.receive_buffer.size());
   if (bytes == 0 || callee == &host_) {
     send_request(std::move(owned));
     return call;
@@ -247,7 +249,8 @@ void Process::on_request(Message& message) {
   wire::Request request;
   request.ParseFromString(message.header);
   Bytes payload;
-  if (message.payload_bytes > 0) payload = service_->landing_for(request, message.payload_bytes);
+  if (message.payload_bytes > 0)
+    payload = service_->receive_buffer_for(request, message.payload_bytes);
   auto respond = [this, &caller = message.caller, id = message.id, queue = message.queue,
                   ahead_bytes = message.ahead_bytes](const wire::Reply& reply, const Bytes& bytes) {
     auto owned = std::make_unique<Message>(caller, &host_, id);
@@ -274,7 +277,8 @@ void Process::on_reply(Message& message) {
   } else {
     reply.ParseFromString(message.header);
   }
-  if (reply.status() == wire::Reply::OK && message.payload_bytes != place.call->landing_bytes) {
+  if (reply.status() == wire::Reply::OK &&
+      message.payload_bytes != place.call->receive_buffer_bytes) {
     reply.set_status(wire::Reply::INVALID);
   }
   place.call->transfer = nullptr;

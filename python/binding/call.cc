@@ -6,15 +6,15 @@
 
 namespace shardkeep::python {
 
-Bell::Bell() : descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+Notifier::Notifier() : descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   if (descriptor_ >= 0) return;
   PyErr_SetFromErrno(PyExc_OSError);
   throw nb::python_error();
 }
 
-Bell::~Bell() { close(descriptor_); }
+Notifier::~Notifier() { close(descriptor_); }
 
-void Bell::ring(uint64_t key) {
+void Notifier::notify(uint64_t key) {
   {
     const std::lock_guard lock(mutex_);
     keys_.push_back(key);
@@ -22,14 +22,14 @@ void Bell::ring(uint64_t key) {
   eventfd_write(descriptor_, 1);
 }
 
-std::vector<uint64_t> Bell::take() {
+std::vector<uint64_t> Notifier::take() {
   eventfd_t rings = 0;
   eventfd_read(descriptor_, &rings);
   const std::lock_guard lock(mutex_);
   return std::exchange(keys_, {});
 }
 
-Loan::Loan(nb::handle buffer, bool writable) {
+PinnedBuffer::PinnedBuffer(nb::handle buffer, bool writable) {
   if (PyObject_GetBuffer(buffer.ptr(), &view_, writable ? PyBUF_WRITABLE : PyBUF_SIMPLE) != 0) {
     throw nb::python_error();
   }
@@ -38,7 +38,7 @@ Loan::Loan(nb::handle buffer, bool writable) {
 Call::Call() : state_(std::make_shared<State>()) {}
 
 Call::~Call() {
-  if (!loan_ || state_.is_inherited() || has_ended()) return;
+  if (!pinned_ || state_.is_inherited() || has_ended()) return;
   (*borrower_)->close();
   State& state = **state_;
   std::unique_lock lock(state.mutex);
@@ -47,18 +47,18 @@ Call::~Call() {
 
 std::span<std::byte> Call::borrow(nb::handle buffer, bool writable, const Session& session) {
   borrower_.emplace(session);
-  loan_ = std::make_unique<Loan>(buffer, writable);
-  return loan_->bytes();
+  pinned_ = std::make_unique<PinnedBuffer>(buffer, writable);
+  return pinned_->bytes();
 }
 
 void Call::State::end(Outcome result) {
   std::unique_lock lock(mutex);
   ended = true;
   outcome = std::move(result);
-  const std::shared_ptr<Bell> to_ring = std::move(bell);
+  const std::shared_ptr<Notifier> to_notify = std::move(notifier);
   lock.unlock();
   changed.notify_all();
-  if (to_ring) to_ring->ring(key);
+  if (to_notify) to_notify->notify(key);
 }
 
 bool Call::has_ended() const {
@@ -67,18 +67,19 @@ bool Call::has_ended() const {
   return state.ended;
 }
 
-void Call::ring_at_end(std::shared_ptr<Bell> bell, uint64_t key) {
+void Call::notify_at_end(std::shared_ptr<Notifier> notifier, uint64_t key) {
   State& state = **state_;
   const std::lock_guard lock(state.mutex);
-  if (state.ended) return bell->ring(key);
-  state.bell = std::move(bell);
+  if (state.ended) return notifier->notify(key);
+  state.notifier = std::move(notifier);
   state.key = key;
 }
 
 nb::object Call::finish() {
   const Outcome outcome = has_ended() ? std::exchange((*state_)->outcome, nullptr) : nullptr;
   if (!outcome) throw Error{ErrorCode::kInvalid, "wait for one block before asking for the next"};
-  const std::unique_ptr<Loan> loan = std::move(loan_);  // The outcome may be that very buffer.
+  const std::unique_ptr<PinnedBuffer> pinned =
+      std::move(pinned_);  // The outcome may be that very buffer.
   borrower_.reset();
   return outcome();
 }

@@ -1,8 +1,8 @@
 // A call in progress, as Python sees it.
 //
 // The client's thread never touches the interpreter, and nothing here waits for the cluster: a call
-// that ends rings a bell, which is a file descriptor, and Python waits for that in its own ways.
-// So the GIL, signals, asyncio and the interpreter's exit all behave as they do for a socket.
+// that ends signals a notifier, which is a file descriptor, and Python waits for that in its own
+// ways. So the GIL, signals, asyncio and the interpreter's exit all behave as they do for a socket.
 #pragma once
 
 #include <nanobind/nanobind.h>
@@ -22,14 +22,14 @@ namespace shardkeep::python {
 
 namespace nb = nanobind;
 
-// Readable from the time it is rung until its keys are taken.
-class Bell {
+// Readable from the time it is notified until its keys are taken.
+class Notifier {
  public:
-  Bell();
-  ~Bell();
+  Notifier();
+  ~Notifier();
 
   int fileno() const { return descriptor_; }
-  void ring(uint64_t key);
+  void notify(uint64_t key);
   std::vector<uint64_t> take();
 
  private:
@@ -39,11 +39,11 @@ class Bell {
 };
 
 // Keeps a Python buffer where it is. Made and destroyed with the GIL.
-class Loan {
+class PinnedBuffer {
  public:
-  Loan(nb::handle buffer, bool writable);
-  Loan(const Loan&) = delete;
-  ~Loan() { PyBuffer_Release(&view_); }
+  PinnedBuffer(nb::handle buffer, bool writable);
+  PinnedBuffer(const PinnedBuffer&) = delete;
+  ~PinnedBuffer() { PyBuffer_Release(&view_); }
 
   std::span<std::byte> bytes() const {
     return {static_cast<std::byte*>(view_.buf), static_cast<size_t>(view_.len)};
@@ -75,7 +75,7 @@ class Call {
   }
 
   bool has_ended() const;
-  void ring_at_end(std::shared_ptr<Bell> bell, uint64_t key);
+  void notify_at_end(std::shared_ptr<Notifier> notifier, uint64_t key);
   // Once, after the end: gives the buffer back, and returns the value or throws the Error.
   nb::object finish();
 
@@ -88,12 +88,12 @@ class Call {
     std::condition_variable changed;
     bool ended = false;
     Outcome outcome;
-    std::shared_ptr<Bell> bell;
+    std::shared_ptr<Notifier> notifier;
     uint64_t key = 0;
   };
 
   ProcessBound<std::shared_ptr<State>> state_;
-  std::unique_ptr<Loan> loan_;
+  std::unique_ptr<PinnedBuffer> pinned_;
   std::optional<ProcessBound<Session>> borrower_;
 };
 

@@ -20,8 +20,8 @@ using BoundStream = ProcessBound<BlockStream>;
 using TimeoutMs = std::optional<int64_t>;
 
 // Not nanobind's own shared_ptr, whose last owner takes the GIL: that may be the client's thread.
-struct SharedBell {
-  std::shared_ptr<Bell> bell = std::make_shared<Bell>();
+struct SharedNotifier {
+  std::shared_ptr<Notifier> notifier = std::make_shared<Notifier>();
 };
 
 Timeout timeout_of(TimeoutMs ms) { return ms ? Timeout(milliseconds(*ms)) : std::nullopt; }
@@ -264,14 +264,14 @@ NB_MODULE(_native, module) {
   nb::register_exception_translator(set_python_error);
   module.attr("USUAL_BLOCK_BYTES") = kUsualBlockBytes;
   module.attr("MAX_BLOCK_BYTES") = kMaxBlockBytes;
-  nb::class_<SharedBell>(module, "Bell")
+  nb::class_<SharedNotifier>(module, "Notifier")
       .def(nb::init<>())
-      .def("fileno", [](SharedBell& shared) { return shared.bell->fileno(); })
-      .def("take", [](SharedBell& shared) { return shared.bell->take(); });
+      .def("fileno", [](SharedNotifier& shared) { return shared.notifier->fileno(); })
+      .def("take", [](SharedNotifier& shared) { return shared.notifier->take(); });
   nb::class_<Call>(module, "Call")
       .def("has_ended", &Call::has_ended)
-      .def("ring_at_end",
-           [](Call& call, SharedBell& shared, uint64_t key) { call.ring_at_end(shared.bell, key); })
+      .def("notify_at_end", [](Call& call, SharedNotifier& shared,
+                               uint64_t key) { call.notify_at_end(shared.notifier, key); })
       .def("finish", &Call::finish);
   bind_client(module);
   bind_session(module);

@@ -7,7 +7,7 @@ import itertools
 import select
 from typing import TypeVar
 
-from ._native import Bell, Call
+from ._native import Call, Notifier
 
 T = TypeVar("T")
 
@@ -17,26 +17,26 @@ _CHECK_SIGNALS_MS = 100
 
 def wait(call: Call[T]) -> T:
     if not call.has_ended():
-        bell = Bell()
+        notifier = Notifier()
         poll = select.poll()
-        poll.register(bell, select.POLLIN)
-        call.ring_at_end(bell, 0)
+        poll.register(notifier, select.POLLIN)
+        call.notify_at_end(notifier, 0)
         while not call.has_ended():
             poll.poll(_CHECK_SIGNALS_MS)
     return call.finish()
 
 
 class _Listener:
-    """One bell for all the calls that one event loop waits for."""
+    """One notifier for all the calls that one event loop waits for."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop):
-        self.bell = Bell()
+        self.notifier = Notifier()
         self.keys = itertools.count()
         self.waiting: dict[int, asyncio.Future[None]] = {}
-        loop.add_reader(self.bell.fileno(), self._on_ring)
+        loop.add_reader(self.notifier.fileno(), self._on_notify)
 
-    def _on_ring(self) -> None:
-        for key in self.bell.take():
+    def _on_notify(self) -> None:
+        for key in self.notifier.take():
             ended = self.waiting.get(key)
             if ended is not None and not ended.done():
                 ended.set_result(None)
@@ -56,10 +56,10 @@ class Waiter:
         key = next(listener.keys)
         listener.waiting[key] = loop.create_future()
         try:
-            call.ring_at_end(listener.bell, key)
+            call.notify_at_end(listener.notifier, key)
             await listener.waiting[key]
         finally:
             del listener.waiting[key]
             if not listener.waiting:
-                loop.remove_reader(self._listeners.pop(loop).bell.fileno())
+                loop.remove_reader(self._listeners.pop(loop).notifier.fileno())
         return call.finish()

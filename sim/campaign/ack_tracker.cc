@@ -5,8 +5,8 @@
 
 namespace shardkeep::sim {
 
-Receipts::Receipts(Cluster& cluster) {
-  cluster.network().tap([this](const Packet& packet) { overhear(packet); });
+AckTracker::AckTracker(Cluster& cluster) {
+  cluster.network().tap([this](const Packet& packet) { observe(packet); });
   cluster.tap_manifests([this](const wire::Manifest& manifest) {
     const auto note = [this](const wire::Extent& extent) {
       k_[ExtentId{extent.id()}] = static_cast<int>(extent.code().k());
@@ -16,7 +16,7 @@ Receipts::Receipts(Cluster& cluster) {
   });
 }
 
-int Receipts::margin_of(ByteView block) const {
+int AckTracker::margin_of(ByteView block) const {
   int margin = -1;
   const auto found = by_checksum_.find(checksum(block));
   if (found == by_checksum_.end()) return margin;
@@ -29,7 +29,7 @@ int Receipts::margin_of(ByteView block) const {
   return margin;
 }
 
-void Receipts::overhear(const Packet& packet) {
+void AckTracker::observe(const Packet& packet) {
   if (packet.reply == nullptr || packet.reply->status() != wire::Reply::OK) return;
   if (!packet.request->has_put()) return;
   const wire::Put& put = packet.request->put();

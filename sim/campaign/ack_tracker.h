@@ -9,9 +9,9 @@
 
 namespace shardkeep::sim {
 
-class Receipts {
+class AckTracker {
  public:
-  explicit Receipts(Cluster& cluster);
+  explicit AckTracker(Cluster& cluster);
 
   // How many racks the best-placed record with these bytes could do without. Negative if it has
   // fewer than k fragments in distinct racks.
@@ -24,7 +24,7 @@ class Receipts {
   };
   using Records = std::map<std::pair<ExtentId, RecordId>, Spread>;
 
-  void overhear(const Packet& packet);
+  void observe(const Packet& packet);
 
   std::map<ExtentId, int> k_;
   std::map<uint64_t, Records> by_checksum_;

@@ -6,9 +6,9 @@
 
 namespace shardkeep::sim {
 
-class Audit {
+class ConvergenceCheck {
  public:
-  Audit(Court& court, const Mix& mix, Workload& workload);
+  ConvergenceCheck(OracleContext& ctx, const SeedConfig& config, Workload& workload);
 
   // Calls end, redundancy returns, owners work again, and a resume finds every block.
   void after_round();
@@ -21,13 +21,13 @@ class Audit {
  private:
   using Session = Workload::Session;
 
-  void look_after(Session& session);
-  bool refresh(Session& session, const TenurePtr& observer);
-  std::string shortfall(Session& session, const TenurePtr& observer);
-  std::string garbage(Session& session, const TenurePtr& observer);
-  void try_owner(Session& session, const TenurePtr& owner);
-  std::string overfull_extent(Session& session, const TenurePtr& owner);
-  bool has_lost_blocks(Session& session, const TenurePtr& handle);
+  void check_session(Session& session);
+  bool refresh(Session& session, const TrackedHandlePtr& observer);
+  std::string shortfall(Session& session, const TrackedHandlePtr& observer);
+  std::string garbage(Session& session, const TrackedHandlePtr& observer);
+  void try_owner(Session& session, const TrackedHandlePtr& owner);
+  std::string overfull_extent(Session& session, const TrackedHandlePtr& owner);
+  bool has_lost_blocks(Session& session, const TrackedHandlePtr& handle);
   void reboot_in_turn();
   void salvage(Session& session);
   void recover(Session& session, uint32_t salvaged_blocks);
@@ -35,15 +35,15 @@ class Audit {
   std::string remains();
 
   // Each tries again after an answer that leaves the matter open, and does not accept one for ever.
-  Status insist(const std::string& what, const std::function<void(Referee::Then)>& call);
-  Result<TenurePtr> get_handle(Session& session, bool as_owner);
+  Status retry(const std::string& what, const std::function<void(Oracle::Then)>& call);
+  Result<TrackedHandlePtr> get_handle(Session& session, bool as_owner);
   // `problem` is empty once all is well.
   void await(Duration limit, const std::function<std::string()>& problem);
   bool is_short_of_memory();
 
-  Court& court_;
+  OracleContext& ctx_;
   Cluster& cluster_;
-  const Mix& mix_;
+  const SeedConfig& config_;
   Workload& workload_;
   int names_given_ = 0;
 };

@@ -23,18 +23,18 @@ std::vector<FragmentLocation> fragments_of(Node& node) {
 
 }  // namespace
 
-Damage::Damage(Cluster& cluster) : cluster_(cluster) {
-  cluster.network().tap_mishaps([this](const Packet& packet) {
-    mishap_at_[std::minmax(packet.from->index, packet.to->index)] = cluster_.world().now();
+FaultLedger::FaultLedger(Cluster& cluster) : cluster_(cluster) {
+  cluster.network().tap_packet_faults([this](const Packet& packet) {
+    packet_fault_at_[std::minmax(packet.from->index, packet.to->index)] = cluster_.world().now();
   });
-  cluster.network().tap([this](const Packet& packet) { overhear(packet); });
+  cluster.network().tap([this](const Packet& packet) { observe(packet); });
   cluster.tap_manifests([this](const wire::Manifest& manifest) {
     session_of_[ExtentId{open_extent(manifest).id()}] = manifest.name();
   });
   watch();
 }
 
-void Damage::overhear(const Packet& packet) {
+void FaultLedger::observe(const Packet& packet) {
   if (packet.reply != nullptr && packet.reply->status() == wire::Reply::FULL) {
     short_of_room_at_ = cluster_.world().now();
   }
@@ -43,71 +43,73 @@ void Damage::overhear(const Packet& packet) {
   }
 }
 
-bool Damage::was_short_of_room(Duration since) const { return short_of_room_at_ >= since - kSlack; }
+bool FaultLedger::was_short_of_room(Duration since) const {
+  return short_of_room_at_ >= since - kSlack;
+}
 
-bool Damage::was_being_deleted(const std::string& session, Duration since) const {
+bool FaultLedger::was_being_deleted(const std::string& session, Duration since) const {
   return happened(being_deleted_at_, session, since);
 }
 
-std::shared_ptr<void> Damage::upset() { return begin(upsets_); }
-std::shared_ptr<void> Damage::fill_etcd() { return begin(full_etcd_); }
+std::shared_ptr<void> FaultLedger::disrupt() { return begin(disruptions_); }
+std::shared_ptr<void> FaultLedger::fill_etcd() { return begin(full_etcd_); }
 
-std::shared_ptr<void> Damage::begin(Spells& spells) {
-  ++spells.in_progress;
-  return {nullptr, [this, &spells](void*) {
-            --spells.in_progress;
-            spells.last_ended = cluster_.world().now();
+std::shared_ptr<void> FaultLedger::begin(Episodes& episodes) {
+  ++episodes.in_progress;
+  return {nullptr, [this, &episodes](void*) {
+            --episodes.in_progress;
+            episodes.last_ended = cluster_.world().now();
           }};
 }
 
-bool Damage::lasted_until(const Spells& spells, Duration since) {
-  return spells.in_progress > 0 || spells.last_ended >= since - kSlack;
+bool FaultLedger::lasted_until(const Episodes& episodes, Duration since) {
+  return episodes.in_progress > 0 || episodes.last_ended >= since - kSlack;
 }
 
 // Fragments that shared the rack at one time count once, since they should not have.
-void Damage::note_destroyed(Node& node) {
+void FaultLedger::note_destroyed(Node& node) {
   destroyed_.insert(node.rack());
-  Takings& takings = takings_[node.rack()];
+  RackLosses& losses = losses_[node.rack()];
   std::set<Record> taken;
   for (const FragmentLocation& fragment : fragments_of(node)) {
     const Record record{fragment.extent, fragment.record};
-    if (!takings[record].slots.contains(fragment.slot)) taken.insert(record);
+    if (!losses[record].slots.contains(fragment.slot)) taken.insert(record);
   }
-  for (const Record& record : taken) ++takings[record].times;
+  for (const Record& record : taken) ++losses[record].times;
   for (Node& neighbour : cluster_.nodes()) {
     if (neighbour.rack() != node.rack()) continue;
     for (const FragmentLocation& fragment : fragments_of(neighbour)) {
       const Record record{fragment.extent, fragment.record};
-      if (taken.contains(record)) takings[record].slots.insert(fragment.slot);
+      if (taken.contains(record)) losses[record].slots.insert(fragment.slot);
     }
   }
 }
 
-int Damage::taken_again(ExtentId extent, RecordId record) const {
+int FaultLedger::lost_again(ExtentId extent, RecordId record) const {
   int again = 0;
-  for (const auto& [rack, takings] : takings_) {
-    const auto found = takings.find({extent, record});
-    if (found != takings.end()) again += found->second.times - 1;
+  for (const auto& [rack, losses] : losses_) {
+    const auto found = losses.find({extent, record});
+    if (found != losses.end()) again += found->second.times - 1;
   }
   return again;
 }
 
-void Damage::forgive() {
-  takings_.clear();
+void FaultLedger::reset_after_repair() {
+  losses_.clear();
   destroyed_.clear();
   restarted_.clear();
 }
 
-Racks Damage::without_fragments(const Host& client, Duration since) const {
+Racks FaultLedger::without_fragments(const Host& client, Duration since) const {
   return with_silent(destroyed_, client, since);
 }
 
-Racks Damage::without_votes(const Host& client, Duration since) const {
+Racks FaultLedger::without_votes(const Host& client, Duration since) const {
   return with_silent(restarted_, client, since);
 }
 
 // A node that has been started may take a while to answer.
-void Damage::watch() {
+void FaultLedger::watch() {
   for (const Node& node : cluster_.nodes()) {
     if (!node.is_answering()) note_silent(node);
   }
@@ -122,12 +124,13 @@ void Damage::watch() {
   watch_ = cluster_.world().scheduler().after(kWatchInterval, [this] { watch(); });
 }
 
-Racks Damage::with_silent(Racks racks, const Host& client, Duration since) const {
+Racks FaultLedger::with_silent(Racks racks, const Host& client, Duration since) const {
   for (const Node& node : cluster_.nodes()) {
     const size_t index = node.host().index;
     if (retired_.contains(index)) continue;
     if (!node.is_answering() || happened(silent_at_, index, since) ||
-        happened<std::pair<size_t, size_t>>(mishap_at_, std::minmax(index, client.index), since)) {
+        happened<std::pair<size_t, size_t>>(packet_fault_at_, std::minmax(index, client.index),
+                                            since)) {
       racks.insert(node.rack());
     }
   }

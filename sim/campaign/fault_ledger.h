@@ -11,9 +11,9 @@ namespace shardkeep::sim {
 
 using Racks = std::set<std::string>;
 
-class Damage {
+class FaultLedger {
  public:
-  explicit Damage(Cluster& cluster);
+  explicit FaultLedger(Cluster& cluster);
 
   // Some of the node's fragments are gone for good.
   void note_destroyed(Node& node);
@@ -25,11 +25,11 @@ class Damage {
   // It has been paused or down until now.
   void note_silent(const Node& node) { silent_at_[node.host().index] = cluster_.world().now(); }
   // Trouble that is no one rack's: with etcd, with a client, or with the network at large.
-  [[nodiscard]] std::shared_ptr<void> upset();
+  [[nodiscard]] std::shared_ptr<void> disrupt();
   // etcd refuses writes until the result is dropped.
   [[nodiscard]] std::shared_ptr<void> fill_etcd();
   // Redundancy has been seen to be whole again.
-  void forgive();
+  void reset_after_repair();
 
   size_t retired() const { return retired_.size(); }
   const Racks& destroyed() const { return destroyed_; }
@@ -39,8 +39,8 @@ class Damage {
   Racks without_votes(const Host& client, Duration since) const;
   // A rack that is destroyed, is given another slot and is destroyed again takes two of a record's
   // fragments. These are the ones beyond each rack's first.
-  int taken_again(ExtentId extent, RecordId record) const;
-  bool was_upset(Duration since) const { return lasted_until(upsets_, since); }
+  int lost_again(ExtentId extent, RecordId record) const;
+  bool was_disrupted(Duration since) const { return lasted_until(disruptions_, since); }
   bool was_etcd_full(Duration since) const { return lasted_until(full_etcd_, since); }
   // Whether some node has refused a request for lack of memory.
   bool was_short_of_room(Duration since) const;
@@ -50,38 +50,38 @@ class Damage {
 
  private:
   using Record = std::pair<ExtentId, RecordId>;
-  struct Taking {
+  struct RackLoss {
     int times = 0;
     std::set<uint32_t> slots;  // That were anywhere in the rack at those times.
   };
-  using Takings = std::map<Record, Taking>;
+  using RackLosses = std::map<Record, RackLoss>;
 
-  // Spells of one kind of trouble, which may overlap.
-  struct Spells {
+  // Episodes of one kind of trouble, which may overlap.
+  struct Episodes {
     int in_progress = 0;
     Duration last_ended = -1h;
   };
 
-  std::shared_ptr<void> begin(Spells& spells);
-  static bool lasted_until(const Spells& spells, Duration since);
-  void overhear(const Packet& packet);
+  std::shared_ptr<void> begin(Episodes& episodes);
+  static bool lasted_until(const Episodes& episodes, Duration since);
+  void observe(const Packet& packet);
   void watch();
   Racks with_silent(Racks racks, const Host& client, Duration since) const;
 
   Cluster& cluster_;
   Racks destroyed_;
   Racks restarted_;
-  std::map<std::string, Takings> takings_;  // By rack.
+  std::map<std::string, RackLosses> losses_;  // By rack.
   // By the hosts' indexes.
   std::set<size_t> retired_;
   std::map<size_t, Duration> silent_at_;
-  std::map<std::pair<size_t, size_t>, Duration> mishap_at_;
+  std::map<std::pair<size_t, size_t>, Duration> packet_fault_at_;
   std::map<ExtentId, std::string> session_of_;
   std::set<ExtentId> sent_a_deletion_;
   std::map<std::string, Duration> being_deleted_at_;
   Duration short_of_room_at_ = -1h;
-  Spells upsets_;
-  Spells full_etcd_;
+  Episodes disruptions_;
+  Episodes full_etcd_;
   Pending watch_;
 };
 

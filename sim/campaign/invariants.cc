@@ -1,4 +1,4 @@
-// The promises, as rulings on answers.
+// The promises, as invariants on answers.
 #include <algorithm>
 
 #include "sim/campaign/contents.h"
@@ -9,25 +9,25 @@ namespace shardkeep::sim {
 namespace {
 
 // Shorter blocks may have the same bytes by chance.
-constexpr size_t kTellingBytes = 8;
+constexpr size_t kMinDistinctBytes = 8;
 constexpr Duration kAmpleTime = 8s;
 
 bool is_lost_end(const Error& error) {
   return error.code == ErrorCode::kLost && error.lost_blocks.empty();
 }
 
-bool is_its_session(const Tenure& tenure, const State& state) {
-  return tenure.creators == std::set{state.created_by};
+bool is_its_session(const TrackedHandle& tracked, const State& state) {
+  return tracked.creators == std::set{state.created_by};
 }
 
 }  // namespace
 
-int Court::tolerance(bool critical) const {
+int OracleContext::tolerance(bool critical) const {
   const auto promised = static_cast<int>(cluster.shape().server.founding.tolerance());
   return critical ? promised : std::max(1, promised - 1);
 }
 
-Model::Test Referee::looks_like(const Handle& handle) {
+Model::Test Oracle::looks_like(const Handle& handle) {
   return [&log = handle.log()](const State& state) {
     if (!state.exists() || state.blocks.size() != log.table().size()) return false;
     for (uint32_t index = 0; index < state.blocks.size(); ++index) {
@@ -41,7 +41,7 @@ Model::Test Referee::looks_like(const Handle& handle) {
   };
 }
 
-std::string Referee::describe(const Handle& handle) {
+std::string Oracle::describe(const Handle& handle) {
   std::string text = "the blocks";
   for (uint32_t index = 0; index < handle.log().table().size(); ++index) {
     const BlockInfo info = handle.log().table().info(index);
@@ -51,60 +51,60 @@ std::string Referee::describe(const Handle& handle) {
 }
 
 // An owner sees only what was so while it was the owner.
-bool Referee::sees(const Call& call, const Model::Test& test) {
-  const Tenure& tenure = *call.tenure;
-  require(call.number < tenure.fenced_before, call, "the handle had been fenced for good");
+bool Oracle::sees(const Call& call, const Model::Test& test) {
+  const TrackedHandle& tracked = *call.tracked;
+  require(call.number < tracked.fenced_before, call, "the handle had been fenced for good");
   return model_.saw(call.number, [&](const State& state) {
-    return (!tenure.owns || state.owner == tenure.number) && test(state);
+    return (!tracked.owns || state.owner == tracked.number) && test(state);
   });
 }
 
-void Referee::judge_view(const Call& call, const Handle& handle) {
+void Oracle::check_view(const Call& call, const Handle& handle) {
   if (model_.saw(call.number, looks_like(handle))) return;
   require(false, call, "its handle shows " + describe(handle));
 }
 
-void Referee::judge_write(const Call& call, const Edit& change, ByteView bytes,
-                          const Result<uint32_t>& index) {
+void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
+                         const Result<uint32_t>& index) {
   // Within the tolerance, only a write that finds its nodes full has to wait for a roll, and so for
   // etcd.
   const bool needed_etcd =
-      court_.damage.was_etcd_full(call.since) && court_.damage.was_short_of_room(call.since);
+      ctx_.ledger.was_etcd_full(call.since) && ctx_.ledger.was_short_of_room(call.since);
   const bool timed_out = index.is(ErrorCode::kInDoubt) || index.is(ErrorCode::kUnavailable);
-  if (timed_out && !needed_etcd) judge_timeout(call);
-  Tenure& tenure = *call.tenure;
+  if (timed_out && !needed_etcd) check_timeout(call);
+  TrackedHandle& tracked = *call.tracked;
   using Outcome = PipelineCheck::Outcome;
   const Outcome failure = index.is(ErrorCode::kInDoubt) ? Outcome::kInDoubt : Outcome::kRefused;
-  require(tenure.pipeline.end(call.number, index ? Outcome::kAcknowledged : failure), call,
+  require(tracked.pipeline.end(call.number, index ? Outcome::kAcknowledged : failure), call,
           "its pipeline has a hole");
   if (index.is(ErrorCode::kInDoubt)) return;
   const bool is_append = change.kind == Edit::Kind::kAppend;
   if (!index) {
     require(model_.refused(call.number), call, "it failed for sure, and has been seen");
     if (index.is(ErrorCode::kFenced) || is_lost_end(index.error()))
-      judge_error(call, index.error());
+      check_error(call, index.error());
     return;
   }
-  const std::string excess = find_excess(change, *index, court_.cluster.shape().limits);
+  const std::string excess = find_excess(change, *index, ctx_.cluster.shape().limits);
   require(excess.empty(), call, excess);
-  require(call.number < tenure.fenced_before, call, "the handle had been fenced for good");
+  require(call.number < tracked.fenced_before, call, "the handle had been fenced for good");
   require(model_.acknowledged(call.number, is_append ? std::optional(*index + 1) : std::nullopt),
           call, fmt::format("it was acknowledged, with index {}", *index));
-  tenure.last_acknowledged = call.number;
-  if (bytes.size() >= kTellingBytes) judge_placement(call, *index, bytes);
-  judge_view(call, *tenure.handle.lock());
+  tracked.last_acknowledged = call.number;
+  if (bytes.size() >= kMinDistinctBytes) check_placement(call, *index, bytes);
+  check_view(call, *tracked.handle.lock());
 }
 
-void Referee::judge_placement(const Call& call, uint32_t index, ByteView bytes) {
+void Oracle::check_placement(const Call& call, uint32_t index, ByteView bytes) {
   const bool critical = !model_.could_see(call.number, [&](const State& state) {
     return state.last_write == call.number && !state.blocks.at(index).critical;
   });
-  const int margin = court_.receipts.margin_of(bytes);
-  if (margin >= court_.tolerance(critical)) return;
+  const int margin = ctx_.acks.margin_of(bytes);
+  if (margin >= ctx_.tolerance(critical)) return;
   require(false, call, fmt::format("it was acknowledged with a margin of {} racks", margin));
 }
 
-void Referee::judge_block(const Call& call, uint32_t index, const Block& block) {
+void Oracle::check_block(const Call& call, uint32_t index, const Block& block) {
   const bool right = sees(call, [&](const State& state) {
     if (index >= state.blocks.size()) return false;
     const BlockState& expected = state.blocks[index];
@@ -118,71 +118,70 @@ void Referee::judge_block(const Call& call, uint32_t index, const Block& block) 
                       was_ever_written(block.data) ? "are stale or deposed" : "nobody wrote"));
 }
 
-void Referee::judge_error(const Call& call, const Error& error, std::optional<uint32_t> index) {
-  if (error.code == ErrorCode::kFenced) return judge_fenced(call);
-  if (error.code == ErrorCode::kUnavailable) return judge_timeout(call);
+void Oracle::check_error(const Call& call, const Error& error, std::optional<uint32_t> index) {
+  if (error.code == ErrorCode::kFenced) return check_fenced(call);
+  if (error.code == ErrorCode::kUnavailable) return check_timeout(call);
   if (error.code == ErrorCode::kNotFound) {
     const auto lacks_it = [&](const State& state) {
       return !state.exists() || (index && *index >= state.blocks.size()) ||
              // A handle stays with its session, whatever takes the name later.
-             (call.tenure && !is_its_session(*call.tenure, state));
+             (call.tracked && !is_its_session(*call.tracked, state));
     };
     require(model_.saw(call.number, lacks_it), call, "what it did not find was there");
   } else if (is_lost_end(error)) {
     // Silence excuses only an answer that says that the nodes may return.
-    const Racks racks = error.may_return
-                            ? court_.damage.without_votes(call.client.host(), call.since)
-                            : court_.damage.restarted();
-    require(std::ssize(racks) > court_.tolerance(true), call,
+    const Racks racks = error.may_return ? ctx_.ledger.without_votes(call.client.host(), call.since)
+                                         : ctx_.ledger.restarted();
+    require(std::ssize(racks) > ctx_.tolerance(true), call,
             fmt::format("the end of the log is lost, with only {} racks out", racks.size()));
   } else if (error.code == ErrorCode::kLost) {
-    for (const uint32_t lost : error.lost_blocks) judge_lost_block(call, lost);
+    for (const uint32_t lost : error.lost_blocks) check_lost_block(call, lost);
   }
 }
 
 // Failures within the tolerance cost a moment, not the call.
-void Referee::judge_timeout(const Call& call) {
-  const Damage& damage = court_.damage;
-  if (court_.cluster.world().now() - call.since < kAmpleTime || damage.was_upset(call.since))
+void Oracle::check_timeout(const Call& call) {
+  const FaultLedger& ledger = ctx_.ledger;
+  if (ctx_.cluster.world().now() - call.since < kAmpleTime || ledger.was_disrupted(call.since))
     return;
   // A session whose deletion has been decided answers nobody until etcd has forgotten it.
-  if (damage.was_etcd_full(call.since) && damage.was_being_deleted(name_, call.since)) return;
-  Racks racks = damage.without_votes(call.client.host(), call.since);
-  racks.insert(damage.destroyed().begin(), damage.destroyed().end());
-  require(std::ssize(racks) > court_.tolerance(false), call,
+  if (ledger.was_etcd_full(call.since) && ledger.was_being_deleted(name_, call.since)) return;
+  Racks racks = ledger.without_votes(call.client.host(), call.since);
+  racks.insert(ledger.destroyed().begin(), ledger.destroyed().end());
+  require(std::ssize(racks) > ctx_.tolerance(false), call,
           fmt::format("it timed out, with only {} racks out", racks.size()));
 }
 
-void Referee::judge_lost_block(const Call& call, uint32_t index) {
+void Oracle::check_lost_block(const Call& call, uint32_t index) {
   const bool critical = !model_.could_see(call.number, [&](const State& state) {
     return index < state.blocks.size() && !state.blocks[index].critical;
   });
-  const Racks racks = court_.damage.without_fragments(call.client.host(), call.since);
-  const auto handle = call.tenure ? call.tenure->handle.lock() : nullptr;
+  const Racks racks = ctx_.ledger.without_fragments(call.client.host(), call.since);
+  const auto handle = call.tracked ? call.tracked->handle.lock() : nullptr;
   const Version* version = handle ? handle->log().certain_version(index) : nullptr;
-  const int again = version ? court_.damage.taken_again(version->extent, version->record()) : 0;
-  require(std::ssize(racks) + again > court_.tolerance(critical), call,
+  const int again = version ? ctx_.ledger.lost_again(version->extent, version->record()) : 0;
+  require(std::ssize(racks) + again > ctx_.tolerance(critical), call,
           fmt::format("{} block {} is lost, with only {} racks out", critical ? "critical" : "bulk",
                       index, racks.size()));
 }
 
-void Referee::judge_fenced(const Call& call) {
-  const CallNumber handle = call.tenure ? call.tenure->number : call.number;
+void Oracle::check_fenced(const Call& call) {
+  const CallNumber handle = call.tracked ? call.tracked->number : call.number;
   const bool had_rival = std::ranges::any_of(
       rivals_, [&](const auto& rival) { return rival.first != handle && rival.second >= handle; });
   require(had_rival, call, "nobody tried to take the session away");
-  if (call.tenure) {
-    call.tenure->fenced_before = std::min(call.tenure->fenced_before, latest_call_ + 1);
+  if (call.tracked) {
+    call.tracked->fenced_before = std::min(call.tracked->fenced_before, latest_call_ + 1);
   }
 }
 
-void Referee::judge_stream_error(const Call& call, const Error& error) {
+void Oracle::check_stream_error(const Call& call, const Error& error) {
   // A block that it was going to yield may have been truncated since.
-  judge_error(call, error, error.code == ErrorCode::kNotFound ? UINT32_MAX : 0);
+  check_error(call, error, error.code == ErrorCode::kNotFound ? UINT32_MAX : 0);
 }
 
 // Blocks may drop out of a stream by being truncated meanwhile, and in no other way.
-void Referee::judge_stream_end(const Call& call, const Streaming& streaming) {
+void Oracle::check_stream_end(const Call& call, const Streaming& streaming) {
   if (streaming.which == Blocks::kBulk) return;
   const bool complete = model_.could_see(call.number, [&](const State& state) {
     for (uint32_t index = 0; index < state.blocks.size(); ++index) {
@@ -195,9 +194,9 @@ void Referee::judge_stream_end(const Call& call, const Streaming& streaming) {
   require(complete, call, "it left blocks out");
 }
 
-void Referee::require(bool holds, const Call& call, std::string_view otherwise) {
+void Oracle::require(bool holds, const Call& call, std::string_view otherwise) {
   if (holds) return;
-  court_.verdict.violation(fmt::format("{}: {}{}", call.describe(), otherwise, model_.describe()));
+  ctx_.verdict.violation(fmt::format("{}: {}{}", call.describe(), otherwise, model_.describe()));
 }
 
 }  // namespace shardkeep::sim

@@ -13,10 +13,10 @@ constexpr std::array<std::byte, 8> kBlock{};
 
 }  // namespace
 
-Mortals::Mortals(Court& court, const Mix& mix)
-    : court_(court),
-      cluster_(court.cluster),
-      mix_(mix),
+Mortals::Mortals(OracleContext& ctx, const SeedConfig& config)
+    : ctx_(ctx),
+      cluster_(ctx.cluster),
+      config_(config),
       client_(cluster_.client("client-0")),
       random_(cluster_.world().random().next()) {
   cluster_.etcd().tap([this](const KvTxn& txn) { on_commit(txn); });
@@ -25,9 +25,9 @@ Mortals::Mortals(Court& court, const Mix& mix)
 Mortals::~Mortals() { client_.crash(); }
 
 void Mortals::act_later() {
-  if (mix_.longest_ttl == 0s) return;
-  const Duration gap = spread(random_, 10ms, mix_.round_length / 2);
-  next_deed_ = cluster_.world().scheduler().after(gap, [this] {
+  if (config_.longest_ttl == 0s) return;
+  const Duration gap = spread(random_, 10ms, config_.round_length / 2);
+  next_action_ = cluster_.world().scheduler().after(gap, [this] {
     act_later();
     if (!client_.process().is_running()) return;
     const bool creates =
@@ -39,7 +39,7 @@ void Mortals::act_later() {
 // Each name is created once, so that a deletion belongs to a known session.
 void Mortals::create() {
   const auto ttl =
-      std::chrono::ceil<std::chrono::milliseconds>(spread(random_, 200ms, mix_.longest_ttl));
+      std::chrono::ceil<std::chrono::milliseconds>(spread(random_, 200ms, config_.longest_ttl));
   Session& session = sessions_.emplace_back(Session{fmt::format("t{}", sessions_.size()), ttl});
   client_.create(session.name, {.ttl = ttl}, kCallTimeout,
                  [this, &session, began = cluster_.world().now()](Result<HandlePtr> handle) {
@@ -68,7 +68,7 @@ void Mortals::use(Session& session) {
 
 void Mortals::note_use(Session& session, Duration began) {
   session.used_at = std::max(session.used_at.value_or(began), began);
-  judge(session);
+  check(session);
 }
 
 void Mortals::on_commit(const KvTxn& txn) {
@@ -78,17 +78,17 @@ void Mortals::on_commit(const KvTxn& txn) {
     };
     if (session.is_given_up || !std::ranges::any_of(txn.writes, deletes_it)) continue;
     session.expired_at = cluster_.world().now();
-    judge(session);
+    check(session);
   }
 }
 
 // A node whose clock runs fast is early by as much.
-void Mortals::judge(const Session& session) {
+void Mortals::check(const Session& session) {
   if (!session.used_at || !session.expired_at) return;
   const Duration idle = *session.expired_at - *session.used_at;
-  if (idle + idle / 1000 * mix_.max_skew_ppm / 1000 >= session.ttl) return;
-  court_.verdict.violation(fmt::format("{} expired {} ms after it was used, with {} ms to live",
-                                       session.name, idle / 1ms, session.ttl / 1ms));
+  if (idle + idle / 1000 * config_.max_skew_ppm / 1000 >= session.ttl) return;
+  ctx_.verdict.violation(fmt::format("{} expired {} ms after it was used, with {} ms to live",
+                                     session.name, idle / 1ms, session.ttl / 1ms));
 }
 
 std::string Mortals::overdue() {

@@ -12,11 +12,11 @@ namespace shardkeep::sim {
 
 class Mortals {
  public:
-  Mortals(Court& court, const Mix& mix);
+  Mortals(OracleContext& ctx, const SeedConfig& config);
   ~Mortals();
 
   void start() { act_later(); }
-  void stop() { next_deed_.reset(); }
+  void stop() { next_action_.reset(); }
 
   // Empty, or a session that should have expired and has not. It removes those that never will:
   // they are reported as lost, and some node may still have a part of them.
@@ -37,16 +37,16 @@ class Mortals {
   void use(Session& session);
   void note_use(Session& session, Duration began);
   void on_commit(const KvTxn& txn);
-  void judge(const Session& session);
+  void check(const Session& session);
   bool may_have_remains(const wire::Manifest& manifest);
 
-  Court& court_;
+  OracleContext& ctx_;
   Cluster& cluster_;
-  const Mix& mix_;
+  const SeedConfig& config_;
   Client& client_;
   Random random_;
   std::deque<Session> sessions_;
-  Pending next_deed_;
+  Pending next_action_;
 };
 
 // Whether some node's report names the session as one that repair cannot put right.

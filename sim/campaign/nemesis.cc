@@ -45,59 +45,60 @@ std::string names_of(const std::vector<Host*>& hosts) {
 
 }  // namespace
 
-Nemesis::Nemesis(Cluster& cluster, const Mix& mix, Damage& damage)
+Nemesis::Nemesis(Cluster& cluster, const SeedConfig& config, FaultLedger& ledger)
     : cluster_(cluster),
-      mix_(mix),
-      damage_(damage),
-      operator_(cluster, damage),
+      config_(config),
+      ledger_(ledger),
+      operator_(cluster, ledger),
       trace_(cluster.world().trace()),
       random_(cluster.world().random().next()) {
-  cluster.network().tap([this](const Packet& packet) { ambush(packet); });
+  cluster.network().tap([this](const Packet& packet) { inject_at_critical_step(packet); });
 }
 
 void Nemesis::start() {
-  cluster_.etcd().habits() = mix_.etcd;
-  if (mix_.etcd.late_chance > 0) wound(mix_.round_length, [upset = damage_.upset()] {});
-  if (!mix_.faults.empty()) strike_later();
+  cluster_.etcd().behaviour() = config_.etcd;
+  if (config_.etcd.late_chance > 0)
+    heal_later(config_.round_length, [disrupt = ledger_.disrupt()] {});
+  if (!config_.faults.empty()) inject_later();
 }
 
 void Nemesis::stop() {
-  next_strike_.reset();
-  ambush_.reset();
-  while (!wounds_.empty()) heal(wounds_.begin()->first);
-  cluster_.etcd().habits() = {.commit_time = mix_.etcd.commit_time};
+  next_fault_.reset();
+  targeted_fault_.reset();
+  while (!active_faults_.empty()) heal(active_faults_.begin()->first);
+  cluster_.etcd().behaviour() = {.commit_time = config_.etcd.commit_time};
 }
 
-void Nemesis::strike_later() {
+void Nemesis::inject_later() {
   // Faults come in bursts as well as alone.
   const Duration gap =
-      chance(random_, 0.3) ? spread(random_, 100us, 100ms) : random_.around(mix_.fault_gap);
-  next_strike_ = cluster_.world().scheduler().after(gap, [this] {
-    strike_later();
-    strike(one_of(random_, mix_.faults), nullptr);
+      chance(random_, 0.3) ? spread(random_, 100us, 100ms) : random_.around(config_.fault_gap);
+  next_fault_ = cluster_.world().scheduler().after(gap, [this] {
+    inject_later();
+    inject(one_of(random_, config_.faults), nullptr);
   });
 }
 
-void Nemesis::ambush(const Packet& packet) {
-  if (!next_strike_ || ambush_ || !is_delicate(packet)) return;
-  if (!chance(random_, mix_.ambush_chance)) return;
+void Nemesis::inject_at_critical_step(const Packet& packet) {
+  if (!next_fault_ || targeted_fault_ || !is_delicate(packet)) return;
+  if (!chance(random_, config_.targeted_fault_chance)) return;
   Host* target = one_of(random_, {packet.from, packet.to});
   Scheduler& scheduler = cluster_.world().scheduler();
-  ambush_ = scheduler.after(0s, [this, target, &scheduler] {
-    ambush_ = scheduler.after(mix_.fault_gap / 2, [this] { ambush_.reset(); });
-    strike(one_of(random_, mix_.faults), target);
+  targeted_fault_ = scheduler.after(0s, [this, target, &scheduler] {
+    targeted_fault_ = scheduler.after(config_.fault_gap / 2, [this] { targeted_fault_.reset(); });
+    inject(one_of(random_, config_.faults), target);
   });
 }
 
-void Nemesis::strike(Fault fault, Host* target) {
+void Nemesis::inject(Fault fault, Host* target) {
   Node* node = &one_of(random_, cluster_.nodes());
   Client* client = &one_of(random_, cluster_.clients());
   for (Node& other : cluster_.nodes()) node = &other.host() == target ? &other : node;
   for (Client& other : cluster_.clients()) client = &other.host() == target ? &other : client;
   Host& host = target != nullptr ? *target : chance(random_, 0.3) ? client->host() : node->host();
   Etcd& etcd = cluster_.etcd();
-  // No wound lasts longer.
-  if (is_upsetting(fault)) wound(mix_.longest_fault + 3s, [upset = damage_.upset()] {});
+  // No fault lasts longer.
+  if (is_upsetting(fault)) heal_later(config_.longest_fault + 3s, [disrupt = ledger_.disrupt()] {});
 
   switch (fault) {
     case Fault::kDisaster:
@@ -124,15 +125,15 @@ void Nemesis::strike(Fault fault, Host* target) {
       return slow_down(host);
     case Fault::kIsolation:
       trace_.say("FAULT {} is isolated", host.name);
-      return wound(cluster_.network().isolate({&host}));
+      return heal_later(cluster_.network().isolate({&host}));
     case Fault::kPartition:
       return partition();
     case Fault::kFilter:
       return filter(target != nullptr || chance(random_, 0.3) ? host : client->host());
     case Fault::kHiddenHeaders:
       return hide_headers();
-    case Fault::kBadWeather:
-      return spoil_weather();
+    case Fault::kBadNetwork:
+      return degrade_network();
     case Fault::kRetirement:
       return retire(*node);
     case Fault::kDrain:
@@ -144,16 +145,16 @@ void Nemesis::strike(Fault fault, Host* target) {
     case Fault::kEtcdFull:
       trace_.say("FAULT etcd is full");
       etcd.fill();
-      wound(mix_.longest_fault + 3s, [full = damage_.fill_etcd()] {});
-      return wound(one_of(random_, {draw_length(), mix_.longest_fault}),
-                   [&etcd] { etcd.make_room(); });
+      heal_later(config_.longest_fault + 3s, [full = ledger_.fill_etcd()] {});
+      return heal_later(one_of(random_, {draw_length(), config_.longest_fault}),
+                        [&etcd] { etcd.make_room(); });
     case Fault::kEtcdElection:
       trace_.say("FAULT etcd holds an election");
       return etcd.hold_election(spread(random_, 100ms, 3s));
     case Fault::kEtcdStaleCopy: {
       const int member = between(random_, 0, etcd.size() - 1);
       trace_.say("FAULT the copy of etcd-{} falls behind", member);
-      return wound([hold = std::shared_ptr<Operation>(etcd.hold_back_copy(member))] {});
+      return heal_later([hold = std::shared_ptr<Operation>(etcd.hold_back_copy(member))] {});
     }
     case Fault::kClientCrash:
       return client->restart(draw_skew());
@@ -192,10 +193,11 @@ void Nemesis::roll_back(Node& one) {
     if (old_memories_.contains(node->host().index) && chance(random_, 0.5)) continue;
     old_memories_[node->host().index] = {node->id(), node->copy_memory()};
   }
-  wound([this, nodes] {
-    if (!next_strike_) return;
+  heal_later([this, nodes] {
+    if (!next_fault_) return;
     for (Node* node : nodes) crash(*node, Fault::kCrashToOld);
-    if (nodes.size() > 1 && damage_.destroyed().size() == static_cast<size_t>(mix_.shape.racks)) {
+    if (nodes.size() > 1 &&
+        ledger_.destroyed().size() == static_cast<size_t>(config_.shape.racks)) {
       cluster_.world().counters().add("nemesis.rollbacks_of_all");
     }
   });
@@ -219,17 +221,17 @@ void Nemesis::restart_all() {
   cluster_.world().counters().add("nemesis.restarts_of_all");
   Duration turn{};
   for (Node& node : cluster_.nodes()) {
-    wound(turn += gap, [=, this, &node] {
-      if (next_strike_) cleanly ? restart_cleanly(node) : crash(node, Fault::kCrash);
+    heal_later(turn += gap, [=, this, &node] {
+      if (next_fault_) cleanly ? restart_cleanly(node) : crash(node, Fault::kCrash);
     });
   }
   if (chance(random_, 0.7)) return;
   trace_.say("FAULT etcd is frozen while they start");
   Etcd& etcd = cluster_.etcd();
-  wound(mix_.longest_fault + 3s, [upset = damage_.upset()] {});
+  heal_later(config_.longest_fault + 3s, [disrupt = ledger_.disrupt()] {});
   for (int member = 0; member < etcd.size(); ++member) {
     etcd.freeze(member);
-    wound(mix_.longest_fault, [=, &etcd] { etcd.thaw(member); });
+    heal_later(config_.longest_fault, [=, &etcd] { etcd.thaw(member); });
   }
 }
 
@@ -243,7 +245,7 @@ void Nemesis::cut_power(const std::string& rack, Duration length) {
 }
 
 void Nemesis::black_out() {
-  if (std::cmp_less(mix_.racks_to_destroy, mix_.shape.racks)) return;
+  if (std::cmp_less(config_.racks_to_destroy, config_.shape.racks)) return;
   for (Node& node : cluster_.nodes()) cut_power(node.rack(), draw_length());
 }
 
@@ -256,43 +258,43 @@ void Nemesis::cause_disaster() {
   // The first slots are those that have fragments.
   nodes.resize(std::min(nodes.size(), nodes.size() / 2 + 1 + random_.below(3)));
   const bool for_good = chance(random_, 0.5);
-  for (Node* node : some_of(random_, nodes, mix_.shape.server.founding.tolerance())) {
-    if (for_good) cut_power(node->rack(), mix_.longest_fault);
-    if (!for_good) cut_off(node->rack(), mix_.longest_fault);
+  for (Node* node : some_of(random_, nodes, config_.shape.server.founding.tolerance())) {
+    if (for_good) cut_power(node->rack(), config_.longest_fault);
+    if (!for_good) cut_off(node->rack(), config_.longest_fault);
   }
 }
 
 void Nemesis::retire(Node& node) {
-  if (!is_free(node) || damage_.retired() >= kMaxRetirements || !may_destroy(node)) return;
+  if (!is_free(node) || ledger_.retired() >= kMaxRetirements || !may_destroy(node)) return;
   trace_.say("FAULT {} dies for good", node.name());
   node.power_off();
   taken_down_.insert(node.host().index);
-  damage_.note_retired(node);
-  wound([this, &node] { cluster_.add_node(node.rack(), node.zone()); });
+  ledger_.note_retired(node);
+  heal_later([this, &node] { cluster_.add_node(node.rack(), node.zone()); });
 }
 
 void Nemesis::drain(const std::string& name) {
   trace_.say("FAULT {} is drained", name);
   operator_.drain(name);
-  wound(mix_.longest_fault, [=, this] { operator_.undrain(name); });
+  heal_later(config_.longest_fault, [=, this] { operator_.undrain(name); });
 }
 
 void Nemesis::cut_off(const std::string& rack, Duration length) {
   trace_.say("FAULT {} is cut off", rack);
-  wound(length, [gate = std::shared_ptr(cluster_.network().isolate(hosts_in(rack)))] {});
+  heal_later(length, [gate = std::shared_ptr(cluster_.network().isolate(hosts_in(rack)))] {});
 }
 
 void Nemesis::flap(const std::string& rack, int times) {
-  if (times == 0 || !next_strike_) return;
+  if (times == 0 || !next_fault_) return;
   const Duration length = draw_length();
   cut_off(rack, length);
-  wound(2 * length, [=, this] { flap(rack, times - 1); });
+  heal_later(2 * length, [=, this] { flap(rack, times - 1); });
 }
 
 void Nemesis::pause(Process& process) {
   trace_.say("FAULT {} is paused", process.host().name);
   process.pause();
-  wound([this, &process] {
+  heal_later([this, &process] {
     trace_.say("{} goes on", process.host().name);
     process.resume();
   });
@@ -302,7 +304,7 @@ void Nemesis::slow_down(Host& host) {
   if (host.extra_delay > 0s) return;
   host.extra_delay = spread(random_, 2ms, 200ms);
   trace_.say("FAULT {} is slow", host.name);
-  wound([&host] { host.extra_delay = 0s; });
+  heal_later([&host] { host.extra_delay = 0s; });
 }
 
 void Nemesis::partition() {
@@ -310,10 +312,10 @@ void Nemesis::partition() {
   const std::vector<Host*> to = some_hosts();
   if (chance(random_, 0.3)) {
     trace_.say("FAULT{} are cut off from the rest", names_of(from));
-    return wound(cluster_.network().isolate(from));
+    return heal_later(cluster_.network().isolate(from));
   }
   trace_.say("FAULT nothing goes from{} to{}", names_of(from), names_of(to));
-  wound(cluster_.network().cut(from, to));
+  heal_later(cluster_.network().cut(from, to));
 }
 
 // This is what leaves a mark or a record on a minority of slots.
@@ -324,8 +326,8 @@ void Nemesis::filter(Host& host) {
   trace_.say("FAULT the {} {} of {} are held, except with{}",
              Request::descriptor()->FindFieldByNumber(kind)->name(),
              of_replies ? "replies" : "requests", host.name, names_of(spared));
-  wound(cluster_.network().hold(of_replies ? replies(kind) & to(host) & ~from(spared)
-                                           : requests(kind) & from(host) & ~to(spared)));
+  heal_later(cluster_.network().hold(of_replies ? replies(kind) & to(host) & ~from(spared)
+                                                : requests(kind) & from(host) & ~to(spared)));
 }
 
 void Nemesis::hide_headers() {
@@ -336,18 +338,18 @@ void Nemesis::hide_headers() {
     return packet.request->list().slot().extent() == id;
   };
   GatePtr gate = cluster_.network().hold(requests(Request::kList) & of_that_extent);
-  wound(mix_.longest_fault, [gate = std::shared_ptr(std::move(gate))] {});
+  heal_later(config_.longest_fault, [gate = std::shared_ptr(std::move(gate))] {});
 }
 
-void Nemesis::spoil_weather() {
+void Nemesis::degrade_network() {
   trace_.say("FAULT the weather turns bad");
-  Weather& weather = cluster_.network().weather();
-  weather.straggle_chance = one_of(random_, {0.0, 0.02, 0.3});
-  weather.longest_straggle = one_of<Duration>(random_, {50ms, 10s});
-  weather.break_chance = one_of(random_, {0.0, 0.02, 0.2});
-  weather.flip_chance = one_of(random_, {0.0, 0.0, 0.05});
-  weather.loss_chance = one_of(random_, {0.0, 0.0, 0.05});
-  wound([this, &weather] { weather = mix_.weather; });
+  NetworkConditions& conditions = cluster_.network().conditions();
+  conditions.straggle_chance = one_of(random_, {0.0, 0.02, 0.3});
+  conditions.longest_straggle = one_of<Duration>(random_, {50ms, 10s});
+  conditions.break_chance = one_of(random_, {0.0, 0.02, 0.2});
+  conditions.flip_chance = one_of(random_, {0.0, 0.0, 0.05});
+  conditions.loss_chance = one_of(random_, {0.0, 0.0, 0.05});
+  heal_later([this, &conditions] { conditions = config_.conditions; });
 }
 
 // In fragments, or in the entries that hold headers and votes.
@@ -379,13 +381,13 @@ void Nemesis::take_out_etcd_members() {
     const bool frozen = chance(random_, 0.5);
     trace_.say("FAULT etcd-{} is {}", member, frozen ? "frozen" : "stopped");
     frozen ? etcd.freeze(member) : etcd.stop(member);
-    wound([=, &etcd] { frozen ? etcd.thaw(member) : etcd.start(member); });
+    heal_later([=, &etcd] { frozen ? etcd.thaw(member) : etcd.start(member); });
   }
 }
 
 bool Nemesis::may_restart(const Node& node) {
-  if (!fits(damage_.restarted(), node, mix_.racks_to_restart)) return false;
-  damage_.note_restarted(node);
+  if (!fits(ledger_.restarted(), node, config_.racks_to_restart)) return false;
+  ledger_.note_restarted(node);
   return true;
 }
 
@@ -397,29 +399,30 @@ bool Nemesis::may_restart_intact(const Node& node) {
 }
 
 bool Nemesis::may_destroy(Node& node) {
-  if (!fits(damage_.destroyed(), node, mix_.racks_to_destroy) || !may_restart(node)) return false;
-  damage_.note_destroyed(node);
+  if (!fits(ledger_.destroyed(), node, config_.racks_to_destroy) || !may_restart(node))
+    return false;
+  ledger_.note_destroyed(node);
   return true;
 }
 
 void Nemesis::keep_down(Node& node, Duration length, std::function<void()> bring_back) {
   taken_down_.insert(node.host().index);
-  wound(length, [this, &node, bring_back = std::move(bring_back)] {
+  heal_later(length, [this, &node, bring_back = std::move(bring_back)] {
     taken_down_.erase(node.host().index);
-    damage_.note_silent(node);
+    ledger_.note_silent(node);
     bring_back();
   });
 }
 
-void Nemesis::wound(Duration length, std::function<void()> cure) {
-  const uint64_t number = wounds_made_++;
-  wounds_[number] = {std::move(cure),
-                     cluster_.world().scheduler().after(length, [=, this] { heal(number); })};
+void Nemesis::heal_later(Duration length, std::function<void()> cure) {
+  const uint64_t number = faults_made_++;
+  active_faults_[number] = {
+      std::move(cure), cluster_.world().scheduler().after(length, [=, this] { heal(number); })};
 }
 
 // What a cut has held may arrive very late, or never, with or without a word to the sender.
-void Nemesis::wound(GatePtr gate) {
-  wound([this, gate = std::shared_ptr(std::move(gate))] {
+void Nemesis::heal_later(GatePtr gate) {
+  heal_later([this, gate = std::shared_ptr(std::move(gate))] {
     trace_.say("a cut heals");
     const double share = one_of(random_, {0.0, 0.5, 1.0});
     const Match some = [&](const Packet&) { return chance(random_, share); };
@@ -427,18 +430,18 @@ void Nemesis::wound(GatePtr gate) {
   });
 }
 
-void Nemesis::heal(uint64_t number) { wounds_.extract(number).mapped().heal(); }
+void Nemesis::heal(uint64_t number) { active_faults_.extract(number).mapped().heal(); }
 
 Duration Nemesis::draw_length() {
-  return spread(random_, mix_.longest_fault / 64, mix_.longest_fault);
+  return spread(random_, config_.longest_fault / 64, config_.longest_fault);
 }
 
 int64_t Nemesis::draw_skew() {
-  return static_cast<int64_t>(random_.below(2 * mix_.max_skew_ppm + 1)) - mix_.max_skew_ppm;
+  return static_cast<int64_t>(random_.below(2 * config_.max_skew_ppm + 1)) - config_.max_skew_ppm;
 }
 
 std::optional<wire::Extent> Nemesis::some_extent() {
-  const auto manifest = cluster_.manifest(fmt::format("s{}", random_.below(mix_.sessions)));
+  const auto manifest = cluster_.manifest(fmt::format("s{}", random_.below(config_.sessions)));
   return manifest ? std::optional(one_of(random_, manifest->extents())) : std::nullopt;
 }
 

@@ -13,22 +13,22 @@ namespace shardkeep::sim {
 
 class Nemesis {
  public:
-  Nemesis(Cluster& cluster, const Mix& mix, Damage& damage);
+  Nemesis(Cluster& cluster, const SeedConfig& config, FaultLedger& ledger);
 
   void start();
   // Heals everything at once.
   void stop();
 
  private:
-  struct Wound {
+  struct ActiveFault {
     std::function<void()> heal;
     Pending timer;
   };
 
-  void strike_later();
-  void ambush(const Packet& packet);
+  void inject_later();
+  void inject_at_critical_step(const Packet& packet);
   // At `target` if the fault suits that host, else at any.
-  void strike(Fault fault, Host* target);
+  void inject(Fault fault, Host* target);
 
   void crash(Node& node, Fault how);
   void roll_back(Node& one);
@@ -46,7 +46,7 @@ class Nemesis {
   void partition();
   void filter(Host& host);
   void hide_headers();
-  void spoil_weather();
+  void degrade_network();
   void corrupt(Node& node);
   void take_out_etcd_members();
 
@@ -57,9 +57,9 @@ class Nemesis {
   bool is_free(const Node& node) const { return !taken_down_.contains(node.host().index); }
   void keep_down(Node& node, Duration length, std::function<void()> bring_back);
 
-  void wound(std::function<void()> heal) { wound(draw_length(), std::move(heal)); }
-  void wound(Duration length, std::function<void()> heal);
-  void wound(GatePtr gate);
+  void heal_later(std::function<void()> heal) { heal_later(draw_length(), std::move(heal)); }
+  void heal_later(Duration length, std::function<void()> heal);
+  void heal_later(GatePtr gate);
   void heal(uint64_t number);
   Duration draw_length();
   int64_t draw_skew();
@@ -68,15 +68,15 @@ class Nemesis {
   std::vector<Host*> hosts_in(const std::string& rack);
 
   Cluster& cluster_;
-  const Mix& mix_;
-  Damage& damage_;
+  const SeedConfig& config_;
+  FaultLedger& ledger_;
   Operator operator_;
   Trace& trace_;
   Random random_;
-  Pending next_strike_;  // Null while stopped.
-  Pending ambush_;
-  std::map<uint64_t, Wound> wounds_;
-  uint64_t wounds_made_ = 0;
+  Pending next_fault_;  // Null while stopped.
+  Pending targeted_fault_;
+  std::map<uint64_t, ActiveFault> active_faults_;
+  uint64_t faults_made_ = 0;
   std::set<size_t> taken_down_;      // Nodes, by their hosts' indexes.
   std::set<size_t> damaged_tables_;  // Likewise. The next start of each costs it its votes.
   std::map<size_t, std::pair<NodeId, Memory>> old_memories_;

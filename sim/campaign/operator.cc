@@ -4,7 +4,7 @@
 
 namespace shardkeep::sim {
 
-Operator::Operator(Cluster& cluster, Damage& damage) : cluster_(cluster), damage_(damage) {}
+Operator::Operator(Cluster& cluster, FaultLedger& ledger) : cluster_(cluster), ledger_(ledger) {}
 
 void Operator::drain(const std::string& name) {
   wanted_.insert(name);
@@ -17,7 +17,7 @@ void Operator::check_and_steer() {
   const wire::ClusterSettings settings = cluster_.settings();
   const std::set<std::string> drained(settings.repair().drained().begin(),
                                       settings.repair().drained().end());
-  upset_ = drained.empty() && wanted_.empty() ? nullptr : damage_.upset();
+  disruption_ = drained.empty() && wanted_.empty() ? nullptr : ledger_.disrupt();
 
   wire::Request request;
   for (const std::string& name : wanted_) {

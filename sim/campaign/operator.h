@@ -10,7 +10,7 @@ namespace shardkeep::sim {
 
 class Operator {
  public:
-  Operator(Cluster& cluster, Damage& damage);
+  Operator(Cluster& cluster, FaultLedger& ledger);
 
   // Of a node or of a rack.
   void drain(const std::string& name);
@@ -20,9 +20,9 @@ class Operator {
   void check_and_steer();
 
   Cluster& cluster_;
-  Damage& damage_;
+  FaultLedger& ledger_;
   std::set<std::string> wanted_;
-  std::shared_ptr<void> upset_;  // With a rack drained, there may be too few for a new extent.
+  std::shared_ptr<void> disruption_;  // With a rack drained, there may be too few for a new extent.
   Pending timer_;
 };
 

@@ -13,22 +13,22 @@
 
 namespace shardkeep::sim {
 
-// What all referees of a run share.
-struct Court {
-  explicit Court(Cluster& cluster)
-      : cluster(cluster), verdict(cluster.world().trace()), damage(cluster), receipts(cluster) {}
+// What all oracles of a run share.
+struct OracleContext {
+  explicit OracleContext(Cluster& cluster)
+      : cluster(cluster), verdict(cluster.world().trace()), ledger(cluster), acks(cluster) {}
 
   // How many racks a block must outlive.
   int tolerance(bool critical) const;
 
   Cluster& cluster;
   Verdict verdict;
-  Damage damage;
-  Receipts receipts;
+  FaultLedger ledger;
+  AckTracker acks;
 };
 
 // A handle, for as long as its client keeps it.
-struct Tenure {
+struct TrackedHandle {
   Client* client = nullptr;
   std::weak_ptr<Handle> handle;
   CallNumber number = 0;
@@ -39,28 +39,29 @@ struct Tenure {
   PipelineCheck pipeline;
   uint64_t failures_before_pipeline = 0;  // What the library keeps for `pipelined` writes.
 };
-using TenurePtr = std::shared_ptr<Tenure>;
+using TrackedHandlePtr = std::shared_ptr<TrackedHandle>;
 
-class Referee {
+class Oracle {
  public:
   // Runs after the answer has been judged, but not if the client dies first. It may be empty.
   using Then = std::function<void(const Status&)>;
-  using ThenWithHandle = std::function<void(Result<TenurePtr>)>;
+  using ThenWithHandle = std::function<void(Result<TrackedHandlePtr>)>;
 
-  Referee(Court& court, std::string name);
+  Oracle(OracleContext& ctx, std::string name);
 
-  void create(Client& client, Window window, Duration timeout, ThenWithHandle then);
+  void create(Client& client, CriticalWindow window, Duration timeout, ThenWithHandle then);
   void resume(Client& client, Duration timeout, ThenWithHandle then);
   void open(Client& client, Duration timeout, ThenWithHandle then);
   void remove(Client& client, bool force, Duration timeout, Then then);
 
-  void write(const TenurePtr& tenure, Edit change, Duration timeout, Then then);
+  void write(const TrackedHandlePtr& tracked, Edit change, Duration timeout, Then then);
   // With no memory of its own, into the library's.
-  void read(const TenurePtr& tenure, uint32_t index, size_t own_memory_bytes, Duration timeout,
-            Then then);
-  void refresh(const TenurePtr& tenure, Duration timeout, Then then);
+  void read(const TrackedHandlePtr& tracked, uint32_t index, size_t own_memory_bytes,
+            Duration timeout, Then then);
+  void refresh(const TrackedHandlePtr& tracked, Duration timeout, Then then);
   // Goes on to the end, or to an error.
-  void stream(const TenurePtr& tenure, Blocks which, bool skip_lost, Duration timeout, Then then);
+  void stream(const TrackedHandlePtr& tracked, Blocks which, bool skip_lost, Duration timeout,
+              Then then);
 
   // Whether some write, acknowledged or not, had these bytes.
   bool was_ever_written(ByteView bytes) const;
@@ -74,27 +75,27 @@ class Referee {
   struct Streaming;
   using CallPtr = std::shared_ptr<Call>;
 
-  CallPtr begin(Client& client, TenurePtr tenure, CallNumber number, std::string what);
+  CallPtr begin(Client& client, TrackedHandlePtr tracked, CallNumber number, std::string what);
   void adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenWithHandle& then);
   void pull(const CallPtr& call, const std::shared_ptr<Streaming>& streaming);
 
   static Model::Test looks_like(const Handle& handle);
   static std::string describe(const Handle& handle);
   bool sees(const Call& call, const Model::Test& test);
-  void judge_view(const Call& call, const Handle& handle);
-  void judge_write(const Call& call, const Edit& change, ByteView bytes,
+  void check_view(const Call& call, const Handle& handle);
+  void check_write(const Call& call, const Edit& change, ByteView bytes,
                    const Result<uint32_t>& index);
-  void judge_placement(const Call& call, uint32_t index, ByteView bytes);
-  void judge_block(const Call& call, uint32_t index, const Block& block);
-  void judge_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
-  void judge_timeout(const Call& call);
-  void judge_lost_block(const Call& call, uint32_t index);
-  void judge_fenced(const Call& call);
-  void judge_stream_error(const Call& call, const Error& error);
-  void judge_stream_end(const Call& call, const Streaming& streaming);
+  void check_placement(const Call& call, uint32_t index, ByteView bytes);
+  void check_block(const Call& call, uint32_t index, const Block& block);
+  void check_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
+  void check_timeout(const Call& call);
+  void check_lost_block(const Call& call, uint32_t index);
+  void check_fenced(const Call& call);
+  void check_stream_error(const Call& call, const Error& error);
+  void check_stream_end(const Call& call, const Streaming& streaming);
   void require(bool holds, const Call& call, std::string_view otherwise);
 
-  Court& court_;
+  OracleContext& ctx_;
   const std::string name_;
   const uint64_t contents_seed_;
   Model model_;

@@ -1,4 +1,4 @@
-// The referee's notes on calls in progress.
+// The oracle's notes on calls in progress.
 #pragma once
 
 #include "sim/campaign/oracle.h"
@@ -6,9 +6,10 @@
 namespace shardkeep::sim {
 
 // The call's callback owns it. So it ends without an answer, in doubt, if the client dies.
-class Referee::Call {
+class Oracle::Call {
  public:
-  Call(Referee& referee, Client& client, TenurePtr tenure, CallNumber number, std::string what);
+  Call(Oracle& oracle, Client& client, TrackedHandlePtr tracked, CallNumber number,
+       std::string what);
   Call(const Call&) = delete;
   ~Call() { end(); }
 
@@ -27,7 +28,7 @@ class Referee::Call {
   std::string describe() const;
 
   Client& client;
-  TenurePtr tenure;
+  TrackedHandlePtr tracked;
   const CallNumber number;
   const Duration since;
 
@@ -35,12 +36,12 @@ class Referee::Call {
   void count(std::string_view outcome);
   void say(std::string_view event);
 
-  Referee& referee_;
+  Oracle& oracle_;
   const std::string what_;
   bool ended_ = false;
 };
 
-struct Referee::Streaming {
+struct Oracle::Streaming {
   StreamId id{};
   Blocks which{};
   Duration timeout{};

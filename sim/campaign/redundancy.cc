@@ -47,14 +47,14 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
   if (std::string missing = find_missing_voter(cluster, open_extent(manifest)); !missing.empty()) {
     return missing;
   }
-  const Census census(cluster);
+  const ArenaSnapshot snapshot(cluster);
   std::vector<Spread> spreads;
   for (uint32_t index = 0; index < log.table().size(); ++index) {
     const Version* version = log.certain_version(index);
     if (version == nullptr) continue;
     const wire::Extent* extent = find_extent(manifest, version->extent);
     if (extent == nullptr) return fmt::format("block {} is in an extent that was dropped", index);
-    spreads.push_back({index, extent, census.racks_with(*extent, version->record())});
+    spreads.push_back({index, extent, snapshot.racks_with(*extent, version->record())});
   }
   const bool has_lost_blocks = log.last_gap() || std::ranges::any_of(spreads, &Spread::is_lost);
   for (const Spread& spread : spreads) {
@@ -75,8 +75,8 @@ std::string find_garbage(Cluster& cluster, const Log& log) {
     const Version& version = *log.table().version(index);
     live.emplace(version.extent, version.record());
   }
-  const Census census(cluster);
-  for (const Census::Fragment& fragment : census.fragments()) {
+  const ArenaSnapshot snapshot(cluster);
+  for (const ArenaSnapshot::Fragment& fragment : snapshot.fragments()) {
     if (fragment.size == 0 || fragment.session != SessionId{log.manifest().id()}) continue;
     if (live.contains({fragment.extent, fragment.record})) continue;
     return fmt::format("{} keeps the dead record {} at ballot {} of extent {}",

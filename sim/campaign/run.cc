@@ -7,12 +7,12 @@
 namespace shardkeep::sim {
 namespace {
 
-void furnish(Cluster& cluster, const Mix& mix) {
-  for (int i = 0; i < mix.clients; ++i) cluster.client(fmt::format("client-{}", i));
-  cluster.network().weather() = mix.weather;
+void furnish(Cluster& cluster, const SeedConfig& config) {
+  for (int i = 0; i < config.clients; ++i) cluster.client(fmt::format("client-{}", i));
+  cluster.network().conditions() = config.conditions;
   for (Host& host : cluster.network().hosts()) {
-    host.out.set_rate(mix.link_bytes_per_s);
-    host.in.set_rate(mix.link_bytes_per_s);
+    host.out.set_rate(config.link_bytes_per_s);
+    host.in.set_rate(config.link_bytes_per_s);
   }
 }
 
@@ -25,39 +25,39 @@ void trace_manifests(Cluster& cluster) {
 }  // namespace
 
 RunResult run_seed(uint64_t seed, std::ostream* trace) {
-  const Mix mix = draw_mix(seed);
-  Cluster cluster(mix.shape, seed);
+  const SeedConfig config = draw_config(seed);
+  Cluster cluster(config.shape, seed);
   World& world = cluster.world();
   if (trace != nullptr) {
     world.trace().write_to(trace);
-    world.trace().say("seed {}: {}", seed, describe(mix));
+    world.trace().say("seed {}: {}", seed, describe(config));
     trace_manifests(cluster);
   }
-  furnish(cluster, mix);
+  furnish(cluster, config);
 
-  Court court(cluster);
+  OracleContext ctx(cluster);
   cluster.tap_manifests([&](const wire::Manifest& manifest) {
     if (shares_a_rack(cluster, manifest))
-      court.verdict.violation("two slots of an extent are in one rack");
+      ctx.verdict.violation("two slots of an extent are in one rack");
   });
-  Workload workload(court, mix);
-  Nemesis nemesis(cluster, mix, court.damage);
-  Mortals mortals(court, mix);
-  Audit audit(court, mix, workload);
-  for (int round = 0; round < mix.rounds && !court.verdict.failed(); ++round) {
+  Workload workload(ctx, config);
+  Nemesis nemesis(cluster, config, ctx.ledger);
+  Mortals mortals(ctx, config);
+  ConvergenceCheck convergence(ctx, config, workload);
+  for (int round = 0; round < config.rounds && !ctx.verdict.failed(); ++round) {
     nemesis.start();
     workload.start();
     mortals.start();
-    audit.run_until([] { return false; }, mix.round_length);
+    convergence.run_until([] { return false; }, config.round_length);
     workload.stop();
     mortals.stop();
     world.trace().say("ALL FAULTS HEAL");
     nemesis.stop();
-    audit.after_round();
+    convergence.after_round();
   }
-  audit.at_end(mortals);
+  convergence.at_end(mortals);
 
-  RunResult result{court.verdict.violation()};
+  RunResult result{ctx.verdict.violation()};
   for (const auto& [name, count] : world.counters().values())
     result.counters[std::string(name)] = count;
   result.counters["sim.events"] = world.scheduler().events_run();

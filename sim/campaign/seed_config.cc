@@ -31,141 +31,142 @@ void draw_limits(Random& random, Limits& limits) {
   limits.dead_record_slack = one_of(random, {2, 16, 1024});
 }
 
-void draw_surroundings(Random& random, Mix& mix) {
-  mix.weather.delay = spread(random, 50us, 5ms);
-  mix.etcd.commit_time = spread(random, 1ms, 30ms);
-  mix.etcd.lag_chance = one_of(random, {0.0, 0.1, 0.6});
-  mix.etcd.late_chance = one_of(random, {0.0, 0.0, 0.1});
-  mix.etcd.error_chance = one_of(random, {0.0, 0.0, 0.05});
-  mix.link_bytes_per_s = one_of<uint64_t>(random, {0, 0, 0, 0, 0, 4 * kMiB});
-  mix.max_skew_ppm = one_of(random, {0, 1000, 200'000});
+void draw_surroundings(Random& random, SeedConfig& config) {
+  config.conditions.delay = spread(random, 50us, 5ms);
+  config.etcd.commit_time = spread(random, 1ms, 30ms);
+  config.etcd.lag_chance = one_of(random, {0.0, 0.1, 0.6});
+  config.etcd.late_chance = one_of(random, {0.0, 0.0, 0.1});
+  config.etcd.error_chance = one_of(random, {0.0, 0.0, 0.05});
+  config.link_bytes_per_s = one_of<uint64_t>(random, {0, 0, 0, 0, 0, 4 * kMiB});
+  config.max_skew_ppm = one_of(random, {0, 1000, 200'000});
 }
 
-void draw_faults(Random& random, Mix& mix) {
+void draw_faults(Random& random, SeedConfig& config) {
   const double density = one_of(random, {0.15, 0.3, 0.6});
   for (int fault = 0; fault <= static_cast<int>(Fault::kClientPause); ++fault) {
-    mix.faults.insert(mix.faults.end(), chance(random, density) ? one_of(random, {1, 1, 3}) : 0,
-                      static_cast<Fault>(fault));
+    config.faults.insert(config.faults.end(),
+                         chance(random, density) ? one_of(random, {1, 1, 3}) : 0,
+                         static_cast<Fault>(fault));
   }
-  mix.rounds = one_of(random, {1, 1, 2});
-  mix.round_length = spread(random, 2s, 40s);
-  mix.fault_gap = mix.round_length / between(random, 2, 25);
-  mix.longest_fault = one_of<Duration>(random, {500ms, 5s, 15s, 30s});
-  mix.ambush_chance = one_of(random, {0.0, 0.02, 0.1});
-  const size_t tolerance = mix.shape.server.founding.tolerance();
+  config.rounds = one_of(random, {1, 1, 2});
+  config.round_length = spread(random, 2s, 40s);
+  config.fault_gap = config.round_length / between(random, 2, 25);
+  config.longest_fault = one_of<Duration>(random, {500ms, 5s, 15s, 30s});
+  config.targeted_fault_chance = one_of(random, {0.0, 0.02, 0.1});
+  const size_t tolerance = config.shape.server.founding.tolerance();
   const bool beyond_tolerance = chance(random, 0.15);
-  mix.racks_to_restart = beyond_tolerance ? mix.shape.racks : tolerance;
-  mix.racks_to_destroy =
+  config.racks_to_restart = beyond_tolerance ? config.shape.racks : tolerance;
+  config.racks_to_destroy =
       beyond_tolerance ? tolerance + one_of(random, {1, 2, 10, 20}) : tolerance - random.below(2);
 }
 
-void draw_workload(Random& random, Mix& mix) {
-  const auto add = [&](Deed deed, std::initializer_list<int> weights) {
-    mix.deeds.insert(mix.deeds.end(), one_of(random, weights), deed);
+void draw_workload(Random& random, SeedConfig& config) {
+  const auto add = [&](Action action, std::initializer_list<int> weights) {
+    config.actions.insert(config.actions.end(), one_of(random, weights), action);
   };
-  add(Deed::kAppend, {6, 20});
-  add(Deed::kOverwrite, {0, 6, 30});
-  add(Deed::kTruncate, {0, 1, 4});
-  add(Deed::kDemote, {0, 3});
-  add(Deed::kRead, {4, 20});
-  add(Deed::kStream, {0, 2});
-  add(Deed::kRefresh, {0, 1});
-  add(Deed::kResume, {0, 1, 1, 6});
-  add(Deed::kOpen, {0, 2});
-  add(Deed::kClose, {0, 1});
-  add(Deed::kRemove, {0, 0, 1});
-  add(Deed::kTurn, {0, 0, 2, 60});
-  mix.clients = between(random, 1, 4);
-  mix.sessions = one_of(random, {1, 1, 2, 3});
-  mix.deeds_per_round = between(random, 40, 200);
-  mix.max_blocks = one_of(random, {2, 6, 24});
-  mix.impatience = one_of(random, {0.0, 0.0, 0.2});
+  add(Action::kAppend, {6, 20});
+  add(Action::kOverwrite, {0, 6, 30});
+  add(Action::kTruncate, {0, 1, 4});
+  add(Action::kDemote, {0, 3});
+  add(Action::kRead, {4, 20});
+  add(Action::kStream, {0, 2});
+  add(Action::kRefresh, {0, 1});
+  add(Action::kResume, {0, 1, 1, 6});
+  add(Action::kOpen, {0, 2});
+  add(Action::kClose, {0, 1});
+  add(Action::kRemove, {0, 0, 1});
+  add(Action::kTurn, {0, 0, 2, 60});
+  config.clients = between(random, 1, 4);
+  config.sessions = one_of(random, {1, 1, 2, 3});
+  config.actions_per_round = between(random, 40, 200);
+  config.max_blocks = one_of(random, {2, 6, 24});
+  config.short_deadline_share = one_of(random, {0.0, 0.0, 0.2});
 }
 
-void draw_sizes(Random& random, Mix& mix) {
-  mix.max_block_bytes = one_of(random, {100, 3000, 3000});
+void draw_sizes(Random& random, SeedConfig& config) {
+  config.max_block_bytes = one_of(random, {100, 3000, 3000});
   if (chance(random, 0.15)) {  // Nodes fill up.
-    mix.max_block_bytes = 20'000;
-    mix.shape.arena_bytes = 64 * kKiB;
+    config.max_block_bytes = 20'000;
+    config.shape.arena_bytes = 64 * kKiB;
   } else if (chance(random, 0.05)) {  // Fragments are read in several pieces.
-    mix.max_block_bytes = 200'000;
-    mix.max_blocks = 2;
-    mix.shape.arena_bytes = 2 * kMiB;
+    config.max_block_bytes = 200'000;
+    config.max_blocks = 2;
+    config.shape.arena_bytes = 2 * kMiB;
   }
 }
 
-void draw_pipelines(Random& random, Mix& mix) {
+void draw_pipelines(Random& random, SeedConfig& config) {
   if (!chance(random, 0.25)) return;
-  mix.deeds.insert(mix.deeds.end(), one_of(random, {2, 10}), Deed::kPipeline);
-  if (chance(random, 0.3)) mix.shape.limits.queued_writes = 3;
+  config.actions.insert(config.actions.end(), one_of(random, {2, 10}), Action::kPipeline);
+  if (chance(random, 0.3)) config.shape.limits.queued_writes = 3;
 }
 
 // Few seeds allow every rack to be destroyed, so half of them get what that is to test.
-void draw_lifetimes(Random& random, Mix& mix) {
-  mix.longest_ttl = one_of<Duration>(random, {0s, 0s, 5s, 5min});
-  if (std::cmp_less(mix.racks_to_destroy, mix.shape.racks) || chance(random, 0.5)) return;
-  mix.faults.push_back(Fault::kBlackout);
-  mix.longest_ttl = 5min;
+void draw_lifetimes(Random& random, SeedConfig& config) {
+  config.longest_ttl = one_of<Duration>(random, {0s, 0s, 5s, 5min});
+  if (std::cmp_less(config.racks_to_destroy, config.shape.racks) || chance(random, 0.5)) return;
+  config.faults.push_back(Fault::kBlackout);
+  config.longest_ttl = 5min;
 }
 
 // A call that waits for a full etcd shows only if etcd stays full beyond its deadline, and no other
 // fault excuses it. Chance alone hardly ever arranges that.
-void draw_long_full_etcd(Random& random, Mix& mix) {
+void draw_long_full_etcd(Random& random, SeedConfig& config) {
   if (!chance(random, 0.03)) return;
-  mix.faults = {Fault::kEtcdFull, Fault::kEtcdFull, Fault::kClientCrash,
-                one_of(random, {Fault::kCrashToEmpty, Fault::kPause, Fault::kEtcdFull})};
-  mix.round_length = mix.longest_fault = 30s;
-  mix.fault_gap = 10s;
-  mix.ambush_chance = 0.1;
+  config.faults = {Fault::kEtcdFull, Fault::kEtcdFull, Fault::kClientCrash,
+                   one_of(random, {Fault::kCrashToEmpty, Fault::kPause, Fault::kEtcdFull})};
+  config.round_length = config.longest_fault = 30s;
+  config.fault_gap = 10s;
+  config.targeted_fault_chance = 0.1;
 }
 
 // The limits of an extent are small in most seeds already.
-void draw_extremes(Random& random, Mix& mix) {
-  Shape& shape = mix.shape;
-  mix.longest_names = chance(random, 0.1);
-  mix.largest_blocks = mix.link_bytes_per_s == 0 && chance(random, 0.03);
+void draw_extremes(Random& random, SeedConfig& config) {
+  Shape& shape = config.shape;
+  config.longest_names = chance(random, 0.1);
+  config.largest_blocks = config.link_bytes_per_s == 0 && chance(random, 0.03);
   if (chance(random, 0.05)) {  // Some nodes have room, but not for a whole fragment.
-    mix.max_block_bytes = 200'000;
-    mix.max_blocks = 2;
+    config.max_block_bytes = 200'000;
+    config.max_blocks = 2;
     shape.arena_bytes = 2 * kMiB;
     shape.server.founding.set_max_k(between(random, 1, 2));
     shape.small_nodes = between(random, 1, shape.racks * shape.nodes_per_rack / 2 + 1);
   }
-  if (chance(random, 0.1)) shape.limits.session_blocks = mix.max_blocks;
+  if (chance(random, 0.1)) shape.limits.session_blocks = config.max_blocks;
 }
 
 }  // namespace
 
-Mix draw_mix(uint64_t seed) {
+SeedConfig draw_config(uint64_t seed) {
   Random random(~seed);
-  Mix mix;
-  draw_cluster(random, mix.shape);
-  draw_limits(random, mix.shape.limits);
-  draw_surroundings(random, mix);
-  draw_faults(random, mix);
-  draw_workload(random, mix);
-  draw_sizes(random, mix);
-  draw_lifetimes(random, mix);
-  draw_pipelines(random, mix);
+  SeedConfig config;
+  draw_cluster(random, config.shape);
+  draw_limits(random, config.shape.limits);
+  draw_surroundings(random, config);
+  draw_faults(random, config);
+  draw_workload(random, config);
+  draw_sizes(random, config);
+  draw_lifetimes(random, config);
+  draw_pipelines(random, config);
   // With few records to a batch, a steward takes a session in many.
-  mix.shape.server.repair_batch_records = one_of(random, {1, 10, 16'384});
-  mix.reboots_in_turn = chance(random, 0.15);
-  draw_long_full_etcd(random, mix);
-  draw_extremes(random, mix);
-  return mix;
+  config.shape.server.repair_batch_records = one_of(random, {1, 10, 16'384});
+  config.reboots_in_turn = chance(random, 0.15);
+  draw_long_full_etcd(random, config);
+  draw_extremes(random, config);
+  return config;
 }
 
-std::string describe(const Mix& mix) {
-  const Shape& shape = mix.shape;
+std::string describe(const SeedConfig& config) {
+  const Shape& shape = config.shape;
   return fmt::format(
       "{} racks of {} with {} KiB each, {}, {} etcd members; {} clients, {} sessions, extents of "
       "{} "
       "records; {} rounds of {}, in which {} racks may lose votes and {} lose memory",
       shape.racks, shape.nodes_per_rack, shape.arena_bytes / kKiB,
-      shape.server.founding.ShortDebugString(), shape.etcd_members, mix.clients, mix.sessions,
-      shape.limits.extent_records, mix.rounds,
-      std::chrono::duration_cast<std::chrono::seconds>(mix.round_length), mix.racks_to_restart,
-      mix.racks_to_destroy);
+      shape.server.founding.ShortDebugString(), shape.etcd_members, config.clients, config.sessions,
+      shape.limits.extent_records, config.rounds,
+      std::chrono::duration_cast<std::chrono::seconds>(config.round_length),
+      config.racks_to_restart, config.racks_to_destroy);
 }
 
 }  // namespace shardkeep::sim

@@ -32,14 +32,14 @@ enum class Fault : uint8_t {
   kPartition,      // Between random sets of hosts, often one way only.
   kFilter,         // Of one kind of request or reply.
   kHiddenHeaders,  // Of one extent, which leaves a gap in the log.
-  kBadWeather,
+  kBadNetwork,
   kEtcdOutage,
   kEtcdElection,
   kEtcdStaleCopy,
   kClientPause,
 };
 
-enum class Deed : uint8_t {
+enum class Action : uint8_t {
   kAppend,
   kOverwrite,
   kTruncate,
@@ -55,10 +55,10 @@ enum class Deed : uint8_t {
   kPipeline,  // Several writes of any kind at once, of which some are made to fail.
 };
 
-struct Mix {
+struct SeedConfig {
   Shape shape;
-  Weather weather;
-  EtcdHabits etcd;
+  NetworkConditions conditions;
+  EtcdBehaviour etcd;
   uint64_t link_bytes_per_s = 0;
   int64_t max_skew_ppm = 0;
 
@@ -68,25 +68,25 @@ struct Mix {
   std::vector<Fault> faults;  // One is listed several times to make it more likely.
   Duration fault_gap{};
   Duration longest_fault{};
-  bool reboots_in_turn = false;  // At the end, each node as soon as the last one is ready.
-  double ambush_chance = 0;      // Of a fault at a delicate step of the protocol.
+  bool reboots_in_turn = false;      // At the end, each node as soon as the last one is ready.
+  double targeted_fault_chance = 0;  // Of a fault at a delicate step of the protocol.
   // How many racks may lose memory, and how many may lose their votes, in one round.
   size_t racks_to_destroy = 0;
   size_t racks_to_restart = 0;
 
   int clients = 1;
   int sessions = 1;
-  std::vector<Deed> deeds;
-  int deeds_per_round = 0;
+  std::vector<Action> actions;
+  int actions_per_round = 0;
   uint32_t max_blocks = 0;
   uint32_t max_block_bytes = 0;
   Duration longest_ttl{};       // Of the sessions that have one. Zero if there are none.
   bool longest_names = false;   // Of sessions and of blocks.
   bool largest_blocks = false;  // A few have the greatest size that is allowed, or one byte more.
-  double impatience = 0;        // The share of calls with a deadline that is too short.
+  double short_deadline_share = 0;  // The share of calls with a deadline that is too short.
 };
 
-Mix draw_mix(uint64_t seed);
-std::string describe(const Mix& mix);
+SeedConfig draw_config(uint64_t seed);
+std::string describe(const SeedConfig& config);
 
 }  // namespace shardkeep::sim

@@ -13,43 +13,43 @@ namespace shardkeep::sim {
 class Workload {
  public:
   struct Session {
-    Session(Court& court, std::string name) : referee(court, std::move(name)) {}
+    Session(OracleContext& ctx, std::string name) : oracle(ctx, std::move(name)) {}
 
-    Referee referee;
-    std::vector<TenurePtr> tenures;  // The newest is last.
+    Oracle oracle;
+    std::vector<TrackedHandlePtr> handles;  // The newest is last.
     bool thought_to_exist = false;
   };
 
-  Workload(Court& court, const Mix& mix);
+  Workload(OracleContext& ctx, const SeedConfig& config);
   ~Workload();
 
   void start();
-  void stop() { next_deed_.reset(); }
+  void stop() { next_action_.reset(); }
   bool is_quiet() const;
 
   std::deque<Session>& sessions() { return sessions_; }
 
  private:
   void act_later();
-  void act(Session& session, Deed deed);
+  void act(Session& session, Action action);
   void take_turn(Session& session, Client& client);
-  void act_through(Session& session, const TenurePtr& tenure, Deed deed);
-  void write(Session& session, const TenurePtr& tenure, Edit::Kind kind);
-  void write_pipeline(Session& session, const TenurePtr& tenure);
+  void act_through(Session& session, const TrackedHandlePtr& tracked, Action action);
+  void write(Session& session, const TrackedHandlePtr& tracked, Edit::Kind kind);
+  void write_pipeline(Session& session, const TrackedHandlePtr& tracked);
   Edit draw_edit(const Log& log, Edit::Kind kind);
   void spoil(const Log& log, Edit& edit);
-  void close(Session& session, const TenurePtr& tenure);
-  Referee::ThenWithHandle keep(Session& session);
-  TenurePtr pick_tenure(Session& session, bool owner);
+  void close(Session& session, const TrackedHandlePtr& tracked);
+  Oracle::ThenWithHandle keep(Session& session);
+  TrackedHandlePtr pick_handle(Session& session, bool owner);
   std::string name_from(std::string name) const;
   Duration draw_timeout();
 
-  Court& court_;
-  const Mix& mix_;
+  OracleContext& ctx_;
+  const SeedConfig& config_;
   Random random_;
   std::deque<Session> sessions_;
   int names_given_ = 0;
-  Pending next_deed_;
+  Pending next_action_;
 };
 
 }  // namespace shardkeep::sim

@@ -8,7 +8,7 @@
 
 namespace shardkeep::sim {
 
-Census::Census(Cluster& cluster) {
+ArenaSnapshot::ArenaSnapshot(Cluster& cluster) {
   std::map<ExtentId, SessionId> sessions;
   for (Node& node : cluster.nodes()) {
     if (!node.is_up()) continue;
@@ -28,7 +28,7 @@ Census::Census(Cluster& cluster) {
   for (Fragment& fragment : fragments_) fragment.session = sessions[fragment.extent];
 }
 
-int Census::racks_with(const wire::Extent& extent, RecordId record) const {
+int ArenaSnapshot::racks_with(const wire::Extent& extent, RecordId record) const {
   std::set<std::string> racks;
   std::set<uint32_t> slots;
   for (const Fragment& fragment : fragments_) {

@@ -7,7 +7,7 @@
 
 namespace shardkeep::sim {
 
-class Census {
+class ArenaSnapshot {
  public:
   struct Fragment {
     ExtentId extent{};
@@ -20,7 +20,7 @@ class Census {
   };
 
   // Leaves out the nodes that are down.
-  explicit Census(Cluster& cluster);
+  explicit ArenaSnapshot(Cluster& cluster);
 
   // In how many distinct racks and slots the nodes that the extent names have an intact fragment.
   int racks_with(const wire::Extent& extent, RecordId record) const;

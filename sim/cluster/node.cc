@@ -51,15 +51,15 @@ void Node::stop_cleanly() {
 }
 
 void Node::power_off() {
-  darkness_ = world_.network().isolate({&host_});
+  power_cut_ = world_.network().isolate({&host_});
   crash();
   wipe();
   lose_witness();
 }
 
 void Node::power_on() {
-  if (darkness_) darkness_->break_off();
-  darkness_.reset();
+  if (power_cut_) power_cut_->break_off();
+  power_cut_.reset();
   start();
 }
 

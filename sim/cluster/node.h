@@ -63,7 +63,7 @@ class Node {
   std::vector<std::unique_ptr<Kv>> etcd_members_;
   std::unique_ptr<Server> server_;
   Pending stopping_;
-  GatePtr darkness_;
+  GatePtr power_cut_;
 };
 
 }  // namespace shardkeep::sim

@@ -10,55 +10,59 @@ Duration or_default(Timeout timeout) { return timeout ? *timeout : kScriptTimeou
 
 }  // namespace
 
-Callback<HandlePtr> Player::adopting(Client& client, const Later<Player>& later) {
-  return [&client, done = later.callback()](const Result<HandlePtr>& handle) {
-    handle ? done(Player(client, *handle)) : done(handle.error());
+Callback<HandlePtr> ScriptedSession::adopting(Client& client,
+                                              const Future<ScriptedSession>& future) {
+  return [&client, done = future.callback()](const Result<HandlePtr>& handle) {
+    handle ? done(ScriptedSession(client, *handle)) : done(handle.error());
   };
 }
 
-Later<Player> Player::create(Client& client, const std::string& session, CreateOptions options) {
-  Later<Player> later(world_of(client));
-  client.create(session, options, or_default(options.timeout), adopting(client, later));
-  return later;
+Future<ScriptedSession> ScriptedSession::create(Client& client, const std::string& session,
+                                                CreateOptions options) {
+  Future<ScriptedSession> future(world_of(client));
+  client.create(session, options, or_default(options.timeout), adopting(client, future));
+  return future;
 }
 
-Later<Player> Player::resume(Client& client, const std::string& session) {
-  Later<Player> later(world_of(client));
-  client.resume(session, kScriptTimeout, adopting(client, later));
-  return later;
+Future<ScriptedSession> ScriptedSession::resume(Client& client, const std::string& session) {
+  Future<ScriptedSession> future(world_of(client));
+  client.resume(session, kScriptTimeout, adopting(client, future));
+  return future;
 }
 
-Later<Player> Player::open(Client& client, const std::string& session, OpenOptions options) {
-  Later<Player> later(world_of(client));
-  client.open(session, options, or_default(options.timeout), adopting(client, later));
-  return later;
+Future<ScriptedSession> ScriptedSession::open(Client& client, const std::string& session,
+                                              OpenOptions options) {
+  Future<ScriptedSession> future(world_of(client));
+  client.open(session, options, or_default(options.timeout), adopting(client, future));
+  return future;
 }
 
-Later<Ok> Player::remove(Client& client, const std::string& session, RemoveOptions options) {
-  Later<Ok> later(world_of(client));
-  client.remove(session, options, or_default(options.timeout), later.callback());
-  return later;
+Future<Ok> ScriptedSession::remove(Client& client, const std::string& session,
+                                   RemoveOptions options) {
+  Future<Ok> future(world_of(client));
+  client.remove(session, options, or_default(options.timeout), future.callback());
+  return future;
 }
 
-Later<uint32_t> Player::append(std::string text, WriteOptions options) {
+Future<uint32_t> ScriptedSession::append(std::string text, WriteOptions options) {
   return change(Change::Kind::kAppend, 0, std::move(text), std::move(options));
 }
 
-Later<uint32_t> Player::write(uint32_t index, std::string text, WriteOptions options) {
+Future<uint32_t> ScriptedSession::write(uint32_t index, std::string text, WriteOptions options) {
   return change(Change::Kind::kOverwrite, index, std::move(text), std::move(options));
 }
 
-Later<uint32_t> Player::truncate(uint32_t blocks) {
+Future<uint32_t> ScriptedSession::truncate(uint32_t blocks) {
   return change(Change::Kind::kTruncate, blocks, "", {});
 }
 
-Later<uint32_t> Player::demote(uint32_t index) {
+Future<uint32_t> ScriptedSession::demote(uint32_t index) {
   return change(Change::Kind::kDemote, index, "", {});
 }
 
-Later<uint32_t> Player::change(Change::Kind kind, uint32_t index, std::string text,
-                               WriteOptions options) {
-  Later<uint32_t> later(world_of(client()));
+Future<uint32_t> ScriptedSession::change(Change::Kind kind, uint32_t index, std::string text,
+                                         WriteOptions options) {
+  Future<uint32_t> future(world_of(client()));
   const auto data = std::make_shared<std::string>(std::move(text));
   handle().change({.kind = kind,
                    .index = index,
@@ -66,32 +70,32 @@ Later<uint32_t> Player::change(Change::Kind kind, uint32_t index, std::string te
                    .critical = options.critical,
                    .name = options.name,
                    .keep_alive = data},
-                  or_default(options.timeout), later.callback());
-  return later;
+                  or_default(options.timeout), future.callback());
+  return future;
 }
 
-Later<std::string> Player::read(uint32_t index) {
-  Later<std::string> later(world_of(client()));
-  handle().read(index, {}, kScriptTimeout, [done = later.callback()](const Result<Block>& block) {
+Future<std::string> ScriptedSession::read(uint32_t index) {
+  Future<std::string> future(world_of(client()));
+  handle().read(index, {}, kScriptTimeout, [done = future.callback()](const Result<Block>& block) {
     if (!block) return done(block.error());
     done(std::string(reinterpret_cast<const char*>(block->data.data()), block->data.size()));
   });
-  return later;
+  return future;
 }
 
-std::vector<std::string> Player::blocks() {
-  const Later<Ok> refreshed(world_of(client()));
+std::vector<std::string> ScriptedSession::blocks() {
+  const Future<Ok> refreshed(world_of(client()));
   handle().refresh(kScriptTimeout, refreshed.callback());
   if (!refreshed.ok()) return {"<" + refreshed.outcome() + ">"};
   std::vector<std::string> texts;
   for (uint32_t index = 0; index < handle().log().table().size(); ++index) {
-    const Later<std::string> text = read(index);
+    const Future<std::string> text = read(index);
     texts.push_back(text.ok() ? *text : "<" + text.outcome() + ">");
   }
   return texts;
 }
 
-Handle& Player::handle() const {
+Handle& ScriptedSession::handle() const {
   check(!handle_.expired(), "a player's client is alive");
   return *handle_.lock();
 }

@@ -1,5 +1,6 @@
-// For scenario tests. A call returns at once with a Later; looking at that runs the world until the
-// answer is there. So `a.append("x").ok()` blocks, and an answer that is kept can be left hanging.
+// For scenario tests. A call returns at once with a Future; looking at that runs the world until
+// the answer is there. So `a.append("x").ok()` blocks, and an answer that is kept can be left
+// hanging.
 #pragma once
 
 #include <memory>
@@ -16,9 +17,9 @@ namespace shardkeep::sim {
 inline constexpr Duration kScriptTimeout = 30s;
 
 template <typename T>
-class Later {
+class Future {
  public:
-  explicit Later(World& world) : world_(&world) {}
+  explicit Future(World& world) : world_(&world) {}
 
   Callback<T> callback() const {
     return [result = result_](Result<T> answer) { *result = std::move(answer); };
@@ -44,19 +45,20 @@ class Later {
 };
 
 // A handle on a session whose blocks are text.
-class Player {
+class ScriptedSession {
  public:
-  static Later<Player> create(Client& client, const std::string& session,
-                              CreateOptions options = {});
-  static Later<Player> resume(Client& client, const std::string& session);
-  static Later<Player> open(Client& client, const std::string& session, OpenOptions options = {});
-  static Later<Ok> remove(Client& client, const std::string& session, RemoveOptions options = {});
+  static Future<ScriptedSession> create(Client& client, const std::string& session,
+                                        CreateOptions options = {});
+  static Future<ScriptedSession> resume(Client& client, const std::string& session);
+  static Future<ScriptedSession> open(Client& client, const std::string& session,
+                                      OpenOptions options = {});
+  static Future<Ok> remove(Client& client, const std::string& session, RemoveOptions options = {});
 
-  Later<uint32_t> append(std::string text, WriteOptions options = {});
-  Later<uint32_t> write(uint32_t index, std::string text, WriteOptions options = {});
-  Later<uint32_t> truncate(uint32_t blocks);
-  Later<uint32_t> demote(uint32_t index);
-  Later<std::string> read(uint32_t index);
+  Future<uint32_t> append(std::string text, WriteOptions options = {});
+  Future<uint32_t> write(uint32_t index, std::string text, WriteOptions options = {});
+  Future<uint32_t> truncate(uint32_t blocks);
+  Future<uint32_t> demote(uint32_t index);
+  Future<std::string> read(uint32_t index);
 
   // Reads every block. One that cannot be read is its error's name in brackets: "<lost>". If the
   // handle cannot be refreshed, that error is all there is.
@@ -68,9 +70,10 @@ class Player {
   Host& host() const { return client_->host(); }
 
  private:
-  Player(Client& client, const HandlePtr& handle) : client_(&client), handle_(handle) {}
-  static Callback<HandlePtr> adopting(Client& client, const Later<Player>& later);
-  Later<uint32_t> change(Change::Kind kind, uint32_t index, std::string text, WriteOptions options);
+  ScriptedSession(Client& client, const HandlePtr& handle) : client_(&client), handle_(handle) {}
+  static Callback<HandlePtr> adopting(Client& client, const Future<ScriptedSession>& future);
+  Future<uint32_t> change(Change::Kind kind, uint32_t index, std::string text,
+                          WriteOptions options);
 
   Client* client_;
   std::weak_ptr<Handle> handle_;

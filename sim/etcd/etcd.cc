@@ -113,9 +113,9 @@ KvReply Etcd::commit(const KvTxn& txn) {
   // Copies catch up when they are looked at. Those that are about to fall behind do so first.
   for (int member = 0; member < size(); ++member) {
     catch_up(member);
-    if (!chance(random_, habits_.lag_chance)) continue;
+    if (!chance(random_, behaviour_.lag_chance)) continue;
     Duration& lags_until = members_[member].lags_until;
-    lags_until = std::max(lags_until, world_.now() + spread(random_, 1ms, habits_.longest_lag));
+    lags_until = std::max(lags_until, world_.now() + spread(random_, 1ms, behaviour_.longest_lag));
   }
   const Revision before = keys_.revision();
   KvReply reply = keys_.commit(txn);
@@ -155,9 +155,9 @@ void Etcd::serve(int member, const ExchangePtr& exchange) {
     catch_up(member);
     return answer(*exchange, keys_.read_at(txn, members_[member].copy));
   }
-  Duration delay = random_.around(habits_.commit_time);
-  if (!txn.writes.empty() && chance(random_, habits_.late_chance)) {
-    delay += spread(random_, 50ms, habits_.longest_lateness);
+  Duration delay = random_.around(behaviour_.commit_time);
+  if (!txn.writes.empty() && chance(random_, behaviour_.late_chance)) {
+    delay += spread(random_, 50ms, behaviour_.longest_lateness);
     if (chance(random_, 0.5)) exchange->fail("leader changed");
   }
   world_.scheduler().post(
@@ -183,7 +183,7 @@ void Etcd::commit_when_possible(int member, const ExchangePtr& exchange, Duratio
 }
 
 void Etcd::answer(EtcdExchange& exchange, KvReply reply) {
-  if (chance(random_, habits_.error_chance)) return exchange.fail("leader changed");
+  if (chance(random_, behaviour_.error_chance)) return exchange.fail("leader changed");
   reply.cluster_id = cluster_id_;
   reply.term = term_;
   exchange.answer(std::move(reply));

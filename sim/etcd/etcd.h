@@ -1,4 +1,4 @@
-// A stand-in for an etcd cluster. There is one true history, and no Raft: a member may add to it
+// A fake of an etcd cluster. There is one true history, and no Raft: a member may add to it
 // while it is in touch with a majority, and its own copy falls behind while it is not.
 #pragma once
 
@@ -15,7 +15,7 @@ namespace shardkeep::sim {
 class EtcdExchange;
 
 // How badly a healthy cluster behaves, within what kv.h allows.
-struct EtcdHabits {
+struct EtcdBehaviour {
   Duration commit_time = 2ms;
   double lag_chance = 0;  // A member learns of a commit late.
   Duration longest_lag = 5s;
@@ -35,7 +35,7 @@ class Etcd {
 
   int size() const { return static_cast<int>(members_.size()); }
   Host& host(int member) { return process(member).host(); }
-  EtcdHabits& habits() { return habits_; }
+  EtcdBehaviour& behaviour() { return behaviour_; }
 
   // A frozen member is silent, and carries out what it was sent when it thaws. A stopped one
   // refuses connections. Both nest.
@@ -86,7 +86,7 @@ class Etcd {
 
   World& world_;
   Random random_;
-  EtcdHabits habits_;
+  EtcdBehaviour behaviour_;
   KeySpace keys_;
   uint64_t cluster_id_;
   uint64_t term_ = 2;

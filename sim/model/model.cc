@@ -7,21 +7,21 @@
 
 namespace shardkeep::sim {
 
-size_t Model::Story::step_at_start_of(CallNumber call) const {
+size_t Model::Linearization::step_at_start_of(CallNumber call) const {
   size_t step = steps.size() - 1;
   while (step > 0 && steps[step].latest_call >= call) --step;
   return step;
 }
 
-bool Model::Story::shows(CallNumber call, const Test& test) const {
+bool Model::Linearization::shows(CallNumber call, const Test& test) const {
   return std::any_of(steps.begin() + static_cast<ptrdiff_t>(step_at_start_of(call)), steps.end(),
                      [&](const Step& step) { return test(*step.state); });
 }
 
 // Drops past steps that only changed the owner. Such a step looks like the one before it, except to
 // that owner's own calls, which began in it. Without this, each of many racing resumes would double
-// the number of stories.
-void Model::Story::forget_idle_owners(const std::set<CallNumber>& in_progress) {
+// the number of linearizations.
+void Model::Linearization::forget_idle_owners(const std::set<CallNumber>& in_progress) {
   for (size_t next = steps.size() - 1; next >= 2; --next) {
     const Step& step = steps[next - 1];
     const State& before = *steps[next - 2].state;
@@ -34,7 +34,7 @@ void Model::Story::forget_idle_owners(const std::set<CallNumber>& in_progress) {
   }
 }
 
-size_t Model::Story::fingerprint() const {
+size_t Model::Linearization::fingerprint() const {
   size_t sum = boost::hash_range(includes.begin(), includes.end());
   for (const Step& step : steps) {
     boost::hash_combine(sum, step.fingerprint);
@@ -43,15 +43,15 @@ size_t Model::Story::fingerprint() const {
   return sum;
 }
 
-Model::Model() : stories_{with_state({}, State{})} {}
+Model::Model() : linearizations_{with_state({}, State{})} {}
 
 CallNumber Model::begin(Edit change) {
-  const CallNumber call = begin_look();
+  const CallNumber call = begin_read();
   changes_[call] = {std::move(change)};
   return call;
 }
 
-CallNumber Model::begin_look() {
+CallNumber Model::begin_read() {
   in_progress_.insert(++latest_call_);
   return latest_call_;
 }
@@ -61,16 +61,16 @@ void Model::end(CallNumber call) {
   if (const auto found = changes_.find(call); found != changes_.end()) {
     found->second.latest_call_at_end = latest_call_;
   }
-  forget_the_past();
+  prune_history();
 }
 
 bool Model::acknowledged(CallNumber call, std::optional<size_t> length) {
-  Stories next;
-  for (const Story& start : stories_) {
-    explore(start, [&](const Story& story) {
-      const auto found = story.includes.find(call);
-      if (found == story.includes.end()) return false;
-      if (found->second == length.value_or(found->second)) next.push_back(story);
+  Linearizations next;
+  for (const Linearization& start : linearizations_) {
+    explore(start, [&](const Linearization& linearization) {
+      const auto found = linearization.includes.find(call);
+      if (found == linearization.includes.end()) return false;
+      if (found->second == length.value_or(found->second)) next.push_back(linearization);
       return true;
     });
   }
@@ -80,19 +80,21 @@ bool Model::acknowledged(CallNumber call, std::optional<size_t> length) {
 }
 
 bool Model::refused(CallNumber call) {
-  Stories next = stories_;
-  std::erase_if(next, [&](const Story& story) { return story.includes.contains(call); });
+  Linearizations next = linearizations_;
+  std::erase_if(next, [&](const Linearization& linearization) {
+    return linearization.includes.contains(call);
+  });
   if (!keep(std::move(next))) return false;
   settle(call);
   return true;
 }
 
 bool Model::saw(CallNumber call, const Test& test) {
-  Stories next;
-  for (const Story& start : stories_) {
-    explore(start, [&](const Story& story) {
-      if (!story.shows(call, test)) return false;
-      next.push_back(story);
+  Linearizations next;
+  for (const Linearization& start : linearizations_) {
+    explore(start, [&](const Linearization& linearization) {
+      if (!linearization.shows(call, test)) return false;
+      next.push_back(linearization);
       return true;
     });
   }
@@ -101,24 +103,26 @@ bool Model::saw(CallNumber call, const Test& test) {
 
 bool Model::resumed(CallNumber call, const Test& test) {
   // The handle may have been deposed already, by a call that was answered sooner.
-  const auto was_overtaken = [&](const Story& story) {
-    for (size_t step = story.step_at_start_of(call); step + 1 < story.steps.size(); ++step) {
-      const State& state = *story.steps[step].state;
-      if (state.exists() && state.owner != story.steps[step + 1].state->owner && test(state)) {
+  const auto was_overtaken = [&](const Linearization& linearization) {
+    for (size_t step = linearization.step_at_start_of(call); step + 1 < linearization.steps.size();
+         ++step) {
+      const State& state = *linearization.steps[step].state;
+      if (state.exists() && state.owner != linearization.steps[step + 1].state->owner &&
+          test(state)) {
         return true;
       }
     }
     return false;
   };
-  Stories next;
-  for (const Story& start : stories_) {
+  Linearizations next;
+  for (const Linearization& start : linearizations_) {
     if (was_overtaken(start)) next.push_back(start);
-    explore(start, [&](const Story& story) {
-      if (!story.now().exists() || !test(story.now())) return false;
-      State state = story.now();
+    explore(start, [&](const Linearization& linearization) {
+      if (!linearization.now().exists() || !test(linearization.now())) return false;
+      State state = linearization.now();
       state.owner = call;
       state.last_write = 0;
-      next.push_back(with_state(story, std::move(state)));
+      next.push_back(with_state(linearization, std::move(state)));
       return false;
     });
   }
@@ -127,15 +131,18 @@ bool Model::resumed(CallNumber call, const Test& test) {
 
 bool Model::could_see(CallNumber call, const Test& test) const {
   bool found = false;
-  for (const Story& start : stories_) {
-    explore(start, [&](const Story& story) { return found = found || story.shows(call, test); });
+  for (const Linearization& start : linearizations_) {
+    explore(start, [&](const Linearization& linearization) {
+      return found = found || linearization.shows(call, test);
+    });
   }
   return found;
 }
 
 std::string Model::describe() const {
   std::string text;
-  for (const Story& story : stories_) text += "\n  may be " + sim::describe(story.now());
+  for (const Linearization& linearization : linearizations_)
+    text += "\n  may be " + sim::describe(linearization.now());
   for (const auto& [call, unsettled] : changes_) {
     text += fmt::format("\n  call {} is {}: {}", call,
                         in_progress_.contains(call) ? "in progress" : "in doubt",
@@ -144,73 +151,76 @@ std::string Model::describe() const {
   return text;
 }
 
-void Model::explore(const Story& story, const Visit& visit) const {
-  if (visit(story)) return;
+void Model::explore(const Linearization& linearization, const Visitor& visit) const {
+  if (visit(linearization)) return;
   for (const auto& [call, unsettled] : changes_) {
-    if (const auto next = follow(story, call, unsettled)) explore(*next, visit);
+    if (const auto next = follow(linearization, call, unsettled)) explore(*next, visit);
   }
 }
 
-std::optional<Model::Story> Model::follow(const Story& story, CallNumber call,
-                                          const Unsettled& unsettled) const {
-  if (story.includes.contains(call)) return std::nullopt;
+std::optional<Model::Linearization> Model::follow(const Linearization& linearization,
+                                                  CallNumber call,
+                                                  const Unsettled& unsettled) const {
+  if (linearization.includes.contains(call)) return std::nullopt;
   // A removal in doubt never applies to a session that was created after the removal was answered.
-  if (story.now().created_by > unsettled.latest_call_at_end) return std::nullopt;
-  std::optional<State> state = apply(story.now(), unsettled.change, call);
+  if (linearization.now().created_by > unsettled.latest_call_at_end) return std::nullopt;
+  std::optional<State> state = apply(linearization.now(), unsettled.change, call);
   if (!state) return std::nullopt;
-  Story next = with_state(story, *std::move(state));
+  Linearization next = with_state(linearization, *std::move(state));
   next.includes[call] = next.now().blocks.size();
   return next;
 }
 
-Model::Story Model::with_state(Story story, State state) const {
+Model::Linearization Model::with_state(Linearization linearization, State state) const {
   size_t fingerprint = boost::hash_value(std::tie(state.created_by, state.owner, state.last_write));
   for (const BlockState& block : state.blocks) boost::hash_combine(fingerprint, block.bytes);
-  story.steps.push_back(
+  linearization.steps.push_back(
       {std::make_shared<const State>(std::move(state)), latest_call_, fingerprint});
-  return story;
+  return linearization;
 }
 
-bool Model::keep(Stories stories) {
-  if (stories.empty()) return false;
-  stories_.clear();
+bool Model::keep(Linearizations linearizations) {
+  if (linearizations.empty()) return false;
+  linearizations_.clear();
   std::map<size_t, std::vector<size_t>> alike;  // Indexed, as there can be tens of thousands.
-  for (Story& story : stories) {
-    std::vector<size_t>& others = alike[story.fingerprint()];
-    if (std::ranges::any_of(others, [&](size_t other) { return stories_[other] == story; }))
+  for (Linearization& linearization : linearizations) {
+    std::vector<size_t>& others = alike[linearization.fingerprint()];
+    if (std::ranges::any_of(others,
+                            [&](size_t other) { return linearizations_[other] == linearization; }))
       continue;
-    others.push_back(stories_.size());
-    stories_.push_back(std::move(story));
+    others.push_back(linearizations_.size());
+    linearizations_.push_back(std::move(linearization));
   }
   return true;
 }
 
 void Model::settle(CallNumber call) {
   changes_.erase(call);
-  for (Story& story : stories_) story.includes.erase(call);
+  for (Linearization& linearization : linearizations_) linearization.includes.erase(call);
 }
 
-void Model::forget_the_past() {
+void Model::prune_history() {
   std::vector<CallNumber> moot;
   for (const auto& [call, unsettled] : changes_) {
-    const auto is_moot = [&, call = call, &change = unsettled.change](const Story& story) {
-      const State& now = story.now();
-      return story.includes.contains(call) ||
+    const auto is_moot = [&, call = call,
+                          &change = unsettled.change](const Linearization& linearization) {
+      const State& now = linearization.now();
+      return linearization.includes.contains(call) ||
              (change.is_write() && (now.owner != change.handle || now.last_write > call));
     };
-    if (!in_progress_.contains(call) && std::ranges::all_of(stories_, is_moot))
+    if (!in_progress_.contains(call) && std::ranges::all_of(linearizations_, is_moot))
       moot.push_back(call);
   }
   for (const CallNumber call : moot) settle(call);
 
   const CallNumber oldest = in_progress_.empty() ? latest_call_ + 1 : *in_progress_.begin();
-  for (Story& story : stories_) {
-    const auto past = static_cast<ptrdiff_t>(story.step_at_start_of(oldest));
-    story.steps.erase(story.steps.begin(), story.steps.begin() + past);
-    story.steps.front().latest_call = 0;
-    story.forget_idle_owners(in_progress_);
+  for (Linearization& linearization : linearizations_) {
+    const auto past = static_cast<ptrdiff_t>(linearization.step_at_start_of(oldest));
+    linearization.steps.erase(linearization.steps.begin(), linearization.steps.begin() + past);
+    linearization.steps.front().latest_call = 0;
+    linearization.forget_idle_owners(in_progress_);
   }
-  keep(std::move(stories_));
+  keep(std::move(linearizations_));
 }
 
 }  // namespace shardkeep::sim

@@ -1,9 +1,9 @@
 // An online linearizability checker for the calls on one session name.
 //
-// It keeps every story that explains the answers so far, that is, every order in which the changes
-// may have taken effect. A change is added to a story only when an answer requires it. This keeps
-// the set small, and rules out nothing that could still be observed. Each method that takes an
-// answer returns false if no story is left, which is a violation.
+// It keeps every linearization that explains the answers so far, that is, every order in which the
+// changes may have taken effect. A change is added to a linearization only when an answer requires
+// it. This keeps the set small, and rules out nothing that could still be observed. Each method
+// that takes an answer returns false if no linearization is left, which is a violation.
 #pragma once
 
 #include <functional>
@@ -23,7 +23,7 @@ class Model {
 
   CallNumber begin(Edit change);
   // Begins a call that changes no block: a read, an open or a resume.
-  CallNumber begin_look();
+  CallNumber begin_read();
   // Every call must be ended, after its answer has been given to one of the methods below. A change
   // that was neither acknowledged nor refused is in doubt: it may take effect at any later time.
   void end(CallNumber call);
@@ -39,7 +39,7 @@ class Model {
   bool could_see(CallNumber call, const Test& test) const;
   // The number of changes in progress or in doubt. The checker's work grows exponentially with it.
   size_t unsettled() const { return changes_.size(); }
-  const State& some_state() const { return stories_.front().now(); }
+  const State& some_state() const { return linearizations_.front().now(); }
   std::string describe() const;
 
  private:
@@ -53,7 +53,7 @@ class Model {
       return latest_call == other.latest_call && *state == *other.state;
     }
   };
-  struct Story {
+  struct Linearization {
     std::vector<Step> steps;                // Back to the start of the oldest call in progress.
     std::map<CallNumber, size_t> includes;  // Unsettled changes, and the length after each.
 
@@ -62,29 +62,29 @@ class Model {
     bool shows(CallNumber call, const Test& test) const;
     void forget_idle_owners(const std::set<CallNumber>& in_progress);
     size_t fingerprint() const;
-    bool operator==(const Story&) const = default;
+    bool operator==(const Linearization&) const = default;
   };
   struct Unsettled {
     Edit change;
     CallNumber latest_call_at_end = UINT32_MAX;
   };
-  using Stories = std::vector<Story>;
-  using Visit = std::function<bool(const Story&)>;
+  using Linearizations = std::vector<Linearization>;
+  using Visitor = std::function<bool(const Linearization&)>;
 
-  // Calls `visit` on the story and on every extension of it. A story for which `visit` returns true
-  // is not extended further.
-  void explore(const Story& story, const Visit& visit) const;
-  std::optional<Story> follow(const Story& story, CallNumber call,
-                              const Unsettled& unsettled) const;
-  Story with_state(Story story, State state) const;
-  bool keep(Stories stories);
+  // Calls `visit` on the linearization and on every extension of it. A linearization for which
+  // `visit` returns true is not extended further.
+  void explore(const Linearization& linearization, const Visitor& visit) const;
+  std::optional<Linearization> follow(const Linearization& linearization, CallNumber call,
+                                      const Unsettled& unsettled) const;
+  Linearization with_state(Linearization linearization, State state) const;
+  bool keep(Linearizations linearizations);
   void settle(CallNumber call);
-  void forget_the_past();
+  void prune_history();
 
   CallNumber latest_call_ = 0;
   std::set<CallNumber> in_progress_;
   std::map<CallNumber, Unsettled> changes_;
-  Stories stories_;
+  Linearizations linearizations_;
 };
 
 }  // namespace shardkeep::sim

@@ -25,18 +25,18 @@ struct BlockState {
   bool operator==(const BlockState&) const = default;
 };
 
-struct Window {
+struct CriticalWindow {
   uint32_t first = 0;
   uint32_t last = 0;
 
-  bool operator==(const Window&) const = default;
+  bool operator==(const CriticalWindow&) const = default;
 };
 
 struct State {
   CallNumber created_by = 0;  // Zero while there is no such session.
   CallNumber owner = 0;
   CallNumber last_write = 0;  // By this owner.
-  Window window;
+  CriticalWindow window;
   std::vector<BlockState> blocks;
 
   bool exists() const { return created_by != 0; }
@@ -52,7 +52,7 @@ struct Edit {
   uint32_t size = 0;
   std::string name;
   std::optional<bool> critical;
-  Window window;           // For a creation.
+  CriticalWindow window;   // For a creation.
   bool pipelined = false;  // As in WriteOptions.
 
   bool is_write() const { return kind != Kind::kCreate && kind != Kind::kRemove; }

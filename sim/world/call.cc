@@ -62,14 +62,14 @@ bool Call::depart() {
   load(server_memory_.span);
   leave_server();
   // From here on the caller's memory may hold any part of the payload.
-  if (is_awaited() && !in_flight_.empty()) std::ranges::fill(buffers_.landing, kRubbish);
+  if (is_awaited() && !in_flight_.empty()) std::ranges::fill(buffers_.receive_buffer, kRubbish);
   return true;
 }
 
 void Call::load(ByteView payload) {
   in_flight_.assign(payload.begin(), payload.end());
   Random& random = caller_.world().random();
-  if (!payload.empty() && chance(random, network().weather().flip_chance)) {
+  if (!payload.empty() && chance(random, network().conditions().flip_chance)) {
     one_of(random, in_flight_) ^= std::byte{1};
   }
 }
@@ -125,7 +125,7 @@ void Call::reach_server() {
 
 void Call::receive_payload() {
   if (in_flight_.empty()) return serve();
-  server_memory_ = server_->service_for_(*from).landing_for(request_, in_flight_.size());
+  server_memory_ = server_->service_for_(*from).receive_buffer_for(request_, in_flight_.size());
   check(server_memory_.size() == 0 || server_memory_.size() == in_flight_.size(),
         "a landing has the size of the payload");
   World& world = caller_.world();
@@ -169,8 +169,8 @@ void Call::turn_round(const wire::Reply& answer) {
 void Call::hand_over() {
   if (!is_awaited()) return;
   if (reply_.status() == wire::Reply::OK) {
-    if (in_flight_.size() == buffers_.landing.size()) {
-      std::ranges::copy(in_flight_, buffers_.landing.begin());
+    if (in_flight_.size() == buffers_.receive_buffer.size()) {
+      std::ranges::copy(in_flight_, buffers_.receive_buffer.begin());
     } else {
       reply_ = reply_of(wire::Reply::INVALID);
     }

@@ -64,12 +64,12 @@ void Gate::release(const Match& which) {
 }
 
 void Gate::drop(const Match& which) {
-  for (const PacketPtr& packet : take(which)) network_.mishap(*packet, "LOST ");
+  for (const PacketPtr& packet : take(which)) network_.packet_fault(*packet, "LOST ");
 }
 
 void Gate::break_off(const Match& which) {
   for (const PacketPtr& packet : take(which)) {
-    network_.mishap(*packet, "BROKEN ");
+    network_.packet_fault(*packet, "BROKEN ");
     packet->break_off();
   }
 }
@@ -143,18 +143,18 @@ void Network::forward(const PacketPtr& packet, size_t hop) {
 }
 
 void Network::fly(PacketPtr packet) {
-  if (chance(random_, weather_.loss_chance)) return mishap(*packet, "LOST ");
-  if (chance(random_, weather_.break_chance)) {
-    mishap(*packet, "BROKEN ");
+  if (chance(random_, conditions_.loss_chance)) return packet_fault(*packet, "LOST ");
+  if (chance(random_, conditions_.break_chance)) {
+    packet_fault(*packet, "BROKEN ");
     return packet->break_off();
   }
   Duration delay = draw_delay();
   if (const Duration extra = packet->from->extra_delay + packet->to->extra_delay; extra > 0s) {
     delay += Duration(random_.below(extra.count()));
   }
-  if (chance(random_, weather_.straggle_chance)) {
-    mishap(*packet, "STRAGGLING ");
-    delay += spread(random_, 1ms, weather_.longest_straggle);
+  if (chance(random_, conditions_.straggle_chance)) {
+    packet_fault(*packet, "STRAGGLING ");
+    delay += spread(random_, 1ms, conditions_.longest_straggle);
   }
   scheduler_.post(delay, [this, packet = std::move(packet)] { land(packet, nullptr); });
 }
@@ -162,7 +162,7 @@ void Network::fly(PacketPtr packet) {
 void Network::land(const PacketPtr& packet, const Gate* passed) {
   for (Gate* gate : gates_) {
     if (gate == passed || !gate->match_(*packet)) continue;
-    mishap(*packet, "HELD ");
+    packet_fault(*packet, "HELD ");
     gate->held_.push_back(packet);
     return;
   }
@@ -171,9 +171,9 @@ void Network::land(const PacketPtr& packet, const Gate* passed) {
   packet->arrive();
 }
 
-void Network::mishap(const Packet& packet, std::string_view fate) {
+void Network::packet_fault(const Packet& packet, std::string_view fate) {
   note(packet, fate);
-  for (const auto& see : mishap_taps_) see(packet);
+  for (const auto& see : packet_fault_taps_) see(packet);
 }
 
 void Network::note(const Packet& packet, std::string_view fate) {

@@ -37,7 +37,7 @@ struct Host {
 };
 
 // The delays and faults that the network applies to packets at random.
-struct Weather {
+struct NetworkConditions {
   // The mean one-way delay. Each packet draws its own, so packets can be reordered.
   Duration delay = 100us;
   double straggle_chance = 0;
@@ -89,10 +89,10 @@ class Network {
   Host& host(const std::string& name, const std::string& rack = "");
   Host* find(const Address& address);
   std::deque<Host>& hosts() { return hosts_; }
-  Weather& weather() { return weather_; }
+  NetworkConditions& conditions() { return conditions_; }
 
   void send(PacketPtr packet);
-  Duration draw_delay() { return random_.around(weather_.delay); }
+  Duration draw_delay() { return random_.around(conditions_.delay); }
 
   // Gates must be destroyed before the network.
   [[nodiscard]] GatePtr hold(Match match);
@@ -108,7 +108,7 @@ class Network {
   void tap(Tap see) { taps_.push_back(std::move(see)); }
 
   // Calls `see` for every packet that is held, lost, broken off or delayed as a straggler.
-  void tap_mishaps(Tap see) { mishap_taps_.push_back(std::move(see)); }
+  void tap_packet_faults(Tap see) { packet_fault_taps_.push_back(std::move(see)); }
 
  private:
   friend Gate;
@@ -116,19 +116,19 @@ class Network {
   void forward(const PacketPtr& packet, size_t hop);
   void fly(PacketPtr packet);
   void land(const PacketPtr& packet, const Gate* passed);
-  void mishap(const Packet& packet, std::string_view fate);
+  void packet_fault(const Packet& packet, std::string_view fate);
   void note(const Packet& packet, std::string_view fate);
 
   Scheduler& scheduler_;
   Trace& trace_;
   Random random_;
-  Weather weather_;
+  NetworkConditions conditions_;
   std::map<std::string, Rack> racks_;
   std::deque<Host> hosts_;
   std::unordered_map<Address, Host*> by_address_;
   std::vector<Gate*> gates_;
   std::vector<Tap> taps_;
-  std::vector<Tap> mishap_taps_;
+  std::vector<Tap> packet_fault_taps_;
 };
 
 }  // namespace shardkeep::sim

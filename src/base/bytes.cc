@@ -16,13 +16,13 @@ using Buffer = std::unique_ptr<std::byte[]>;
 
 }  // namespace
 
-struct BufferPool::Shelves {
+struct BufferPool::FreeLists {
   Buffer take(size_t capacity) {
     const std::lock_guard lock(mutex);
-    auto& shelf = by_size[std::countr_zero(capacity)];
-    if (shelf.empty()) return Buffer(new std::byte[capacity]);
-    Buffer buffer = std::move(shelf.back());
-    shelf.pop_back();
+    auto& free_list = by_size[std::countr_zero(capacity)];
+    if (free_list.empty()) return Buffer(new std::byte[capacity]);
+    Buffer buffer = std::move(free_list.back());
+    free_list.pop_back();
     room_bytes += capacity;
     return buffer;
   }
@@ -39,8 +39,8 @@ struct BufferPool::Shelves {
   std::array<std::vector<Buffer>, 64> by_size;
 };
 
-BufferPool::BufferPool(size_t max_idle_bytes) : shelves_(std::make_shared<Shelves>()) {
-  shelves_->room_bytes = max_idle_bytes;
+BufferPool::BufferPool(size_t max_idle_bytes) : free_lists_(std::make_shared<FreeLists>()) {
+  free_lists_->room_bytes = max_idle_bytes;
 }
 
 Bytes BufferPool::take(size_t size) {
@@ -49,9 +49,9 @@ Bytes BufferPool::take(size_t size) {
     return {{buffer.get(), size}, buffer};
   }
   const size_t capacity = std::bit_ceil(size);
-  std::shared_ptr<std::byte> buffer(shelves_->take(capacity).release(),
-                                    [shelves = shelves_, capacity](std::byte* data) {
-                                      shelves->give_back(Buffer(data), capacity);
+  std::shared_ptr<std::byte> buffer(free_lists_->take(capacity).release(),
+                                    [free_lists = free_lists_, capacity](std::byte* data) {
+                                      free_lists->give_back(Buffer(data), capacity);
                                     });
   return {{buffer.get(), size}, buffer};
 }

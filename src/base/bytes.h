@@ -40,8 +40,8 @@ class BufferPool {
   Bytes copy(ByteView bytes);
 
  private:
-  struct Shelves;
-  std::shared_ptr<Shelves> shelves_;
+  struct FreeLists;
+  std::shared_ptr<FreeLists> free_lists_;
 };
 
 }  // namespace shardkeep

@@ -18,7 +18,7 @@ inline bool is_background(wire::Priority priority) { return priority >= wire::RE
 struct CallBuffers {
   ByteView payload;  // Sent with the request.
   // Receives the reply's payload. An OK reply that does not fill it exactly becomes INVALID.
-  ByteSpan landing;
+  ByteSpan receive_buffer;
 };
 
 using ReplyHandler = std::function<void(wire::Reply&)>;
@@ -45,7 +45,7 @@ class Service {
   // Returns the memory into which the transport should read a request's payload of `size` bytes, so
   // that it reaches the arena without a copy. If this returns no memory, the transport skips the
   // payload and passes an empty one to `handle`.
-  virtual Bytes landing_for(const wire::Request& request, size_t size) = 0;
+  virtual Bytes receive_buffer_for(const wire::Request& request, size_t size) = 0;
 
   // Must validate every field, because requests come from outside the process.
   virtual void handle(const wire::Request& request, Bytes payload, Responder respond) = 0;

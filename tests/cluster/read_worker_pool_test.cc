@@ -15,10 +15,10 @@ namespace {
 constexpr size_t kBlockBytes = kMiB;
 constexpr size_t kBlocks = 30;
 
-class CrewTest : public testing::Test {
+class ReadWorkerPoolTest : public testing::Test {
  protected:
-  CrewTest() {
-    context.fetcher = &crew;
+  ReadWorkerPoolTest() {
+    context.fetcher = &worker_pool;
     std::ranges::generate(data,
                           [&] { return static_cast<std::byte>(loop.runtime().random.next()); });
     must(must(cluster.connect().create("s")).extend(data, {.critical = true}, kBlockBytes));
@@ -57,11 +57,12 @@ class CrewTest : public testing::Test {
   std::vector<std::byte> copy = data;
   EventLoop loop;
   Context context{loop.runtime(), loop.transport(), must(find_seeds(cluster.seeds()))};
-  Crew crew{loop, context, [] { return std::make_unique<EventLoop>(); }, {2, 0, 0}};
+  ReadWorkerPool worker_pool{
+      loop, context, [] { return std::make_unique<EventLoop>(); }, {2, 0, 0}};
   std::unique_ptr<Handle> handle;
 };
 
-TEST_F(CrewTest, ReadsExactlyWithThreeRacksFrozen) {
+TEST_F(ReadWorkerPoolTest, ReadsExactlyWithThreeRacksFrozen) {
   cluster.inflict(Fault::kFreeze, cluster.first_racks("s", 3));
   const StreamId stream = resume_and_stream();
   while (next(stream)) continue;
@@ -69,7 +70,7 @@ TEST_F(CrewTest, ReadsExactlyWithThreeRacksFrozen) {
   EXPECT_GE(count("crew.blocks"), kBlocks / 2);
 }
 
-TEST_F(CrewTest, LeavesABlockThatIsShortOfHoldersToTheClientsThread) {
+TEST_F(ReadWorkerPoolTest, LeavesABlockThatIsShortOfHoldersToTheClientsThread) {
   const Names racks = cluster.first_racks("s", 5);
   const StreamId stream = resume_and_stream();
   cluster.inflict(Fault::kFreeze, racks);
@@ -83,12 +84,12 @@ TEST_F(CrewTest, LeavesABlockThatIsShortOfHoldersToTheClientsThread) {
   while (next(stream)) continue;
   EXPECT_TRUE(copy == data);
   EXPECT_GT(count("crew.handed_back"), 0);
-  std::map<std::string, uint64_t> hands;
-  crew.add_counters_to(hands);
-  EXPECT_GT(hands["crew.short"], 0) << "a hand must not wait until it takes the block for lost";
+  std::map<std::string, uint64_t> workers;
+  worker_pool.add_counters_to(workers);
+  EXPECT_GT(workers["crew.short"], 0) << "a hand must not wait until it takes the block for lost";
 }
 
-TEST_F(CrewTest, TouchesNoBufferOnceTheStreamIsClosed) {
+TEST_F(ReadWorkerPoolTest, TouchesNoBufferOnceTheStreamIsClosed) {
   const StreamId stream = resume_and_stream();
   ASSERT_TRUE(next(stream));
   handle->close_stream(stream);

@@ -26,7 +26,7 @@ void fill(Store& store, HoldingKey key) {
     wire::RecordHeader header;
     header.set_number(number);
     header.mutable_block()->set_size(100);
-    const Bytes bytes = store.landing(100, Purpose::kNewData);
+    const Bytes bytes = store.receive_buffer(100, Purpose::kNewData);
     const auto sum = fragment_checksum(key.extent, 0, {number}, bytes.span);
     std::ignore = store.put(key, header, bytes, sum, Purpose::kNewData);
   }

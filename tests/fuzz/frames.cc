@@ -11,7 +11,7 @@ namespace {
 void read_frames(FuzzedDataProvider& input) {
   const auto kind = input.ConsumeBool() ? FrameKind::kRequest : FrameKind::kReply;
   FrameReader reader(kind);
-  std::vector<std::byte> landing;
+  std::vector<std::byte> receive_buffer;
   for (auto event = reader.next(); event != FrameReader::Event::kMalformed; event = reader.next()) {
     if (event == FrameReader::Event::kHeader) {
       const ByteView header = reader.header();
@@ -21,8 +21,8 @@ void read_frames(FuzzedDataProvider& input) {
                         ? wire::Request().ParseFromArray(header.data(), size)
                         : wire::Reply().ParseFromArray(header.data(), size);
       if (reader.prefix().payload_bytes > 64 * kKiB || input.ConsumeBool()) continue;
-      landing = std::vector<std::byte>(reader.prefix().payload_bytes);
-      reader.land_in(landing);
+      receive_buffer = std::vector<std::byte>(reader.prefix().payload_bytes);
+      reader.receive_into(receive_buffer);
     } else if (event == FrameReader::Event::kNeedsBytes) {
       if (input.remaining_bytes() == 0) return;
       const auto step = input.ConsumeIntegral<uint8_t>();

@@ -1,5 +1,5 @@
-// A new client runs one short errand. Its answers are those that real nodes gave to the same
-// errand, altered as the input says. It may fail, but not crash.
+// A new client runs one short task. Its answers are those that real nodes gave to the same
+// task, altered as the input says. It may fail, but not crash.
 #include "core/session/sessions.h"
 #include "tests/fuzz/small_cluster.h"
 #include "tests/fuzz/tamper.h"
@@ -13,7 +13,7 @@ constexpr Duration kDeadline = 300ms;
 // A client that is misled would go on asking until its deadline.
 constexpr size_t kMostCalls = 64;
 
-class Errand final : public Clock, public Transport {
+class Task final : public Clock, public Transport {
  public:
   enum Kind : uint8_t {
     kCreate,
@@ -28,7 +28,7 @@ class Errand final : public Clock, public Transport {
   };
   using Answerer = std::function<Tape::Answer(const Address&, const wire::Request&, CallBuffers)>;
 
-  Errand(std::vector<Address> seeds, Answerer answerer)
+  Task(std::vector<Address> seeds, Answerer answerer)
       : answerer_(std::move(answerer)), context_(runtime_, *this, std::move(seeds), limits()) {}
 
   // Whether it succeeded.
@@ -46,12 +46,14 @@ class Errand final : public Clock, public Transport {
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override {
     ++calls_;
-    return after(kRoundTrip, [answer = answerer_(to, request, buffers), landing = buffers.landing,
-                              on_reply = std::move(on_reply)]() mutable {
-      answer.payload.resize(landing.size());
-      if (answer.reply.status() == wire::Reply::OK) copy_bytes(answer.payload, landing);
-      on_reply(answer.reply);
-    });
+    return after(kRoundTrip,
+                 [answer = answerer_(to, request, buffers), receive_buffer = buffers.receive_buffer,
+                  on_reply = std::move(on_reply)]() mutable {
+                   answer.payload.resize(receive_buffer.size());
+                   if (answer.reply.status() == wire::Reply::OK)
+                     copy_bytes(answer.payload, receive_buffer);
+                   on_reply(answer.reply);
+                 });
   }
 
  private:
@@ -122,16 +124,16 @@ struct Recording {
   int calls = 0;
 };
 
-Recording record(Errand::Kind kind) {
+Recording record(Task::Kind kind) {
   sim::Cluster cluster(small_shape());
   leave_a_session(cluster);
   Recording recording;
   for (const sim::Node& node : cluster.nodes()) recording.seeds.push_back(node.host().address);
-  Errand errand(recording.seeds, [&](const auto& to, const auto& request, CallBuffers buffers) {
+  Task task(recording.seeds, [&](const auto& to, const auto& request, CallBuffers buffers) {
     ++recording.calls;
     return recording.tape.record(cluster, to, request, buffers);
   });
-  check(errand.run(kind), "an errand succeeds if nothing is altered");
+  check(task.run(kind), "an errand succeeds if nothing is altered");
   return recording;
 }
 
@@ -145,14 +147,14 @@ void alter(Tape::Answer& answer, FuzzedDataProvider& input) {
 }
 
 void mislead(FuzzedDataProvider& input) {
-  static std::map<Errand::Kind, Recording> recordings;
-  const auto kind = static_cast<Errand::Kind>(input.ConsumeIntegralInRange(0, Errand::kKinds - 1));
+  static std::map<Task::Kind, Recording> recordings;
+  const auto kind = static_cast<Task::Kind>(input.ConsumeIntegralInRange(0, Task::kKinds - 1));
   if (!recordings.contains(kind)) recordings[kind] = record(kind);
   const Recording& recording = recordings[kind];
 
   std::map<Tape::Track, size_t> played;
   int to_spare = input.ConsumeIntegralInRange(0, recording.calls - 1);
-  Errand errand(recording.seeds, [&](const Address& to, const wire::Request& request, CallBuffers) {
+  Task task(recording.seeds, [&](const Address& to, const wire::Request& request, CallBuffers) {
     const Tape::Track track{to, request.body_case()};
     Tape::Answer answer = recording.tape.play(track, played[track]++);
     if (input.remaining_bytes() == 0 || to_spare-- > 0) return answer;
@@ -160,7 +162,7 @@ void mislead(FuzzedDataProvider& input) {
     to_spare = input.ConsumeIntegralInRange(0, 7);
     return answer;
   });
-  errand.run(kind);
+  task.run(kind);
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ constexpr Duration kBetweenRequests = 2ms;
 constexpr Duration kAfterLastRequest = 2s;
 
 // The last two have no right to anything that is there.
-enum Caller : uint8_t { kNode, kAdministrator, kOwner, kRival, kStranger };
+enum Caller : uint8_t { kNode, kAdministrator, kOwner, kRival, kAnonymous };
 
 class Scene {
  public:
@@ -63,12 +63,12 @@ class Scene {
         std::bind_front(&Server::cached_manifest, &node.server()), keys_file));
     const std::array<std::string, 5> tokens = {
         "", *keys.issue({}), *keys.issue({kTenant, 32 * kKiB}), *keys.issue({"rival"}), ""};
-    auto& visits = visits_.emplace_back();
-    for (const Caller caller : {kNode, kAdministrator, kOwner, kRival, kStranger}) {
-      visits.push_back(guard.admit([caller] { return caller == kNode; }));
+    auto& services = services_.emplace_back();
+    for (const Caller caller : {kNode, kAdministrator, kOwner, kRival, kAnonymous}) {
+      services.push_back(guard.admit([caller] { return caller == kNode; }));
       wire::Request hello;
       hello.mutable_hello()->set_token(tokens[caller]);
-      visits.back()->handle(hello, {}, [](const wire::Reply&, const Bytes&) {});
+      services.back()->handle(hello, {}, [](const wire::Reply&, const Bytes&) {});
     }
   }
 
@@ -77,18 +77,19 @@ class Scene {
     const auto& kind = samples[input.ConsumeIntegralInRange<size_t>(0, samples.size() - 1)];
     auto [node, request] = kind[input.ConsumeIntegralInRange<size_t>(0, kind.size() - 1)];
     const Caller caller = input.PickValueInArray(
-        {kNode, kNode, kNode, kAdministrator, kOwner, kOwner, kRival, kStranger});
+        {kNode, kNode, kNode, kAdministrator, kOwner, kOwner, kRival, kAnonymous});
     const std::vector<std::byte> payload(input.ConsumeIntegralInRange(0, 8));
     const bool true_checksum = input.ConsumeBool();
     do tamper(request, input);
     while (input.ConsumeBool());
     if (request.has_put() && true_checksum) sign(*request.mutable_put(), payload);
 
-    Visit& visit = *visits_[node][caller];
-    Bytes landing = payload.empty() ? Bytes{} : visit.landing_for(request, payload.size());
-    std::ranges::fill(landing.span, std::byte{0});
+    ConnectionService& service = *services_[node][caller];
+    Bytes receive_buffer =
+        payload.empty() ? Bytes{} : service.receive_buffer_for(request, payload.size());
+    std::ranges::fill(receive_buffer.span, std::byte{0});
     const bool may_succeed = caller < kRival || request.has_hello() || request.has_ping();
-    visit.handle(request, std::move(landing), [=](const wire::Reply& reply, const Bytes&) {
+    service.handle(request, std::move(receive_buffer), [=](const wire::Reply& reply, const Bytes&) {
       check(may_succeed || (reply.status() != wire::Reply::OK &&
                             reply.body_case() == wire::Reply::BODY_NOT_SET),
             "a caller without the right gets nothing");
@@ -106,7 +107,8 @@ class Scene {
   std::ofstream log_{log_name_, std::ios::binary};
   sim::Cluster cluster_;
   std::vector<std::unique_ptr<Guard>> guards_;
-  std::vector<std::vector<std::unique_ptr<Visit>>> visits_;  // By node, then by caller.
+  std::vector<std::vector<std::unique_ptr<ConnectionService>>>
+      services_;  // By node, then by caller.
   int requests_ = 0;
 };
 

@@ -12,10 +12,10 @@ void repair_and_delete(sim::Cluster& cluster) {
   cluster.world().run_for(1min);
 
   sim::Client& client = cluster.client("second");
-  sim::Player owner = *sim::Player::resume(client, kSession);
+  sim::ScriptedSession owner = *sim::ScriptedSession::resume(client, kSession);
   check(owner.read(1).ok() && owner.truncate(0).ok(), "the session has survived");
   cluster.world().run_for(10s);
-  check(sim::Player::remove(client, kSession).ok(), "a session can be deleted");
+  check(sim::ScriptedSession::remove(client, kSession).ok(), "a session can be deleted");
 }
 
 }  // namespace

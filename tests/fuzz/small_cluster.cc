@@ -14,7 +14,7 @@ sim::Shape small_shape() {
 
 void leave_a_session(sim::Cluster& cluster) {
   sim::Client& client = cluster.client("first");
-  sim::Player owner = *sim::Player::create(client, kSession);
+  sim::ScriptedSession owner = *sim::ScriptedSession::create(client, kSession);
   check(owner.append("critical", {.critical = true}).ok() && owner.append("bulk").ok() &&
             owner.append("more").ok(),
         "a healthy cluster takes writes");

@@ -27,7 +27,7 @@ plant(OnlyAFailedAppendFailsItsPipeline campaign core/session/writer.cc
 plant(AWriteRefusedOnArrivalLeavesAHole campaign core/session/writer.cc
   [[if (timeout) note_failure(*change.refusal);]] [[]])
 plant(APipelineGoesOnOnceItsFailureIsTold campaign core/session/writer.cc
-  [[change.failures_known.value_or(*failures_told_)]] [[*failures_told_]])
+  [[change.failures_known.value_or(*failures_reported_)]] [[*failures_reported_]])
 
 # R3 and R4
 plant(AnyIncarnationVotes campaign core/holder/holder.cc
@@ -37,7 +37,7 @@ plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
 plant(ANodeIsReadyBeforeItsRepair campaign core/repair/readiness.cc [[if (membership_.is_newcomer())]] [[]])
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward.cc
-  [[return charge.changes_mended < charge.changes ||]] [[return]])
+  [[return managed.changes_mended < managed.changes ||]] [[return]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
   core/repair/steward.cc [[!is_reserved && ]] [[]])
 plant(TheWitnessMissesARemoval campaign core/store/format.cc
@@ -109,7 +109,7 @@ plant(AFreedVersionReadsLost campaign core/session/reader.cc
 plant(AnUnpublishedExtentIsFreedEarly campaign core/holder/garbage_collector.cc
   [[return state.position() <= open_extent(*read.manifest).position();]] [[return true;]])
 plant(DeletedSessionsKeepTheirMemory campaign core/holder/garbage_collector.cc
-  [[return state.position() > 0 || claim.used || claim.overdue;]] [[return state.position() > 0;]])
+  [[return state.position() > 0 || snapshot.used || snapshot.overdue;]] [[return state.position() > 0;]])
 plant(RecordsInDoubtAreReleased campaign core/session/writer.cc
   [[ && !records_.back().proposed) drop_last_record();]] [[) drop_last_record();]])
 
@@ -119,20 +119,20 @@ plant(ARivalProvesThatACreateFailed ACreateWhoseSessionWasDeletedAndReplacedIsIn
 
 # Repair
 plant(AStewardFreesWhatNoMarkNamesYet campaign core/repair/gc_plan.cc
-  [[state.stock.runs.excludes_for_good(state.mark, record.id)]] [[!state.includes(record.id)]])
+  [[state.contents.runs.excludes_for_good(state.mark, record.id)]] [[!state.includes(record.id)]])
 plant(AStewardKeepsSupersededFragments campaign core/repair/gc_plan.cc
   [[garbage.superseded.push_back(record);]] [[]])
 plant(AStewardRepairsOnlyUpToThePromise campaign core/repair/extent_state.cc
   [[bulk_spread(code)).target]] [[bulk_spread(code)).least]])
 plant(AStewardLeavesARestartedSlotAlone campaign core/repair/slot_assignment.cc
   [[const bool must = !votes || ]] [[const bool must = holder.is_silent() || ]])
-plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherCensusHasCountedOnTheFragment core/holder/holder.cc
+plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment core/holder/holder.cc
   [[request.stamp() != store_.find(key)->stamp]] [[false]])
 plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment
   core/holder/garbage_collector.cc [[cache_.learn(session, proof);]]
-  [[for (const Claim& c : claims) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
+  [[for (const HoldingSnapshot& c : snapshots) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
 plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/slot_assignment.cc
-  [[!holder.is_silent() || !state_.needs_the_silent()]] [[true]])
+  [[!holder.is_silent() || !state_.needs_silent_nodes()]] [[true]])
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
   core/repair/repair_plan.cc [[logged_.emplace_back(index, record);]]
   [[if (state_.if_live(record)) logged_.emplace_back(index, record);]])
@@ -165,7 +165,7 @@ plant(AMoveIgnoresWhatTheSlotLacks IsKeptIfNoOtherNodeCouldTakeWhatItLacks core/
 
 # Bounded work
 plant(AStewardListsAWholeSessionAtOnce IsLookedAtRepairedAndDeletedInShortStepsAndLittleMemory
-  core/repair/session_scan.cc [[records > shop_.batch_records]] [[false]])
+  core/repair/session_scan.cc [[records > ctx_.batch_records]] [[false]])
 plant(AStewardTakesAnExtentInOneStep TakesNoLongerStepsWithOneHugeExtentAndTheLongestNames
   core/repair/steps.cc [[std::min(begin + kRecordsPerStep, sizes_[list])]] [[sizes_.at(list)]])
 plant(AHoldingIsFreedInOneStep TakesNoLongerStepsWithOneHugeExtentAndTheLongestNames
@@ -178,9 +178,9 @@ plant(NobodyReportsASessionWithNoHolder campaign core/repair/repair.cc [[orphans
 plant(ASessionWithNoHolderNeverExpires campaign core/repair/orphan_sweeper.cc
   [[met_a_ttl_ |= ttl.has_value();]] [[]])
 plant(ASessionWithNoHolderExpiresAtOnce campaign core/repair/orphan_sweeper.cc
-  [[shop_.now() < *suspect().idle_since + *ttl]] [[false]])
+  [[ctx_.now() < *suspect().idle_since + *ttl]] [[false]])
 plant(ANodeThatIsDownHasLostItsSlots ASessionWhoseHoldersAreAllDownIsReportedAndKept
   core/repair/total_loss.cc [[if (is_gone_for_good(node)) return;]]
-  [[if (!shop_.membership.is_up(node)) return;]])
+  [[if (!ctx_.membership.is_up(node)) return;]])
 plant(AnExpiryOverlooksASuccessor ASessionThatMayGoOnInASuccessorIsKept core/repair/total_loss.cc
   [[extents_.push_back(&successor);]] [[;]])

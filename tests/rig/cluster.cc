@@ -57,8 +57,8 @@ std::string tail_of(const std::filesystem::path& log) {
 
 }  // namespace
 
-bool eventually(const std::function<bool()>& holds, Duration patience) {
-  const Time deadline = Time::clock::now() + patience;
+bool eventually(const std::function<bool()>& holds, Duration timeout) {
+  const Time deadline = Time::clock::now() + timeout;
   while (!holds()) {
     if (Time::clock::now() > deadline) return false;
     std::this_thread::sleep_for(50ms);

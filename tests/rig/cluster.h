@@ -21,7 +21,7 @@ T must(Result<T> result, const char* file = __builtin_FILE(), int line = __built
 }
 
 // Asks again and again, and says whether it became true in time.
-bool eventually(const std::function<bool()>& holds, Duration patience = 90s);
+bool eventually(const std::function<bool()>& holds, Duration timeout = 90s);
 
 enum class Fault : uint8_t {
   kKill,      // SIGKILL. The arena stays.

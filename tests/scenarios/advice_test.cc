@@ -14,8 +14,8 @@ TEST(Advice, WhileMostNodesAreFrozenItIsToWaitAndWaitingWorks) {
   std::vector<Node*> frozen = s.holders();
   frozen.resize(8);
   for (Node* node : frozen) node->process().pause();
-  for (const Error& error :
-       {s.resume("b").wait().error(), Player::remove(s.client("c"), kName).wait().error()}) {
+  for (const Error& error : {s.resume("b").wait().error(),
+                             ScriptedSession::remove(s.client("c"), kName).wait().error()}) {
     EXPECT_TRUE(error.may_return);
     EXPECT_THAT(error.message, AllOf(HasSubstr("wait"), Not(HasSubstr("salvage"))));
   }

@@ -14,7 +14,7 @@ std::shared_ptr<int> count(Scenario& s, Match match) {
 
 TEST(Cost, AnOwnersReadIsConfirmedByABareMajority) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("block").ok());
   s.wait(100ms);
   const auto marks = count(s, requests(Request::kAccept) & from(a.host()));
@@ -25,7 +25,7 @@ TEST(Cost, AnOwnersReadIsConfirmedByABareMajority) {
 
 TEST(Cost, AReadTurnsToTheOtherSlotsWhenItsMajorityIsSilent) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("block").ok());
   s.wait(100ms);
   GatePtr silent = s.hold(requests(Request::kAccept) & to(s.slots(0, 6)));
@@ -37,7 +37,7 @@ TEST(Cost, AReadTurnsToTheOtherSlotsWhenItsMajorityIsSilent) {
 TEST(Cost, ADeadRackHoldsUpOneReadAndNotOneForEachExtent) {
   constexpr int kExtents = 8;
   Scenario s({.racks = 14, .nodes_per_rack = 4, .limits = {.extent_records = 1}});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   const std::string rack = open_extent(*s.manifest(kName)).slots(0).holder().rack();
   for (int i = 0; i < kExtents; ++i) {
     ASSERT_TRUE(a.append("block").ok());
@@ -59,7 +59,7 @@ TEST(Cost, AColdClientLeavesItsLookUpWithOneGatewayThatWaitsForABusyEtcd) {
   s.create("a");
   const auto lookups = count(s, requests(Request::kLookup));
   s.stop_etcd();
-  const Later<Player> b = s.resume("b");
+  const Future<ScriptedSession> b = s.resume("b");
   s.wait(800ms);
   EXPECT_EQ(*lookups, 1);
   for (int member = 0; member < s.etcd().size(); ++member) s.etcd().thaw(member);
@@ -68,11 +68,11 @@ TEST(Cost, AColdClientLeavesItsLookUpWithOneGatewayThatWaitsForABusyEtcd) {
 
 TEST(Cost, FourSilentSlotsNeedNoRollWhereRacksAllowAnExtraOne) {
   Scenario s({.racks = 19});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("old", kCritical).ok());
   const GatePtr silent = s.hold(to(s.slots(0, 4)));
   const GatePtr no_rolls = s.hold(requests(Request::kPrepare));
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   EXPECT_EQ(*b.read(0), "old");
   EXPECT_TRUE(b.append("new", kCritical).ok());
   EXPECT_EQ(s.position(), 0);
@@ -83,7 +83,7 @@ TEST(Cost, AResumerSendsNoFragmentToASlotThatHasNeverAnswered) {
   s.create("a");
   const auto dead = s.slots(0, 3);
   const GatePtr silent = s.hold(to(dead));
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   s.wait(5ms);
   const auto wasted = count(s, requests(Request::kPut) & from(b.host()) & to(dead));
   EXPECT_TRUE(b.append("new", kCritical).ok());
@@ -95,10 +95,10 @@ TEST(Cost, AReaderThatAsksForTwiceWhatItsLinkCarriesStillGetsMostOfThat) {
   constexpr size_t kBlockBytes = 100'000;
   constexpr int kReads = 1800;  // 20 a second, of which the link carries 10.
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append(std::string(kBlockBytes, 'x')).ok());
   a.host().in.set_rate(10 * kBlockBytes);
-  std::vector<Later<std::string>> reads;
+  std::vector<Future<std::string>> reads;
   for (int i = 0; i < kReads; ++i) {
     reads.push_back(a.read(0));
     s.wait(50ms);
@@ -110,7 +110,7 @@ TEST(Cost, AReaderThatAsksForTwiceWhatItsLinkCarriesStillGetsMostOfThat) {
 TEST(Cost, QuickOverwritesShareReleasesAndEveryOneIsSent) {
   constexpr int kOverwrites = 20;
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("block").ok());
   int released = 0;
   const auto releases = count(

@@ -8,7 +8,7 @@ namespace {
 // A bulk overwrite of a critical block reaches one slot's mark. The owner and three racks die.
 TEST(Execution, AnAdoptedOverwriteOfACriticalBlockOutlivesThreeRacks) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("old", kCritical).ok());
 
   GatePtr marks = s.hold(marks_of_length(2) & from(a.host()) & to(s.slots(0, 13)));
@@ -25,7 +25,7 @@ TEST(Execution, AnAdoptedOverwriteOfACriticalBlockOutlivesThreeRacks) {
 // A closed mark reaches one slot only. B misses it, resumes and writes. C finds it.
 TEST(Execution, AClosedMarkOnOneSlotIsNotFinal) {
   Scenario s(with_extents_of(2));
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   GatePtr closing = s.hold(closed_marks() & from(a.host()) & to(s.slots(0, 13)));
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
   ASSERT_TRUE(s.until_held(closing));
@@ -43,13 +43,13 @@ TEST(Execution, AClosedMarkOnOneSlotIsNotFinal) {
 // B, on a stale manifest, comes to a closed extent while A writes on in the next.
 TEST(Execution, AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent) {
   Scenario s(with_extents_of(2));
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   const auto stale = s.freeze_copies_of_the_manifest();
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
   ASSERT_TRUE(s.until_rolled_to(1));
   ASSERT_TRUE(a.append("a2").ok());
 
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   ASSERT_EQ(s.world().count("mark.followed"), 1);
   EXPECT_THAT(b.blocks(), ElementsAre("a0", "a1", "a2"));
   EXPECT_EQ(a.append("a3").outcome(), "fenced");
@@ -58,10 +58,10 @@ TEST(Execution, AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent) {
 // B resumes, and then a steward begins to roll. A meets only the steward's ballot.
 TEST(Execution, AnOwnerThatMeetsAStewardsBallotStillLearnsOfItsSuccessor) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   GatePtr unaware = s.hold(requests(Request::kAccept) & ~from(a.host()) & to(s.slots(0, 5)));
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
 
   GatePtr closing = s.hold(closed_marks());
   Node& restarted = *s.holders()[13];
@@ -72,7 +72,7 @@ TEST(Execution, AnOwnerThatMeetsAStewardsBallotStillLearnsOfItsSuccessor) {
 
   // The slots that answer A's write have promised the steward, and know nothing of B.
   GatePtr a_misses_the_rest = s.hold(replies(Request::kPut) & from(s.slots(5, 9)));
-  const Later<uint32_t> append = a.append("a1");
+  const Future<uint32_t> append = a.append("a1");
   s.wait(1ms);
   a_misses_the_rest.reset();
   EXPECT_EQ(append.outcome(), "fenced");
@@ -86,12 +86,12 @@ TEST(Execution, AHighBallotIsWorthNothingInTheNextExtent) {
   Scenario s(with_extents_of(2));
   s.create("a");
   for (int i = 0; i < 5; ++i) ASSERT_TRUE(s.resume("a").ok());
-  Player a = *s.resume("a");
+  ScriptedSession a = *s.resume("a");
   GatePtr sealed = s.hold(replies(Request::kSeal) & to(a.host()));
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
   ASSERT_TRUE(s.until_held(sealed));
 
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   ASSERT_TRUE(b.append("b2").ok());
   sealed.reset();
   EXPECT_EQ(a.append("a2").outcome(), "fenced");
@@ -101,14 +101,14 @@ TEST(Execution, AHighBallotIsWorthNothingInTheNextExtent) {
 // A's swap lands and its reply is lost. B takes the next extent and overwrites. A reads.
 TEST(Execution, AnOwnerInMidRollDoesNotReadFromTheOldExtent) {
   Scenario s(with_extents_of(2));
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   GatePtr sealed = s.hold(replies(Request::kSeal) & to(a.host()));
   ASSERT_TRUE(a.append("old").ok() && a.append("a1").ok());
   ASSERT_TRUE(s.until_held(sealed));
 
   GatePtr old_bytes_stay = s.hold(requests(Request::kRelease));
   ASSERT_TRUE((*s.resume("b")).write(0, "new").ok());
-  const Later<std::string> read = a.read(0);
+  const Future<std::string> read = a.read(0);
   s.wait(5s);
   sealed->drop();
   sealed.reset();
@@ -117,7 +117,7 @@ TEST(Execution, AnOwnerInMidRollDoesNotReadFromTheOldExtent) {
 
 TEST(Execution, ALateMarkDoesNotReplaceALongerOne) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   GatePtr late = s.hold(marks_of_length(1) & to(s.slots(0, 6)));
   GatePtr lost = s.hold(marks_of_length(2) & from(a.host()) & to(s.slots(8, 6)));
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
@@ -131,7 +131,7 @@ TEST(Execution, ALateMarkDoesNotReplaceALongerOne) {
 
 TEST(Execution, AStewardThatDiesBetweenItsTwoRoundsLeavesTheOwnerWorking) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   GatePtr closing = s.hold(closed_marks());
   Node& restarted = *s.holders()[13];
@@ -156,7 +156,7 @@ TEST(Execution, AStaleManifestDoesNotBringADeletedSessionBack) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
   const auto stale = s.freeze_copies_of_the_manifest();
-  ASSERT_TRUE(Player::remove(s.client("a"), kName).ok());
+  ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
   const auto nothing_is_held = [&] {
     return std::ranges::all_of(
         s.nodes(), [](Node& node) { return node.server().report().memory().holdings() == 0; });
@@ -172,13 +172,13 @@ TEST(Execution, AStaleManifestDoesNotBringADeletedSessionBack) {
 // A read-only handle asks for a version that the owner has just overwritten and freed.
 TEST(Execution, AReaderWhoseVersionIsFreedGetsTheNewOneEvenWithoutEtcd) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("old").ok());
-  Player reader = *s.open("r");
+  ScriptedSession reader = *s.open("r");
   s.stop_etcd();
 
   GatePtr gets = s.hold(requests(Request::kGet));
-  const Later<std::string> read = reader.read(0);
+  const Future<std::string> read = reader.read(0);
   s.wait(2ms);
   ASSERT_TRUE(a.write(0, "new").ok());
   s.wait(2ms);
@@ -190,7 +190,7 @@ TEST(Execution, AReaderWhoseVersionIsFreedGetsTheNewOneEvenWithoutEtcd) {
 // Nodes serve after a clean stop, crash, and restart from their arenas as they were at that stop.
 TEST(Execution, OldMemoryOnEveryNodeIsLostNotShorter) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   for (Node& node : s.nodes()) node.stop_cleanly();
   s.wait(1s);
@@ -208,12 +208,13 @@ TEST(Execution, OldMemoryOnEveryNodeIsLostNotShorter) {
     s.nodes()[i].start();
   }
   EXPECT_EQ(s.resume("b").outcome(), "lost");
-  EXPECT_THAT((*Player::open(s.client("b"), kName, {.salvage = true})).blocks(), ElementsAre("a0"));
+  EXPECT_THAT((*ScriptedSession::open(s.client("b"), kName, {.salvage = true})).blocks(),
+              ElementsAre("a0"));
 }
 
 TEST(Execution, ACrashOfEveryNodeWhileEtcdIsAwayLosesNothing) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   s.stop_etcd();
   for (Node& node : s.nodes()) node.crash();
@@ -237,7 +238,7 @@ TEST(Execution, ADeletionSaysThatSilentNodesMayReturn) {
 
 TEST(Execution, TruncatedBlocksStayAwayWhenTheExtentWithTheTruncationIsDropped) {
   Scenario s(with_extents_of(2));
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("kept").ok() && a.append("truncated").ok());
   ASSERT_TRUE(s.until_rolled_to(1));
   ASSERT_TRUE(a.truncate(1).ok() && a.truncate(1).ok());

@@ -26,11 +26,11 @@ std::vector<Host*> all_nodes(Scenario& s) {
 
 TEST(EndedToken, AWriteIsDeniedLongBeforeItsDeadlineAndDoesNotHappen) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   deny(s, "a", all_nodes(s));
   const Duration began = s.world().now();
-  const Later<uint32_t> append = a.append("a1");
+  const Future<uint32_t> append = a.append("a1");
   ASSERT_EQ(append.outcome(), "denied");
   EXPECT_EQ(append.wait().error().message, "expired");
   EXPECT_LT(s.world().now() - began, kScriptTimeout / 10);
@@ -39,13 +39,13 @@ TEST(EndedToken, AWriteIsDeniedLongBeforeItsDeadlineAndDoesNotHappen) {
 
 TEST(EndedToken, EveryKindOfHandleIsDeniedItsReads) {
   Scenario s;
-  Player owner = s.create("a");
+  ScriptedSession owner = s.create("a");
   ASSERT_TRUE(owner.append("a0").ok());
-  Player observer = *s.open("a");
-  Player salvager = *Player::open(s.client("a"), kName, {.salvage = true});
+  ScriptedSession observer = *s.open("a");
+  ScriptedSession salvager = *ScriptedSession::open(s.client("a"), kName, {.salvage = true});
   deny(s, "a", all_nodes(s));
-  for (Player& player : std::array{owner, observer, salvager}) {
-    EXPECT_EQ(player.read(0).outcome(), "denied");
+  for (ScriptedSession& scripted : std::array{owner, observer, salvager}) {
+    EXPECT_EQ(scripted.read(0).outcome(), "denied");
   }
   EXPECT_EQ(s.resume("a").outcome(), "denied");
 }
@@ -55,7 +55,7 @@ TEST(EndedToken, NodesThatAloneRefuseATokenAreWorkedAround) {
     Scenario s;
     const std::vector<Host*> nodes = all_nodes(s);
     deny(s, "a", {nodes[first], nodes[first + 1]});
-    Player a = s.create("a");
+    ScriptedSession a = s.create("a");
     ASSERT_TRUE(a.append("a0", kCritical).ok() && a.append("a1").ok());
     EXPECT_THAT((*s.resume("a")).blocks(), ElementsAre("a0", "a1"));
   }
@@ -92,7 +92,7 @@ TEST(FalseReplies, ASessionSaidToBeVeryLongGivesNoBlockThatWasNeverWritten) {
       const_cast<wire::Reply&>(*packet.reply).mutable_vote()->mutable_mark()->set_blocks(blocks);
       ++altered;
     });
-    Player b = *s.open("b");
+    ScriptedSession b = *s.open("b");
     EXPECT_GT(altered, 0);
     EXPECT_EQ(*b.read(0), "a0");
     EXPECT_FALSE(b.read(blocks - 1).ok());

@@ -51,16 +51,16 @@ TEST(FullEtcd, CallsThatNeedItNameTheCauseWhileOtherCallsSucceed) {
   Scenario s;
   s.create("a");
   s.etcd().fill();
-  const Later<Player> created = Player::create(s.client("b"), "other");
+  const Future<ScriptedSession> created = ScriptedSession::create(s.client("b"), "other");
   for (; !created.is_ready(); s.wait(50ms)) ASSERT_TRUE(s.open("b").ok());
   EXPECT_THAT(created.wait().error().message, HasSubstr("etcd is full"));
-  EXPECT_THAT(Player::remove(s.client("b"), kName).wait().error().message,
+  EXPECT_THAT(ScriptedSession::remove(s.client("b"), kName).wait().error().message,
               HasSubstr("etcd is full"));
 }
 
 TEST(FullEtcd, AWriteThatNeedsARollNamesTheCause) {
   Scenario s({.racks = 24});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   s.etcd().fill();
   const GatePtr silent = s.network().isolate(s.slots(0, 5));
   EXPECT_THAT(a.append("waits", kCritical).wait().error().message, HasSubstr("etcd is full"));
@@ -69,12 +69,12 @@ TEST(FullEtcd, AWriteThatNeedsARollNamesTheCause) {
 TEST(FullEtcd, RefusedWritesDoNotHoldUpTheReadsOfTheCatalog) {
   Scenario s({.racks = 9});
   s.etcd().fill();
-  std::vector<Later<Player>> creations;
+  std::vector<Future<ScriptedSession>> creations;
   for (int i = 0; i < 200; ++i) {
-    creations.push_back(Player::create(s.client("creator"), std::to_string(i)));
+    creations.push_back(ScriptedSession::create(s.client("creator"), std::to_string(i)));
   }
   s.wait(5s);
-  const Later<Player> missing = s.open("b");
+  const Future<ScriptedSession> missing = s.open("b");
   s.wait(100ms);
   ASSERT_TRUE(missing.is_ready());
   EXPECT_EQ(missing.outcome(), "not_found");
@@ -88,7 +88,7 @@ TEST(FullEtcd, ARestartOfEveryNodeLosesNothingAndTheAlarmComesBack) {
   s.wait(10s);
   for (Node& node : s.nodes()) node.start();
   ASSERT_TRUE(s.world().run_until([&] { return s.is_ready(); }, 30s));
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   ASSERT_TRUE(b.append("more", kCritical).ok());
   EXPECT_THAT(b.blocks(), ElementsAre("kept", "more"));
   s.wait(10s);

@@ -53,13 +53,13 @@ class Shares {
 TEST(Quota, ACriticalWriteDoesNotLeaveToRepairWhatAQuotaRefused) {
   Scenario s(kNoSpareRack);
   Shares shares(s);
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   shares.use_up(s.slots(0, 2));
   ASSERT_TRUE(a.append("kept", kCritical).ok());
   EXPECT_EQ(shares.takers_of(4), kAllFragments);
 
   shares.use_up(s.slots(0, 3));
-  const Later<uint32_t> append = a.append("one fragment short", kCritical);
+  const Future<uint32_t> append = a.append("one fragment short", kCritical);
   ASSERT_EQ(append.outcome(), "full");
   EXPECT_EQ(append.wait().error().message, kWhy);
   s.wait(1min);
@@ -70,7 +70,7 @@ TEST(Quota, NoBlockOfAPipelineIsAcknowledgedShortWhereverTheShareEnds) {
   constexpr size_t kBlocks = 12;
   for (size_t fitting = 0; fitting < kBlocks; ++fitting) {
     Scenario s(kNoSpareRack);
-    Player a = s.create("a");
+    ScriptedSession a = s.create("a");
     const std::vector<Host*> scarce = s.slots(0, 3);
     std::optional<Shares> shares;
     s.network().tap([&](const Packet& packet) {  // Block i has i + 1 bytes.
@@ -79,7 +79,7 @@ TEST(Quota, NoBlockOfAPipelineIsAcknowledgedShortWhereverTheShareEnds) {
       shares->use_up(fits ? std::vector<Host*>{} : scarce);
     });
     shares.emplace(s);
-    std::vector<Later<uint32_t>> appends;
+    std::vector<Future<uint32_t>> appends;
     for (size_t i = 0; i < kBlocks; ++i) {
       appends.push_back(a.append(std::string(i + 1, 'x'), kCritical));
     }
@@ -94,7 +94,7 @@ TEST(Quota, NoBlockOfAPipelineIsAcknowledgedShortWhereverTheShareEnds) {
 TEST(Quota, ACriticalWriteMovesOnToNodesWhoseSharesAreFree) {
   Scenario s;
   Shares shares(s);
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   shares.use_up(s.slots(0, 3));
   ASSERT_TRUE(a.append("moved", kCritical).ok());
   EXPECT_EQ(open_extent(a.handle().log().manifest()).position(), 1);
@@ -105,7 +105,7 @@ TEST(Quota, ACriticalWriteMovesOnToNodesWhoseSharesAreFree) {
 TEST(Quota, NodesThatAreMerelyFullAreDoneWithout) {
   Scenario s(kNoSpareRack);
   Shares shares(s);
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   shares.use_up(s.slots(0, 3), /*why=*/"");
   ASSERT_TRUE(a.append("short", kCritical).ok());
   EXPECT_EQ(shares.takers_of(5), kAllFragments - 1);
@@ -114,7 +114,7 @@ TEST(Quota, NodesThatAreMerelyFullAreDoneWithout) {
 TEST(Quota, ARefusalStandsForAsLongAsItIsRepeated) {
   Scenario s;
   Shares shares(s);
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   s.stop_etcd();
   shares.use_up(s.slots(0, 3));
   EXPECT_FALSE(a.append("one fragment short", kCritical).ok());
@@ -124,10 +124,10 @@ TEST(Quota, WithoutEtcdAWriteNamesTheQuotaWheneverItsTimeRunsOut) {
   for (std::chrono::milliseconds timeout = 5s; timeout < 6s; timeout += 37ms) {
     Scenario s;
     Shares shares(s);
-    Player a = s.create("a");
+    ScriptedSession a = s.create("a");
     s.stop_etcd();
     shares.use_up(s.slots(0, 14));
-    const Later<uint32_t> append = a.append("refused", {.timeout = timeout});
+    const Future<uint32_t> append = a.append("refused", {.timeout = timeout});
     ASSERT_EQ(append.outcome(), "unavailable");
     EXPECT_THAT(append.wait().error().message, testing::HasSubstr(kWhy));
   }
@@ -137,7 +137,7 @@ TEST(Quota, AnOldRefusalDoesNotStopWritesWhenThreeRacksAndEtcdFail) {
   for (const size_t first_to_fail : {0, 1}) {  // With and without the node that refused.
     Scenario s;
     Shares shares(s);
-    Player a = s.create("a");
+    ScriptedSession a = s.create("a");
     const std::vector<Node*> holders = s.holders();
     s.stop_etcd();
     shares.use_up(s.slots(0, 1));

@@ -4,8 +4,8 @@
 namespace shardkeep::sim {
 namespace {
 
-Later<Recovery> recover(Scenario& s, bool force = false) {
-  Later<Recovery> later(s.world());
+Future<Recovery> recover(Scenario& s, bool force = false) {
+  Future<Recovery> later(s.world());
   s.client("operator").recover(kName, {.force = force}, kScriptTimeout, later.callback());
   return later;
 }
@@ -25,7 +25,7 @@ void roll_back_around(Scenario& s, const std::function<void()>& meanwhile) {
 
 TEST(Recover, LeavesASessionThatIsNotLostAndItsOwnerAlone) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   EXPECT_FALSE((*recover(s, true)).was_lost);
   EXPECT_TRUE(a.append("a1").ok());
@@ -34,7 +34,7 @@ TEST(Recover, LeavesASessionThatIsNotLostAndItsOwnerAlone) {
 
 TEST(Recover, KeepsTheLatestStateThatAnyNodeRemembers) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   GatePtr unaware = s.hold(requests(Request::kAccept) & to(s.slots(0, 6)));
   ASSERT_TRUE(a.append("a1").ok());
@@ -48,7 +48,7 @@ TEST(Recover, KeepsTheLatestStateThatAnyNodeRemembers) {
   ASSERT_EQ(s.resume("b").outcome(), "lost");
 
   EXPECT_EQ((*recover(s)).blocks, 2);
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   EXPECT_TRUE(b.append("b2").ok());
   EXPECT_THAT(b.blocks(), ElementsAre("a0", "a1", "b2"));
   EXPECT_FALSE((*recover(s)).was_lost);
@@ -56,7 +56,7 @@ TEST(Recover, KeepsTheLatestStateThatAnyNodeRemembers) {
 
 TEST(Recover, FollowsARollThatEtcdHasNotHeardOf) {
   Scenario s(with_extents_of(2));
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   GatePtr unsealed = s.hold(requests(Request::kSeal));
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
   s.wait(100ms);
@@ -77,7 +77,7 @@ TEST(Recover, FollowsARollThatEtcdHasNotHeardOf) {
 
 TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers) {
   Scenario s({.nodes_per_rack = 2});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   const std::vector<Node*> first = s.holders();
   GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(s.client("operator").host()));
@@ -103,9 +103,9 @@ TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers) {
 
 TEST(Recover, EndsEveryHandleThatMayHaveSeenAMissingWrite) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
-  Player reader = *s.open("r");
+  ScriptedSession reader = *s.open("r");
   roll_back_around(s, [&] {
     ASSERT_TRUE(a.append("a1").ok());
     ASSERT_THAT(reader.blocks(), ElementsAre("a0", "a1"));
@@ -121,7 +121,7 @@ TEST(Recover, EndsEveryHandleThatMayHaveSeenAMissingWrite) {
 
 TEST(Recover, TakesForceWhileTheNodesMayReturnAndLostBlocksCanThenBeOverwritten) {
   Scenario s({.racks = 24});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   a.client().crash();
   const std::vector<Node*> holders = s.holders();
@@ -131,7 +131,7 @@ TEST(Recover, TakesForceWhileTheNodesMayReturnAndLostBlocksCanThenBeOverwritten)
   EXPECT_EQ(s.position(), 0);
 
   EXPECT_TRUE((*recover(s, true)).was_lost);
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   EXPECT_THAT(b.blocks(), ElementsAre("<lost>"));
   EXPECT_TRUE(b.write(0, "again").ok());
   EXPECT_THAT(b.blocks(), ElementsAre("again"));

@@ -9,11 +9,11 @@ using testing::Each;
 
 TEST(Regression, AReadThatTimesOutLeavesNoBytesInTheCallersMemory) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("unconfirmed").ok());
   GatePtr confirmation = s.hold(requests(Request::kAccept));
   Memory memory(100);
-  const Later<Block> read(s.world());
+  const Future<Block> read(s.world());
   a.handle().read(0, memory, 1s, read.callback());
   EXPECT_EQ(read.outcome(), "unavailable");
   EXPECT_THAT(memory, Each(std::byte{0}));
@@ -21,9 +21,9 @@ TEST(Regression, AReadThatTimesOutLeavesNoBytesInTheCallersMemory) {
 
 TEST(Regression, AFencedOwnerGivesItsShareOfThePipelineBack) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   GatePtr marks = s.hold(requests(Request::kAccept) & from(a.host()));
-  const Later<uint32_t> append = a.append("in doubt");
+  const Future<uint32_t> append = a.append("in doubt");
   ASSERT_TRUE(s.until_held(marks));
   ASSERT_TRUE(s.resume("b").ok());
   marks.reset();
@@ -33,7 +33,7 @@ TEST(Regression, AFencedOwnerGivesItsShareOfThePipelineBack) {
 
 TEST(Regression, CompactionWaitsForAWriteToTheBlockThatItWants) {
   Scenario s(Shape{.limits = {.extent_records = 8, .sparse_extents = 0}});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.append("block", kCritical).ok());
   s.wait(1s);
   ASSERT_EQ(s.position(), 1);
@@ -45,7 +45,7 @@ TEST(Regression, CompactionWaitsForAWriteToTheBlockThatItWants) {
   GatePtr sealed = s.hold(replies(Request::kSeal));
   for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.demote(0).ok());
   ASSERT_TRUE(s.until_held(sealed));
-  const Later<uint32_t> overwrite = a.write(0, "new");
+  const Future<uint32_t> overwrite = a.write(0, "new");
   sealed.reset();
   const auto passes = [&] { return s.world().count("compaction.extents_emptied"); };
   ASSERT_FALSE(s.world().run_until([&] { return passes() > 100; }, 100ms));
@@ -60,14 +60,14 @@ TEST(Regression, ASessionWhoseMachinesWereReplacedIsLostRatherThanUnavailable) {
   const std::vector<Node*> holders = s.holders();
   for (int slot = 0; slot < 7; ++slot) holders[slot]->power_off();
 
-  const Result<Player> resumed = s.resume("b").wait();
+  const Result<ScriptedSession> resumed = s.resume("b").wait();
   ASSERT_TRUE(resumed.is(ErrorCode::kLost));
   EXPECT_TRUE(resumed.error().may_return);
 }
 
 TEST(Regression, AnOwnerIsToldOfTheLossTooAndGoesOnWhenItsNodesReturn) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   const std::vector<Node*> holders = s.holders();
   for (int slot = 0; slot < 7; ++slot) holders[slot]->process().pause();
@@ -86,7 +86,7 @@ TEST(Regression, AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost) {
   ASSERT_TRUE(s.create("a").append("a0").ok());
   Process& b = s.client("b").process();
   GatePtr promises = s.hold(requests(Request::kPromise));
-  const Later<Player> resumed = s.resume("b");
+  const Future<ScriptedSession> resumed = s.resume("b");
   for (int pause = 0; pause < 3; ++pause) {
     ASSERT_TRUE(s.until_held(promises));
     b.pause();
@@ -108,10 +108,10 @@ TEST(Regression, ABatchOfLateAnswersDoesNotTeachAClientToWaitForMinutes) {
 
 TEST(Regression, AClientThatWasCutOffDoesNotCallABlockLost) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   GatePtr cut = s.network().isolate({&a.host()});
-  const Later<std::string> read = a.read(0);
+  const Future<std::string> read = a.read(0);
   s.wait(10s);
   cut.reset();
   EXPECT_EQ(read.outcome(), "ok");
@@ -119,13 +119,13 @@ TEST(Regression, AClientThatWasCutOffDoesNotCallABlockLost) {
 
 TEST(Regression, AHolderThatAnswersOthersButNotUsIsWaitedFor) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   const std::vector<Node*> holders = s.holders();
   GatePtr slow = s.hold(from(s.slots(2, 1)) & to(a.host()));
   holders[0]->power_off();
   holders[1]->power_off();
-  const Later<std::string> read = a.read(0);
+  const Future<std::string> read = a.read(0);
   s.wait(10s);
   slow->release();
   slow.reset();
@@ -137,7 +137,7 @@ TEST(Regression, AResumerOnASlowLinkCallsNeitherTheSessionNorItsBlocksLost) {
     Scenario s;
     ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
     GatePtr slow = s.hold(to(s.client("b").host()) & (replies(kind) | replies(Request::kPing)));
-    const Later<Player> b = s.resume("b");
+    const Future<ScriptedSession> b = s.resume("b");
     s.wait(10s);
     EXPECT_FALSE(b.is_ready());
     slow->release();
@@ -148,36 +148,36 @@ TEST(Regression, AResumerOnASlowLinkCallsNeitherTheSessionNorItsBlocksLost) {
 
 TEST(Regression, OnlyTheFirstReadOfALostBlockWaitsSecondsForTheVerdict) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   const std::vector<Node*> holders = s.holders();
   for (int slot = 0; slot < 3; ++slot) holders[slot]->power_off();
-  const Later<std::string> first = a.read(0);
+  const Future<std::string> first = a.read(0);
   s.wait(2500ms);
   EXPECT_FALSE(first.is_ready());
   EXPECT_EQ(first.outcome(), "lost");
   s.wait(1s);
-  const Later<std::string> second = a.read(0);
+  const Future<std::string> second = a.read(0);
   s.wait(1s);
   ASSERT_TRUE(second.is_ready());
   EXPECT_EQ(second.outcome(), "lost");
 }
 
 // Reads of block 0, which keep the player's link busy for a quarter of a second each.
-Later<std::string> queue_reads(Player& player, int count) {
-  player.host().in.set_rate(256 * kKiB);
-  while (--count > 0) player.read(0);
-  return player.read(0);
+Future<std::string> queue_reads(ScriptedSession& scripted, int count) {
+  scripted.host().in.set_rate(256 * kKiB);
+  while (--count > 0) scripted.read(0);
+  return scripted.read(0);
 }
 
 TEST(Regression, AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   for (int i = 0; i < 2; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
   queue_reads(a, 20);
-  const Later<std::string> hot = a.read(1);
+  const Future<std::string> hot = a.read(1);
   s.wait(100ms);
-  const Later<std::string> later = queue_reads(a, 20);
+  const Future<std::string> later = queue_reads(a, 20);
   ASSERT_TRUE(a.write(1, "new").ok());
   EXPECT_EQ(*hot, "new");
   EXPECT_FALSE(later.is_ready());
@@ -185,9 +185,9 @@ TEST(Regression, AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
 
 TEST(Regression, ATruncationUnderAWindowDoesNotWaitBehindQueuedReads) {
   Scenario s;
-  Player a = s.create("a", {.critical_last = 2});
+  ScriptedSession a = s.create("a", {.critical_last = 2});
   for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
-  const Later<std::string> last = queue_reads(a, 40);
+  const Future<std::string> last = queue_reads(a, 40);
   s.wait(100ms);
   EXPECT_EQ(a.truncate(4).outcome(), "ok");
   EXPECT_EQ(s.world().count("write.promotions"), 2);
@@ -202,7 +202,7 @@ TEST(Regression, AResumerThatWasCutOffWaitsForTheHeaders) {
       s.hold(from(b_host) & (requests(Request::kList) | [](const Packet& packet) {
                return packet.request != nullptr && packet.request->lookup().linearizable();
              }));
-  const Later<Player> b = s.resume("b");
+  const Future<ScriptedSession> b = s.resume("b");
   s.wait(10s);
   cut->release(requests(Request::kLookup));
   s.wait(300ms);
@@ -216,7 +216,7 @@ TEST(Regression, AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   GatePtr headers = s.hold(requests(Request::kList));
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   EXPECT_EQ(b.write(0, "b0").outcome(), "lost");
   EXPECT_EQ(b.write(0, "b0", kCritical).outcome(), "ok");
   EXPECT_THAT(b.blocks(), ElementsAre("b0"));
@@ -224,7 +224,7 @@ TEST(Regression, AnOverwriteDoesNotGuessTheClassOfABlockBehindAGap) {
 
 TEST(Regression, AnExtentThatIsDroppedDuringARollLeavesNoGap) {
   Scenario s(with_extents_of(2));
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   GatePtr drop = s.hold(requests(Request::kDrop));
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
   s.wait(100ms);
@@ -242,11 +242,11 @@ TEST(Regression, AnExtentThatIsDroppedDuringARollLeavesNoGap) {
 
 TEST(Regression, AnAppendThatRacesWithAFailureDoesNotTakeItsPlace) {
   Scenario s;
-  Player a = s.create("a");
-  const uint64_t known_on_another_thread = a.handle().failures_told();
+  ScriptedSession a = s.create("a");
+  const uint64_t known_on_another_thread = a.handle().failures_reported();
   ASSERT_EQ(a.append("a0", {.name = std::string(1000, 'n')}).outcome(), "invalid");
 
-  const Later<uint32_t> racing(s.world());
+  const Future<uint32_t> racing(s.world());
   a.handle().change({.failures_known = known_on_another_thread}, 1s, racing.callback());
   EXPECT_FALSE(racing.ok());
   EXPECT_EQ(*a.append("a0"), 0);
@@ -254,9 +254,9 @@ TEST(Regression, AnAppendThatRacesWithAFailureDoesNotTakeItsPlace) {
 
 TEST(Regression, AWriteOfAnyKindThatCannotBeMadeFailsThoseQueuedBehindIt) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0", {.name = "taken"}).ok() && a.append("a1").ok());
-  const auto outcome_behind = [&](const Later<uint32_t>&) { return a.append("hole").outcome(); };
+  const auto outcome_behind = [&](const Future<uint32_t>&) { return a.append("hole").outcome(); };
   EXPECT_EQ(outcome_behind(a.write(1, "new", {.name = "taken"})), "exists");
   EXPECT_EQ(outcome_behind(a.write(9, "new")), "not_found");
   EXPECT_EQ(outcome_behind(a.truncate(9)), "invalid");
@@ -266,7 +266,7 @@ TEST(Regression, AWriteOfAnyKindThatCannotBeMadeFailsThoseQueuedBehindIt) {
 
 TEST(Regression, NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen) {
   Scenario s(with_extents_of(2));
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   const Revision backup = s.etcd().commit({}).revision;
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_rolled_to(1));
   ASSERT_TRUE(a.append("a2").ok());
@@ -291,14 +291,14 @@ TEST(Regression, ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice) {
   for (const bool etcds_answer : {false, true}) {
     Scenario s;
     GatePtr answers = s.hold(etcds_answer ? etcd_write_replies() : replies(Request::kCreate));
-    const Later<Player> created = Player::create(s.client("a"), kName, {});
+    const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), kName, {});
     ASSERT_TRUE(s.world().run_until([&] { return s.manifest(kName) && !answers->held().empty(); }));
     const Host* trier = answers->held().back()->to;
     answers->break_off();
     answers.reset();
     GatePtr second_try = s.hold(etcds_answer ? etcd_writes() : requests(Request::kCreate));
     ASSERT_TRUE(s.until_held(second_try));
-    const Later<Ok> removed = Player::remove(s.client("b"), kName);
+    const Future<Ok> removed = ScriptedSession::remove(s.client("b"), kName);
     for (int i = 0; i < 500 && s.manifest(kName); ++i) {
       second_try->release([&](const Packet& packet) { return packet.from != trier; });
       s.wait(1ms);
@@ -313,7 +313,7 @@ TEST(Regression, ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
   GatePtr marks = s.hold(closed_marks());
-  const Later<Ok> removed = Player::remove(s.client("b"), kName);
+  const Future<Ok> removed = ScriptedSession::remove(s.client("b"), kName);
   ASSERT_TRUE(s.until_held(marks));
   const std::vector<Host*> most = s.slots(0, 9);
   GatePtr silence = s.hold(from(most) | to(most));
@@ -327,7 +327,7 @@ TEST(Regression, ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt) {
 TEST(Regression, AResentCreateThatLostToARivalIsNotInDoubt) {
   Scenario s;
   GatePtr slow = s.hold(requests(Request::kCreate) & from(s.client("a").host()));
-  const Later<Player> created = Player::create(s.client("a"), kName, {});
+  const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), kName, {});
   ASSERT_TRUE(s.world().run_until([&] { return slow->held().size() > 1; }));
   s.create("b");
   slow.reset();
@@ -337,11 +337,11 @@ TEST(Regression, AResentCreateThatLostToARivalIsNotInDoubt) {
 TEST(Regression, ACreateWhoseSessionWasDeletedAndReplacedIsInDoubt) {
   Scenario s;
   GatePtr answers = s.hold(replies(Request::kCreate) & to(s.client("a").host()));
-  const Later<Player> created = Player::create(s.client("a"), kName, {});
+  const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), kName, {});
   ASSERT_TRUE(s.until_held(answers));
   GatePtr second_try = s.hold(requests(Request::kCreate) & from(s.client("a").host()));
   answers->break_off();
-  ASSERT_TRUE(Player::remove(s.client("b"), kName).ok());
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
   s.create("b");
   answers.reset();
   second_try.reset();
@@ -354,9 +354,9 @@ void take_etcds_majority(Scenario& s) {
 
 TEST(Regression, IdleHandlesFollowAStewardsRollWithoutEtcdsMajority) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
-  Player reader = *s.open("r");
+  ScriptedSession reader = *s.open("r");
   Node& restarted = *s.holders()[13];
   restarted.crash();
   restarted.lose_witness();
@@ -372,17 +372,17 @@ TEST(Regression, IdleHandlesFollowAStewardsRollWithoutEtcdsMajority) {
 
 TEST(Regression, AnIdleHandleFindsNewHoldersWithoutEtcdsMajority) {
   Scenario s({.racks = 18, .limits = {.extent_records = 1}});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   const std::vector<Node*> first_holders = s.holders();
   ASSERT_TRUE(a.append("a0").ok() && s.until_rolled_to(1));
   s.wait(1s);
-  Player reader = *s.open("r");
+  ScriptedSession reader = *s.open("r");
   a.client().crash();
   for (size_t slot = 0; slot < 3; ++slot) {
     first_holders[slot]->power_off();
     s.wait(1min);
   }
-  Player later = *s.open("l");
+  ScriptedSession later = *s.open("l");
   ASSERT_EQ(*later.read(0), "a0");
   take_etcds_majority(s);
   EXPECT_EQ(*reader.read(0), "a0");
@@ -390,7 +390,7 @@ TEST(Regression, AnIdleHandleFindsNewHoldersWithoutEtcdsMajority) {
 
 TEST(Regression, AFullClusterCanBeTruncatedUnderAWindow) {
   Scenario s(Shape{.racks = 14, .arena_bytes = 64 * kKiB});
-  Player a = s.create("a", {.critical_last = 1});
+  ScriptedSession a = s.create("a", {.critical_last = 1});
   const std::string block(40'000, 'x');
   while (a.append(block).ok()) continue;
   ASSERT_EQ(a.append(block).outcome(), "full");
@@ -402,7 +402,7 @@ TEST(Regression, AFullClusterCanBeTruncatedUnderAWindow) {
 
 TEST(Regression, SlotsThatRefusedALargeBlockAreStillOfferedASmallOne) {
   Scenario s(Shape{.racks = 9, .arena_bytes = 64 * kKiB});  // Too few for a roll around four.
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   const std::string large(15'000, 'x');
   while (a.append(large).ok()) continue;
   GatePtr stay_full = s.hold(requests(Request::kRelease) & to(s.slots(0, 4)));
@@ -416,7 +416,7 @@ TEST(Regression, SlotsThatRefusedALargeBlockAreStillOfferedASmallOne) {
 }
 
 // Until not even a small block fits.
-void fill_up(Player owner) {
+void fill_up(ScriptedSession owner) {
   for (const size_t size : {40'000, 4'000}) {
     while (owner.append(std::string(size, 'x')).ok()) continue;
   }
@@ -424,13 +424,14 @@ void fill_up(Player owner) {
 
 TEST(Regression, ARollThatWasLeftHalfDoneStopsNothingOnAFullCluster) {
   Scenario s(Shape{.racks = 9, .arena_bytes = 64 * kKiB});
-  Player a = s.create("a", {.critical_first = 1000});
+  ScriptedSession a = s.create("a", {.critical_first = 1000});
   ASSERT_TRUE(a.append("a0").ok());
   for (int i = 0; i < 10; ++i) {
-    const Result<Player> filler = Player::create(s.client("f"), std::to_string(i)).wait();
+    const Result<ScriptedSession> filler =
+        ScriptedSession::create(s.client("f"), std::to_string(i)).wait();
     if (filler) fill_up(*filler);
   }
-  ASSERT_EQ(Player::create(s.client("f"), "one more").outcome(), "full");
+  ASSERT_EQ(ScriptedSession::create(s.client("f"), "one more").outcome(), "full");
 
   // The steward rolls because a slot has lost its vote, and gets as far as closing the extent.
   GatePtr sealing = s.hold(requests(Request::kSeal));
@@ -450,7 +451,7 @@ TEST(Regression, ARollThatWasLeftHalfDoneStopsNothingOnAFullCluster) {
 TEST(Regression, CompactionThatFindsNoRoomWaitsForTheNextWrite) {
   Scenario s(Shape{
       .racks = 14, .arena_bytes = 64 * kKiB, .limits = {.extent_records = 8, .sparse_extents = 0}});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append(std::string(300'000, 'x'), kCritical).ok());  // There is no room for two.
   for (int i = 0; i < 7; ++i) ASSERT_TRUE(a.truncate(1).ok());
   s.wait(10s);
@@ -470,11 +471,11 @@ TEST(Regression, CompactionThatFindsNoRoomWaitsForTheNextWrite) {
 
 TEST(Regression, ADeposedOwnersStreamEnds) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
   const StreamId stream = a.handle().open_stream(Blocks::kAll, {});
   const auto next = [&] {
-    const Later<std::optional<Block>> block(s.world());
+    const Future<std::optional<Block>> block(s.world());
     a.handle().next(stream, 10s, block.callback());
     return block.outcome();
   };
@@ -486,7 +487,7 @@ TEST(Regression, ADeposedOwnersStreamEnds) {
 
 TEST(Regression, AReaderWithAGapReachesAVerdictAfterAnExtentIsDropped) {
   Scenario s(with_extents_of(2));
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   GatePtr drop = s.hold(requests(Request::kDrop));
   ASSERT_TRUE(a.append("old").ok() && a.write(0, "old").ok());
   ASSERT_TRUE(s.until_rolled_to(1));
@@ -494,7 +495,7 @@ TEST(Regression, AReaderWithAGapReachesAVerdictAfterAnExtentIsDropped) {
   ASSERT_TRUE(s.until_rolled_to(2) && s.until_held(drop));
 
   GatePtr headers = s.hold(requests(Request::kList) & from(s.client("r").host()));
-  Player reader = *s.open("r");
+  ScriptedSession reader = *s.open("r");
   drop.reset();
   s.wait(1s);
   EXPECT_EQ(reader.read(0).outcome(), "lost");

@@ -5,8 +5,8 @@ namespace shardkeep::sim {
 namespace {
 
 // Lets the owner close its first extent, and keeps etcd from hearing of that.
-Player roll_without_sealing(Scenario& s) {
-  Player a = s.create("a");
+ScriptedSession roll_without_sealing(Scenario& s) {
+  ScriptedSession a = s.create("a");
   GatePtr closing = s.hold(closed_marks());
   EXPECT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_held(closing));
   s.etcd().fill();
@@ -15,7 +15,7 @@ Player roll_without_sealing(Scenario& s) {
 
 TEST(Roll, AFullEtcdStopsNoReadAndNoResumeWhenARollIsDue) {
   Scenario s(with_extents_of(2));
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   s.etcd().fill();
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok() && a.append("a2").ok());
   s.holders()[3]->power_off();
@@ -26,11 +26,11 @@ TEST(Roll, AFullEtcdStopsNoReadAndNoResumeWhenARollIsDue) {
 
 TEST(Roll, EverybodyGoesOnInTheSuccessorWhileEtcdCannotRecordTheRoll) {
   Scenario s(with_extents_of(2));
-  Player a = roll_without_sealing(s);
+  ScriptedSession a = roll_without_sealing(s);
   ASSERT_TRUE(a.append("a2").ok());
   s.wait(1min);
   EXPECT_THAT((*s.open("r")).blocks(), ElementsAre("a0", "a1", "a2"));
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   ASSERT_TRUE(b.append("b3").ok());
   EXPECT_EQ(a.read(0).outcome(), "fenced");
   EXPECT_EQ(s.position(), 0);
@@ -43,7 +43,7 @@ TEST(Roll, EverybodyGoesOnInTheSuccessorWhileEtcdCannotRecordTheRoll) {
 
 TEST(Roll, AnIdleOwnerFollowsAStewardsRollWithNoEtcdAtAll) {
   Scenario s;
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   Node& wiped = *s.holders()[13];
   wiped.crash();
@@ -57,7 +57,7 @@ TEST(Roll, AnIdleOwnerFollowsAStewardsRollWithNoEtcdAtAll) {
 
 TEST(Roll, ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver) {
   Scenario s(Shape{.nodes_per_rack = 3, .limits = {.extent_records = 2}});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   GatePtr reserved = s.hold(replies(Request::kPrepare) | requests(Request::kManifestChanged));
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
   ASSERT_TRUE(s.world().run_until([&] { return !s.manifest(kName)->successors().empty(); }));
@@ -80,10 +80,10 @@ TEST(Roll, ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver) {
 
 TEST(Roll, AFullEtcdRefusesADeletionAndAnExpiryBeforeEitherHasClosedAnything) {
   Scenario s;
-  Player a = s.create("a", {.ttl = 5s});
+  ScriptedSession a = s.create("a", {.ttl = 5s});
   ASSERT_TRUE(a.append("a0").ok());
   s.etcd().fill();
-  EXPECT_EQ(Player::remove(s.client("d"), kName).outcome(), "unavailable");
+  EXPECT_EQ(ScriptedSession::remove(s.client("d"), kName).outcome(), "unavailable");
   s.wait(1min);
   EXPECT_EQ(*a.read(0), "a0");
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
@@ -93,11 +93,11 @@ TEST(Roll, WhoeverMeetsADeletionThatEtcdHasNotRecordedFinishesIt) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
   GatePtr erasing = s.hold(requests(Request::kRemove) & from(s.client("d").host()));
-  Player::remove(s.client("d"), kName);
+  ScriptedSession::remove(s.client("d"), kName);
   ASSERT_TRUE(s.until_held(erasing));
   s.client("d").crash();
   EXPECT_EQ(s.resume("b").outcome(), "not_found");
-  EXPECT_EQ(Player::create(s.client("b"), kName).outcome(), "ok");
+  EXPECT_EQ(ScriptedSession::create(s.client("b"), kName).outcome(), "ok");
 }
 
 }  // namespace

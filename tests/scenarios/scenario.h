@@ -35,11 +35,15 @@ class Scenario : public Cluster {
  public:
   using Cluster::Cluster;
 
-  Player create(const std::string& host, CreateOptions options = {}) {
-    return *Player::create(client(host), kName, options);
+  ScriptedSession create(const std::string& host, CreateOptions options = {}) {
+    return *ScriptedSession::create(client(host), kName, options);
   }
-  Later<Player> resume(const std::string& host) { return Player::resume(client(host), kName); }
-  Later<Player> open(const std::string& host) { return Player::open(client(host), kName); }
+  Future<ScriptedSession> resume(const std::string& host) {
+    return ScriptedSession::resume(client(host), kName);
+  }
+  Future<ScriptedSession> open(const std::string& host) {
+    return ScriptedSession::open(client(host), kName);
+  }
 
   // Of the open extent.
   std::vector<Node*> holders() { return holders_of(*this, kName); }

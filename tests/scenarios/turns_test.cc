@@ -15,9 +15,9 @@ TEST(Turns, AddNoExtentAndNeedNoWriteToEtcd) {
   s.etcd().fill();
   std::vector<std::string> expected;
   for (int turn = 0; turn < 300; ++turn) {
-    Player player = *s.resume(turn % 2 == 0 ? "a" : "b");
-    ASSERT_TRUE(player.append(expected.emplace_back(std::to_string(turn))).ok());
-    player.close();
+    ScriptedSession scripted = *s.resume(turn % 2 == 0 ? "a" : "b");
+    ASSERT_TRUE(scripted.append(expected.emplace_back(std::to_string(turn))).ok());
+    scripted.close();
   }
   EXPECT_EQ((*s.resume("c")).blocks(), expected);
   EXPECT_LT(manifest_bytes(s), kKiB);
@@ -37,18 +37,18 @@ TEST(Turns, KeepTheManifestAtASteadySizeHoweverManyThereAre) {
   std::vector<std::string> expected;
   int most_extents = 0;
   for (int turn = 0; turn < turns; ++turn) {
-    Player player = *s.resume(turn % 2 == 0 ? "a" : "b");
+    ScriptedSession scripted = *s.resume(turn % 2 == 0 ? "a" : "b");
     const std::string text = std::to_string(turn);
     if (expected.size() == kKept + 10) {
       expected.resize(kKept);
-      ASSERT_TRUE(player.truncate(kKept).ok());
+      ASSERT_TRUE(scripted.truncate(kKept).ok());
     } else if (expected.size() > kKept && random.below(30) == 0) {
       const uint32_t index = random.below(kKept);
-      ASSERT_TRUE(player.write(index, expected[index] = text).ok());
+      ASSERT_TRUE(scripted.write(index, expected[index] = text).ok());
     } else {
-      ASSERT_TRUE(player.append(expected.emplace_back(text)).ok());
+      ASSERT_TRUE(scripted.append(expected.emplace_back(text)).ok());
     }
-    player.close();
+    scripted.close();
     most_extents = std::max(most_extents, s.manifest(kName)->extents_size());
   }
   RecordProperty("most_extents", most_extents);
@@ -59,14 +59,14 @@ TEST(Turns, KeepTheManifestAtASteadySizeHoweverManyThereAre) {
 
 TEST(Turns, ASessionAtTheManifestsLimitRefusesDataUntilItIsTruncated) {
   Scenario s(Shape{.limits = {.extent_records = 4, .manifest_bytes = 3 * kKiB}});
-  Player a = s.create("a");
+  ScriptedSession a = s.create("a");
   uint32_t blocks = 0;
   while (blocks < 200 && a.append("x").ok()) {
     ++blocks;
     s.wait(10ms);
   }
   ASSERT_EQ(a.append("x").outcome(), "full");
-  Player b = *s.resume("b");
+  ScriptedSession b = *s.resume("b");
   EXPECT_EQ(b.blocks().size(), blocks);
   ASSERT_TRUE(b.truncate(1).ok());
   s.wait(1s);

@@ -43,7 +43,7 @@ Status send(EventLoop& loop, const ClientOptions& cluster, const wire::Members& 
 
 }  // namespace
 
-Status run_steer(const ClientOptions& cluster, const wire::Steer& steer) {
+Status run_admin(const ClientOptions& cluster, const wire::Steer& steer) {
   const auto credentials = find_credentials(cluster);
   if (!credentials) return credentials.error();
   EventLoop loop(*credentials);

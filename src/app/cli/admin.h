@@ -6,7 +6,7 @@
 
 namespace shardkeep::cli {
 
-Status run_steer(const ClientOptions& cluster, const wire::Steer& steer);
+Status run_admin(const ClientOptions& cluster, const wire::Steer& steer);
 
 // Forgets the node of this name, or all nodes of this rack, provided that they are down.
 Status run_forget(const ClientOptions& cluster, const std::string& name);

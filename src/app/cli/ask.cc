@@ -8,7 +8,7 @@ namespace {
 bool is_ok(const wire::Reply& reply) { return reply.status() == wire::Reply::OK; }
 
 std::vector<wire::Reply> ask(EventLoop& loop, const std::vector<Address>& nodes,
-                             const wire::Request& request, Duration patience, bool one_will_do) {
+                             const wire::Request& request, Duration timeout, bool one_will_do) {
   std::vector<wire::Reply> replies(nodes.size());
   if (nodes.empty()) return replies;
   std::vector<Pending> calls;
@@ -21,7 +21,7 @@ std::vector<wire::Reply> ask(EventLoop& loop, const std::vector<Address>& nodes,
       if (--open == 0 || (one_will_do && is_ok(replies[i]))) loop.stop();
     }));
   }
-  const Pending deadline = loop.runtime().clock.after(patience, [&] { loop.stop(); });
+  const Pending deadline = loop.runtime().clock.after(timeout, [&] { loop.stop(); });
   loop.run();
   return replies;
 }
@@ -29,13 +29,13 @@ std::vector<wire::Reply> ask(EventLoop& loop, const std::vector<Address>& nodes,
 }  // namespace
 
 std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& nodes,
-                                 const wire::Request& request, Duration patience) {
-  return ask(loop, nodes, request, patience, /*one_will_do=*/false);
+                                 const wire::Request& request, Duration timeout) {
+  return ask(loop, nodes, request, timeout, /*one_will_do=*/false);
 }
 
 Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
-                            const wire::Request& request, Duration patience) {
-  auto replies = ask(loop, nodes, request, patience, /*one_will_do=*/true);
+                            const wire::Request& request, Duration timeout) {
+  auto replies = ask(loop, nodes, request, timeout, /*one_will_do=*/true);
   const auto good = std::ranges::find_if(replies, is_ok);
   if (good != replies.end()) return std::move(*good);
   for (const wire::Reply& reply : replies) {

@@ -8,13 +8,13 @@
 
 namespace shardkeep::cli {
 
-// A reply from each, in order. A node that is silent for `patience` counts as UNREACHABLE.
+// A reply from each, in order. A node that is silent for `timeout` counts as UNREACHABLE.
 std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& nodes,
-                                 const wire::Request& request, Duration patience);
+                                 const wire::Request& request, Duration timeout);
 
 // The first reply that is OK. Without one, says what went wrong.
 Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
-                            const wire::Request& request, Duration patience);
+                            const wire::Request& request, Duration timeout);
 
 Result<ClusterReport> ask_for_report(EventLoop& loop, const std::vector<Address>& seeds,
                                      Duration timeout);

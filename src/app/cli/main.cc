@@ -230,7 +230,7 @@ void add_recover(CLI::App& app, Invocation& in) {
 }
 
 void add_drain_and_undrain(CLI::App& app, Invocation& in) {
-  const auto steer = [&in] { in.outcome = run_steer(in.client, in.steer); };
+  const auto steer = [&in] { in.outcome = run_admin(in.client, in.steer); };
   CLI::App& drain = add_client_command(
       app, in, "drain", "Copy all data off a node or a rack, and keep new data away");
   drain
@@ -284,7 +284,7 @@ void add_repair(CLI::App& app, Invocation& in) {
       "--grace", [&steer](bool off) { steer.set_eager(off); },
       "Off: repair waits for no node, and forgets that it has flapped");
   repair.require_option();
-  repair.callback([&in] { in.outcome = run_steer(in.client, in.steer); });
+  repair.callback([&in] { in.outcome = run_admin(in.client, in.steer); });
 }
 
 // A node has a connection from every client, and `status` one to every node.

@@ -9,7 +9,7 @@
 namespace shardkeep::cli {
 namespace {
 
-struct Order {
+struct SecretOptions {
   std::string folder;
   CertificateOptions certificates;
   bool add_key = false;
@@ -19,12 +19,12 @@ struct Order {
   std::filesystem::path keys_file() const { return std::filesystem::path(folder) / kTokenKeysFile; }
 };
 
-Status run_certs(const Order& order) {
-  if (Status made = make_certificates(order.folder, order.certificates); !made) return made;
-  if (!exists(order.keys_file())) {
+Status run_certs(const SecretOptions& options) {
+  if (Status made = make_certificates(options.folder, options.certificates); !made) return made;
+  if (!exists(options.keys_file())) {
     TokenKeys keys;
     if (Status added = keys.add_key(); !added) return added;
-    if (Status saved = keys.save(order.keys_file()); !saved) return saved;
+    if (Status saved = keys.save(options.keys_file()); !saved) return saved;
   }
   fmt::print(
       "In {}:\n"
@@ -32,29 +32,29 @@ Status run_certs(const Order& order) {
       "  for nodes       ca.pem node.pem node.key token.keys\n"
       "  for etcd        ca.pem etcd.pem etcd.key\n"
       "  for you alone   ca.key\n",
-      order.folder);
+      options.folder);
   return Ok{};
 }
 
-Status run_keys(const Order& order) {
-  auto keys = TokenKeys::load(order.keys_file());
+Status run_keys(const SecretOptions& options) {
+  auto keys = TokenKeys::load(options.keys_file());
   if (!keys) return keys.error();
-  if (!order.add_key) {
+  if (!options.add_key) {
     keys->retire_all_but_newest();
   } else if (Status added = keys->add_key(); !added) {
     return added;
   }
-  if (Status saved = keys->save(order.keys_file()); !saved) return saved;
-  fmt::print("Copy {} to every node{}.\n", order.keys_file().string(),
-             order.add_key ? ", and then issue new tokens" : "");
+  if (Status saved = keys->save(options.keys_file()); !saved) return saved;
+  fmt::print("Copy {} to every node{}.\n", options.keys_file().string(),
+             options.add_key ? ", and then issue new tokens" : "");
   return Ok{};
 }
 
-Status run_token(const Order& order) {
-  const auto keys = TokenKeys::load(order.keys_file());
+Status run_token(const SecretOptions& options) {
+  const auto keys = TokenKeys::load(options.keys_file());
   if (!keys) return keys.error();
-  Claims claims = order.claims;
-  if (order.lifetime_s != 0) claims.expiry_unix_s = time(nullptr) + order.lifetime_s;
+  Claims claims = options.claims;
+  if (options.lifetime_s != 0) claims.expiry_unix_s = time(nullptr) + options.lifetime_s;
   const auto token = keys->issue(claims);
   if (!token) return token.error();
   fmt::print("{}\n", *token);
@@ -64,35 +64,36 @@ Status run_token(const Order& order) {
 }  // namespace
 
 void add_secret_commands(CLI::App& app, Status& outcome) {
-  const auto order = std::make_shared<Order>();
-  const auto add = [&](const char* name, const char* help, Status (*run)(const Order&)) {
+  const auto options = std::make_shared<SecretOptions>();
+  const auto add = [&](const char* name, const char* help, Status (*run)(const SecretOptions&)) {
     CLI::App* command = app.add_subcommand(name, help);
-    command->add_option("DIR", order->folder, "The folder of credentials")->required();
-    return command->callback([order, run, &outcome] { outcome = run(*order); });
+    command->add_option("DIR", options->folder, "The folder of credentials")->required();
+    return command->callback([options, run, &outcome] { outcome = run(*options); });
   };
 
   auto* certs = add("certs", "Make a cluster's certificates and keys, or renew them", run_certs);
-  certs->add_option("--etcd-hosts", order->certificates.etcd_hosts, "As the nodes will dial them")
+  certs->add_option("--etcd-hosts", options->certificates.etcd_hosts, "As the nodes will dial them")
       ->delimiter(',')
       ->capture_default_str();
-  certs->add_option("--days", order->certificates.days)
+  certs->add_option("--days", options->certificates.days)
       ->check(CLI::Range(1, 3650))
       ->capture_default_str();
 
   auto* step = add("keys", "Rotate the keys that sign tokens", run_keys)->add_option_group("Step");
-  step->add_flag("--add", order->add_key, "A new key signs, and the old ones are still accepted");
+  step->add_flag("--add", options->add_key, "A new key signs, and the old ones are still accepted");
   step->add_flag("--retire")->description("Only the newest key is accepted");
   step->require_option(1);
 
   auto* token = add("token", "Print a token", run_token);
   auto* bearer = token->add_option_group("Bearer");
-  auto* tenant = bearer->add_option("--tenant", order->claims.tenant, "Sees only its own sessions")
-                     ->check([](const std::string& name) { return name.empty() ? "empty" : ""; });
+  auto* tenant =
+      bearer->add_option("--tenant", options->claims.tenant, "Sees only its own sessions")
+          ->check([](const std::string& name) { return name.empty() ? "empty" : ""; });
   bearer->add_flag("--admin")->description("Sees every session, and steers the cluster");
   bearer->require_option(1);
   token
       ->add_option(
-          "--quota", order->claims.quota_bytes,
+          "--quota", options->claims.quota_bytes,
           "The most memory that the tenant may fill in the whole cluster, parity included. "
           "Each node allows an even share of it (default: no limit)")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
@@ -100,14 +101,14 @@ void add_secret_commands(CLI::App& app, Status& outcome) {
       ->type_name("SIZE")
       ->needs(tenant);
   token
-      ->add_option("--etcd-quota", order->claims.etcd_quota_bytes,
+      ->add_option("--etcd-quota", options->claims.etcd_quota_bytes,
                    "The most that the tenant's manifests may take in etcd. Give 5KiB for each "
                    "session, and 3KiB for each GiB of its blocks (default: 512MiB)")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
       ->check(CLI::Range(1.0, 1e18).description(""))
       ->type_name("SIZE")
       ->needs(tenant);
-  token->add_option("--expires-in", order->lifetime_s, "(default: when its key is retired)")
+  token->add_option("--expires-in", options->lifetime_s, "(default: when its key is retired)")
       ->check(CLI::Range(1.0, 1e10).description(""))
       ->type_name("SECONDS");
 }

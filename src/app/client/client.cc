@@ -132,7 +132,7 @@ std::map<std::string, uint64_t> Client::counters() const {
       values.emplace(name, value);
     }
     impl_->call_times().add_to(values);
-    impl_->crew().add_counters_to(values);
+    impl_->worker_pool().add_counters_to(values);
     return values;
   });
 }

@@ -24,7 +24,7 @@ struct Client::Impl {
   Context& context() { return core_->context; }
   CallTimes& call_times() { return core_->call_times; }
   Time now() { return context().runtime.clock.now(); }
-  Crew& crew() { return core_->crew; }
+  ReadWorkerPool& worker_pool() { return core_->worker_pool; }
   // Keeps a call going until its callback runs.
   template <typename T, typename Start>
   void run(Callback<T> done, Start start) {
@@ -75,14 +75,14 @@ struct Client::Impl {
     Core(std::vector<Address> seeds, const Credentials& credentials)
         : loop(credentials),
           context(loop.runtime(), loop.transport(), std::move(seeds)),
-          crew(loop, context, [credentials] { return std::make_unique<EventLoop>(credentials); },
-               {}) {
-      context.fetcher = &crew;
+          worker_pool(loop, context,
+                      [credentials] { return std::make_unique<EventLoop>(credentials); }, {}) {
+      context.fetcher = &worker_pool;
     }
     EventLoop loop;
     Context context;
     CallTimes call_times;
-    Crew crew;
+    ReadWorkerPool worker_pool;
     uint64_t next_call = 0;
     std::map<uint64_t, Pending> calls;
   };

@@ -12,40 +12,40 @@ constexpr size_t kSmallestBlockBytes = 512 * kKiB;
 
 // A thread with connections of its own. It inherits the client thread's blocked signals, and never
 // waits for that thread, so waiting for it cannot deadlock.
-class Crew::Hand {
+class ReadWorkerPool::Worker {
  public:
-  explicit Hand(std::unique_ptr<EventLoop> loop)
+  explicit Worker(std::unique_ptr<EventLoop> loop)
       : loop_(std::move(loop)),
         peers_(loop_->runtime(), loop_->transport()),
         inflow_(loop_->runtime(), Throttle::Direction::kIn),
         thread_([this] { loop_->run(); }) {}
 
-  ~Hand() {
+  ~Worker() {
     loop_->stop();
     thread_.join();
   }
 
   // `report` runs on the hand's thread, once it has let go of the plan's memory.
-  void start(const void* errand, GatherPlan plan, std::function<void(bool)> report) {
-    loop_->post([this, errand, plan = std::move(plan), report = std::move(report)]() mutable {
-      const auto end = [this, errand, report](bool ok) {
-        gathers_.erase(errand);
+  void start(const void* task, GatherPlan plan, std::function<void(bool)> report) {
+    loop_->post([this, task, plan = std::move(plan), report = std::move(report)]() mutable {
+      const auto end = [this, task, report](bool ok) {
+        gathers_.erase(task);
         report(ok);
       };
       plan.on_late = nullptr;  // It belongs to the client's thread.
-      plan.on_short = [this, errand, end] {
-        gathers_[errand].abort = loop_->runtime().clock.after({}, [this, end] {
+      plan.on_short = [this, task, end] {
+        gathers_[task].abort = loop_->runtime().clock.after({}, [this, end] {
           loop_->runtime().counters.add("crew.short");
           end(false);
         });
       };
-      gathers_[errand].work =
+      gathers_[task].work =
           gather(peers_, inflow_, std::move(plan), [end](const Status& s) { end(s.ok()); });
     });
   }
 
-  void cancel(const void* errand) {
-    wait_for([&] { gathers_.erase(errand); });
+  void cancel(const void* task) {
+    wait_for([&] { gathers_.erase(task); });
   }
 
   void add_counters_to(std::map<std::string, uint64_t>& sums) {
@@ -76,62 +76,67 @@ class Crew::Hand {
   std::thread thread_;
 };
 
-class Crew::Errand : public Operation {
+class ReadWorkerPool::Task : public Operation {
  public:
-  Errand(Crew& crew, Hand& hand, GatherPlan plan, Callback<Ok> done)
-      : context_(crew.context_), hand_(&hand), plan_(std::move(plan)), done_(std::move(done)) {
-    hand.start(this, plan_, [&home = crew.home_, weak = std::weak_ptr(self_)](bool ok) {
+  Task(ReadWorkerPool& worker_pool, Worker& worker, GatherPlan plan, Callback<Ok> done)
+      : context_(worker_pool.context_),
+        worker_(&worker),
+        plan_(std::move(plan)),
+        done_(std::move(done)) {
+    worker.start(this, plan_, [&home = worker_pool.home_, weak = std::weak_ptr(self_)](bool ok) {
       home.post([weak, ok] {
         if (const auto self = weak.lock()) (*self)->on_report(ok);
       });
     });
   }
 
-  ~Errand() override {
-    if (hand_) hand_->cancel(this);
+  ~Task() override {
+    if (worker_) worker_->cancel(this);
   }
 
  private:
   void on_report(bool ok) {
-    hand_ = nullptr;
+    worker_ = nullptr;
     if (ok) return finish(done_, Ok{});
     context_.runtime.counters.add("crew.handed_back");
     at_home_ = gather(context_.peers, context_.inflow, std::move(plan_), std::move(done_));
   }
 
   Context& context_;
-  Hand* hand_;
+  Worker* worker_;
   GatherPlan plan_;
   Callback<Ok> done_;
-  std::shared_ptr<Errand*> self_ = std::make_shared<Errand*>(this);
+  std::shared_ptr<Task*> self_ = std::make_shared<Task*>(this);
   Pending at_home_;
 };
 
-Crew::Crew(EventLoop& home, Context& context, MakeLoop make_loop, Terms terms)
-    : home_(home), context_(context), make_loop_(std::move(make_loop)), terms_(terms) {}
+ReadWorkerPool::ReadWorkerPool(EventLoop& home, Context& context, MakeLoop make_loop,
+                               Options options)
+    : home_(home), context_(context), make_loop_(std::move(make_loop)), options_(options) {}
 
-Crew::~Crew() = default;
+ReadWorkerPool::~ReadWorkerPool() = default;
 
 // The client's own thread takes every third block, which keeps its measure of the link fresh.
-Crew::Hand* Crew::choose_hand(const GatherPlan& plan) {
-  if (plan.into.size() < kSmallestBlockBytes || plan.backlog_bytes < terms_.least_backlog_bytes ||
-      context_.inflow.peak_bytes_per_s() < terms_.fast_bytes_per_s) {
+ReadWorkerPool::Worker* ReadWorkerPool::choose_worker(const GatherPlan& plan) {
+  if (plan.into.size() < kSmallestBlockBytes || plan.backlog_bytes < options_.least_backlog_bytes ||
+      context_.inflow.peak_bytes_per_s() < options_.fast_bytes_per_s) {
     return nullptr;
   }
-  while (hands_.size() < terms_.hands) hands_.push_back(std::make_unique<Hand>(make_loop_()));
-  const size_t turn = turn_++ % (hands_.size() + 1);
-  return turn < hands_.size() ? hands_[turn].get() : nullptr;
+  while (workers_.size() < options_.workers)
+    workers_.push_back(std::make_unique<Worker>(make_loop_()));
+  const size_t turn = turn_++ % (workers_.size() + 1);
+  return turn < workers_.size() ? workers_[turn].get() : nullptr;
 }
 
-Pending Crew::fetch(GatherPlan plan, Callback<Ok> done) {
-  Hand* hand = choose_hand(plan);
-  if (!hand) return gather(context_.peers, context_.inflow, std::move(plan), std::move(done));
+Pending ReadWorkerPool::fetch(GatherPlan plan, Callback<Ok> done) {
+  Worker* worker = choose_worker(plan);
+  if (!worker) return gather(context_.peers, context_.inflow, std::move(plan), std::move(done));
   context_.runtime.counters.add("crew.blocks");
-  return std::make_unique<Errand>(*this, *hand, std::move(plan), std::move(done));
+  return std::make_unique<Task>(*this, *worker, std::move(plan), std::move(done));
 }
 
-void Crew::add_counters_to(std::map<std::string, uint64_t>& sums) {
-  for (const auto& hand : hands_) hand->add_counters_to(sums);
+void ReadWorkerPool::add_counters_to(std::map<std::string, uint64_t>& sums) {
+  for (const auto& worker : workers_) worker->add_counters_to(sums);
 }
 
 }  // namespace shardkeep

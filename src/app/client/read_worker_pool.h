@@ -17,33 +17,33 @@
 namespace shardkeep {
 
 // All of it is for the client's own thread.
-class Crew : public Fetcher {
+class ReadWorkerPool : public Fetcher {
  public:
   using MakeLoop = std::function<std::unique_ptr<EventLoop>()>;
 
-  struct Terms {
-    size_t hands = std::thread::hardware_concurrency() >= 4 ? 2 : 0;
+  struct Options {
+    size_t workers = std::thread::hardware_concurrency() >= 4 ? 2 : 0;
     double fast_bytes_per_s = 1e9;
     size_t least_backlog_bytes = 64 * kMiB;
   };
 
-  Crew(EventLoop& home, Context& context, MakeLoop make_loop, Terms terms);
-  ~Crew() override;
+  ReadWorkerPool(EventLoop& home, Context& context, MakeLoop make_loop, Options options);
+  ~ReadWorkerPool() override;
 
   Pending fetch(GatherPlan plan, Callback<Ok> done) override;
   void add_counters_to(std::map<std::string, uint64_t>& sums);
 
  private:
-  class Hand;
-  class Errand;
+  class Worker;
+  class Task;
 
-  Hand* choose_hand(const GatherPlan& plan);
+  Worker* choose_worker(const GatherPlan& plan);
 
   EventLoop& home_;
   Context& context_;
   MakeLoop make_loop_;
-  const Terms terms_;
-  std::vector<std::unique_ptr<Hand>> hands_;
+  const Options options_;
+  std::vector<std::unique_ptr<Worker>> workers_;
   size_t turn_ = 0;
 };
 

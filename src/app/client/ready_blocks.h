@@ -13,7 +13,7 @@
 namespace shardkeep {
 
 // For any thread.
-class Preview {
+class ReadyBlocks {
  public:
   void offer(std::vector<Block> blocks) {
     const std::lock_guard lock(mutex_);

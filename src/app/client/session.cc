@@ -19,7 +19,7 @@ void launch(const Shared& session, const char* kind, Timeout timeout, Callback<T
     start(*session->handle, session->client->timeout_or_default(timeout),
           Callback<T>([session, kind, done, began = session->client->now()](Result<T> result) {
             session->client->call_times().add(kind, session->client->now() - began, result.ok());
-            session->failures_told = session->handle->failures_told();
+            session->failures_reported = session->handle->failures_reported();
             done(std::move(result));
           }));
   });
@@ -27,7 +27,7 @@ void launch(const Shared& session, const char* kind, Timeout timeout, Callback<T
 
 // A write goes ahead only if there has been no failure but these.
 uint64_t failures_known_to(Session::Impl& session, bool pipelined) {
-  if (!pipelined) session.failures_before_pipeline = session.failures_told.load();
+  if (!pipelined) session.failures_before_pipeline = session.failures_reported.load();
   return session.failures_before_pipeline;
 }
 
@@ -47,7 +47,7 @@ Callback<uint32_t> without_index(Callback<Ok> done) {
 }
 
 // Ends when all its blocks have, since the caller's buffer is in use until then.
-struct Extension {
+struct ExtendCall {
   void on_block(size_t number, const Result<uint32_t>& index) {
     const bool first_failure = !index && (!outcome || outcome->ok());
     if (first_failure || (number == 0 && !outcome)) outcome = index;
@@ -69,7 +69,8 @@ void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, s
     return handle.change({.failures_known = failures_known, .refusal = invalid}, timeout,
                          std::move(done));
   }
-  const auto extension = std::make_shared<Extension>(Extension{std::max<size_t>(blocks, 1), done});
+  const auto extension =
+      std::make_shared<ExtendCall>(ExtendCall{std::max<size_t>(blocks, 1), done});
   for (size_t number = 0; number < std::max<size_t>(blocks, 1); ++number) {
     const ByteView rest = data.subspan(number * block_bytes);
     handle.change({.data = rest.first(std::min(block_bytes, rest.size())),
@@ -92,25 +93,25 @@ struct BlockStream::Impl {
   const Shared session;
   const Timeout timeout;
   StreamId id{};
-  Preview preview;
+  ReadyBlocks ready_blocks;
 };
 
 BlockStream::BlockStream(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 void BlockStream::next_async(Callback<std::optional<Block>> done) {
   launch(impl_->session, "stream", impl_->timeout, std::move(done),
-         [id = impl_->id, taken_below = impl_->preview.withdraw()](Handle& handle, Duration limit,
-                                                                   auto end) {
+         [id = impl_->id, taken_below = impl_->ready_blocks.withdraw()](Handle& handle,
+                                                                        Duration limit, auto end) {
            handle.skip_to(id, taken_below);
            handle.next(id, limit, std::move(end));
          });
 }
 
 Result<std::optional<Block>> BlockStream::next() {
-  if (auto block = impl_->session->closed ? std::nullopt : impl_->preview.take()) return block;
+  if (auto block = impl_->session->closed ? std::nullopt : impl_->ready_blocks.take()) return block;
   return impl_->session->client->wait<std::optional<Block>>([&](auto done) {
     next_async([&stream = *impl_, done](Result<std::optional<Block>> block) {
-      if (block) stream.preview.offer(stream.session->handle->preview(stream.id));
+      if (block) stream.ready_blocks.offer(stream.session->handle->ready_blocks(stream.id));
       done(std::move(block));
     });
   });

@@ -22,7 +22,7 @@ struct Session::Impl {
 
   const std::shared_ptr<Client::Impl> client;
   const std::string name;
-  std::atomic<uint64_t> failures_told = 0;  // The handle's, for callers on other threads.
+  std::atomic<uint64_t> failures_reported = 0;  // The handle's, for callers on other threads.
   std::atomic<uint64_t> failures_before_pipeline = 0;
   std::atomic<bool> closed = false;
   std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.

@@ -120,12 +120,12 @@ class Node {
   }
 
   Status open_monitor() {
-    diary_.emplace(loop_.runtime().clock, [this] { return server_->report(); });
+    alarm_logger_.emplace(loop_.runtime().clock, [this] { return server_->report(); });
     if (config_.http.empty()) return Ok{};
-    auto site =
-        open_site(loop_, config_.http, *server_, std::bind_front(&Node::may_see_names, this));
-    if (!site) return Error{site.error().code, "--http: " + site.error().message};
-    site_ = std::move(*site);
+    auto endpoints =
+        serve_endpoints(loop_, config_.http, *server_, std::bind_front(&Node::may_see_names, this));
+    if (!endpoints) return Error{endpoints.error().code, "--http: " + endpoints.error().message};
+    endpoints_ = std::move(*endpoints);
     return Ok{};
   }
 
@@ -164,8 +164,8 @@ class Node {
   std::unique_ptr<Server> server_;
   std::unique_ptr<Guard> guard_;
   Pending listening_;
-  std::optional<Diary> diary_;
-  Pending site_;
+  std::optional<AlarmLogger> alarm_logger_;
+  Pending endpoints_;
   Pending start_check_;
   Pending stopping_;
 };

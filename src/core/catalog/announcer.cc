@@ -6,7 +6,7 @@ namespace shardkeep {
 namespace {
 
 constexpr size_t kMaxCalls = 8192;
-constexpr Duration kPatience = 5s;
+constexpr Duration kAnnounceTimeout = 5s;
 // A long session has over a hundred holders. Telling all at once would hold up this node's reads.
 constexpr int kHintsAtOnce = 8;
 constexpr Duration kBetweenBursts = 1ms;
@@ -47,7 +47,7 @@ void Announcer::send(uint64_t number, const Address& address, const wire::Reques
   const auto forget = [this, number](auto&&...) { calls_.erase(uint64_t{number}); };
   Call& call = calls_.at(number);
   call.call = transport_.call(address, request, {}, forget);
-  call.timer = runtime_.clock.after(kPatience, forget);
+  call.timer = runtime_.clock.after(kAnnounceTimeout, forget);
 }
 
 }  // namespace shardkeep

@@ -332,7 +332,8 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
                    skip = prefix.size()](Result<KvReply> reply) {
     // To our callers kFull would mean that the nodes are full, and that the change was not made.
     if (!reply) return done(unavailable(reply.error().message));
-    if (const Status trusted = vet(*reply, wrote, floor); !trusted) return done(trusted.error());
+    if (const Status trusted = check_reply(*reply, wrote, floor); !trusted)
+      return done(trusted.error());
     reply->pages.pop_back();
     for (KvPage& page : reply->pages) {
       for (KvEntry& entry : page.entries) entry.key.erase(0, skip);
@@ -358,7 +359,7 @@ void Catalog::compact_by_chance(const KvTxn& txn) {
 }
 
 // `floor` is a revision that etcd had reached before the transaction was sent.
-Status Catalog::vet(const KvReply& reply, bool wrote, Revision floor) {
+Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
   const bool ours = cluster_in(reply.pages.back()) == stamp_.cluster;
   // This shows a restore even to a node that has seen no revision beyond the snapshot.
   const uint64_t last_id = ours ? std::exchange(etcd_id_, reply.cluster_id) : 0;
@@ -375,7 +376,9 @@ Status Catalog::vet(const KvReply& reply, bool wrote, Revision floor) {
                : raise_alarm(fmt::format("etcd does not hold cluster {}", text_of(stamp_.cluster)));
   }
   // A read may merely be stale. A write will tell.
-  if (!audit_) audit_ = get({}, Consistency::kProven, [this](const auto&) { audit_ = nullptr; });
+  if (!rollback_check_)
+    rollback_check_ =
+        get({}, Consistency::kProven, [this](const auto&) { rollback_check_ = nullptr; });
   return unavailable("etcd answered from a state older than this node has seen");
 }
 

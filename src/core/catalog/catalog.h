@@ -109,7 +109,7 @@ class Catalog {
   KvTxn reading(Consistency consistency);
   [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done);
   void compact_by_chance(const KvTxn& txn);
-  Status vet(const KvReply& reply, bool wrote, Revision floor);
+  Status check_reply(const KvReply& reply, bool wrote, Revision floor);
   Error raise_alarm(std::string what);
 
   Runtime runtime_;
@@ -119,7 +119,7 @@ class Catalog {
   uint64_t etcd_id_ = 0;  // Its own, which a restore under a new token changes.
   RecentValues recent_;
   std::string alarm_;
-  Pending audit_;
+  Pending rollback_check_;
   Pending compaction_;
 };
 

@@ -8,7 +8,7 @@
 
 namespace shardkeep {
 
-class FadingPeak {
+class DecayingMax {
  public:
   Duration at(Time now) const {
     return peak_ / (int64_t{1} << std::min<int64_t>((now - noted_) / 1s, 40));

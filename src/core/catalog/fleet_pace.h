@@ -7,14 +7,14 @@
 namespace shardkeep {
 
 // What a read takes when all nodes read at once. Silence that is shorter says nothing.
-inline Duration crowded_read_time(size_t members) { return 16us * members; }
+inline Duration read_time_under_load(size_t members) { return 16us * members; }
 
 // How long to gather news of failures before asking etcd about them, as every other node will.
-inline Duration news_spread(size_t members) { return 400us * members; }
+inline Duration failure_batch_delay(size_t members) { return 400us * members; }
 
 // A session's place within the time in which etcd can change the manifests that a few lost racks
 // touch.
-inline Duration turn_at_the_catalog(size_t members, uint64_t session_id) {
+inline Duration catalog_stagger(size_t members, uint64_t session_id) {
   return Duration(session_id % (Duration(7ms * members).count() + 1));
 }
 

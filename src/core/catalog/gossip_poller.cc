@@ -12,44 +12,46 @@ constexpr Duration kTick = 250ms;
 constexpr int kTicksToAccuse = 9;  // A source answers at least every 4.
 constexpr int kTicksJustHeard = 2;
 constexpr int kTicksCutOff = 6;
-constexpr uint64_t kTicksPerKnock = 8;
+constexpr uint64_t kTicksPerDownProbe = 8;
 
 }  // namespace
 
-Follower::Follower(Runtime runtime, Transport& transport, const Roster& roster, Node& node)
-    : runtime_(runtime), transport_(transport), roster_(roster), node_(node) {
+GossipPoller::GossipPoller(Runtime runtime, Transport& transport, const MemberList& member_list,
+                           Node& node)
+    : runtime_(runtime), transport_(transport), member_list_(member_list), node_(node) {
   ticker_ = runtime_.clock.after(runtime_.random.around(kTick), [this] { tick(); });
 }
 
-void Follower::on_roster_change() {
+void GossipPoller::on_member_list_change() {
   sources_stale_ = true;
   if (sources_.size() >= kRings || choosing_) return;
   choosing_ = runtime_.clock.after(0s, [this] { choose_sources(); });
 }
 
-void Follower::heard_from(const wire::Member& member) {
+void GossipPoller::heard_from(const wire::Member& member) {
   if (member.rack() != node_.self().rack()) ticks_since_heard_ = 0;
 }
 
-void Follower::tick() {
+void GossipPoller::tick() {
   ticker_ = runtime_.clock.after(kTick, [this] { tick(); });
   ++ticks_;
   ticks_since_heard_ = std::min(ticks_since_heard_ + 1, kTicksCutOff);
   // A new source sends its whole list, so a large fleet changes sources less often.
-  if (sources_stale_ && ticks_ % std::min<size_t>(1 + roster_.by_name().size() / 256, 4) == 0) {
+  if (sources_stale_ &&
+      ticks_ % std::min<size_t>(1 + member_list_.by_name().size() / 256, 4) == 0) {
     choose_sources();
   }
   for (auto& [id, source] : sources_) watch(source);
-  if (ticks_ % kTicksPerKnock == 0) knock_on_a_down_member();
+  if (ticks_ % kTicksPerDownProbe == 0) probe_down_member();
 }
 
-void Follower::choose_sources() {
+void GossipPoller::choose_sources() {
   sources_stale_ = false;
   choosing_ = nullptr;
   const NodeId self{node_.self().node()};
   std::vector<NodeId> up;
   down_.clear();
-  for (const auto& [name, peer] : roster_.by_name()) {
+  for (const auto& [name, peer] : member_list_.by_name()) {
     if (!peer.replaced && peer.id() != self) (peer.up ? up : down_).push_back(peer.id());
   }
 
@@ -68,9 +70,9 @@ void Follower::choose_sources() {
   }
 }
 
-void Follower::watch(Source& source) {
+void GossipPoller::watch(Source& source) {
   source.silent_ticks = ticks_since_heard_ < kTicksCutOff ? source.silent_ticks + 1 : 0;
-  const KnownMember* peer = roster_.find(source.node);
+  const KnownMember* peer = member_list_.find(source.node);
   if (peer && !peer->rumour.accused() && source.silent_ticks >= kTicksToAccuse &&
       ticks_since_heard_ <= kTicksJustHeard) {
     runtime_.counters.add("membership.accused");
@@ -84,18 +86,18 @@ void Follower::watch(Source& source) {
 
 // After a long partition each side holds the other to be down, and follows nobody there. The odds
 // are such that the whole fleet knocks about once on each member that is down.
-void Follower::knock_on_a_down_member() {
-  visit_ = {};
-  const uint64_t drawn = runtime_.random.below(std::max<size_t>(roster_.by_name().size(), 1));
+void GossipPoller::probe_down_member() {
+  down_probe_ = {};
+  const uint64_t drawn = runtime_.random.below(std::max<size_t>(member_list_.by_name().size(), 1));
   if (drawn >= down_.size()) return;
-  visit_.node = down_[drawn];
-  ask(visit_);
+  down_probe_.node = down_[drawn];
+  ask(down_probe_);
 }
 
-void Follower::ask(Source& source) {
+void GossipPoller::ask(Source& source) {
   source.call = nullptr;
   source.waiting_ticks = 0;
-  const KnownMember* peer = roster_.find(source.node);
+  const KnownMember* peer = member_list_.find(source.node);
   if (!peer) return;
   wire::Request request;
   wire::Gossip& gossip = *request.mutable_gossip() = node_.greeting();
@@ -106,11 +108,11 @@ void Follower::ask(Source& source) {
                                 [this, &source](wire::Reply& reply) { on_reply(source, reply); });
 }
 
-void Follower::on_reply(Source& source, const wire::Reply& reply) {
+void GossipPoller::on_reply(Source& source, const wire::Reply& reply) {
   const Pending finished = std::move(source.call);
   if (reply.status() != wire::Reply::OK) return;  // The next tick asks again.
   source.silent_ticks = 0;
-  if (const KnownMember* peer = roster_.find(source.node)) heard_from(peer->member());
+  if (const KnownMember* peer = member_list_.find(source.node)) heard_from(peer->member());
 
   const wire::News& news = reply.news();
   source.cursor = news.cursor();

@@ -2,7 +2,7 @@
 // learns their news from the answers, and accuses one that falls silent.
 //
 // The sources are the node's successors on several rings, each a different shuffle of the members
-// that are up. So every member has about as many followers, and news crosses the fleet in a number
+// that are up. So every member has about as many pollers, and news crosses the fleet in a number
 // of hops that grows with the logarithm of its size.
 #pragma once
 
@@ -13,7 +13,7 @@
 
 namespace shardkeep {
 
-class Follower {
+class GossipPoller {
  public:
   class Node {
    public:
@@ -24,9 +24,9 @@ class Follower {
     virtual void hear(const wire::ClusterSettings& settings, int64_t revision) = 0;
   };
 
-  Follower(Runtime runtime, Transport& transport, const Roster& roster, Node& node);
+  GossipPoller(Runtime runtime, Transport& transport, const MemberList& member_list, Node& node);
 
-  void on_roster_change();
+  void on_member_list_change();
   // Evidence that this node is not the one that is cut off.
   void heard_from(const wire::Member& member);
 
@@ -43,16 +43,16 @@ class Follower {
   void tick();
   void choose_sources();
   void watch(Source& source);
-  void knock_on_a_down_member();
+  void probe_down_member();
   void ask(Source& source);
   void on_reply(Source& source, const wire::Reply& reply);
 
   Runtime runtime_;
   Transport& transport_;
-  const Roster& roster_;
+  const MemberList& member_list_;
   Node& node_;
   std::map<NodeId, Source> sources_;
-  Source visit_;
+  Source down_probe_;
   std::vector<NodeId> down_;
   bool sources_stale_ = true;
   uint64_t ticks_ = 0;

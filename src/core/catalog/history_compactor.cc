@@ -22,7 +22,7 @@ void HistoryCompactor::tick() {
 
 bool HistoryCompactor::is_our_job() const {
   int ahead = 0;
-  for (const auto& [name, peer] : membership_.roster().by_name()) {
+  for (const auto& [name, peer] : membership_.member_list().by_name()) {
     if (name == membership_.self().name()) return true;
     if (peer.up && ++ahead == kCompactors) break;
   }

@@ -1,5 +1,5 @@
 // One member of etcd, reduced to what the catalog uses: transactions and compaction. There are no
-// leases and no watches. src/io/etcd speaks to the real thing, and the simulator has a stand-in.
+// leases and no watches. src/io/etcd speaks to the real thing, and the simulator has a fake.
 #pragma once
 
 #include <cstdint>

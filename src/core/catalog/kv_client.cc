@@ -35,11 +35,11 @@ class KvClient::LocalRead : public Operation {
       : client_(client), txn_(std::move(txn)), next_(first), done_(std::move(done)) {
     deadline_ = clock().after(kDeadline, [this] { end(no_answer("")); });
     ask(1);
-    const Duration patience = client_.patience();
-    hedge_ = clock().after(patience, [this, patience] {
+    const Duration hedge_delay = client_.hedge_delay();
+    hedge_ = clock().after(hedge_delay, [this, hedge_delay] {
       client_.runtime_.counters.add("catalog.read_hedged");
       ask(kSecondWave);
-      hedge_ = clock().after(4 * patience, [this] { ask(client_.members_.size()); });
+      hedge_ = clock().after(4 * hedge_delay, [this] { ask(client_.members_.size()); });
     });
   }
 
@@ -59,7 +59,7 @@ class KvClient::LocalRead : public Operation {
   void on_reply(size_t member, Duration took, Result<KvReply> reply) {
     if (!reply && ++failures_ < client_.members_.size()) return ask(1);
     if (reply) {
-      client_.favourite_ = member;
+      client_.preferred_ = member;
       client_.term_ = std::max(client_.term_, reply->term);
       Duration& usual = client_.usual_read_time_;
       usual = std::min(took, (usual + took) / 2);
@@ -98,17 +98,17 @@ class KvClient::LeaderCall : public Operation {
         calls_(client.members_.size()) {
     set_deadline();
     client_.waiting_.emplace(ticket_, this);
-    client_.give_turns();
+    client_.admit_waiting();
   }
 
   ~LeaderCall() override { leave_turn(); }
 
   void take_turn() {
     has_turn_ = true;
-    ++client_.turns_;
-    if (in_background()) ++client_.background_turns_;
+    ++client_.in_flight_;
+    if (in_background()) ++client_.background_in_flight_;
     set_deadline();  // Or etcd would do work for calls that have no time left to hear of it.
-    send(client_.favourite_);
+    send(client_.preferred_);
     scout_after(kFirstScout + kScoutRest * client_.read_time() / 4 +
                 client_.slowest_leader_call_.at(clock().now()));
   }
@@ -121,9 +121,9 @@ class KvClient::LeaderCall : public Operation {
   void leave_turn() {
     client_.waiting_.erase(ticket_);
     if (!std::exchange(has_turn_, false)) return;
-    --client_.turns_;
-    if (in_background()) --client_.background_turns_;
-    client_.give_turns();
+    --client_.in_flight_;
+    if (in_background()) --client_.background_in_flight_;
+    client_.admit_waiting();
   }
 
   void set_deadline() {
@@ -166,7 +166,7 @@ class KvClient::LeaderCall : public Operation {
   }
 
   void on_scout(const Result<KvReply>& answered) {
-    const size_t quickest = client_.favourite_;
+    const size_t quickest = client_.preferred_;
     if (answered && client_.term_ > sent_in_term_) {
       client_.runtime_.counters.add("catalog.resent_to_new_leader");
       send(quickest);
@@ -189,7 +189,7 @@ class KvClient::LeaderCall : public Operation {
 
   void on_reply(size_t member, Result<KvReply> reply) {
     if (reply) {
-      client_.favourite_ = member;
+      client_.preferred_ = member;
       client_.term_ = std::max(client_.term_, reply->term);
       client_.note_leader_time(clock().now() - sent_at_, ticket_.first);
       reply->was_resent = copies_ > 1;
@@ -243,7 +243,7 @@ KvClient::KvClient(Runtime runtime, std::vector<Kv*> members)
 
 Pending KvClient::txn(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   if (txn.serializable) {
-    return std::make_unique<LocalRead>(*this, std::move(txn), favourite_, std::move(done));
+    return std::make_unique<LocalRead>(*this, std::move(txn), preferred_, std::move(done));
   }
   if (waiting_.size() >= kMaxWaiting) {
     return runtime_.clock.after(0s, [done = std::move(done)] {
@@ -254,15 +254,15 @@ Pending KvClient::txn(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
 }
 
 Pending KvClient::compact(Revision before, Callback<Ok> done) {
-  return members_[favourite_]->compact(before, std::move(done));
+  return members_[preferred_]->compact(before, std::move(done));
 }
 
 Duration KvClient::read_time() const {
-  return std::max(
-      {usual_read_time_, slowest_read_.at(runtime_.clock.now()), crowded_read_time(fleet_size_)});
+  return std::max({usual_read_time_, slowest_read_.at(runtime_.clock.now()),
+                   read_time_under_load(fleet_size_)});
 }
 
-Duration KvClient::patience() const { return std::min<Duration>(2ms + 3 * read_time(), 1s); }
+Duration KvClient::hedge_delay() const { return std::min<Duration>(2ms + 3 * read_time(), 1s); }
 
 void KvClient::note_leader_time(Duration taken, Urgency urgency) {
   slowest_leader_call_.note(runtime_.clock.now(), taken);
@@ -271,16 +271,17 @@ void KvClient::note_leader_time(Duration taken, Urgency urgency) {
   const Duration rest = runtime_.random.around(std::min(rests * taken, kLongestRest));
   background_rest_ = runtime_.clock.after(rest, [this] {
     background_rest_ = nullptr;
-    give_turns();
+    admit_waiting();
   });
 }
 
-void KvClient::give_turns() {
+void KvClient::admit_waiting() {
   const bool busy = slowest_leader_call_.at(runtime_.clock.now()) >= kBusyAfter;
-  const size_t share = std::clamp<size_t>(kBusyFleetTurns / (fleet_size_ + 1), 1, kMaxTurns);
-  while (!waiting_.empty() && turns_ < (busy ? share : kMaxTurns)) {
+  const size_t share = std::clamp<size_t>(kBusyFleetInFlight / (fleet_size_ + 1), 1, kMaxInFlight);
+  while (!waiting_.empty() && in_flight_ < (busy ? share : kMaxInFlight)) {
     LeaderCall* next = waiting_.begin()->second;
-    if (next->in_background() && (background_rest_ || background_turns_ >= kMaxBackgroundTurns))
+    if (next->in_background() &&
+        (background_rest_ || background_in_flight_ >= kMaxBackgroundInFlight))
       return;
     waiting_.erase(waiting_.begin());
     next->take_turn();

@@ -21,13 +21,13 @@ enum class Urgency : uint8_t { kForeground, kBackground };
 class KvClient {
  public:
   static constexpr Duration kDeadline = 3s;
-  static constexpr size_t kMaxTurns = 8;
-  static constexpr size_t kMaxBackgroundTurns = 2;
+  static constexpr size_t kMaxInFlight = 8;
+  static constexpr size_t kMaxBackgroundInFlight = 2;
   static constexpr size_t kMaxWaiting = 4096;
   // A leader that takes this long is busy. Then the fleet shares this many turns, or has one a
   // node.
   static constexpr Duration kBusyAfter = 250ms;
-  static constexpr size_t kBusyFleetTurns = 4000;
+  static constexpr size_t kBusyFleetInFlight = 4000;
   // Nodes rest between background calls so that about this many of them have one under way.
   static constexpr int kNodesInBackground = 128;
 
@@ -50,22 +50,22 @@ class KvClient {
 
   size_t after(size_t member) const { return (member + 1) % members_.size(); }
   Duration read_time() const;
-  Duration patience() const;
+  Duration hedge_delay() const;
   void note_leader_time(Duration taken, Urgency urgency);
-  void give_turns();
+  void admit_waiting();
 
   Runtime runtime_;
   std::vector<Kv*> members_;
-  size_t favourite_ = 0;  // Won the latest race, so it is alive and its connection is warm.
+  size_t preferred_ = 0;  // Won the latest race, so it is alive and its connection is warm.
   uint64_t term_ = 0;
   Duration usual_read_time_ = 25ms;
-  FadingPeak slowest_read_;
-  FadingPeak slowest_leader_call_;
+  DecayingMax slowest_read_;
+  DecayingMax slowest_leader_call_;
 
   std::map<Ticket, LeaderCall*> waiting_;
   uint64_t tickets_ = 0;
-  size_t turns_ = 0;
-  size_t background_turns_ = 0;
+  size_t in_flight_ = 0;
+  size_t background_in_flight_ = 0;
   uint64_t fleet_size_ = 0;
   Pending background_rest_;
 };

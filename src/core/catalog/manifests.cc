@@ -14,18 +14,18 @@ constexpr uint32_t kNamesPerPage = 1000;
 // etcd takes 1.5 MiB. Owners stop adding data at Limits::manifest_bytes, far below this, which
 // leaves room for repair to name an incoming holder in every slot.
 constexpr size_t kMaxManifestBytes = kMiB;
-constexpr uint64_t kGraves = 65536;
+constexpr uint64_t kTombstoneBuckets = 65536;
 
 std::string key_of(std::string_view name) { return std::string(kPrefix).append(name); }
 
-// A deletion touches the grave of its name, so a late creation can tell that it is late. Names
-// share graves, which bounds the keys, and now and then turns an innocent creation away.
-std::string grave_of(std::string_view name) {
-  return fmt::format("graves/{:04x}", hash_of(name) % kGraves);
+// A deletion touches the tombstone of its name, so a late creation can tell that it is late. Names
+// share tombstones, which bounds the keys, and now and then turns an innocent creation away.
+std::string tombstone_of(std::string_view name) {
+  return fmt::format("graves/{:04x}", hash_of(name) % kTombstoneBuckets);
 }
 
 // Only its revision matters, but the catalog reads nothing that is not in an envelope.
-std::string grave_value() {
+std::string tombstone_value() {
   wire::Stored stored;
   stored.set_value("1");
   return stored.SerializeAsString();
@@ -102,14 +102,14 @@ Pending Manifests::get_many(const std::vector<std::string>& names, Consistency c
 Pending Manifests::prove(const std::vector<std::string>& names, std::vector<Revision> seen,
                          Callback<std::vector<ManifestRead>> done) {
   std::vector<std::string> keys;
-  for (const std::string& name : names) keys.insert(keys.end(), {key_of(name), grave_of(name)});
+  for (const std::string& name : names) keys.insert(keys.end(), {key_of(name), tombstone_of(name)});
   return catalog_.get(std::move(keys), Consistency::kProven, [this, seen, done](const auto& items) {
     if (!items) return done(items.error());
     std::vector<ManifestRead> reads;
     for (size_t i = 0; i < seen.size(); ++i) {
       const Catalog::Item& manifest = (*items)[2 * i];
-      const Catalog::Item& grave = (*items)[2 * i + 1];
-      const Revision changed_at = (manifest.value ? manifest : grave).changed_at;
+      const Catalog::Item& tombstone = (*items)[2 * i + 1];
+      const Revision changed_at = (manifest.value ? manifest : tombstone).changed_at;
       if (changed_at < seen[i]) return done(lost_change(seen[i]));
       auto read = parse(manifest);
       if (!read) return done(read.error());
@@ -132,7 +132,7 @@ Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
     if (item.value || prepared_at < 0 || prepared_at > item.as_of) return std::nullopt;
     auto change = attempt->change_to(manifest);
     if (change) {
-      change->also_if = {{grave_of(manifest.name()), KvCondition::Is::kBelow, prepared_at + 1}};
+      change->also_if = {{tombstone_of(manifest.name()), KvCondition::Is::kBelow, prepared_at + 1}};
     }
     return change;
   };
@@ -140,7 +140,7 @@ Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
 }
 
 Pending Manifests::deleted_since(std::string_view name, Revision revision, Callback<bool> done) {
-  return catalog_.get({grave_of(name)}, Consistency::kLinearizable,
+  return catalog_.get({tombstone_of(name)}, Consistency::kLinearizable,
                       [revision, done](const auto& items) {
                         if (!items) return done(items.error());
                         done(items->front().changed_at > revision);
@@ -156,10 +156,10 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
     if (!read || !read->manifest || SessionId{read->manifest->id()} != id) return std::nullopt;
     wire::Manifest manifest = *read->manifest;
     attempt->old_holders = nodes_of(manifest);
-    const Verdict verdict = edit(manifest);
-    if (verdict == Verdict::kLeave) return std::nullopt;
-    if (verdict == Verdict::kSwap) return attempt->change_to(manifest);
-    return Catalog::Change{.also_write = {{grave_of(manifest.name()), grave_value()}}};
+    const EditAction verdict = edit(manifest);
+    if (verdict == EditAction::kLeave) return std::nullopt;
+    if (verdict == EditAction::kSwap) return attempt->change_to(manifest);
+    return Catalog::Change{.also_write = {{tombstone_of(manifest.name()), tombstone_value()}}};
   };
   return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
 }

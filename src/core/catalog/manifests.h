@@ -26,11 +26,11 @@ struct ManifestOutcome {
 // Errors are as in Catalog, and kInvalid for a manifest that is malformed or too large.
 class Manifests {
  public:
-  enum class Verdict : uint8_t { kLeave, kSwap, kDelete };
+  enum class EditAction : uint8_t { kLeave, kSwap, kDelete };
 
   // Runs once for each try, the last time on the latest manifest. It may meet its own change, made
   // by another node or by an earlier call: then it should leave the manifest alone.
-  using Edit = std::function<Verdict(wire::Manifest&)>;
+  using Edit = std::function<EditAction(wire::Manifest&)>;
 
   Manifests(Runtime runtime, Transport& transport, Catalog& catalog, const Membership& membership);
 

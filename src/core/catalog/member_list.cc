@@ -38,7 +38,7 @@ bool is_well_formed(const wire::Member& member) {
 
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b) { return rank_of(a) > rank_of(b); }
 
-bool Roster::merge(const wire::Rumour& rumour) {
+bool MemberList::merge(const wire::Rumour& rumour) {
   // Most rumours are old news, and this is the quick way to find that out.
   const KnownMember* known = find(NodeId{rumour.member().node()});
   if (known && !supersedes(rumour, known->rumour)) return false;
@@ -64,24 +64,24 @@ bool Roster::merge(const wire::Rumour& rumour) {
   if (rumour.accused()) {
     suspect(peer);
   } else {
-    verdicts_.erase(&peer);
+    suspicion_timers_.erase(&peer);
     changed |= !std::exchange(peer.up, true);
   }
   if (changed) on_change_(peer);
   return true;
 }
 
-const KnownMember* Roster::find(NodeId node) const {
+const KnownMember* MemberList::find(NodeId node) const {
   const auto found = by_id_.find(node);
   return found == by_id_.end() ? nullptr : found->second;
 }
 
-const KnownMember* Roster::find_name(const std::string& name) const {
+const KnownMember* MemberList::find_name(const std::string& name) const {
   const auto found = peers_.find(name);
   return found == peers_.end() ? nullptr : &found->second;
 }
 
-uint64_t Roster::collect(uint64_t sequence, int limit, wire::News& news) const {
+uint64_t MemberList::collect(uint64_t sequence, int limit, wire::News& news) const {
   for (auto it = by_sequence_.upper_bound(sequence); it != by_sequence_.end() && limit > 0;
        ++it, --limit) {
     *news.add_rumours() = it->second->rumour;
@@ -90,7 +90,7 @@ uint64_t Roster::collect(uint64_t sequence, int limit, wire::News& news) const {
   return sequence;
 }
 
-void Roster::take_over(KnownMember& peer, const wire::Rumour& rumour) {
+void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   if (find(peer.id()) == &peer) {
     const bool stays = peer.id() == NodeId{rumour.member().node()} && !rumour.member().forgotten();
     stays ? unindex(peer) : retire(peer);
@@ -119,7 +119,7 @@ void Roster::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   by_address_[peer.member().address()] = &peer;
 }
 
-void Roster::retire(KnownMember& peer) {
+void MemberList::retire(KnownMember& peer) {
   unindex(peer);
   peer.replaced = true;
   peer.up = false;
@@ -127,15 +127,15 @@ void Roster::retire(KnownMember& peer) {
   on_change_(peer);
 }
 
-void Roster::unindex(const KnownMember& peer) {
+void MemberList::unindex(const KnownMember& peer) {
   by_id_.erase(peer.id());
   by_address_.erase(peer.member().address());
-  verdicts_.erase(&peer);
+  suspicion_timers_.erase(&peer);
 }
 
-void Roster::suspect(KnownMember& peer) {
+void MemberList::suspect(KnownMember& peer) {
   if (!peer.up) return;
-  verdicts_[&peer] = clock_.after(kTimeToAnswer, [this, &peer] {
+  suspicion_timers_[&peer] = clock_.after(kTimeToAnswer, [this, &peer] {
     peer.up = false;
     on_change_(peer);
   });

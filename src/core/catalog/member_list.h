@@ -25,14 +25,14 @@ struct KnownMember {
 bool is_well_formed(const wire::Member& member);
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b);
 
-class Roster {
+class MemberList {
  public:
   static constexpr size_t kMaxMembers = 65536;
   // How long an accused member has to answer before it counts as down.
   static constexpr Duration kTimeToAnswer = 1250ms;
 
   // `on_change` runs when a member joins, changes, goes down, comes up or is replaced.
-  Roster(Clock& clock, std::function<void(const KnownMember&)> on_change)
+  MemberList(Clock& clock, std::function<void(const KnownMember&)> on_change)
       : clock_(clock), on_change_(std::move(on_change)) {}
 
   bool merge(const wire::Rumour& rumour);  // Whether it was news.
@@ -61,7 +61,7 @@ class Roster {
   std::unordered_map<NodeId, KnownMember*> by_id_;
   std::unordered_map<std::string_view, KnownMember*> by_address_;
   std::map<uint64_t, const KnownMember*> by_sequence_;
-  std::unordered_map<const KnownMember*, Pending> verdicts_;
+  std::unordered_map<const KnownMember*, Pending> suspicion_timers_;
   uint64_t sequence_ = 0;
   uint64_t digest_ = 0;
   uint64_t members_version_ = 0;

@@ -14,26 +14,26 @@ namespace {
 constexpr Duration kHeartbeat = 1s;
 constexpr Duration kGatherNews = 20ms;
 constexpr int kRumoursPerAnswer = 1024;
-constexpr size_t kMaxWaitingFollowers = 1024;
+constexpr size_t kMaxWaitingPolls = 1024;
 
 }  // namespace
 
-class Membership::Parts : public Follower::Node {
+class Membership::Impl : public GossipPoller::Node {
  public:
-  Parts(Runtime runtime, Transport& transport, Catalog& catalog)
+  Impl(Runtime runtime, Transport& transport, Catalog& catalog)
       : runtime_(runtime),
         transport_(transport),
         catalog_(catalog),
         process_(runtime.random.next()),
-        roster_(runtime.clock, [this](const KnownMember& peer) { on_change(peer); }) {}
+        member_list_(runtime.clock, [this](const KnownMember& peer) { on_change(peer); }) {}
 
   void join(const wire::Member& self) {
-    check(!follower_, "a node joins once");
+    check(!poller_, "a node joins once");
     *own_.mutable_member() = self;
-    follower_.emplace(runtime_, transport_, roster_, *this);
+    poller_.emplace(runtime_, transport_, member_list_, *this);
     if (!is_well_formed(self)) return;
     registrar_.emplace(
-        runtime_, catalog_, roster_, self,
+        runtime_, catalog_, member_list_, self,
         Registrar::Listener{[this](Revision at) { speak_up(at, 0); },
                             [this](const wire::Rumour& rumour) { hear(rumour); },
                             [this](const auto& settings, Revision at) { hear(settings, at); }});
@@ -45,7 +45,7 @@ class Membership::Parts : public Follower::Node {
     wire::Gossip gossip;
     gossip.set_cluster(raw(catalog_.stamp().cluster));
     gossip.set_settings_revision(settings_revision_);
-    gossip.set_digest(roster_.digest());
+    gossip.set_digest(member_list_.digest());
     *gossip.mutable_sender() = own_;
     return gossip;
   }
@@ -54,7 +54,7 @@ class Membership::Parts : public Follower::Node {
     const bool about_us =
         rumour.member().node() == self().node() && rumour.member().name() == self().name();
     if (!about_us) {
-      if (roster_.merge(rumour)) spread_news();
+      if (member_list_.merge(rumour)) spread_news();
     } else if (supersedes(rumour, own_)) {
       // An accusation, or what an earlier life of this node said.
       if (rumour.accused()) runtime_.counters.add("membership.refuted");
@@ -71,18 +71,18 @@ class Membership::Parts : public Follower::Node {
   }
 
   void handle(const wire::Gossip& gossip, Responder respond) {
-    if (!follower_ || gossip.cluster() != raw(catalog_.stamp().cluster) ||
-        gossip.to() != self().node() || waiting_.size() >= kMaxWaitingFollowers) {
+    if (!poller_ || gossip.cluster() != raw(catalog_.stamp().cluster) ||
+        gossip.to() != self().node() || waiting_.size() >= kMaxWaitingPolls) {
       return respond(reply_of(wire::Reply::UNAVAILABLE), {});
     }
-    follower_->heard_from(gossip.sender().member());
+    poller_->heard_from(gossip.sender().member());
     hear(gossip.sender());
     if (gossip.has_about_you()) hear(gossip.about_you());
 
     const uint64_t number = ++requests_;
     Waiting& waiting = waiting_[number];
     waiting.sequence = gossip.cursor().process() == process_ ? gossip.cursor().sequence() : 0;
-    if (gossip.digest() == roster_.digest()) waiting.sequence = roster_.sequence();
+    if (gossip.digest() == member_list_.digest()) waiting.sequence = member_list_.sequence();
     waiting.settings_revision = gossip.settings_revision();
     waiting.respond = std::move(respond);
     waiting.timer = runtime_.clock.after(has_news_for(waiting) ? kGatherNews : kHeartbeat,
@@ -103,17 +103,18 @@ class Membership::Parts : public Follower::Node {
     if (std::pair(registered_at, epoch) <= std::pair(own_.registered_at(), own_.epoch())) return;
     own_.set_registered_at(registered_at);
     own_.set_epoch(epoch);
-    if (roster_.merge(own_)) spread_news();
+    if (member_list_.merge(own_)) spread_news();
   }
 
   void on_change(const KnownMember& peer) {
     if (!peer.up && !peer.replaced) runtime_.counters.add("membership.down");
-    follower_->on_roster_change();
+    poller_->on_member_list_change();
     member_subscribers_.notify(peer);
   }
 
   bool has_news_for(const Waiting& waiting) const {
-    return waiting.sequence < roster_.sequence() || waiting.settings_revision < settings_revision_;
+    return waiting.sequence < member_list_.sequence() ||
+           waiting.settings_revision < settings_revision_;
   }
 
   void spread_news() {
@@ -131,7 +132,7 @@ class Membership::Parts : public Follower::Node {
     const Waiting waiting = std::move(waiting_.extract(number).mapped());
     wire::Reply reply;
     wire::News& news = *reply.mutable_news();
-    const uint64_t sequence = roster_.collect(waiting.sequence, kRumoursPerAnswer, news);
+    const uint64_t sequence = member_list_.collect(waiting.sequence, kRumoursPerAnswer, news);
     news.mutable_cursor()->set_process(process_);
     news.mutable_cursor()->set_sequence(sequence);
     if (waiting.settings_revision < settings_revision_) {
@@ -151,8 +152,8 @@ class Membership::Parts : public Follower::Node {
   Revision settings_revision_ = 0;
   Subscribers<const KnownMember&> member_subscribers_;
   Subscribers<> settings_subscribers_;
-  Roster roster_;
-  std::optional<Follower> follower_;
+  MemberList member_list_;
+  std::optional<GossipPoller> poller_;
   std::optional<Registrar> registrar_;
   std::map<uint64_t, Waiting> waiting_;
   uint64_t requests_ = 0;
@@ -160,31 +161,31 @@ class Membership::Parts : public Follower::Node {
 };
 
 Membership::Membership(Runtime runtime, Transport& transport, Catalog& catalog)
-    : parts_(std::make_unique<Parts>(runtime, transport, catalog)) {}
+    : impl_(std::make_unique<Impl>(runtime, transport, catalog)) {}
 
 Membership::~Membership() = default;
 
-void Membership::join(const wire::Member& self) { parts_->join(self); }
+void Membership::join(const wire::Member& self) { impl_->join(self); }
 
 bool Membership::ready() const {
-  return parts_->registrar_ && parts_->registrar_->caught_up() && parts_->settings_revision_ > 0 &&
-         parts_->own_.registered_at() > 0;
+  return impl_->registrar_ && impl_->registrar_->caught_up() && impl_->settings_revision_ > 0 &&
+         impl_->own_.registered_at() > 0;
 }
 
 bool Membership::is_newcomer() const {
-  return parts_->registrar_ && parts_->registrar_->is_newcomer();
+  return impl_->registrar_ && impl_->registrar_->is_newcomer();
 }
 
-const wire::Member& Membership::self() const { return parts_->self(); }
-ClusterId Membership::cluster() const { return parts_->catalog_.stamp().cluster; }
-const Roster& Membership::roster() const { return parts_->roster_; }
-const wire::ClusterSettings& Membership::settings() const { return parts_->settings_; }
+const wire::Member& Membership::self() const { return impl_->self(); }
+ClusterId Membership::cluster() const { return impl_->catalog_.stamp().cluster; }
+const MemberList& Membership::member_list() const { return impl_->member_list_; }
+const wire::ClusterSettings& Membership::settings() const { return impl_->settings_; }
 
 std::string Membership::alarm() const {
-  if (parts_->follower_ && !parts_->registrar_) {
+  if (impl_->poller_ && !impl_->registrar_) {
     return "this node cannot join: give it a name, an address and a rack of 1 to 255 bytes each";
   }
-  if (parts_->own_.registered_at() == 0 || find(NodeId{self().node()})) return "";
+  if (impl_->own_.registered_at() == 0 || find(NodeId{self().node()})) return "";
   return fmt::format(
       "another node has joined under the name {} or at the address {}, and has replaced this one; "
       "give each node its own",
@@ -197,11 +198,11 @@ bool Membership::is_up(NodeId node) const {
 }
 
 Pending Membership::on_member_change(std::function<void(const KnownMember&)> changed) {
-  return parts_->member_subscribers_.add(std::move(changed));
+  return impl_->member_subscribers_.add(std::move(changed));
 }
 
 Pending Membership::on_settings_change(std::function<void()> changed) {
-  return parts_->settings_subscribers_.add(std::move(changed));
+  return impl_->settings_subscribers_.add(std::move(changed));
 }
 
 Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> edit,
@@ -218,11 +219,11 @@ Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> 
     if (!outcome->applied || !settings.ParseFromString(outcome->item.value.value_or(""))) {
       return done(Error{ErrorCode::kUnavailable, "the cluster's settings are damaged in etcd"});
     }
-    parts_->hear(settings, outcome->item.changed_at);
+    impl_->hear(settings, outcome->item.changed_at);
     done(Ok{});
   };
-  return parts_->catalog_.update(std::string(kSettingsKey), edit_item, Urgency::kForeground,
-                                 on_outcome);
+  return impl_->catalog_.update(std::string(kSettingsKey), edit_item, Urgency::kForeground,
+                                on_outcome);
 }
 
 Pending Membership::forget(const wire::Member& member, Callback<Ok> done) {
@@ -239,15 +240,15 @@ Pending Membership::forget(const wire::Member& member, Callback<Ok> done) {
     wire::Rumour rumour;
     rumour.set_registered_at(outcome->item.changed_at);
     if (rumour.mutable_member()->ParseFromString(outcome->item.value.value_or(""))) {
-      parts_->hear(rumour);
+      impl_->hear(rumour);
     }
     done(Ok{});
   };
-  return parts_->catalog_.update(member_key(member.name()), mark, Urgency::kForeground, on_outcome);
+  return impl_->catalog_.update(member_key(member.name()), mark, Urgency::kForeground, on_outcome);
 }
 
 void Membership::handle(const wire::Gossip& gossip, Responder respond) {
-  parts_->handle(gossip, std::move(respond));
+  impl_->handle(gossip, std::move(respond));
 }
 
 }  // namespace shardkeep

@@ -31,8 +31,8 @@ class Membership {
   ClusterId cluster() const;
   std::string alarm() const;  // Empty, or what an operator should look at.
 
-  const Roster& roster() const;
-  const KnownMember* find(NodeId node) const { return roster().find(node); }
+  const MemberList& member_list() const;
+  const KnownMember* find(NodeId node) const { return member_list().find(node); }
   bool is_up(NodeId node) const;
 
   // Runs, until the Pending is destroyed, whenever a member joins, changes (its incarnation, say),
@@ -52,8 +52,8 @@ class Membership {
   void handle(const wire::Gossip& gossip, Responder respond);
 
  private:
-  class Parts;
-  std::unique_ptr<Parts> parts_;
+  class Impl;
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace shardkeep

@@ -35,18 +35,18 @@ Pending read_register(Catalog& catalog, Callback<Register> done) {
   });
 }
 
-Registrar::Registrar(Runtime runtime, Catalog& catalog, const Roster& roster,
+Registrar::Registrar(Runtime runtime, Catalog& catalog, const MemberList& member_list,
                      const wire::Member& self, Listener listener)
     : runtime_(runtime),
       catalog_(catalog),
-      roster_(roster),
+      member_list_(member_list),
       self_(self),
       listener_(std::move(listener)),
       next_page_(runtime.random.next()) {
-  sign_in();
+  register_self();
 }
 
-void Registrar::sign_in() {
+void Registrar::register_self() {
   const auto edit = [this](const Catalog::Item& item) {
     if (item.value) {
       predecessor_.emplace().set_registered_at(item.changed_at);
@@ -57,7 +57,7 @@ void Registrar::sign_in() {
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
     if (outcome) {
       signed_in_ = true;
-      // Our roster then sees that node replaced, so that our stewards do not wait for it.
+      // Our member list then sees that node replaced, so that our stewards do not wait for it.
       if (predecessor_ && predecessor_->member().node() != self_.node()) {
         listener_.member(*predecessor_);
       }
@@ -68,9 +68,10 @@ void Registrar::sign_in() {
                        : count(Consistency::kLinearizable);
     }
     if (!reading_) count(Consistency::kAnyCopy);
-    signing_in_ = runtime_.clock.after(runtime_.random.around(back_off()), [this] { sign_in(); });
+    registering_ =
+        runtime_.clock.after(runtime_.random.around(back_off()), [this] { register_self(); });
   };
-  signing_in_ = catalog_.update(member_key(self_.name()), edit, Urgency::kForeground, on_outcome);
+  registering_ = catalog_.update(member_key(self_.name()), edit, Urgency::kForeground, on_outcome);
 }
 
 // The one read whose cost to etcd grows with the fleet.
@@ -126,7 +127,7 @@ void Registrar::read_again_after(Duration mean) {
 }
 
 uint64_t Registrar::members() const {
-  return std::max<uint64_t>(roster_.by_name().size(), expected_.value_or(0));
+  return std::max<uint64_t>(member_list_.by_name().size(), expected_.value_or(0));
 }
 
 Duration Registrar::back_off() { return kBackoff.delay(retries_++); }

@@ -24,16 +24,16 @@ class Registrar {
     std::function<void(const wire::ClusterSettings&, Revision)> settings;
   };
 
-  Registrar(Runtime runtime, Catalog& catalog, const Roster& roster, const wire::Member& self,
-            Listener listener);
+  Registrar(Runtime runtime, Catalog& catalog, const MemberList& member_list,
+            const wire::Member& self, Listener listener);
 
-  // Whether the roster is as long as the register was just after signing in.
-  bool caught_up() const { return expected_ && roster_.by_name().size() >= *expected_; }
+  // Whether the member list is as long as the register was just after signing in.
+  bool caught_up() const { return expected_ && member_list_.by_name().size() >= *expected_; }
   // Whether it has signed in, and no node had its name before.
   bool is_newcomer() const { return signed_in_ && !predecessor_; }
 
  private:
-  void sign_in();
+  void register_self();
   void count(Consistency consistency);
   void read_settings(Consistency consistency);
   void read_page(Consistency consistency);
@@ -43,7 +43,7 @@ class Registrar {
 
   Runtime runtime_;
   Catalog& catalog_;
-  const Roster& roster_;
+  const MemberList& member_list_;
   wire::Member self_;
   Listener listener_;
   std::optional<uint64_t> expected_;
@@ -51,7 +51,7 @@ class Registrar {
   std::optional<wire::Rumour> predecessor_;  // What the register had under our name.
   uint64_t next_page_;
   int retries_ = 0;
-  Pending signing_in_;
+  Pending registering_;
   Pending reading_;
 };
 

@@ -35,7 +35,7 @@ class Peer::Call : public Operation {
   Call(Peer& peer, const wire::Request& request, ReplyHandler on_reply, CallBuffers buffers)
       : peer_(peer),
         prompt_(is_prompt(request)),
-        may_stay_out_(prompt_ && buffers.landing.empty()),
+        may_stay_out_(prompt_ && buffers.receive_buffer.empty()),
         caller_(std::make_shared<Caller>(Caller{this, std::move(on_reply)})) {
     const Time sent = peer.peers_.runtime_.clock.now();
     if (prompt_) {

@@ -12,7 +12,7 @@
 namespace shardkeep {
 namespace {
 
-using Verdict = Manifests::Verdict;
+using EditAction = Manifests::EditAction;
 using wire::Reply;
 using wire::Request;
 
@@ -65,38 +65,38 @@ bool lacks_successor(const wire::Manifest& manifest, const wire::Prepare& prepar
          reserved <= prepare.known_successors() && reserved < kMaxSuccessors;
 }
 
-Verdict seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
+EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
   const wire::Roll& roll = seal.roll();
   const auto& successors = manifest.successors();
   const auto successor = std::ranges::find(successors, roll.successor(), &wire::Extent::id);
   if (open_extent(manifest).id() != roll.extent() || successor == successors.end()) {
-    return Verdict::kLeave;
+    return EditAction::kLeave;
   }
   apply_roll(manifest, roll.final_mark(), *successor);
   if (seal.recovers()) manifest.set_recoveries(manifest.recoveries() + 1);
-  return Verdict::kSwap;
+  return EditAction::kSwap;
 }
 
-Verdict drop_from(wire::Manifest& manifest, const wire::Drop& drop) {
+EditAction drop_from(wire::Manifest& manifest, const wire::Drop& drop) {
   auto& extents = *manifest.mutable_extents();
   const int before = extents.size();
   for (int i = before - 2; i >= 0; --i) {
     if (std::ranges::count(drop.extents(), extents[i].id()) > 0) extents.DeleteSubrange(i, 1);
   }
-  return extents.size() < before ? Verdict::kSwap : Verdict::kLeave;
+  return extents.size() < before ? EditAction::kSwap : EditAction::kLeave;
 }
 
 }  // namespace
 
 Gateway::Gateway(Runtime runtime, Transport& transport, Manifests& manifests,
-                 const Membership& membership, StandingOf standing_of)
+                 const Membership& membership, FitnessOf fitness_of)
     : runtime_(runtime),
       transport_(transport),
       manifests_(manifests),
       membership_(membership),
-      standing_of_(std::move(standing_of)),
-      topology_(membership.roster()),
-      silences_(runtime, transport) {}
+      fitness_of_(std::move(fitness_of)),
+      topology_(membership.member_list()),
+      recent_timeouts_(runtime, transport) {}
 
 bool Gateway::serves(const Request& request) {
   return request.has_lookup() || request.has_prepare() || request.has_create() ||
@@ -178,22 +178,23 @@ void Gateway::prepare(Job& job) {
 }
 
 void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
-  Placer placer{runtime_, transport_, membership_, silences_, standing_of_, topology_.get()};
+  PlacementContext ctx{runtime_,         transport_,  membership_,
+                       recent_timeouts_, fitness_of_, topology_.get()};
   const auto on_placed = [this, &job, as_of](Reply reply) {
     if (!reply.has_prepared()) return answer(job, reply);
     if (job.request.prepare().position() > 0) return reserve(job, reply.prepared().extent());
     reply.mutable_prepared()->set_revision(as_of);
     answer(job, reply);
   };
-  job.step = new_extent(std::move(placer), job.request, std::move(manifest), on_placed);
+  job.step = new_extent(std::move(ctx), job.request, std::move(manifest), on_placed);
 }
 
 void Gateway::reserve(Job& job, const wire::Extent& successor) {
   const wire::Prepare& prepare = job.request.prepare();
   const auto edit = [&prepare, successor](wire::Manifest& manifest) {
-    if (!lacks_successor(manifest, prepare)) return Verdict::kLeave;
+    if (!lacks_successor(manifest, prepare)) return EditAction::kLeave;
     *manifest.add_successors() = successor;
-    return Verdict::kSwap;
+    return EditAction::kSwap;
   };
   const auto on_outcome = [this, &job, &prepare](const Result<ManifestOutcome>& outcome) {
     reservation_failed_ = !outcome;
@@ -267,7 +268,8 @@ void Gateway::remove(Job& job) {
   const wire::Delete& remove = job.request.remove();
   const auto edit = [&remove](const wire::Manifest& manifest) {
     const uint64_t closed = remove.closed_extent();
-    return closed == 0 || closed == open_extent(manifest).id() ? Verdict::kDelete : Verdict::kLeave;
+    return closed == 0 || closed == open_extent(manifest).id() ? EditAction::kDelete
+                                                               : EditAction::kLeave;
   };
   const auto on_outcome = [this, &job, &remove](const Result<ManifestOutcome>& outcome) {
     if (outcome && outcome->applied) return answer(job, reply_of(Reply::OK));
@@ -294,7 +296,7 @@ void Gateway::list_members(Job& job) {
   wire::Members& members = *reply.mutable_members();
   members.set_cluster(raw(membership_.cluster()));
   *members.mutable_settings() = membership_.settings();
-  for (const auto& [name, peer] : membership_.roster().by_name()) {
+  for (const auto& [name, peer] : membership_.member_list().by_name()) {
     if (peer.replaced) continue;
     wire::Members::Entry& entry = *members.add_entries();
     *entry.mutable_member() = peer.member();
@@ -312,7 +314,7 @@ Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
   Reply reply = reply_of(status);
   wire::SessionView& view = *reply.mutable_view();
   *view.mutable_manifest() = *read.manifest;
-  view.set_fleet_size(membership_.roster().by_name().size());
+  view.set_fleet_size(membership_.member_list().by_name().size());
   view.set_revision(read.changed_at);
   for (const NodeId node : nodes_of(*read.manifest)) {
     const KnownMember* peer = membership_.find(node);

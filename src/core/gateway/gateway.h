@@ -15,9 +15,9 @@ class Gateway {
  public:
   static constexpr size_t kMaxRequests = 4096;
 
-  // `standing_of` adds to what the gateway knows of nodes by itself: drains and flap penalties.
+  // `fitness_of` adds to what the gateway knows of nodes by itself: drains and flap penalties.
   Gateway(Runtime runtime, Transport& transport, Manifests& manifests, const Membership& membership,
-          StandingOf standing_of = nullptr);
+          FitnessOf fitness_of = nullptr);
 
   static bool serves(const wire::Request& request);
   void handle(const wire::Request& request, Responder respond);
@@ -52,9 +52,9 @@ class Gateway {
   Transport& transport_;
   Manifests& manifests_;
   const Membership& membership_;
-  StandingOf standing_of_;
+  FitnessOf fitness_of_;
   TopologyCache topology_;
-  Silences silences_;
+  RecentTimeouts recent_timeouts_;
   bool reservation_failed_ = false;
   uint64_t jobs_started_ = 0;
   std::map<uint64_t, Job> jobs_;

@@ -7,8 +7,8 @@ namespace {
 
 // A caller that names nodes to avoid has met a failure, and a resume may be waiting. A routine roll
 // can afford to wait, and a rack that it gives up on leaves the session's set for good.
-constexpr Duration kPatienceInAHurry = 15ms;
-constexpr Duration kPatience = 100ms;
+constexpr Duration kUrgentProbeTimeout = 15ms;
+constexpr Duration kProbeTimeout = 100ms;
 constexpr Duration kFirstWaitForAgreement = 100ms;
 constexpr int kMaxRounds = 5;
 
@@ -17,58 +17,59 @@ constexpr int kMaxRounds = 5;
 // extent.
 class NewExtent : public Operation {
  public:
-  NewExtent(Placer placer, const wire::Request& request, wire::Manifest manifest,
+  NewExtent(PlacementContext ctx, const wire::Request& request, wire::Manifest manifest,
             std::function<void(wire::Reply)> done)
-      : placer_(std::move(placer)), manifest_(std::move(manifest)), done_(std::move(done)) {
+      : ctx_(std::move(ctx)), manifest_(std::move(manifest)), done_(std::move(done)) {
     const wire::Prepare& prepare = request.prepare();
     if (request.has_slot_limit())
-      wishes_.slot_limit = *request_.mutable_slot_limit() = request.slot_limit();
+      constraints_.slot_limit = *request_.mutable_slot_limit() = request.slot_limit();
     wire::Agree& agree = *request_.mutable_agree();
     agree.set_session(prepare.session());
     agree.set_session_id(prepare.session_id());
     agree.set_position(prepare.position());
-    wishes_.patience = prepare.avoid().empty() ? kPatience : kPatienceInAHurry;
-    wishes_.even_if_full = prepare.even_if_full();
-    for (const uint64_t node : prepare.avoid()) wishes_.avoid.insert(NodeId{node});
-    for (const uint64_t node : prepare.full()) wishes_.full.insert(NodeId{node});
-    placer_.runtime.counters.add("gateway.placements");
+    constraints_.probe_timeout = prepare.avoid().empty() ? kProbeTimeout : kUrgentProbeTimeout;
+    constraints_.even_if_full = prepare.even_if_full();
+    for (const uint64_t node : prepare.avoid()) constraints_.avoid.insert(NodeId{node});
+    for (const uint64_t node : prepare.full()) constraints_.full.insert(NodeId{node});
+    ctx_.runtime.counters.add("gateway.placements");
     start_round();
   }
 
  private:
   void start_round() {
     calls_.clear();
-    if (++rounds_ > 1) placer_.runtime.counters.add("gateway.agreement_failed");
+    if (++rounds_ > 1) ctx_.runtime.counters.add("gateway.agreement_failed");
     if (rounds_ > kMaxRounds) {
       return end(reply_of(wire::Reply::UNAVAILABLE,
                           "nodes keep failing while an extent is placed on them; try again"));
     }
     step_ = std::make_unique<NodeSearch>(
-        placer_, manifest_, wishes_, [this](NodeSearch::Findings found) {
+        ctx_, manifest_, constraints_, [this](NodeSearch::Outcome found) {
           found.nodes.empty() ? end(std::move(found.refusal)) : ask_to_agree(found);
         });
   }
 
-  void ask_to_agree(const NodeSearch::Findings& found) {
+  void ask_to_agree(const NodeSearch::Outcome& found) {
     extent_.Clear();
-    extent_.set_id(raw(placer_.runtime.random.id<ExtentId>()));
+    extent_.set_id(raw(ctx_.runtime.random.id<ExtentId>()));
     extent_.set_position(request_.agree().position());
     *extent_.mutable_code() = found.code;
     request_.mutable_agree()->set_extent(extent_.id());
     for (const NodeId node : found.nodes) {
       const int slot = extent_.slots_size();
-      const wire::Member& member = placer_.membership.find(node)->member();
+      const wire::Member& member = ctx_.membership.find(node)->member();
       wire::Holder& holder = *extent_.add_slots()->mutable_holder();
       holder.set_node(raw(node));
       holder.set_rack(member.rack());
       request_.mutable_agree()->set_slot(slot);
-      calls_[slot] = placer_.transport.call(member.address(), request_, {},
-                                            [this, slot](wire::Reply& r) { on_reply(slot, r); });
+      calls_[slot] = ctx_.transport.call(member.address(), request_, {},
+                                         [this, slot](wire::Reply& r) { on_reply(slot, r); });
     }
     all_agreed_ = true;
-    asked_ = placer_.runtime.clock.now();
-    const Duration wait = std::max(kFirstWaitForAgreement * (1 << (rounds_ - 1)), found.patience);
-    step_ = placer_.runtime.clock.after(wait, [this] { on_silence(); });
+    asked_ = ctx_.runtime.clock.now();
+    const Duration wait =
+        std::max(kFirstWaitForAgreement * (1 << (rounds_ - 1)), found.probe_timeout);
+    step_ = ctx_.runtime.clock.after(wait, [this] { on_silence(); });
   }
 
   void on_reply(int slot, const wire::Reply& reply) {
@@ -78,7 +79,7 @@ class NewExtent : public Operation {
       holder.set_incarnation(reply.agreed().incarnation());
     } else {
       all_agreed_ = false;
-      (reply.status() == wire::Reply::FULL ? wishes_.full : wishes_.failed)
+      (reply.status() == wire::Reply::FULL ? constraints_.full : constraints_.failed)
           .insert(NodeId{holder.node()});
     }
     calls_.erase(slot);
@@ -91,9 +92,8 @@ class NewExtent : public Operation {
 
   void on_silence() {
     for (const auto& [slot, call] : calls_) {
-      const KnownMember* peer =
-          placer_.membership.find(NodeId{extent_.slots(slot).holder().node()});
-      if (peer) placer_.silences.note(peer->id(), peer->member().address(), asked_);
+      const KnownMember* peer = ctx_.membership.find(NodeId{extent_.slots(slot).holder().node()});
+      if (peer) ctx_.recent_timeouts.note(peer->id(), peer->member().address(), asked_);
     }
     start_round();
   }
@@ -103,11 +103,11 @@ class NewExtent : public Operation {
     finish(done_, std::move(reply));
   }
 
-  Placer placer_;
+  PlacementContext ctx_;
   wire::Manifest manifest_;
   std::function<void(wire::Reply)> done_;
   wire::Request request_;
-  NodeSearch::Wishes wishes_;
+  NodeSearch::Constraints constraints_;
   int rounds_ = 0;
   wire::Extent extent_;
   Time asked_;
@@ -118,10 +118,9 @@ class NewExtent : public Operation {
 
 }  // namespace
 
-Pending new_extent(Placer placer, const wire::Request& request, wire::Manifest manifest,
+Pending new_extent(PlacementContext ctx, const wire::Request& request, wire::Manifest manifest,
                    std::function<void(wire::Reply)> done) {
-  return std::make_unique<NewExtent>(std::move(placer), request, std::move(manifest),
-                                     std::move(done));
+  return std::make_unique<NewExtent>(std::move(ctx), request, std::move(manifest), std::move(done));
 }
 
 }  // namespace shardkeep

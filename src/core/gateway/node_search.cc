@@ -15,7 +15,7 @@ constexpr int kChoices = 2;
 constexpr Duration kWaitForSecondChoice = 5ms;
 // Only a silence this long makes the code narrower.
 constexpr Duration kGiveUp = 500ms;
-constexpr Duration kMostPatience = 1s;
+constexpr Duration kMaxProbeTimeout = 1s;
 
 bool has_room(uint64_t free_bytes, uint64_t capacity_bytes) {
   return free_bytes > std::min<uint64_t>(capacity_bytes / 64, 16 * kMiB);
@@ -23,55 +23,55 @@ bool has_room(uint64_t free_bytes, uint64_t capacity_bytes) {
 
 }  // namespace
 
-NodeSearch::NodeSearch(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
-                       std::function<void(Findings)> done)
-    : placer_(placer),
+NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manifest,
+                       Constraints constraints, std::function<void(Outcome)> done)
+    : ctx_(ctx),
       manifest_(manifest),
-      wishes_(std::move(wishes)),
+      constraints_(std::move(constraints)),
       done_(std::move(done)),
-      salt_(placer.runtime.random.next()),
+      salt_(ctx.runtime.random.next()),
       began_(now()),
       probes_(racks().size()) {
-  for (const NodeId node : wishes_.avoid) {
-    const KnownMember* peer = placer_.membership.find(node);
-    const auto rack = peer ? placer_.topology->index_of(peer->member().rack()) : std::nullopt;
+  for (const NodeId node : constraints_.avoid) {
+    const KnownMember* peer = ctx_.membership.find(node);
+    const auto rack = peer ? ctx_.topology->index_of(peer->member().rack()) : std::nullopt;
     if (rack) probes_[*rack].suspect = true;
   }
   step_after(0s);
 }
 
 void NodeSearch::step_after(Duration delay) {
-  timer_ = placer_.runtime.clock.after(delay, [this] { step(); });
+  timer_ = ctx_.runtime.clock.after(delay, [this] { step(); });
 }
 
 // Plans afresh from all that is known by now, and asks whomever the plan needs.
 void NodeSearch::step() {
-  std::vector<Fitness> standings(racks().size());
-  for (size_t rack = 0; rack < standings.size(); ++rack) standings[rack] = standing_of(rack);
+  std::vector<Fitness> rack_fitness(racks().size());
+  for (size_t rack = 0; rack < rack_fitness.size(); ++rack) rack_fitness[rack] = fitness_of(rack);
   const auto usable =
-      static_cast<int>(std::ssize(standings) - std::ranges::count(standings, Fitness::kOut));
-  const auto code = code_for(placer_.membership.settings(), usable);
+      static_cast<int>(std::ssize(rack_fitness) - std::ranges::count(rack_fitness, Fitness::kOut));
+  const auto code = code_for(ctx_.membership.settings(), usable);
   if (!code) {
     if (!std::exchange(last_resort_, true)) return step();
-    if (wishes_.even_if_full && needs_room_) return make_do_with_full_nodes();
+    if (constraints_.even_if_full && needs_room_) return fall_back_to_full_nodes();
     return end({.refusal = refusal(usable)});
   }
 
-  const auto plan = choose_racks(*placer_.topology, standings, manifest_, *code, kSpareRacks);
+  const auto plan = choose_racks(*ctx_.topology, rack_fitness, manifest_, *code, kSpareRacks);
   for (const size_t rack : plan) probe_rack(rack);
   if (first_wave_ == 0) first_wave_ = probed_;
 
-  Findings findings{.code = *code, .patience = patience()};
+  Outcome outcome{.code = *code, .probe_timeout = probe_timeout()};
   for (int slot = 0; slot < width_of(*code); ++slot) {
     const auto node = choice_in(plan[slot]);
     if (!node) return step_after(std::max(kWaitForSecondChoice, (now() - began_) / 16));
-    findings.nodes.push_back(*node);
+    outcome.nodes.push_back(*node);
   }
-  end(std::move(findings));
+  end(std::move(outcome));
 }
 
-void NodeSearch::make_do_with_full_nodes() {
-  placer_.runtime.counters.add("gateway.made_do_with_full_nodes");
+void NodeSearch::fall_back_to_full_nodes() {
+  ctx_.runtime.counters.add("gateway.made_do_with_full_nodes");
   needs_room_ = false;
   for (RackProbes& rack : probes_) {
     for (auto& [node, probe] : rack.nodes) {
@@ -82,30 +82,31 @@ void NodeSearch::make_do_with_full_nodes() {
 }
 
 // As far as is known without this search's probes.
-Fitness NodeSearch::standing_of(const Rack& rack, NodeId node) const {
-  const KnownMember* peer = placer_.membership.find(node);
-  if (!peer || wishes_.full.contains(node) || wishes_.failed.contains(node)) return Fitness::kOut;
+Fitness NodeSearch::fitness_of(const Rack& rack, NodeId node) const {
+  const KnownMember* peer = ctx_.membership.find(node);
+  if (!peer || constraints_.full.contains(node) || constraints_.failed.contains(node))
+    return Fitness::kOut;
 
-  Fitness standing = placer_.standing_of ? placer_.standing_of(rack, node) : Fitness::kGood;
-  if (!peer->up || wishes_.avoid.contains(node)) standing = Fitness::kOut;
-  if (placer_.silences.silent_since(node)) standing = std::max(standing, Fitness::kPoor);
-  return last_resort_ ? std::min(standing, Fitness::kPoor) : standing;
+  Fitness fitness = ctx_.fitness_of ? ctx_.fitness_of(rack, node) : Fitness::kGood;
+  if (!peer->up || constraints_.avoid.contains(node)) fitness = Fitness::kOut;
+  if (ctx_.recent_timeouts.silent_since(node)) fitness = std::max(fitness, Fitness::kPoor);
+  return last_resort_ ? std::min(fitness, Fitness::kPoor) : fitness;
 }
 
-Fitness NodeSearch::standing_of(size_t rack) const {
+Fitness NodeSearch::fitness_of(size_t rack) const {
   const RackProbes& probes = probes_[rack];
   // One late node may be paused. With a second sign, the whole rack has probably gone.
   const auto late = std::ranges::count_if(probes.nodes, [&](auto& p) { return is_late(p.second); });
   const bool seems_gone = late + (probes.suspect ? 1 : 0) >= 2;
 
-  return best_standing(racks()[rack], [&](const Rack& r, NodeId node) {
-    const Fitness known = standing_of(r, node);
+  return best_fitness(racks()[rack], [&](const Rack& r, NodeId node) {
+    const Fitness known = fitness_of(r, node);
     const auto found = probes.nodes.find(node);
     if (found == probes.nodes.end()) return seems_gone ? std::max(known, Fitness::kPoor) : known;
     const Probe& probe = found->second;
     if (probe.state == Probe::State::kHasRoom) return known;
     if (probe.state != Probe::State::kWaiting ||
-        now() - probe.silent_since >= std::max(kGiveUp, patience())) {
+        now() - probe.silent_since >= std::max(kGiveUp, probe_timeout())) {
       return Fitness::kOut;
     }
     return is_late(probe) ? std::max(known, Fitness::kPoor) : known;
@@ -114,13 +115,13 @@ Fitness NodeSearch::standing_of(size_t rack) const {
 
 // A node is late only beside the others. When all are slow, this node or the whole cluster is busy,
 // and a search that went on to ask every rack would make it busier.
-Duration NodeSearch::patience() const {
+Duration NodeSearch::probe_timeout() const {
   const Duration usual = half_answered_at_.value_or(now()) - began_;
-  return std::clamp(3 * usual, wishes_.patience, kMostPatience);
+  return std::clamp(3 * usual, constraints_.probe_timeout, kMaxProbeTimeout);
 }
 
 bool NodeSearch::is_late(const Probe& probe) const {
-  return probe.state == Probe::State::kWaiting && now() - probe.asked >= patience();
+  return probe.state == Probe::State::kWaiting && now() - probe.asked >= probe_timeout();
 }
 
 // Keeps two probes going until one has found room.
@@ -128,14 +129,13 @@ void NodeSearch::probe_rack(size_t rack) {
   auto& probes = probes_[rack].nodes;
   int hopeful = 0;
   for (const auto& [node, probe] : probes) {
-    if (probe.state == Probe::State::kHasRoom &&
-        standing_of(racks()[rack], node) != Fitness::kOut) {
+    if (probe.state == Probe::State::kHasRoom && fitness_of(racks()[rack], node) != Fitness::kOut) {
       return;
     }
     if (probe.state == Probe::State::kWaiting && !is_late(probe)) ++hopeful;
   }
   if (hopeful >= kChoices) return;
-  const auto known = [this](const Rack& r, NodeId node) { return standing_of(r, node); };
+  const auto known = [this](const Rack& r, NodeId node) { return fitness_of(r, node); };
   for (const NodeId node : candidates_in(racks()[rack], known, salt_)) {
     if (probes.contains(node)) continue;
     probe(rack, node);
@@ -144,16 +144,16 @@ void NodeSearch::probe_rack(size_t rack) {
 }
 
 void NodeSearch::probe(size_t rack, NodeId node) {
-  const wire::Member& member = placer_.membership.find(node)->member();
+  const wire::Member& member = ctx_.membership.find(node)->member();
   Probe& probe = probes_[rack].nodes[node];
   probe.asked = now();
-  probe.silent_since = placer_.silences.silent_since(node).value_or(now());
+  probe.silent_since = ctx_.recent_timeouts.silent_since(node).value_or(now());
   ++probed_;
-  placer_.runtime.counters.add("gateway.probes");
+  ctx_.runtime.counters.add("gateway.probes");
   wire::Request ping;
   ping.mutable_ping();
-  if (wishes_.slot_limit) *ping.mutable_slot_limit() = *wishes_.slot_limit;
-  probe.call = placer_.transport.call(
+  if (constraints_.slot_limit) *ping.mutable_slot_limit() = *constraints_.slot_limit;
+  probe.call = ctx_.transport.call(
       member.address(), ping, {},
       [this, node, &probe, capacity_bytes = member.capacity_bytes()](wire::Reply& reply) {
         on_reply(node, probe, capacity_bytes, reply);
@@ -165,7 +165,7 @@ void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
   if (2 * ++answered_ >= first_wave_ && !half_answered_at_) half_answered_at_ = now();
   if (reply.status() == wire::Reply::FULL) {  // It would not agree, not even just to vote.
     probe.state = Probe::State::kFailed;
-    wishes_.full.insert(node);
+    constraints_.full.insert(node);
     why_full_ = reply.detail();
   } else if (reply.status() != wire::Reply::OK) {
     probe.state = Probe::State::kFailed;
@@ -173,7 +173,8 @@ void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
     probe.state = Probe::State::kFull;
   } else {
     probe.state = Probe::State::kHasRoom;
-    probe.appeal = appeal(reply.free_bytes(), capacity_bytes, placer_.runtime.random);
+    probe.placement_score =
+        placement_score(reply.free_bytes(), capacity_bytes, ctx_.runtime.random);
   }
   step_after(0s);  // Once for all the replies that have arrived together.
 }
@@ -184,7 +185,7 @@ std::optional<NodeId> NodeSearch::choice_in(size_t rack) const {
     if (probe.state == Probe::State::kWaiting && now() - probe.asked < kWaitForSecondChoice) {
       return std::nullopt;
     }
-    const std::tuple candidate(standing_of(racks()[rack], node), -probe.appeal, node);
+    const std::tuple candidate(fitness_of(racks()[rack], node), -probe.placement_score, node);
     if (probe.state != Probe::State::kHasRoom || std::get<0>(candidate) == Fitness::kOut) continue;
     if (!best || candidate < *best) best = candidate;
   }
@@ -196,14 +197,14 @@ wire::Reply NodeSearch::refusal(int usable_racks) const {
   for (size_t rack = 0; rack < racks().size(); ++rack) {
     const auto is_full = [&](const Rack::Node& node) {
       const auto probe = probes_[rack].nodes.find(node.id);
-      return wishes_.full.contains(node.id) ||
+      return constraints_.full.contains(node.id) ||
              (probe != probes_[rack].nodes.end() && probe->second.state == Probe::State::kFull);
     };
-    if (standing_of(rack) == Fitness::kOut && std::ranges::any_of(racks()[rack].nodes, is_full)) {
+    if (fitness_of(rack) == Fitness::kOut && std::ranges::any_of(racks()[rack].nodes, is_full)) {
       ++full_racks;
     }
   }
-  const int needed = fewest_racks(placer_.membership.settings());
+  const int needed = fewest_racks(ctx_.membership.settings());
   wire::Reply reply;
   if (usable_racks + full_racks >= needed) {
     reply.set_status(wire::Reply::FULL);
@@ -222,17 +223,17 @@ wire::Reply NodeSearch::refusal(int usable_racks) const {
   return reply;
 }
 
-void NodeSearch::end(Findings findings) {
+void NodeSearch::end(Outcome outcome) {
   for (RackProbes& rack : probes_) {
     for (auto& [node, probe] : rack.nodes) {
       probe.call = nullptr;
-      const KnownMember* peer = placer_.membership.find(node);
+      const KnownMember* peer = ctx_.membership.find(node);
       if (peer && is_late(probe))
-        placer_.silences.note(node, peer->member().address(), probe.asked);
+        ctx_.recent_timeouts.note(node, peer->member().address(), probe.asked);
     }
   }
   timer_ = nullptr;
-  finish(done_, std::move(findings));
+  finish(done_, std::move(outcome));
 }
 
 }  // namespace shardkeep

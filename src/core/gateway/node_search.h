@@ -14,35 +14,35 @@
 namespace shardkeep {
 
 // What placing an extent needs of the node that does it.
-struct Placer {
+struct PlacementContext {
   Runtime runtime;
   Transport& transport;
   const Membership& membership;
-  Silences& silences;
-  StandingOf standing_of;  // May be null.
+  RecentTimeouts& recent_timeouts;
+  FitnessOf fitness_of;  // May be null.
   std::shared_ptr<const Topology> topology;
 };
 
 class NodeSearch : public Operation {
  public:
-  struct Wishes {
-    Duration patience{};     // How long a node may take, at least, before others are preferred.
-    std::set<NodeId> avoid;  // Taken only if the extent could not be placed otherwise.
+  struct Constraints {
+    Duration probe_timeout{};  // How long a node may take, at least, before others are preferred.
+    std::set<NodeId> avoid;    // Taken only if the extent could not be placed otherwise.
     std::set<NodeId> full;
     std::set<NodeId> failed;
     bool even_if_full = false;
     std::optional<wire::SlotLimit> slot_limit;
   };
-  struct Findings {
+  struct Outcome {
     wire::Code code;
     std::vector<NodeId> nodes;  // By slot. Empty if there is no place: then see `refusal`.
     wire::Reply refusal;
-    Duration patience{};  // That it came to have.
+    Duration probe_timeout{};  // That it came to have.
   };
 
   // The placer and the manifest outlive it.
-  NodeSearch(const Placer& placer, const wire::Manifest& manifest, Wishes wishes,
-             std::function<void(Findings)> done);
+  NodeSearch(const PlacementContext& ctx, const wire::Manifest& manifest, Constraints constraints,
+             std::function<void(Outcome)> done);
 
  private:
   struct Probe {
@@ -50,7 +50,7 @@ class NodeSearch : public Operation {
     State state = State::kWaiting;
     Time asked;
     Time silent_since;
-    double appeal = 0;
+    double placement_score = 0;
     Pending call;
   };
   struct RackProbes {
@@ -59,26 +59,26 @@ class NodeSearch : public Operation {
   };
 
   void step();
-  void make_do_with_full_nodes();
+  void fall_back_to_full_nodes();
   void step_after(Duration delay);
-  Fitness standing_of(const Rack& rack, NodeId node) const;
-  Fitness standing_of(size_t rack) const;
-  Duration patience() const;
+  Fitness fitness_of(const Rack& rack, NodeId node) const;
+  Fitness fitness_of(size_t rack) const;
+  Duration probe_timeout() const;
   bool is_late(const Probe& probe) const;
   void probe_rack(size_t rack);
   void probe(size_t rack, NodeId node);
   void on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes, const wire::Reply& reply);
   std::optional<NodeId> choice_in(size_t rack) const;
   wire::Reply refusal(int usable_racks) const;
-  void end(Findings findings);
+  void end(Outcome outcome);
 
-  Time now() const { return placer_.runtime.clock.now(); }
-  const std::vector<Rack>& racks() const { return placer_.topology->racks(); }
+  Time now() const { return ctx_.runtime.clock.now(); }
+  const std::vector<Rack>& racks() const { return ctx_.topology->racks(); }
 
-  const Placer& placer_;
+  const PlacementContext& ctx_;
   const wire::Manifest& manifest_;
-  Wishes wishes_;
-  std::function<void(Findings)> done_;
+  Constraints constraints_;
+  std::function<void(Outcome)> done_;
   uint64_t salt_;
   const Time began_;
   int probed_ = 0;

@@ -7,10 +7,10 @@ constexpr Duration kMemory = 4s;
 
 }  // namespace
 
-void Silences::note(NodeId node, const Address& address, Time since) {
-  const auto [entry, is_new] = silences_.try_emplace(node, Silence{.since = since});
+void RecentTimeouts::note(NodeId node, const Address& address, Time since) {
+  const auto [entry, is_new] = recent_timeouts_.try_emplace(node, Silence{.since = since});
   if (!is_new) return;
-  const auto forget = [this, node](auto&&...) { silences_.erase(NodeId{node}); };
+  const auto forget = [this, node](auto&&...) { recent_timeouts_.erase(NodeId{node}); };
   wire::Request ping;
   ping.mutable_ping();
   // A refusal ends the silence too: it costs the next placement no time.
@@ -18,9 +18,9 @@ void Silences::note(NodeId node, const Address& address, Time since) {
   entry->second.expiry = runtime_.clock.after(kMemory, forget);
 }
 
-std::optional<Time> Silences::silent_since(NodeId node) const {
-  const auto found = silences_.find(node);
-  if (found == silences_.end()) return std::nullopt;
+std::optional<Time> RecentTimeouts::silent_since(NodeId node) const {
+  const auto found = recent_timeouts_.find(node);
+  if (found == recent_timeouts_.end()) return std::nullopt;
   return found->second.since;
 }
 

@@ -9,9 +9,10 @@
 
 namespace shardkeep {
 
-class Silences {
+class RecentTimeouts {
  public:
-  Silences(Runtime runtime, Transport& transport) : runtime_(runtime), transport_(transport) {}
+  RecentTimeouts(Runtime runtime, Transport& transport)
+      : runtime_(runtime), transport_(transport) {}
 
   // Remembers the node until it answers a ping, or for a few seconds.
   void note(NodeId node, const Address& address, Time since);
@@ -26,7 +27,7 @@ class Silences {
 
   Runtime runtime_;
   Transport& transport_;
-  std::map<NodeId, Silence> silences_;
+  std::map<NodeId, Silence> recent_timeouts_;
 };
 
 }  // namespace shardkeep

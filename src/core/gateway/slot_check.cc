@@ -5,14 +5,14 @@
 namespace shardkeep {
 namespace {
 
-constexpr Duration kPatience = 2s;
+constexpr Duration kSlotCheckTimeout = 2s;
 
 class SlotCheck : public Operation {
  public:
   SlotCheck(Runtime runtime, Transport& transport, const Membership& membership,
             const wire::Extent& extent, std::function<void(bool)> done)
       : missing_(majority_of(extent)), done_(std::move(done)) {
-    steps_.push_back(runtime.clock.after(kPatience, [this] { end(false); }));
+    steps_.push_back(runtime.clock.after(kSlotCheckTimeout, [this] { end(false); }));
     for (int slot = 0; slot < extent.slots_size(); ++slot) {
       const KnownMember* peer = membership.find(NodeId{extent.slots(slot).holder().node()});
       if (!peer) continue;

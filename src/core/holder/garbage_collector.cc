@@ -28,8 +28,9 @@ bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
 
 }  // namespace
 
-Collector::Collector(Runtime runtime, NodeId self, Storage& store, ManifestCache& cache,
-                     Manifests& manifests, const Membership& membership)
+GarbageCollector::GarbageCollector(Runtime runtime, NodeId self, Storage& store,
+                                   ManifestCache& cache, Manifests& manifests,
+                                   const Membership& membership)
     : runtime_(runtime),
       self_(self),
       store_(store),
@@ -38,40 +39,40 @@ Collector::Collector(Runtime runtime, NodeId self, Storage& store, ManifestCache
       membership_(membership),
       subscription_(cache.on_change([this](const std::string& session) {
         if (!seems_to_have_garbage(session)) return;
-        littered_.insert(session);
-        look_soon();
+        candidates_.insert(session);
+        run_soon();
       })) {
-  look_after(kIdlePause);
+  run_after(kIdlePause);
 }
 
-void Collector::suspect(const std::string& session) {
+void GarbageCollector::suspect(const std::string& session) {
   if (!store_.sessions().contains(session)) return;
   suspects_.insert(session);
-  look_soon();
+  run_soon();
 }
 
 // Not at once: one change reaches hundreds of nodes at the same instant.
-void Collector::look_soon() {
-  if (std::exchange(idle_, false)) look_after(usual_pause());
+void GarbageCollector::run_soon() {
+  if (std::exchange(idle_, false)) run_after(usual_pause());
 }
 
-void Collector::look_after(Duration pause) {
+void GarbageCollector::run_after(Duration pause) {
   step_ = runtime_.clock.after(runtime_.random.around(std::max(pause, usual_pause())),
-                               [this] { look(); });
+                               [this] { run_round(); });
 }
 
-Duration Collector::usual_pause() const {
-  return kPausePerMember * std::max<int64_t>(std::ssize(membership_.roster().by_name()), 20);
+Duration GarbageCollector::usual_pause() const {
+  return kPausePerMember * std::max<int64_t>(std::ssize(membership_.member_list().by_name()), 20);
 }
 
-void Collector::look() {
+void GarbageCollector::run_round() {
   std::erase_if(suspects_, [&](const auto& name) { return !store_.sessions().contains(name); });
-  patrol();
-  std::erase_if(littered_, [&](const auto& name) { return !seems_to_have_garbage(name); });
+  sweep();
+  std::erase_if(candidates_, [&](const auto& name) { return !seems_to_have_garbage(name); });
   std::vector<std::string> sessions;
-  std::ranges::set_union(suspects_, littered_, std::back_inserter(sessions));
+  std::ranges::set_union(suspects_, candidates_, std::back_inserter(sessions));
   idle_ = sessions.empty();
-  if (idle_) return look_after(kIdlePause);
+  if (idle_) return run_after(kIdlePause);
 
   // Drawn at random, so that none waits for ever behind others.
   const size_t count = std::min(sessions.size(), kSessionsPerProof);
@@ -83,106 +84,109 @@ void Collector::look() {
 
 // For garbage that no change of a manifest announces. Going through all sessions at once would hold
 // up the node's reads for milliseconds.
-void Collector::patrol() {
+void GarbageCollector::sweep() {
   const auto& sessions = store_.sessions();
-  auto next = sessions.upper_bound(patrolled_up_to_);
-  for (size_t left = std::min(sessions.size(), kSessionsPerPatrol); left > 0; --left, ++next) {
+  auto next = sessions.upper_bound(swept_up_to_);
+  for (size_t left = std::min(sessions.size(), kSessionsPerSweep); left > 0; --left, ++next) {
     if (next == sessions.end()) next = sessions.begin();
-    littered_.insert(patrolled_up_to_ = next->first);
+    candidates_.insert(swept_up_to_ = next->first);
   }
 }
 
-bool Collector::seems_to_have_garbage(const std::string& session) const {
+bool GarbageCollector::seems_to_have_garbage(const std::string& session) const {
   const ManifestRead* known = cache_.find(session);
-  return known && std::ranges::any_of(claims_of(session), [&](const Claim& claim) {
-           return is_garbage(claim, *known);
+  return known && std::ranges::any_of(snapshots_of(session), [&](const HoldingSnapshot& snapshot) {
+           return is_garbage(snapshot, *known);
          });
 }
 
-void Collector::prove(const std::vector<std::string>& sessions) {
-  std::vector<std::vector<Claim>> claims;
+void GarbageCollector::prove(const std::vector<std::string>& sessions) {
+  std::vector<std::vector<HoldingSnapshot>> snapshots;
   std::vector<Revision> seen;
   for (const auto& session : sessions) {
     seen.push_back(cache_.latest_change(session));
-    claims.push_back(claims_of(session));
+    snapshots.push_back(snapshots_of(session));
     suspects_.erase(session);
   }
   runtime_.counters.add("collector.proofs");
   step_ = manifests_.prove(sessions, std::move(seen), [=, this](auto proofs) {
     if (!proofs) {
       suspects_.insert(sessions.begin(), sessions.end());
-      return look_after(kIdlePause);
+      return run_after(kIdlePause);
     }
-    for (size_t i = 0; i < sessions.size(); ++i) collect(sessions[i], claims[i], (*proofs)[i]);
+    for (size_t i = 0; i < sessions.size(); ++i) collect(sessions[i], snapshots[i], (*proofs)[i]);
     free_some();
   });
 }
 
-void Collector::collect(const std::string& session, const std::vector<Claim>& claims,
-                        const ManifestRead& proof) {
+void GarbageCollector::collect(const std::string& session,
+                               const std::vector<HoldingSnapshot>& snapshots,
+                               const ManifestRead& proof) {
   cache_.learn(session, proof);
   if (cache_.latest_change(session) > proof.as_of) {
     runtime_.counters.add("collector.outdated_proofs");
     return;
   }
-  for (const Claim& claim : claims) {
-    if (store_.find(claim.key) && is_garbage(claim, proof)) proven_.push_back(claim);
+  for (const HoldingSnapshot& snapshot : snapshots) {
+    if (store_.find(snapshot.key) && is_garbage(snapshot, proof)) proven_.push_back(snapshot);
   }
 }
 
 // A holding loses its records from the last to the first, and goes together with the last of them.
 // If it is adopted meanwhile, its steward finds the rest missing and sends them again.
-void Collector::free_some() {
+void GarbageCollector::free_some() {
   for (size_t left = kRecordsFreedPerStep; left > 0 && !proven_.empty();) {
-    const Claim claim = proven_.front();
-    if (!still_holds(claim)) {
+    const HoldingSnapshot snapshot = proven_.front();
+    if (!still_holds(snapshot)) {
       runtime_.counters.add("collector.outdated_proofs");
       proven_.pop_front();
       continue;
     }
-    const HoldingView& holding = *store_.find(claim.key);
+    const HoldingView& holding = *store_.find(snapshot.key);
     const size_t records = holding.usage().records;
     if (records > left) {
-      for (; left > 0; --left) store_.erase_record(claim.key, *holding.last_record());
+      for (; left > 0; --left) store_.erase_record(snapshot.key, *holding.last_record());
       break;
     }
     left -= std::min(records + 1, left);
     const std::string session = holding.state.session();
-    store_.erase(claim.key);
+    store_.erase(snapshot.key);
     proven_.pop_front();
     runtime_.counters.add("collector.holdings_freed");
     cache_.forget_unless_held(session);
   }
-  if (proven_.empty()) return look_after(usual_pause());
+  if (proven_.empty()) return run_after(usual_pause());
   step_ = runtime_.clock.after({}, [this] { free_some(); });
 }
 
-bool Collector::still_holds(const Claim& claim) const {
-  const HoldingView* holding = store_.find(claim.key);
-  return holding && holding->tenure == claim.tenure && has_been_used(*holding) == claim.used;
+bool GarbageCollector::still_holds(const HoldingSnapshot& snapshot) const {
+  const HoldingView* holding = store_.find(snapshot.key);
+  return holding && holding->generation == snapshot.generation &&
+         has_been_used(*holding) == snapshot.used;
 }
 
-std::vector<Collector::Claim> Collector::claims_of(const std::string& session) const {
-  std::vector<Claim> claims;
+std::vector<GarbageCollector::HoldingSnapshot> GarbageCollector::snapshots_of(
+    const std::string& session) const {
+  std::vector<HoldingSnapshot> snapshots;
   const auto held = store_.sessions().find(session);
-  if (held == store_.sessions().end()) return claims;
+  if (held == store_.sessions().end()) return snapshots;
   for (const HoldingKey key : held->second) {
     const HoldingView& holding = *store_.find(key);
-    const bool overdue = runtime_.clock.now() - holding.adopted_at > kPatienceForCreation;
-    claims.push_back({key, holding.tenure, has_been_used(holding), overdue});
+    const bool overdue = runtime_.clock.now() - holding.adopted_at > kCreationGrace;
+    snapshots.push_back({key, holding.generation, has_been_used(holding), overdue});
   }
-  return claims;
+  return snapshots;
 }
 
-bool Collector::is_garbage(const Claim& claim, const ManifestRead& read) const {
-  const wire::StoredHolding& state = store_.find(claim.key)->state;
+bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const ManifestRead& read) const {
+  const wire::StoredHolding& state = store_.find(snapshot.key)->state;
   // Deleted, unless this is a first extent whose session is yet to be created.
-  if (!read.manifest) return state.position() > 0 || claim.used || claim.overdue;
+  if (!read.manifest) return state.position() > 0 || snapshot.used || snapshot.overdue;
   // Deleted, or it lost the name. Once the winner is deleted, a late Create is refused.
   if (read.manifest->id() != state.session_id()) return true;
   if (const wire::Extent* extent =
-          find_extent(*read.manifest, claim.key.extent, state.position())) {
-    return !names(*extent, claim.key.slot, self_);
+          find_extent(*read.manifest, snapshot.key.extent, state.position())) {
+    return !names(*extent, snapshot.key.slot, self_);
   }
   // Dropped, or it lost its position. While that is free the extent may yet be published, however
   // late, and without its slots nobody could tell where the log ends.

@@ -59,11 +59,11 @@ Answer piece_of(const Bytes& fragment, const wire::Get& request) {
 Holder::Holder(Runtime runtime, Storage& store, wire::Holder self)
     : runtime_(runtime), store_(store), self_(std::move(self)) {}
 
-Bytes Holder::landing_for(const wire::Request& request, size_t size) {
+Bytes Holder::receive_buffer_for(const wire::Request& request, size_t size) {
   if (!request.has_put() || !store_.find(key_of(request.put().slot()))) return {};
-  Bytes landing = store_.landing(size, Purpose::kNewData);
-  if (landing.size() < size) runtime_.counters.add("holder.full");
-  return landing;
+  Bytes receive_buffer = store_.receive_buffer(size, Purpose::kNewData);
+  if (receive_buffer.size() < size) runtime_.counters.add("holder.full");
+  return receive_buffer;
 }
 
 std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& payload) {
@@ -123,7 +123,7 @@ Answer Holder::adopt(const wire::Adopt& request) {
 }
 
 Answer Holder::promise(const wire::Promise& request) {
-  if (auto away = turn_away(request.slot())) return std::move(*away);
+  if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
   wire::Vote vote = vote_of(request.slot());
   if (!try_promise(vote, Ballot{request.ballot()}))
     return with_vote(Reply::REFUSED, request.slot());
@@ -135,14 +135,14 @@ Answer Holder::accept(const wire::Accept& request) {
   if (!request.has_mark() || !is_well_formed(request.mark())) {
     return plain(Reply::INVALID, "the mark is malformed");
   }
-  if (auto away = turn_away(request.slot())) return std::move(*away);
+  if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
   wire::Vote vote = vote_of(request.slot());
   if (!try_accept(vote, request.mark())) return with_vote(Reply::REFUSED, request.slot());
   return store_.set_vote(key_of(request.slot()), vote) ? plain(Reply::OK) : full();
 }
 
 Answer Holder::peek(const wire::Peek& request) {
-  if (auto away = turn_away(request.slot())) return std::move(*away);
+  if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
   return with_vote(Reply::OK, request.slot());
 }
 
@@ -151,7 +151,7 @@ Answer Holder::put(const wire::Put& request, const Bytes& payload) {
   if (!request.has_header() || !is_storable(header) || payload.size() > kMaxBlockBytes) {
     return plain(Reply::INVALID, "the record is malformed");
   }
-  if (auto away = turn_away(request.slot())) return std::move(*away);
+  if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
   const HoldingKey key = key_of(request.slot());
   const RecordId id = id_of(header);
   if (!takes_records(vote_of(request.slot()), id.ballot)) {
@@ -165,8 +165,8 @@ Answer Holder::put(const wire::Put& request, const Bytes& payload) {
   }
   const int slot = static_cast<int>(key.slot);
   if (request.checksum() != fragment_checksum(key.extent, slot, id, payload.span)) {
-    // The transport skips a payload that got no landing. That may be for a tenant's quota, so only
-    // landing_for() counts it as a lack of memory.
+    // The transport skips a payload that got no receive buffer. That may be for a tenant's quota,
+    // so only receive_buffer_for() counts it as a lack of memory.
     if (payload.size() == 0 && header.block().size() > 0) return plain(Reply::FULL);
     runtime_.counters.add("holder.corrupt_puts");
     return plain(Reply::CORRUPT);
@@ -232,7 +232,7 @@ Answer Holder::release(const wire::Release& request) {
   return plain(Reply::OK);
 }
 
-std::optional<Answer> Holder::turn_away(const wire::SlotRef& slot) {
+std::optional<Answer> Holder::reject_unless_voter(const wire::SlotRef& slot) {
   const HoldingView* holding = store_.find(key_of(slot));
   if (!holding) {
     Answer answer = plain(Reply::NO_SLOT);

@@ -24,7 +24,7 @@ class Holder {
   // `self` names this node and its present incarnation.
   Holder(Runtime runtime, Storage& store, wire::Holder self);
 
-  Bytes landing_for(const wire::Request& request, size_t size);
+  Bytes receive_buffer_for(const wire::Request& request, size_t size);
 
   // Nothing if the request is not one for a holder.
   std::optional<Answer> answer(const wire::Request& request, const Bytes& payload);
@@ -41,7 +41,7 @@ class Holder {
   Answer release(const wire::Release& request);
 
   // The answer for a slot that is not here, or in which this incarnation has no say (R3).
-  std::optional<Answer> turn_away(const wire::SlotRef& slot);
+  std::optional<Answer> reject_unless_voter(const wire::SlotRef& slot);
   const wire::Vote& vote_of(const wire::SlotRef& slot) const;
   Answer with_vote(wire::Reply::Status status, const wire::SlotRef& slot) const;
   Answer full();

@@ -120,7 +120,7 @@ void ManifestCache::sweep_after(Duration pause) {
 }
 
 Duration ManifestCache::usual_pause() const {
-  return kPausePerMember * std::max<int64_t>(std::ssize(membership_.roster().by_name()), 20);
+  return kPausePerMember * std::max<int64_t>(std::ssize(membership_.member_list().by_name()), 20);
 }
 
 std::vector<std::string> ManifestCache::unknown_sessions() const {

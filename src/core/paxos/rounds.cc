@@ -19,24 +19,24 @@ wire::SlotRef& slot_field(wire::Request& request) {
   return *request.mutable_peek()->mutable_slot();
 }
 
-enum class Manner : uint8_t { kAskAll, kHearAll, kHearEnoughToWrite, kMajorityFirst };
+enum class Strategy : uint8_t { kAskAll, kHearAll, kHearEnoughToWrite, kMajorityFirst };
 
-int quorum_for(const wire::Extent& extent, Manner manner) {
+int quorum_for(const wire::Extent& extent, Strategy strategy) {
   const auto to_write = static_cast<int>(extent.code().k() + extent.code().tolerance());
-  return std::max(majority_of(extent), manner == Manner::kHearEnoughToWrite ? to_write : 0);
+  return std::max(majority_of(extent), strategy == Strategy::kHearEnoughToWrite ? to_write : 0);
 }
 
 class Round : public Operation {
  public:
-  Round(Slots& slots, wire::Request request, Duration timeout, Manner manner, TallyHandler done)
+  Round(Slots& slots, wire::Request request, Duration timeout, Strategy strategy, TallyHandler done)
       : slots_(slots),
         request_(std::move(request)),
-        hear_all_(manner == Manner::kHearAll),
-        needed_(quorum_for(slots.extent(), manner)),
+        hear_all_(strategy == Strategy::kHearAll),
+        needed_(quorum_for(slots.extent(), strategy)),
         done_(std::move(done)) {
     Clock& clock = slots.peers().runtime().clock;
     tally_.highest = tally_.remembered = slots.extent().mark();
-    if (manner == Manner::kMajorityFirst && ask_a_good_majority(clock.now())) {
+    if (strategy == Strategy::kMajorityFirst && ask_a_good_majority(clock.now())) {
       widen_ = clock.after(kAskTheRestAfter, [this] { ask_the_rest(); });
     } else {
       ask_the_rest();
@@ -147,31 +147,33 @@ wire::Request peek_request() {
 Pending promise_round(Slots& slots, Ballot ballot, Duration timeout, TallyHandler done) {
   wire::Request request;
   request.mutable_promise()->set_ballot(raw(ballot));
-  return std::make_unique<Round>(slots, std::move(request), timeout, Manner::kAskAll,
+  return std::make_unique<Round>(slots, std::move(request), timeout, Strategy::kAskAll,
                                  std::move(done));
 }
 
 Pending accept_round(Slots& slots, const wire::Mark& mark, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, accept_request(mark), timeout, Manner::kAskAll,
+  return std::make_unique<Round>(slots, accept_request(mark), timeout, Strategy::kAskAll,
                                  std::move(done));
 }
 
 Pending confirm_round(Slots& slots, const wire::Mark& mark, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, accept_request(mark), timeout, Manner::kMajorityFirst,
+  return std::make_unique<Round>(slots, accept_request(mark), timeout, Strategy::kMajorityFirst,
                                  std::move(done));
 }
 
 Pending peek_round(Slots& slots, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, peek_request(), timeout, Manner::kAskAll, std::move(done));
+  return std::make_unique<Round>(slots, peek_request(), timeout, Strategy::kAskAll,
+                                 std::move(done));
 }
 
 Pending fitness_round(Slots& slots, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, peek_request(), timeout, Manner::kHearEnoughToWrite,
+  return std::make_unique<Round>(slots, peek_request(), timeout, Strategy::kHearEnoughToWrite,
                                  std::move(done));
 }
 
 Pending salvage_round(Slots& slots, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, peek_request(), timeout, Manner::kHearAll, std::move(done));
+  return std::make_unique<Round>(slots, peek_request(), timeout, Strategy::kHearAll,
+                                 std::move(done));
 }
 
 }  // namespace shardkeep

@@ -25,10 +25,10 @@ const std::string& rack_of(const wire::Slot& slot) {
 // Fills the slots of one extent with distinct racks.
 class RackPicker {
  public:
-  RackPicker(const Topology& topology, std::span<const Fitness> standings,
+  RackPicker(const Topology& topology, std::span<const Fitness> rack_fitness,
              const wire::Manifest& manifest, const wire::Code& code)
       : racks_(topology.racks()),
-        standings_(standings),
+        rack_fitness_(rack_fitness),
         zone_limit_(std::max(code.bulk_parity(), 1U)),
         first_extra_slot_(width_of(code) - code.extra_slots()),
         states_(racks_.size()),
@@ -46,7 +46,7 @@ class RackPicker {
   }
 
   bool is_flawless(size_t rack) const {
-    return !states_[rack].taken && standings_[rack] == Fitness::kGood &&
+    return !states_[rack].taken && rack_fitness_[rack] == Fitness::kGood &&
            crowding(rack) == Crowding{};
   }
 
@@ -62,14 +62,14 @@ class RackPicker {
   std::optional<size_t> best_for(size_t slot) const {
     std::optional<size_t> best;
     for (size_t rack = 0; rack < racks_.size(); ++rack) {
-      if (states_[rack].taken || standings_[rack] == Fitness::kOut) continue;
+      if (states_[rack].taken || rack_fitness_[rack] == Fitness::kOut) continue;
       if (!best || cost(rack, slot) < cost(*best, slot)) best = rack;
     }
     return best;
   }
 
  private:
-  enum class Bond : uint8_t { kThisSlot, kThisSession, kNone, kWantedElsewhere };
+  enum class Affinity : uint8_t { kThisSlot, kThisSession, kNone, kWantedElsewhere };
   struct State {
     double draw = 0;
     uint64_t slots_held = 0;  // A bit for each slot that it has in any of the session's extents.
@@ -89,22 +89,22 @@ class RackPicker {
     return {beyond(in_zone_[zone] - extra_in_zone_[zone]), beyond(in_zone_[zone])};
   }
 
-  Bond bond(size_t rack, size_t slot) const {
+  Affinity affinity(size_t rack, size_t slot) const {
     const State& state = states_[rack];
-    if (state.wanted_for && *state.wanted_for > slot) return Bond::kWantedElsewhere;
-    if (slot < kMaxSlots && (state.slots_held >> slot & 1) != 0) return Bond::kThisSlot;
-    return state.slots_held != 0 ? Bond::kThisSession : Bond::kNone;
+    if (state.wanted_for && *state.wanted_for > slot) return Affinity::kWantedElsewhere;
+    if (slot < kMaxSlots && (state.slots_held >> slot & 1) != 0) return Affinity::kThisSlot;
+    return state.slots_held != 0 ? Affinity::kThisSession : Affinity::kNone;
   }
 
   // The rack with the lowest cost is chosen. The cost fills zones evenly, because losing a zone
   // with all of a block's parity would leave no margin, and no way to read around a slow holder.
-  std::tuple<Fitness, Crowding, Bond, uint32_t, double> cost(size_t rack, size_t slot) const {
-    return {standings_[rack], crowding(rack), bond(rack, slot), in_zone_[racks_[rack].zone],
+  std::tuple<Fitness, Crowding, Affinity, uint32_t, double> cost(size_t rack, size_t slot) const {
+    return {rack_fitness_[rack], crowding(rack), affinity(rack, slot), in_zone_[racks_[rack].zone],
             states_[rack].draw};
   }
 
   const std::vector<Rack>& racks_;
-  std::span<const Fitness> standings_;
+  std::span<const Fitness> rack_fitness_;
   uint32_t zone_limit_;
   size_t first_extra_slot_;
   std::vector<State> states_;
@@ -114,20 +114,20 @@ class RackPicker {
 
 }  // namespace
 
-Fitness best_standing(const Rack& rack, const StandingOf& standing_of) {
+Fitness best_fitness(const Rack& rack, const FitnessOf& fitness_of) {
   Fitness best = Fitness::kOut;
   for (const Rack::Node& node : rack.nodes) {
-    best = std::min(best, standing_of(rack, node.id));
+    best = std::min(best, fitness_of(rack, node.id));
     if (best == Fitness::kGood) break;
   }
   return best;
 }
 
-std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitness> standings,
+std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitness> rack_fitness,
                                  const wire::Manifest& manifest, const wire::Code& code,
                                  size_t spares) {
   const size_t width = width_of(code);
-  RackPicker picker(topology, standings, manifest, code);
+  RackPicker picker(topology, rack_fitness, manifest, code);
   std::vector<std::optional<size_t>> kept(width + spares);
   if (!manifest.extents().empty()) {
     const auto& slots = open_extent(manifest).slots();
@@ -153,13 +153,13 @@ std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitne
   return racks;
 }
 
-std::vector<NodeId> candidates_in(const Rack& rack, const StandingOf& standing_of, uint64_t salt) {
+std::vector<NodeId> candidates_in(const Rack& rack, const FitnessOf& fitness_of, uint64_t salt) {
   std::vector<std::tuple<Fitness, double, NodeId>> ranked;
   for (const Rack::Node& node : rack.nodes) {
-    const Fitness standing = standing_of(rack, node.id);
-    if (standing == Fitness::kOut) continue;
+    const Fitness fitness = fitness_of(rack, node.id);
+    if (fitness == Fitness::kOut) continue;
     const auto weight = static_cast<double>(node.capacity_bytes);
-    ranked.emplace_back(standing, draw(salt, raw(node.id), weight), node.id);
+    ranked.emplace_back(fitness, draw(salt, raw(node.id), weight), node.id);
   }
   std::ranges::sort(ranked);
   std::vector<NodeId> nodes;
@@ -168,23 +168,23 @@ std::vector<NodeId> candidates_in(const Rack& rack, const StandingOf& standing_o
   return nodes;
 }
 
-double appeal(uint64_t free_bytes, uint64_t capacity_bytes, Random& random) {
+double placement_score(uint64_t free_bytes, uint64_t capacity_bytes, Random& random) {
   const auto capacity = static_cast<double>(std::max<uint64_t>(capacity_bytes, 1));
   return static_cast<double>(free_bytes) / capacity + kBlur * fraction_of(random.next());
 }
 
-std::vector<NodeId> choose_replacement(const Topology& topology, const StandingOf& standing_of,
+std::vector<NodeId> choose_replacement(const Topology& topology, const FitnessOf& fitness_of,
                                        const wire::Manifest& manifest, const wire::Extent& extent,
                                        int slot, uint64_t salt) {
   const wire::Holder& holder = extent.slots(slot).holder();
-  const StandingOf but_the_holder = [&](const Rack& rack, NodeId node) {
-    return raw(node) == holder.node() ? Fitness::kOut : standing_of(rack, node);
+  const FitnessOf but_the_holder = [&](const Rack& rack, NodeId node) {
+    return raw(node) == holder.node() ? Fitness::kOut : fitness_of(rack, node);
   };
-  std::vector<Fitness> standings;
+  std::vector<Fitness> rack_fitness;
   for (const Rack& rack : topology.racks())
-    standings.push_back(best_standing(rack, but_the_holder));
+    rack_fitness.push_back(best_fitness(rack, but_the_holder));
 
-  RackPicker picker(topology, standings, manifest, extent.code());
+  RackPicker picker(topology, rack_fitness, manifest, extent.code());
   for (int other = 0; other < extent.slots_size(); ++other) {
     if (other == slot) continue;
     const wire::Slot& taken = extent.slots(other);

@@ -18,31 +18,31 @@ enum class Fitness : uint8_t {
   kPoor,  // Used only if nothing good is left, because it is flapping or slow, for example.
   kOut,   // Never used, because it is down, draining or full.
 };
-using StandingOf = std::function<Fitness(const Rack&, NodeId)>;
+using FitnessOf = std::function<Fitness(const Rack&, NodeId)>;
 
-Fitness best_standing(const Rack& rack, const StandingOf& standing_of);
+Fitness best_fitness(const Rack& rack, const FitnessOf& fitness_of);
 
 // Returns a rack for each slot of the session's next extent, followed by up to `spares` racks that
-// would be chosen next. `standings` has one entry for each rack, and enough of them must be better
-// than kOut. For a new session, the manifest has only its id.
-std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitness> standings,
+// would be chosen next. `rack_fitness` has one entry for each rack, and enough of them must be
+// better than kOut. For a new session, the manifest has only its id.
+std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitness> rack_fitness,
                                  const wire::Manifest& manifest, const wire::Code& code,
                                  size_t spares = 0);
 
 // Returns the nodes of a rack that are not kOut. Good nodes come first. Otherwise the order is a
 // shuffle by `salt`, weighted by capacity. The caller should ask the first two for their free
-// memory, and take the one with the higher `appeal`.
-std::vector<NodeId> candidates_in(const Rack& rack, const StandingOf& standing_of, uint64_t salt);
+// memory, and take the one with the higher `placement_score`.
+std::vector<NodeId> candidates_in(const Rack& rack, const FitnessOf& fitness_of, uint64_t salt);
 
 // Returns the free share of a node's memory plus some noise, so that simultaneous placements do not
 // all choose the same node.
-double appeal(uint64_t free_bytes, uint64_t capacity_bytes, Random& random);
+double placement_score(uint64_t free_bytes, uint64_t capacity_bytes, Random& random);
 
 // Returns candidates, ordered as above, to take over one slot from its holder. They are in the same
 // rack if that has a good node, and otherwise in a rack that the extent does not use. The result is
 // empty if there is none. If all candidates fail, report them as kOut and call again. To fill
 // several slots, name each choice as incoming before choosing for the next slot.
-std::vector<NodeId> choose_replacement(const Topology& topology, const StandingOf& standing_of,
+std::vector<NodeId> choose_replacement(const Topology& topology, const FitnessOf& fitness_of,
                                        const wire::Manifest& manifest, const wire::Extent& extent,
                                        int slot, uint64_t salt);
 

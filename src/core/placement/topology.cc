@@ -33,13 +33,13 @@ std::optional<size_t> Topology::index_of(std::string_view rack) const {
 }
 
 std::shared_ptr<const Topology> TopologyCache::get() {
-  if (!topology_ || version_ != roster_.members_version()) {
+  if (!topology_ || version_ != member_list_.members_version()) {
     std::vector<const wire::Member*> members;
-    for (const auto& [name, peer] : roster_.by_name()) {
+    for (const auto& [name, peer] : member_list_.by_name()) {
       if (!peer.replaced) members.push_back(&peer.member());
     }
     topology_ = std::make_shared<Topology>(members);
-    version_ = roster_.members_version();
+    version_ = member_list_.members_version();
   }
   return topology_;
 }

@@ -39,11 +39,11 @@ class Topology {
 // Caches the topology, and rebuilds it on demand when the members have changed.
 class TopologyCache {
  public:
-  explicit TopologyCache(const Roster& roster) : roster_(roster) {}
+  explicit TopologyCache(const MemberList& member_list) : member_list_(member_list) {}
   std::shared_ptr<const Topology> get();
 
  private:
-  const Roster& roster_;
+  const MemberList& member_list_;
   uint64_t version_ = 0;
   std::shared_ptr<const Topology> topology_;
 };

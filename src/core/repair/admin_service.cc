@@ -24,7 +24,7 @@ void apply(const wire::Steer& steer, wire::RepairSettings& settings) {
 
 }  // namespace
 
-void Steering::handle(const wire::Steer& steer, Responder respond) {
+void AdminService::handle(const wire::Steer& steer, Responder respond) {
   if (const auto refusal = refusal_of(steer)) return respond(*refusal, {});
   const uint64_t number = ++changes_begun_;
   const auto done = [this, number, respond = std::move(respond)](const Status& status) {
@@ -37,16 +37,16 @@ void Steering::handle(const wire::Steer& steer, Responder respond) {
   };
   changes_[number] =
       steer.has_forget()
-          ? membership_.forget(membership_.roster().find_name(steer.forget())->member(), done)
+          ? membership_.forget(membership_.member_list().find_name(steer.forget())->member(), done)
           : membership_.change_settings(edit, done);
 }
 
-std::optional<wire::Reply> Steering::refusal_of(const wire::Steer& steer) const {
+std::optional<wire::Reply> AdminService::refusal_of(const wire::Steer& steer) const {
   if (!membership_.ready() || changes_.size() >= kMaxChanges) {
     return reply_of(wire::Reply::UNAVAILABLE, "this node is starting or busy; ask another");
   }
   if (steer.has_forget()) {
-    const KnownMember* known = membership_.roster().find_name(steer.forget());
+    const KnownMember* known = membership_.member_list().find_name(steer.forget());
     if (known && !known->up) return std::nullopt;
     return reply_of(wire::Reply::INVALID, "only a member that is down can be forgotten");
   }
@@ -66,8 +66,8 @@ std::optional<wire::Reply> Steering::refusal_of(const wire::Steer& steer) const 
   return std::nullopt;
 }
 
-bool Steering::is_node_or_rack(const std::string& name) const {
-  return std::ranges::any_of(membership_.roster().by_name(), [&](const auto& entry) {
+bool AdminService::is_node_or_rack(const std::string& name) const {
+  return std::ranges::any_of(membership_.member_list().by_name(), [&](const auto& entry) {
     return !entry.second.replaced && (entry.first == name || entry.second.member().rack() == name);
   });
 }

@@ -8,9 +8,9 @@
 
 namespace shardkeep::repair {
 
-class Steering {
+class AdminService {
  public:
-  explicit Steering(Membership& membership) : membership_(membership) {}
+  explicit AdminService(Membership& membership) : membership_(membership) {}
 
   void handle(const wire::Steer& steer, Responder respond);
 

@@ -19,10 +19,10 @@ constexpr uint64_t kRecordOverheadBytes = 512;
 
 class Balance : public Operation {
  public:
-  Balance(Workshop& shop, wire::SessionView view, const Loads& loads, std::set<NodeId> full,
+  Balance(RepairContext& ctx, wire::SessionView view, const Loads& loads, std::set<NodeId> full,
           Callback<bool> done)
-      : shop_(shop),
-        topology_(shop.health.topology()),
+      : ctx_(ctx),
+        topology_(ctx.health.topology()),
         view_(std::move(view)),
         full_(std::move(full)),
         done_(std::move(done)),
@@ -30,17 +30,17 @@ class Balance : public Operation {
     if (!full_.empty()) std::erase_if(loads_, [&](auto& of) { return !full_.contains(of.first); });
     std::set<NodeId> nodes = targets_ = draw_targets();
     for (const auto& [node, load] : loads_) nodes.insert(node);
-    step_ = ask_for_room(shop, nodes, [this](const FreeBytes& room) { on_room(room); });
+    step_ = ask_free_memory(ctx, nodes, [this](const FreeBytes& room) { on_room(room); });
   }
 
  private:
   std::set<NodeId> draw_targets() {
     std::set<NodeId> nodes;
-    Random& random = shop_.runtime.random;
+    Random& random = ctx_.runtime.random;
     for (int i = 0; i < kNodesDrawn && !loads_.empty(); ++i) {
       const Rack& rack = topology_->racks()[random.below(topology_->racks().size())];
       const NodeId node = rack.nodes[random.below(rack.nodes.size())].id;
-      if (shop_.health.fitness_for_repair(node) == Fitness::kGood) nodes.insert(node);
+      if (ctx_.health.fitness_for_repair(node) == Fitness::kGood) nodes.insert(node);
     }
     return nodes;
   }
@@ -49,8 +49,8 @@ class Balance : public Operation {
     double best_gap = 0;
     for (const auto& [source_id, load] : loads_) {
       for (const NodeId target_id : targets_) {
-        const KnownMember* source = shop_.membership.find(source_id);
-        const KnownMember* target = shop_.membership.find(target_id);
+        const KnownMember* source = ctx_.membership.find(source_id);
+        const KnownMember* target = ctx_.membership.find(target_id);
         if (!source || !target || !room.contains(source_id) || !room.contains(target_id)) continue;
         const double gap = gain_of(load, source->member(), room.at(source_id), target->member(),
                                    room.at(target_id));
@@ -62,7 +62,7 @@ class Balance : public Operation {
     }
     if (best_gap == 0) return finish(done_, false);
     if (!loads_.at(NodeId{source_.node()}).in_open_extent) return begin_moves();
-    step_ = roll(shop_, view_, {}, [this](const Status& status) {
+    step_ = roll(ctx_, view_, {}, [this](const Status& status) {
       status&& refresh() ? begin_moves() : finish(done_, false);
     });
   }
@@ -113,14 +113,14 @@ class Balance : public Operation {
         if (!extent.mark().closed() || slot.has_incoming()) continue;
         const bool on_source = slot.holder().node() == source_.node();
         if (!on_source && !(changes_rack && slot.holder().rack() == source_.rack())) continue;
-        name_incoming(slot, on_source ? target_ : neighbour_of_target(), shop_.runtime.random);
+        name_incoming(slot, on_source ? target_ : neighbour_of_target(), ctx_.runtime.random);
         slot.set_balances(true);
       }
     }
-    shop_.runtime.counters.add("repair.balancings");
-    step_ = swap_slots(shop_, view_.manifest(), after, [=, this](const Status& status) {
+    ctx_.runtime.counters.add("repair.balancings");
+    step_ = swap_slots(ctx_, view_.manifest(), after, [=, this](const Status& status) {
       if (!status || !changes_rack || !refresh()) return finish(done_, status.ok());
-      step_ = roll(shop_, view_, nodes_in(source_.rack(), Fitness::kOut),
+      step_ = roll(ctx_, view_, nodes_in(source_.rack(), Fitness::kOut),
                    [this](const Status&) { finish(done_, true); });
     });
   }
@@ -128,7 +128,7 @@ class Balance : public Operation {
   const wire::Member& neighbour_of_target() {
     const std::vector<NodeId> nodes = nodes_in(target_.rack(), Fitness::kGood);
     if (nodes.empty()) return target_;
-    return shop_.membership.find(nodes[shop_.runtime.random.below(nodes.size())])->member();
+    return ctx_.membership.find(nodes[ctx_.runtime.random.below(nodes.size())])->member();
   }
 
   std::vector<NodeId> nodes_in(const std::string& rack, Fitness worst) const {
@@ -136,19 +136,19 @@ class Balance : public Operation {
     const auto index = topology_->index_of(rack);
     if (!index) return nodes;
     for (const Rack::Node& node : topology_->racks()[*index].nodes) {
-      if (shop_.health.fitness_for_repair(node.id) <= worst) nodes.push_back(node.id);
+      if (ctx_.health.fitness_for_repair(node.id) <= worst) nodes.push_back(node.id);
     }
     return nodes;
   }
 
   bool refresh() {
-    const ManifestRead* read = shop_.cache.find(view_.manifest().name());
+    const ManifestRead* read = ctx_.cache.find(view_.manifest().name());
     if (!read || !read->manifest || read->manifest->id() != view_.manifest().id()) return false;
-    view_ = view_of(shop_, *read);
+    view_ = view_of(ctx_, *read);
     return true;
   }
 
-  Workshop& shop_;
+  RepairContext& ctx_;
   const std::shared_ptr<const Topology> topology_;
   wire::SessionView view_;
   const std::set<NodeId> full_;  // If any, only these are sources.
@@ -162,17 +162,18 @@ class Balance : public Operation {
 
 }  // namespace
 
-Duration balancing_pause(Workshop& shop) {
-  const auto members = std::ssize(shop.membership.roster().by_name());
-  return shop.runtime.random.around(std::max(kShortestPause, kPausePerMember * members));
+Duration balancing_pause(RepairContext& ctx) {
+  const auto members = std::ssize(ctx.membership.member_list().by_name());
+  return ctx.runtime.random.around(std::max(kShortestPause, kPausePerMember * members));
 }
 
-Pending balance(Workshop& shop, wire::SessionView view, const Loads& loads, Callback<bool> done) {
-  return std::make_unique<Balance>(shop, std::move(view), loads, std::set<NodeId>{},
+Pending balance(RepairContext& ctx, wire::SessionView view, const Loads& loads,
+                Callback<bool> done) {
+  return std::make_unique<Balance>(ctx, std::move(view), loads, std::set<NodeId>{},
                                    std::move(done));
 }
 
-Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Loads& loads,
+Pending leave_full_nodes(RepairContext& ctx, wire::SessionView view, const Loads& loads,
                          Callback<bool> done) {
   std::set<NodeId> full;
   bool is_settled = true;
@@ -181,11 +182,11 @@ Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Loads& lo
       is_settled &= !slot.has_incoming();
       const NodeId node{slot.holder().node()};
       const bool lacks = loads.contains(node) && loads.at(node).missing_bytes > 0;
-      if (lacks && shop.health.is_shunned(node)) full.insert(node);
+      if (lacks && ctx.health.is_banned(node)) full.insert(node);
     }
   }
-  if (full.empty() || !is_settled) return shop.runtime.clock.after({}, [done] { done(false); });
-  return std::make_unique<Balance>(shop, std::move(view), loads, std::move(full), std::move(done));
+  if (full.empty() || !is_settled) return ctx.runtime.clock.after({}, [done] { done(false); });
+  return std::make_unique<Balance>(ctx, std::move(view), loads, std::move(full), std::move(done));
 }
 
 }  // namespace shardkeep::repair

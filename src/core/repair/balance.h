@@ -9,16 +9,16 @@ namespace shardkeep::repair {
 
 // Ends with whether it has begun a move. The session must be at rest, and the loads from a full
 // look.
-[[nodiscard]] Pending balance(Workshop& shop, wire::SessionView view, const Loads& loads,
+[[nodiscard]] Pending balance(RepairContext& ctx, wire::SessionView view, const Loads& loads,
                               Callback<bool> done);
 
 // The same, for a session whose repair is stuck on holders without room. Those may even seem to
 // have some, if it lies in small holes. A slot goes only to a node that has room for what it lacks
 // too. It waits for moves that are under way.
-[[nodiscard]] Pending leave_full_nodes(Workshop& shop, wire::SessionView view, const Loads& loads,
-                                       Callback<bool> done);
+[[nodiscard]] Pending leave_full_nodes(RepairContext& ctx, wire::SessionView view,
+                                       const Loads& loads, Callback<bool> done);
 
 // Drawn so that all stewards together look at about a hundred sessions a second.
-Duration balancing_pause(Workshop& shop);
+Duration balancing_pause(RepairContext& ctx);
 
 }  // namespace shardkeep::repair

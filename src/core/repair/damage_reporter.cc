@@ -13,28 +13,28 @@ constexpr int kMaxDoublings = 6;
 
 }  // namespace
 
-Lookout::Lookout(Workshop& shop) : shop_(shop) {
-  timer_ = shop.runtime.clock.after(shop.runtime.random.around(kTick), [this] { tick(); });
+DamageReporter::DamageReporter(RepairContext& ctx) : ctx_(ctx) {
+  timer_ = ctx.runtime.clock.after(ctx.runtime.random.around(kTick), [this] { tick(); });
 }
 
-void Lookout::tick() {
-  timer_ = shop_.runtime.clock.after(kTick, [this] { tick(); });
-  for (const std::string& session : shop_.store.take_damaged()) raise(session);
-  find_strays();
+void DamageReporter::tick() {
+  timer_ = ctx_.runtime.clock.after(kTick, [this] { tick(); });
+  for (const std::string& session : ctx_.store.take_damaged()) raise(session);
+  find_orphans();
   for (auto at = alerts_.begin(); at != alerts_.end();) {
     at = send(at->first, at->second) ? std::next(at) : alerts_.erase(at);
   }
 }
 
-void Lookout::raise(const std::string& session) {
-  shop_.runtime.counters.add("repair.alerts");
+void DamageReporter::raise(const std::string& session) {
+  ctx_.runtime.counters.add("repair.alerts");
   alerts_[session] = {.look = true};
 }
 
-void Lookout::find_strays() {
+void DamageReporter::find_orphans() {
   std::erase_if(last_put_, [&](const auto& entry) {
-    if (shop_.now() - entry.second < kMarkExpectedWithin) return false;
-    const HoldingView* holding = shop_.store.find(entry.first);
+    if (ctx_.now() - entry.second < kMarkExpectedWithin) return false;
+    const HoldingView* holding = ctx_.store.find(entry.first);
     const auto last = holding ? holding->last_record() : std::nullopt;
     if (last && !includes(holding->state.vote().mark().last_run(), *last)) {
       raise(holding->state.session());
@@ -44,15 +44,15 @@ void Lookout::find_strays() {
 }
 
 // Says whether the alert is still wanted.
-bool Lookout::send(const std::string& session, Alert& alert) {
-  const ManifestRead* read = shop_.cache.find(session);
-  if (!shop_.store.sessions().contains(session)) return false;
-  if (!read || !read->manifest || shop_.now() < alert.next_try) return true;
-  const std::optional<NodeId> steward = steward_of(*read->manifest, shop_.membership);
+bool DamageReporter::send(const std::string& session, Alert& alert) {
+  const ManifestRead* read = ctx_.cache.find(session);
+  if (!ctx_.store.sessions().contains(session)) return false;
+  if (!read || !read->manifest || ctx_.now() < alert.next_try) return true;
+  const std::optional<NodeId> steward = steward_of(*read->manifest, ctx_.membership);
   if (!steward) return true;
-  Peer& peer = shop_.peer(*steward);
+  Peer& peer = ctx_.peer(*steward);
   if (alert.tries > 0) peer.tell(hint_of(read->manifest->name(), *read));
-  alert.next_try = shop_.now() + kTick * (1 << std::min(alert.tries++, kMaxDoublings));
+  alert.next_try = ctx_.now() + kTick * (1 << std::min(alert.tries++, kMaxDoublings));
   wire::Request request;
   request.mutable_alert()->set_session(session);
   request.mutable_alert()->set_look(alert.look);

@@ -9,11 +9,11 @@
 
 namespace shardkeep::repair {
 
-class Lookout {
+class DamageReporter {
  public:
-  explicit Lookout(Workshop& shop);
+  explicit DamageReporter(RepairContext& ctx);
 
-  void on_put(HoldingKey key) { last_put_[key] = shop_.now(); }
+  void on_put(HoldingKey key) { last_put_[key] = ctx_.now(); }
   // Makes sure that the session's new steward knows, in case it has missed a hint.
   void hand_over(const std::string& session) { alerts_[session]; }
 
@@ -27,10 +27,10 @@ class Lookout {
 
   void tick();
   void raise(const std::string& session);
-  void find_strays();
+  void find_orphans();
   bool send(const std::string& session, Alert& alert);
 
-  Workshop& shop_;
+  RepairContext& ctx_;
   std::map<HoldingKey, Time> last_put_;
   std::map<std::string, Alert> alerts_;  // Only of sessions that are held here.
   Pending timer_;

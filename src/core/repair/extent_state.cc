@@ -8,16 +8,16 @@
 
 namespace shardkeep::repair {
 
-ExtentState::ExtentState(const Health& health, const ExtentStock& stock, const wire::Mark& mark,
-                         const BlockTable& blocks)
-    : extent(stock.extent),
-      stock(stock),
+ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
+                         const wire::Mark& mark, const BlockTable& blocks)
+    : extent(contents.extent),
+      contents(contents),
       blocks(blocks),
       id{extent.id()},
       is_open(!extent.mark().closed()),
       mark(mark) {
   for (int slot = 0; slot < width(); ++slot) {
-    const auto& [holder, incoming] = stock.slots[slot];
+    const auto& [holder, incoming] = contents.slots[slot];
     silent[slot] = holder.is_silent() || (incoming && incoming->is_silent());
     staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
   }
@@ -46,8 +46,8 @@ void ExtentState::add(const ListedRecord& record) {
   if (live->missing() > 0) incoming_could_add |= ~record.incoming.fragment;
 }
 
-bool ExtentState::needs_the_silent() const {
-  return stock.from + logged < length_of(mark) || silent_may_have_a_lost_block;
+bool ExtentState::needs_silent_nodes() const {
+  return contents.from + logged < length_of(mark) || silent_may_have_a_lost_block;
 }
 
 std::optional<LiveRecord> ExtentState::if_live(const ListedRecord& record) const {

@@ -1,5 +1,6 @@
-// One extent as a census found it: the facts from which an agenda is drawn up. They are gathered
-// record by record, so that deciding what to do with the slots needs no loop over the records.
+// One extent as an inventory found it: the facts from which a repair plan is drawn up. They are
+// gathered record by record, so that deciding what to do with the slots needs no loop over the
+// records.
 #pragma once
 
 #include "core/repair/block_table.h"
@@ -17,14 +18,14 @@ struct LiveRecord : ListedRecord {
 };
 
 struct ExtentState {
-  // `mark` was chosen before the census began, and `blocks` is at that mark or a later one.
-  ExtentState(const Health& health, const ExtentStock& stock, const wire::Mark& mark,
+  // `mark` was chosen before the inventory began, and `blocks` is at that mark or a later one.
+  ExtentState(const Health& health, const ExtentInventory& contents, const wire::Mark& mark,
               const BlockTable& blocks);
-  // Is called once for each record of the stock.
+  // Is called once for each record of the inventory.
   void add(const ListedRecord& record);
 
   const wire::Extent& extent;
-  const ExtentStock& stock;
+  const ExtentInventory& contents;
   const BlockTable& blocks;
   const ExtentId id;
   const bool is_open;
@@ -44,12 +45,12 @@ struct ExtentState {
   ListedRecord::Slots incoming_lack;
   SlotMask incoming_could_add;  // It lacks its fragment of a short block that can be read.
 
-  bool includes(RecordId record) const { return stock.runs.includes(mark, record); }
+  bool includes(RecordId record) const { return contents.runs.includes(mark, record); }
   int width() const { return extent.slots_size(); }
   int k() const { return static_cast<int>(extent.code().k()); }
-  bool is_whole_census() const { return stock.from == 0; }
+  bool is_whole_inventory() const { return contents.from == 0; }
   // Whether something is lost that silent nodes may still have enough of.
-  bool needs_the_silent() const;
+  bool needs_silent_nodes() const;
   // Empty unless the record, which is in the log, is the latest for its block.
   std::optional<LiveRecord> if_live(const ListedRecord& record) const;
 };

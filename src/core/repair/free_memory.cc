@@ -3,17 +3,17 @@
 namespace shardkeep::repair {
 namespace {
 
-constexpr Duration kPatience = 500ms;
+constexpr Duration kPingTimeout = 500ms;
 
-class AskForRoom : public Operation {
+class AskFreeMemory : public Operation {
  public:
-  AskForRoom(Workshop& shop, const std::set<NodeId>& nodes,
-             std::function<void(const FreeBytes&)> done)
-      : clock_(shop.runtime.clock), done_(std::move(done)) {
+  AskFreeMemory(RepairContext& ctx, const std::set<NodeId>& nodes,
+                std::function<void(const FreeBytes&)> done)
+      : clock_(ctx.runtime.clock), done_(std::move(done)) {
     wire::Request ping;
     ping.mutable_ping();
     for (const NodeId node : nodes) {
-      calls_[node] = shop.peer(node).call(ping, [this, node](const wire::Reply& reply) {
+      calls_[node] = ctx.peer(node).call(ping, [this, node](const wire::Reply& reply) {
         if (reply.status() == wire::Reply::OK) {
           room_[node] = {reply.free_bytes(), reply.largest_free_bytes()};
         }
@@ -21,7 +21,7 @@ class AskForRoom : public Operation {
         if (calls_.empty()) end_after({});
       });
     }
-    end_after(calls_.empty() ? Duration{} : kPatience);
+    end_after(calls_.empty() ? Duration{} : kPingTimeout);
   }
 
  private:
@@ -41,9 +41,9 @@ class AskForRoom : public Operation {
 
 }  // namespace
 
-Pending ask_for_room(Workshop& shop, const std::set<NodeId>& nodes,
-                     std::function<void(const FreeBytes&)> done) {
-  return std::make_unique<AskForRoom>(shop, nodes, std::move(done));
+Pending ask_free_memory(RepairContext& ctx, const std::set<NodeId>& nodes,
+                        std::function<void(const FreeBytes&)> done) {
+  return std::make_unique<AskFreeMemory>(ctx, nodes, std::move(done));
 }
 
 }  // namespace shardkeep::repair

@@ -14,7 +14,7 @@ struct Room {
 using FreeBytes = std::map<NodeId, Room>;
 
 // Pings the nodes for their free memory. Those that do not answer soon are left out.
-[[nodiscard]] Pending ask_for_room(Workshop& shop, const std::set<NodeId>& nodes,
-                                   std::function<void(const FreeBytes&)> done);
+[[nodiscard]] Pending ask_free_memory(RepairContext& ctx, const std::set<NodeId>& nodes,
+                                      std::function<void(const FreeBytes&)> done);
 
 }  // namespace shardkeep::repair

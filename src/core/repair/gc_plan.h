@@ -7,8 +7,8 @@
 
 namespace shardkeep::repair {
 
-// For the records of one step: sends the releases, adds surpluses to the orders, and notes strays.
-void tidy(Workshop& shop, const Findings& findings, const ExtentState& state, const Step& step,
-          Agenda& agenda, Orders& orders);
+// For the records of one step: sends the releases, adds surpluses to the orders, and notes orphans.
+void tidy(RepairContext& ctx, const ScanResult& scan, const ExtentState& state, const Step& step,
+          RepairPlan& plan, TaskList& task_list);
 
 }  // namespace shardkeep::repair

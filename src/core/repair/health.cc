@@ -26,27 +26,28 @@ Health::Health(Runtime runtime, Catalog& catalog, Membership& membership,
       catalog_(catalog),
       membership_(membership),
       on_change_(std::move(on_change)),
-      topology_(membership.roster()),
+      topology_(membership.member_list()),
       subscription_(
           membership.on_member_change([this](const KnownMember& member) { on_member(member); })) {}
 
 void Health::on_member(const KnownMember& member) {
   if (member.replaced) {
-    outages_[member.id()] = {now(), Cause::kNoWayBack};
+    outages_[member.id()] = {now(), Cause::kPermanent};
   } else if (member.up) {
     outages_.erase(member.id());
   } else {
     outages_.try_emplace(member.id(),
                          Outage{.since = now(), .registered_at = member.rumour.registered_at()});
   }
-  shunned_until_.erase(member.id());
+  banned_until_.erase(member.id());
   changed_.insert(member.id());
   settle_soon();
 }
 
 void Health::settle_soon() {
   if (step_) return;
-  const Duration pause = runtime_.random.around(news_spread(membership_.roster().by_name().size()));
+  const Duration pause =
+      runtime_.random.around(failure_batch_delay(membership_.member_list().by_name().size()));
   step_ = runtime_.clock.after(kBatchFor + pause, [this] { find_causes(); });
 }
 
@@ -109,7 +110,7 @@ void Health::give_up_on_racks() {
   }
   if (failed_racks < kSeveralRacks) return;
   for (const NodeId node : in_failed_racks) {
-    if (std::exchange(outages_.at(node).cause, Cause::kNoWayBack) != Cause::kNoWayBack) {
+    if (std::exchange(outages_.at(node).cause, Cause::kPermanent) != Cause::kPermanent) {
       changed_.insert(node);
     }
   }
@@ -120,7 +121,7 @@ bool Health::is_recent(const Outage& outage) const {
 }
 
 bool Health::is_too_many(size_t nodes, size_t one_in) const {
-  return nodes * one_in > membership_.roster().by_name().size();
+  return nodes * one_in > membership_.member_list().by_name().size();
 }
 
 std::optional<Time> Health::grace_ends(NodeId node, int margin) {
@@ -132,7 +133,7 @@ std::optional<Time> Health::grace_ends(NodeId node, int margin) {
   if (outage.cause == Cause::kCleanStop) return outage.since + kGraceAfterCleanStop;
   // More likely it is this node that is cut off.
   if (most_seem_down_) return outage.since + kGraceWithMarginToSpare;
-  if (outage.cause == Cause::kNoWayBack || margin <= 0) return outage.since;
+  if (outage.cause == Cause::kPermanent || margin <= 0) return outage.since;
   return outage.since + (margin == 1 ? kGrace : kGraceWithMarginToSpare);
 }
 
@@ -195,26 +196,26 @@ Fitness Health::fitness(NodeId node) const {
   return penalty_of(node) >= kPoorPenalty ? Fitness::kPoor : Fitness::kGood;
 }
 
-void Health::shun(NodeId node) {
-  if (membership_.find(node)) shunned_until_[node] = now() + kShunnedFor;
+void Health::ban(NodeId node) {
+  if (membership_.find(node)) banned_until_[node] = now() + kBannedFor;
 }
 
-bool Health::is_shunned(NodeId node) const {
-  const auto found = shunned_until_.find(node);
-  return found != shunned_until_.end() && now() < found->second;
+bool Health::is_banned(NodeId node) const {
+  const auto found = banned_until_.find(node);
+  return found != banned_until_.end() && now() < found->second;
 }
 
 Fitness Health::fitness_for_repair(NodeId node) const {
-  return membership_.is_up(node) && !is_shunned(node) ? fitness(node) : Fitness::kOut;
+  return membership_.is_up(node) && !is_banned(node) ? fitness(node) : Fitness::kOut;
 }
 
 bool Health::has_racks_for_an_extent() {
-  const StandingOf standing = [this](const Rack&, NodeId node) {
+  const FitnessOf standing = [this](const Rack&, NodeId node) {
     return membership_.is_up(node) ? fitness(node) : Fitness::kOut;
   };
   const auto topology = topology_.get();
   const auto usable = std::ranges::count_if(topology->racks(), [&](const Rack& rack) {
-    return best_standing(rack, standing) != Fitness::kOut;
+    return best_fitness(rack, standing) != Fitness::kOut;
   });
   return usable >= fewest_racks(membership_.settings());
 }

@@ -23,7 +23,7 @@ class Health {
   static constexpr Duration kPenaltyHalfLife = 5min;
   static constexpr double kPoorPenalty = 0.5;
   static constexpr double kFlappingPenalty = 2.5;
-  static constexpr Duration kShunnedFor = 20s;
+  static constexpr Duration kBannedFor = 20s;
 
   // `on_change` gets the nodes about which something here may have changed, a batch at a time.
   Health(Runtime runtime, Catalog& catalog, Membership& membership,
@@ -46,8 +46,8 @@ class Health {
   void hear(const wire::Penalty& penalty);
 
   // It was full, or did not answer, when repair wanted to use it.
-  void shun(NodeId node);
-  bool is_shunned(NodeId node) const;
+  void ban(NodeId node);
+  bool is_banned(NodeId node) const;
   // For incoming holders.
   Fitness fitness_for_repair(NodeId node) const;
 
@@ -59,7 +59,7 @@ class Health {
     kNotKnownYet,
     kCleanStop,
     kSudden,
-    kNoWayBack,  // It went with several racks, or another node has taken its place.
+    kPermanent,  // It went with several racks, or another node has taken its place.
   };
   struct Outage {
     Time since;
@@ -90,7 +90,7 @@ class Health {
   TopologyCache topology_;
   std::map<NodeId, Outage> outages_;
   std::map<NodeId, Penalty> penalties_;
-  std::map<NodeId, Time> shunned_until_;
+  std::map<NodeId, Time> banned_until_;
   std::set<NodeId> changed_;
   bool most_seem_down_ = false;
   bool many_flap_ = false;

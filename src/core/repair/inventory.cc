@@ -12,8 +12,8 @@ constexpr Duration kTick = 50ms;
 // The listings of a long session, all at once, would hold up this node's reads for milliseconds.
 constexpr Duration kBetweenExtents = 1ms;
 // How long a node may be silent, if the member list has it as down and if it does not.
-constexpr Duration kPatienceWithTheDown = 500ms;
-constexpr Duration kPatience = 2s;
+constexpr Duration kListTimeoutWhenDown = 500ms;
+constexpr Duration kListTimeout = 2s;
 
 bool comes_before(const ListedRecord& record, RecordId id) { return record.id < id; }
 
@@ -29,43 +29,42 @@ ListedRecord keep(wire::RecordHeader& header, google::protobuf::Arena& arena) {
   return record;
 }
 
-class TakeCensus : public Operation {
+class TakeInventory : public Operation {
  public:
-  TakeCensus(Workshop& shop, const wire::Manifest& manifest, const Scope& scope, uint64_t stamp,
-             std::set<NodeId>& silent, std::function<void(Census)> done)
-      : shop_(shop), stamp_(stamp), silent_(silent), passed_over_(silent), done_(std::move(done)) {
+  TakeInventory(RepairContext& ctx, const wire::Manifest& manifest, const InventoryScope& scope,
+                uint64_t stamp, std::set<NodeId>& silent, std::function<void(Inventory)> done)
+      : ctx_(ctx), stamp_(stamp), silent_(silent), passed_over_(silent), done_(std::move(done)) {
     google::protobuf::ArenaOptions options;
     options.max_block_size = 64 * kKiB;
-    census_.headers = std::make_unique<google::protobuf::Arena>(options);
+    inventory_.headers = std::make_unique<google::protobuf::Arena>(options);
     for (const wire::Extent& extent : manifest.extents()) {
       const auto from = scope.find(ExtentId{extent.id()});
-      if (from != scope.end()) census_.extents.emplace_back(extent, from->second);
+      if (from != scope.end()) inventory_.extents.emplace_back(extent, from->second);
     }
-    unasked_ = census_.extents.size();
+    unasked_ = inventory_.extents.size();
     if (unasked_ > 0) ask_about_the_next(manifest);
     tick_after(is_complete() ? Duration{} : kTick);
   }
 
  private:
-  struct Question {
-    ExtentStock& extent;
-    Stock& stock;
+  struct ListRequest {
+    ExtentInventory& extent;
+    NodeInventory& contents;
     Duration waited{};
     Pending call;
   };
-  using QuestionAt = std::list<Question>::iterator;
+  using QuestionAt = std::list<ListRequest>::iterator;
 
   void ask_about_the_next(const wire::Manifest& manifest) {
-    ask_about(manifest, census_.extents[--unasked_]);
+    ask_about(manifest, inventory_.extents[--unasked_]);
     if (is_complete()) tick_after({});
     if (unasked_ == 0) return;
-    pause_ =
-        shop_.runtime.clock.after(kBetweenExtents, [&, this] { ask_about_the_next(manifest); });
+    pause_ = ctx_.runtime.clock.after(kBetweenExtents, [&, this] { ask_about_the_next(manifest); });
   }
 
   bool is_complete() const { return questions_.empty() && unasked_ == 0; }
 
-  void ask_about(const wire::Manifest& manifest, ExtentStock& extent) {
+  void ask_about(const wire::Manifest& manifest, ExtentInventory& extent) {
     for (auto& [holder, incoming] : extent.slots) {
       if (!passed_over_.contains(holder.node)) list(add(extent, holder), extent.from);
       if (!incoming || passed_over_.contains(incoming->node)) continue;
@@ -74,20 +73,20 @@ class TakeCensus : public Operation {
       call(question, adopt_request(manifest, extent.extent, holder.slot),
            [=, this](const wire::Reply& reply) {
              if (reply.status() == wire::Reply::OK) return list(question, question->extent.from);
-             if (reply.status() == wire::Reply::FULL) shop_.health.shun(question->stock.node);
-             close(question, reply.status() == wire::Reply::FULL ? Stock::Answer::kEmpty
-                                                                 : Stock::Answer::kSilent);
+             if (reply.status() == wire::Reply::FULL) ctx_.health.ban(question->contents.node);
+             close(question, reply.status() == wire::Reply::FULL ? NodeInventory::Answer::kEmpty
+                                                                 : NodeInventory::Answer::kSilent);
            });
     }
   }
 
-  QuestionAt add(ExtentStock& extent, Stock& stock) {
-    return questions_.insert(questions_.end(), {extent, stock});
+  QuestionAt add(ExtentInventory& extent, NodeInventory& contents) {
+    return questions_.insert(questions_.end(), {extent, contents});
   }
 
   void call(QuestionAt question, const wire::Request& request, ReplyHandler on_reply) {
     question->waited = {};
-    question->call = shop_.peer(question->stock.node).call(request, std::move(on_reply));
+    question->call = ctx_.peer(question->contents.node).call(request, std::move(on_reply));
   }
 
   void list(QuestionAt question, uint32_t from) {
@@ -95,55 +94,56 @@ class TakeCensus : public Operation {
     request.set_priority(wire::PACED);
     wire::List& list = *request.mutable_list();
     list.mutable_slot()->set_extent(question->extent.extent.id());
-    list.mutable_slot()->set_slot(question->stock.slot);
+    list.mutable_slot()->set_slot(question->contents.slot);
     list.set_from(from);
     list.set_stamp(stamp_);
     call(question, request, [=, this](wire::Reply& reply) {
-      if (reply.status() == wire::Reply::NO_SLOT) return close(question, Stock::Answer::kEmpty);
-      if (reply.status() != wire::Reply::OK) return close(question, Stock::Answer::kSilent);
-      question->stock.incarnation = Incarnation{reply.listing().incarnation()};
-      question->extent.add(question->stock, *reply.mutable_listing(), *census_.headers);
+      if (reply.status() == wire::Reply::NO_SLOT)
+        return close(question, NodeInventory::Answer::kEmpty);
+      if (reply.status() != wire::Reply::OK) return close(question, NodeInventory::Answer::kSilent);
+      question->contents.incarnation = Incarnation{reply.listing().incarnation()};
+      question->extent.add(question->contents, *reply.mutable_listing(), *inventory_.headers);
       const uint32_t next = reply.listing().next();
-      next > from ? this->list(question, next) : close(question, Stock::Answer::kListed);
+      next > from ? this->list(question, next) : close(question, NodeInventory::Answer::kListed);
     });
   }
 
-  void close(QuestionAt question, Stock::Answer answer) {
-    question->extent.conclude(question->stock, answer);
-    if (answer == Stock::Answer::kSilent) silent_.insert(question->stock.node);
+  void close(QuestionAt question, NodeInventory::Answer answer) {
+    question->extent.conclude(question->contents, answer);
+    if (answer == NodeInventory::Answer::kSilent) silent_.insert(question->contents.node);
     questions_.erase(question);
     if (is_complete()) tick_after({});
   }
 
   // Time is counted in ticks, so a pause of this process does not pass for the holders' silence.
   void tick_after(Duration delay) {
-    timer_ = shop_.runtime.clock.after(delay, [this] {
+    timer_ = ctx_.runtime.clock.after(delay, [this] {
       for (auto next = questions_.begin(); next != questions_.end();) {
         const QuestionAt question = next++;
         question->waited += kTick;
-        if (is_overdue(*question)) close(question, Stock::Answer::kSilent);
+        if (is_overdue(*question)) close(question, NodeInventory::Answer::kSilent);
       }
       if (!is_complete()) return tick_after(kTick);
       timer_ = nullptr;
-      finish(done_, std::move(census_));
+      finish(done_, std::move(inventory_));
     });
   }
 
   // A node that is down and has long owed us another answer is not waited for again.
-  bool is_overdue(const Question& question) const {
-    const NodeId node = question.stock.node;
-    if (shop_.membership.is_up(node)) return question.waited >= kPatience;
-    return std::max(question.waited, shop_.peer(node).silence(shop_.now())) >= kPatienceWithTheDown;
+  bool is_overdue(const ListRequest& question) const {
+    const NodeId node = question.contents.node;
+    if (ctx_.membership.is_up(node)) return question.waited >= kListTimeout;
+    return std::max(question.waited, ctx_.peer(node).silence(ctx_.now())) >= kListTimeoutWhenDown;
   }
 
-  Workshop& shop_;
+  RepairContext& ctx_;
   const uint64_t stamp_;
   std::set<NodeId>& silent_;
   const std::set<NodeId> passed_over_;
-  std::function<void(Census)> done_;
-  Census census_;
+  std::function<void(Inventory)> done_;
+  Inventory inventory_;
   size_t unasked_ = 0;  // So many of the first extents.
-  std::list<Question> questions_;
+  std::list<ListRequest> questions_;
   Pending timer_;
   Pending pause_;
 };
@@ -155,18 +155,18 @@ void ListedRecord::copy_header_to(wire::RecordHeader& whole) const {
   if (!name.empty()) whole.mutable_block()->set_name(std::string(name));
 }
 
-ExtentStock::ExtentStock(const wire::Extent& extent, uint32_t from)
+ExtentInventory::ExtentInventory(const wire::Extent& extent, uint32_t from)
     : extent(extent), from(from), slots(extent.slots_size()) {
   for (int slot = 0; slot < extent.slots_size(); ++slot) {
     const wire::Slot& named = extent.slots(slot);
     slots[slot].holder = {NodeId{named.holder().node()}, slot};
     if (!named.has_incoming()) continue;
-    slots[slot].incoming = Stock{NodeId{named.incoming().node()}, slot, true};
+    slots[slot].incoming = NodeInventory{NodeId{named.incoming().node()}, slot, true};
     if (named.reversed()) std::swap(slots[slot].holder.node, slots[slot].incoming->node);
   }
 }
 
-ListedRecord ExtentStock::at(size_t index) const {
+ListedRecord ExtentInventory::at(size_t index) const {
   const auto only = [](ListedRecord::Slots slots, SlotMask listed) {
     return ListedRecord::Slots{slots.header & listed, slots.fragment & listed};
   };
@@ -175,7 +175,7 @@ ListedRecord ExtentStock::at(size_t index) const {
           only(record.incoming, listed_incoming_)};
 }
 
-std::optional<ListedRecord> ExtentStock::find(RecordId id) const {
+std::optional<ListedRecord> ExtentInventory::find(RecordId id) const {
   const auto found = std::lower_bound(records_.begin(), records_.end(), id, comes_before);
   if (found == records_.end() || found->id != id) return std::nullopt;
   return at(found - records_.begin());
@@ -183,7 +183,8 @@ std::optional<ListedRecord> ExtentStock::find(RecordId id) const {
 
 // All slots list nearly the same records in the same order, so there is rarely a need to search,
 // and new records belong at the end or near it.
-void ExtentStock::add(const Stock& stock, wire::Listing& page, google::protobuf::Arena& headers) {
+void ExtentInventory::add(const NodeInventory& contents, wire::Listing& page,
+                          google::protobuf::Arena& headers) {
   std::vector<ListedRecord> added;
   auto next = records_.begin();
   std::optional<RecordId> last;
@@ -198,9 +199,9 @@ void ExtentStock::add(const Stock& stock, wire::Listing& page, google::protobuf:
     const bool is_known = next != records_.end() && next->id == id;
     if (!is_known) added.push_back(keep(*entry.mutable_header(), headers));
     ListedRecord& record = is_known ? *next++ : added.back();
-    ListedRecord::Slots& side = stock.is_incoming ? record.incoming : record.holders;
-    side.header.set(stock.slot);
-    side.fragment.set(stock.slot, entry.held());
+    ListedRecord::Slots& side = contents.is_incoming ? record.incoming : record.holders;
+    side.header.set(contents.slot);
+    side.fragment.set(contents.slot, entry.held());
   }
   if (added.empty()) return;
   const auto first_added = records_.insert(records_.end(), added.begin(), added.end());
@@ -209,21 +210,23 @@ void ExtentStock::add(const Stock& stock, wire::Listing& page, google::protobuf:
                      [](const ListedRecord& a, const ListedRecord& b) { return a.id < b.id; });
 }
 
-void ExtentStock::conclude(Stock& stock, Stock::Answer answer) {
-  stock.answer = answer;
-  (stock.is_incoming ? listed_incoming_ : listed_holders_).set(stock.slot, stock.is_listed());
+void ExtentInventory::conclude(NodeInventory& contents, NodeInventory::Answer answer) {
+  contents.answer = answer;
+  (contents.is_incoming ? listed_incoming_ : listed_holders_)
+      .set(contents.slot, contents.is_listed());
 }
 
-std::vector<size_t> Census::sizes() const {
+std::vector<size_t> Inventory::sizes() const {
   std::vector<size_t> sizes;
   sizes.reserve(extents.size());
-  for (const ExtentStock& stock : extents) sizes.push_back(stock.size());
+  for (const ExtentInventory& contents : extents) sizes.push_back(contents.size());
   return sizes;
 }
 
-Pending take_census(Workshop& shop, const wire::Manifest& manifest, const Scope& scope,
-                    uint64_t stamp, std::set<NodeId>& silent, std::function<void(Census)> done) {
-  return std::make_unique<TakeCensus>(shop, manifest, scope, stamp, silent, std::move(done));
+Pending take_inventory(RepairContext& ctx, const wire::Manifest& manifest,
+                       const InventoryScope& scope, uint64_t stamp, std::set<NodeId>& silent,
+                       std::function<void(Inventory)> done) {
+  return std::make_unique<TakeInventory>(ctx, manifest, scope, stamp, silent, std::move(done));
 }
 
 wire::Slot unreversed(wire::Slot slot) {

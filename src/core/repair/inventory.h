@@ -1,5 +1,6 @@
-// Asks every holder of some extents what it has. Unlike a reader's survey, it waits for all of
-// them, and keeps their answers apart. It is also the steward's own probe of those that seem down.
+// Asks every holder of some extents what it has. Unlike a reader's header lister, it waits for all
+// of them, and keeps their answers apart. It is also the steward's own probe of those that seem
+// down.
 #pragma once
 
 #include <google/protobuf/arena.h>
@@ -17,7 +18,7 @@
 
 namespace shardkeep::repair {
 
-// One record, and the slots that listed it. It owns nothing, so a census is cheap to destroy.
+// One record, and the slots that listed it. It owns nothing, so an inventory is cheap to destroy.
 struct ListedRecord {
   struct Slots {
     SlotMask header;
@@ -37,7 +38,7 @@ struct ListedRecord {
 };
 
 // One node's part in one slot.
-struct Stock {
+struct NodeInventory {
   enum class Answer : uint8_t { kSilent, kEmpty, kListed };
 
   NodeId node{};
@@ -58,18 +59,18 @@ struct Stock {
 };
 
 // The old holder and the new one, even if the slot is `reversed`.
-struct SlotStock {
-  Stock holder;
-  std::optional<Stock> incoming;
+struct SlotInventory {
+  NodeInventory holder;
+  std::optional<NodeInventory> incoming;
 };
 
-class ExtentStock {
+class ExtentInventory {
  public:
-  ExtentStock(const wire::Extent& extent, uint32_t from);
+  ExtentInventory(const wire::Extent& extent, uint32_t from);
 
   const wire::Extent& extent;
   const uint32_t from;  // Earlier records were not asked about.
-  std::vector<SlotStock> slots;
+  std::vector<SlotInventory> slots;
   Runs runs;  // By the links in the listed headers.
 
   // All records that anyone has, in the log or not, are numbered in the order of their ids. A node
@@ -78,8 +79,8 @@ class ExtentStock {
   ListedRecord at(size_t index) const;
   std::optional<ListedRecord> find(RecordId id) const;
 
-  void add(const Stock& stock, wire::Listing& page, google::protobuf::Arena& headers);
-  void conclude(Stock& stock, Stock::Answer answer);
+  void add(const NodeInventory& contents, wire::Listing& page, google::protobuf::Arena& headers);
+  void conclude(NodeInventory& contents, NodeInventory::Answer answer);
 
  private:
   using Blocks = boost::container::deque_options_t<boost::container::block_size<64>>;
@@ -89,8 +90,8 @@ class ExtentStock {
   SlotMask listed_incoming_;
 };
 
-struct Census {
-  std::vector<ExtentStock> extents;  // In the manifest's order.
+struct Inventory {
+  std::vector<ExtentInventory> extents;  // In the manifest's order.
   std::unique_ptr<google::protobuf::Arena> headers;
 
   // The number of records of each extent, as `in_steps` takes them.
@@ -98,14 +99,14 @@ struct Census {
 };
 
 // The first record to ask about, in each extent that is to be asked about at all.
-using Scope = std::map<ExtentId, uint32_t>;
+using InventoryScope = std::map<ExtentId, uint32_t>;
 
 // The slots remember the stamp, unless it is 0: see trim.h. Nodes in `silent` are not asked, and
-// those that do not answer are added, so that a series of censuses waits for each only once. The
-// manifest must outlive the census.
-[[nodiscard]] Pending take_census(Workshop& shop, const wire::Manifest& manifest,
-                                  const Scope& scope, uint64_t stamp, std::set<NodeId>& silent,
-                                  std::function<void(Census)> done);
+// those that do not answer are added, so that a series of inventories waits for each only once. The
+// manifest must outlive the inventory.
+[[nodiscard]] Pending take_inventory(RepairContext& ctx, const wire::Manifest& manifest,
+                                     const InventoryScope& scope, uint64_t stamp,
+                                     std::set<NodeId>& silent, std::function<void(Inventory)> done);
 
 wire::Slot unreversed(wire::Slot slot);
 

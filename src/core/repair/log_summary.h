@@ -25,24 +25,26 @@ struct LogSummary {
 // An extent's final mark, or `open` if it has none yet.
 const wire::Mark& mark_of(const wire::Extent& extent, const wire::Mark& open);
 
-// Learns the extents of a census, which are older than all that the summary knows.
-[[nodiscard]] Pending learn_older(Workshop& shop, LogSummary& summary, const Census& census,
-                                  const wire::Mark& open, std::function<void()> done);
+// Learns the extents of an inventory, which are older than all that the summary knows.
+[[nodiscard]] Pending learn_older(RepairContext& ctx, LogSummary& summary,
+                                  const Inventory& inventory, const wire::Mark& open,
+                                  std::function<void()> done);
 
 // Learns an extent's records from number `from` on, which are newer than all that the summary
 // knows. It ends with false if one is missing, and the summary is then of no more use.
-[[nodiscard]] Pending learn_newer(Workshop& shop, LogSummary& summary, const ExtentStock& stock,
-                                  const wire::Mark& mark, uint32_t from,
-                                  std::function<void(bool)> done);
+[[nodiscard]] Pending learn_newer(RepairContext& ctx, LogSummary& summary,
+                                  const ExtentInventory& contents, const wire::Mark& mark,
+                                  uint32_t from, std::function<void(bool)> done);
 
 // Finds the end of the log again, starting from `view`, and learns what has been written since the
 // summary's end. It ends with the view that it has reached. After an error the summary is of no
 // more use.
-[[nodiscard]] Pending learn_up_to_now(Workshop& shop, LogSummary& summary, wire::SessionView view,
-                                      std::set<NodeId>& silent, Callback<wire::SessionView> done);
+[[nodiscard]] Pending learn_up_to_now(RepairContext& ctx, LogSummary& summary,
+                                      wire::SessionView view, std::set<NodeId>& silent,
+                                      Callback<wire::SessionView> done);
 
 // How long a steward tries to find the end of a log.
-inline constexpr Duration kPatienceWithTheEnd = 4s;
+inline constexpr Duration kTheEndTimeout = 4s;
 
 // The error of a look that has to begin again.
 Error outdated();

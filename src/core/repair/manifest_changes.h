@@ -7,26 +7,26 @@
 namespace shardkeep::repair {
 
 // Picks the incoming holders, and makes all the changes in one swap (R13).
-[[nodiscard]] Pending change_slots(Workshop& shop, wire::Manifest manifest,
+[[nodiscard]] Pending change_slots(RepairContext& ctx, wire::Manifest manifest,
                                    std::vector<SlotChange> changes, Callback<Ok> done);
 
 // Gives each extent of `before` its slots from `after`, unless somebody has changed them since.
-[[nodiscard]] Pending swap_slots(Workshop& shop, const wire::Manifest& before,
+[[nodiscard]] Pending swap_slots(RepairContext& ctx, const wire::Manifest& before,
                                  const wire::Manifest& after, Callback<Ok> done);
 
 bool have_same_slots(const wire::Extent& a, const wire::Extent& b);
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random);
 
 // Reserves a successor, closes the view's open extent and seals it (R6).
-[[nodiscard]] Pending roll(Workshop& shop, wire::SessionView view, const std::vector<NodeId>& avoid,
-                           Callback<Ok> done);
+[[nodiscard]] Pending roll(RepairContext& ctx, wire::SessionView view,
+                           const std::vector<NodeId>& avoid, Callback<Ok> done);
 
 // Deletes the session unless it has been used since the mark `idle`.
-[[nodiscard]] Pending expire(Workshop& shop, wire::SessionView view, wire::Mark idle,
+[[nodiscard]] Pending expire(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
                              Callback<Ok> done);
 
 // From the cache's form of a manifest to a client's, and back.
-wire::SessionView view_of(const Workshop& shop, const ManifestRead& read);
-void learn(Workshop& shop, const wire::SessionView& view);
+wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read);
+void learn(RepairContext& ctx, const wire::SessionView& view);
 
 }  // namespace shardkeep::repair

@@ -46,24 +46,24 @@ bool has_a_voter_up(const wire::Extent& open, const Membership& membership) {
 
 }  // namespace
 
-OrphanSweeper::OrphanSweeper(Workshop& shop, Catalog& catalog) : shop_(shop), catalog_(catalog) {
+OrphanSweeper::OrphanSweeper(RepairContext& ctx, Catalog& catalog) : ctx_(ctx), catalog_(catalog) {
   then(&OrphanSweeper::begin_sweep, kPauseBetweenSweeps);
 }
 
 void OrphanSweeper::then(Step step, Duration pause) {
-  step_ = shop_.runtime.clock.after(pause, [this, step] { (this->*step)(); });
+  step_ = ctx_.runtime.clock.after(pause, [this, step] { (this->*step)(); });
 }
 
 // A node that is cut off sees itself as the first that is up, and every session as lost. So it must
 // also see most members up.
 bool OrphanSweeper::is_our_job() const {
-  if (!shop_.membership.ready()) return false;
+  if (!ctx_.membership.ready()) return false;
   size_t members = 0;
   size_t up = 0;
-  for (const auto& [name, known] : shop_.membership.roster().by_name()) {
+  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
     if (known.replaced) continue;
     ++members;
-    if (known.up && ++up == 1 && known.id() != shop_.self()) return false;
+    if (known.up && ++up == 1 && known.id() != ctx_.self()) return false;
   }
   return 2 * up > members;
 }
@@ -75,14 +75,14 @@ void OrphanSweeper::begin_sweep() {
   }
   listed_up_to_.clear();
   if (!std::exchange(met_a_ttl_, false)) return list_names();
-  step_ = read_registered_nodes(catalog_, shop_.membership, [this](auto registered) {
+  step_ = read_registered_nodes(catalog_, ctx_.membership, [this](auto registered) {
     if (registered) registered_ = *std::move(registered);
     list_names();
   });
 }
 
 void OrphanSweeper::list_names() {
-  step_ = shop_.manifests.list("", listed_up_to_, [this](const Result<wire::Names>& page) {
+  step_ = ctx_.manifests.list("", listed_up_to_, [this](const Result<wire::Names>& page) {
     if (!page) return then(&OrphanSweeper::list_names, kPauseBetweenSweeps);
     names_.assign(page->names().begin(), page->names().end());
     has_more_names_ = page->more() && !names_.empty();
@@ -101,7 +101,7 @@ void OrphanSweeper::read_manifests() {
   const auto last = names_.begin() + std::min<ptrdiff_t>(std::ssize(names_), kManifestsPerRead);
   const std::vector<std::string> names(names_.begin(), last);
   names_.erase(names_.begin(), last);
-  step_ = shop_.manifests.get_many(names, Consistency::kAnyCopy, [this](const auto& reads) {
+  step_ = ctx_.manifests.get_many(names, Consistency::kAnyCopy, [this](const auto& reads) {
     // These wait for the next sweep, so that one damaged manifest does not hide all after it.
     if (!reads) return then(&OrphanSweeper::read_manifests, kReplyTimeout);
     reads_.assign(reads->begin(), reads->end());
@@ -112,8 +112,8 @@ void OrphanSweeper::read_manifests() {
 void OrphanSweeper::end_sweep() {
   registered_.reset();
   read_ = {};
-  shop_.runtime.counters.add("repair.orphan_sweeps");
-  const auto members = std::ssize(shop_.membership.roster().by_name());
+  ctx_.runtime.counters.add("repair.orphan_sweeps");
+  const auto members = std::ssize(ctx_.membership.member_list().by_name());
   then(&OrphanSweeper::begin_sweep, kPauseBetweenSweeps + kPausePerMember * members);
 }
 
@@ -123,8 +123,7 @@ void OrphanSweeper::examine_next() {
     reads_.pop_front();
     if (!read_.manifest) continue;
     const wire::Extent& open = open_extent(manifest());
-    if (seems_to_have_a_majority(open, shop_.membership) &&
-        has_a_voter_up(open, shop_.membership)) {
+    if (seems_to_have_a_majority(open, ctx_.membership) && has_a_voter_up(open, ctx_.membership)) {
       suspects_.erase(manifest().name());
       continue;
     }
@@ -139,13 +138,13 @@ void OrphanSweeper::examine_next() {
 
 // The node whose turn it is may be one that has forgotten the session.
 void OrphanSweeper::find_steward() {
-  const std::optional<NodeId> steward = steward_of(manifest(), shop_.membership);
+  const std::optional<NodeId> steward = steward_of(manifest(), ctx_.membership);
   if (!steward) return on_steward(false);
   wire::Request request;
   request.mutable_alert()->set_session(manifest().name());
-  step_ = shop_.peer(*steward).call(
+  step_ = ctx_.peer(*steward).call(
       request, [this](const wire::Reply& reply) { on_steward(reply.status() == wire::Reply::OK); });
-  deadline_ = shop_.runtime.clock.after(kReplyTimeout, [this] { on_steward(false); });
+  deadline_ = ctx_.runtime.clock.after(kReplyTimeout, [this] { on_steward(false); });
 }
 
 void OrphanSweeper::on_steward(bool found) {
@@ -153,15 +152,14 @@ void OrphanSweeper::on_steward(bool found) {
   const wire::Extent& open = open_extent(manifest());
   // The manifest has the length only as of the last roll, and somebody must be paged in any case.
   suspect().lost_blocks = found ? 0 : std::max(open.mark().blocks(), 1U);
-  suspect().may_return = has_a_holder_down(manifest(), shop_.membership);
+  suspect().may_return = has_a_holder_down(manifest(), ctx_.membership);
 
   const std::optional<Duration> ttl = time_to_live(manifest());
   met_a_ttl_ |= ttl.has_value();
-  if (!ttl || !registered_ ||
-      (suspect().idle_since && shop_.now() < *suspect().idle_since + *ttl)) {
+  if (!ttl || !registered_ || (suspect().idle_since && ctx_.now() < *suspect().idle_since + *ttl)) {
     return examine_next();
   }
-  step_ = prove_total_loss(shop_, read_, *registered_, [this](bool proven) { on_proof(proven); });
+  step_ = prove_total_loss(ctx_, read_, *registered_, [this](bool proven) { on_proof(proven); });
 }
 
 // The first proof starts the time to live. The one at its end is for forgotten nodes, which may
@@ -169,7 +167,7 @@ void OrphanSweeper::on_steward(bool found) {
 void OrphanSweeper::on_proof(bool proven) {
   std::optional<Time>& idle_since = suspect().idle_since;
   if (proven && idle_since) return expire();
-  idle_since = proven ? std::optional(shop_.now()) : std::nullopt;
+  idle_since = proven ? std::optional(ctx_.now()) : std::nullopt;
   examine_next();
 }
 
@@ -178,16 +176,16 @@ void OrphanSweeper::on_proof(bool proven) {
 void OrphanSweeper::expire() {
   const auto edit = [proven = read_.manifest](const wire::Manifest& latest) {
     const bool is_same = google::protobuf::util::MessageDifferencer::Equals(latest, *proven);
-    return is_same ? Manifests::Verdict::kDelete : Manifests::Verdict::kLeave;
+    return is_same ? Manifests::EditAction::kDelete : Manifests::EditAction::kLeave;
   };
-  step_ = shop_.manifests.update(manifest().name(), SessionId{manifest().id()}, edit,
-                                 Urgency::kForeground, [this](const auto& outcome) {
-                                   if (outcome && outcome->applied) {
-                                     shop_.runtime.counters.add("repair.orphans_expired");
-                                     suspects_.erase(manifest().name());
-                                   }
-                                   then(&OrphanSweeper::examine_next, kPauseAfterExpiry);
-                                 });
+  step_ = ctx_.manifests.update(manifest().name(), SessionId{manifest().id()}, edit,
+                                Urgency::kForeground, [this](const auto& outcome) {
+                                  if (outcome && outcome->applied) {
+                                    ctx_.runtime.counters.add("repair.orphans_expired");
+                                    suspects_.erase(manifest().name());
+                                  }
+                                  then(&OrphanSweeper::examine_next, kPauseAfterExpiry);
+                                });
 }
 
 void OrphanSweeper::report(wire::RepairReport& report) const {

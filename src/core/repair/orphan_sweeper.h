@@ -15,7 +15,7 @@ namespace shardkeep::repair {
 
 class OrphanSweeper {
  public:
-  OrphanSweeper(Workshop& shop, Catalog& catalog);
+  OrphanSweeper(RepairContext& ctx, Catalog& catalog);
 
   void report(wire::RepairReport& report) const;
 
@@ -44,7 +44,7 @@ class OrphanSweeper {
   const wire::Manifest& manifest() const { return *read_.manifest; }
   Suspect& suspect() { return suspects_.at(manifest().name()); }
 
-  Workshop& shop_;
+  RepairContext& ctx_;
   Catalog& catalog_;
   std::map<std::string, Suspect> suspects_;  // At most one for each session in etcd.
   bool met_a_ttl_ = false;  // Among the suspects. Then the next sweep reads the register.

@@ -40,7 +40,8 @@ void Readiness::begin_pass() {
   if (clean_passes_ == kCleanPassesNeeded) return witness_.set_caught_up();
   ++clean_passes_;
   confirmations_ = unreachable_ = 0;
-  for (const auto& [name, member] : membership_.roster().by_name()) to_ask_.push_back(member.id());
+  for (const auto& [name, member] : membership_.member_list().by_name())
+    to_ask_.push_back(member.id());
   // Nodes that start together should not all ask the same member at once.
   std::ranges::shuffle(to_ask_, runtime_.random.engine());
   ask_next_batch();

@@ -46,12 +46,12 @@ Rebuilder::FragmentName Rebuilder::Job::name() const {
   return {{ExtentId{order.extent()}, order.slot()}, id_of(order.header())};
 }
 
-Rebuilder::Rebuilder(Workshop& shop)
-    : shop_(shop), subscription_(shop.membership.on_settings_change([this] { on_settings(); })) {}
+Rebuilder::Rebuilder(RepairContext& ctx)
+    : ctx_(ctx), subscription_(ctx.membership.on_settings_change([this] { on_settings(); })) {}
 
 void Rebuilder::on_settings() {
   next_start_ = Time::min();
-  while (shop_.settings().paused() && !jobs_.empty()) {
+  while (ctx_.settings().paused() && !jobs_.empty()) {
     end(jobs_.begin()->second, Reply::UNAVAILABLE);
   }
   pump_after({});
@@ -60,7 +60,7 @@ void Rebuilder::on_settings() {
 void Rebuilder::handle(const wire::Request& request, Responder respond) {
   const wire::Restore& order = request.restore();
   if (!is_sound(order)) return respond(reply_of(Reply::INVALID), {});
-  if (shop_.settings().paused() || jobs_.size() >= kMaxJobs) {
+  if (ctx_.settings().paused() || jobs_.size() >= kMaxJobs) {
     return respond(reply_of(Reply::UNAVAILABLE), {});
   }
   const auto priority = std::clamp(request.priority(), wire::REPAIR_NO_MARGIN, wire::MAINTENANCE);
@@ -82,17 +82,17 @@ void Rebuilder::handle(const wire::Request& request, Responder respond) {
 
 void Rebuilder::enter(Job& job, Stage stage) {
   job.stage = stage;
-  job.deadline = shop_.runtime.clock.after(stage == Stage::kFetching ? kLongestFetch : kLongestWait,
-                                           [this, &job] { end(job, Reply::UNAVAILABLE); });
+  job.deadline = ctx_.runtime.clock.after(stage == Stage::kFetching ? kLongestFetch : kLongestWait,
+                                          [this, &job] { end(job, Reply::UNAVAILABLE); });
 }
 
 void Rebuilder::pump_after(Duration delay) {
-  pump_ = shop_.runtime.clock.after(delay, [this] { pump(); });
+  pump_ = ctx_.runtime.clock.after(delay, [this] { pump(); });
 }
 
 // Copies wait for nothing but each other, so two nodes that hand on to each other cannot stall.
 void Rebuilder::pump() {
-  const size_t at_once = shop_.settings().unpaced() ? kFetchesAtOnceUnpaced : kFetchesAtOnce;
+  const size_t at_once = ctx_.settings().unpaced() ? kFetchesAtOnceUnpaced : kFetchesAtOnce;
   const size_t handing_on = std::ranges::count(
       jobs_, Stage::kHandingOn, [](const auto& entry) { return entry.second.stage; });
   size_t fetching = 0;
@@ -101,7 +101,7 @@ void Rebuilder::pump() {
     if (job.stage == Stage::kHandingOn) continue;
     if (job.stage == Stage::kQueued) {
       if (job.decodes() && handing_on >= kMaxJobsHandingOn) continue;
-      if (next_start_ > shop_.now()) return pump_after(next_start_ - shop_.now());
+      if (next_start_ > ctx_.now()) return pump_after(next_start_ - ctx_.now());
       start(job);
     }
     ++fetching;
@@ -110,19 +110,19 @@ void Rebuilder::pump() {
 
 void Rebuilder::start(Job& job) {
   const auto [key, id] = job.name();
-  if (!shop_.store.find(key)) return end(job, Reply::NO_SLOT);
-  job.lacks_own = !shop_.store.verify(key, id);
+  if (!ctx_.store.find(key)) return end(job, Reply::NO_SLOT);
+  job.lacks_own = !ctx_.store.verify(key, id);
   if (!job.lacks_own && job.order.others().empty()) return end(job, Reply::OK);
   const size_t size = fragment_bytes(job.order);
   if (job.lacks_own && size > 0) {
-    job.fragment = shop_.store.landing(size, Purpose::kRepair);
+    job.fragment = ctx_.store.receive_buffer(size, Purpose::kRepair);
     if (job.fragment.size() < size) return end(job, Reply::FULL);
   }
 
-  if (const uint64_t cap = shop_.settings().cap_bytes_per_s(); cap > 0) {
+  if (const uint64_t cap = ctx_.settings().cap_bytes_per_s(); cap > 0) {
     const auto bytes = static_cast<double>(job.decodes() ? size * job.order.k() : size);
     const Seconds takes(bytes / static_cast<double>(cap));
-    next_start_ = shop_.now() + std::chrono::duration_cast<Duration>(takes);
+    next_start_ = ctx_.now() + std::chrono::duration_cast<Duration>(takes);
   }
   enter(job, Stage::kFetching);
   job.decodes() ? rebuild(job) : copy(job);
@@ -138,7 +138,7 @@ void Rebuilder::copy(Job& job) {
   get.set_number(job.order.header().number());
   get.set_ballot(job.order.header().ballot());
   get.set_verify(true);
-  const Address source = shop_.address_of(NodeId{job.order.sources(0).node()});
+  const Address source = ctx_.address_of(NodeId{job.order.sources(0).node()});
   const auto on_reply = [this, &job, source](const Reply& reply) {
     if (reply.status() != Reply::OK) return end(job, Reply::NO_FRAGMENT);
     GatherPlan plan{.k = 1,
@@ -149,21 +149,21 @@ void Rebuilder::copy(Job& job) {
     plan.header.mutable_block()->set_checksum(reply.checksum());
     fetch(job, std::move(plan), [this, &job] { end(job, keep(job)); });
   };
-  job.steps[job.order.slot()] = shop_.context.peers.at(source).call(request, on_reply);
+  job.steps[job.order.slot()] = ctx_.client.peers.at(source).call(request, on_reply);
   job.steps[kMaxSlots] =
-      shop_.runtime.clock.after(kSilenceBeforeLost, [this, &job] { end(job, Reply::NO_FRAGMENT); });
+      ctx_.runtime.clock.after(kSilenceBeforeLost, [this, &job] { end(job, Reply::NO_FRAGMENT); });
 }
 
 void Rebuilder::rebuild(Job& job) {
-  job.block = shop_.runtime.buffers.take(job.order.header().block().size());
+  job.block = ctx_.runtime.buffers.take(job.order.header().block().size());
   GatherPlan plan{
       .k = static_cast<int>(job.order.k()), .header = job.order.header(), .into = job.block.span};
   for (const auto& site : job.order.sources()) {
-    plan.sources.push_back({static_cast<int>(site.slot()), shop_.address_of(NodeId{site.node()})});
-    if (NodeId{site.node()} == shop_.self()) plan.own_slot = static_cast<int>(site.slot());
+    plan.sources.push_back({static_cast<int>(site.slot()), ctx_.address_of(NodeId{site.node()})});
+    if (NodeId{site.node()} == ctx_.self()) plan.own_slot = static_cast<int>(site.slot());
   }
   fetch(job, std::move(plan), [this, &job] {
-    shop_.runtime.counters.add("repair.bytes_decoded", job.block.size());
+    ctx_.runtime.counters.add("repair.bytes_decoded", job.block.size());
     encode(job);
     const Reply::Status status = job.lacks_own ? keep(job) : Reply::OK;
     if (status != Reply::OK || job.offers.empty()) return end(job, status);
@@ -178,20 +178,20 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
   plan.extent = ExtentId{job.order.extent()};
   plan.priority = job.priority();
   plan.likely.set();
-  if (shop_.settings().unpaced())
-    job.own_inflow = std::make_unique<Throttle>(shop_.runtime, Throttle::Direction::kIn);
-  Throttle& inflow = job.own_inflow ? *job.own_inflow : shop_.context.inflow;
+  if (ctx_.settings().unpaced())
+    job.own_inflow = std::make_unique<Throttle>(ctx_.runtime, Throttle::Direction::kIn);
+  Throttle& inflow = job.own_inflow ? *job.own_inflow : ctx_.client.inflow;
   const auto on_fetched = [this, &job, then = std::move(then)](const Status& status) {
     status ? then() : end(job, Reply::NO_FRAGMENT);
   };
   job.steps.erase(kMaxSlots);
-  job.steps[job.order.slot()] = gather(shop_.context.peers, inflow, std::move(plan), on_fetched);
+  job.steps[job.order.slot()] = gather(ctx_.client.peers, inflow, std::move(plan), on_fetched);
 }
 
 // The block has passed its checksum, so its fragments are the very ones that its writer made.
 void Rebuilder::encode(Job& job) {
   const Bytes block = std::move(job.block);
-  Fragments fragments(block.span, static_cast<int>(job.order.k()), shop_.runtime.buffers);
+  Fragments fragments(block.span, static_cast<int>(job.order.k()), ctx_.runtime.buffers);
   const int own = static_cast<int>(job.order.slot());
   std::vector<int> slots;
   if (job.lacks_own) slots.push_back(own);
@@ -201,7 +201,7 @@ void Rebuilder::encode(Job& job) {
     if (slot == own) {
       copy_bytes(fragments.of(slot), job.fragment.span);
     } else {
-      job.offers[slot] = shop_.runtime.buffers.copy(fragments.of(slot));
+      job.offers[slot] = ctx_.runtime.buffers.copy(fragments.of(slot));
     }
   }
 }
@@ -209,14 +209,13 @@ void Rebuilder::encode(Job& job) {
 Reply::Status Rebuilder::keep(Job& job) {
   const auto [key, id] = job.name();
   const Bytes fragment = std::move(job.fragment);
-  if (!shop_.store.find(key)) return Reply::NO_SLOT;
+  if (!ctx_.store.find(key)) return Reply::NO_SLOT;
   const uint64_t sum = fragment_checksum(key.extent, static_cast<int>(key.slot), id, fragment.span);
-  if (!shop_.store.put(key, job.order.header(), fragment, sum, Purpose::kRepair))
-    return Reply::FULL;
-  shop_.runtime.counters.add("repair.bytes_rebuilt", fragment.size());
+  if (!ctx_.store.put(key, job.order.header(), fragment, sum, Purpose::kRepair)) return Reply::FULL;
+  ctx_.runtime.counters.add("repair.bytes_rebuilt", fragment.size());
   recent_bytes_ =
       static_cast<double>(bytes_per_s()) * kRateOver.count() + static_cast<double>(fragment.size());
-  recent_as_of_ = shop_.now();
+  recent_as_of_ = ctx_.now();
   return Reply::OK;
 }
 
@@ -228,9 +227,9 @@ void Rebuilder::hand_on(Job& job, const wire::Restore::Site& site) {
   order.clear_others();
   order.clear_sources();
   order.add_sources()->set_slot(site.slot());
-  order.mutable_sources(0)->set_node(raw(shop_.self()));
+  order.mutable_sources(0)->set_node(raw(ctx_.self()));
   job.steps[site.slot()] =
-      shop_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
+      ctx_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
         if (reply.status() == Reply::FULL) job.result.add_full(site.node());
         job.has_helped |= reply.status() == Reply::OK;
         job.offers.erase(site.slot());
@@ -262,7 +261,7 @@ void Rebuilder::end(Job& job, Reply::Status status) {
 }
 
 uint64_t Rebuilder::bytes_per_s() const {
-  const double faded = recent_bytes_ * std::exp(-Seconds(shop_.now() - recent_as_of_) / kRateOver);
+  const double faded = recent_bytes_ * std::exp(-Seconds(ctx_.now() - recent_as_of_) / kRateOver);
   return static_cast<uint64_t>(faded / kRateOver.count());
 }
 

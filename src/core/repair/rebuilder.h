@@ -20,7 +20,7 @@ class Rebuilder {
   // The largest block at a window's floor. Its steward gives up sooner, and then asks again.
   static constexpr Duration kLongestFetch = 5min;
 
-  explicit Rebuilder(Workshop& shop);
+  explicit Rebuilder(RepairContext& ctx);
 
   void handle(const wire::Request& request, Responder respond);
   // For a fragment that was rebuilt here and waits to be fetched by its holder.
@@ -67,7 +67,7 @@ class Rebuilder {
   void hand_on(Job& job, const wire::Restore::Site& site);
   void end(Job& job, wire::Reply::Status status);
 
-  Workshop& shop_;
+  RepairContext& ctx_;
   std::map<Turn, Job> jobs_;
   std::map<FragmentName, Job*> by_name_;
   uint64_t jobs_taken_ = 0;

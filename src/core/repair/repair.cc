@@ -19,48 +19,48 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
     : runtime_(runtime),
       context_(runtime_, transport, {own_address}),
       health_(runtime, catalog, membership, [this](const auto& nodes) { on_health(nodes); }),
-      shop_{runtime_, context_, membership, manifests, cache, store, health_, batch_records},
-      lookout_(shop_),
-      steward_(shop_, [this](const std::string& session) { lookout_.hand_over(session); }),
-      orphans_(shop_, catalog),
-      rebuilder_(shop_),
+      ctx_{runtime_, context_, membership, manifests, cache, store, health_, batch_records},
+      damage_reporter_(ctx_),
+      steward_(ctx_, [this](const std::string& session) { damage_reporter_.hand_over(session); }),
+      orphans_(ctx_, catalog),
+      rebuilder_(ctx_),
       scrubber_(runtime_, store),
-      steering_(membership) {
+      admin_(membership) {
   context_.trusts_marks = false;
 }
 
 void Repair::on_health(const std::set<NodeId>& nodes) {
   steward_.on_health(nodes);
   for (const NodeId node : nodes) {
-    if (shop_.membership.is_up(node)) tell_its_rack(*shop_.membership.find(node));
+    if (ctx_.membership.is_up(node)) notify_its_rack(*ctx_.membership.find(node));
   }
 }
 
-void Repair::tell_its_rack(const KnownMember& returned) {
+void Repair::notify_its_rack(const KnownMember& returned) {
   const std::string& rack = returned.member().rack();
   const std::optional<wire::Penalty> penalty = health_.penalty(returned.id());
-  if (!penalty || rack == shop_.membership.self().rack()) return;
-  const size_t members = shop_.membership.roster().by_name().size();
+  if (!penalty || rack == ctx_.membership.self().rack()) return;
+  const size_t members = ctx_.membership.member_list().by_name().size();
   if (runtime_.random.below(members) >= kNodesThatTellOfAPenalty) return;
   wire::Request request;
   *request.mutable_penalty() = *penalty;
   const auto topology = health_.topology();
   for (const Rack::Node& node : topology->racks()[*topology->index_of(rack)].nodes) {
-    shop_.peer(node.id).tell(request);
+    ctx_.peer(node.id).tell(request);
   }
 }
 
 bool Repair::has_repaired(const wire::CheckRepaired& check) const {
   const NodeId node{check.node()};
-  const KnownMember* known = shop_.membership.find(node);
-  const bool has_noticed = shop_.membership.ready() && known && known->up &&
+  const KnownMember* known = ctx_.membership.find(node);
+  const bool has_noticed = ctx_.membership.ready() && known && known->up &&
                            known->member().incarnation() == check.incarnation() &&
                            !health_.has_news_of(node);
-  return has_noticed && std::ranges::none_of(shop_.store.sessions(), [&](const auto& held) {
+  return has_noticed && std::ranges::none_of(ctx_.store.sessions(), [&](const auto& held) {
            const auto& [session, holdings] = held;
-           const ManifestRead* read = shop_.cache.find(session);
+           const ManifestRead* read = ctx_.cache.find(session);
            // This node has restarted too, and has yet to read the session's manifest.
-           if (!read) return shop_.store.find(*holdings.begin())->adopted_at <= started_;
+           if (!read) return ctx_.store.find(*holdings.begin())->adopted_at <= started_;
            return read->manifest && steward_.is_mending(session, *read->manifest, node);
          });
 }
@@ -69,7 +69,7 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
   if (request.has_restore()) {
     rebuilder_.handle(request, std::move(respond));
   } else if (request.has_steer()) {
-    steering_.handle(request.steer(), std::move(respond));
+    admin_.handle(request.steer(), std::move(respond));
   } else if (request.has_penalty()) {
     health_.hear(request.penalty());
     respond({}, {});
@@ -84,7 +84,7 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
   } else if (request.has_get() && is_background(request.priority())) {
     std::optional<Answer> answer = rebuilder_.answer(request.get());
     if (!answer) return false;
-    overhear(request, *answer);
+    observe(request, *answer);
     respond(answer->reply, std::move(answer->payload));
   } else {
     return false;
@@ -92,15 +92,15 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
   return true;
 }
 
-void Repair::overhear(const wire::Request& request, const Answer& answer) {
+void Repair::observe(const wire::Request& request, const Answer& answer) {
   if (request.has_get() && is_background(request.priority())) {
     runtime_.counters.add("repair.bytes_moved", answer.payload.size());
   }
   const wire::SlotRef* slot = slot_written_by(request);
   if (!slot || answer.reply.status() != wire::Reply::OK) return;
   const HoldingKey key{ExtentId{slot->extent()}, slot->slot()};
-  if (request.has_put()) lookout_.on_put(key);
-  steward_.overhear(shop_.store.find(key)->state.session(), request);
+  if (request.has_put()) damage_reporter_.on_put(key);
+  steward_.observe(ctx_.store.find(key)->state.session(), request);
 }
 
 wire::RepairReport Repair::report() const {

@@ -23,26 +23,26 @@ class Repair {
   // Takes the request if it is for repair, and says whether it did.
   bool handle(const wire::Request& request, Responder& respond);
   // Learns from a request that this node has answered as a holder.
-  void overhear(const wire::Request& request, const Answer& answer);
+  void observe(const wire::Request& request, const Answer& answer);
 
   wire::RepairReport report() const;
 
  private:
   void on_health(const std::set<NodeId>& nodes);
   bool has_repaired(const wire::CheckRepaired& check) const;
-  void tell_its_rack(const KnownMember& returned);
+  void notify_its_rack(const KnownMember& returned);
 
   Runtime runtime_;
   const Time started_ = runtime_.clock.now();
   Context context_;
   Health health_;
-  Workshop shop_;
-  Lookout lookout_;
+  RepairContext ctx_;
+  DamageReporter damage_reporter_;
   Steward steward_;
   OrphanSweeper orphans_;
   Rebuilder rebuilder_;
   Scrubber scrubber_;
-  Steering steering_;
+  AdminService admin_;
 };
 
 }  // namespace shardkeep::repair

@@ -7,9 +7,9 @@
 namespace shardkeep::repair {
 
 // What the parts of repair in one node share. It outlives them.
-struct Workshop {
+struct RepairContext {
   Runtime& runtime;
-  Context& context;  // A steward talks to slots and to the catalog as any client does.
+  Context& client;  // A steward talks to slots and to the catalog as any client does.
   Membership& membership;
   Manifests& manifests;
   ManifestCache& cache;
@@ -26,7 +26,7 @@ struct Workshop {
     const KnownMember* known = membership.find(node);
     return known ? known->member().address() : Address();
   }
-  Peer& peer(NodeId node) const { return context.peers.at(address_of(node)); }
+  Peer& peer(NodeId node) const { return client.peers.at(address_of(node)); }
 };
 
 }  // namespace shardkeep::repair

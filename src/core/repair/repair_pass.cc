@@ -12,12 +12,12 @@
 namespace shardkeep::repair {
 namespace {
 
-constexpr Duration kPatienceWithCatalog = 15s;
-constexpr Duration kPatienceWithReserved = 1s;
+constexpr Duration kCatalogTimeout = 15s;
+constexpr Duration kReservedTimeout = 1s;
 constexpr Duration kGiveWayToResume = 1s;
 constexpr Duration kRetryTrimAfter = 10s;
 constexpr Backoff kBackoff{.first = 5ms, .longest = 30s};
-constexpr int kFruitlessAfterSetback = 7;
+constexpr int kPassesAfterSetback = 7;
 
 constexpr const char* kEndLost =
     "most nodes of its open extent lost their memory or their votes, so the end of its log is "
@@ -30,254 +30,263 @@ constexpr const char* kNoProgress =
 
 }  // namespace
 
-bool Dossier::knows(ExtentId extent, const wire::Mark& other) const {
+bool SessionRepairState::knows(ExtentId extent, const wire::Mark& other) const {
   return extent == open && other.owner() == mark.owner() && length_of(other) == length_of(mark);
 }
 
-Visit::Visit(Workshop& shop, Dossier& dossier, const ManifestRead& read,
-             std::function<void()> on_errands, std::function<void()> done)
-    : shop_(shop),
-      dossier_(dossier),
-      began_(shop.now()),
-      on_errands_(std::move(on_errands)),
+RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
+                       const ManifestRead& read, std::function<void()> on_tasks,
+                       std::function<void()> done)
+    : ctx_(ctx),
+      repair_state_(repair_state),
+      began_(ctx.now()),
+      on_tasks_(std::move(on_tasks)),
       done_(std::move(done)) {
   const Time now = began_;
-  const bool full = dossier.next_full_visit_at() <= now;
-  const bool settle = dossier.strays_since && now - *dossier.strays_since >= kPatienceWithStrays;
-  if (settle) shop.runtime.counters.add("repair.settles");
-  if (full) dossier.full_visit_at = Time::max();
-  if (dossier.quiet_at <= now) dossier.quiet_at = Time::max();
-  dossier.short_visit_at = Time::max();
-  look_.emplace(shop, dossier, read, full, settle,
+  const bool full = repair_state.next_full_pass_at() <= now;
+  const bool settle =
+      repair_state.orphans_since && now - *repair_state.orphans_since >= kOrphanGrace;
+  if (settle) ctx.runtime.counters.add("repair.settles");
+  if (full) repair_state.full_pass_at = Time::max();
+  if (repair_state.quiet_at <= now) repair_state.quiet_at = Time::max();
+  repair_state.incremental_pass_at = Time::max();
+  scan_.emplace(ctx, repair_state, read, full, settle,
                 [this](const Status& status) { on_batch(status); });
 }
 
-void Visit::on_batch(const Status& status) {
-  if (!status) return come_back_soon();
-  Findings findings = look_->findings();
-  findings.may_swap = !without_catalog_;
-  findings.may_free = look_->end() == Look::End::kKnown;  // R8.
-  step_ = plan_batch(shop_, findings, agenda_, orders_, [this] { on_planned(); });
+void RepairPass::on_batch(const Status& status) {
+  if (!status) return retry_after_backoff();
+  ScanResult scan = scan_->scan();
+  scan.may_swap = !without_catalog_;
+  scan.may_free = scan_->end() == SessionScan::End::kKnown;  // R8.
+  step_ = plan_batch(ctx_, scan, plan_, task_list_, [this] { on_planned(); });
 }
 
-// A batch's orders go with it, so they are carried out now or left to the next visit. They are left
+// A batch's orders go with it, so they are carried out now or left to the next pass. They are left
 // if the manifest is to be changed first, since one swap serves all batches.
-void Visit::on_planned() {
-  if (shop_.settings().paused()) {
-    std::erase_if(agenda_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
-    orders_.restores.clear();
+void RepairPass::on_planned() {
+  if (ctx_.settings().paused()) {
+    std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
+    task_list_.restores.clear();
   }
-  had_errands_ |= orders_.has_errands();
-  if (without_catalog_) agenda_.obstacle = dossier_.obstacle;
-  if (!look_->has_more()) return without_catalog_ ? send_errands() : on_looked();
+  had_tasks_ |= task_list_.has_tasks();
+  if (without_catalog_) plan_.blocked_reason = repair_state_.blocked_reason;
+  if (!scan_->has_more()) return without_catalog_ ? send_tasks() : on_scanned();
 
-  shop_.runtime.counters.add("repair.further_batches");
+  ctx_.runtime.counters.add("repair.further_batches");
   const auto go_on = [this] {
-    orders_ = {};
-    look_->next_batch([this](const Status& status) { on_batch(status); });
+    task_list_ = {};
+    scan_->next_batch([this](const Status& status) { on_batch(status); });
   };
-  const bool must_wait = agenda_.roll || !agenda_.changes.empty() || !look_->is_full() ||
-                         dossier_.turn_at > shop_.now();
-  if (!orders_.has_errands()) return trim_batch(go_on);
+  const bool must_wait = plan_.roll || !plan_.changes.empty() || !scan_->is_full() ||
+                         repair_state_.turn_at > ctx_.now();
+  if (!task_list_.has_tasks()) return trim_batch(go_on);
   must_wait ? go_on() : run_batch(go_on);
 }
 
-void Visit::trim_batch(std::function<void()> then) {
-  if (orders_.surpluses.empty() || agenda_.has_work || without_catalog_ ||
-      look_->end() != Look::End::kKnown) {
+void RepairPass::trim_batch(std::function<void()> then) {
+  if (task_list_.surpluses.empty() || plan_.has_work || without_catalog_ ||
+      scan_->end() != SessionScan::End::kKnown) {
     return then();
   }
-  step_ = trim(shop_, look_->view(), look_->stamp(), std::move(orders_.surpluses),
+  step_ = trim(ctx_, scan_->view(), scan_->stamp(), std::move(task_list_.surpluses),
                [this, then = std::move(then)](const Status& status) {
                  // Not worth an alarm, but worth coming back for.
-                 if (!status) dossier_.visit_fully_by(shop_.now() + kRetryTrimAfter);
+                 if (!status) repair_state_.schedule_full_pass(ctx_.now() + kRetryTrimAfter);
                  then();
                });
 }
 
-void Visit::run_batch(std::function<void()> then) {
-  runs_errands_ = dossier_.busy = true;
-  on_errands_();
-  const auto after_restores = [this, then = std::move(then)](ErrandResults results) {
+void RepairPass::run_batch(std::function<void()> then) {
+  runs_tasks_ = repair_state_.busy = true;
+  on_tasks_();
+  const auto after_restores = [this, then = std::move(then)](RepairTaskResults results) {
     results_.done += results.done;
     results_.failed += results.failed;
     results_.met_full_node |= results.met_full_node;
-    if (look_->has_more()) runs_errands_ = false;
+    if (scan_->has_more()) runs_tasks_ = false;
     then();
   };
-  step_ = run_errands(shop_, adoptions_of(orders_, look_->view().manifest()),
-                      [this, after_restores](ErrandResults) {
-                        step_ = run_errands(shop_, restores_of(orders_), after_restores);
-                      });
+  step_ = run_tasks(ctx_, adoptions_of(task_list_, scan_->view().manifest()),
+                    [this, after_restores](RepairTaskResults) {
+                      step_ = run_tasks(ctx_, restores_of(task_list_), after_restores);
+                    });
 }
 
-void Visit::on_looked() {
-  shop_.runtime.counters.add(look_->is_full() ? "repair.full_visits" : "repair.short_visits");
+void RepairPass::on_scanned() {
+  ctx_.runtime.counters.add(scan_->is_full() ? "repair.full_visits" : "repair.short_visits");
   note_mark();
-  note_agenda();
-  if (expiry() && *expiry() <= shop_.now()) {
-    return change_manifest(expire(shop_, look_->view(), look_->mark(),
+  note_plan();
+  if (expiry() && *expiry() <= ctx_.now()) {
+    return change_manifest(expire(ctx_, scan_->view(), scan_->mark(),
                                   [this](const Status& status) { on_changed(status); }));
   }
   trim_batch([this] { act(); });
 }
 
-void Visit::note_mark() {
-  const Time now = shop_.now();
+void RepairPass::note_mark() {
+  const Time now = ctx_.now();
   const auto since = [now](bool holds, std::optional<Time> before) {
     return holds ? std::optional(before.value_or(now)) : std::nullopt;
   };
-  const ExtentId open{open_extent(look_->view().manifest()).id()};
-  if (look_->end() == Look::End::kKnown && !dossier_.knows(open, look_->mark())) {
-    if (std::exchange(dossier_.open, open) != open) dossier_.reserved_since.reset();
-    dossier_.mark = look_->mark();
-    dossier_.used_at = now;
-    dossier_.strays_since.reset();
+  const ExtentId open{open_extent(scan_->view().manifest()).id()};
+  if (scan_->end() == SessionScan::End::kKnown && !repair_state_.knows(open, scan_->mark())) {
+    if (std::exchange(repair_state_.open, open) != open) repair_state_.reserved_since.reset();
+    repair_state_.mark = scan_->mark();
+    repair_state_.used_at = now;
+    repair_state_.orphans_since.reset();
   }
-  dossier_.strays_since = since(agenda_.has_strays, dossier_.strays_since);
-  const bool is_reserved = !look_->view().manifest().successors().empty();
-  dossier_.reserved_since = since(is_reserved, dossier_.reserved_since);
+  repair_state_.orphans_since = since(plan_.has_orphans, repair_state_.orphans_since);
+  const bool is_reserved = !scan_->view().manifest().successors().empty();
+  repair_state_.reserved_since = since(is_reserved, repair_state_.reserved_since);
   // Whoever reserved a successor gets a moment to finish the roll.
-  if (dossier_.reserved_since && now - *dossier_.reserved_since >= kPatienceWithReserved &&
-      look_->end() == Look::End::kKnown) {
-    agenda_.roll = agenda_.has_work = true;
+  if (repair_state_.reserved_since && now - *repair_state_.reserved_since >= kReservedTimeout &&
+      scan_->end() == SessionScan::End::kKnown) {
+    plan_.roll = plan_.has_work = true;
   }
 }
 
-void Visit::note_agenda() {
-  const BlockTable& table = look_->summary().blocks;
-  if (look_->is_full()) {
-    dossier_.blocks = {};
-    dossier_.untraced_blocks = 0;
-    dossier_.bytes_left = agenda_.bytes_left;
-    dossier_.busy = agenda_.has_work || agenda_.unsure;
-    if (!dossier_.busy && dossier_.turn_at <= began_) dossier_.turn_at.reset();
-    dossier_.waiting = agenda_.grace_ends.has_value();
-    if (!agenda_.has_work || !agenda_.obstacle.empty()) dossier_.obstacle = agenda_.obstacle;
+void RepairPass::note_plan() {
+  const BlockTable& table = scan_->summary().blocks;
+  if (scan_->is_full()) {
+    repair_state_.blocks = {};
+    repair_state_.untraced_blocks = 0;
+    repair_state_.bytes_left = plan_.bytes_left;
+    repair_state_.busy = plan_.has_work || plan_.unsure;
+    if (!repair_state_.busy && repair_state_.turn_at <= began_) repair_state_.turn_at.reset();
+    repair_state_.waiting = plan_.grace_ends.has_value();
+    if (!plan_.has_work || !plan_.blocked_reason.empty())
+      repair_state_.blocked_reason = plan_.blocked_reason;
   }
-  if (look_->end() != Look::End::kKnown) {
-    const bool lost = look_->end() == Look::End::kLost;
-    dossier_.obstacle = lost ? kEndLost : kEndUnreachable;
+  if (scan_->end() != SessionScan::End::kKnown) {
+    const bool lost = scan_->end() == SessionScan::End::kLost;
+    repair_state_.blocked_reason = lost ? kEndLost : kEndUnreachable;
     // Its length may never have been known here, and somebody must be paged all the same.
-    const uint32_t blocks = std::max({table.size(), dossier_.mark.blocks(), 1U});
-    if (lost) dossier_.untraced_blocks = blocks;
+    const uint32_t blocks = std::max({table.size(), repair_state_.mark.blocks(), 1U});
+    if (lost) repair_state_.untraced_blocks = blocks;
     return;
   }
-  dossier_.blocks = table.counts();
-  dossier_.untraced_blocks = table.untraced_blocks();
+  repair_state_.blocks = table.counts();
+  repair_state_.untraced_blocks = table.untraced_blocks();
 }
 
-std::optional<Time> Visit::expiry() const {
-  const std::optional<Duration> ttl = time_to_live(look_->view().manifest());
-  if (!ttl || look_->end() != Look::End::kKnown) return std::nullopt;
-  return dossier_.used_at + *ttl;
+std::optional<Time> RepairPass::expiry() const {
+  const std::optional<Duration> ttl = time_to_live(scan_->view().manifest());
+  if (!ttl || scan_->end() != SessionScan::End::kKnown) return std::nullopt;
+  return repair_state_.used_at + *ttl;
 }
 
-void Visit::act() {
-  if (agenda_.has_work && dossier_.turn_at > shop_.now()) {
-    dossier_.visit_fully_by(*dossier_.turn_at);
+void RepairPass::act() {
+  if (plan_.has_work && repair_state_.turn_at > ctx_.now()) {
+    repair_state_.schedule_full_pass(*repair_state_.turn_at);
     return end();
   }
-  if (!look_->is_full()) {
-    if (agenda_.has_work && dossier_.fruitless_visits == 0) dossier_.visit_fully_by(shop_.now());
+  if (!scan_->is_full()) {
+    if (plan_.has_work && repair_state_.passes_without_progress == 0)
+      repair_state_.schedule_full_pass(ctx_.now());
     return end();
   }
   const auto on_changed = [this](const Status& status) { this->on_changed(status); };
-  if (agenda_.roll) {
-    const Time calm_at = dossier_.contested_at + kGiveWayToResume;
-    if (calm_at > shop_.now() && !std::exchange(dossier_.gave_way, true)) {
-      dossier_.visit_fully_by(calm_at);
+  if (plan_.roll) {
+    const Time calm_at = repair_state_.contested_at + kGiveWayToResume;
+    if (calm_at > ctx_.now() && !std::exchange(repair_state_.yielded, true)) {
+      repair_state_.schedule_full_pass(calm_at);
       return end();
     }
-    dossier_.gave_way = false;
-    return change_manifest(roll(shop_, look_->view(), {}, on_changed));
+    repair_state_.yielded = false;
+    return change_manifest(roll(ctx_, scan_->view(), {}, on_changed));
   }
-  if (agenda_.changes.empty()) return send_errands();
-  change_manifest(change_slots(shop_, look_->view().manifest(), agenda_.changes, on_changed));
+  if (plan_.changes.empty()) return send_tasks();
+  change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.changes, on_changed));
 }
 
-void Visit::change_manifest(Pending change) {
+void RepairPass::change_manifest(Pending change) {
   step_ = std::move(change);
-  limit([this] { on_changed(Error{ErrorCode::kUnavailable, "etcd does not answer"}); });
+  set_deadline([this] { on_changed(Error{ErrorCode::kUnavailable, "etcd does not answer"}); });
 }
 
-void Visit::limit(std::function<void()> on_timeout) {
-  deadline_ = shop_.runtime.clock.after(kPatienceWithCatalog, std::move(on_timeout));
+void RepairPass::set_deadline(std::function<void()> on_timeout) {
+  deadline_ = ctx_.runtime.clock.after(kCatalogTimeout, std::move(on_timeout));
 }
 
-void Visit::on_changed(const Status& status) {
+void RepairPass::on_changed(const Status& status) {
   step_ = nullptr;
   deadline_ = nullptr;
-  if (status || status.is(ErrorCode::kNotFound) || !look_->is_full()) return come_back_soon();
-  shop_.runtime.counters.add("repair.failed_changes");
-  dossier_.obstacle = "its manifest cannot be changed: " + status.error().message;
-  dossier_.fruitless_visits = std::max(dossier_.fruitless_visits, kFruitlessAfterSetback);
+  if (status || status.is(ErrorCode::kNotFound) || !scan_->is_full()) return retry_after_backoff();
+  ctx_.runtime.counters.add("repair.failed_changes");
+  repair_state_.blocked_reason = "its manifest cannot be changed: " + status.error().message;
+  repair_state_.passes_without_progress =
+      std::max(repair_state_.passes_without_progress, kPassesAfterSetback);
   without_catalog_ = true;
-  had_errands_ = false;
-  agenda_ = {};
-  orders_ = {};
-  look_->rewind([this](const Status& status) { on_batch(status); });
+  had_tasks_ = false;
+  plan_ = {};
+  task_list_ = {};
+  scan_->rewind([this](const Status& status) { on_batch(status); });
 }
 
-void Visit::send_errands() {
-  if (!had_errands_) return end_at_rest();
-  run_batch([this] { end_after_errands(); });
+void RepairPass::send_tasks() {
+  if (!had_tasks_) return end_at_rest();
+  run_batch([this] { end_after_tasks(); });
 }
 
-void Visit::end_after_errands() {
+void RepairPass::end_after_tasks() {
   if (results_.done > 0) {
-    dossier_.fruitless_visits = 0;
-    dossier_.obstacle = agenda_.obstacle;
-  } else if (results_.failed > 0 && dossier_.fruitless_visits >= kFruitlessAfterSetback) {
-    dossier_.obstacle = results_.met_full_node ? kNoRoom : kNoProgress;
-    if (results_.met_full_node && look_->end() == Look::End::kKnown) return look_for_room();
+    repair_state_.passes_without_progress = 0;
+    repair_state_.blocked_reason = plan_.blocked_reason;
+  } else if (results_.failed > 0 && repair_state_.passes_without_progress >= kPassesAfterSetback) {
+    repair_state_.blocked_reason = results_.met_full_node ? kNoRoom : kNoProgress;
+    if (results_.met_full_node && scan_->end() == SessionScan::End::kKnown)
+      return find_free_memory();
   }
-  come_back_soon();
+  retry_after_backoff();
 }
 
-void Visit::look_for_room() {
-  limit([this] { come_back_soon(); });
-  step_ = leave_full_nodes(shop_, look_->view(), agenda_.loads,
-                           [this](const Result<bool>&) { come_back_soon(); });
+void RepairPass::find_free_memory() {
+  set_deadline([this] { retry_after_backoff(); });
+  step_ = leave_full_nodes(ctx_, scan_->view(), plan_.loads,
+                           [this](const Result<bool>&) { retry_after_backoff(); });
 }
 
-void Visit::end_at_rest() {
-  if (agenda_.grace_ends) dossier_.visit_fully_by(*agenda_.grace_ends);
-  if (agenda_.unsure || !agenda_.obstacle.empty() || look_->end() == Look::End::kUnreachable) {
-    dossier_.fruitless_visits = std::max(dossier_.fruitless_visits, kFruitlessAfterSetback);
-    return come_back_soon();
+void RepairPass::end_at_rest() {
+  if (plan_.grace_ends) repair_state_.schedule_full_pass(*plan_.grace_ends);
+  if (plan_.unsure || !plan_.blocked_reason.empty() ||
+      scan_->end() == SessionScan::End::kUnreachable) {
+    repair_state_.passes_without_progress =
+        std::max(repair_state_.passes_without_progress, kPassesAfterSetback);
+    return retry_after_backoff();
   }
-  dossier_.fruitless_visits = 0;
-  const bool is_well = !dossier_.busy && !dossier_.waiting && dossier_.obstacle.empty();
-  is_well&& dossier_.routine_at <= began_ && !shop_.settings().paused() ? even_out() : end();
+  repair_state_.passes_without_progress = 0;
+  const bool is_well =
+      !repair_state_.busy && !repair_state_.waiting && repair_state_.blocked_reason.empty();
+  is_well&& repair_state_.routine_at <= began_ && !ctx_.settings().paused() ? rebalance() : end();
 }
 
-void Visit::even_out() {
-  limit([this] { end(); });
-  step_ = balance(shop_, look_->view(), agenda_.loads, [this](const Result<bool>& moved) {
-    if (moved && *moved) dossier_.routine_at = shop_.now() + balancing_pause(shop_);
+void RepairPass::rebalance() {
+  set_deadline([this] { end(); });
+  step_ = balance(ctx_, scan_->view(), plan_.loads, [this](const Result<bool>& moved) {
+    if (moved && *moved) repair_state_.routine_at = ctx_.now() + balancing_pause(ctx_);
     end();
   });
 }
 
-void Visit::come_back_soon() {
-  const Duration backoff = kBackoff.delay(dossier_.fruitless_visits++);
-  dossier_.visit_fully_by(shop_.now() + shop_.runtime.random.around(backoff));
+void RepairPass::retry_after_backoff() {
+  const Duration backoff = kBackoff.delay(repair_state_.passes_without_progress++);
+  repair_state_.schedule_full_pass(ctx_.now() + ctx_.runtime.random.around(backoff));
   end();
 }
 
-void Visit::end() {
-  if (dossier_.routine_at <= began_)
-    dossier_.routine_at = shop_.now() + shop_.runtime.random.around(kRoutineInterval);
-  // What was due when this visit began has been tried, and waits for the backoff.
+void RepairPass::end() {
+  if (repair_state_.routine_at <= began_)
+    repair_state_.routine_at = ctx_.now() + ctx_.runtime.random.around(kRoutineInterval);
+  // What was due when this pass began has been tried, and waits for the backoff.
   const auto remind = [&](std::optional<Time> since, Duration after) {
     if (!since || *since + after <= began_) return;
-    dossier_.short_visit_at = std::min(dossier_.short_visit_at, *since + after);
+    repair_state_.incremental_pass_at = std::min(repair_state_.incremental_pass_at, *since + after);
   };
-  remind(dossier_.strays_since, kPatienceWithStrays);
-  remind(dossier_.reserved_since, kPatienceWithReserved);
+  remind(repair_state_.orphans_since, kOrphanGrace);
+  remind(repair_state_.reserved_since, kReservedTimeout);
   remind(expiry(), {});
-  if (dossier_.quiet_at != Time::max()) look_->leave_bookmark();
+  if (repair_state_.quiet_at != Time::max()) scan_->leave_bookmark();
   finish(done_);
 }
 

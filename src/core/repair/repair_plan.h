@@ -39,23 +39,23 @@ struct Load {
 using Loads = std::map<NodeId, Load>;
 
 // What concerns the session as a whole. It grows batch by batch, and has nothing for each record.
-struct Agenda {
+struct RepairPlan {
   bool roll = false;
   std::vector<SlotChange> changes;
-  bool has_work = false;  // Either of those, or errands in some batch.
+  bool has_work = false;  // Either of those, or tasks in some batch.
 
   Loads loads;
   uint64_t bytes_left = 0;
-  bool has_strays = false;  // Records that are not in the log, and may yet come to be.
-  bool unsure = false;      // A holder is silent, but not known to be down.
+  bool has_orphans = false;  // Records that are not in the log, and may yet come to be.
+  bool unsure = false;       // A holder is silent, but not known to be down.
   std::optional<Time> grace_ends;
-  std::string obstacle;  // In words, for an operator.
+  std::string blocked_reason;  // In words, for an operator.
 };
 
 // One batch of a look.
-struct Findings {
+struct ScanResult {
   const wire::Manifest& manifest;
-  // Chosen before the census began. Later records were still being written while it was taken.
+  // Chosen before the inventory began. Later records were still being written while it was taken.
   const wire::Mark& mark;
   const std::vector<ExtentState>& extents;
   // At that mark or a later one. It says which records are live, and their classes.
@@ -65,9 +65,9 @@ struct Findings {
   bool may_free = true;
 };
 
-// Adds the batch to the agenda and to the table's counts, and fills in its orders. It sends the
-// releases as it goes, and nothing else.
-[[nodiscard]] Pending plan_batch(Workshop& shop, const Findings& findings, Agenda& agenda,
-                                 Orders& orders, std::function<void()> done);
+// Adds the batch to the repair plan and to the table's counts, and fills in its orders. It sends
+// the releases as it goes, and nothing else.
+[[nodiscard]] Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
+                                 TaskList& task_list, std::function<void()> done);
 
 }  // namespace shardkeep::repair

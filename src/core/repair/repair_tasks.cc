@@ -10,33 +10,33 @@ constexpr size_t kAtOnce = 12;
 // Help costs a few more messages.
 constexpr size_t kBytesBeforeOthersHelp = kMiB;
 constexpr Duration kStartFor = 5s;
-constexpr Duration kPatienceWithAdoption = 3s;
+constexpr Duration kAdoptTimeout = 3s;
 
 using Site = wire::Restore::Site;
 
-size_t bytes_to_read(const Errand& errand) {
-  return errand.request.restore().header().block().size();
+size_t bytes_to_read(const RepairTask& task) {
+  return task.request.restore().header().block().size();
 }
 
-// The node that had the errand still lacks its fragment, and will fetch it from `reader`.
-void pass_on(Errand& errand, Site reader) {
-  wire::Restore& restore = *errand.request.mutable_restore();
+// The node that had the task still lacks its fragment, and will fetch it from `reader`.
+void pass_on(RepairTask& task, Site reader) {
+  wire::Restore& restore = *task.request.mutable_restore();
   auto& others = *restore.mutable_others();
   const auto own = std::ranges::find(others, reader.slot(), &Site::slot);
   Site& former = own == others.end() ? *others.Add() : *own;
   former.set_slot(restore.slot());
-  former.set_node(raw(errand.node));
+  former.set_node(raw(task.node));
   restore.set_slot(reader.slot());
-  errand.node = NodeId{reader.node()};
+  task.node = NodeId{reader.node()};
 }
 
-class RunErrands : public Operation {
+class RunTasks : public Operation {
  public:
-  RunErrands(Workshop& shop, Errands errands, std::function<void(ErrandResults)> done)
-      : shop_(shop),
-        errands_(std::move(errands)),
+  RunTasks(RepairContext& ctx, TaskSource tasks, std::function<void(RepairTaskResults)> done)
+      : ctx_(ctx),
+        tasks_(std::move(tasks)),
         done_(std::move(done)),
-        last_start_(shop.now() + kStartFor) {
+        last_start_(ctx.now() + kStartFor) {
     start_more();
   }
 
@@ -49,40 +49,39 @@ class RunErrands : public Operation {
   };
 
   void start_more() {
-    while (calls_.size() < kAtOnce && shop_.now() <= last_start_) {
-      std::optional<Errand> next = errands_(failing_);
+    while (calls_.size() < kAtOnce && ctx_.now() <= last_start_) {
+      std::optional<RepairTask> next = tasks_(failing_);
       if (!next) break;
       const size_t number = next_++;
-      Errand& errand = *next;
-      if (const Site* reader = idler_reader(errand)) pass_on(errand, *reader);
-      const auto& [node, request, helpers] = errand;
-      unread_bytes_[node] += bytes_to_read(errand);
-      const Duration patience =
-          request.has_restore() ? Rebuilder::kLongestWait + 5s : kPatienceWithAdoption;
+      RepairTask& task = *next;
+      if (const Site* reader = idler_reader(task)) pass_on(task, *reader);
+      const auto& [node, request, helpers] = task;
+      unread_bytes_[node] += bytes_to_read(task);
+      const Duration timeout = request.has_restore() ? Rebuilder::kLongestWait + 5s : kAdoptTimeout;
       calls_[number] = {
-          node, bytes_to_read(errand),
-          shop_.peer(node).call(request, [=, this](auto& reply) { on_reply(number, reply); }),
-          shop_.runtime.clock.after(
-              patience, [=, this] { on_reply(number, reply_of(wire::Reply::UNREACHABLE)); })};
+          node, bytes_to_read(task),
+          ctx_.peer(node).call(request, [=, this](auto& reply) { on_reply(number, reply); }),
+          ctx_.runtime.clock.after(
+              timeout, [=, this] { on_reply(number, reply_of(wire::Reply::UNREACHABLE)); })};
     }
     if (!calls_.empty()) return;
-    ending_ = shop_.runtime.clock.after({}, [this] { finish(done_, results_); });
+    ending_ = ctx_.runtime.clock.after({}, [this] { finish(done_, results_); });
   }
 
   // Reading the block is most of the work, and any of its holders can do it. Choosing only now
   // gives the most to the nodes that have the least else to do, so that all finish together.
-  const Site* idler_reader(const Errand& errand) {
+  const Site* idler_reader(const RepairTask& task) {
     const Site* best = nullptr;
-    size_t least_bytes = unread_bytes_[errand.node];
+    size_t least_bytes = unread_bytes_[task.node];
     const auto consider = [&](const Site& site, size_t handicap_bytes) {
       const size_t bytes = unread_bytes_[NodeId{site.node()}] + handicap_bytes;
       if (bytes >= least_bytes || failing_.contains(NodeId{site.node()})) return;
       best = &site;
       least_bytes = bytes;
     };
-    for (const Site& site : errand.request.restore().others()) consider(site, 0);
-    for (const Site& site : errand.request.restore().sources()) {
-      if (errand.helpers[site.slot()]) consider(site, kBytesBeforeOthersHelp);
+    for (const Site& site : task.request.restore().others()) consider(site, 0);
+    for (const Site& site : task.request.restore().sources()) {
+      if (task.helpers[site.slot()]) consider(site, kBytesBeforeOthersHelp);
     }
     return best;
   }
@@ -92,7 +91,7 @@ class RunErrands : public Operation {
     const NodeId node = finished.mapped().node;
     unread_bytes_[node] -= finished.mapped().bytes_to_read;
     ++(reply.status() == wire::Reply::OK ? results_.done : results_.failed);
-    // Only a lack of sources says nothing about the node's other errands.
+    // Only a lack of sources says nothing about the node's other tasks.
     if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_FRAGMENT) {
       failing_.insert(node);
     }
@@ -102,27 +101,28 @@ class RunErrands : public Operation {
   }
 
   void on_full(NodeId node) {
-    shop_.health.shun(node);
+    ctx_.health.ban(node);
     failing_.insert(node);
     results_.met_full_node = true;
   }
 
-  Workshop& shop_;
-  Errands errands_;
-  std::function<void(ErrandResults)> done_;
+  RepairContext& ctx_;
+  TaskSource tasks_;
+  std::function<void(RepairTaskResults)> done_;
   const Time last_start_;
   size_t next_ = 0;
   std::map<size_t, Call> calls_;
   std::map<NodeId, size_t> unread_bytes_;  // Of the calls that are out.
   std::set<NodeId> failing_;
-  ErrandResults results_;
+  RepairTaskResults results_;
   Pending ending_;
 };
 
 }  // namespace
 
-Pending run_errands(Workshop& shop, Errands errands, std::function<void(ErrandResults)> done) {
-  return std::make_unique<RunErrands>(shop, std::move(errands), std::move(done));
+Pending run_tasks(RepairContext& ctx, TaskSource tasks,
+                  std::function<void(RepairTaskResults)> done) {
+  return std::make_unique<RunTasks>(ctx, std::move(tasks), std::move(done));
 }
 
 }  // namespace shardkeep::repair

@@ -1,20 +1,20 @@
-// Sends a batch's errands to the nodes, and counts how they fare.
+// Sends a batch's tasks to the nodes, and counts how they fare.
 #pragma once
 
 #include "core/repair/task_list.h"
 
 namespace shardkeep::repair {
 
-struct ErrandResults {
+struct RepairTaskResults {
   size_t done = 0;
   size_t failed = 0;
   bool met_full_node = false;
 };
 
-// Sends the requests in their order, a few at a time, and shuns nodes that turn out to be full.
-// After some seconds it starts no more, since the census behind them is getting old. The nodes
+// Sends the requests in their order, a few at a time, and bans nodes that turn out to be full.
+// After some seconds it starts no more, since the inventory behind them is getting old. The nodes
 // queue the work of all stewards by priority, and fetch at their own pace.
-[[nodiscard]] Pending run_errands(Workshop& shop, Errands errands,
-                                  std::function<void(ErrandResults)> done);
+[[nodiscard]] Pending run_tasks(RepairContext& ctx, TaskSource tasks,
+                                std::function<void(RepairTaskResults)> done);
 
 }  // namespace shardkeep::repair

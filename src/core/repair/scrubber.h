@@ -1,5 +1,5 @@
 // Checks all that this node holds against its checksums, round and round. The store drops what is
-// corrupt, and the lookout tells the steward.
+// corrupt, and the damage reporter tells the steward.
 #pragma once
 
 #include "core/store/storage.h"

@@ -1,4 +1,4 @@
-// What a steward remembers of a session from one visit to the next. Nothing here is needed for
+// What a steward remembers of a session from one pass to the next. Nothing here is needed for
 // safety: a new steward starts with an empty one, and finds everything out from the holders.
 #pragma once
 
@@ -10,49 +10,49 @@
 
 namespace shardkeep::repair {
 
-// Where a short visit goes on.
-struct Bookmark {
+// Where a short pass goes on.
+struct ScanCursor {
   LogSummary summary;
-  Scope scope;
+  InventoryScope scope;
   uint32_t listed_up_to = 0;  // In the open extent. The summary may know later records.
 };
 
-struct Dossier {
+struct SessionRepairState {
   SessionId session{};
 
-  // A full visit lists everything. A short one lists only the bookmark's scope, and keeps up with a
+  // A full pass lists everything. A short one lists only the bookmark's scope, and keeps up with a
   // writer.
-  Time full_visit_at = Time::max();
-  Time short_visit_at = Time::max();
-  Time quiet_at = Time::max();  // A last full visit, once the writes have stopped.
+  Time full_pass_at = Time::max();
+  Time incremental_pass_at = Time::max();
+  Time quiet_at = Time::max();  // A last full pass, once the writes have stopped.
   Time routine_at = Time::max();
   // After a failure, work waits for this (core/catalog/fleet_pace.h). It is kept until nothing is
   // left to do.
   std::optional<Time> turn_at;
-  int fruitless_visits = 0;
+  int passes_without_progress = 0;
 
   // Kept only while the session is being written.
-  std::optional<Bookmark> bookmark;
+  std::optional<ScanCursor> bookmark;
 
   // The latest chosen mark, and when it was first seen to have this owner and this length.
   ExtentId open{};
   wire::Mark mark;
   Time used_at{};
-  std::optional<Time> strays_since;
+  std::optional<Time> orphans_since;
   std::optional<Time> reserved_since;  // The manifest has had a successor since then.
   Time contested_at = Time::min();     // Somebody asked our own slot for a promise.
-  bool gave_way = false;
+  bool yielded = false;
 
   BlockCounts blocks;
   uint32_t untraced_blocks = 0;  // Lost too: nobody can say which records hold them.
   uint64_t bytes_left = 0;
   bool busy = true;
   bool waiting = false;
-  std::string obstacle;
+  std::string blocked_reason;
 
-  Time next_full_visit_at() const { return std::min({full_visit_at, quiet_at, routine_at}); }
-  Time next_visit_at() const { return std::min(next_full_visit_at(), short_visit_at); }
-  void visit_fully_by(Time time) { full_visit_at = std::min(full_visit_at, time); }
+  Time next_full_pass_at() const { return std::min({full_pass_at, quiet_at, routine_at}); }
+  Time next_pass_at() const { return std::min(next_full_pass_at(), incremental_pass_at); }
+  void schedule_full_pass(Time time) { full_pass_at = std::min(full_pass_at, time); }
   bool knows(ExtentId extent, const wire::Mark& other) const;
 };
 

@@ -18,38 +18,37 @@ bool is_unchanged(const wire::Extent& extent, const wire::Extent* now) {
 
 }  // namespace
 
-Look::Look(Workshop& shop, Dossier& dossier, const ManifestRead& read, bool full, bool settle,
-           Callback<Ok> done)
-    : shop_(shop),
-      dossier_(dossier),
+SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
+                         const ManifestRead& read, bool full, bool settle, Callback<Ok> done)
+    : ctx_(ctx),
+      repair_state_(repair_state),
       full_(full),
       done_(std::move(done)),
-      stamp_(shop.runtime.random.next() | 1),
-      view_(view_of(shop, read)) {
+      stamp_(ctx.runtime.random.next() | 1),
+      view_(view_of(ctx, read)) {
   const Intent intent{settle ? Intent::Kind::kSettle : Intent::Kind::kObserve};
   // The mark with which the open extent started was chosen too, if long ago.
   const auto without = [this](End end) { on_end(open_extent(view_.manifest()).mark(), end); };
-  step_ = find_log_end(shop.context, view_, intent, [this, without](Result<LogEnd> found) {
+  step_ = find_log_end(ctx.client, view_, intent, [this, without](Result<LogEnd> found) {
     if (found.is(ErrorCode::kNotFound)) return conclude(found.error());
     if (!found) {
       const bool for_good = found.is(ErrorCode::kLost) && !found.error().may_return;
       return without(for_good ? End::kLost : End::kUnreachable);
     }
     view_ = std::move(found->view);
-    learn(shop_, view_);
+    learn(ctx_, view_);
     on_end(std::move(found->mark), End::kKnown);
   });
-  deadline_ =
-      shop.runtime.clock.after(kPatienceWithTheEnd, [without] { without(End::kUnreachable); });
+  deadline_ = ctx.runtime.clock.after(kTheEndTimeout, [without] { without(End::kUnreachable); });
 }
 
-// The bookmark leaves the dossier, so that a look that is cut short leaves none half updated.
-void Look::on_end(wire::Mark mark, End end) {
+// The bookmark leaves the repair state, so that a look that is cut short leaves none half updated.
+void SessionScan::on_end(wire::Mark mark, End end) {
   deadline_ = nullptr;
   mark_ = std::move(mark);
   end_ = end;
   const ExtentId open{open_extent(view_.manifest()).id()};
-  std::optional<Bookmark> last = std::exchange(dossier_.bookmark, std::nullopt);
+  std::optional<ScanCursor> last = std::exchange(repair_state_.bookmark, std::nullopt);
   full_ |= end != End::kKnown || !last || last->summary.revision != view_.revision() ||
            last->summary.open != open || last->summary.is_cut_deeply_by(mark_);
   if (full_) {
@@ -63,28 +62,28 @@ void Look::on_end(wire::Mark mark, End end) {
   rewind(std::exchange(done_, nullptr));
 }
 
-void Look::rewind(Callback<Ok> done) {
+void SessionScan::rewind(Callback<Ok> done) {
   unlisted_ = view_.manifest().extents_size() - (end_ == End::kKnown ? 0 : 1);
   next_batch(std::move(done));
 }
 
 // The owner may drop extents faster than a long look ends. Those are passed over, once the records
 // that took their place have been learned.
-void Look::next_batch(Callback<Ok> done) {
+void SessionScan::next_batch(Callback<Ok> done) {
   done_ = std::move(done);
   states_.clear();
-  census_ = {};
-  const ManifestRead* read = shop_.cache.find(view_.manifest().name());
+  inventory_ = {};
+  const ManifestRead* read = ctx_.cache.find(view_.manifest().name());
   if (end_ == End::kKnown && full_ && unlisted_ < view_.manifest().extents_size() && read &&
       read->manifest && read->manifest->id() == view_.manifest().id() &&
       read->changed_at > latest().revision()) {
-    return catch_up(view_of(shop_, *read), [this] { list_batch(); });
+    return catch_up(view_of(ctx_, *read), [this] { list_batch(); });
   }
   list_batch();
 }
 
-void Look::list_batch() {
-  Scope scope;
+void SessionScan::list_batch() {
+  InventoryScope scope;
   uint64_t records = 0;
   for (; unlisted_ > 0; --unlisted_) {
     const wire::Extent& extent = view_.manifest().extents(unlisted_ - 1);
@@ -94,17 +93,17 @@ void Look::list_batch() {
     const uint32_t from = full_ ? 0 : before_.scope.at(id);
     const uint32_t length = length_of(mark_of(extent, mark_));
     records += length - std::min(from, length);
-    if (scope.size() == kExtentsPerBatch || (!scope.empty() && records > shop_.batch_records))
-      break;
+    if (scope.size() == kExtentsPerBatch || (!scope.empty() && records > ctx_.batch_records)) break;
     scope[id] = from;
   }
-  step_ = take_census(shop_, view_.manifest(), scope, stamp_, silent_, [this](Census census) {
-    census_ = std::move(census);
-    learn_batch();
-  });
+  step_ =
+      take_inventory(ctx_, view_.manifest(), scope, stamp_, silent_, [this](Inventory inventory) {
+        inventory_ = std::move(inventory);
+        learn_batch();
+      });
 }
 
-void Look::learn_batch() {
+void SessionScan::learn_batch() {
   const bool had_gap = summary_.blocks.has_gap();
   const auto judge = [this, had_gap] {
     is_learned_ |= !has_more();
@@ -113,61 +112,62 @@ void Look::learn_batch() {
       if (!has_new_gap && std::ranges::none_of(states_, &ExtentState::is_short)) {
         return conclude(Ok{});
       }
-      look_again(has_new_gap);
+      rescan(has_new_gap);
     });
   };
   if (is_learned_) return judge();
   if (full_) {
-    step_ = learn_older(shop_, summary_, census_, mark_, judge);
+    step_ = learn_older(ctx_, summary_, inventory_, mark_, judge);
     return;
   }
-  const ExtentStock& newest = census_.extents.back();
+  const ExtentInventory& newest = inventory_.extents.back();
   if (newest.extent.mark().closed()) return judge();
-  step_ = learn_newer(shop_, summary_, newest, mark_, summary_.length, [this, judge](bool whole) {
+  step_ = learn_newer(ctx_, summary_, newest, mark_, summary_.length, [this, judge](bool whole) {
     if (!whole) return conclude(outdated());
     summary_.set_end(view_, mark_);
     follow_demotions(judge);
   });
 }
 
-// The next visit goes back as far as the blocks that have become bulk, to trim them.
-void Look::follow_demotions(std::function<void()> then) {
+// The next pass goes back as far as the blocks that have become bulk, to trim them.
+void SessionScan::follow_demotions(std::function<void()> then) {
   const auto work = [this](const Step& step) {
     for (size_t i = step.begin; i < step.end; ++i) {
-      const ListedRecord record = census_.extents.back().at(i);
+      const ListedRecord record = inventory_.extents.back().at(i);
       if (record.id.number < before_.listed_up_to || !record.header->has_demotes()) continue;
       const auto place = summary_.blocks.place_of(record.header->demotes());
-      if (!place || !census_.extents.back().runs.includes(mark_, record.id)) continue;
+      if (!place || !inventory_.extents.back().runs.includes(mark_, record.id)) continue;
       uint32_t& first = next_scope_.try_emplace(place->extent, UINT32_MAX).first->second;
       first = std::min(first, place->number);
-      dossier_.short_visit_at = std::min(dossier_.short_visit_at, shop_.now() + 500ms);
+      repair_state_.incremental_pass_at =
+          std::min(repair_state_.incremental_pass_at, ctx_.now() + 500ms);
     }
   };
-  step_ = in_steps(shop_.runtime.clock, {census_.extents.back().size()}, work, std::move(then));
+  step_ = in_steps(ctx_.runtime.clock, {inventory_.extents.back().size()}, work, std::move(then));
 }
 
-void Look::examine(std::function<void()> then) {
+void SessionScan::examine(std::function<void()> then) {
   states_.clear();
   const auto work = [this](const Step& step) {
-    const ExtentStock& stock = census_.extents[step.list];
+    const ExtentInventory& contents = inventory_.extents[step.list];
     if (step.begin == 0) {
-      states_.emplace_back(shop_.health, stock, mark_of(stock.extent, mark_), summary_.blocks);
+      states_.emplace_back(ctx_.health, contents, mark_of(contents.extent, mark_), summary_.blocks);
     }
-    for (size_t i = step.begin; i < step.end; ++i) states_.back().add(stock.at(i));
+    for (size_t i = step.begin; i < step.end; ++i) states_.back().add(contents.at(i));
   };
-  step_ = in_steps(shop_.runtime.clock, census_.sizes(), work, std::move(then));
+  step_ = in_steps(ctx_.runtime.clock, inventory_.sizes(), work, std::move(then));
 }
 
-// A record that is still live at a mark chosen after the census cannot have been released during
+// A record that is still live at a mark chosen after the inventory cannot have been released during
 // it.
-void Look::look_again(bool has_new_gap) {
+void SessionScan::rescan(bool has_new_gap) {
   const auto go_on = [this, has_new_gap] { has_new_gap ? check_manifest() : conclude(Ok{}); };
   if (end_ != End::kKnown) return go_on();
   catch_up(latest(), [this, go_on] { examine(go_on); });
 }
 
-void Look::catch_up(wire::SessionView view, std::function<void()> then) {
-  step_ = learn_up_to_now(shop_, summary_, std::move(view), silent_,
+void SessionScan::catch_up(wire::SessionView view, std::function<void()> then) {
+  step_ = learn_up_to_now(ctx_, summary_, std::move(view), silent_,
                           [this, then = std::move(then)](Result<wire::SessionView> reached) {
                             if (!reached) return conclude(reached.error());
                             if (reached->revision() != view_.revision() ||
@@ -179,22 +179,22 @@ void Look::catch_up(wire::SessionView view, std::function<void()> then) {
 }
 
 // An extent that has been dropped looks just like one that is lost.
-void Look::check_manifest() {
+void SessionScan::check_manifest() {
   const std::string& name = view_.manifest().name();
-  step_ = shop_.manifests.get(name, Consistency::kLinearizable, [this, &name](const auto& read) {
+  step_ = ctx_.manifests.get(name, Consistency::kLinearizable, [this, &name](const auto& read) {
     if (!read || read->changed_at == view_.revision()) return conclude(Ok{});
-    shop_.cache.learn(name, *read);
+    ctx_.cache.learn(name, *read);
     conclude(read->manifest && is_batch_as_in(*read->manifest) ? Status(Ok{}) : outdated());
   });
 }
 
-bool Look::is_batch_as_in(const wire::Manifest& manifest) const {
-  return std::ranges::all_of(census_.extents, [&](const ExtentStock& stock) {
-    return is_unchanged(stock.extent, find_extent(manifest, ExtentId{stock.extent.id()}));
+bool SessionScan::is_batch_as_in(const wire::Manifest& manifest) const {
+  return std::ranges::all_of(inventory_.extents, [&](const ExtentInventory& contents) {
+    return is_unchanged(contents.extent, find_extent(manifest, ExtentId{contents.extent.id()}));
   });
 }
 
-void Look::conclude(Status status) {
+void SessionScan::conclude(Status status) {
   step_ = nullptr;
   deadline_ = nullptr;
   if (status && later_ && !is_batch_as_in(later_->manifest())) status = outdated();
@@ -202,9 +202,9 @@ void Look::conclude(Status status) {
   finish(done_, std::move(status));
 }
 
-void Look::leave_bookmark() {
+void SessionScan::leave_bookmark() {
   if (!is_learned_ || failed_ || later_ || end_ != End::kKnown) return;
-  dossier_.bookmark = {std::move(summary_), std::move(next_scope_), length_of(mark_)};
+  repair_state_.bookmark = {std::move(summary_), std::move(next_scope_), length_of(mark_)};
 }
 
 }  // namespace shardkeep::repair

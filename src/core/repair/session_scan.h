@@ -1,4 +1,4 @@
-// The first half of a visit: finds the end of a session's log, and then takes a census of its
+// The first half of a pass: finds the end of a session's log, and then takes an inventory of its
 // extents, one batch at a time, from the newest to the oldest. In that order the latest record of
 // each block comes first, so a batch can be judged, and forgotten, before the next is listed. A
 // session of the usual size is one batch.
@@ -8,7 +8,7 @@
 
 namespace shardkeep::repair {
 
-class Look : public Operation {
+class SessionScan : public Operation {
  public:
   enum class End : uint8_t {
     kKnown,
@@ -19,8 +19,8 @@ class Look : public Operation {
   // `done` runs when the first batch is ready. It gets kNotFound if the session is gone, and
   // kUnavailable if the batch's extents have just changed. With `settle` the look first shuts out
   // records that are not in the log.
-  Look(Workshop& shop, Dossier& dossier, const ManifestRead& read, bool full, bool settle,
-       Callback<Ok> done);
+  SessionScan(RepairContext& ctx, SessionRepairState& repair_state, const ManifestRead& read,
+              bool full, bool settle, Callback<Ok> done);
 
   bool has_more() const { return unlisted_ > 0; }
   // Each gives up the present batch. The second goes back to the first.
@@ -33,9 +33,9 @@ class Look : public Operation {
   const wire::Mark& mark() const { return mark_; }
   uint64_t stamp() const { return stamp_; }
   const LogSummary& summary() const { return summary_; }
-  Findings findings() { return {view_.manifest(), mark_, states_, summary_.blocks}; }
+  ScanResult scan() { return {view_.manifest(), mark_, states_, summary_.blocks}; }
 
-  // Leaves in the dossier what lets the next visit be a short one, if the look got to its end.
+  // Leaves in the repair state what lets the next pass be a short one, if the look got to its end.
   void leave_bookmark();
 
  private:
@@ -44,15 +44,15 @@ class Look : public Operation {
   void learn_batch();
   void follow_demotions(std::function<void()> then);
   void examine(std::function<void()> then);
-  void look_again(bool has_new_gap);
+  void rescan(bool has_new_gap);
   void catch_up(wire::SessionView view, std::function<void()> then);
   void check_manifest();
   bool is_batch_as_in(const wire::Manifest& manifest) const;
   const wire::SessionView& latest() const { return later_ ? *later_ : view_; }
   void conclude(Status status);
 
-  Workshop& shop_;
-  Dossier& dossier_;
+  RepairContext& ctx_;
+  SessionRepairState& repair_state_;
   bool full_;
   Callback<Ok> done_;
   const uint64_t stamp_;
@@ -60,15 +60,15 @@ class Look : public Operation {
   wire::SessionView view_;
   wire::Mark mark_;
   End end_ = End::kKnown;
-  Bookmark before_;  // Of the last visit. Its summary has moved to the next member.
+  ScanCursor before_;  // Of the last pass. Its summary has moved to the next member.
   LogSummary summary_;
   std::optional<wire::SessionView> later_;  // The summary's view, if the manifest has changed.
-  Scope next_scope_;
+  InventoryScope next_scope_;
   std::set<NodeId> silent_;
   int unlisted_ = 0;         // So many of the manifest's first extents are still to come.
   bool is_learned_ = false;  // The summary covers every batch.
   bool failed_ = false;
-  Census census_;
+  Inventory inventory_;
   std::vector<ExtentState> states_;
   Pending step_;
   Pending deadline_;

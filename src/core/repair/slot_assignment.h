@@ -6,11 +6,12 @@
 
 namespace shardkeep::repair {
 
-// Adds the roll and the changes of slots to the agenda.
-Cast cast_slots(Workshop& shop, const Findings& findings, const ExtentState& state, Agenda& agenda);
+// Adds the roll and the changes of slots to the repair plan.
+SlotAssignment assign_slots(RepairContext& ctx, const ScanResult& scan, const ExtentState& state,
+                            RepairPlan& plan);
 
 // Candidates to take over a slot that are no worse than `worst`, best first.
-std::vector<NodeId> replacements_for(Workshop& shop, const wire::Manifest& manifest,
+std::vector<NodeId> replacements_for(RepairContext& ctx, const wire::Manifest& manifest,
                                      const wire::Extent& extent, int slot, Fitness worst,
                                      uint64_t salt);
 

@@ -10,9 +10,9 @@
 namespace shardkeep::repair {
 namespace {
 
-// Visits that only wait for errands do not count.
-constexpr size_t kVisitsAtOnce = 16;
-constexpr Duration kLookAfterWrite = 1500ms;
+// Passes that only wait for tasks do not count.
+constexpr size_t kPassesAtOnce = 16;
+constexpr Duration kScanAfterWrite = 1500ms;
 constexpr Duration kQuietAfter = 30s;
 constexpr Duration kUntilReady = 250ms;
 // A node that has just started meets every member for the first time.
@@ -56,94 +56,96 @@ bool has_a_holder_down(const wire::Manifest& manifest, const Membership& members
                    [&](NodeId node) { return membership.find(node) && !membership.is_up(node); });
 }
 
-Steward::Steward(Workshop& shop, std::function<void(const std::string&)> on_handover)
-    : shop_(shop),
+Steward::Steward(RepairContext& ctx, std::function<void(const std::string&)> on_handover)
+    : ctx_(ctx),
       on_handover_(std::move(on_handover)),
-      started_(shop.now()),
-      manifest_subscription_(shop.cache.on_change([this](const std::string& session) {
+      started_(ctx.now()),
+      manifest_subscription_(ctx.cache.on_change([this](const std::string& session) {
         to_reconsider_.insert(session);
-        wake_by(shop_.now());
+        wake_by(ctx_.now());
       })),
-      settings_subscription_(shop.membership.on_settings_change([this] { on_settings(); })) {}
+      settings_subscription_(ctx.membership.on_settings_change([this] { on_settings(); })) {}
 
 void Steward::on_health(const std::set<NodeId>& nodes) {
-  for (const auto& [session, read] : shop_.cache.by_session()) {
+  for (const auto& [session, read] : ctx_.cache.by_session()) {
     if (!read.manifest) continue;
     if (!names_any(*read.manifest, [&](NodeId node) { return nodes.contains(node); })) continue;
     to_reconsider_.insert(session);
-    const auto ours = charges_.find(session);
-    if (ours == charges_.end()) continue;
-    Dossier& dossier = ours->second.dossier;
+    const auto ours = managed_.find(session);
+    if (ours == managed_.end()) continue;
+    SessionRepairState& repair_state = ours->second.repair_state;
     ++ours->second.changes;
     Time turn_at = turn_of(*read.manifest);
     const auto has_left = [&](NodeId node) {
-      return nodes.contains(node) && !shop_.membership.is_up(node);
+      return nodes.contains(node) && !ctx_.membership.is_up(node);
     };
     if (!names_any(*read.manifest, has_left)) {
-      turn_at = shop_.now() + (turn_at - shop_.now()) / kSoonerAfterReturn;
+      turn_at = ctx_.now() + (turn_at - ctx_.now()) / kSoonerAfterReturn;
     }
-    dossier.turn_at = std::min(dossier.turn_at.value_or(Time::max()), turn_at);
-    visit_now(ours->second);
+    repair_state.turn_at = std::min(repair_state.turn_at.value_or(Time::max()), turn_at);
+    schedule_pass_now(ours->second);
   }
-  const size_t members = shop_.membership.roster().by_name().size();
-  if (std::exchange(members_, members) < members && shop_.now() - started_ > kSettlesWithin)
+  const size_t members = ctx_.membership.member_list().by_name().size();
+  if (std::exchange(members_, members) < members && ctx_.now() - started_ > kSettlesWithin)
     on_more_room();
   // A node that has come may be what a stuck session lacked.
-  for (auto& [session, charge] : charges_) {
-    if (!charge.dossier.obstacle.empty()) charge.dossier.visit_fully_by(shop_.now() + 2s);
+  for (auto& [session, managed] : managed_) {
+    if (!managed.repair_state.blocked_reason.empty())
+      managed.repair_state.schedule_full_pass(ctx_.now() + 2s);
   }
-  wake_by(shop_.now());
+  wake_by(ctx_.now());
 }
 
 void Steward::on_more_room() {
-  balancing_until_ = shop_.now() + Visit::kRoutineInterval;
-  for (auto& [session, charge] : charges_) {
-    Time& routine_at = charge.dossier.routine_at;
-    routine_at = std::min(routine_at, shop_.now() + balancing_pause(shop_));
+  balancing_until_ = ctx_.now() + RepairPass::kRoutineInterval;
+  for (auto& [session, managed] : managed_) {
+    Time& routine_at = managed.repair_state.routine_at;
+    routine_at = std::min(routine_at, ctx_.now() + balancing_pause(ctx_));
   }
 }
 
 void Steward::on_settings() {
-  const int drained = shop_.settings().drained_size();
+  const int drained = ctx_.settings().drained_size();
   if (std::exchange(drained_, drained) > drained) on_more_room();
-  for (auto& [session, charge] : charges_) {
-    const ManifestRead* read = shop_.cache.find(session);
-    const auto is_drained = [&](NodeId node) { return shop_.health.is_drained(node); };
-    const Dossier& dossier = charge.dossier;
-    if (dossier.busy || dossier.waiting || !dossier.obstacle.empty() ||
+  for (auto& [session, managed] : managed_) {
+    const ManifestRead* read = ctx_.cache.find(session);
+    const auto is_drained = [&](NodeId node) { return ctx_.health.is_drained(node); };
+    const SessionRepairState& repair_state = managed.repair_state;
+    if (repair_state.busy || repair_state.waiting || !repair_state.blocked_reason.empty() ||
         (read && read->manifest && names_any(*read->manifest, is_drained))) {
-      visit_now(charge);
+      schedule_pass_now(managed);
     }
   }
-  wake_by(shop_.now());
+  wake_by(ctx_.now());
 }
 
-void Steward::overhear(const std::string& session, const wire::Request& request) {
-  const auto ours = charges_.find(session);
-  if (ours == charges_.end()) return;
-  Dossier& dossier = ours->second.dossier;
-  const Time now = shop_.now();
+void Steward::observe(const std::string& session, const wire::Request& request) {
+  const auto ours = managed_.find(session);
+  if (ours == managed_.end()) return;
+  SessionRepairState& repair_state = ours->second.repair_state;
+  const Time now = ctx_.now();
   if (request.has_promise()) {
-    dossier.contested_at = now;
+    repair_state.contested_at = now;
     return;
   }
   // An owner's reads send its mark again, unchanged.
   const wire::Accept& accept = request.accept();
-  if (request.has_accept() && dossier.knows(ExtentId{accept.slot().extent()}, accept.mark()) &&
+  if (request.has_accept() && repair_state.knows(ExtentId{accept.slot().extent()}, accept.mark()) &&
       !accept.mark().closed()) {
     return;
   }
-  dossier.quiet_at = now + kQuietAfter;
-  dossier.short_visit_at = std::min(dossier.short_visit_at, now + kLookAfterWrite);
-  wake_by(dossier.short_visit_at);
+  repair_state.quiet_at = now + kQuietAfter;
+  repair_state.incremental_pass_at =
+      std::min(repair_state.incremental_pass_at, now + kScanAfterWrite);
+  wake_by(repair_state.incremental_pass_at);
 }
 
 bool Steward::alert(const wire::Alert& alert) {
-  const auto ours = charges_.find(alert.session());
-  if (ours == charges_.end() || ours->second.released) return false;
+  const auto ours = managed_.find(alert.session());
+  if (ours == managed_.end() || ours->second.released) return false;
   if (alert.look()) {
-    ours->second.dossier.visit_fully_by(shop_.now());
-    wake_by(shop_.now());
+    ours->second.repair_state.schedule_full_pass(ctx_.now());
+    wake_by(ctx_.now());
   }
   return true;
 }
@@ -152,102 +154,102 @@ bool Steward::alert(const wire::Alert& alert) {
 // lost more than one slot of an extent go first.
 Time Steward::turn_of(const wire::Manifest& manifest) const {
   for (const wire::Extent& extent : manifest.extents()) {
-    if (holders_down(extent, shop_.membership) > 1) return shop_.now();
+    if (holders_down(extent, ctx_.membership) > 1) return ctx_.now();
   }
-  const size_t members = shop_.membership.roster().by_name().size();
-  return shop_.now() + turn_at_the_catalog(members, manifest.id()) + owners_head_start(members);
+  const size_t members = ctx_.membership.member_list().by_name().size();
+  return ctx_.now() + catalog_stagger(members, manifest.id()) + owners_head_start(members);
 }
 
-void Steward::visit_now(Charge& charge) {
-  if (charge.visit && charge.visit->runs_errands()) charge.visit = nullptr;
-  charge.dossier.busy = true;
-  charge.dossier.fruitless_visits = 0;
-  charge.dossier.visit_fully_by(
-      std::max(shop_.now(), charge.dossier.turn_at.value_or(Time::min())));
+void Steward::schedule_pass_now(ManagedSession& managed) {
+  if (managed.pass && managed.pass->runs_tasks()) managed.pass = nullptr;
+  managed.repair_state.busy = true;
+  managed.repair_state.passes_without_progress = 0;
+  managed.repair_state.schedule_full_pass(
+      std::max(ctx_.now(), managed.repair_state.turn_at.value_or(Time::min())));
 }
 
 void Steward::reconsider(const std::string& session) {
-  const ManifestRead* read = shop_.cache.find(session);
+  const ManifestRead* read = ctx_.cache.find(session);
   const bool exists = read && read->manifest;
-  const bool ours = exists && steward_of(*read->manifest, shop_.membership) == shop_.self();
-  auto found = charges_.find(session);
-  if (found != charges_.end()) {
-    Charge& charge = found->second;
-    const bool same = exists && read->manifest->id() == raw(charge.dossier.session);
+  const bool ours = exists && steward_of(*read->manifest, ctx_.membership) == ctx_.self();
+  auto found = managed_.find(session);
+  if (found != managed_.end()) {
+    ManagedSession& managed = found->second;
+    const bool same = exists && read->manifest->id() == raw(managed.repair_state.session);
     // A roll is better finished than left to the next steward.
-    charge.released = same && !ours && charge.visit && !charge.visit->runs_errands();
-    if (charge.released) return;
-    if (!same || !ours) charges_.erase(found);
+    managed.released = same && !ours && managed.pass && !managed.pass->runs_tasks();
+    if (managed.released) return;
+    if (!same || !ours) managed_.erase(found);
     if (same && !ours) on_handover_(session);
   }
   if (!ours) return;
-  const auto [entry, is_new] = charges_.try_emplace(session);
-  Charge& charge = entry->second;
+  const auto [entry, is_new] = managed_.try_emplace(session);
+  ManagedSession& managed = entry->second;
   if (is_new) {
-    charge.dossier.session = SessionId{read->manifest->id()};
+    managed.repair_state.session = SessionId{read->manifest->id()};
     // Its last steward may have failed, along with many others. Once rolled, it has had its turn.
-    if (holders_down(open_extent(*read->manifest), shop_.membership) > 0) {
-      charge.dossier.turn_at = turn_of(*read->manifest);
+    if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
+      managed.repair_state.turn_at = turn_of(*read->manifest);
     }
-    charge.dossier.routine_at =
-        shop_.now() + (is_balancing() ? balancing_pause(shop_)
-                                      : shop_.runtime.random.around(Visit::kRoutineInterval));
+    managed.repair_state.routine_at =
+        ctx_.now() + (is_balancing() ? balancing_pause(ctx_)
+                                     : ctx_.runtime.random.around(RepairPass::kRoutineInterval));
   }
-  if (std::exchange(charge.revision, read->changed_at) != read->changed_at) {
-    charge.dossier.visit_fully_by(shop_.now());
+  if (std::exchange(managed.revision, read->changed_at) != read->changed_at) {
+    managed.repair_state.schedule_full_pass(ctx_.now());
   }
 }
 
 void Steward::wake_by(Time time) {
   if (time >= wake_at_) return;
   wake_at_ = time;
-  timer_ = shop_.runtime.clock.after(std::max(time - shop_.now(), Duration{}), [this] { wake(); });
+  timer_ = ctx_.runtime.clock.after(std::max(time - ctx_.now(), Duration{}), [this] { wake(); });
 }
 
 void Steward::wake() {
   wake_at_ = Time::max();
-  if (!shop_.membership.ready()) return wake_by(shop_.now() + kUntilReady);
+  if (!ctx_.membership.ready()) return wake_by(ctx_.now() + kUntilReady);
   for (const std::string& session : std::exchange(to_reconsider_, {})) reconsider(session);
-  start_visits();
+  start_passes();
 }
 
-void Steward::start_visits() {
-  size_t looking = 0;
+void Steward::start_passes() {
+  size_t scanning = 0;
   std::vector<std::pair<Time, const std::string*>> due;
-  for (const auto& [session, charge] : charges_) {
-    const Time at = charge.dossier.next_visit_at();
-    if (charge.visit) {
-      looking += charge.visit->runs_errands() ? 0 : 1;
-    } else if (at <= shop_.now()) {
+  for (const auto& [session, managed] : managed_) {
+    const Time at = managed.repair_state.next_pass_at();
+    if (managed.pass) {
+      scanning += managed.pass->runs_tasks() ? 0 : 1;
+    } else if (at <= ctx_.now()) {
       due.emplace_back(at, &session);
     } else {
       wake_by(at);
     }
   }
   std::ranges::stable_sort(due, {}, [](const auto& entry) { return entry.first; });
-  due.resize(std::min(due.size(), kVisitsAtOnce - std::min(looking, kVisitsAtOnce)));
+  due.resize(std::min(due.size(), kPassesAtOnce - std::min(scanning, kPassesAtOnce)));
   for (const auto& [at, session] : due) {
-    Charge& charge = charges_.at(*session);
-    const auto on_step = [this, &charge, session = *session] {
-      if (charge.released) to_reconsider_.insert(session);
-      wake_by(shop_.now());
+    ManagedSession& managed = managed_.at(*session);
+    const auto on_step = [this, &managed, session = *session] {
+      if (managed.released) to_reconsider_.insert(session);
+      wake_by(ctx_.now());
     };
-    const bool verifies = charge.changes_mended < charge.changes &&
-                          charge.dossier.next_full_visit_at() <= shop_.now();
-    charge.dossier.busy |= verifies;  // A visit that fails leaves it so.
-    const auto on_done = [&charge, on_step, verifies, changes = charge.changes] {
-      if (verifies && !charge.dossier.busy) charge.changes_mended = changes;
-      charge.visit = nullptr;
+    const bool verifies = managed.changes_mended < managed.changes &&
+                          managed.repair_state.next_full_pass_at() <= ctx_.now();
+    managed.repair_state.busy |= verifies;  // A pass that fails leaves it so.
+    const auto on_done = [&managed, on_step, verifies, changes = managed.changes] {
+      if (verifies && !managed.repair_state.busy) managed.changes_mended = changes;
+      managed.pass = nullptr;
       on_step();
     };
-    charge.visit = std::make_unique<Visit>(shop_, charge.dossier, *shop_.cache.find(*session),
-                                           on_step, on_done);
+    managed.pass = std::make_unique<RepairPass>(ctx_, managed.repair_state,
+                                                *ctx_.cache.find(*session), on_step, on_done);
   }
 }
 
 bool Steward::is_mending(const std::string& session, const wire::Manifest& manifest,
                          NodeId node) const {
-  const Membership& membership = shop_.membership;
+  const Membership& membership = ctx_.membership;
   const auto is_replaced = [&](NodeId named) { return !membership.find(named); };
   const auto is_concerned = [&](NodeId named) { return named == node || is_replaced(named); };
   // The session is about to roll into a reserved extent, whose votes may be lost already.
@@ -269,40 +271,41 @@ bool Steward::is_mending(const std::string& session, const wire::Manifest& manif
   // Repair can do nothing for it, and waiting could keep the nodes that it needs from starting.
   if (voters < majority_of(open_extent(manifest))) return false;
   if (to_reconsider_.contains(session)) return true;
-  const auto ours = charges_.find(session);
-  if (ours == charges_.end()) return false;
-  const Charge& charge = ours->second;
-  if (charge.dossier.waiting && names_any(manifest, is_replaced)) return true;
+  const auto ours = managed_.find(session);
+  if (ours == managed_.end()) return false;
+  const ManagedSession& managed = ours->second;
+  if (managed.repair_state.waiting && names_any(manifest, is_replaced)) return true;
   // With untraced blocks and no work, its end may be lost although it has a majority (R8).
-  return charge.changes_mended < charge.changes ||
-         ((lacks_a_vote || is_reserved) && charge.dossier.untraced_blocks == 0);
+  return managed.changes_mended < managed.changes ||
+         ((lacks_a_vote || is_reserved) && managed.repair_state.untraced_blocks == 0);
 }
 
 void Steward::report(wire::RepairReport& report) const {
   std::map<int, uint64_t> by_margin;
-  for (const auto& [session, charge] : charges_) {
-    if (charge.released) continue;
-    const Dossier& dossier = charge.dossier;
-    const uint64_t lost = uint64_t{dossier.untraced_blocks} + dossier.blocks.lost;
+  for (const auto& [session, managed] : managed_) {
+    if (managed.released) continue;
+    const SessionRepairState& repair_state = managed.repair_state;
+    const uint64_t lost = uint64_t{repair_state.untraced_blocks} + repair_state.blocks.lost;
     for (int margin = 0; margin < kMaxSlots; ++margin) {
-      if (const uint32_t blocks = dossier.blocks.by_margin[margin]) by_margin[margin] += blocks;
+      if (const uint32_t blocks = repair_state.blocks.by_margin[margin])
+        by_margin[margin] += blocks;
     }
-    report.set_degraded_blocks(report.degraded_blocks() + dossier.blocks.degraded);
+    report.set_degraded_blocks(report.degraded_blocks() + repair_state.blocks.degraded);
     report.set_sessions(report.sessions() + 1);
-    report.set_busy_sessions(report.busy_sessions() + (dossier.busy ? 1 : 0));
-    report.set_waiting_sessions(report.waiting_sessions() + (dossier.waiting ? 1 : 0));
+    report.set_busy_sessions(report.busy_sessions() + (repair_state.busy ? 1 : 0));
+    report.set_waiting_sessions(report.waiting_sessions() + (repair_state.waiting ? 1 : 0));
     report.set_lost_blocks(report.lost_blocks() + lost);
-    report.set_bytes_left(report.bytes_left() + dossier.bytes_left);
-    if (lost == 0 && dossier.obstacle.empty()) continue;
+    report.set_bytes_left(report.bytes_left() + repair_state.bytes_left);
+    if (lost == 0 && repair_state.blocked_reason.empty()) continue;
     report.set_troubled_sessions(report.troubled_sessions() + 1);
     if (report.troubles_size() == kMaxTroubles) continue;
     auto& trouble = *report.add_troubles();
     trouble.set_session(session);
     trouble.set_lost_blocks(lost);
-    trouble.set_why(dossier.obstacle);
-    const ManifestRead* read = shop_.cache.find(session);
+    trouble.set_why(repair_state.blocked_reason);
+    const ManifestRead* read = ctx_.cache.find(session);
     trouble.set_may_return(read && read->manifest &&
-                           has_a_holder_down(*read->manifest, shop_.membership));
+                           has_a_holder_down(*read->manifest, ctx_.membership));
   }
   for (const auto& [margin, blocks] : by_margin) {
     auto& entry = *report.add_margins();

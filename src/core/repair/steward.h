@@ -1,5 +1,5 @@
 // Looks after the sessions that fall to this node: decides which those are, and when each is
-// visited. A session that nobody writes and whose holders are well costs a visit every few minutes.
+// scanned. A session that nobody writes and whose holders are well costs a pass every few minutes.
 #pragma once
 
 #include <map>
@@ -22,11 +22,11 @@ bool has_a_holder_down(const wire::Manifest& manifest, const Membership& members
 class Steward {
  public:
   // `on_handover` runs for a session that has passed to another node.
-  Steward(Workshop& shop, std::function<void(const std::string& session)> on_handover);
+  Steward(RepairContext& ctx, std::function<void(const std::string& session)> on_handover);
 
   void on_health(const std::set<NodeId>& nodes);
   // A Promise, an Accept or a Put for one of the session's slots on this node.
-  void overhear(const std::string& session, const wire::Request& request);
+  void observe(const std::string& session, const wire::Request& request);
   // Says whether the session is ours.
   bool alert(const wire::Alert& alert);
 
@@ -37,34 +37,34 @@ class Steward {
   void report(wire::RepairReport& report) const;
 
  private:
-  struct Charge {
-    Dossier dossier;
+  struct ManagedSession {
+    SessionRepairState repair_state;
     Revision revision = 0;
-    std::unique_ptr<Visit> visit;
+    std::unique_ptr<RepairPass> pass;
     // How often its holders have changed, and what that count was at the start of the last full
-    // visit that found nothing to do.
+    // pass that found nothing to do.
     uint64_t changes = 1;
     uint64_t changes_mended = 0;
-    bool released = false;  // It is another's now, and goes when the visit ends.
+    bool released = false;  // It is another's now, and goes when the pass ends.
   };
 
   void on_more_room();
-  bool is_balancing() const { return shop_.now() < balancing_until_; }
+  bool is_balancing() const { return ctx_.now() < balancing_until_; }
   void on_settings();
   void reconsider(const std::string& session);
   Time turn_of(const wire::Manifest& manifest) const;
-  void visit_now(Charge& charge);
+  void schedule_pass_now(ManagedSession& managed);
   void wake_by(Time time);
   void wake();
-  void start_visits();
+  void start_passes();
 
-  Workshop& shop_;
+  RepairContext& ctx_;
   std::function<void(const std::string&)> on_handover_;
   const Time started_;
   size_t members_ = 0;
   int drained_ = 0;
   Time balancing_until_ = Time::min();
-  std::map<std::string, Charge> charges_;
+  std::map<std::string, ManagedSession> managed_;
   std::set<std::string> to_reconsider_;
   Time wake_at_ = Time::max();
   Pending timer_;

@@ -12,36 +12,36 @@
 namespace shardkeep::repair {
 
 // One request to one node.
-struct Errand {
+struct RepairTask {
   NodeId node{};
   wire::Request request;
   SlotMask helpers;  // Those of a Restore's sources that may do the work in the node's place.
 };
 
-// Gives the next errand that is not for one of these nodes, or nothing if none is left.
-using Errands = std::function<std::optional<Errand>(const std::set<NodeId>& failing)>;
+// Gives the next task that is not for one of these nodes, or nothing if none is left.
+using TaskSource = std::function<std::optional<RepairTask>(const std::set<NodeId>& failing)>;
 
-struct Cast {
+struct SlotAssignment {
   const ExtentState& state;
   // By slot: the node that takes what the slot lacks. Null if there is none just now.
-  std::vector<const Stock*> keepers;
+  std::vector<const NodeInventory*> targets;
   // It is likely to count again soon, or to be replaced: nothing is rebuilt elsewhere for it.
   SlotMask awaited;
 };
 
-// A slot's keeper is to make sure that it has the slot, and to add the headers of these records.
-struct AdoptOrder {
-  const Cast* cast = nullptr;
+// A slot's target is to make sure that it has the slot, and to add the headers of these records.
+struct AdoptTask {
+  const SlotAssignment* assignment = nullptr;
   int slot = 0;
-  std::vector<uint32_t> records;  // Indexes in the extent's stock.
+  std::vector<uint32_t> records;  // Indexes in the extent's inventory.
 };
 
-// A slot's keeper is to get its fragment of a record: from the slot's holder if that has it, and
+// A slot's target is to get its fragment of a record: from the slot's holder if that has it, and
 // otherwise by a rebuild, which serves the `others` too.
-struct RestoreOrder {
-  const Cast* cast = nullptr;
+struct RestoreTask {
+  const SlotAssignment* assignment = nullptr;
   int slot = 0;
-  uint32_t record = 0;  // Its index in the extent's stock.
+  uint32_t record = 0;  // Its index in the extent's inventory.
   SlotMask others;
 };
 
@@ -54,17 +54,17 @@ struct Surplus {
   SlotMask staying;  // if n lower ones of these have theirs.
 };
 
-struct Orders {
-  std::deque<Cast> casts;
+struct TaskList {
+  std::deque<SlotAssignment> assignments;
   std::vector<Surplus> surpluses;
-  std::vector<AdoptOrder> adoptions;
-  std::map<wire::Priority, std::vector<RestoreOrder>> restores;
+  std::vector<AdoptTask> adoptions;
+  std::map<wire::Priority, std::vector<RestoreTask>> restores;
 
-  bool has_errands() const { return !adoptions.empty() || !restores.empty(); }
+  bool has_tasks() const { return !adoptions.empty() || !restores.empty(); }
 };
 
 // The arguments must outlive the result. Restores come with the most urgent first.
-Errands adoptions_of(const Orders& orders, const wire::Manifest& manifest);
-Errands restores_of(const Orders& orders);
+TaskSource adoptions_of(const TaskList& task_list, const wire::Manifest& manifest);
+TaskSource restores_of(const TaskList& task_list);
 
 }  // namespace shardkeep::repair

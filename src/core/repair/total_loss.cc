@@ -11,9 +11,9 @@ constexpr Duration kReplyTimeout = 1s;
 // Takes the extents one at a time, the latest first.
 class TotalLoss : public Operation {
  public:
-  TotalLoss(Workshop& shop, ManifestRead read, const RegisteredNodes& registered,
+  TotalLoss(RepairContext& ctx, ManifestRead read, const RegisteredNodes& registered,
             std::function<void(bool)> done)
-      : shop_(shop), read_(std::move(read)), registered_(registered), done_(std::move(done)) {
+      : ctx_(ctx), read_(std::move(read)), registered_(registered), done_(std::move(done)) {
     for (const wire::Extent& extent : read_.manifest->extents()) extents_.push_back(&extent);
     // The owner may have rolled to one of these without telling etcd (R6).
     for (const auto& successor : read_.manifest->successors()) extents_.push_back(&successor);
@@ -32,23 +32,23 @@ class TotalLoss : public Operation {
       ask(slot, NodeId{named.holder().node()});
       if (named.has_incoming()) ask(slot, NodeId{named.incoming().node()});
     }
-    timer_ = shop_.runtime.clock.after(calls_.empty() ? 0s : kReplyTimeout, [this] { judge(); });
+    timer_ = ctx_.runtime.clock.after(calls_.empty() ? 0s : kReplyTimeout, [this] { judge(); });
   }
 
   // This node's member list may lag, so absence from it proves nothing. A register that is as new
   // as the manifest has every member that the manifest names.
   bool is_gone_for_good(NodeId node) const {
-    return !shop_.membership.find(node) && !registered_.nodes.contains(node) &&
+    return !ctx_.membership.find(node) && !registered_.nodes.contains(node) &&
            registered_.as_of >= read_.changed_at;
   }
 
   void ask(int slot, NodeId node) {
     if (is_gone_for_good(node)) return;
     ++unaccounted_[slot];
-    if (!shop_.membership.is_up(node)) return;
+    if (!ctx_.membership.is_up(node)) return;
     wire::Request request;
     *request.mutable_peek()->mutable_slot() = slot_ref(extent(), slot);
-    calls_.push_back(shop_.peer(node).call(request, [this, slot, node](const wire::Reply& reply) {
+    calls_.push_back(ctx_.peer(node).call(request, [this, slot, node](const wire::Reply& reply) {
       // Another node may be listening at that address by now.
       if (reply.status() == wire::Reply::NO_SLOT && reply.agreed().node() == raw(node)) {
         --unaccounted_[slot];
@@ -72,7 +72,7 @@ class TotalLoss : public Operation {
     finish(done_, proven);
   }
 
-  Workshop& shop_;
+  RepairContext& ctx_;
   const ManifestRead read_;
   const RegisteredNodes& registered_;
   std::function<void(bool)> done_;
@@ -94,7 +94,7 @@ Pending read_registered_nodes(Catalog& catalog, const Membership& membership,
     RegisteredNodes registered{.as_of = all->as_of};
     for (const wire::Member& member : all->members) {
       const NodeId node{member.node()};
-      const KnownMember* known = membership.roster().find_name(member.name());
+      const KnownMember* known = membership.member_list().find_name(member.name());
       const bool is_gone = known && known->id() == node ? known->replaced : member.forgotten();
       if (!is_gone) registered.nodes.insert(node);
     }
@@ -102,9 +102,9 @@ Pending read_registered_nodes(Catalog& catalog, const Membership& membership,
   });
 }
 
-Pending prove_total_loss(Workshop& shop, ManifestRead read, const RegisteredNodes& registered,
+Pending prove_total_loss(RepairContext& ctx, ManifestRead read, const RegisteredNodes& registered,
                          std::function<void(bool)> done) {
-  return std::make_unique<TotalLoss>(shop, std::move(read), registered, std::move(done));
+  return std::make_unique<TotalLoss>(ctx, std::move(read), registered, std::move(done));
 }
 
 }  // namespace shardkeep::repair

@@ -18,7 +18,7 @@ struct RegisteredNodes {
 
 // A slot is lost only if its own node says so, or is no member any more. A node that is down or
 // silent may still have it. `registered` outlives the operation.
-[[nodiscard]] Pending prove_total_loss(Workshop& shop, ManifestRead read,
+[[nodiscard]] Pending prove_total_loss(RepairContext& ctx, ManifestRead read,
                                        const RegisteredNodes& registered,
                                        std::function<void(bool proven)> done);
 

@@ -8,25 +8,25 @@
 namespace shardkeep::repair {
 namespace {
 
-constexpr Duration kPatience = 2s;
+constexpr Duration kTrimTimeout = 2s;
 
 class Trim : public Operation {
  public:
-  Trim(Workshop& shop, const wire::SessionView& view, uint64_t stamp,
+  Trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
        std::vector<Surplus> surpluses, Callback<Ok> done)
-      : shop_(shop),
+      : ctx_(ctx),
         view_(view),
         stamp_(stamp),
         surpluses_(std::move(surpluses)),
         done_(std::move(done)) {
-    Scope scope;
+    InventoryScope scope;
     for (const Surplus& surplus : surpluses_) {
       uint32_t& from = scope.try_emplace(surplus.extent, UINT32_MAX).first->second;
       from = std::min(from, surplus.record.number);
     }
-    step_ = take_census(shop, view_.manifest(), scope, 0, silent_, [this](Census census) {
-      census_ = std::move(census);
-      census_.extents.front().extent.mark().closed() ? ask_catalog() : ask_slots();
+    step_ = take_inventory(ctx, view_.manifest(), scope, 0, silent_, [this](Inventory inventory) {
+      inventory_ = std::move(inventory);
+      inventory_.extents.front().extent.mark().closed() ? ask_catalog() : ask_slots();
     });
   }
 
@@ -34,26 +34,26 @@ class Trim : public Operation {
   // Holders change only once an extent is sealed, and that takes a closed mark on a majority. This
   // keeps etcd out of the usual case, which a moving window brings about with every append.
   void ask_slots() {
-    slots_.emplace(shop_.context.peers, view_);
-    step_ = peek_round(*slots_, kPatience, [this](const Tally& tally) {
+    slots_.emplace(ctx_.client.peers, view_);
+    step_ = peek_round(*slots_, kTrimTimeout, [this](const Tally& tally) {
       tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? release() : give_up();
     });
   }
 
   void ask_catalog() {
     const std::string& name = view_.manifest().name();
-    step_ = shop_.manifests.get(name, Consistency::kProven, [this, &name](const auto& read) {
-      if (read) shop_.cache.learn(name, *read);
+    step_ = ctx_.manifests.get(name, Consistency::kProven, [this, &name](const auto& read) {
+      if (read) ctx_.cache.learn(name, *read);
       read && read->changed_at == view_.revision() ? release() : give_up();
     });
   }
 
   void release() {
     step_ = in_steps(
-        shop_.runtime.clock, {surpluses_.size()}, [this](const Step& step) { release(step); },
+        ctx_.runtime.clock, {surpluses_.size()}, [this](const Step& step) { release(step); },
         [this] {
           has_sent_all_ = true;
-          step_ = shop_.runtime.clock.after(kPatience, [this] { give_up(); });
+          step_ = ctx_.runtime.clock.after(kTrimTimeout, [this] { give_up(); });
           end_if_answered();
         });
   }
@@ -62,7 +62,7 @@ class Trim : public Operation {
     std::map<std::pair<ExtentId, int>, wire::Request> requests;
     for (size_t i = step.begin; i < step.end; ++i) {
       const Surplus& surplus = surpluses_[i];
-      const auto record = stock_of(surplus.extent).find(surplus.record);
+      const auto record = contents_of(surplus.extent).find(surplus.record);
       const SlotMask held = record ? record->holders.fragment : SlotMask();
       const SlotMask spare = surplus.slots & surplus_of(held, surplus.wanted, surplus.staying);
       for (int slot = 0; slot < kMaxSlots; ++slot) {
@@ -74,9 +74,9 @@ class Trim : public Operation {
     for (auto& [place, request] : requests) send(place.first, place.second, request);
   }
 
-  const ExtentStock& stock_of(ExtentId extent) const {
-    return *std::ranges::find(census_.extents, raw(extent),
-                              [](const ExtentStock& stock) { return stock.extent.id(); });
+  const ExtentInventory& contents_of(ExtentId extent) const {
+    return *std::ranges::find(inventory_.extents, raw(extent),
+                              [](const ExtentInventory& contents) { return contents.extent.id(); });
   }
 
   void send(ExtentId extent, int slot, wire::Request& request) {
@@ -84,9 +84,9 @@ class Trim : public Operation {
     release.mutable_slot()->set_extent(raw(extent));
     release.mutable_slot()->set_slot(slot);
     release.set_stamp(stamp_);
-    shop_.runtime.counters.add("repair.trims", release.surplus_size());
-    const NodeId node = stock_of(extent).slots[slot].holder.node;
-    calls_.push_back(shop_.peer(node).call(request, [this](const wire::Reply& reply) {
+    ctx_.runtime.counters.add("repair.trims", release.surplus_size());
+    const NodeId node = contents_of(extent).slots[slot].holder.node;
+    calls_.push_back(ctx_.peer(node).call(request, [this](const wire::Reply& reply) {
       if (reply.status() != wire::Reply::OK) return give_up();
       ++answers_;
       end_if_answered();
@@ -105,13 +105,13 @@ class Trim : public Operation {
     finish(done_, std::move(status));
   }
 
-  Workshop& shop_;
+  RepairContext& ctx_;
   const wire::SessionView& view_;
   const uint64_t stamp_;
   const std::vector<Surplus> surpluses_;
   Callback<Ok> done_;
   std::set<NodeId> silent_;
-  Census census_;
+  Inventory inventory_;
   std::optional<Slots> slots_;
   std::vector<Pending> calls_;
   size_t answers_ = 0;
@@ -132,9 +132,9 @@ SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying) {
   return surplus;
 }
 
-Pending trim(Workshop& shop, const wire::SessionView& view, uint64_t stamp,
+Pending trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
              std::vector<Surplus> surpluses, Callback<Ok> done) {
-  return std::make_unique<Trim>(shop, view, stamp, std::move(surpluses), std::move(done));
+  return std::make_unique<Trim>(ctx, view, stamp, std::move(surpluses), std::move(done));
 }
 
 }  // namespace shardkeep::repair

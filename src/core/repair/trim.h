@@ -1,7 +1,7 @@
 // Frees fragments beyond a record's n, which demotions and hedged writes leave. Each step is one
 // that spec/freeing.pml shows to be needed, in this order:
-//  1. A census stamps the slot. If another steward lists it afterwards, and may be counting on it,
-//     the stamp changes and the slot refuses the trim.
+//  1. An inventory stamps the slot. If another steward lists it afterwards, and may be counting on
+//     it, the stamp changes and the slot refuses the trim.
 //  2. Only then do n lower slots confirm their fragments. Going by the slots' order, two stewards
 //     never free each other's n.
 //  3. Those are shown to be the holders still, not retired ones that have yet to notice.
@@ -14,9 +14,9 @@ namespace shardkeep::repair {
 // Those of `held` that have `wanted` lower slots which are staying.
 SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying);
 
-// Steps 2 and 3, after the census with this stamp. kUnavailable if something is left to trim.
+// Steps 2 and 3, after the inventory with this stamp. kUnavailable if something is left to trim.
 // The view must outlive the work.
-[[nodiscard]] Pending trim(Workshop& shop, const wire::SessionView& view, uint64_t stamp,
+[[nodiscard]] Pending trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
                            std::vector<Surplus> surpluses, Callback<Ok> done);
 
 }  // namespace shardkeep::repair

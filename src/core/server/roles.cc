@@ -44,8 +44,8 @@ void Roles::add_to(wire::NodeReport& report) const {
   if (report.etcd_refuses_writes()) report.add_alarms(write_probe_.alarm());
 }
 
-Bytes Roles::landing_for(const wire::Request& request, size_t size) {
-  return holder_.landing_for(request, size);
+Bytes Roles::receive_buffer_for(const wire::Request& request, size_t size) {
+  return holder_.receive_buffer_for(request, size);
 }
 
 void Roles::handle(const wire::Request& request, const Bytes& payload, Responder respond) {
@@ -56,7 +56,7 @@ void Roles::handle(const wire::Request& request, const Bytes& payload, Responder
   }
   if (repair_.handle(request, respond)) return;
   if (auto answer = holder_.answer(request, payload)) {
-    repair_.overhear(request, *answer);
+    repair_.observe(request, *answer);
     strain_.annotate(request, answer->reply);
     return respond(answer->reply, std::move(answer->payload));
   }

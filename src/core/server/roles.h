@@ -23,11 +23,11 @@ class Roles {
 
   bool ready() const { return membership_.ready(); }
   std::string waiting_for() const { return readiness_.waiting_for(); }
-  size_t fleet_size() const { return membership_.roster().by_name().size(); }
+  size_t fleet_size() const { return membership_.member_list().by_name().size(); }
   const ManifestCache& cache() const { return cache_; }
   void add_to(wire::NodeReport& report) const;
 
-  Bytes landing_for(const wire::Request& request, size_t size);
+  Bytes receive_buffer_for(const wire::Request& request, size_t size);
   void handle(const wire::Request& request, const Bytes& payload, Responder respond);
 
  private:
@@ -40,7 +40,7 @@ class Roles {
   Holder holder_;
   Strain strain_;
   ManifestCache cache_;
-  Collector collector_;
+  GarbageCollector collector_;
   repair::Repair repair_;
   repair::Readiness readiness_;
 };

@@ -55,11 +55,10 @@ bool note_restore(Storage& store) {
 }  // namespace
 
 // A node's life: open the catalog, serve, stop.
-class Server::Parts {
+class Server::Impl {
  public:
-  Parts(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
-        const ServerSettings& settings, const NodeIdentity& identity,
-        std::unique_ptr<Storage> store, Witness& witness)
+  Impl(Runtime runtime, Transport& transport, std::vector<Kv*> etcd, const ServerSettings& settings,
+       const NodeIdentity& identity, std::unique_ptr<Storage> store, Witness& witness)
       : runtime_(runtime),
         transport_(transport),
         repair_batch_records_(settings.repair_batch_records),
@@ -166,35 +165,35 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
     if (!note_restore(*store)) witness.renew(runtime.random.id<Incarnation>());
     store->set_anchor({});
   }
-  return std::unique_ptr<Server>(new Server(std::make_unique<Parts>(
+  return std::unique_ptr<Server>(new Server(std::make_unique<Impl>(
       runtime, transport, std::move(etcd), settings, identity, std::move(store), witness)));
 }
 
-Server::Server(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Server::Server(std::unique_ptr<Impl> parts) : impl_(std::move(parts)) {}
 
 Server::~Server() = default;
 
-bool Server::serving() const { return parts_->roles() != nullptr; }
+bool Server::serving() const { return impl_->roles() != nullptr; }
 
-bool Server::ready() const { return serving() && parts_->roles()->ready(); }
+bool Server::ready() const { return serving() && impl_->roles()->ready(); }
 
-std::string Server::waiting_for() const { return serving() ? parts_->roles()->waiting_for() : ""; }
+std::string Server::waiting_for() const { return serving() ? impl_->roles()->waiting_for() : ""; }
 
-size_t Server::fleet_size() const { return ready() ? parts_->roles()->fleet_size() : 0; }
+size_t Server::fleet_size() const { return ready() ? impl_->roles()->fleet_size() : 0; }
 
 const wire::Manifest* Server::cached_manifest(const std::string& session) const {
-  const ManifestRead* read = serving() ? parts_->roles()->cache().find(session) : nullptr;
+  const ManifestRead* read = serving() ? impl_->roles()->cache().find(session) : nullptr;
   return read ? read->manifest.get() : nullptr;
 }
 
-Pending Server::stop(std::function<void()> done) { return parts_->stop(std::move(done)); }
+Pending Server::stop(std::function<void()> done) { return impl_->stop(std::move(done)); }
 
-wire::NodeReport Server::report() const { return parts_->report(); }
+wire::NodeReport Server::report() const { return impl_->report(); }
 
-const Storage& Server::store() const { return parts_->store(); }
+const Storage& Server::store() const { return impl_->store(); }
 
-Bytes Server::landing_for(const wire::Request& request, size_t size) {
-  return serving() ? parts_->roles()->landing_for(request, size) : Bytes{};
+Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
+  return serving() ? impl_->roles()->receive_buffer_for(request, size) : Bytes{};
 }
 
 void Server::handle(const wire::Request& request, Bytes payload, Responder respond) {
@@ -202,8 +201,8 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
   if (request.has_node_status()) {
     *reply.mutable_report() = report();
   } else if (serving()) {
-    parts_->note_a_new_alarm();
-    return parts_->roles()->handle(request, payload, std::move(respond));
+    impl_->note_a_new_alarm();
+    return impl_->roles()->handle(request, payload, std::move(respond));
   } else {
     reply.set_status(wire::Reply::UNAVAILABLE);
     reply.set_detail("the node is starting or stopping");

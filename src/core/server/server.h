@@ -29,8 +29,8 @@ struct ServerSettings {
   // The share of the arena that only repair may fill (R12).
   double repair_reserve = 0.05;
   // A steward works on extents of at most so many records at a time, or on one extent. This bounds
-  // its memory, at about 4 MB a visit. A session of 8 GB in blocks of 2 MiB fits, dead records and
-  // all.
+  // its memory, at about 4 MB a repair pass. A session of 8 GB in blocks of 2 MiB fits, dead
+  // records and all.
   uint32_t repair_batch_records = 16'384;
   // The cluster's settings, if this node is the one that founds it.
   wire::ClusterSettings founding;
@@ -75,14 +75,14 @@ class Server : public Service {
   wire::NodeReport report() const;
   const Storage& store() const;
 
-  Bytes landing_for(const wire::Request& request, size_t size) override;
+  Bytes receive_buffer_for(const wire::Request& request, size_t size) override;
   void handle(const wire::Request& request, Bytes payload, Responder respond) override;
 
  private:
-  class Parts;
-  explicit Server(std::unique_ptr<Parts> parts);
+  class Impl;
+  explicit Server(std::unique_ptr<Impl> parts);
 
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace shardkeep

@@ -40,14 +40,14 @@ wire::Request lookup_request(const std::string& name, Freshness freshness) {
 }  // namespace
 
 // Asks one gateway, and another whenever all that were asked are silent, slow or have failed.
-class Directory::Question : public Operation {
+class CatalogClient::HedgedRequest : public Operation {
  public:
-  Question(Directory& directory, wire::Request request, ReplyHandler done)
-      : directory_(directory),
-        clock_(directory.peers_.runtime().clock),
+  HedgedRequest(CatalogClient& catalog_client, wire::Request request, ReplyHandler done)
+      : catalog_client_(catalog_client),
+        clock_(catalog_client.peers_.runtime().clock),
         request_(std::move(request)),
         done_(std::move(done)),
-        followed_(directory.favourite_),
+        followed_(catalog_client.preferred_),
         next_(followed_) {
     ask(next_gateway(clock_.now()), clock_.now());
     set_timer();
@@ -61,10 +61,12 @@ class Directory::Question : public Operation {
   };
 
   bool is_cheap() const { return request_.has_lookup() && !request_.lookup().linearizable(); }
-  Peer& peer(size_t gateway) { return directory_.peers_.at(directory_.gateways_[gateway]); }
+  Peer& peer(size_t gateway) {
+    return catalog_client_.peers_.at(catalog_client_.gateways_[gateway]);
+  }
 
   size_t next_gateway(Time now) {
-    const size_t count = directory_.gateways_.size();
+    const size_t count = catalog_client_.gateways_.size();
     for (size_t skipped = 0; skipped + 1 < count; ++skipped, ++next_) {
       if (peer(next_ % count).standing(now) != Standing::kSilent) break;
     }
@@ -74,7 +76,7 @@ class Directory::Question : public Operation {
   void ask_more() {
     const Time now = clock_.now();
     const size_t most =
-        is_cheap() ? std::min<size_t>(kColdAttempts, directory_.gateways_.size()) : 1;
+        is_cheap() ? std::min<size_t>(kColdAttempts, catalog_client_.gateways_.size()) : 1;
     for (size_t i = 0; i < most; ++i) {
       const size_t gateway = next_gateway(now);
       ask(gateway, now);
@@ -97,14 +99,15 @@ class Directory::Question : public Operation {
     const bool doubted = reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBelieved;
     if (doubted || !is_definite(reply)) {
       if (!reply.detail().empty()) {
-        directory_.last_failure_ = {reply.detail(), request_.body_case(), clock_.now()};
+        catalog_client_.last_failure_ = {reply.detail(), request_.body_case(), clock_.now()};
       }
       attempts_.erase(attempt);
       return;
     }
-    if (directory_.last_failure_.kind == request_.body_case()) directory_.last_failure_ = {};
-    directory_.favourite_ = attempt->gateway;
-    directory_.learn_gateways(reply.view());
+    if (catalog_client_.last_failure_.kind == request_.body_case())
+      catalog_client_.last_failure_ = {};
+    catalog_client_.preferred_ = attempt->gateway;
+    catalog_client_.learn_gateways(reply.view());
     attempts_.clear();
     timer_ = nullptr;
     if (asked_ > 1) reply.set_was_resent(true);
@@ -126,20 +129,20 @@ class Directory::Question : public Operation {
   // ahead, and the others follow if it finds a gateway that answers. Going back to a favourite that
   // has failed this question would keep it from ever getting further.
   bool may_try_a_quicker_one(Time now) {
-    if (std::exchange(followed_, directory_.favourite_) != directory_.favourite_ &&
+    if (std::exchange(followed_, catalog_client_.preferred_) != catalog_client_.preferred_ &&
         std::ranges::count(attempts_, followed_, &Attempt::gateway) == 0) {
       next_ = followed_;
       return true;
     }
-    if (now < directory_.next_trial_at_) return false;
-    directory_.next_trial_at_ = now + kSlowAfter;
+    if (now < catalog_client_.next_trial_at_) return false;
+    catalog_client_.next_trial_at_ = now + kSlowAfter;
     return true;
   }
 
   void set_timer() {
     timer_ = clock_.after(kBackoff.delay(hedges_), [this] {
       if (needs_another(clock_.now())) {
-        directory_.peers_.runtime().counters.add("directory.hedges");
+        catalog_client_.peers_.runtime().counters.add("directory.hedges");
         ++hedges_;
         ask_more();
       }
@@ -147,7 +150,7 @@ class Directory::Question : public Operation {
     });
   }
 
-  Directory& directory_;
+  CatalogClient& catalog_client_;
   Clock& clock_;
   const wire::Request request_;
   ReplyHandler done_;
@@ -160,14 +163,14 @@ class Directory::Question : public Operation {
   Pending timer_;
 };
 
-class Directory::Refresh : public Operation {
+class CatalogClient::Refresh : public Operation {
  public:
-  Refresh(Directory& directory, const wire::Manifest& known, int64_t seen_revision,
+  Refresh(CatalogClient& catalog_client, const wire::Manifest& known, int64_t seen_revision,
           Callback<Refreshed> done)
-      : directory_(directory), seen_revision_(seen_revision), done_(std::move(done)) {
+      : catalog_client_(catalog_client), seen_revision_(seen_revision), done_(std::move(done)) {
     known_.set_name(known.name());
     known_.set_id(known.id());
-    current_ = directory.reload(known_, Freshness::kLinearizable, [this](auto view) {
+    current_ = catalog_client.reload(known_, Freshness::kLinearizable, [this](auto view) {
       view ? end(Refreshed{*std::move(view), Freshness::kLinearizable}) : end(view.error());
     });
     ask_for_a_copy_later();
@@ -176,11 +179,11 @@ class Directory::Refresh : public Operation {
  private:
   // Later each time, as the majority may only be busy.
   void ask_for_a_copy_later() {
-    Runtime& runtime = directory_.peers_.runtime();
+    Runtime& runtime = catalog_client_.peers_.runtime();
     copy_ = runtime.clock.after(runtime.random.around(++copies_ * kAskForACopyAfter), [this] {
-      copy_ = directory_.reload(known_, Freshness::kMaybeStale, [this](auto view) {
+      copy_ = catalog_client_.reload(known_, Freshness::kMaybeStale, [this](auto view) {
         if (!view || view->revision() <= seen_revision_) return ask_for_a_copy_later();
-        directory_.peers_.runtime().counters.add("directory.made_do_with_a_copy");
+        catalog_client_.peers_.runtime().counters.add("directory.made_do_with_a_copy");
         end(Refreshed{*std::move(view), Freshness::kMaybeStale});
       });
     });
@@ -192,7 +195,7 @@ class Directory::Refresh : public Operation {
     finish(done_, std::move(result));
   }
 
-  Directory& directory_;
+  CatalogClient& catalog_client_;
   wire::Manifest known_;
   const int64_t seen_revision_;
   Callback<Refreshed> done_;
@@ -201,7 +204,7 @@ class Directory::Refresh : public Operation {
   Pending copy_;
 };
 
-Directory::Directory(Peers& peers, std::vector<Address> seeds)
+CatalogClient::CatalogClient(Peers& peers, std::vector<Address> seeds)
     : peers_(peers),
       gateways_(std::move(seeds)),
       max_gateways_(gateways_.size() + kMaxLearnedGateways) {
@@ -210,7 +213,7 @@ Directory::Directory(Peers& peers, std::vector<Address> seeds)
   std::ranges::shuffle(gateways_, peers.runtime().random.engine());
 }
 
-void Directory::learn_gateways(const wire::SessionView& view) {
+void CatalogClient::learn_gateways(const wire::SessionView& view) {
   for (const auto& contact : view.contacts()) {
     if (gateways_.size() == max_gateways_) return;
     if (!contact.address().empty() && std::ranges::count(gateways_, contact.address()) == 0) {
@@ -219,17 +222,17 @@ void Directory::learn_gateways(const wire::SessionView& view) {
   }
 }
 
-std::string Directory::with_last_failure(const std::string& message, Duration span) const {
+std::string CatalogClient::with_last_failure(const std::string& message, Duration span) const {
   const bool is_recent = last_failure_.at >= peers_.runtime().clock.now() - span;
   return is_recent ? message + " (" + last_failure_.why + ")" : message;
 }
 
-Pending Directory::ask(wire::Request request, ReplyHandler done) {
-  return std::make_unique<Question>(*this, std::move(request), std::move(done));
+Pending CatalogClient::ask(wire::Request request, ReplyHandler done) {
+  return std::make_unique<HedgedRequest>(*this, std::move(request), std::move(done));
 }
 
-Pending Directory::ask_for_view(wire::Request request, uint64_t session_id,
-                                Callback<wire::SessionView> done) {
+Pending CatalogClient::ask_for_view(wire::Request request, uint64_t session_id,
+                                    Callback<wire::SessionView> done) {
   return ask(std::move(request), [session_id, done = std::move(done)](wire::Reply& reply) {
     if (reply.status() != wire::Reply::OK || !reply.has_view()) return done(error_of(reply));
     if (session_id != 0 && reply.view().manifest().id() != session_id) {
@@ -239,32 +242,32 @@ Pending Directory::ask_for_view(wire::Request request, uint64_t session_id,
   });
 }
 
-Pending Directory::lookup(const std::string& name, Freshness freshness,
-                          Callback<wire::SessionView> done) {
+Pending CatalogClient::lookup(const std::string& name, Freshness freshness,
+                              Callback<wire::SessionView> done) {
   return ask_for_view(lookup_request(name, freshness), 0, std::move(done));
 }
 
-Pending Directory::reload(const wire::Manifest& known, Freshness freshness,
-                          Callback<wire::SessionView> done) {
+Pending CatalogClient::reload(const wire::Manifest& known, Freshness freshness,
+                              Callback<wire::SessionView> done) {
   return ask_for_view(lookup_request(known.name(), freshness), known.id(), std::move(done));
 }
 
-Pending Directory::refresh(const wire::Manifest& known, int64_t seen_revision,
-                           Callback<Refreshed> done) {
+Pending CatalogClient::refresh(const wire::Manifest& known, int64_t seen_revision,
+                               Callback<Refreshed> done) {
   return std::make_unique<Refresh>(*this, known, seen_revision, std::move(done));
 }
 
-Pending Directory::prepare(const wire::Manifest& manifest, const Shunned& shunned,
-                           Callback<Preparation> done) {
+Pending CatalogClient::prepare(const wire::Manifest& manifest, const BannedNodes& banned,
+                               Callback<Preparation> done) {
   wire::Request request;
   wire::Prepare& prepare = *request.mutable_prepare();
   prepare.set_session(manifest.name());
   prepare.set_session_id(manifest.id());
   prepare.set_position(manifest.extents().empty() ? 0 : open_extent(manifest).position() + 1);
-  prepare.set_even_if_full(shunned.even_if_full);
+  prepare.set_even_if_full(banned.even_if_full);
   prepare.set_known_successors(manifest.successors_size());
-  for (const NodeId node : shunned.avoid) prepare.add_avoid(raw(node));
-  for (const NodeId node : shunned.full) prepare.add_full(raw(node));
+  for (const NodeId node : banned.avoid) prepare.add_avoid(raw(node));
+  for (const NodeId node : banned.full) prepare.add_full(raw(node));
   return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
     if (reply.status() == wire::Reply::OK && reply.has_prepared()) {
       return done(Preparation{.prepared = reply.prepared()});
@@ -274,8 +277,8 @@ Pending Directory::prepare(const wire::Manifest& manifest, const Shunned& shunne
   });
 }
 
-Pending Directory::seal(const wire::Manifest& manifest, const wire::Roll& roll,
-                        Callback<wire::SessionView> done) {
+Pending CatalogClient::seal(const wire::Manifest& manifest, const wire::Roll& roll,
+                            Callback<wire::SessionView> done) {
   wire::Request request;
   wire::Seal& seal = *request.mutable_seal();
   seal.set_session(manifest.name());
@@ -287,8 +290,8 @@ Pending Directory::seal(const wire::Manifest& manifest, const wire::Roll& roll,
   });
 }
 
-Pending Directory::erase(const wire::Manifest& manifest, ExtentId closed,
-                         Callback<wire::SessionView> done) {
+Pending CatalogClient::erase(const wire::Manifest& manifest, ExtentId closed,
+                             Callback<wire::SessionView> done) {
   wire::Request request;
   request.mutable_remove()->set_session(manifest.name());
   request.mutable_remove()->set_session_id(manifest.id());

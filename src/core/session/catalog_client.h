@@ -30,15 +30,15 @@ struct Preparation {
 };
 
 // Nodes to keep out of a new extent: `avoid` if others will do, and `full` in any case.
-struct Shunned {
+struct BannedNodes {
   std::vector<NodeId> avoid;
   std::set<NodeId> full;
   bool even_if_full = false;  // See wire::Prepare.
 };
 
-class Directory {
+class CatalogClient {
  public:
-  Directory(Peers& peers, std::vector<Address> seeds);
+  CatalogClient(Peers& peers, std::vector<Address> seeds);
 
   [[nodiscard]] Pending lookup(const std::string& name, Freshness freshness,
                                Callback<wire::SessionView> done);
@@ -51,7 +51,7 @@ class Directory {
                                 Callback<Refreshed> done);
 
   // For the extent after the manifest's last one, or for its first if it has none yet.
-  [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const Shunned& shunned,
+  [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const BannedNodes& banned,
                                 Callback<Preparation> done);
   // Ends with kLost if etcd does not know the successor, which only a restore can bring about.
   [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Roll& roll,
@@ -69,7 +69,7 @@ class Directory {
   std::string with_last_failure(const std::string& message, Duration span) const;
 
  private:
-  class Question;
+  class HedgedRequest;
   class Refresh;
   struct Failure {
     std::string why;
@@ -84,7 +84,7 @@ class Directory {
   Peers& peers_;
   std::vector<Address> gateways_;  // The seeds, then some nodes met since, in case all seeds die.
   size_t max_gateways_;
-  size_t favourite_ = 0;              // The last one that answered.
+  size_t preferred_ = 0;              // The last one that answered.
   Time next_trial_at_ = Time::min();  // Of another, while that one is alive but slow.
   Failure last_failure_;
 };

@@ -11,18 +11,18 @@ constexpr Duration kSuspectManifestAfter = 50ms;
 
 class FillGaps : public Operation {
  public:
-  FillGaps(Context& context, Log& log, Survey& survey, std::optional<LogPlace> tolerated,
+  FillGaps(Context& context, Log& log, HeaderLister& lister, std::optional<LogPlace> tolerated,
            Callback<GapsFilled> done)
       : context_(context),
         log_(log),
-        survey_(survey),
+        lister_(lister),
         tolerated_(tolerated),
         done_(std::move(done)) {
     if (is_complete()) {
       timer_ = context.runtime.clock.after({}, [this] { end(GapsFilled{.complete = true}); });
       return;
     }
-    watch_ = survey.watch([this] {
+    watch_ = lister.watch([this] {
       if (is_complete()) end(GapsFilled{.complete = true});
     });
     ask();
@@ -33,22 +33,22 @@ class FillGaps : public Operation {
 
   // Time is counted in ticks, so a pause of this process does not pass for the slots' silence.
   void ask() {
-    survey_.ask_for_gaps();
+    lister_.ask_for_gaps();
     const Duration tick = std::min(kFirstTick + waited_, kSlowestTick);
     timer_ = context_.runtime.clock.after(tick, [this, tick] {
       // While the catalog does not answer either, it may be we who are cut off.
       if (!reload_) waited_ += tick;
-      const bool first_look = !looked_ && waited_ >= kSuspectManifestAfter;
-      if (!reload_ && (first_look || waited_ >= kSilenceBeforeLost)) reload();
+      const bool first_lookup = !looked_up_ && waited_ >= kSuspectManifestAfter;
+      if (!reload_ && (first_lookup || waited_ >= kSilenceBeforeLost)) reload();
       ask();
     });
   }
 
   void reload() {
-    looked_ = true;
-    const bool last_look = waited_ >= kSilenceBeforeLost;
-    reload_ = context_.directory.refresh(
-        log_.manifest(), log_.newest_revision(), [this, last_look](auto refreshed) {
+    looked_up_ = true;
+    const bool last_lookup = waited_ >= kSilenceBeforeLost;
+    reload_ = context_.catalog_client.refresh(
+        log_.manifest(), log_.newest_revision(), [this, last_lookup](auto refreshed) {
           const Pending finished = std::move(reload_);
           if (!refreshed) return end(refreshed.error());
           wire::SessionView& view = refreshed->view;
@@ -58,9 +58,9 @@ class FillGaps : public Operation {
           }
           const bool has_new_holders = std::exchange(revision_, view.revision()) != view.revision();
           const bool proves_nothing = refreshed->freshness == Freshness::kMaybeStale;
-          if (last_look && (proves_nothing || has_new_holders || awaits_live_holder(view))) {
+          if (last_lookup && (proves_nothing || has_new_holders || awaits_live_holder(view))) {
             waited_ = kSilenceBeforeLost / 2;
-          } else if (last_look) {
+          } else if (last_lookup) {
             context_.runtime.counters.add("table.gaps_left");
             end(GapsFilled{.complete = is_complete()});
           }
@@ -90,11 +90,11 @@ class FillGaps : public Operation {
 
   Context& context_;
   Log& log_;
-  Survey& survey_;
+  HeaderLister& lister_;
   const std::optional<LogPlace> tolerated_;
   Callback<GapsFilled> done_;
   Duration waited_{};
-  bool looked_ = false;
+  bool looked_up_ = false;
   int64_t revision_ = 0;
   Pending watch_;
   Pending timer_;
@@ -103,15 +103,15 @@ class FillGaps : public Operation {
 
 class CatchUp : public Operation {
  public:
-  CatchUp(Context& context, Log& log, Survey& survey, wire::SessionView view, Intent intent,
+  CatchUp(Context& context, Log& log, HeaderLister& lister, wire::SessionView view, Intent intent,
           Callback<Ok> done)
       : context_(context),
         log_(log),
-        survey_(survey),
+        lister_(lister),
         intent_(intent),
         tolerated_(log.last_gap()),
         done_(std::move(done)) {
-    if (log.manifest().extents().empty()) survey.ask_ahead(view);
+    if (log.manifest().extents().empty()) lister.ask_ahead(view);
     find_end(std::move(view));
   }
 
@@ -126,8 +126,8 @@ class CatchUp : public Operation {
                                    "the session was recovered and may lack writes: open it again"});
       }
       log_.advance(*end);
-      survey_.release();
-      step_ = fill_gaps(context_, log_, survey_, tolerated_, [this](Result<GapsFilled> filled) {
+      lister_.release();
+      step_ = fill_gaps(context_, log_, lister_, tolerated_, [this](Result<GapsFilled> filled) {
         if (!filled) return finish(done_, filled.error());
         if (!filled->newer_view) return finish(done_, Ok{});
         context_.runtime.counters.add("table.stale_manifests");
@@ -138,7 +138,7 @@ class CatchUp : public Operation {
 
   Context& context_;
   Log& log_;
-  Survey& survey_;
+  HeaderLister& lister_;
   const Intent intent_;
   const std::optional<LogPlace> tolerated_;
   Callback<Ok> done_;
@@ -147,14 +147,14 @@ class CatchUp : public Operation {
 
 }  // namespace
 
-Pending fill_gaps(Context& context, Log& log, Survey& survey, std::optional<LogPlace> tolerated,
-                  Callback<GapsFilled> done) {
-  return std::make_unique<FillGaps>(context, log, survey, tolerated, std::move(done));
+Pending fill_gaps(Context& context, Log& log, HeaderLister& lister,
+                  std::optional<LogPlace> tolerated, Callback<GapsFilled> done) {
+  return std::make_unique<FillGaps>(context, log, lister, tolerated, std::move(done));
 }
 
-Pending catch_up(Context& context, Log& log, Survey& survey, wire::SessionView view, Intent intent,
-                 Callback<Ok> done) {
-  return std::make_unique<CatchUp>(context, log, survey, std::move(view), intent, std::move(done));
+Pending catch_up(Context& context, Log& log, HeaderLister& lister, wire::SessionView view,
+                 Intent intent, Callback<Ok> done) {
+  return std::make_unique<CatchUp>(context, log, lister, std::move(view), intent, std::move(done));
 }
 
 }  // namespace shardkeep

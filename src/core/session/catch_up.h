@@ -12,12 +12,12 @@ struct GapsFilled {
   bool complete = false;
   std::optional<wire::SessionView> newer_view;
 };
-[[nodiscard]] Pending fill_gaps(Context& context, Log& log, Survey& survey,
+[[nodiscard]] Pending fill_gaps(Context& context, Log& log, HeaderLister& lister,
                                 std::optional<LogPlace> tolerated, Callback<GapsFilled> done);
 
 // Finds the end of the log, starting from `view`, and fills the gaps that are new. It succeeds even
 // if some remain: the blocks that they concern then read lost.
-[[nodiscard]] Pending catch_up(Context& context, Log& log, Survey& survey, wire::SessionView view,
-                               Intent intent, Callback<Ok> done);
+[[nodiscard]] Pending catch_up(Context& context, Log& log, HeaderLister& lister,
+                               wire::SessionView view, Intent intent, Callback<Ok> done);
 
 }  // namespace shardkeep

@@ -30,7 +30,7 @@ struct Change {
   std::string name;
   // It continues the change before it, so its time starts to run only when it is next in line.
   bool chained = false;
-  // Handle::failures_told() as the caller knew it, if the change comes from another thread. It
+  // Handle::failures_reported() as the caller knew it, if the change comes from another thread. It
   // fails if there has been a failure since, or it would take the place of the write that failed.
   std::optional<uint64_t> failures_known;
   // Set if the call is already known to be wrong. It still goes to the writer, which fails the rest

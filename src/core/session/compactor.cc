@@ -5,7 +5,7 @@
 namespace shardkeep {
 namespace {
 
-constexpr uint32_t kLooksPerExtent = 8;
+constexpr uint32_t kRoundsPerExtent = 8;
 constexpr size_t kSparseBelowOneIn = 4;
 constexpr size_t kOverdueFactor = 2;
 // A batch is given up after this long, since the caller's writes are waiting behind it.
@@ -82,17 +82,17 @@ void Compactor::on_progress() {
   const bool truncated = log_.table().size() < last_size_;
   last_size_ = log_.table().size();
   const bool due =
-      truncated || stalled_ || end.position != last_look_.position ||
-      end.number > last_look_.number + context_.limits.extent_records / kLooksPerExtent;
+      truncated || stalled_ || end.position != last_round_.position ||
+      end.number > last_round_.number + context_.limits.extent_records / kRoundsPerExtent;
   if (busy_ || !due) return;
-  last_look_ = end;
+  last_round_ = end;
   stalled_ = false;
   rest(true);
 }
 
-void Compactor::rest(bool look_again) {
-  busy_ = look_again;
-  step_ = look_again ? context_.runtime.clock.after({}, [this] { look(); }) : nullptr;
+void Compactor::rest(bool run_again) {
+  busy_ = run_again;
+  step_ = run_again ? context_.runtime.clock.after({}, [this] { run_round(); }) : nullptr;
 }
 
 // A pass does nothing while other writes to its blocks are in flight. The next must wait for them.
@@ -127,7 +127,7 @@ std::vector<ExtentId> Compactor::unused_extents(const std::map<uint64_t, Usage>&
   return unused;
 }
 
-void Compactor::look() {
+void Compactor::run_round() {
   // With a gap in the log, we cannot know what is live.
   if (writer_.owner().fenced() || log_.last_gap()) return rest(false);
   // etcd cannot drop an extent that it still takes for the open one.
@@ -173,12 +173,13 @@ void Compactor::drop(const std::vector<ExtentId>& extents) {
   request.mutable_drop()->set_session(log_.manifest().name());
   request.mutable_drop()->set_session_id(log_.manifest().id());
   for (const ExtentId extent : extents) request.mutable_drop()->add_extents(raw(extent));
-  step_ = context_.directory.ask(std::move(request), [this, extents](const wire::Reply& reply) {
-    if (reply.status() != wire::Reply::OK) return rest(false);
-    context_.runtime.counters.add("compaction.extents_dropped", extents.size());
-    log_.forget_extents(extents);
-    rest(true);
-  });
+  step_ =
+      context_.catalog_client.ask(std::move(request), [this, extents](const wire::Reply& reply) {
+        if (reply.status() != wire::Reply::OK) return rest(false);
+        context_.runtime.counters.add("compaction.extents_dropped", extents.size());
+        log_.forget_extents(extents);
+        rest(true);
+      });
 }
 
 void Compactor::move_next() {

@@ -35,13 +35,13 @@ class Compactor {
   std::vector<ExtentId> unused_extents(const std::map<uint64_t, Usage>& usage) const;
   void catch_up();
   void end_catching_up();
-  void look();
+  void run_round();
   void drop(const std::vector<ExtentId>& extents);
   void move_next();
   void submit(Change change);
   void end_pass();
   void give_up();
-  void rest(bool look_again);
+  void rest(bool run_again);
 
   Context& context_;
   Log& log_;
@@ -50,7 +50,7 @@ class Compactor {
   bool busy_ = false;
   bool stalled_ = false;
   std::optional<uint64_t> failed_after_writes_;
-  LogPlace last_look_;
+  LogPlace last_round_;
   LogPlace pass_began_at_;
   uint32_t last_size_ = 0;
   Usage to_move_;

@@ -44,14 +44,14 @@ struct Context {
         peers(runtime, transport),
         inflow(runtime, Throttle::Direction::kIn),
         outflow(runtime, Throttle::Direction::kOut),
-        directory(peers, std::move(seeds)) {}
+        catalog_client(peers, std::move(seeds)) {}
 
   Runtime& runtime;
   const Limits limits;
   Peers peers;
   Throttle inflow;
   Throttle outflow;
-  Directory directory;
+  CatalogClient catalog_client;
   size_t pipeline_bytes = 0;
   // Whether to enter a successor on the word of a closed mark. A node does not, since a tenant can
   // write any mark and could point it at another tenant's extent: it has etcd record the roll

@@ -14,8 +14,8 @@ Error closed_error() { return {ErrorCode::kInvalid, "the handle is closed"}; }
 Handle::Handle(Context& context)
     : context_(context),
       outbox_(context.runtime.clock),
-      survey_(context, log_),
-      reader_(context, log_, survey_, [this](auto done) { return confirm(std::move(done)); }) {}
+      lister_(context, log_),
+      reader_(context, log_, lister_, [this](auto done) { return confirm(std::move(done)); }) {}
 
 Handle::~Handle() = default;
 
@@ -31,12 +31,12 @@ Pending Handle::start(wire::SessionView view, Intent intent, Callback<Ok> done) 
     if (status && intent.kind == Intent::Kind::kClaim) become_owner(intent.handle);
     if (status && intent.kind == Intent::Kind::kObserve) {
       observer_.emplace(context_.runtime.clock, [this, intent](Callback<Ok> observed) {
-        return catch_up(context_, log_, survey_, log_.view(), intent, std::move(observed));
+        return catch_up(context_, log_, lister_, log_.view(), intent, std::move(observed));
       });
     }
     done(status);
   };
-  return catch_up(context_, log_, survey_, std::move(view), intent, std::move(on_caught_up));
+  return catch_up(context_, log_, lister_, std::move(view), intent, std::move(on_caught_up));
 }
 
 void Handle::become_owner(HandleId id) {
@@ -77,7 +77,7 @@ void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
   writer_->submit(std::move(change), timeout, std::move(done));
 }
 
-uint64_t Handle::failures_told() const { return writer_ ? writer_->failures_told() : 0; }
+uint64_t Handle::failures_reported() const { return writer_ ? writer_->failures_reported() : 0; }
 
 void Handle::read(uint32_t index, std::optional<ByteSpan> into, Duration timeout,
                   Callback<Block> done) {
@@ -119,9 +119,9 @@ void Handle::next(StreamId stream, Duration timeout, Callback<std::optional<Bloc
   run(timeout, std::move(done), [&](auto end) { return found->second->next(end); });
 }
 
-std::vector<Block> Handle::preview(StreamId stream) const {
+std::vector<Block> Handle::ready_blocks(StreamId stream) const {
   const auto found = streams_.find(stream);
-  return found == streams_.end() ? std::vector<Block>{} : found->second->preview();
+  return found == streams_.end() ? std::vector<Block>{} : found->second->ready_blocks();
 }
 
 void Handle::skip_to(StreamId stream, uint32_t index) {

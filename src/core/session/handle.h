@@ -35,12 +35,12 @@ class Handle {
 
   StreamId open_stream(Blocks which, StreamOptions options);
   void next(StreamId stream, Duration timeout, Callback<std::optional<Block>> done);
-  std::vector<Block> preview(StreamId stream) const;  // As in Stream.
+  std::vector<Block> ready_blocks(StreamId stream) const;  // As in Stream.
   void skip_to(StreamId stream, uint32_t index);
   void close_stream(StreamId stream);
 
   // Rises just before the callback of a write that takes those behind it down with it.
-  uint64_t failures_told() const;
+  uint64_t failures_reported() const;
 
   const Log& log() const { return log_; }
 
@@ -62,7 +62,7 @@ class Handle {
   Context& context_;
   Outbox outbox_;
   Log log_;
-  Survey survey_;
+  HeaderLister lister_;
   Reader reader_;
   std::unique_ptr<Writer> writer_;
   std::unique_ptr<Compactor> compactor_;

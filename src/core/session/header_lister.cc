@@ -11,39 +11,39 @@ constexpr Duration kAskAgainAfter = 2s;
 
 }  // namespace
 
-class Survey::Watch : public Operation {
+class HeaderLister::Watch : public Operation {
  public:
-  Watch(Survey& survey, std::function<void()> on_news)
-      : survey_(survey), on_news_(std::move(on_news)) {
-    survey.watches_.push_back(this);
+  Watch(HeaderLister& lister, std::function<void()> on_news)
+      : lister_(lister), on_news_(std::move(on_news)) {
+    lister.watches_.push_back(this);
   }
-  ~Watch() override { std::erase(survey_.watches_, this); }
+  ~Watch() override { std::erase(lister_.watches_, this); }
 
-  void notify() { timer_ = survey_.context_.runtime.clock.after({}, on_news_); }
+  void notify() { timer_ = lister_.context_.runtime.clock.after({}, on_news_); }
 
  private:
-  Survey& survey_;
+  HeaderLister& lister_;
   std::function<void()> on_news_;
   Pending timer_;
 };
 
-Pending Survey::watch(std::function<void()> on_news) {
+Pending HeaderLister::watch(std::function<void()> on_news) {
   return std::make_unique<Watch>(*this, std::move(on_news));
 }
 
-void Survey::ask_ahead(const wire::SessionView& view) {
+void HeaderLister::ask_ahead(const wire::SessionView& view) {
   held_back_.emplace();
   for (const wire::Extent& extent : view.manifest().extents()) ask(view, extent);
 }
 
-void Survey::release() {
+void HeaderLister::release() {
   if (!held_back_) return;
   for (const Answer& answer : *held_back_) log_.learn(answer.extent, answer.slot, answer.listing);
   held_back_.reset();
 }
 
-void Survey::ask_for_gaps() {
-  std::erase_if(questions_, [&](const auto& question) {
+void HeaderLister::ask_for_gaps() {
+  std::erase_if(requests_, [&](const auto& question) {
     return !find_extent(log_.manifest(), std::get<ExtentId>(question.first));
   });
   for (const wire::Extent& extent : log_.manifest().extents()) {
@@ -52,31 +52,31 @@ void Survey::ask_for_gaps() {
   }
 }
 
-void Survey::ask(const wire::SessionView& view, const wire::Extent& extent) {
+void HeaderLister::ask(const wire::SessionView& view, const wire::Extent& extent) {
   const ExtentId id{extent.id()};
   const Time now = context_.runtime.clock.now();
   for (const Source& source : sources_of(view, extent)) {
     const Key key(id, source.slot, source.address);
-    const auto out = questions_.find(key);
-    if (out == questions_.end() || now - out->second.sent > kAskAgainAfter) {
+    const auto out = requests_.find(key);
+    if (out == requests_.end() || now - out->second.sent > kAskAgainAfter) {
       ask(key, log_.first_unseen(id));
     }
   }
 }
 
-void Survey::ask(const Key& key, uint32_t from) {
+void HeaderLister::ask(const Key& key, uint32_t from) {
   const auto& [extent, slot, address] = key;
   wire::Request request;
   request.mutable_list()->mutable_slot()->set_extent(raw(extent));
   request.mutable_list()->mutable_slot()->set_slot(slot);
   request.mutable_list()->set_from(from);
   auto handler = [this, key, from](wire::Reply& reply) { on_reply(Key(key), from, reply); };
-  questions_[key] = {context_.runtime.clock.now(),
-                     context_.peers.at(address).call(request, std::move(handler))};
+  requests_[key] = {context_.runtime.clock.now(),
+                    context_.peers.at(address).call(request, std::move(handler))};
 }
 
-void Survey::on_reply(const Key& key, uint32_t from, wire::Reply& reply) {
-  questions_.erase(key);
+void HeaderLister::on_reply(const Key& key, uint32_t from, wire::Reply& reply) {
+  requests_.erase(key);
   if (reply.status() != wire::Reply::OK) return;
   if (reply.listing().next() > from) ask(key, reply.listing().next());
   const auto& [extent, slot, address] = key;

@@ -13,9 +13,9 @@ namespace shardkeep {
 
 // It lives as long as its Log, because a listing that comes after the table is complete still says
 // where fragments are.
-class Survey {
+class HeaderLister {
  public:
-  Survey(Context& context, Log& log) : context_(context), log_(log) {}
+  HeaderLister(Context& context, Log& log) : context_(context), log_(log) {}
 
   // Asks before the end of the log is known, to save a round trip. The answers wait for `release`.
   void ask_ahead(const wire::SessionView& view);
@@ -31,7 +31,7 @@ class Survey {
   class Watch;
   using Key = std::tuple<ExtentId, int, Address>;
 
-  struct Question {
+  struct ListRequest {
     Time sent;
     Pending call;
   };
@@ -47,7 +47,7 @@ class Survey {
 
   Context& context_;
   Log& log_;
-  std::map<Key, Question> questions_;
+  std::map<Key, ListRequest> requests_;
   std::optional<std::vector<Answer>> held_back_;
   std::vector<Watch*> watches_;
 };

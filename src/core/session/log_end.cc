@@ -193,10 +193,10 @@ class FindLogEnd : public Operation {
       count("mark.followed");
       return move_to(rolled(view_, mark));
     }
-    step_ = context_.directory.seal(view_.manifest(), roll_of(view_, mark),
-                                    [this](Result<wire::SessionView> view) {
-                                      view ? move_to(*std::move(view)) : end(view.error());
-                                    });
+    step_ = context_.catalog_client.seal(view_.manifest(), roll_of(view_, mark),
+                                         [this](Result<wire::SessionView> view) {
+                                           view ? move_to(*std::move(view)) : end(view.error());
+                                         });
   }
 
   bool can_follow(const wire::Mark& mark) const {
@@ -206,16 +206,16 @@ class FindLogEnd : public Operation {
 
   // Nobody is told "not found" before etcd agrees, or a create that follows could be told "exists".
   void finish_deletion() {
-    step_ = context_.directory.erase(view_.manifest(), ExtentId{slots_->extent().id()},
-                                     [this](Result<wire::SessionView> view) {
-                                       if (!view) return end(view.error());
-                                       after_backoff([this, newer = *view] { move_to(newer); });
-                                     });
+    step_ = context_.catalog_client.erase(
+        view_.manifest(), ExtentId{slots_->extent().id()}, [this](Result<wire::SessionView> view) {
+          if (!view) return end(view.error());
+          after_backoff([this, newer = *view] { move_to(newer); });
+        });
   }
 
   // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.
   void reload(std::function<void()> if_same, int64_t seen_revision = 0) {
-    reload_ = context_.directory.refresh(
+    reload_ = context_.catalog_client.refresh(
         view_.manifest(), std::max(seen_revision, view_.revision()),
         [this, if_same = std::move(if_same)](Result<Refreshed> refreshed) {
           const Pending finished = std::move(reload_);

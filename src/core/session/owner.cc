@@ -74,16 +74,17 @@ void Owner::find_final_mark() {
                           !tally.closed_before_restore && tally.highest.has_successor();
     is_final ? follow(rolled(log_.view(), tally.highest)) : retake();
   });
-  reload_ = context_.directory.reload(log_.manifest(), Freshness::kMaybeStale, [this](auto view) {
-    if (view && open_extent(view->manifest()).position() > slots_->extent().position())
-      follow(*view);
-  });
+  reload_ =
+      context_.catalog_client.reload(log_.manifest(), Freshness::kMaybeStale, [this](auto view) {
+        if (view && open_extent(view->manifest()).position() > slots_->extent().position())
+          follow(*view);
+      });
 }
 
 // Tells etcd of the latest roll. Nothing waits for this but the next roll.
 void Owner::seal() {
   if (!log_.view().has_unsealed()) return seal_.reset();
-  seal_ = context_.directory.seal(log_.manifest(), log_.view().unsealed(), [this](auto view) {
+  seal_ = context_.catalog_client.seal(log_.manifest(), log_.view().unsealed(), [this](auto view) {
     if (view) {
       log_.note_sealed(*view);
       return listener_.on_sealed();

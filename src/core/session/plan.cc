@@ -26,23 +26,23 @@ Error nothing_to_inherit(uint32_t index) {
 
 }  // namespace
 
-uint32_t Outlook::size() const {
+uint32_t WritePlanner::size() const {
   return in_flight_.empty() ? log_.table().size() : in_flight_.back()->blocks_after;
 }
 
-const wire::RecordHeader::Block* Outlook::written_in_flight(uint32_t index) const {
+const wire::RecordHeader::Block* WritePlanner::written_in_flight(uint32_t index) const {
   const auto last = std::find_if(in_flight_.rbegin(), in_flight_.rend(), [&](const Plan* plan) {
     return plan->header.has_block() && plan->index == index;
   });
   return last == in_flight_.rend() ? nullptr : &(*last)->header.block();
 }
 
-const std::string& Outlook::name_of(uint32_t index) const {
+const std::string& WritePlanner::name_of(uint32_t index) const {
   if (const auto* block = written_in_flight(index)) return block->name();
   return log_.table().name_of(index);
 }
 
-Outlook::Class Outlook::class_of(uint32_t index) const {
+WritePlanner::Class WritePlanner::class_of(uint32_t index) const {
   Class tier = log_.table().class_of(index);
   for (const Plan* plan : in_flight_) {
     if (plan->header.has_block() && plan->index == index) tier = plan->header.block().tier();
@@ -51,22 +51,22 @@ Outlook::Class Outlook::class_of(uint32_t index) const {
   return tier;
 }
 
-bool Outlook::in_window(uint32_t index, uint32_t blocks) const {
+bool WritePlanner::in_window(uint32_t index, uint32_t blocks) const {
   return index < log_.manifest().critical_first() ||
          blocks - index <= log_.manifest().critical_last();
 }
 
-bool Outlook::is_certain(uint32_t index) const {
+bool WritePlanner::is_certain(uint32_t index) const {
   return written_in_flight(index) || log_.certain_version(index);
 }
 
-bool Outlook::is_still(const Change& change) const {
+bool WritePlanner::is_still(const Change& change) const {
   const Version* version = log_.certain_version(change.index);
   return change.index < size() && !written_in_flight(change.index) && version &&
          version->place == change.place;
 }
 
-Status Outlook::check(const Change& change, uint32_t index) const {
+Status WritePlanner::check(const Change& change, uint32_t index) const {
   if (change.data.size() > kMaxBlockBytes) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("a block has at most {} bytes, not {}: `extend` splits larger data",
@@ -89,7 +89,7 @@ Status Outlook::check(const Change& change, uint32_t index) const {
   return Ok{};
 }
 
-Result<std::optional<Plan>> Outlook::plan(const Change& change) const {
+Result<std::optional<Plan>> WritePlanner::plan(const Change& change) const {
   const std::optional<Plan> nothing;
   const uint32_t index = change.kind == Kind::kAppend ? size() : change.index;
   switch (change.kind) {
@@ -120,7 +120,7 @@ Result<std::optional<Plan>> Outlook::plan(const Change& change) const {
   return nothing;
 }
 
-Plan Outlook::plan_append(const Change& change) const {
+Plan WritePlanner::plan_append(const Change& change) const {
   const uint32_t index = size();
   const Class usual = in_window(index, index + 1) ? kWindow : kBulk;
   Plan plan = plan_block(change, index, change.critical == true ? kPinned : usual);
@@ -134,13 +134,13 @@ Plan Outlook::plan_append(const Change& change) const {
   return plan;
 }
 
-Plan Outlook::plan_overwrite(const Change& change) const {
+Plan WritePlanner::plan_overwrite(const Change& change) const {
   const bool pinned = change.critical.value_or(class_of(change.index) == kPinned);
   const Class usual = in_window(change.index, size()) ? kWindow : kBulk;
   return plan_block(change, change.index, pinned ? kPinned : usual);
 }
 
-Plan Outlook::plan_block(const Change& change, uint32_t index, Class tier) const {
+Plan WritePlanner::plan_block(const Change& change, uint32_t index, Class tier) const {
   const bool replaces = index < size();
   Plan plan{.index = index, .blocks_after = size()};
   wire::RecordHeader::Block& block = *plan.header.mutable_block();
@@ -156,13 +156,13 @@ Plan Outlook::plan_block(const Change& change, uint32_t index, Class tier) const
   return plan;
 }
 
-Plan Outlook::plan_demotion(uint32_t index) const {
+Plan WritePlanner::plan_demotion(uint32_t index) const {
   Plan plan{.index = index, .blocks_after = size(), .stored_as_critical = true};
   plan.header.set_demotes(index);
   return plan;
 }
 
-std::vector<uint32_t> Outlook::to_promote(uint32_t blocks) const {
+std::vector<uint32_t> WritePlanner::to_promote(uint32_t blocks) const {
   std::vector<uint32_t> indexes;
   if (blocks >= size()) return indexes;
   const uint32_t first = blocks - std::min(blocks, log_.manifest().critical_last());

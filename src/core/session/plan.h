@@ -17,9 +17,9 @@ struct Plan {
 };
 
 // The session as it will be once the records in flight are acknowledged.
-class Outlook {
+class WritePlanner {
  public:
-  Outlook(const Log& log, std::vector<const Plan*> in_flight, uint32_t max_blocks)
+  WritePlanner(const Log& log, std::vector<const Plan*> in_flight, uint32_t max_blocks)
       : log_(log), in_flight_(std::move(in_flight)), max_blocks_(max_blocks) {}
 
   // Nothing if the change would have no effect.

@@ -40,7 +40,7 @@ class Reader::Read : public Operation {
       return end(no_such_block(request_.index, log_.table().size()));
     }
     const Version* version = log_.certain_version(request_.index);
-    if (!version) return look_into_gaps();
+    if (!version) return resolve_gaps();
     confirmed_ = true;
     if (!is_under_way(*version) && !is_going_well(*version)) fetch(*version);
     if (fetched_) on_fetched();
@@ -107,7 +107,7 @@ class Reader::Read : public Operation {
                     .longest_wait = request_.longest_wait,
                     .waiting_since = waiting_since_,
                     .into = block_.data,
-                    .on_short = [this] { look_for_new_holders(); },
+                    .on_short = [this] { find_new_holders(); },
                     .on_late = [this](int slot) { doubt_rack_of(slot); }};
     Context& context = reader_.context_;
     auto on_gathered = [this](Status status) {
@@ -134,7 +134,7 @@ class Reader::Read : public Operation {
 
   // The version may have been superseded and freed, or repair may have moved its fragments. No need
   // to wait for the old holders to be given up on.
-  void look_for_new_holders() {
+  void find_new_holders() {
     is_short_ = true;
     if (confirmed_) confirm([this] { on_confirmed(); });
     reload_ = reader_.holders_.join([this](const Result<Freshness>& status) {
@@ -197,7 +197,7 @@ class Reader::Read : public Operation {
     on_confirmed();
   }
 
-  void look_into_gaps() {
+  void resolve_gaps() {
     gather_ = nullptr;
     reload_ = nullptr;
     version_.reset();
@@ -215,11 +215,11 @@ class Reader::Read : public Operation {
 
   Error lost(bool may_return) {
     reader_.context_.runtime.counters.add("read.lost");
-    const char* outlook = may_return ? "; it comes back if enough of its silent holders do" : "";
+    const char* planner = may_return ? "; it comes back if enough of its silent holders do" : "";
     return {ErrorCode::kLost,
             fmt::format("block {} is lost: more of its holders have failed than its class "
                         "tolerates{}",
-                        request_.index, outlook),
+                        request_.index, planner),
             {request_.index},
             may_return};
   }
@@ -251,13 +251,13 @@ class Reader::Read : public Operation {
   Pending step_;
 };
 
-Reader::Reader(Context& context, Log& log, Survey& survey, Confirm confirm)
+Reader::Reader(Context& context, Log& log, HeaderLister& lister, Confirm confirm)
     : context_(context),
       log_(log),
       confirm_(std::move(confirm)),
       holders_(context.runtime.clock, [this](auto done) { return reload_holders(done); }),
       gaps_(context.runtime.clock, [&](Callback<GapsFilled> done) {
-        return fill_gaps(context, log, survey, std::nullopt, std::move(done));
+        return fill_gaps(context, log, lister, std::nullopt, std::move(done));
       }) {}
 
 Pending Reader::read(ReadRequest request, Callback<Block> done) {
@@ -265,12 +265,12 @@ Pending Reader::read(ReadRequest request, Callback<Block> done) {
 }
 
 Pending Reader::reload_holders(Callback<Freshness> done) {
-  return context_.directory.refresh(log_.manifest(), log_.newest_revision(),
-                                    [this, done = std::move(done)](auto refreshed) {
-                                      if (!refreshed) return done(refreshed.error());
-                                      log_.update_holders(refreshed->view);
-                                      done(refreshed->freshness);
-                                    });
+  return context_.catalog_client.refresh(log_.manifest(), log_.newest_revision(),
+                                         [this, done = std::move(done)](auto refreshed) {
+                                           if (!refreshed) return done(refreshed.error());
+                                           log_.update_holders(refreshed->view);
+                                           done(refreshed->freshness);
+                                         });
 }
 
 Error no_such_block(uint32_t index, uint32_t blocks) {

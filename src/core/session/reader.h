@@ -26,7 +26,7 @@ class Reader {
   // `confirm` brings the log up to date by a round that begins after the call, or says why not.
   using Confirm = std::function<Pending(Callback<Ok>)>;
 
-  Reader(Context& context, Log& log, Survey& survey, Confirm confirm);
+  Reader(Context& context, Log& log, HeaderLister& lister, Confirm confirm);
 
   // Has no deadline of its own.
   [[nodiscard]] Pending read(ReadRequest request, Callback<Block> done);

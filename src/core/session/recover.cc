@@ -28,7 +28,7 @@ class Recover : public Operation {
       });
       return;
     }
-    step_ = context.directory.lookup(name_, Freshness::kLinearizable, [this](auto view) {
+    step_ = context.catalog_client.lookup(name_, Freshness::kLinearizable, [this](auto view) {
       if (!view) return end(view.error());
       recoveries_before_ = view->manifest().recoveries();
       make_sure_it_is_lost(*std::move(view));
@@ -78,7 +78,7 @@ class Recover : public Operation {
       roll.set_successor(now.successors().rbegin()->id());
       close_successors(next->view, roll);
     };
-    step_ = context_.directory.prepare(view.manifest(), {.even_if_full = true}, on_reserved);
+    step_ = context_.catalog_client.prepare(view.manifest(), {.even_if_full = true}, on_reserved);
   }
 
   // The log may have gone on in any reserved successor, without a node remembering which. An owner
@@ -115,8 +115,8 @@ class Recover : public Operation {
 
     on_timeout_ = {ErrorCode::kInDoubt,
                    "no answer in time; the session may yet be recovered, without its last writes"};
-    step_ =
-        context_.directory.ask(std::move(request), [this, view, roll](const wire::Reply& reply) {
+    step_ = context_.catalog_client.ask(
+        std::move(request), [this, view, roll](const wire::Reply& reply) {
           // A restored etcd has forgotten the successor.
           if (reply.status() == wire::Reply::CONFLICT && !view.has_unsealed()) {
             return reserve_successor(view, roll.final_mark());

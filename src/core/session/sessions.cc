@@ -8,16 +8,16 @@ namespace {
 constexpr Duration kRetryAfter = 20ms;
 // Enough for a cluster that has only just started, or that has just lost racks, to count them
 // again.
-constexpr Duration kPatienceWithFewRacks = 3s;
+constexpr Duration kTooFewRacksTimeout = 3s;
 
 // A call that is a chain of steps under one deadline.
 template <typename T>
-class Chain : public Operation {
+class MultiStepCall : public Operation {
  public:
-  Chain(Context& context, Duration timeout, Callback<T> done)
+  MultiStepCall(Context& context, Duration timeout, Callback<T> done)
       : context_(context), done_(std::move(done)) {
     deadline_ = context.runtime.clock.after(timeout, [this, timeout] {
-      on_timeout_.message = context_.directory.with_last_failure(on_timeout_.message, timeout);
+      on_timeout_.message = context_.catalog_client.with_last_failure(on_timeout_.message, timeout);
       end(on_timeout_);
     });
   }
@@ -57,13 +57,13 @@ class Chain : public Operation {
   Pending deadline_;
 };
 
-class Create : public Chain<std::unique_ptr<Handle>> {
+class Create : public MultiStepCall<std::unique_ptr<Handle>> {
  public:
   Create(Context& context, const std::string& name, const CreateOptions& options, Duration timeout,
          HandleCallback done)
-      : Chain(context, timeout, std::move(done)),
+      : MultiStepCall(context, timeout, std::move(done)),
         give_up_on_racks_(context.runtime.clock.now() +
-                          std::min(timeout / 2, kPatienceWithFewRacks)) {
+                          std::min(timeout / 2, kTooFewRacksTimeout)) {
     manifest_.set_name(name);
     manifest_.set_critical_first(options.critical_first);
     manifest_.set_critical_last(options.critical_last);
@@ -75,7 +75,7 @@ class Create : public Chain<std::unique_ptr<Handle>> {
   void prepare() {
     manifest_.clear_extents();
     manifest_.set_id(raw(context_.runtime.random.id<SessionId>()));
-    step_ = context_.directory.prepare(manifest_, {}, [this](Result<Preparation> result) {
+    step_ = context_.catalog_client.prepare(manifest_, {}, [this](Result<Preparation> result) {
       if (result.is(ErrorCode::kUnavailable) && context_.runtime.clock.now() < give_up_on_racks_) {
         return retry(10 * kRetryAfter);
       }
@@ -93,7 +93,7 @@ class Create : public Chain<std::unique_ptr<Handle>> {
     *request.mutable_create()->mutable_manifest() = manifest_;
     request.mutable_create()->set_prepared_at(prepared.revision());
     from_now_on_in_doubt();
-    step_ = context_.directory.ask(std::move(request), [this](const wire::Reply& reply) {
+    step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
       const bool raced = reply.status() == wire::Reply::CONFLICT;
       // Trying again could create it a second time.
       if (reply.was_resent() && raced) {
@@ -120,27 +120,29 @@ class Create : public Chain<std::unique_ptr<Handle>> {
   wire::Manifest manifest_;
 };
 
-class Open : public Chain<std::unique_ptr<Handle>> {
+class Open : public MultiStepCall<std::unique_ptr<Handle>> {
  public:
   Open(Context& context, const std::string& name, Intent intent, Duration timeout,
        HandleCallback done)
-      : Chain(context, timeout, std::move(done)), name_(name), intent_(intent) {
+      : MultiStepCall(context, timeout, std::move(done)), name_(name), intent_(intent) {
     if (accepts_name(name)) look_up(Freshness::kMaybeStale);
   }
 
  private:
   void look_up(Freshness freshness) {
-    step_ = context_.directory.lookup(name_, freshness, [this](Result<wire::SessionView> view) {
-      if (!view) return end(view.error());
-      blame_timeout_on("too few of the session's nodes answered in time: see `shardkeep status`");
-      handle_ = std::make_unique<Handle>(context_);
-      step_ = handle_->start(*std::move(view), intent_, [this](const Status& status) {
-        if (status) return end(std::move(handle_));
-        // The manifest was that of a deleted session, and there may be a new one of that name.
-        if (status.is(ErrorCode::kNotFound)) return look_up(Freshness::kLinearizable);
-        end(status.error());
-      });
-    });
+    step_ =
+        context_.catalog_client.lookup(name_, freshness, [this](Result<wire::SessionView> view) {
+          if (!view) return end(view.error());
+          blame_timeout_on(
+              "too few of the session's nodes answered in time: see `shardkeep status`");
+          handle_ = std::make_unique<Handle>(context_);
+          step_ = handle_->start(*std::move(view), intent_, [this](const Status& status) {
+            if (status) return end(std::move(handle_));
+            // The manifest was that of a deleted session, and there may be a new one of that name.
+            if (status.is(ErrorCode::kNotFound)) return look_up(Freshness::kLinearizable);
+            end(status.error());
+          });
+        });
   }
 
   const std::string name_;
@@ -148,19 +150,19 @@ class Open : public Chain<std::unique_ptr<Handle>> {
 };
 
 // The closed mark decides the deletion and fences the owner, and etcd is told afterwards (R6).
-class Delete : public Chain<Ok> {
+class Delete : public MultiStepCall<Ok> {
  public:
   Delete(Context& context, const std::string& name, bool force, Duration timeout, Callback<Ok> done)
-      : Chain(context, timeout, std::move(done)) {
+      : MultiStepCall(context, timeout, std::move(done)) {
     if (!accepts_name(name)) return;
-    step_ = context.directory.lookup(name, Freshness::kWritable, [this, force](auto view) {
+    step_ = context.catalog_client.lookup(name, Freshness::kWritable, [this, force](auto view) {
       if (!view) return end(view.error());
       from_now_on_in_doubt();
       const auto on_outcome = [this](const auto& left) {
         conclude(left ? Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"}
                       : left.error());
       };
-      step_ = force ? context_.directory.erase(view->manifest(), ExtentId{}, on_outcome)
+      step_ = force ? context_.catalog_client.erase(view->manifest(), ExtentId{}, on_outcome)
                     : find_log_end(context_, *view, {Intent::Kind::kDelete}, on_outcome);
     });
   }
@@ -180,18 +182,18 @@ class Delete : public Chain<Ok> {
   }
 };
 
-class List : public Chain<std::vector<std::string>> {
+class List : public MultiStepCall<std::vector<std::string>> {
  public:
   List(Context& context, const std::string& prefix, Duration timeout,
        Callback<std::vector<std::string>> done)
-      : Chain(context, timeout, std::move(done)) {
+      : MultiStepCall(context, timeout, std::move(done)) {
     request_.mutable_list_sessions()->set_prefix(prefix);
     next_page();
   }
 
  private:
   void next_page() {
-    step_ = context_.directory.ask(request_, [this](const wire::Reply& reply) {
+    step_ = context_.catalog_client.ask(request_, [this](const wire::Reply& reply) {
       if (reply.status() != wire::Reply::OK) return end(error_of(reply));
       const auto& page = reply.names().names();
       names_.insert(names_.end(), page.begin(), page.end());

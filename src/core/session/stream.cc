@@ -9,7 +9,7 @@ namespace {
 // Confirming for every block would add a round trip to each.
 constexpr Duration kConfirmEvery = 1s;
 // A block keeps its room until it is skipped, and the link must not run dry meanwhile.
-constexpr size_t kReadsPerPreviewed = 4;
+constexpr size_t kReadsPerReadyBlock = 4;
 
 }  // namespace
 
@@ -80,12 +80,12 @@ void Stream::read_ahead() {
   }
 }
 
-std::vector<Block> Stream::preview() const {
+std::vector<Block> Stream::ready_blocks() const {
   std::vector<Block> blocks;
   for (const Read& read : reads_) {
     if (!confirmed_ || !read.result || !*read.result) break;
     blocks.push_back(**read.result);
-    if (blocks.size() * kReadsPerPreviewed >= reads_.size()) break;
+    if (blocks.size() * kReadsPerReadyBlock >= reads_.size()) break;
   }
   return blocks;
 }

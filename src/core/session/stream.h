@@ -18,7 +18,7 @@ class Stream {
   bool is_awaited() const { return static_cast<bool>(waiter_); }
   // Some of the blocks that `next` would give at once, in order. `skip_to` takes those below
   // an index as given.
-  std::vector<Block> preview() const;
+  std::vector<Block> ready_blocks() const;
   void skip_to(uint32_t index);
   // Stops all reads, and has every `next` give this error.
   void fail(Error error);

@@ -15,11 +15,11 @@ constexpr Duration kCheckTimeout = 1s;
 // use.
 class FindSuccessor : public Operation {
  public:
-  FindSuccessor(Context& context, wire::SessionView view, Shunned shunned,
+  FindSuccessor(Context& context, wire::SessionView view, BannedNodes banned,
                 Callback<SuccessorSearch> done, std::function<void()> on_asking)
       : context_(context),
         view_(std::move(view)),
-        shunned_(std::move(shunned)),
+        banned_(std::move(banned)),
         done_(std::move(done)),
         on_asking_(std::move(on_asking)) {
     try_next();
@@ -36,28 +36,29 @@ class FindSuccessor : public Operation {
     step_ = fitness_round(*slots_, kCheckTimeout, [this, successor](const Tally& tally) {
       if (tally.outcome == Tally::Outcome::kMajority) return end(SuccessorSearch{successor});
       context_.runtime.counters.add("roll.successors_passed_over");
-      for (const NodeId node : slots_->to_avoid()) shunned_.avoid.push_back(node);
+      for (const NodeId node : slots_->to_avoid()) banned_.avoid.push_back(node);
       try_next();
     });
   }
 
   void reserve() {
     if (on_asking_) on_asking_();
-    step_ = context_.directory.prepare(view_.manifest(), shunned_, [this](Result<Preparation> got) {
-      if (!got) return end(got.error());
-      const wire::Manifest& manifest = got->view.manifest();
-      if (got->prepared || manifest.id() != view_.manifest().id()) {
-        return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});
-      }
-      if (open_extent(manifest).id() != open_extent(view_.manifest()).id()) {
-        return end(SuccessorSearch{.moved_on = std::move(got->view)});
-      }
-      if (manifest.successors_size() <= tried_) {
-        return end(Error{ErrorCode::kUnavailable, "the nodes reserved for it do not answer"});
-      }
-      view_ = std::move(got->view);
-      try_next();
-    });
+    step_ =
+        context_.catalog_client.prepare(view_.manifest(), banned_, [this](Result<Preparation> got) {
+          if (!got) return end(got.error());
+          const wire::Manifest& manifest = got->view.manifest();
+          if (got->prepared || manifest.id() != view_.manifest().id()) {
+            return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});
+          }
+          if (open_extent(manifest).id() != open_extent(view_.manifest()).id()) {
+            return end(SuccessorSearch{.moved_on = std::move(got->view)});
+          }
+          if (manifest.successors_size() <= tried_) {
+            return end(Error{ErrorCode::kUnavailable, "the nodes reserved for it do not answer"});
+          }
+          view_ = std::move(got->view);
+          try_next();
+        });
   }
 
   void end(Result<SuccessorSearch> result) {
@@ -67,7 +68,7 @@ class FindSuccessor : public Operation {
 
   Context& context_;
   wire::SessionView view_;
-  Shunned shunned_;
+  BannedNodes banned_;
   Callback<SuccessorSearch> done_;
   std::function<void()> on_asking_;
   int tried_ = 0;
@@ -77,9 +78,9 @@ class FindSuccessor : public Operation {
 
 }  // namespace
 
-Pending find_successor(Context& context, wire::SessionView view, Shunned shunned,
+Pending find_successor(Context& context, wire::SessionView view, BannedNodes banned,
                        Callback<SuccessorSearch> done, std::function<void()> on_asking) {
-  return std::make_unique<FindSuccessor>(context, std::move(view), std::move(shunned),
+  return std::make_unique<FindSuccessor>(context, std::move(view), std::move(banned),
                                          std::move(done), std::move(on_asking));
 }
 

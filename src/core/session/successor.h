@@ -15,7 +15,7 @@ struct SuccessorSearch {
 // Finds a successor that the manifest reserves and whose slots answer, and has a gateway reserve
 // one if there is none. The view must have no unsealed roll. `on_asking` runs before it asks a
 // gateway.
-[[nodiscard]] Pending find_successor(Context& context, wire::SessionView view, Shunned shunned,
+[[nodiscard]] Pending find_successor(Context& context, wire::SessionView view, BannedNodes banned,
                                      Callback<SuccessorSearch> done,
                                      std::function<void()> on_asking = nullptr);
 

@@ -36,7 +36,7 @@ Writer::~Writer() { context_.pipeline_bytes -= record_bytes_; }
 
 void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done) {
   if (owner_.fenced()) return outbox_.post(std::move(done), *owner_.fenced());
-  if (timeout && change.failures_known.value_or(*failures_told_) < failures_) {
+  if (timeout && change.failures_known.value_or(*failures_reported_) < failures_) {
     context_.runtime.counters.add("write.behind_a_failure");
     return outbox_.post(std::move(done), last_failure_);
   }
@@ -63,8 +63,8 @@ void Writer::arm(Write& write) {
   if (write.deadline || !write.timeout) return;
   const Duration timeout = *write.timeout;
   write.deadline = context_.runtime.clock.after(timeout, [this, id = write.id, timeout] {
-    fail_from(id,
-              {ErrorCode::kUnavailable, context_.directory.with_last_failure(why_late(), timeout)});
+    fail_from(id, {ErrorCode::kUnavailable,
+                   context_.catalog_client.with_last_failure(why_late(), timeout)});
   });
 }
 
@@ -76,7 +76,7 @@ std::string Writer::why_late() {
          (slots.why_full().empty() ? "the session's own are full" : slots.why_full());
 }
 
-Outlook Writer::outlook() const {
+WritePlanner Writer::planner() const {
   std::vector<const Plan*> plans;
   for (const Record& record : records_) plans.push_back(&record.plan);
   return {log_, std::move(plans), context_.limits.session_blocks};
@@ -123,7 +123,7 @@ bool Writer::promotes_first(Write& truncation) {
   if (log_.manifest().critical_last() == 0) return false;
   if (!truncation.to_promote) {
     if (!records_.empty()) return true;
-    truncation.to_promote = outlook().to_promote(truncation.change.index);
+    truncation.to_promote = planner().to_promote(truncation.change.index);
   }
   if (promotion_) return true;
   if (truncation.to_promote->empty()) return false;
@@ -156,7 +156,7 @@ Result<std::optional<Plan>> Writer::plan_next() const {
     return Error{ErrorCode::kFull,
                  "the session has as many extents as it may: truncate it, or start another"};
   }
-  return outlook().plan(change);
+  return planner().plan(change);
 }
 
 void Writer::start_next() {
@@ -313,7 +313,7 @@ void Writer::on_full(const Error& full) {
 void Writer::note_failure(const Error& error) {
   last_failure_ = error;
   last_failure_.message = "an earlier write of the pipeline failed: " + error.message;
-  outbox_.post<Ok>([told = failures_told_, count = ++failures_](auto) { *told = count; }, Ok{});
+  outbox_.post<Ok>([told = failures_reported_, count = ++failures_](auto) { *told = count; }, Ok{});
 }
 
 void Writer::fail_from(uint64_t id, const Error& error) {

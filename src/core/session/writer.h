@@ -29,7 +29,7 @@ class Writer : Owner::Listener {
   Owner& owner() { return owner_; }
   // How many have been acknowledged, not counting housekeeping.
   uint64_t callers_writes() const { return callers_writes_; }
-  uint64_t failures_told() const { return *failures_told_; }
+  uint64_t failures_reported() const { return *failures_reported_; }
 
  private:
   struct Write {
@@ -58,7 +58,7 @@ class Writer : Owner::Listener {
   void on_sealed() override;
   void on_fenced() override;
 
-  Outlook outlook() const;
+  WritePlanner planner() const;
   void arm(Write& write);
   std::string why_late();
   void pump_soon();
@@ -94,7 +94,7 @@ class Writer : Owner::Listener {
   uint64_t failures_ = 0;
   Error last_failure_;  // As it is told to the writes behind it.
   // Shared with the outbox, whose callbacks may destroy this.
-  std::shared_ptr<uint64_t> failures_told_ = std::make_shared<uint64_t>(0);
+  std::shared_ptr<uint64_t> failures_reported_ = std::make_shared<uint64_t>(0);
   Pending promotion_;
   bool holds_callers_ = false;
   // After a quota has ended an extent, one record tries the next alone. If that has a full slot

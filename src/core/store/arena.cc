@@ -16,9 +16,9 @@ uint64_t cell_bytes(uint64_t fragment_size) { return round_up(fragment_size, kFr
 
 // Fragments grow downwards, so `space` counts from `top`.
 struct Arena::Fragments {
-  struct Loan {
+  struct Pin {
     int owners = 0;
-    enum { kLanding, kStored, kRemoved } state = kStored;
+    enum { kReceiveBuffer, kStored, kRemoved } state = kStored;
   };
 
   // Turns an offset in the arena into a start in `space`, and back.
@@ -29,15 +29,15 @@ struct Arena::Fragments {
   }
 
   void end_loan(Place place) {
-    const auto loan = loans.find(place.offset());
-    if (--loan->second.owners > 0) return;
-    if (loan->second.state != Loan::kStored) give_back(place);
-    loans.erase(loan);
+    const auto pin = pins.find(place.offset());
+    if (--pin->second.owners > 0) return;
+    if (pin->second.state != Pin::kStored) give_back(place);
+    pins.erase(pin);
   }
 
   uint64_t top = 0;
   FreeSpace space;
-  std::map<uint64_t, Loan> loans;  // By offset.
+  std::map<uint64_t, Pin> pins;  // By offset.
 };
 
 // What the last owner of a loan runs.
@@ -95,43 +95,43 @@ void Arena::remove_entry(Place place) {
   set_table_bytes(memory_, table_.end());
 }
 
-Bytes Arena::landing(size_t size, Purpose purpose) {
+Bytes Arena::receive_buffer(size_t size, Purpose purpose) {
   if (size == 0 || size > kMaxBlockBytes || cell_bytes(size) > free_bytes(purpose)) return {};
   const auto start = fragments_->space.take(cell_bytes(size), fragment_limit());
   if (!start) return {};
 
   const Place place(fragments_->mirror(*start, size), size);
-  fragments_->loans[place.offset()].state = Fragments::Loan::kLanding;
+  fragments_->pins[place.offset()].state = Fragments::Pin::kReceiveBuffer;
   return lend(place);
 }
 
 std::optional<Place> Arena::add_fragment(const Bytes& bytes, Purpose purpose) {
   if (bytes.size() == 0) return Place();
   Bytes cell = bytes;
-  if (!is_landing(bytes)) {
-    cell = landing(bytes.size(), purpose);
+  if (!is_receive_buffer(bytes)) {
+    cell = receive_buffer(bytes.size(), purpose);
     if (cell.size() == 0) return std::nullopt;
     copy_bytes(bytes.span, cell.span);
   }
   const Place place(cell.span.data() - memory_.data(), cell.size());
-  fragments_->loans.at(place.offset()).state = Fragments::Loan::kStored;
+  fragments_->pins.at(place.offset()).state = Fragments::Pin::kStored;
   return place;
 }
 
 Bytes Arena::lend(Place fragment) {
   if (fragment.empty()) return {};
-  ++fragments_->loans[fragment.offset()].owners;
+  ++fragments_->pins[fragment.offset()].owners;
   const ByteSpan span = memory_.subspan(fragment.offset(), fragment.size());
   return {span, std::shared_ptr<void>(span.data(), Return{fragments_, fragment})};
 }
 
 void Arena::remove_fragment(Place fragment) {
   if (fragment.empty()) return;
-  const auto loan = fragments_->loans.find(fragment.offset());
-  if (loan == fragments_->loans.end()) {
+  const auto pin = fragments_->pins.find(fragment.offset());
+  if (pin == fragments_->pins.end()) {
     fragments_->give_back(fragment);
   } else {
-    loan->second.state = Fragments::Loan::kRemoved;
+    pin->second.state = Fragments::Pin::kRemoved;
   }
 }
 
@@ -153,10 +153,10 @@ uint64_t Arena::fragment_bytes() const { return fragments_->space.used_bytes(); 
 
 size_t Arena::index_bytes() const { return table_.index_bytes() + fragments_->space.index_bytes(); }
 
-bool Arena::is_landing(const Bytes& bytes) const {
+bool Arena::is_receive_buffer(const Bytes& bytes) const {
   const auto* lent = std::get_deleter<Return>(bytes.owner);
   return lent && lent->fragments == fragments_ && lent->place.size() == bytes.size() &&
-         fragments_->loans.at(lent->place.offset()).state == Fragments::Loan::kLanding;
+         fragments_->pins.at(lent->place.offset()).state == Fragments::Pin::kReceiveBuffer;
 }
 
 // Twice the reserve, so that the table has room for the entries of fragments that fill holes.

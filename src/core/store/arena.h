@@ -36,8 +36,8 @@ class Arena {
 
   // Memory to receive a fragment in, or none. Given back with its last owner, unless it is added.
   // Owners may outlive the arena, but are dropped on its thread.
-  Bytes landing(size_t size, Purpose purpose);
-  // Takes a landing as it lies, and copies anything else.
+  Bytes receive_buffer(size_t size, Purpose purpose);
+  // Takes a receive buffer as it lies, and copies anything else.
   std::optional<Place> add_fragment(const Bytes& bytes, Purpose purpose);
   Bytes lend(Place fragment);
   // Its memory is reused only once it is no longer lent.
@@ -54,7 +54,7 @@ class Arena {
   struct Fragments;
   struct Return;
 
-  bool is_landing(const Bytes& bytes) const;
+  bool is_receive_buffer(const Bytes& bytes) const;
   uint64_t fragment_limit() const;  // How far the fragments may reach.
   // How far the table may reach.
   uint64_t table_limit(Purpose purpose) const;

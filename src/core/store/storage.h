@@ -41,7 +41,7 @@ class HoldingView {
 
   wire::StoredHolding state;
   // Changes whenever the holding is adopted, which voids every earlier proof that it is garbage.
-  uint64_t tenure = 0;
+  uint64_t generation = 0;
   Time adopted_at;     // Or when this process started.
   uint64_t stamp = 0;  // Of the last steward that listed it. Not kept in the arena.
 
@@ -63,7 +63,7 @@ class Storage {
   virtual const std::map<std::string, std::set<HoldingKey>>& sessions() const = 0;
 
   // Here and below, false means that there is no room, and that nothing changed.
-  // Begins a new tenure: of a new holding with this state, or of an existing one as it is.
+  // Begins a new generation: of a new holding with this state, or of an existing one as it is.
   [[nodiscard]] virtual bool adopt(HoldingKey key, const wire::StoredHolding& state) = 0;
 
   // The calls that follow need a holding that exists. They ignore records that do not.
@@ -72,7 +72,7 @@ class Storage {
   virtual void set_stamp(HoldingKey key, uint64_t stamp) = 0;
 
   // Memory that put() takes without a copy, or none.
-  virtual Bytes landing(size_t size, Purpose purpose) = 0;
+  virtual Bytes receive_buffer(size_t size, Purpose purpose) = 0;
   // Each adds only what is not there yet. The caller has verified `checksum`.
   [[nodiscard]] virtual bool put(HoldingKey key, const wire::RecordHeader& header,
                                  const Bytes& fragment, uint64_t checksum, Purpose purpose) = 0;

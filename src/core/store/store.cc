@@ -72,7 +72,7 @@ bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
     holding.state = state;
     holding.entry = *entry;
   }
-  begin_tenure(key, holdings_.at(key));
+  begin_generation(key, holdings_.at(key));
   return true;
 }
 
@@ -224,8 +224,8 @@ const HeldRecord* Store::find_record(HoldingKey key, RecordId id) const {
   return found == records.end() ? nullptr : &found->second;
 }
 
-void Store::begin_tenure(HoldingKey key, Holding& holding) {
-  holding.tenure = ++tenures_;
+void Store::begin_generation(HoldingKey key, Holding& holding) {
+  holding.generation = ++generations_;
   holding.adopted_at = runtime_.clock.now();
   sessions_[holding.state.session()].insert(key);
 }

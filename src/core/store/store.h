@@ -57,7 +57,9 @@ class Store final : public Storage {
   [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote) override;
   void set_stamp(HoldingKey key, uint64_t stamp) override { holdings_.at(key).stamp = stamp; }
 
-  Bytes landing(size_t size, Purpose purpose) override { return arena_.landing(size, purpose); }
+  Bytes receive_buffer(size_t size, Purpose purpose) override {
+    return arena_.receive_buffer(size, purpose);
+  }
   [[nodiscard]] bool put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
                          uint64_t checksum, Purpose purpose) override;
   [[nodiscard]] bool put_header(HoldingKey key, const wire::RecordHeader& header,
@@ -87,7 +89,7 @@ class Store final : public Storage {
   Store(Runtime runtime, ByteSpan memory, Witness& witness, double repair_reserve);
 
   const HeldRecord* find_record(HoldingKey key, RecordId id) const;
-  void begin_tenure(HoldingKey key, Holding& holding);
+  void begin_generation(HoldingKey key, Holding& holding);
   // Writes the next version of an entry, then removes the one at `place`.
   bool replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version, Purpose purpose);
   void release_fragment(Holding& holding, HeldRecord& record);
@@ -97,7 +99,7 @@ class Store final : public Storage {
   std::map<HoldingKey, Holding> holdings_;
   std::map<std::string, std::set<HoldingKey>> sessions_;
   std::set<std::string> damaged_;
-  uint64_t tenures_ = 0;
+  uint64_t generations_ = 0;
   uint64_t fragment_count_ = 0;
   wire::CatalogAnchor anchor_;
   Place anchor_entry_;

@@ -16,8 +16,8 @@ constexpr Duration kFirstReaskAfter = 6s;
 constexpr Duration kFastestTick = 4ms;
 constexpr Duration kNeverLateBefore = 15ms;
 // Those two shrink on a fast link, but not to where any busy host would seem late.
-constexpr double kMostHaste = 5;
-constexpr Duration kHopelessSilence = 200ms;
+constexpr double kMaxSpeedup = 5;
+constexpr Duration kGiveUpAfterSilence = 200ms;
 constexpr int kMaxMismatches = 4;
 
 using Holder = Sources::Holder;
@@ -122,7 +122,7 @@ class Gather : public Operation, Throttle::Consumer {
 
   bool has_hope_in_late_pieces(Row& row, SlotMask covered, Time now) const {
     for (const Piece& piece : row.pieces()) {
-      if (piece.holder->peer->silence(now) < kHopelessSilence) covered.set(piece.holder->slot);
+      if (piece.holder->peer->silence(now) < kGiveUpAfterSilence) covered.set(piece.holder->slot);
     }
     return covered.count() >= k_;
   }
@@ -208,7 +208,7 @@ class Gather : public Operation, Throttle::Consumer {
   }
 
   Duration scaled(Duration delay) const {
-    const auto hasty = duration_cast<Duration>(delay / std::min(inflow_.speed(), kMostHaste));
+    const auto hasty = duration_cast<Duration>(delay / std::min(inflow_.speed(), kMaxSpeedup));
     return std::min(delay, hasty + 4 * inflow_.own_delay());
   }
 

@@ -26,14 +26,14 @@ ByteSpan Row::place_in_block(int slot) const {
   return block_.subspan(start, std::min(size_, block_.size() - start));
 }
 
-Bytes Row::landing_for(int slot, BufferPool& buffers) const {
+Bytes Row::receive_buffer_for(int slot, BufferPool& buffers) const {
   const ByteSpan place = place_in_block(slot);
   return place.size() == size_ ? Bytes{place} : buffers.take(size_);
 }
 
 Row::Piece& Row::add(Sources::Holder& holder, Throttle::Flight flight, BufferPool& buffers) {
-  return pieces_.emplace_back(
-      Piece{.holder = &holder, .bytes = landing_for(holder.slot, buffers), .flight = flight});
+  return pieces_.emplace_back(Piece{
+      .holder = &holder, .bytes = receive_buffer_for(holder.slot, buffers), .flight = flight});
 }
 
 void Row::on_arrived(Piece& piece) {
@@ -58,11 +58,11 @@ uint64_t Row::decode(BufferPool& buffers) {
   for (const Piece& piece : pieces_) known.push_back({piece.holder->slot, piece.bytes.span});
 
   std::vector<WantedPiece> wanted;
-  std::vector<Bytes> landings;
+  std::vector<Bytes> receive_buffers;
   for (int slot = 0; slot < k_; ++slot) {
     if (arrived[slot] || place_in_block(slot).empty()) continue;
-    landings.push_back(landing_for(slot, buffers));
-    wanted.push_back({slot, landings.back().span});
+    receive_buffers.push_back(receive_buffer_for(slot, buffers));
+    wanted.push_back({slot, receive_buffers.back().span});
   }
   reconstruct(known, wanted);
   for (const auto& piece : wanted) settle(piece.slot, piece.bytes);

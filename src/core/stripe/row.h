@@ -39,7 +39,7 @@ class Row {
 
  private:
   ByteSpan place_in_block(int slot) const;
-  Bytes landing_for(int slot, BufferPool& buffers) const;
+  Bytes receive_buffer_for(int slot, BufferPool& buffers) const;
   void settle(int slot, ByteView bytes);
 
   ByteSpan block_;

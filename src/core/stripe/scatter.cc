@@ -11,7 +11,7 @@ namespace shardkeep {
 namespace {
 
 constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kLateWithoutYardstick = 500ms;
+constexpr Duration kDefaultHedgeDelay = 500ms;
 constexpr Duration kLateOnOurOwnLink = 3s;
 constexpr Duration kTrustedFor = 100ms;
 constexpr Duration kFirstAnswerDue = 3ms;
@@ -170,15 +170,15 @@ class Scatter : public Operation, Throttle::Consumer {
   bool is_late(int slot, Time now) {
     Peer& peer = slots_.peer(slot);
     const Duration waited = now - puts_[slot].flight.asked;
-    const Duration patience = slots_.peers().patience();
-    if (waited < patience) return false;
-    if (peer.last_heard() < now - patience) peer.ping();
-    if (peer.silence(now) > 2 * patience) return true;
+    const Duration timeout = slots_.peers().patience();
+    if (waited < timeout) return false;
+    if (peer.last_heard() < now - timeout) peer.ping();
+    if (peer.silence(now) > 2 * timeout) return true;
     // If nothing passes it, our own link is slow, and more copies would only make that worse.
     Duration limit =
-        outflow_.is_overtaken(puts_[slot].flight) ? kLateWithoutYardstick : kLateOnOurOwnLink;
+        outflow_.is_overtaken(puts_[slot].flight) ? kDefaultHedgeDelay : kLateOnOurOwnLink;
     if (3 * count(State::kStored) >= spread_.target)
-      limit = std::max(2 * patience, slowest_ * 5 / 2);
+      limit = std::max(2 * timeout, slowest_ * 5 / 2);
     // When the links are full everybody is slow, and each hedge makes the next one likelier.
     return waited > 4 * limit ||
            (waited > limit && outflow_.spend_on_hedge(puts_[slot].flight.bytes));

@@ -43,7 +43,7 @@ Pending Sources::get(Holder& holder, size_t offset, ByteSpan into, ReplyHandler 
   get.set_offset(offset);
   get.set_length(into.size());
   get.set_last_resort(holder.peer->standing(clock_.now()) >= Standing::kCrawling);
-  return holder.peer->call(get_, std::move(on_reply), {.landing = into});
+  return holder.peer->call(get_, std::move(on_reply), {.receive_buffer = into});
 }
 
 void Sources::note(Holder& holder, const wire::Reply& reply) {

@@ -25,14 +25,14 @@ bool has_expired(const Claims& claims) {
 
 }  // namespace
 
-class Guard::GuardedVisit final : public Visit {
+class Guard::GuardedService final : public ConnectionService {
  public:
-  GuardedVisit(Guard& guard, std::function<bool()> is_node)
+  GuardedService(Guard& guard, std::function<bool()> is_node)
       : guard_(guard), is_node_(std::move(is_node)) {}
 
-  bool is_stranger() override { return rank() == Rank::kStranger; }
+  bool is_anonymous() override { return role() == Role::kAnonymous; }
 
-  Bytes landing_for(const Request& request, size_t size) override {
+  Bytes receive_buffer_for(const Request& request, size_t size) override {
     if (!request.has_put() || refusal_of(request)) return {};
     if (has_quota()) {
       reservation_ = guard_.quotas_.reserve(*claims_, size);
@@ -40,7 +40,7 @@ class Guard::GuardedVisit final : public Visit {
       over_quota_ = !reservation_;
       if (over_quota_) return {};
     }
-    return guard_.node_.landing_for(request, size);
+    return guard_.node_.receive_buffer_for(request, size);
   }
 
   void handle(const Request& request, Bytes payload, Responder respond) override {
@@ -65,19 +65,19 @@ class Guard::GuardedVisit final : public Visit {
     if (std::exchange(greeted_, true)) return reply_of(Reply::INVALID, "say hello once");
     token_ = hello.token();
     keys_version_ = 0;
-    return reply_of(is_stranger() ? Reply::DENIED : Reply::OK);
+    return reply_of(is_anonymous() ? Reply::DENIED : Reply::OK);
   }
 
   // A signature is checked once for each version of the keys, and the expiry every time.
-  Rank rank() {
-    if (is_node_()) return Rank::kNode;
+  Role role() {
+    if (is_node_()) return Role::kNode;
     guard_.refresh_keys();
     if (std::exchange(keys_version_, guard_.keys_version_) != guard_.keys_version_) {
       claims_ = guard_.keys_.verify(token_);
       prefix_ = claims_ ? claims_->prefix() : "";
     }
-    if (!claims_ || has_expired(*claims_)) return Rank::kStranger;
-    return claims_->tenant.empty() ? Rank::kAdministrator : Rank::kTenant;
+    if (!claims_ || has_expired(*claims_)) return Role::kAnonymous;
+    return claims_->tenant.empty() ? Role::kAdministrator : Role::kTenant;
   }
 
   bool has_quota() const { return claims_ && claims_->quota_bytes != 0; }
@@ -95,18 +95,18 @@ class Guard::GuardedVisit final : public Visit {
   }
 
   std::optional<Reply> refusal_of(const Request& request) {
-    const Demand demand = demand_of(request);
-    const Rank rank = this->rank();
-    if (rank < demand.rank) return reply_of(Reply::DENIED, why_not(rank, demand.rank));
-    if (rank != Rank::kTenant) return std::nullopt;
+    const Requirement requirement = requirement_of(request);
+    const Role role = this->role();
+    if (role < requirement.role) return reply_of(Reply::DENIED, why_not(role, requirement.role));
+    if (role != Role::kTenant) return std::nullopt;
     if ((request.has_put() || request.has_prepare()) && has_quota() &&
         !guard_.quotas_.knows_shares()) {
       return reply_of(Reply::UNAVAILABLE, "this node is still learning the member list");
     }
-    const std::string* session = demand.session;
-    if (demand.slot != nullptr) {
+    const std::string* session = requirement.session;
+    if (requirement.slot != nullptr) {
       const auto* holding =
-          guard_.store_.find({ExtentId{demand.slot->extent()}, demand.slot->slot()});
+          guard_.store_.find({ExtentId{requirement.slot->extent()}, requirement.slot->slot()});
       // Not left to the node, whose repair serves fragments of slots that it does not hold.
       if (holding == nullptr) return reply_of(Reply::NO_SLOT);
       session = &holding->state.session();
@@ -115,9 +115,9 @@ class Guard::GuardedVisit final : public Visit {
     return reply_of(Reply::DENIED, "that is not this tenant's");
   }
 
-  const char* why_not(Rank rank, Rank needed) const {
-    if (needed == Rank::kNode) return "only a node may ask that";
-    if (rank != Rank::kStranger) return "that takes an administrator's token";
+  const char* why_not(Role role, Role needed) const {
+    if (needed == Role::kNode) return "only a node may ask that";
+    if (role != Role::kAnonymous) return "that takes an administrator's token";
     if (token_.empty()) return "this cluster needs a token: set SHARDKEEP_TOKEN";
     if (claims_) return "the token has expired: connect again with a new one (`shardkeep token`)";
     return "the token is not signed by a present key of this cluster: connect again with a new one "
@@ -197,8 +197,8 @@ Guard::Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fle
       watch_({keys_file}),
       quotas_(runtime.clock, store, std::move(fleet_size), std::move(find_manifest)) {}
 
-std::unique_ptr<Visit> Guard::admit(std::function<bool()> is_node) {
-  return std::make_unique<GuardedVisit>(*this, std::move(is_node));
+std::unique_ptr<ConnectionService> Guard::admit(std::function<bool()> is_node) {
+  return std::make_unique<GuardedService>(*this, std::move(is_node));
 }
 
 bool Guard::is_administrator(std::string_view token) {

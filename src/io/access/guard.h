@@ -11,19 +11,19 @@
 namespace shardkeep {
 
 // Stands between the connections and a node, and lets through only what each caller may ask. The
-// core behind it knows nothing of tenants. It outlives its visits.
-class Guard final : public Door {
+// core behind it knows nothing of tenants. It outlives its connections.
+class Guard final : public Authenticator {
  public:
   // `store` is the one behind `node`. The keys are loaded again whenever their file changes.
   static Result<std::unique_ptr<Guard>> open(Runtime runtime, Service& node, const Storage& store,
                                              FleetSize fleet_size, FindManifest find_manifest,
                                              const std::filesystem::path& keys_file);
 
-  std::unique_ptr<Visit> admit(std::function<bool()> is_node) override;
+  std::unique_ptr<ConnectionService> admit(std::function<bool()> is_node) override;
   bool is_administrator(std::string_view token);
 
  private:
-  class GuardedVisit;
+  class GuardedService;
 
   Guard(Runtime runtime, Service& node, const Storage& store, FleetSize fleet_size,
         FindManifest find_manifest, const std::filesystem::path& keys_file);

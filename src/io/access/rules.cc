@@ -3,19 +3,19 @@
 namespace shardkeep {
 namespace {
 
-Demand owner_of(const std::string& session) { return {Rank::kTenant, &session}; }
-Demand owner_of(const wire::SlotRef& slot) { return {Rank::kTenant, nullptr, &slot}; }
+Requirement owner_of(const std::string& session) { return {Role::kTenant, &session}; }
+Requirement owner_of(const wire::SlotRef& slot) { return {Role::kTenant, nullptr, &slot}; }
 
 }  // namespace
 
 // No default: a new kind of request does not compile until it has a rule.
-Demand demand_of(const wire::Request& request) {
+Requirement requirement_of(const wire::Request& request) {
   using wire::Request;
   switch (request.body_case()) {
     case Request::kHello:
-      return {Rank::kStranger};
+      return {Role::kAnonymous};
     case Request::kPing:
-      return {Rank::kTenant};
+      return {Role::kTenant};
 
     case Request::kPromise:
       return owner_of(request.promise().slot());
@@ -29,10 +29,11 @@ Demand demand_of(const wire::Request& request) {
       return owner_of(request.get().slot());
     // Stamps are the stewards'.
     case Request::kList:
-      return request.list().stamp() == 0 ? owner_of(request.list().slot()) : Demand{Rank::kNode};
+      return request.list().stamp() == 0 ? owner_of(request.list().slot())
+                                         : Requirement{Role::kNode};
     case Request::kRelease:
       return request.release().surplus().empty() ? owner_of(request.release().slot())
-                                                 : Demand{Rank::kNode};
+                                                 : Requirement{Role::kNode};
 
     case Request::kLookup:
       return owner_of(request.lookup().session());
@@ -52,7 +53,7 @@ Demand demand_of(const wire::Request& request) {
     case Request::kNodeStatus:
     case Request::kListMembers:
     case Request::kSteer:
-      return {Rank::kAdministrator};
+      return {Role::kAdministrator};
 
     case Request::kAgree:
     case Request::kManifestChanged:
@@ -65,7 +66,7 @@ Demand demand_of(const wire::Request& request) {
     case Request::BODY_NOT_SET:
       break;
   }
-  return {Rank::kNode};
+  return {Role::kNode};
 }
 
 }  // namespace shardkeep

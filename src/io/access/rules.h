@@ -8,15 +8,15 @@
 namespace shardkeep {
 
 // Each may do all that those before it may.
-enum class Rank : uint8_t { kStranger, kTenant, kAdministrator, kNode };
+enum class Role : uint8_t { kAnonymous, kTenant, kAdministrator, kNode };
 
 // What a request takes. A tenant must also own what it names.
-struct Demand {
-  Rank rank = Rank::kNode;
+struct Requirement {
+  Role role = Role::kNode;
   const std::string* session = nullptr;  // A name, or the prefix of a listing.
   const wire::SlotRef* slot = nullptr;
 };
 
-Demand demand_of(const wire::Request& request);
+Requirement requirement_of(const wire::Request& request);
 
 }  // namespace shardkeep

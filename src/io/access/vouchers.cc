@@ -12,39 +12,39 @@ namespace {
 // Of a new manifest, beyond its first extent: the longest name, and fields of a later version.
 constexpr size_t kMaxUnvouchedBytes = kKiB;
 
-struct Occasion {
+struct VoucherScope {
   const std::string& session;
   uint64_t session_id = 0;
   // With this, a voucher is no good once the session has been deleted.
   int64_t prepared_at = 0;
 };
 
-std::string statement_of(const Occasion& occasion, wire::Extent extent) {
+std::string statement_of(const VoucherScope& scope, wire::Extent extent) {
   extent.clear_mark();
-  return fmt::format("{:x}.{}.{}.{}{}", occasion.session_id, occasion.prepared_at,
-                     occasion.session.size(), occasion.session, extent.SerializeAsString());
+  return fmt::format("{:x}.{}.{}.{}{}", scope.session_id, scope.prepared_at, scope.session.size(),
+                     scope.session, extent.SerializeAsString());
 }
 
-bool redeem(const TokenKeys& keys, const Occasion& occasion, wire::Extent& extent) {
+bool redeem(const TokenKeys& keys, const VoucherScope& scope, wire::Extent& extent) {
   const std::string voucher = extent.voucher();
   extent.clear_voucher();
-  return keys.is_vouched_for(statement_of(occasion, extent), voucher);
+  return keys.is_vouched_for(statement_of(scope, extent), voucher);
 }
 
 }  // namespace
 
 void add_voucher(const TokenKeys& keys, const wire::Prepare& asked, wire::Prepared& prepared) {
-  const Occasion occasion{asked.session(), asked.session_id(), prepared.revision()};
-  prepared.mutable_extent()->set_voucher(keys.vouch_for(statement_of(occasion, prepared.extent())));
+  const VoucherScope scope{asked.session(), asked.session_id(), prepared.revision()};
+  prepared.mutable_extent()->set_voucher(keys.vouch_for(statement_of(scope, prepared.extent())));
 }
 
 bool redeem_vouchers(const TokenKeys& keys, wire::Create& create) {
   wire::Manifest& manifest = *create.mutable_manifest();
   const size_t first_bytes = manifest.extents().empty() ? 0 : manifest.extents(0).ByteSizeLong();
   if (manifest.ByteSizeLong() > first_bytes + kMaxUnvouchedBytes) return false;
-  const Occasion occasion{manifest.name(), manifest.id(), create.prepared_at()};
+  const VoucherScope scope{manifest.name(), manifest.id(), create.prepared_at()};
   return std::ranges::all_of(*manifest.mutable_extents(),
-                             [&](wire::Extent& extent) { return redeem(keys, occasion, extent); });
+                             [&](wire::Extent& extent) { return redeem(keys, scope, extent); });
 }
 
 }  // namespace shardkeep

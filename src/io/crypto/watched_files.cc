@@ -11,7 +11,7 @@ namespace shardkeep {
 namespace {
 
 constexpr size_t kMaxFileBytes = kMiB;
-constexpr Duration kLookPeriod = 1s;
+constexpr Duration kCheckPeriod = 1s;
 
 Error cannot(std::string_view action, const std::filesystem::path& path) {
   return {ErrorCode::kInvalid, fmt::format("cannot {} {}: {}", action, path.string(),
@@ -46,8 +46,8 @@ WatchedFiles::WatchedFiles(std::vector<std::filesystem::path> paths)
     : paths_(std::move(paths)), digest_(digest()) {}
 
 bool WatchedFiles::changed(Time now) {
-  if (now < next_look_) return false;
-  next_look_ = now + kLookPeriod;
+  if (now < next_check_) return false;
+  next_check_ = now + kCheckPeriod;
   const size_t before = std::exchange(digest_, digest());
   return before != digest_;
 }

@@ -28,7 +28,7 @@ class WatchedFiles {
 
   std::vector<std::filesystem::path> paths_;
   size_t digest_;
-  Time next_look_{};
+  Time next_check_{};
 };
 
 }  // namespace shardkeep

@@ -89,11 +89,11 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
     asio::async_connect(socket_, endpoints, then([this](const auto& /*endpoint*/) {
                           error_code ignored;
                           socket_.set_option(tcp::no_delay(true), ignored);
-                          server_.tls == nullptr ? on_connected() : shake_hands();
+                          server_.tls == nullptr ? on_connected() : handshake();
                         }));
   }
 
-  void shake_hands() {
+  void handshake() {
     TlsSession session = server_.tls->start_calling(server_.host);
     SSL_set_alpn_protos(session.get(), kHttp2Only.data(), kHttp2Only.size());
     secured_.emplace(socket_, session.release());

@@ -12,11 +12,11 @@ constexpr Duration kRecent = 1min;
 
 }  // namespace
 
-Diary::Diary(Clock& clock, std::function<wire::NodeReport()> report)
-    : clock_(clock), report_(std::move(report)), timer_(clock.after(kPeriod, [this] { look(); })) {}
+AlarmLogger::AlarmLogger(Clock& clock, std::function<wire::NodeReport()> report)
+    : clock_(clock), report_(std::move(report)), timer_(clock.after(kPeriod, [this] { poll(); })) {}
 
-void Diary::look() {
-  timer_ = clock_.after(kPeriod, [this] { look(); });
+void AlarmLogger::poll() {
+  timer_ = clock_.after(kPeriod, [this] { poll(); });
   const wire::NodeReport report = report_();
   if (!report.serving()) return;
   const wire::RepairReport& repair = report.repair();
@@ -35,7 +35,7 @@ void Diary::look() {
        "a client or a node speaks another version of the protocol, and is refused");
 }
 
-void Diary::note(const std::string& event, bool holds, const std::string& message) {
+void AlarmLogger::note(const std::string& event, bool holds, const std::string& message) {
   if (holds) {
     if (open_events_.insert(event).second) log_event(spdlog::level::warn, event, message);
   } else if (open_events_.erase(event) > 0) {
@@ -44,12 +44,12 @@ void Diary::note(const std::string& event, bool holds, const std::string& messag
 }
 
 // An alarm that comes while another stands gets its line too.
-void Diary::note_alarms(const std::string& alarms) {
+void AlarmLogger::note_alarms(const std::string& alarms) {
   if (std::exchange(alarms_, alarms) != alarms && !alarms.empty()) open_events_.erase("alarm");
   note("alarm", !alarms.empty(), alarms);
 }
 
-bool Diary::is_growing(const wire::NodeReport& report, const std::string& name) {
+bool AlarmLogger::is_growing(const wire::NodeReport& report, const std::string& name) {
   Growth& growth = counters_[name];
   for (const auto& counter : report.counters()) {
     if (counter.name() == name && counter.value() > growth.value) {

@@ -11,12 +11,12 @@
 
 namespace shardkeep {
 
-class Diary {
+class AlarmLogger {
  public:
-  Diary(Clock& clock, std::function<wire::NodeReport()> report);
+  AlarmLogger(Clock& clock, std::function<wire::NodeReport()> report);
 
  private:
-  void look();
+  void poll();
   void note(const std::string& event, bool holds, const std::string& message);
   void note_alarms(const std::string& alarms);
   // Whether the counter has grown in the last minute.

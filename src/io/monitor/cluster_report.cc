@@ -11,7 +11,7 @@
 namespace shardkeep {
 namespace {
 
-constexpr Duration kPatience = 2s;
+constexpr Duration kReportTimeout = 2s;
 constexpr size_t kNodesAskedAboutTheCatalog = 3;
 // A node that asks a whole fleet has its own work to do in between.
 constexpr size_t kNodesPerTurn = 32;
@@ -81,10 +81,10 @@ void sum_up(ClusterReport& cluster) {
   }
 }
 
-class Collecting : public Operation {
+class ReportCollector : public Operation {
  public:
-  Collecting(Runtime runtime, Transport& transport, const wire::Members& members,
-             std::function<void(ClusterReport)> done)
+  ReportCollector(Runtime runtime, Transport& transport, const wire::Members& members,
+                  std::function<void(ClusterReport)> done)
       : runtime_(runtime),
         transport_(transport),
         cluster_{.cluster_id = members.cluster(), .settings = members.settings()},
@@ -105,7 +105,7 @@ class Collecting : public Operation {
     }
     timer_ = end < cluster_.nodes.size()
                  ? runtime_.clock.after(kPauseBetweenTurns, [this] { ask_more_nodes(); })
-                 : runtime_.clock.after(kPatience, [this] { ask_about_the_catalog(); });
+                 : runtime_.clock.after(kReportTimeout, [this] { ask_about_the_catalog(); });
   }
 
   void on_report(ClusterReport::Node& node, const wire::Reply& reply) {
@@ -133,7 +133,7 @@ class Collecting : public Operation {
         if (cluster_.catalog_answers || ++answers_ == calls_.size()) end();
       }));
     }
-    timer_ = runtime_.clock.after(asked.empty() ? 0s : kPatience, [this] { end(); });
+    timer_ = runtime_.clock.after(asked.empty() ? 0s : kReportTimeout, [this] { end(); });
   }
 
   void end() {
@@ -156,7 +156,7 @@ class Collecting : public Operation {
 
 Pending collect_report(Runtime runtime, Transport& transport, const wire::Members& members,
                        std::function<void(ClusterReport)> done) {
-  return std::make_unique<Collecting>(runtime, transport, members, std::move(done));
+  return std::make_unique<ReportCollector>(runtime, transport, members, std::move(done));
 }
 
 uint64_t used_bytes(const wire::MemoryUse& memory) {

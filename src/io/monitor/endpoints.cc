@@ -35,13 +35,13 @@ WebAnswer readiness(const wire::NodeReport& report) {
                           report.waiting_for());
 }
 
-class Site : public Operation {
+class Endpoints : public Operation {
  public:
-  Site(EventLoop& loop, Service& node, AdminCheck is_admin)
+  Endpoints(EventLoop& loop, Service& node, AdminCheck is_admin)
       : loop_(loop), node_(node), is_admin_(std::move(is_admin)) {}
 
   Status listen(const Address& address) {
-    auto server = serve_http(loop_, address, std::bind_front(&Site::handle, this));
+    auto server = serve_http(loop_, address, std::bind_front(&Endpoints::handle, this));
     if (!server) return server.error();
     server_ = std::move(*server);
     return Ok{};
@@ -71,7 +71,7 @@ class Site : public Operation {
     if (!collecting_) {
       if (!report().ready()) return respond(refusal(503, "this node is not ready: ask another"));
       collecting_ = collect_report(loop_.runtime(), loop_.transport(), members(),
-                                   std::bind_front(&Site::on_report, this));
+                                   std::bind_front(&Endpoints::on_report, this));
     }
     if (waiting_.size() == kMaxWaitingForAReport)
       return respond(refusal(503, "too many are asking"));
@@ -131,11 +131,11 @@ class Site : public Operation {
 
 }  // namespace
 
-Result<Pending> open_site(EventLoop& loop, const Address& address, Service& node,
-                          AdminCheck is_admin) {
-  auto site = std::make_unique<Site>(loop, node, std::move(is_admin));
-  if (auto listening = site->listen(address); !listening) return listening.error();
-  return Pending(std::move(site));
+Result<Pending> serve_endpoints(EventLoop& loop, const Address& address, Service& node,
+                                AdminCheck is_admin) {
+  auto endpoints = std::make_unique<Endpoints>(loop, node, std::move(is_admin));
+  if (auto listening = endpoints->listen(address); !listening) return listening.error();
+  return Pending(std::move(endpoints));
 }
 
 }  // namespace shardkeep

@@ -16,7 +16,7 @@ namespace shardkeep {
 using AdminCheck = std::function<bool(std::string_view token)>;
 
 // Serves until the result is destroyed. It asks `node` what any client could ask it.
-Result<Pending> open_site(EventLoop& loop, const Address& address, Service& node,
-                          AdminCheck is_admin);
+Result<Pending> serve_endpoints(EventLoop& loop, const Address& address, Service& node,
+                                AdminCheck is_admin);
 
 }  // namespace shardkeep

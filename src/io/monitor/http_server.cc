@@ -17,23 +17,23 @@ namespace http = boost::beast::http;
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr size_t kMaxVisits = 64;
+constexpr size_t kMaxConnections = 64;
 constexpr size_t kMaxRequestBytes = 8 * kKiB;
-constexpr Duration kLongestVisit = 15s;
+constexpr Duration kMaxConnectionTime = 15s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr const char* kNothingFromElsewhere =
     "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; "
     "connect-src 'self'; frame-ancestors 'none'";
 
-// Asio calls back even when cancelled, so a visit keeps itself in memory, and is over once its
+// Asio calls back even when cancelled, so a connection keeps itself in memory, and is over once its
 // socket is closed.
-class Visit : public std::enable_shared_from_this<Visit> {
+class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
-  Visit(tcp::socket socket, const WebHandler& handler, std::function<void()> on_end)
+  HttpConnection(tcp::socket socket, const WebHandler& handler, std::function<void()> on_end)
       : socket_(std::move(socket)), handler_(handler), on_end_(std::move(on_end)) {}
 
   void start(Clock& clock) {
-    deadline_ = clock.after(kLongestVisit, [this] { finish(on_end_); });
+    deadline_ = clock.after(kMaxConnectionTime, [this] { finish(on_end_); });
     http::async_read(socket_, buffer_, request_,
                      [self = shared_from_this()](error_code error, size_t) {
                        if (self->socket_.is_open()) error ? finish(self->on_end_) : self->handle();
@@ -85,7 +85,7 @@ class HttpServer : public Operation {
     accept();
   }
   ~HttpServer() override {
-    for (const auto& [number, visit] : visits_) visit->close();
+    for (const auto& [number, connection] : connections_) connection->close();
   }
 
  private:
@@ -100,20 +100,20 @@ class HttpServer : public Operation {
 
   // The oldest makes room, so callers that say nothing cannot keep out a health check.
   void admit(tcp::socket socket) {
-    if (visits_.size() == kMaxVisits) end(visits_.begin()->first);
+    if (connections_.size() == kMaxConnections) end(connections_.begin()->first);
     const uint64_t number = ++last_number_;
-    visits_[number] =
-        std::make_shared<Visit>(std::move(socket), handler_, [=, this] { end(number); });
-    visits_[number]->start(clock_);
+    connections_[number] =
+        std::make_shared<HttpConnection>(std::move(socket), handler_, [=, this] { end(number); });
+    connections_[number]->start(clock_);
   }
 
-  void end(uint64_t number) { visits_.extract(number).mapped()->close(); }
+  void end(uint64_t number) { connections_.extract(number).mapped()->close(); }
 
   Clock& clock_;
   tcp::acceptor acceptor_;
   WebHandler handler_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
-  std::map<uint64_t, std::shared_ptr<Visit>> visits_;
+  std::map<uint64_t, std::shared_ptr<HttpConnection>> connections_;
   uint64_t last_number_ = 0;
   Pending retry_;
 };

@@ -17,7 +17,7 @@ namespace {
 constexpr std::string_view kCountersWithAlerts[] = {
     "net.version_mismatches", "store.corrupt_fragments", "store.corrupt_headers"};
 
-class Sheet {
+class MetricsBuilder {
  public:
   prometheus::Family<prometheus::Gauge>& family(const std::string& name, const std::string& help) {
     return prometheus::BuildGauge().Name("shardkeep_" + name).Help(help).Register(registry_);
@@ -45,41 +45,42 @@ class Sheet {
   prometheus::Registry registry_;
 };
 
-void add_memory(Sheet& sheet, const wire::MemoryUse& memory) {
-  sheet.gauge("memory_capacity_bytes", "The size of the arena.", memory.capacity_bytes());
-  sheet.gauge("memory_free_bytes", "Room for new data, without the reserves.", memory.free_bytes());
+void add_memory(MetricsBuilder& metrics, const wire::MemoryUse& memory) {
+  metrics.gauge("memory_capacity_bytes", "The size of the arena.", memory.capacity_bytes());
+  metrics.gauge("memory_free_bytes", "Room for new data, without the reserves.",
+                memory.free_bytes());
   const char* help = "Memory in use, by what it holds.";
-  sheet.gauge("memory_used_bytes", help, memory.fragment_bytes(), {{"by", "fragments"}});
-  sheet.gauge("memory_used_bytes", help, memory.header_bytes(), {{"by", "headers"}});
-  sheet.gauge("memory_used_bytes", help, memory.index_bytes(), {{"by", "indexes"}});
-  sheet.gauge("fragments", "Fragments held.", memory.fragments());
-  sheet.gauge("slots", "Slots of extents held. None are left once a drain is done.",
-              memory.holdings());
+  metrics.gauge("memory_used_bytes", help, memory.fragment_bytes(), {{"by", "fragments"}});
+  metrics.gauge("memory_used_bytes", help, memory.header_bytes(), {{"by", "headers"}});
+  metrics.gauge("memory_used_bytes", help, memory.index_bytes(), {{"by", "indexes"}});
+  metrics.gauge("fragments", "Fragments held.", memory.fragments());
+  metrics.gauge("slots", "Slots of extents held. None are left once a drain is done.",
+                memory.holdings());
 }
 
 // Each session has one steward, so these add up over the nodes.
-void add_repair(Sheet& sheet, const wire::RepairReport& repair) {
-  sheet.gauge("sessions", "Sessions that this node is the steward of.", repair.sessions());
-  sheet.gauge("sessions_in_repair", "Of those, being repaired or moved.", repair.busy_sessions());
-  sheet.gauge("sessions_waiting", "Of those, waiting for a node to return.",
-              repair.waiting_sessions());
-  sheet.gauge("sessions_in_trouble", "Of those, beyond what repair can do.",
-              repair.troubled_sessions());
+void add_repair(MetricsBuilder& metrics, const wire::RepairReport& repair) {
+  metrics.gauge("sessions", "Sessions that this node is the steward of.", repair.sessions());
+  metrics.gauge("sessions_in_repair", "Of those, being repaired or moved.", repair.busy_sessions());
+  metrics.gauge("sessions_waiting", "Of those, waiting for a node to return.",
+                repair.waiting_sessions());
+  metrics.gauge("sessions_in_trouble", "Of those, beyond what repair can do.",
+                repair.troubled_sessions());
   for (const auto& entry : repair.margins()) {
-    sheet.gauge("blocks", "Their blocks, by how many more racks they can lose.", entry.blocks(),
-                {{"margin", std::to_string(entry.margin())}});
+    metrics.gauge("blocks", "Their blocks, by how many more racks they can lose.", entry.blocks(),
+                  {{"margin", std::to_string(entry.margin())}});
   }
-  sheet.gauge("blocks_degraded", "Readable, but short of full redundancy.",
-              repair.degraded_blocks());
-  sheet.gauge("blocks_lost", "Unreadable, for now or for good.", repair.lost_blocks());
-  sheet.gauge("repair_backlog_bytes", "Fragments yet to be written.", repair.bytes_left());
+  metrics.gauge("blocks_degraded", "Readable, but short of full redundancy.",
+                repair.degraded_blocks());
+  metrics.gauge("blocks_lost", "Unreadable, for now or for good.", repair.lost_blocks());
+  metrics.gauge("repair_backlog_bytes", "Fragments yet to be written.", repair.bytes_left());
   for (const std::string& rack : repair.flapping_racks()) {
-    sheet.gauge("rack_flapping", "Racks that this node sees come and go.", 1, {{"rack", rack}});
+    metrics.gauge("rack_flapping", "Racks that this node sees come and go.", 1, {{"rack", rack}});
   }
 }
 
 // Every node has the same view, more or less. So it gives totals, and no series for each member.
-void add_members(Sheet& sheet, const wire::Members& members) {
+void add_members(MetricsBuilder& metrics, const wire::Members& members) {
   std::map<std::string_view, bool> racks;
   uint64_t up = 0;
   for (const auto& entry : members.entries()) {
@@ -88,41 +89,42 @@ void add_members(Sheet& sheet, const wire::Members& members) {
   }
   const uint64_t racks_up = std::ranges::count_if(racks, [](auto& rack) { return rack.second; });
   const char* help = "Members of the cluster, as this node sees them.";
-  sheet.gauge("members", help, up, {{"state", "up"}});
-  sheet.gauge("members", help, members.entries_size() - up, {{"state", "down"}});
+  metrics.gauge("members", help, up, {{"state", "up"}});
+  metrics.gauge("members", help, members.entries_size() - up, {{"state", "down"}});
   help = "Racks, as this node sees them. One is up while any of its nodes is.";
-  sheet.gauge("racks", help, racks_up, {{"state", "up"}});
-  sheet.gauge("racks", help, racks.size() - racks_up, {{"state", "down"}});
-  sheet.gauge("racks_needed", "The fewest racks that new data needs.",
-              fewest_racks(members.settings()));
-  sheet.gauge("repair_paused", "1 after `shardkeep repair --pause`.",
-              members.settings().repair().paused() ? 1 : 0);
+  metrics.gauge("racks", help, racks_up, {{"state", "up"}});
+  metrics.gauge("racks", help, racks.size() - racks_up, {{"state", "down"}});
+  metrics.gauge("racks_needed", "The fewest racks that new data needs.",
+                fewest_racks(members.settings()));
+  metrics.gauge("repair_paused", "1 after `shardkeep repair --pause`.",
+                members.settings().repair().paused() ? 1 : 0);
 }
 
 }  // namespace
 
 std::string metrics_text(const wire::NodeReport& report, const wire::Members& members,
                          Duration longest_turn) {
-  Sheet sheet;
-  sheet.gauge("node_info", "Which node this is.", 1,
-              {{"node", report.member().name()}, {"rack", report.member().rack()}});
-  sheet.gauge("ready", "1 if the node serves and knows the members.", report.ready() ? 1 : 0);
-  sheet.gauge("catching_up", "1 while repair makes up for the votes or memory that the node lost.",
-              report.waiting_for().empty() ? 0 : 1);
-  sheet.gauge("alarms", "Alarms, which `shardkeep status` spells out.", report.alarms_size());
-  sheet.gauge("etcd_refuses_writes", "1 if etcd is full, or fails writes for another reason.",
-              report.etcd_refuses_writes() ? 1 : 0);
-  sheet
+  MetricsBuilder metrics;
+  metrics.gauge("node_info", "Which node this is.", 1,
+                {{"node", report.member().name()}, {"rack", report.member().rack()}});
+  metrics.gauge("ready", "1 if the node serves and knows the members.", report.ready() ? 1 : 0);
+  metrics.gauge("catching_up",
+                "1 while repair makes up for the votes or memory that the node lost.",
+                report.waiting_for().empty() ? 0 : 1);
+  metrics.gauge("alarms", "Alarms, which `shardkeep status` spells out.", report.alarms_size());
+  metrics.gauge("etcd_refuses_writes", "1 if etcd is full, or fails writes for another reason.",
+                report.etcd_refuses_writes() ? 1 : 0);
+  metrics
       .family("longest_turn_seconds",
               "The most processor time that one event has taken in the last minute or two.")
       .Add({})
       .Set(std::chrono::duration<double>(longest_turn).count());
-  add_memory(sheet, report.memory());
-  add_repair(sheet, report.repair());
-  if (report.ready()) add_members(sheet, members);
-  for (const std::string_view name : kCountersWithAlerts) sheet.counter(name, 0);
-  for (const auto& counter : report.counters()) sheet.counter(counter.name(), counter.value());
-  return sheet.text();
+  add_memory(metrics, report.memory());
+  add_repair(metrics, report.repair());
+  if (report.ready()) add_members(metrics, members);
+  for (const std::string_view name : kCountersWithAlerts) metrics.counter(name, 0);
+  for (const auto& counter : report.counters()) metrics.counter(counter.name(), counter.value());
+  return metrics.text();
 }
 
 }  // namespace shardkeep

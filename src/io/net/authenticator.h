@@ -10,19 +10,19 @@
 namespace shardkeep {
 
 // Serves the requests of one connection, and knows who its client is.
-class Visit : public Service {
+class ConnectionService : public Service {
  public:
   // Whether the client has yet to authenticate. Until it does, the server accepts only small
   // requests, and soon closes the connection.
-  virtual bool is_stranger() = 0;
+  virtual bool is_anonymous() = 0;
 };
 
-class Door {
+class Authenticator {
  public:
-  virtual ~Door() = default;
+  virtual ~Authenticator() = default;
   // Returns the service for a new connection. `is_node` says whether the client has presented a
   // node's certificate.
-  virtual std::unique_ptr<Visit> admit(std::function<bool()> is_node) = 0;
+  virtual std::unique_ptr<ConnectionService> admit(std::function<bool()> is_node) = 0;
 };
 
 }  // namespace shardkeep

@@ -31,7 +31,7 @@ struct EventLoop::Impl {
   Counters counters;
   BufferPool buffers;
   Runtime runtime{timers, random, counters, buffers};
-  net::Caller caller{io, runtime, credentials};
+  net::RpcClient caller{io, runtime, credentials};
   net::TurnMeter turns;
 };
 
@@ -49,10 +49,11 @@ Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Ser
   return net::listen(impl_->io, impl_->runtime, address, {.service = &service, .mapped = mapped});
 }
 
-Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Door& door) {
+Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address,
+                                                     Authenticator& authenticator) {
   check(impl_->credentials.tls != nullptr, "a door needs TLS");
   return net::listen(impl_->io, impl_->runtime, address,
-                     {.door = &door, .tls = impl_->credentials.tls.get()});
+                     {.authenticator = &authenticator, .tls = impl_->credentials.tls.get()});
 }
 
 void EventLoop::run() {

@@ -39,8 +39,9 @@ class EventLoop {
   // Serves requests at `address` until the result is destroyed. Port 0 takes any free port.
   Result<std::unique_ptr<Listening>> listen(const Address& address, Service& service,
                                             net::MappedFile mapped = {});
-  // The same over TLS, with a separate service for each connection. `door` must outlive the result.
-  Result<std::unique_ptr<Listening>> listen(const Address& address, Door& door);
+  // The same over TLS, with a separate service for each connection. `authenticator` must outlive
+  // the result.
+  Result<std::unique_ptr<Listening>> listen(const Address& address, Authenticator& authenticator);
 
   void run();  // Runs until `stop`, even if that was called first. It may be called again.
   void stop();

@@ -29,9 +29,9 @@ FrameReader::Event FrameReader::next_header() {
 
 FrameReader::Event FrameReader::continue_payload() {
   const size_t bytes = std::min(unread().size(), payload_left_bytes_);
-  if (!landing_.empty()) {
-    std::memcpy(landing_.data(), unread().data(), bytes);
-    landing_ = landing_.subspan(bytes);
+  if (!receive_buffer_.empty()) {
+    std::memcpy(receive_buffer_.data(), unread().data(), bytes);
+    receive_buffer_ = receive_buffer_.subspan(bytes);
   }
   begin_ += bytes;
   payload_left_bytes_ -= bytes;
@@ -60,14 +60,14 @@ FrameReader::Event FrameReader::wait_for(size_t bytes) {
 
 FrameReader::Room FrameReader::room() {
   Room room;
-  if (!landing_.empty()) room.push_back({landing_.data(), landing_.size()});
+  if (!receive_buffer_.empty()) room.push_back({receive_buffer_.data(), receive_buffer_.size()});
   room.push_back({buffer_.get() + end_, capacity_ - end_});
   return room;
 }
 
 void FrameReader::received(size_t bytes) {
-  const size_t landed_bytes = std::min(bytes, landing_.size());
-  landing_ = landing_.subspan(landed_bytes);
+  const size_t landed_bytes = std::min(bytes, receive_buffer_.size());
+  receive_buffer_ = receive_buffer_.subspan(landed_bytes);
   payload_left_bytes_ -= landed_bytes;
   end_ += bytes - landed_bytes;
 }

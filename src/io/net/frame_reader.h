@@ -17,8 +17,8 @@ class FrameReader {
  public:
   enum class Event : uint8_t {
     kNeedsBytes,  // Read into `room`, and report with `received`.
-    kHeader,      // `prefix` and `header` are there. Unless `land_in` is called, the payload is
-                  // skipped.
+    kHeader,  // `prefix` and `header` are there. Unless `receive_into` is called, the payload is
+              // skipped.
     kFrameEnd,
     kMalformed,
   };
@@ -38,8 +38,10 @@ class FrameReader {
   std::optional<uint8_t> malformed_version() const {
     return in_payload_ ? std::nullopt : other_version(unread());
   }
-  void land_in(ByteSpan memory) { landing_ = memory; }  // It must have exactly the payload's size.
-  void skip_rest_of_payload() { landing_ = {}; }
+  void receive_into(ByteSpan memory) {
+    receive_buffer_ = memory;
+  }  // It must have exactly the payload's size.
+  void skip_rest_of_payload() { receive_buffer_ = {}; }
 
  private:
   Event next_header();
@@ -58,7 +60,7 @@ class FrameReader {
   ByteView header_;
   bool in_payload_ = false;
   size_t payload_left_bytes_ = 0;
-  ByteSpan landing_;  // For what is left of the payload.
+  ByteSpan receive_buffer_;  // For what is left of the payload.
 };
 
 }  // namespace shardkeep::net

@@ -41,13 +41,13 @@ inline constexpr Duration kDialTimeout = 2s;
 inline constexpr Duration kIdlePeriod = 3min;
 
 // A server checks each connection this often. It closes the connection if the client has not
-// authenticated, or if no frame has been completed for kMaxIdleLooks checks.
-inline constexpr Duration kLookPeriod = 10s;
-inline constexpr int kMaxIdleLooks = 60;
+// authenticated, or if no frame has been completed for kMaxIdleChecks checks.
+inline constexpr Duration kIdleCheckPeriod = 10s;
+inline constexpr int kMaxIdleChecks = 60;
 // A half-received fragment gets less time, because it pins memory in the arena.
-inline constexpr int kMaxLooksAtOneFragment = 12;
+inline constexpr int kMaxChecksAtOneFragment = 12;
 // The limits of a secure node for a client that has not authenticated yet.
-inline constexpr size_t kMaxStrangerHeaderBytes = 8 * kKiB;
-inline constexpr size_t kMaxStrangerOwedReplies = 64;
+inline constexpr size_t kMaxAnonymousHeaderBytes = 8 * kKiB;
+inline constexpr size_t kMaxAnonymousOwedReplies = 64;
 
 }  // namespace shardkeep::net

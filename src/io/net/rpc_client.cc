@@ -11,11 +11,11 @@ namespace shardkeep::net {
 
 // One connection and the calls that are open on it. A cancelled call leaves nothing behind: a reply
 // whose id is unknown is skipped.
-class Caller::Line final : public Connection {
+class RpcClient::ClientConnection final : public Connection {
  public:
-  Line(Caller& caller, Route route)
+  ClientConnection(RpcClient& caller, Route route)
       : Connection(caller.io_, caller.runtime_, FrameKind::kReply),
-        caller_(caller),
+        client_(caller),
         route_(std::move(route)) {
     const auto role =
         route_.second == Traffic::kBackground ? SocketRole::kBackground : SocketRole::kForeground;
@@ -39,10 +39,10 @@ class Caller::Line final : public Connection {
                     std::move(on_reply));
     }
     auto call = std::make_unique<Call>();
-    call->line = this;
+    call->connection = this;
     call->id = id;
     call->ticket = send(request.priority(), std::move(*frame));
-    call->landing = buffers.landing;
+    call->receive_buffer = buffers.receive_buffer;
     call->on_reply = std::move(on_reply);
     calls_.emplace_hint(calls_.end(), id, call.get());
     return call;
@@ -53,27 +53,27 @@ class Caller::Line final : public Connection {
  private:
   struct Call final : Operation {
     ~Call() override {
-      if (line != nullptr) line->detach(*this);
+      if (connection != nullptr) connection->detach(*this);
     }
 
-    Line* line = nullptr;  // While the call is open.
+    ClientConnection* connection = nullptr;  // While the call is open.
     uint64_t id = 0;
     SendQueue::Ticket ticket;
-    ByteSpan landing;
+    ByteSpan receive_buffer;
     ReplyHandler on_reply;
   };
 
   std::unique_ptr<ByteStream> secured(std::unique_ptr<ByteStream> stream) const {
-    Tls* tls = caller_.credentials_.tls.get();
+    Tls* tls = client_.credentials_.tls.get();
     if (tls == nullptr) return stream;
-    return make_tls_stream(caller_.io_, std::move(stream), tls->start_calling(kNodeName));
+    return make_tls_stream(client_.io_, std::move(stream), tls->start_calling(kNodeName));
   }
 
   // Nodes send Hello too, because a server accepts only small frames until it has seen one. The
   // reply is not awaited: if the token is bad, every later call is denied.
   void say_hello() {
     wire::Request request;
-    request.mutable_hello()->set_token(caller_.credentials_.token);
+    request.mutable_hello()->set_token(client_.credentials_.token);
     if (auto frame = make_frame(FrameKind::kRequest, ++last_id_, request, {})) {
       send(wire::CONTROL, std::move(*frame));
     }
@@ -85,12 +85,12 @@ class Caller::Line final : public Connection {
     if (found == calls_.end()) return true;
     arriving_ = found->second;
     if (reply_.status() != wire::Reply::OK) return true;
-    if (prefix.payload_bytes == arriving_->landing.size()) {
-      reader().land_in(arriving_->landing);
+    if (prefix.payload_bytes == arriving_->receive_buffer.size()) {
+      reader().receive_into(arriving_->receive_buffer);
     } else {
       reply_ = reply_of(wire::Reply::INVALID,
                         fmt::format("{} sent {} bytes instead of {}", route_.first,
-                                    prefix.payload_bytes, arriving_->landing.size()));
+                                    prefix.payload_bytes, arriving_->receive_buffer.size()));
     }
     return true;
   }
@@ -101,7 +101,7 @@ class Caller::Line final : public Connection {
 
   void on_broken(const std::string& why) override {
     // This comes first, so that a handler that calls again opens a new connection.
-    caller_.lines_.erase(route_);
+    client_.connections_.erase(route_);
     while (!calls_.empty()) {
       auto reply = reply_of(wire::Reply::UNREACHABLE, fmt::format("{}: {}", route_.first, why));
       complete(*calls_.begin()->second, reply);
@@ -121,7 +121,7 @@ class Caller::Line final : public Connection {
       arriving_ = nullptr;
     }
     calls_.erase(call.id);
-    call.line = nullptr;
+    call.connection = nullptr;
   }
 
   Pending refuse(wire::Reply reply, ReplyHandler on_reply) {
@@ -130,7 +130,7 @@ class Caller::Line final : public Connection {
         [reply = std::move(reply), on_reply = std::move(on_reply)]() mutable { on_reply(reply); });
   }
 
-  Caller& caller_;
+  RpcClient& client_;
   Route route_;
   Pending dial_;
   std::map<uint64_t, Call*> calls_;
@@ -140,26 +140,28 @@ class Caller::Line final : public Connection {
   bool used_ = false;
 };
 
-Pending Caller::call(const Address& to, const wire::Request& request, CallBuffers buffers,
-                     ReplyHandler on_reply) {
+Pending RpcClient::call(const Address& to, const wire::Request& request, CallBuffers buffers,
+                        ReplyHandler on_reply) {
   Traffic traffic = buffers.payload.empty() ? Traffic::kSmall : Traffic::kPayload;
   if (is_background(request.priority())) traffic = Traffic::kBackground;
-  return line_for({to, traffic}).start(request, buffers, std::move(on_reply));
+  return connection_for({to, traffic}).start(request, buffers, std::move(on_reply));
 }
 
-Caller::Line& Caller::line_for(const Route& route) {
-  auto& line = lines_[route];
-  if (line == nullptr) line = std::make_shared<Line>(*this, route);
+RpcClient::ClientConnection& RpcClient::connection_for(const Route& route) {
+  auto& connection = connections_[route];
+  if (connection == nullptr) connection = std::make_shared<ClientConnection>(*this, route);
   if (idle_check_ == nullptr) {
-    idle_check_ = runtime_.clock.after(kIdlePeriod, [this] { close_idle_lines(); });
+    idle_check_ = runtime_.clock.after(kIdlePeriod, [this] { close_idle_connections(); });
   }
-  return *line;
+  return *connection;
 }
 
-void Caller::close_idle_lines() {
-  std::erase_if(lines_, [](const auto& entry) { return entry.second->idle_since_last_asked(); });
-  idle_check_ =
-      lines_.empty() ? nullptr : runtime_.clock.after(kIdlePeriod, [this] { close_idle_lines(); });
+void RpcClient::close_idle_connections() {
+  std::erase_if(connections_,
+                [](const auto& entry) { return entry.second->idle_since_last_asked(); });
+  idle_check_ = connections_.empty()
+                    ? nullptr
+                    : runtime_.clock.after(kIdlePeriod, [this] { close_idle_connections(); });
 }
 
 }  // namespace shardkeep::net

@@ -13,26 +13,26 @@ namespace shardkeep::net {
 // Opens up to three connections to a peer, each when a call first needs it: one for background
 // traffic, one for requests with a payload, and one for small requests, which must not wait behind
 // payloads.
-class Caller final : public Transport {
+class RpcClient final : public Transport {
  public:
-  Caller(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials)
+  RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials)
       : io_(io), runtime_(runtime), credentials_(credentials) {}
 
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;
 
  private:
-  class Line;
+  class ClientConnection;
   enum class Traffic : uint8_t { kSmall, kPayload, kBackground };
   using Route = std::pair<Address, Traffic>;
 
-  Line& line_for(const Route& route);
-  void close_idle_lines();
+  ClientConnection& connection_for(const Route& route);
+  void close_idle_connections();
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
   const Credentials& credentials_;
-  std::map<Route, std::shared_ptr<Line>> lines_;
+  std::map<Route, std::shared_ptr<ClientConnection>> connections_;
   Pending idle_check_;
 };
 

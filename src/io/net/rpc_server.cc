@@ -20,66 +20,68 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 
 // The server's end of one connection. It stops reading requests while the client does not read its
 // replies.
-class Guest final : public Connection {
+class ServerConnection final : public Connection {
  public:
-  Guest(boost::asio::io_context& io, Runtime& runtime, const Host& host,
-        std::function<void()> on_gone)
+  ServerConnection(boost::asio::io_context& io, Runtime& runtime, const ServerOptions& options,
+                   std::function<void()> on_gone)
       : Connection(io, runtime, FrameKind::kRequest),
-        visit_(host.door ? host.door->admit([this] { return peer_is_node(); }) : nullptr),
-        service_(visit_ ? *visit_ : *host.service),
+        own_service_(options.authenticator
+                         ? options.authenticator->admit([this] { return peer_is_node(); })
+                         : nullptr),
+        service_(own_service_ ? *own_service_ : *options.service),
         on_gone_(std::move(on_gone)),
-        welcome_(visit_ == nullptr) {
-    if (!welcome_) reader().allow_headers_of(kMaxStrangerHeaderBytes);
-    look_later();
+        welcome_(own_service_ == nullptr) {
+    if (!welcome_) reader().allow_headers_of(kMaxAnonymousHeaderBytes);
+    check_idle_later();
   }
 
  private:
   // A reply that is still owed. It ends when the service replies, or drops the last copy of its
   // Responder.
-  class Debt {
+  class PendingReply {
    public:
-    Debt(Guest& guest, uint64_t call_id, wire::Priority priority)
-        : guest_(std::static_pointer_cast<Guest>(guest.shared_from_this())),
+    PendingReply(ServerConnection& connection, uint64_t call_id, wire::Priority priority)
+        : connection_(std::static_pointer_cast<ServerConnection>(connection.shared_from_this())),
           call_id_(call_id),
           priority_(priority) {
-      ++guest.debts_;
+      ++connection.pending_replies_;
     }
-    Debt(const Debt&) = delete;
-    Debt& operator=(const Debt&) = delete;
-    ~Debt() { settle(); }
+    PendingReply(const PendingReply&) = delete;
+    PendingReply& operator=(const PendingReply&) = delete;
+    ~PendingReply() { settle(); }
 
     void pay(const wire::Reply& reply, Bytes payload) {
-      if (const auto guest = guest_.lock()) {
-        guest->send_reply(call_id_, priority_, reply, std::move(payload));
+      if (const auto connection = connection_.lock()) {
+        connection->send_reply(call_id_, priority_, reply, std::move(payload));
       }
       settle();
     }
 
    private:
     void settle() {
-      if (const auto guest = std::exchange(guest_, {}).lock()) {
-        --guest->debts_;
-        guest->resume_reading();
+      if (const auto connection = std::exchange(connection_, {}).lock()) {
+        --connection->pending_replies_;
+        connection->resume_reading();
       }
     }
 
-    std::weak_ptr<Guest> guest_;
+    std::weak_ptr<ServerConnection> connection_;
     uint64_t call_id_;
     wire::Priority priority_;
   };
 
-  void look_later() {
-    look_ = runtime().clock.after(kLookPeriod, [this] {
-      const int patience = payload_.size() > 0 ? kMaxLooksAtOneFragment : kMaxIdleLooks;
-      const bool stranger = visit_ != nullptr && visit_->is_stranger();
-      if (++idle_looks_ <= patience && !stranger) return look_later();
-      runtime().counters.add(stranger ? "net.strangers_dismissed" : "net.idlers_dismissed");
+  void check_idle_later() {
+    idle_check_ = runtime().clock.after(kIdleCheckPeriod, [this] {
+      const int timeout = payload_.size() > 0 ? kMaxChecksAtOneFragment : kMaxIdleChecks;
+      const bool anonymous = own_service_ != nullptr && own_service_->is_anonymous();
+      if (++idle_checks_ <= timeout && !anonymous) return check_idle_later();
+      runtime().counters.add(anonymous ? "net.strangers_dismissed" : "net.idlers_dismissed");
       fail("dismissed");
     });
   }
 
   void welcome_if_known() {
-    if (welcome_ || visit_->is_stranger()) return;
+    if (welcome_ || own_service_->is_anonymous()) return;
     welcome_ = true;
     reader().allow_headers_of(kMaxHeaderBytes);
   }
@@ -87,29 +89,30 @@ class Guest final : public Connection {
   bool on_header(const FramePrefix& prefix, ByteView header) override {
     if (!request_.ParseFromArray(header.data(), static_cast<int>(header.size()))) return false;
     if (prefix.payload_bytes == 0) return true;
-    payload_ = service_.landing_for(request_, prefix.payload_bytes);
+    payload_ = service_.receive_buffer_for(request_, prefix.payload_bytes);
     check(payload_.size() == 0 || payload_.size() == prefix.payload_bytes,
           "a landing is the size of its payload");
-    reader().land_in(payload_.span);
-    idle_looks_ = 0;
+    reader().receive_into(payload_.span);
+    idle_checks_ = 0;
     return true;
   }
 
   void on_frame_end(const FramePrefix& prefix) override {
-    auto debt = std::make_shared<Debt>(*this, prefix.call_id, request_.priority());
-    service_.handle(request_, std::exchange(payload_, {}),
-                    [debt = std::move(debt)](const wire::Reply& reply, Bytes payload) {
-                      debt->pay(reply, std::move(payload));
-                    });
-    idle_looks_ = 0;
+    auto pending_reply = std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority());
+    service_.handle(
+        request_, std::exchange(payload_, {}),
+        [pending_reply = std::move(pending_reply)](const wire::Reply& reply, Bytes payload) {
+          pending_reply->pay(reply, std::move(payload));
+        });
+    idle_checks_ = 0;
     welcome_if_known();
   }
 
   void on_broken(const std::string& /*why*/) override { on_gone_(); }
 
   bool wants_frames() const override {
-    const size_t most = welcome_ ? kMaxOwedReplies : kMaxStrangerOwedReplies;
-    return debts_ + queue().frames() < most && queue().bytes() < kMaxQueuedReplyBytes;
+    const size_t most = welcome_ ? kMaxOwedReplies : kMaxAnonymousOwedReplies;
+    return pending_replies_ + queue().frames() < most && queue().bytes() < kMaxQueuedReplyBytes;
   }
 
   void send_reply(uint64_t call_id, wire::Priority priority, const wire::Reply& reply,
@@ -124,29 +127,30 @@ class Guest final : public Connection {
     send(priority, std::move(*frame));
   }
 
-  std::unique_ptr<Visit> visit_;
+  std::unique_ptr<ConnectionService> own_service_;
   Service& service_;
   std::function<void()> on_gone_;
   bool welcome_;
-  int idle_looks_ = 0;
-  Pending look_;
+  int idle_checks_ = 0;
+  Pending idle_check_;
   wire::Request request_;
   Bytes payload_;
-  size_t debts_ = 0;
+  size_t pending_replies_ = 0;
 };
 
-class Listener final : public Listening {
+class RpcServer final : public Listening {
  public:
-  Listener(boost::asio::io_context& io, Runtime& runtime, Socket socket, const Host& host)
+  RpcServer(boost::asio::io_context& io, Runtime& runtime, Socket socket,
+            const ServerOptions& options)
       : io_(io),
         runtime_(runtime),
         socket_(std::move(socket)),
         port_(local_port(socket_)),
-        host_(host) {
+        options_(options) {
     wait_for_callers();
   }
-  ~Listener() override {
-    for (const auto& [number, guest] : guests_) guest->close();
+  ~RpcServer() override {
+    for (const auto& [number, connection] : connections_) connection->close();
   }
 
   uint16_t port() const override { return port_; }
@@ -160,7 +164,7 @@ class Listener final : public Listening {
 
   void accept_for_a_turn() {
     for (int i = 0; i < kAcceptsPerTurn; ++i) {
-      if (guests_.size() >= kMaxAcceptedConnections) return wait_for_room();
+      if (connections_.size() >= kMaxAcceptedConnections) return wait_for_room();
       const int descriptor =
           accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (descriptor >= 0) {
@@ -181,21 +185,22 @@ class Listener final : public Listening {
 
   void admit(int descriptor) {
     const uint64_t number = ++last_number_;
-    auto guest =
-        std::make_shared<Guest>(io_, runtime_, host_, [this, number] { guests_.erase(number); });
-    auto stream = make_tcp_stream(io_, descriptor, host_.mapped);
-    if (host_.tls) stream = make_tls_stream(io_, std::move(stream), host_.tls->start_serving());
-    guest->attach(std::move(stream));
-    guests_.emplace(number, std::move(guest));
+    auto connection = std::make_shared<ServerConnection>(
+        io_, runtime_, options_, [this, number] { connections_.erase(number); });
+    auto stream = make_tcp_stream(io_, descriptor, options_.mapped);
+    if (options_.tls)
+      stream = make_tls_stream(io_, std::move(stream), options_.tls->start_serving());
+    connection->attach(std::move(stream));
+    connections_.emplace(number, std::move(connection));
   }
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
   Socket socket_;
   uint16_t port_;
-  Host host_;
+  ServerOptions options_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
-  std::map<uint64_t, std::shared_ptr<Guest>> guests_;
+  std::map<uint64_t, std::shared_ptr<ServerConnection>> connections_;
   uint64_t last_number_ = 0;
   Pending retry_;
 };
@@ -203,7 +208,7 @@ class Listener final : public Listening {
 }  // namespace
 
 Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& runtime,
-                                          const Address& address, const Host& host) {
+                                          const Address& address, const ServerOptions& options) {
   const auto cannot = [&](ErrorCode code, const std::string& why) {
     return Error{code, fmt::format("cannot listen at {}: {}", address, why)};
   };
@@ -219,7 +224,7 @@ Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& 
   auto socket = start_listening(io, *found.begin());
   if (!socket) return cannot(socket.error().code, socket.error().message);
   return std::unique_ptr<Listening>(
-      std::make_unique<Listener>(io, runtime, std::move(*socket), host));
+      std::make_unique<RpcServer>(io, runtime, std::move(*socket), options));
 }
 
 }  // namespace shardkeep::net

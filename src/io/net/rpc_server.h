@@ -7,18 +7,18 @@
 
 namespace shardkeep::net {
 
-// Set either `service`, which serves all connections, or `door` and `tls`.
-struct Host {
+// Set either `service`, which serves all connections, or `authenticator` and `tls`.
+struct ServerOptions {
   Service* service = nullptr;
-  // Never set with `door`, because the kernel's late read of the file could expose another tenant's
-  // bytes.
+  // Never set with `authenticator`, because the kernel's late read of the file could expose another
+  // tenant's bytes.
   MappedFile mapped;
-  Door* door = nullptr;
+  Authenticator* authenticator = nullptr;
   Tls* tls = nullptr;
 };
 
 // Serves at `address` until the result is destroyed.
 Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& runtime,
-                                          const Address& address, const Host& host);
+                                          const Address& address, const ServerOptions& options);
 
 }  // namespace shardkeep::net

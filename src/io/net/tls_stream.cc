@@ -64,7 +64,7 @@ class TlsStream final : public ByteStream {
   }
 
   bool peer_is_node() const override {
-    return shook_hands_ && SSL_get0_peer_certificate(session_.get()) != nullptr;
+    return handshake_done_ && SSL_get0_peer_certificate(session_.get()) != nullptr;
   }
 
   std::string describe(int error) const override {
@@ -72,7 +72,7 @@ class TlsStream final : public ByteStream {
   }
 
  private:
-  bool takes_bytes() const { return shook_hands_ && !blocked_ && error_ == 0; }
+  bool takes_bytes() const { return handshake_done_ && !blocked_ && error_ == 0; }
 
   size_t fill(const iovec& piece) {
     size_t filled = 0;
@@ -84,7 +84,7 @@ class TlsStream final : public ByteStream {
         note_failure();
       }
       filled += bytes;
-      shook_hands_ = shook_hands_ || SSL_is_init_finished(session_.get()) == 1;
+      handshake_done_ = handshake_done_ || SSL_is_init_finished(session_.get()) == 1;
     }
     return filled;
   }
@@ -172,7 +172,7 @@ class TlsStream final : public ByteStream {
   TlsSession session_;
   std::string sealed_;
   std::function<void()> on_writable_;
-  bool shook_hands_ = false;
+  bool handshake_done_ = false;
   bool starved_ = false;  // OpenSSL needs more bytes from the socket before it can return any.
   bool blocked_ = false;  // The socket has not taken all of `sealed_`.
   int error_ = 0;

@@ -123,9 +123,9 @@ TEST_F(CatalogTest, WritesInFlightAreBoundedAndBackgroundOnesLeaveRoom) {
     world.run_for(200ms);
   };
   begin_twenty(Urgency::kBackground);
-  EXPECT_EQ(gate->held().size(), KvClient::kMaxBackgroundTurns);
+  EXPECT_EQ(gate->held().size(), KvClient::kMaxBackgroundInFlight);
   begin_twenty(Urgency::kForeground);
-  EXPECT_EQ(gate->held().size(), KvClient::kMaxTurns);
+  EXPECT_EQ(gate->held().size(), KvClient::kMaxInFlight);
   gate.reset();
   world.run_for(1s);
   EXPECT_EQ(applied, 40);
@@ -143,7 +143,7 @@ TEST_F(CatalogTest, ACallThatWaitsInABusyEtcdIsNotSentAgain) {
 
 TEST_F(CatalogTest, ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain) {
   const auto writes_sent_of_twenty = [&] {
-    catalog().set_fleet_size(KvClient::kBusyFleetTurns);
+    catalog().set_fleet_size(KvClient::kBusyFleetInFlight);
     const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
     std::vector<Pending> proofs;
     for (int i = 0; i < 20; ++i) {
@@ -152,19 +152,19 @@ TEST_F(CatalogTest, ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQ
     world.run_for(10ms);
     return gate->held().size();
   };
-  const Duration usual = std::exchange(etcd.habits().commit_time, 900ms);
+  const Duration usual = std::exchange(etcd.behaviour().commit_time, 900ms);
   ASSERT_TRUE(append());
-  etcd.habits().commit_time = usual;
+  etcd.behaviour().commit_time = usual;
   EXPECT_EQ(writes_sent_of_twenty(), 1);
   world.run_for(5s);
-  EXPECT_EQ(writes_sent_of_twenty(), KvClient::kMaxBackgroundTurns);
+  EXPECT_EQ(writes_sent_of_twenty(), KvClient::kMaxBackgroundInFlight);
 }
 
 TEST_F(CatalogTest, TheNodesOfAFleetShareTheTurnsOfASlowEtcd) {
   const auto writes_sent_of_twenty = [&](size_t fleet_size) {
-    const Duration usual = std::exchange(etcd.habits().commit_time, 900ms);
+    const Duration usual = std::exchange(etcd.behaviour().commit_time, 900ms);
     EXPECT_TRUE(append());
-    etcd.habits().commit_time = usual;
+    etcd.behaviour().commit_time = usual;
     catalog().set_fleet_size(fleet_size);
     const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
     std::vector<Pending> updates;
@@ -175,7 +175,7 @@ TEST_F(CatalogTest, TheNodesOfAFleetShareTheTurnsOfASlowEtcd) {
     world.run_for(100ms);
     return gate->held().size();
   };
-  EXPECT_EQ(writes_sent_of_twenty(3), KvClient::kMaxTurns);
+  EXPECT_EQ(writes_sent_of_twenty(3), KvClient::kMaxInFlight);
   EXPECT_EQ(writes_sent_of_twenty(1200), 3);
   EXPECT_EQ(writes_sent_of_twenty(4000), 1);
 }

@@ -11,7 +11,7 @@ struct MembershipTest : ClusterTest {
   }
 
   static int up_count(TestNode& node) {
-    return static_cast<int>(std::ranges::count_if(node.membership.roster().by_name(),
+    return static_cast<int>(std::ranges::count_if(node.membership.member_list().by_name(),
                                                   [](auto& entry) { return entry.second.up; }));
   }
   bool all_see_up(int count, Duration limit = 30s) {

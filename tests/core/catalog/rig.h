@@ -24,7 +24,7 @@ struct TestNode : Service {
   ~TestNode() override { process.kill(); }
 
   NodeId id() const { return NodeId{self.node()}; }
-  Bytes landing_for(const wire::Request&, size_t) override { return {}; }
+  Bytes receive_buffer_for(const wire::Request&, size_t) override { return {}; }
 
   void handle(const wire::Request& request, Bytes, Responder respond) override {
     if (request.has_gossip()) return membership.handle(request.gossip(), std::move(respond));
@@ -78,7 +78,8 @@ struct ClusterTest : testing::Test {
   void start(int racks, int per_rack = 1) {
     launch(racks, per_rack);
     ASSERT_TRUE(eventually([&](TestNode& node) {
-      return node.membership.ready() && node.membership.roster().by_name().size() == nodes.size();
+      return node.membership.ready() &&
+             node.membership.member_list().by_name().size() == nodes.size();
     }));
   }
 

@@ -16,19 +16,19 @@ struct ManyQuestions : GatewayTest {
     start(4);
     std::vector<Address> seeds;
     for (const auto& node : nodes) seeds.push_back(node->self.address());
-    directory.emplace(peers, seeds);
+    catalog_client.emplace(peers, seeds);
   }
 
   void ask_all() {
     for (size_t i = 0; i < kQuestions; ++i) {
-      questions.push_back(directory->lookup(std::to_string(i), Freshness::kLinearizable,
-                                            [this](const auto&) { ++answered; }));
+      questions.push_back(catalog_client->lookup(std::to_string(i), Freshness::kLinearizable,
+                                                 [this](const auto&) { ++answered; }));
     }
   }
 
   Runtime runtime = client.runtime();
   Peers peers{runtime, client};
-  std::optional<Directory> directory;
+  std::optional<CatalogClient> catalog_client;
   std::vector<Pending> questions;
   size_t answered = 0;
 };
@@ -56,48 +56,49 @@ TEST_F(ManyQuestions, AllFollowTheOneThatFindsAQuickerGateway) {
 
 // All answer pings. They take their manners in the order in which they are first asked.
 struct OddGateways : testing::Test {
-  struct Manner {
+  struct Behaviour {
     wire::Reply::Status status;
     Duration delay{};
   };
-  static constexpr Manner kWithoutEtcd{wire::Reply::UNAVAILABLE, KvClient::kDeadline};
+  static constexpr Behaviour kWithoutEtcd{wire::Reply::UNAVAILABLE, KvClient::kDeadline};
 
   struct Node : Service {
-    Node(sim::Process& process, std::deque<Manner>& manners) : process(process), manners(manners) {
+    Node(sim::Process& process, std::deque<Behaviour>& behaviours)
+        : process(process), behaviours(behaviours) {
       process.listen(*this);
     }
     ~Node() override { process.kill(); }
 
-    Bytes landing_for(const wire::Request&, size_t) override { return {}; }
+    Bytes receive_buffer_for(const wire::Request&, size_t) override { return {}; }
     void handle(const wire::Request& request, Bytes, Responder respond) override {
       if (request.has_ping()) return respond({}, {});
-      if (!manner) {
-        manner = manners.front();
-        manners.pop_front();
+      if (!behaviour) {
+        behaviour = behaviours.front();
+        behaviours.pop_front();
       }
       replies.push_back(process.runtime().clock.after(
-          manner->delay, [this, respond] { respond(reply_of(manner->status), {}); }));
+          behaviour->delay, [this, respond] { respond(reply_of(behaviour->status), {}); }));
     }
 
     sim::Process& process;
-    std::deque<Manner>& manners;
-    std::optional<Manner> manner;
+    std::deque<Behaviour>& behaviours;
+    std::optional<Behaviour> behaviour;
     std::vector<Pending> replies;
   };
 
-  std::optional<ErrorCode> answer_within(Duration limit, std::deque<Manner> manners) {
+  std::optional<ErrorCode> answer_within(Duration limit, std::deque<Behaviour> behaviours) {
     std::deque<Node> nodes;
     std::vector<Address> seeds;
-    while (nodes.size() < manners.size()) {
+    while (nodes.size() < behaviours.size()) {
       sim::Process& process = world.spawn(fmt::format("node-{}", nodes.size()));
-      seeds.push_back(nodes.emplace_back(process, manners).process.address());
+      seeds.push_back(nodes.emplace_back(process, behaviours).process.address());
     }
     sim::Process& client = world.spawn("client");
     Runtime runtime = client.runtime();
     Peers peers(runtime, client);
-    Directory directory(peers, seeds);
+    CatalogClient catalog_client(peers, seeds);
     std::optional<ErrorCode> answer;
-    const Pending question = directory.lookup(
+    const Pending question = catalog_client.lookup(
         "s", Freshness::kLinearizable, [&](const auto& view) { answer = view.error().code; });
     world.run_for(limit);
     return answer;
@@ -113,7 +114,7 @@ TEST_F(OddGateways, AQuestionGetsPastOneThatRefusesAndOneThatIsCutOffFromEtcd) {
 }
 
 TEST_F(OddGateways, OneWithOldKeysIsNotBelievedWhileAnotherIsSlow) {
-  const Manner slow{wire::Reply::NOT_FOUND, 2s};
+  const Behaviour slow{wire::Reply::NOT_FOUND, 2s};
   EXPECT_EQ(answer_within(30s, {{wire::Reply::DENIED}, slow, slow}), ErrorCode::kNotFound);
 }
 

@@ -49,7 +49,7 @@ wire::Slot& first_slot(wire::Manifest& manifest) {
   return *manifest.mutable_extents(0)->mutable_slots(0);
 }
 
-class CollectorTest : public testing::Test {
+class GarbageCollectorTest : public testing::Test {
  protected:
   void hold(uint64_t extent, uint64_t position, const std::string& session = "s") {
     wire::StoredHolding state = state_of(session);
@@ -75,7 +75,7 @@ class CollectorTest : public testing::Test {
     return applied([&](auto done) { return writer_.manifests.create(manifest, now, done); });
   }
   ManifestRead change(const std::function<void(wire::Manifest&)>& edit,
-                      Manifests::Verdict verdict = Manifests::Verdict::kSwap) {
+                      Manifests::EditAction verdict = Manifests::EditAction::kSwap) {
     const auto run = [&](wire::Manifest& manifest) {
       edit(manifest);
       return verdict;
@@ -85,7 +85,7 @@ class CollectorTest : public testing::Test {
     });
   }
   void remove() {
-    change([](auto&) {}, Manifests::Verdict::kDelete);
+    change([](auto&) {}, Manifests::EditAction::kDelete);
   }
   static wire::ManifestChanged hint_of(const wire::Manifest& manifest, Revision revision) {
     wire::ManifestChanged hint;
@@ -109,11 +109,11 @@ class CollectorTest : public testing::Test {
   CatalogAccess writer_{etcd_, world_.spawn("writer")};
   CatalogAccess node_{etcd_, rig_.process};
   ManifestCache cache_{rig_.process.runtime(), store_, node_.manifests, node_.membership};
-  Collector collector_{rig_.process.runtime(), NodeId{kSelf},   store_, cache_,
-                       node_.manifests,        node_.membership};
+  GarbageCollector collector_{rig_.process.runtime(), NodeId{kSelf},   store_, cache_,
+                              node_.manifests,        node_.membership};
 };
 
-TEST_F(CollectorTest, KeepsWhatTheManifestNamesAndWritesNothingToEtcd) {
+TEST_F(GarbageCollectorTest, KeepsWhatTheManifestNamesAndWritesNothingToEtcd) {
   hold(100, 0);
   hold(101, 1);
   use(100);
@@ -126,16 +126,16 @@ TEST_F(CollectorTest, KeepsWhatTheManifestNamesAndWritesNothingToEtcd) {
   EXPECT_EQ(world_.count("collector.proofs"), 0);
 }
 
-TEST_F(CollectorTest, FindsGarbageThatNoChangeAnnouncesAmongMoreSessionsThanOneLookTakesIn) {
-  constexpr uint64_t kSessions = 3 * Collector::kSessionsPerPatrol;
+TEST_F(GarbageCollectorTest, FindsGarbageThatNoChangeAnnouncesAmongMoreSessionsThanOneLookTakesIn) {
+  constexpr uint64_t kSessions = 3 * GarbageCollector::kSessionsPerSweep;
   for (uint64_t i = 0; i < kSessions; ++i) hold(1000 + i, 0, "never created " + std::to_string(i));
-  world_.run_for(Collector::kPatienceForCreation - 1s);
+  world_.run_for(GarbageCollector::kCreationGrace - 1s);
   EXPECT_EQ(store_.sessions().size(), kSessions);
   world_.run_for(30s);
   EXPECT_TRUE(store_.sessions().empty());
 }
 
-TEST_F(CollectorTest, FreesADeletedSessionWithinSecondsThoughNoHintArrives) {
+TEST_F(GarbageCollectorTest, FreesADeletedSessionWithinSecondsThoughNoHintArrives) {
   hold(100, 0);
   hold(101, 1);
   create(manifest_of("s", {100, 101}));
@@ -146,7 +146,7 @@ TEST_F(CollectorTest, FreesADeletedSessionWithinSecondsThoughNoHintArrives) {
   EXPECT_TRUE(cache_.by_session().empty());
 }
 
-TEST_F(CollectorTest, FreesADroppedExtentARetiredSlotAndTheLoserOfAPosition) {
+TEST_F(GarbageCollectorTest, FreesADroppedExtentARetiredSlotAndTheLoserOfAPosition) {
   for (const uint64_t extent : {100, 101, 102}) hold(extent, extent - 100);
   hold(902, 2);
   auto manifest = manifest_of("s", {101, 102});
@@ -156,7 +156,7 @@ TEST_F(CollectorTest, FreesADroppedExtentARetiredSlotAndTheLoserOfAPosition) {
   EXPECT_TRUE(holds(102));
 }
 
-TEST_F(CollectorTest, FreesTheSlotsOfAnEarlierSessionOfTheSameName) {
+TEST_F(GarbageCollectorTest, FreesTheSlotsOfAnEarlierSessionOfTheSameName) {
   hold(900, 5);
   auto manifest = manifest_of("s", {100});
   manifest.set_id(kSessionId + 1);
@@ -164,7 +164,7 @@ TEST_F(CollectorTest, FreesTheSlotsOfAnEarlierSessionOfTheSameName) {
   EXPECT_TRUE(soon_frees(900));
 }
 
-TEST_F(CollectorTest, KeepsAPreparedExtentForAsLongAsItsPositionIsFree) {
+TEST_F(GarbageCollectorTest, KeepsAPreparedExtentForAsLongAsItsPositionIsFree) {
   create(manifest_of("s", {100}));
   hold(901, 1);
   world_.run_for(1h);
@@ -173,16 +173,16 @@ TEST_F(CollectorTest, KeepsAPreparedExtentForAsLongAsItsPositionIsFree) {
   EXPECT_TRUE(soon_frees(901));
 }
 
-TEST_F(CollectorTest, FreesTheFirstExtentOfASessionThatNeverCameOnlyAfterALongWait) {
+TEST_F(GarbageCollectorTest, FreesTheFirstExtentOfASessionThatNeverCameOnlyAfterALongWait) {
   hold(100, 0);
   collector_.suspect("s");
-  world_.run_for(Collector::kPatienceForCreation - 1s);
+  world_.run_for(GarbageCollector::kCreationGrace - 1s);
   ASSERT_TRUE(holds(100));
   EXPECT_TRUE(soon_frees(100));
 }
 
-TEST_F(CollectorTest, AProofFromBeforeTheSessionWasCreatedFreesNothing) {
-  for (const Duration wait : {Duration(0s), Collector::kPatienceForCreation}) {
+TEST_F(GarbageCollectorTest, AProofFromBeforeTheSessionWasCreatedFreesNothing) {
+  for (const Duration wait : {Duration(0s), GarbageCollector::kCreationGrace}) {
     const uint64_t extent = wait == 0s ? 100 : 200;
     const std::string name = std::to_string(extent);
     hold(extent, 0, name);
@@ -198,7 +198,7 @@ TEST_F(CollectorTest, AProofFromBeforeTheSessionWasCreatedFreesNothing) {
   }
 }
 
-TEST_F(CollectorTest, AProofFromBeforeARetiredHolderWasAdoptedAgainFreesNothing) {
+TEST_F(GarbageCollectorTest, AProofFromBeforeARetiredHolderWasAdoptedAgainFreesNothing) {
   hold(100, 0);
   use(100);
   auto manifest = manifest_of("s", {100, 101});
@@ -212,7 +212,7 @@ TEST_F(CollectorTest, AProofFromBeforeARetiredHolderWasAdoptedAgainFreesNothing)
   EXPECT_EQ(world_.count("collector.outdated_proofs"), 1);
 }
 
-TEST_F(CollectorTest, AProofThatIsOlderThanAHintFreesNothing) {
+TEST_F(GarbageCollectorTest, AProofThatIsOlderThanAHintFreesNothing) {
   hold(100, 0);
   auto manifest = manifest_of("s", {100, 101});
   first_slot(manifest).mutable_holder()->set_node(kOther);
@@ -225,7 +225,7 @@ TEST_F(CollectorTest, AProofThatIsOlderThanAHintFreesNothing) {
   EXPECT_FALSE(soon_frees(100));
 }
 
-TEST_F(CollectorTest, AFalseHintFreesNothing) {
+TEST_F(GarbageCollectorTest, AFalseHintFreesNothing) {
   hold(100, 0);
   use(100);
   const ManifestRead read = create(manifest_of("s", {100}));
@@ -235,7 +235,7 @@ TEST_F(CollectorTest, AFalseHintFreesNothing) {
   EXPECT_GT(world_.count("collector.proofs"), 0);
 }
 
-TEST_F(CollectorTest, AStaleCopyOfEtcdFreesNothing) {
+TEST_F(GarbageCollectorTest, AStaleCopyOfEtcdFreesNothing) {
   const Pending stale = etcd_.hold_back_copy(0);
   hold(101, 1);
   create(manifest_of("s", {101}));
@@ -246,7 +246,7 @@ TEST_F(CollectorTest, AStaleCopyOfEtcdFreesNothing) {
   EXPECT_GT(world_.count("collector.proofs"), 0);
 }
 
-TEST_F(CollectorTest, AnEtcdThatWentBackFreesNothing) {
+TEST_F(GarbageCollectorTest, AnEtcdThatWentBackFreesNothing) {
   const Revision backup = writer_.catalog.stamp().revision;
   hold(101, 1);
   create(manifest_of("s", {101}));
@@ -257,7 +257,7 @@ TEST_F(CollectorTest, AnEtcdThatWentBackFreesNothing) {
   EXPECT_NE(node_.catalog.alarm(), "");
 }
 
-TEST_F(CollectorTest, AnotherEtcdFreesNothing) {
+TEST_F(GarbageCollectorTest, AnotherEtcdFreesNothing) {
   hold(101, 1);
   create(manifest_of("s", {101}));
   etcd_.replace_with_empty_cluster();
@@ -266,7 +266,7 @@ TEST_F(CollectorTest, AnotherEtcdFreesNothing) {
   EXPECT_NE(node_.catalog.alarm(), "");
 }
 
-TEST_F(CollectorTest, CatchesUpAfterEtcdWasAway) {
+TEST_F(GarbageCollectorTest, CatchesUpAfterEtcdWasAway) {
   hold(101, 1);
   etcd_.freeze(0);
   collector_.suspect("s");
@@ -275,13 +275,13 @@ TEST_F(CollectorTest, CatchesUpAfterEtcdWasAway) {
   EXPECT_TRUE(soon_frees(101));
 }
 
-TEST_F(CollectorTest, ManyDeletionsShareTheirProofs) {
+TEST_F(GarbageCollectorTest, ManyDeletionsShareTheirProofs) {
   for (uint64_t i = 1; i <= 1000; ++i) hold(i, 1, std::to_string(i));
   EXPECT_TRUE(world_.run_until([&] { return store_.holdings().empty(); }));
   EXPECT_LT(world_.count("collector.proofs"), 100);
 }
 
-TEST_F(CollectorTest, TheCacheTellsOfEachChangeOnceAndNeverGoesBack) {
+TEST_F(GarbageCollectorTest, TheCacheTellsOfEachChangeOnceAndNeverGoesBack) {
   std::vector<int> extents_seen;
   const Pending watching = cache_.on_change([&](const std::string& session) {
     const ManifestRead* read = cache_.find(session);
@@ -304,7 +304,7 @@ TEST_F(CollectorTest, TheCacheTellsOfEachChangeOnceAndNeverGoesBack) {
   EXPECT_EQ(extents_seen, (std::vector{1, 2, 0, 0}));
 }
 
-TEST_F(CollectorTest, TheCacheIgnoresHintsAboutSessionsThatAreNotHeld) {
+TEST_F(GarbageCollectorTest, TheCacheIgnoresHintsAboutSessionsThatAreNotHeld) {
   hold(100, 0);
   auto namesake = manifest_of("s", {100});
   namesake.set_id(kSessionId + 1);

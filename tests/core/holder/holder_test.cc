@@ -87,9 +87,9 @@ class HolderTest : public testing::Test {
     *request.mutable_put()->mutable_header() = header;
     request.mutable_put()->set_checksum(
         fragment_checksum(kKey.extent, checksum_slot, id_of(header), bytes));
-    const Bytes landing = holder_->landing_for(request, size);
-    if (landing.size() > 0) std::ranges::copy(bytes, landing.span.begin());
-    return holder_->answer(request, landing)->reply.status();
+    const Bytes receive_buffer = holder_->receive_buffer_for(request, size);
+    if (receive_buffer.size() > 0) std::ranges::copy(bytes, receive_buffer.span.begin());
+    return holder_->answer(request, receive_buffer)->reply.status();
   }
   Reply::Status put(uint32_t number, size_t size) { return put(header_of(number, size), size); }
 

@@ -71,7 +71,7 @@ struct Placement : testing::Test {
       }
     }
     topology.emplace(pointers);
-    standings.assign(racks, Fitness::kGood);
+    rack_fitness.assign(racks, Fitness::kGood);
     code = *code_for({}, racks);
   }
 
@@ -82,7 +82,7 @@ struct Placement : testing::Test {
   }
 
   std::vector<size_t> roll(wire::Manifest& manifest) {
-    const auto racks = choose_racks(*topology, standings, manifest, code);
+    const auto racks = choose_racks(*topology, rack_fitness, manifest, code);
     wire::Extent& extent = *manifest.add_extents();
     *extent.mutable_code() = code;
     for (const size_t rack : racks) {
@@ -100,7 +100,9 @@ struct Placement : testing::Test {
 
   // The rack to which repair would move a slot of the first extent. Racks have two nodes.
   std::optional<size_t> repair(const wire::Manifest& manifest, int slot) {
-    const auto of_rack = [&](const Rack&, NodeId node) { return standings[(raw(node) - 1) / 2]; };
+    const auto of_rack = [&](const Rack&, NodeId node) {
+      return rack_fitness[(raw(node) - 1) / 2];
+    };
     const auto nodes =
         choose_replacement(*topology, of_rack, manifest, manifest.extents(0), slot, 1);
     if (nodes.empty()) return std::nullopt;
@@ -118,7 +120,7 @@ struct Placement : testing::Test {
   Random random{1};
   wire::Code code;
   std::optional<Topology> topology;
-  std::vector<Fitness> standings;
+  std::vector<Fitness> rack_fitness;
 };
 
 TEST_F(Placement, ASlotKeepsItsRackAndALostRackIsReplacedForGood) {
@@ -129,12 +131,12 @@ TEST_F(Placement, ASlotKeepsItsRackAndALostRackIsReplacedForGood) {
   EXPECT_EQ(roll(manifest), racks);
 
   const size_t lost = racks[4];
-  standings[lost] = Fitness::kOut;
+  rack_fitness[lost] = Fitness::kOut;
   const std::vector<size_t> after = roll(manifest);
   EXPECT_NE(after[4], lost);
   racks[4] = after[4];
   EXPECT_EQ(after, racks);
-  standings[lost] = Fitness::kGood;
+  rack_fitness[lost] = Fitness::kGood;
   EXPECT_EQ(roll(manifest), racks);
 }
 
@@ -142,7 +144,7 @@ TEST_F(Placement, RepairAndARollChooseTheSameReplacementWithoutTalking) {
   build(200);
   for (int slot = 0; slot < 15; ++slot) {
     wire::Manifest manifest = new_session();
-    standings[roll(manifest)[slot]] = Fitness::kOut;
+    rack_fitness[roll(manifest)[slot]] = Fitness::kOut;
     const auto repaired = repair(manifest, slot);
     EXPECT_EQ(repaired, roll(manifest)[slot]);
   }
@@ -152,11 +154,11 @@ TEST_F(Placement, RepairFollowsWhatARollChoseUnderOtherCircumstances) {
   build(200);
   wire::Manifest manifest = new_session();
   const auto racks = roll(manifest);
-  standings[racks[2]] = standings[racks[9]] = Fitness::kOut;
+  rack_fitness[racks[2]] = rack_fitness[racks[9]] = Fitness::kOut;
   const size_t first_choice = *repair(manifest, 2);
-  standings[first_choice] = Fitness::kPoor;
+  rack_fitness[first_choice] = Fitness::kPoor;
   const auto rolled = roll(manifest);
-  standings[first_choice] = Fitness::kGood;
+  rack_fitness[first_choice] = Fitness::kGood;
   EXPECT_EQ(repair(manifest, 9), rolled[9]);
   EXPECT_EQ(repair(manifest, 2), rolled[2]);
 }
@@ -166,11 +168,11 @@ TEST_F(Placement, RepairStaysInTheRackIfItCanAndNeverSharesOne) {
   wire::Manifest manifest = new_session();
   const auto racks = roll(manifest);
   EXPECT_EQ(repair(manifest, 0), racks[0]);
-  standings[racks[0]] = standings[racks[1]] = Fitness::kOut;
+  rack_fitness[racks[0]] = rack_fitness[racks[1]] = Fitness::kOut;
   const size_t spare = *repair(manifest, 0);
   manifest.mutable_extents(0)->mutable_slots(0)->mutable_incoming()->set_rack(
       topology->racks()[spare].name);
-  standings[racks[0]] = Fitness::kGood;  // Back, but its slot is still there.
+  rack_fitness[racks[0]] = Fitness::kGood;  // Back, but its slot is still there.
   EXPECT_EQ(repair(manifest, 1), std::nullopt);
 }
 
@@ -178,10 +180,10 @@ TEST_F(Placement, APoorRackIsUsedOnlyWhenNeededAndThenKeepsItsSlot) {
   build(15);
   wire::Manifest manifest = new_session();
   const auto racks = roll(manifest);
-  standings[racks[1]] = Fitness::kOut;
-  standings[racks[8]] = Fitness::kPoor;
+  rack_fitness[racks[1]] = Fitness::kOut;
+  rack_fitness[racks[8]] = Fitness::kPoor;
   EXPECT_EQ(roll(manifest)[8], racks[8]);
-  standings[racks[1]] = Fitness::kGood;
+  rack_fitness[racks[1]] = Fitness::kGood;
   EXPECT_EQ(std::ranges::count(roll(manifest), racks[8]), 0);
 }
 
@@ -191,9 +193,9 @@ TEST_F(Placement, NoZoneHoldsMoreThanBulkParityWherePossible) {
     wire::Manifest manifest = new_session();
     const auto racks = roll(manifest);
     EXPECT_EQ(most_in_one_zone(racks), 2);
-    standings[racks[i % 15]] = Fitness::kOut;
+    rack_fitness[racks[i % 15]] = Fitness::kOut;
     EXPECT_EQ(most_in_one_zone(roll(manifest)), 2);
-    standings[racks[i % 15]] = Fitness::kGood;
+    rack_fitness[racks[i % 15]] = Fitness::kGood;
   }
 }
 
@@ -204,9 +206,9 @@ TEST_F(Placement, OnceAZoneIsLostOnlyTheExtraSlotCrowdsAnother) {
     wire::Manifest repaired = new_session();
     std::vector<size_t> racks = roll(repaired);
     wire::Manifest rolled = repaired;
-    std::fill_n(standings.begin() + i % 8 * 3, 3, Fitness::kOut);
+    std::fill_n(rack_fitness.begin() + i % 8 * 3, 3, Fitness::kOut);
     for (int slot = 0; slot < 15; ++slot) {
-      if (standings[racks[slot]] != Fitness::kOut) continue;
+      if (rack_fitness[racks[slot]] != Fitness::kOut) continue;
       racks[slot] = *repair(repaired, slot);
       repaired.mutable_extents(0)->mutable_slots(slot)->mutable_incoming()->set_rack(
           topology->racks()[racks[slot]].name);
@@ -275,7 +277,7 @@ TEST_F(Placement, OneRackSetPerSessionConfinesTheDamageBeyondTolerance) {
     for (int session = 0; session < sessions; ++session) {
       std::set<size_t> events;
       for (int i = 0; i < sets_per_session; ++i) {
-        hits(choose_racks(*topology, standings, new_session(), code), events);
+        hits(choose_racks(*topology, rack_fitness, new_session(), code), events);
       }
       damaged += events.size();
     }

@@ -64,12 +64,12 @@ class Crowd : public RepairTest {
   }
 
   void expect_owners_to_roll_first() {
-    std::vector<Player> owners;
+    std::vector<ScriptedSession> owners;
     for (int session = 0; session < kSessions; ++session) {
       owners.push_back(fill(std::to_string(session), 1, 0));
     }
     expect_a_failure_to_be_met_in_turns([&] {
-      for (Player& owner : owners) owner.append("more");
+      for (ScriptedSession& owner : owners) owner.append("more");
     });
     EXPECT_EQ(count("repair.rolls"), 0);
   }

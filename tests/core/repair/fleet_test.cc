@@ -43,7 +43,7 @@ TEST_F(Fleet, TheGraceIsShorterTheLessMarginIsLeft) {
 
 TEST_F(Fleet, ANodeThatReturnsWithinItsGraceCountsAgainAndLosesWhatHasGoneStale) {
   start();
-  Player owner = fill("s", 2, 2);
+  ScriptedSession owner = fill("s", 2, 2);
   Node& node = *holders("s")[0];
   GatePtr cut = cluster().network().isolate({&node.host()});
   run_for(10s);

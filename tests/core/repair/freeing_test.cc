@@ -14,7 +14,7 @@ Match trims() {
 
 TEST_F(Freeing, BlocksThatLeaveTheWindowAreTrimmedWithinSecondsWithoutListingEverything) {
   start({.racks = 20, .limits = {.extent_records = 40}});
-  Player owner = fill("s", 0, 0, {.critical_last = 2});
+  ScriptedSession owner = fill("s", 0, 0, {.critical_last = 2});
   size_t listed = 0;
   cluster().network().tap([&](const Packet& packet) {
     if (packet.reply) listed += packet.reply->listing().entries_size();
@@ -34,7 +34,7 @@ TEST_F(Freeing, BlocksThatLeaveTheWindowAreTrimmedWithinSecondsWithoutListingEve
 
 TEST_F(Freeing, AHedgedWriteIsTrimmedToItsN) {
   start();
-  Player owner = fill("s", 0, 0);
+  ScriptedSession owner = fill("s", 0, 0);
   GatePtr gate = cluster().network().hold(requests(Request::kPut) & to(holders("s")[3]->host()));
   ASSERT_TRUE(owner.append(text_of("x")).ok());
   gate = nullptr;
@@ -50,7 +50,7 @@ TEST_F(Freeing, AHedgedWriteIsTrimmedToItsN) {
 TEST_F(Freeing, DemotingABlockThatHasNineFragmentsLeftFreesNone) {
   start();
   steer([](wire::Steer& s) { s.set_paused(true); });
-  Player owner = fill("s", 0, 0, {.critical_last = 1});
+  ScriptedSession owner = fill("s", 0, 0, {.critical_last = 1});
   ASSERT_TRUE(owner.append(text_of("first")).ok());
   const auto old = holders("s");
   for (int i = 0; i < 3; ++i) old[i]->power_off();
@@ -63,9 +63,9 @@ TEST_F(Freeing, DemotingABlockThatHasNineFragmentsLeftFreesNone) {
   EXPECT_TRUE(owner.blocks() == Texts({text_of("first"), text_of("second")}));
 }
 
-TEST_F(Freeing, ALateTrimIsRefusedOnceAnotherCensusHasCountedOnTheFragment) {
+TEST_F(Freeing, ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment) {
   start();
-  Player owner = fill("s", 1, 0);
+  ScriptedSession owner = fill("s", 1, 0);
   GatePtr gate = cluster().network().hold(trims());
   ASSERT_TRUE(owner.demote(0).ok());
   ASSERT_TRUE(within(5s, [&] { return gate->held().size() == 2; }));
@@ -90,15 +90,15 @@ TEST_F(Freeing, ALateTrimIsRefusedOnceAnotherCensusHasCountedOnTheFragment) {
 TEST_F(Freeing, ATrimCountsOnlyTheFragmentsThatAreThereAfterItsSlotWasStamped) {
   start();
   steer([](wire::Steer& s) { s.set_paused(true); });
-  Player owner = fill("s", 1, 0);
-  Node& in_charge = steward("s");
-  GatePtr second_look = cluster().network().hold(
-      requests(Request::kList) & from(in_charge.host()) &
+  ScriptedSession owner = fill("s", 1, 0);
+  Node& responsible = steward("s");
+  GatePtr second_scan = cluster().network().hold(
+      requests(Request::kList) & from(responsible.host()) &
       [](const Packet& packet) { return packet.request->list().stamp() == 0; });
   ASSERT_TRUE(owner.demote(0).ok());
-  ASSERT_TRUE(within(5s, [&] { return !second_look->held().empty(); }));
-  holders("s")[holders("s")[0] == &in_charge ? 1 : 0]->power_off();
-  second_look = nullptr;
+  ASSERT_TRUE(within(5s, [&] { return !second_scan->held().empty(); }));
+  holders("s")[holders("s")[0] == &responsible ? 1 : 0]->power_off();
+  second_scan = nullptr;
   run_for(5s);
   EXPECT_EQ(count("repair.trims"), 1);
   EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies));
@@ -106,7 +106,7 @@ TEST_F(Freeing, ATrimCountsOnlyTheFragmentsThatAreThereAfterItsSlotWasStamped) {
 
 TEST_F(Freeing, ALateTrimIsRefusedByANodeThatHasRestartedSince) {
   start();
-  Player owner = fill("s", 1, 0);
+  ScriptedSession owner = fill("s", 1, 0);
   GatePtr gate = cluster().network().hold(trims());
   ASSERT_TRUE(owner.demote(0).ok());
   ASSERT_TRUE(within(5s, [&] { return gate->held().size() == 2; }));
@@ -124,7 +124,7 @@ TEST_F(Freeing, ALateTrimIsRefusedByANodeThatHasRestartedSince) {
 
 TEST_F(Freeing, WhatTheOwnersReleasesMissedIsFreedOnceTheSessionIsQuiet) {
   start();
-  Player owner = fill("s", 0, 4);
+  ScriptedSession owner = fill("s", 0, 4);
   run_for(3s);
   GatePtr gate = cluster().network().hold(requests(Request::kRelease) & from(owner.host()));
   ASSERT_TRUE(owner.write(0, text_of("newer")).ok());
@@ -137,11 +137,11 @@ TEST_F(Freeing, WhatTheOwnersReleasesMissedIsFreedOnceTheSessionIsQuiet) {
 
 TEST_F(Freeing, ARecordOfAWriterThatDiedIsFreedEvenIfTheStewardNeverSawIt) {
   start();
-  Player owner = fill("s", 0, 1);
+  ScriptedSession owner = fill("s", 0, 1);
   run_for(1min);
-  Node& in_charge = steward("s");
+  Node& responsible = steward("s");
   GatePtr gate = cluster().network().hold(from(owner.host()) &
-                                          (requests(Request::kAccept) | to(in_charge.host())));
+                                          (requests(Request::kAccept) | to(responsible.host())));
   const auto unfinished = owner.write(0, text_of("never acknowledged"));
   run_for(1s);
   owner.client().crash();
@@ -153,7 +153,7 @@ TEST_F(Freeing, ARecordOfAWriterThatDiedIsFreedEvenIfTheStewardNeverSawIt) {
 
 TEST_F(Freeing, AWriterThatWasTakenForDeadSendsItsRecordAgain) {
   start();
-  Player owner = fill("s", 0, 1);
+  ScriptedSession owner = fill("s", 0, 1);
   GatePtr gate = cluster().network().hold(requests(Request::kAccept) & from(owner.host()));
   const auto slow = owner.append(written_["s"].emplace_back(text_of("slow")), {.timeout = 5min});
   run_for(100ms);
@@ -165,28 +165,28 @@ TEST_F(Freeing, AWriterThatWasTakenForDeadSendsItsRecordAgain) {
   expect_intact("s");
 }
 
-TEST_F(Freeing, AnIdleSessionCostsAVisitEveryFewMinutesAndIsNeverRolled) {
+TEST_F(Freeing, AnIdleSessionCostsAPassEveryFewMinutesAndIsNeverRolled) {
   start();
-  Player owner = fill("s", 2, 2);
+  ScriptedSession owner = fill("s", 2, 2);
   run_for(1min);
-  const uint64_t visits = count("repair.full_visits") + count("repair.short_visits");
+  const uint64_t passes = count("repair.full_visits") + count("repair.short_visits");
   for (int minute = 0; minute < 60; ++minute) {
     ASSERT_TRUE(owner.read(0).ok());
     run_for(1min);
   }
-  EXPECT_LE(count("repair.full_visits") + count("repair.short_visits") - visits, 12);
+  EXPECT_LE(count("repair.full_visits") + count("repair.short_visits") - passes, 12);
   EXPECT_EQ(count("repair.rolls") + count("owner.retakes"), 0);
   EXPECT_EQ(status().sessions(), 1);
 }
 
 TEST_F(Freeing, ASessionExpiresOnlyAfterItsTimeToLiveWithNoWriteAndNoResume) {
   start();
-  Player owner = fill("s", 1, 1, {.ttl = 20s});
+  ScriptedSession owner = fill("s", 1, 1, {.ttl = 20s});
   leave("for ever", 1, 0);
   run_for(19s);
   ASSERT_TRUE(owner.append("late").ok());
   run_for(19s);
-  ASSERT_TRUE(Player::resume(cluster().client("heir"), "s").ok());
+  ASSERT_TRUE(ScriptedSession::resume(cluster().client("heir"), "s").ok());
   run_for(20s);
   EXPECT_TRUE(cluster().manifest("s"));
   run_for(5s);
@@ -196,7 +196,7 @@ TEST_F(Freeing, ASessionExpiresOnlyAfterItsTimeToLiveWithNoWriteAndNoResume) {
 
 TEST_F(Freeing, AWriteJustBeforeTheStewardClosesCallsTheExpiryOff) {
   start();
-  Player owner = fill("s", 1, 0, {.ttl = 5s});
+  ScriptedSession owner = fill("s", 1, 0, {.ttl = 5s});
   GatePtr gate = cluster().network().hold(requests(Request::kPromise) & ~from(owner.host()));
   ASSERT_TRUE(within(10s, [&] { return !gate->held().empty(); }));
   ASSERT_TRUE(owner.append(written_["s"].emplace_back("in time")).ok());

@@ -50,7 +50,7 @@ class LongSession : public RepairTest {
     shape.server.founding.set_max_k(1);
     shape.server.repair_batch_records = batch_records;
     start(shape);
-    owner_.emplace(*Player::create(cluster().client("owner"), name_of_session()));
+    owner_.emplace(*ScriptedSession::create(cluster().client("owner"), name_of_session()));
     for (uint32_t i = 0; i < blocks; ++i) {
       const auto appended =
           owner_->append("x", {.name = text_of(std::to_string(i) + "/", name_bytes)});
@@ -99,13 +99,13 @@ class LongSession : public RepairTest {
 
   void look_repair_and_delete() {
     owner_->client().crash();
-    steer([](wire::Steer& steer) { steer.set_paused(true); });  // Or the visit would move slots.
+    steer([](wire::Steer& steer) { steer.set_paused(true); });  // Or the pass would move slots.
     const uint64_t whole = fragments();
-    const uint64_t visits = count("repair.full_visits");
-    ASSERT_TRUE(watch(20min, [&] { return count("repair.full_visits") > visits; }));
+    const uint64_t passes = count("repair.full_visits");
+    ASSERT_TRUE(watch(20min, [&] { return count("repair.full_visits") > passes; }));
     EXPECT_EQ(counted_blocks(), kBlocks);
     EXPECT_LE(most_calls_, kMostCallsToLook) << "in a routine visit";
-    heap_of_a_visit_ = most_heap_bytes_;
+    heap_of_a_pass_ = most_heap_bytes_;
 
     steer([](wire::Steer& steer) { steer.set_paused(false); });
     holders(name_of_session())[0]->power_off();
@@ -115,7 +115,7 @@ class LongSession : public RepairTest {
     EXPECT_EQ(status().degraded_blocks(), 0);
     EXPECT_LE(most_calls_, kMostCallsToRepair) << "in repair";
 
-    const auto removed = Player::remove(cluster().client("remover"), name_of_session());
+    const auto removed = ScriptedSession::remove(cluster().client("remover"), name_of_session());
     uint64_t left = fragments();
     uint64_t most_freed = 0;
     cluster().world().run_until([&] {
@@ -127,16 +127,16 @@ class LongSession : public RepairTest {
     EXPECT_LE(most_freed, 1000) << "in one event";
   }
 
-  std::optional<Player> owner_;
+  std::optional<ScriptedSession> owner_;
   uint64_t most_calls_ = 0;
   int64_t most_heap_bytes_ = 0;
-  int64_t heap_of_a_visit_ = 0;
+  int64_t heap_of_a_pass_ = 0;
 };
 
 TEST_F(LongSession, IsLookedAtRepairedAndDeletedInShortStepsAndLittleMemory) {
   write(kBlocks, kBatchRecords, kBatchRecords / 2);
   look_repair_and_delete();
-  EXPECT_LT(heap_of_a_visit_, 50 * kBlocks);
+  EXPECT_LT(heap_of_a_pass_, 50 * kBlocks);
 }
 
 TEST_F(LongSession, TakesNoLongerStepsWithOneHugeExtentAndTheLongestNames) {

@@ -18,7 +18,7 @@ TEST_F(Order, NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards) 
   for (const std::string& kind : kinds) {
     for (int i = 0, made = 0; made < 2; ++i) {
       const std::string session = kind + std::to_string(i);
-      Player owner = fill(session, 0, 0);
+      ScriptedSession owner = fill(session, 0, 0);
       const auto nodes = holders(session);
       if (std::ranges::find(nodes, &victim) - nodes.begin() >= 9) continue;
       ++made;
@@ -91,7 +91,7 @@ TEST_F(Order, AResumeDoesNotWaitForARepairThatCrawls) {
 
 TEST_F(Order, ABlockThatTakesMinutesToFetchIsRebuiltAllTheSame) {
   start({.racks = 15, .arena_bytes = kMiB});
-  Player owner = fill("s", 0, 0);
+  ScriptedSession owner = fill("s", 0, 0);
   ASSERT_TRUE(owner.append(text_of("large", 2 * kMiB)).ok());
   steer([](wire::Steer& s) { s.set_eager(true); });
   GatePtr pieces = cluster().network().hold(requests(Request::kGet));
@@ -112,7 +112,7 @@ TEST_F(Order, ABlockThatTakesMinutesToFetchIsRebuiltAllTheSame) {
 TEST_F(Order, BlocksThatHaveAMarginAreRebuiltOnMachinesThatAreLateWithEveryPacket) {
   constexpr size_t kBlocks = 64;
   start({.racks = 14, .arena_bytes = 32 * kMiB});
-  Player owner = fill("s", 0, 0);
+  ScriptedSession owner = fill("s", 0, 0);
   for (size_t i = 0; i < kBlocks; ++i) ASSERT_TRUE(owner.append(text_of("b", kMiB)).ok());
   ASSERT_THAT(owner.blocks(), testing::SizeIs(kBlocks));
   Node& victim = *holders("s")[0];
@@ -125,7 +125,7 @@ TEST_F(Order, BlocksThatHaveAMarginAreRebuiltOnMachinesThatAreLateWithEveryPacke
 TEST_F(Order, ANewHolderWithASlowLinkLeavesMostOfTheReadingToTheOtherHolders) {
   constexpr size_t kBlocks = 40;
   start({.racks = 14, .arena_bytes = 8 * kMiB});
-  Player owner = fill("s", 0, 0);
+  ScriptedSession owner = fill("s", 0, 0);
   for (size_t i = 0; i < kBlocks; ++i) ASSERT_TRUE(owner.append(text_of("b", kMiB / 2)).ok());
   Node& newcomer = cluster().add_node("new");
   newcomer.host().in.set_rate(kMiB);

@@ -48,7 +48,8 @@ TEST_F(Orphans, AfterAPowerCutOfEverythingTheLossIsReportedAndSessionsExpireNoSo
   EXPECT_TRUE(within(1min, [&] { return !exists("mortal"); }));
   EXPECT_EQ(reported(), Texts{"for ever"});
 
-  ASSERT_TRUE(Player::remove(cluster().client("operator"), "for ever", {.force = true}).ok());
+  ASSERT_TRUE(
+      ScriptedSession::remove(cluster().client("operator"), "for ever", {.force = true}).ok());
   EXPECT_TRUE(within(10s, [&] { return status().lost_blocks() == 0; }));
 }
 
@@ -111,7 +112,7 @@ TEST_F(Orphans, ASessionThatCanStillBeSalvagedIsReportedOnceAndKept) {
   }
   run_for(5min);
   EXPECT_EQ(reported(), Texts{"s"});
-  EXPECT_EQ((*Player::open(cluster().client("heir"), "s", {.salvage = true})).blocks(),
+  EXPECT_EQ((*ScriptedSession::open(cluster().client("heir"), "s", {.salvage = true})).blocks(),
             written_["s"]);
 }
 
@@ -153,9 +154,10 @@ TEST_F(Orphans, ThousandsOfSessionsAreAllFoundAndExpiredAtABoundedCostToEtcd) {
   shape.server.founding.set_tolerance(1);
   start(shape);
   for (uint64_t i = 0; i < kSessions; ++i) {
-    Player player = *Player::create(cluster().client("owner"), std::to_string(i), {.ttl = 2min});
-    player.client().crash();
-    player.client().restart();
+    ScriptedSession scripted =
+        *ScriptedSession::create(cluster().client("owner"), std::to_string(i), {.ttl = 2min});
+    scripted.client().crash();
+    scripted.client().restart();
   }
   cut_all_power();
   run_for(5s);

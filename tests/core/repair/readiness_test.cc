@@ -87,7 +87,7 @@ TEST_F(Readiness, WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent) {
 
 TEST_F(Readiness, WaitsForASuccessorThatEtcdHasNotSealed) {
   start({.nodes_per_rack = 2});
-  Player owner = fill("s", 1, 1);
+  ScriptedSession owner = fill("s", 1, 1);
   wire::Request request;
   request.mutable_prepare()->set_session("s");
   request.mutable_prepare()->set_session_id(manifest("s").id());

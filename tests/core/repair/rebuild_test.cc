@@ -33,7 +33,7 @@ TEST_F(Rebuild, ASessionWithNoClientGetsItsRedundancyBackFromOneReadOfEachBlock)
 
 TEST_F(Rebuild, AnOwnerWritesOnThroughARepairAndReadsFromTheNewHolders) {
   start();
-  Player owner = fill("s", 2, 2);
+  ScriptedSession owner = fill("s", 2, 2);
   const auto old = holders("s");
   power_off(old, 0, 2);
   ASSERT_TRUE(within(8s, [&] { return is_whole("s"); }));
@@ -56,7 +56,7 @@ TEST_F(Rebuild, ThreeWavesOfThreeRacksOutOfThirtyLoseNoCriticalBlock) {
 
 TEST_F(Rebuild, OnlyLiveRecordsAreRebuiltAndOnlyUpToTheirPresentClass) {
   start();
-  Player owner = fill("s", 2, 2);
+  ScriptedSession owner = fill("s", 2, 2);
   ASSERT_TRUE(owner.demote(1).ok());
   ASSERT_TRUE(owner.write(2, written_["s"][2] = text_of("newer")).ok());
   ASSERT_TRUE(owner.truncate(3).ok());
@@ -71,7 +71,7 @@ TEST_F(Rebuild, OnlyLiveRecordsAreRebuiltAndOnlyUpToTheirPresentClass) {
 
 TEST_F(Rebuild, BlocksOfAnySizeAreRebuiltEmptyOnesIncluded) {
   start({.racks = 20, .arena_bytes = kMiB});
-  Player owner = fill("s", 0, 0);
+  ScriptedSession owner = fill("s", 0, 0);
   for (const size_t bytes : {0, 1, 7, 9, 300'001}) {
     ASSERT_TRUE(owner.append(written_["s"].emplace_back(text_of("x", bytes))).ok());
   }
@@ -85,7 +85,7 @@ TEST_F(Rebuild, BlocksOfAnySizeAreRebuiltEmptyOnesIncluded) {
 
 TEST_F(Rebuild, ACriticalBlockThatWasWrittenWithElevenFragmentsGetsItsTwelfthInPlace) {
   start();
-  Player owner = fill("s", 0, 0);
+  ScriptedSession owner = fill("s", 0, 0);
   const wire::Manifest before = manifest("s");
   GatePtr gate = cluster().network().hold(requests(Request::kPut) & to(hosts_of(holders("s"), 11)));
   ASSERT_TRUE(owner.append(text_of("x"), {.critical = true}).ok());
@@ -99,7 +99,7 @@ TEST_F(Rebuild, ACriticalBlockThatWasWrittenWithElevenFragmentsGetsItsTwelfthInP
 // A superseded record's header is what shows that nothing is missing from the log (R9).
 TEST_F(Rebuild, HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder) {
   start({.racks = 30});
-  Player owner = fill("s", 1, 2);
+  ScriptedSession owner = fill("s", 1, 2);
   ASSERT_TRUE(owner.write(1, written_["s"][1] = text_of("newer")).ok());
   ASSERT_TRUE(owner.demote(2).ok());
   owner.client().crash();
@@ -197,7 +197,7 @@ TEST_F(Rebuild, AHolderWhoseReturnWouldBringABlockBackIsNotRetired) {
 
 TEST_F(Rebuild, OnceItsLostBlocksAreWrittenAgainASessionLetsGoOfItsDeadHolders) {
   start();
-  Player owner = fill("s", 1, 1);
+  ScriptedSession owner = fill("s", 1, 1);
   const auto old = holders("s");
   power_off(old, 0, 3);
   run_for(20s);
@@ -267,7 +267,7 @@ struct FullHolder : RepairTest {
     shape.server.founding.set_tolerance(1);
     shape.server.founding.set_max_k(1);  // So a critical block needs all three slots.
     start(shape);
-    owner.emplace(*Player::create(cluster().client("owner"), "s"));
+    owner.emplace(*ScriptedSession::create(cluster().client("owner"), "s"));
     ASSERT_TRUE(owner->append(std::string(100'000, 'x'), {.critical = true}).ok());
     shrunk = holders("s")[0];
     shrunk->crash();
@@ -275,7 +275,7 @@ struct FullHolder : RepairTest {
     shrunk->start();
   }
 
-  std::optional<Player> owner;
+  std::optional<ScriptedSession> owner;
   Node* shrunk = nullptr;
 };
 
@@ -317,10 +317,10 @@ TEST_F(FullHolder, IsNotLeftWhileTheEndOfTheLogIsUnknown) {
 TEST_F(Rebuild, WithTooLittleMemoryItSaysSoAndFinishesWhenThereIsRoom) {
   start({.racks = 14, .arena_bytes = 128 * kKiB, .server = {.repair_reserve = 0}});
   leave("s", 4, 0);
-  std::vector<Player> fillers;
+  std::vector<ScriptedSession> fillers;
   for (int i = 0; i < 14; ++i)
-    fillers.push_back(*Player::create(cluster().client("filler"), std::to_string(i)));
-  const auto takes_more = [](Player& filler) {
+    fillers.push_back(*ScriptedSession::create(cluster().client("filler"), std::to_string(i)));
+  const auto takes_more = [](ScriptedSession& filler) {
     return filler.append(text_of("filler"), {.critical = true, .timeout = 2s}).ok();
   };
   while (std::ranges::count_if(fillers, takes_more) > 0) {
@@ -332,7 +332,7 @@ TEST_F(Rebuild, WithTooLittleMemoryItSaysSoAndFinishesWhenThereIsRoom) {
   EXPECT_THAT(status().troubles(0).why(), HasSubstr("memory"));
 
   for (int i = 0; i < 14; ++i) {
-    ASSERT_TRUE(Player::remove(cluster().client("filler"), std::to_string(i)).ok());
+    ASSERT_TRUE(ScriptedSession::remove(cluster().client("filler"), std::to_string(i)).ok());
   }
   EXPECT_TRUE(within(90s, [&] { return is_whole("s"); }));
 }
@@ -349,7 +349,7 @@ TEST_F(Rebuild, ScrubbingFindsAndRebuildsCorruptFragments) {
 
 TEST_F(Rebuild, AReadThatMeetsACorruptFragmentHasItRebuiltBeforeTheScrubberComes) {
   start();
-  Player owner = fill("s", 0, 1);
+  ScriptedSession owner = fill("s", 0, 1);
   run_for(3s);
   corrupt(*holders("s")[0]);
   EXPECT_TRUE(owner.blocks() == written_["s"]);

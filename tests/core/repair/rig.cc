@@ -17,14 +17,16 @@ bool RepairTest::within(Duration limit, const std::function<bool()>& holds) {
   return holds();
 }
 
-Player RepairTest::fill(const std::string& session, int critical, int bulk, CreateOptions options) {
-  Player player = *Player::create(cluster().client("owner of " + session), session, options);
+ScriptedSession RepairTest::fill(const std::string& session, int critical, int bulk,
+                                 CreateOptions options) {
+  ScriptedSession scripted =
+      *ScriptedSession::create(cluster().client("owner of " + session), session, options);
   for (int i = 0; i < critical + bulk; ++i) {
     written_[session].push_back(text_of(session + "/" + std::to_string(i) + " "));
     wanted_[session].push_back(i < critical ? kCriticalCopies : kBulkCopies);
-    EXPECT_TRUE(player.append(written_[session].back(), {.critical = i < critical}).ok());
+    EXPECT_TRUE(scripted.append(written_[session].back(), {.critical = i < critical}).ok());
   }
-  return player;
+  return scripted;
 }
 
 void RepairTest::leave(const std::string& session, int critical, int bulk) {
@@ -32,9 +34,9 @@ void RepairTest::leave(const std::string& session, int critical, int bulk) {
 }
 
 Texts RepairTest::resume_and_read(const std::string& session) {
-  const auto player =
-      Player::resume(cluster().client("heir " + std::to_string(++clients_)), session);
-  return player.ok() ? (*player).blocks() : Texts{"<" + player.outcome() + ">"};
+  const auto scripted =
+      ScriptedSession::resume(cluster().client("heir " + std::to_string(++clients_)), session);
+  return scripted.ok() ? (*scripted).blocks() : Texts{"<" + scripted.outcome() + ">"};
 }
 
 void RepairTest::expect_intact(const std::string& session) {
@@ -42,15 +44,15 @@ void RepairTest::expect_intact(const std::string& session) {
 }
 
 Counts RepairTest::copies(const std::string& session) {
-  const Census census(cluster());
+  const ArenaSnapshot inventory(cluster());
   const wire::Manifest now = manifest(session);
   Counts counts;
   for (const wire::Extent& extent : now.extents()) {
     std::set<RecordId> records;
-    for (const auto& fragment : census.fragments()) {
+    for (const auto& fragment : inventory.fragments()) {
       if (raw(fragment.extent) == extent.id() && fragment.size > 0) records.insert(fragment.record);
     }
-    for (const RecordId record : records) counts.push_back(census.racks_with(extent, record));
+    for (const RecordId record : records) counts.push_back(inventory.racks_with(extent, record));
   }
   return counts;
 }

@@ -30,7 +30,8 @@ class RepairTest : public testing::Test {
   uint64_t count(std::string_view counter) { return cluster().world().count(counter); }
 
   // The critical blocks come first.
-  Player fill(const std::string& session, int critical, int bulk, CreateOptions options = {});
+  ScriptedSession fill(const std::string& session, int critical, int bulk,
+                       CreateOptions options = {});
   // As `fill`, and then its client dies.
   void leave(const std::string& session, int critical, int bulk);
   void expect_intact(const std::string& session);

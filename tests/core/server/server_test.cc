@@ -128,7 +128,7 @@ class ServerTest : public testing::Test {
     *request.mutable_get()->mutable_slot() = slot_;
     request.mutable_get()->set_length(fragment_.size());
     std::vector<std::byte> bytes(fragment_.size());
-    return ask(request, {.landing = bytes}).status() == Reply::OK && bytes == fragment_;
+    return ask(request, {.receive_buffer = bytes}).status() == Reply::OK && bytes == fragment_;
   }
   Reply::Status vote() {
     Request request;

@@ -57,10 +57,10 @@ inline bool is_filled(ByteView bytes, uint32_t number) {
   return std::ranges::equal(bytes, expected);
 }
 
-// The way a transport does it: into a landing.
+// The way a transport does it: into a receive buffer.
 inline bool put(Store& store, HoldingKey key, uint32_t number, size_t size,
                 Purpose purpose = Purpose::kNewData) {
-  const Bytes bytes = store.landing(size, purpose);
+  const Bytes bytes = store.receive_buffer(size, purpose);
   if (bytes.size() != size) return false;
   fill(bytes.span, number);
   const uint64_t sum =

@@ -81,24 +81,24 @@ TEST(Store, KeepsFragmentsOfEverySizeHeadersAndVotesOverARestart) {
   EXPECT_EQ(rig.store->header(kKey, record(100))->block().index(), 100);
 }
 
-TEST(Store, TakesALandingWhereItLiesAndCopiesOtherMemory) {
+TEST(Store, TakesAReceiveBufferWhereItLiesAndCopiesOtherMemory) {
   Rig rig;
-  const Bytes landing = rig.store->landing(1000, Purpose::kNewData);
-  ASSERT_TRUE(rig.store->put(kKey, header_of(0, 1000), landing, 0, Purpose::kNewData));
-  EXPECT_EQ(rig.store->fragment(kKey, record(0))->span.data(), landing.span.data());
+  const Bytes receive_buffer = rig.store->receive_buffer(1000, Purpose::kNewData);
+  ASSERT_TRUE(rig.store->put(kKey, header_of(0, 1000), receive_buffer, 0, Purpose::kNewData));
+  EXPECT_EQ(rig.store->fragment(kKey, record(0))->span.data(), receive_buffer.span.data());
 
-  fill(landing.span, 1);
-  ASSERT_TRUE(rig.store->put(kKey, header_of(1, 1000), landing, 0, Purpose::kNewData));
-  EXPECT_NE(rig.store->fragment(kKey, record(1))->span.data(), landing.span.data());
+  fill(receive_buffer.span, 1);
+  ASSERT_TRUE(rig.store->put(kKey, header_of(1, 1000), receive_buffer, 0, Purpose::kNewData));
+  EXPECT_NE(rig.store->fragment(kKey, record(1))->span.data(), receive_buffer.span.data());
   EXPECT_TRUE(is_filled(rig.store->fragment(kKey, record(1))->span, 1));
 }
 
-TEST(Store, GivesBackALandingThatIsNeverPut) {
+TEST(Store, GivesBackAReceiveBufferThatIsNeverPut) {
   Rig rig;
   const uint64_t free = rig.store->free_bytes();
-  Bytes landing = rig.store->landing(100 * kKiB, Purpose::kNewData);
+  Bytes receive_buffer = rig.store->receive_buffer(100 * kKiB, Purpose::kNewData);
   EXPECT_EQ(rig.store->free_bytes(), free - 100 * kKiB);
-  landing = {};
+  receive_buffer = {};
   EXPECT_EQ(rig.store->free_bytes(), free);
 }
 
@@ -126,7 +126,7 @@ TEST(Store, ReusesTheMemoryThatWasFreedLast) {
   for (uint32_t i = 0; i < 8; ++i) ASSERT_TRUE(put(*rig.store, kKey, i, 8 * kKiB));
   const std::byte* last = rig.store->fragment(kKey, record(3))->span.data();
   for (const uint32_t i : {1, 5, 3}) rig.store->drop_fragment(kKey, record(i));
-  EXPECT_EQ(rig.store->landing(8 * kKiB, Purpose::kNewData).span.data(), last);
+  EXPECT_EQ(rig.store->receive_buffer(8 * kKiB, Purpose::kNewData).span.data(), last);
 }
 
 TEST(Store, WhenFullStillHasRoomForRepairThenTruncationsThenVotes) {

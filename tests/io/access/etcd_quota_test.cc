@@ -35,7 +35,7 @@ class EtcdQuota : public testing::Test {
   Error create_all() {
     while (true) {
       const std::string name = fmt::format("acme/{}", names_.size());
-      const auto created = Player::create(cluster_.client("owner"), name).wait();
+      const auto created = ScriptedSession::create(cluster_.client("owner"), name).wait();
       if (!created) return created.error();
       names_.push_back(name);
       check(names_.size() < 1000, "creating ends");
@@ -105,12 +105,13 @@ TEST_F(EtcdQuota, CreatingEndsAtItAndSessionsThatExistGoOn) {
   EXPECT_THAT(refusal.message, HasSubstr("--etcd-quota"));
   EXPECT_NEAR(names_.size(), kEtcdQuotaBytes / (5 * kKiB), 12);
 
-  Player player = *Player::resume(cluster_.client("owner"), names_[0]);
-  ASSERT_TRUE(player.append("more").ok());
-  EXPECT_THAT(player.blocks(), ElementsAre("more"));
-  for (int i = 0; i < 4; ++i) ASSERT_TRUE(Player::remove(player.client(), names_[i]).ok());
+  ScriptedSession scripted = *ScriptedSession::resume(cluster_.client("owner"), names_[0]);
+  ASSERT_TRUE(scripted.append("more").ok());
+  EXPECT_THAT(scripted.blocks(), ElementsAre("more"));
+  for (int i = 0; i < 4; ++i)
+    ASSERT_TRUE(ScriptedSession::remove(scripted.client(), names_[i]).ok());
   wait(2s);
-  EXPECT_TRUE(Player::create(player.client(), "acme/another").ok());
+  EXPECT_TRUE(ScriptedSession::create(scripted.client(), "acme/another").ok());
 }
 
 TEST_F(EtcdQuota, PaddedExtentsEndAtIt) {
@@ -132,7 +133,7 @@ TEST_F(EtcdQuota, ExtentsThatStewardsAreMadeToAddEndAtItAndDeletingStillWorks) {
   EXPECT_LE(bytes_in_etcd(), kEtcdQuotaBytes);
   RecordProperty("bytes_in_etcd", static_cast<int>(bytes_in_etcd()));
   for (const std::string& name : names_) {
-    EXPECT_TRUE(Player::remove(cluster_.client("owner"), name, {.force = true}).ok());
+    EXPECT_TRUE(ScriptedSession::remove(cluster_.client("owner"), name, {.force = true}).ok());
   }
 }
 

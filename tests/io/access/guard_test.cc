@@ -25,8 +25,8 @@ constexpr uint64_t kBobsExtent = 2;
 
 // A real holder. Whatever else gets through is noted, and Prepare makes the extent 77.
 struct Inside : Service {
-  Bytes landing_for(const Request& request, size_t size) override {
-    return holder.landing_for(request, size);
+  Bytes receive_buffer_for(const Request& request, size_t size) override {
+    return holder.receive_buffer_for(request, size);
   }
   void handle(const Request& request, Bytes payload, Responder respond) override {
     seen.push_back(request);
@@ -73,30 +73,32 @@ class GuardTest : public testing::Test {
     EXPECT_TRUE(store_->adopt({ExtentId{extent}, 0}, state));
   }
 
-  static Reply ask(Visit& visit, const Request& request, Bytes payload = {}) {
+  static Reply ask(ConnectionService& service, const Request& request, Bytes payload = {}) {
     std::optional<Reply> reply;
-    visit.handle(request, std::move(payload), [&](const Reply& got, auto) { reply = got; });
+    service.handle(request, std::move(payload), [&](const Reply& got, auto) { reply = got; });
     return reply.value();
   }
 
-  std::unique_ptr<Visit> with_token(const std::string& token) {
-    auto visit = guard_->admit([] { return false; });
+  std::unique_ptr<ConnectionService> with_token(const std::string& token) {
+    auto service = guard_->admit([] { return false; });
     Request request;
     request.mutable_hello()->set_token(token);
-    ask(*visit, request);
-    return visit;
+    ask(*service, request);
+    return service;
   }
-  std::unique_ptr<Visit> as(const Claims& claims) { return with_token(*keys_.issue(claims)); }
+  std::unique_ptr<ConnectionService> as(const Claims& claims) {
+    return with_token(*keys_.issue(claims));
+  }
 
   // Tries every kind of request that the protocol has.
-  Kinds kinds_let_in(Visit& visit, const std::string& session, uint64_t extent) {
+  Kinds kinds_let_in(ConnectionService& service, const std::string& session, uint64_t extent) {
     Kinds kinds;
     const auto* bodies = Request::descriptor()->FindOneofByName("body");
     for (int i = 0; i < bodies->field_count(); ++i) {
       Request request;
       aim(*Request::GetReflection()->MutableMessage(&request, bodies->field(i)), session, extent);
       inside_.seen.clear();
-      ask(visit, request);
+      ask(service, request);
       if (!inside_.seen.empty()) kinds.push_back(bodies->field(i)->name());
     }
     return kinds;
@@ -111,16 +113,16 @@ class GuardTest : public testing::Test {
     request.mutable_put()->set_checksum(fragment_checksum(ExtentId{extent}, 0, {number}, zeros));
     return request;
   }
-  Reply::Status put(Visit& visit, uint64_t extent, size_t size) {
+  Reply::Status put(ConnectionService& service, uint64_t extent, size_t size) {
     const Request request = put_request(extent, records_++, size);
-    const Bytes landing = size > 0 ? visit.landing_for(request, size) : Bytes{};
-    std::ranges::fill(landing.span, std::byte{});
-    return ask(visit, request, landing).status();
+    const Bytes receive_buffer = size > 0 ? service.receive_buffer_for(request, size) : Bytes{};
+    std::ranges::fill(receive_buffer.span, std::byte{});
+    return ask(service, request, receive_buffer).status();
   }
-  static Reply::Status ping(Visit& visit) {
+  static Reply::Status ping(ConnectionService& service) {
     Request request;
     request.mutable_ping();
-    return ask(visit, request).status();
+    return ask(service, request).status();
   }
   void publish_keys() {
     ASSERT_TRUE(keys_.save(keys_file_));
@@ -148,11 +150,11 @@ const Kinds kOwnersKinds = {"ping",   "promise", "accept",  "peek",   "put",
 TEST_F(GuardTest, LetsNothingInWithoutAGoodToken) {
   TokenKeys others;
   ASSERT_TRUE(others.add_key());
-  for (const auto& visit : {guard_->admit([] { return false; }), with_token(""),
-                            with_token(*others.issue({})), as({.expiry_unix_s = 1})}) {
-    EXPECT_THAT(kinds_let_in(*visit, "alice/s", kAlicesExtent), IsEmpty());
-    EXPECT_EQ(visit->landing_for(put_request(kAlicesExtent, 0, 100), 100).size(), 0);
-    EXPECT_TRUE(visit->is_stranger());
+  for (const auto& service : {guard_->admit([] { return false; }), with_token(""),
+                              with_token(*others.issue({})), as({.expiry_unix_s = 1})}) {
+    EXPECT_THAT(kinds_let_in(*service, "alice/s", kAlicesExtent), IsEmpty());
+    EXPECT_EQ(service->receive_buffer_for(put_request(kAlicesExtent, 0, 100), 100).size(), 0);
+    EXPECT_TRUE(service->is_anonymous());
   }
 }
 
@@ -164,7 +166,7 @@ TEST_F(GuardTest, LetsATenantAtItsOwnSessionsAndNothingElse) {
     EXPECT_EQ(kinds_let_in(*alice, name, kBobsExtent), Kinds{"ping"});
   }
   EXPECT_EQ(kinds_let_in(*alice, "bob/s", /*extent that is not here*/ 3), Kinds{"ping"});
-  EXPECT_EQ(alice->landing_for(put_request(kBobsExtent, 0, 100), 100).size(), 0);
+  EXPECT_EQ(alice->receive_buffer_for(put_request(kBobsExtent, 0, 100), 100).size(), 0);
 }
 
 TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
@@ -288,7 +290,7 @@ TEST_F(GuardTest, LetsATenantAtItsQuotaTruncateButNotWithoutEnd) {
 TEST_F(GuardTest, CountsHalfSentFragmentsAgainstTheQuota) {
   auto staller = as({"alice", kMiB});
   const size_t size = 600 * kKiB;
-  EXPECT_EQ(staller->landing_for(put_request(kAlicesExtent, 99, size), size).size(), size);
+  EXPECT_EQ(staller->receive_buffer_for(put_request(kAlicesExtent, 99, size), size).size(), size);
   EXPECT_EQ(put(*as({"alice", kMiB}), kAlicesExtent, size), Reply::FULL);
   staller.reset();
   EXPECT_EQ(put(*as({"alice", kMiB}), kAlicesExtent, size), Reply::OK);

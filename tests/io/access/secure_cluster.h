@@ -18,9 +18,9 @@ class SecureCluster : public Cluster {
           [&node] { return node.server().fleet_size(); },
           std::bind_front(&Server::cached_manifest, &node.server()), folder_.path / "keys"));
       node.process().serve_by_caller([this, &node, &guard](const Host& caller) -> Service& {
-        auto& visit = visits_[{node.name(), caller.name}];
-        if (!visit) visit = admit(guard, caller.name.starts_with("node-"));
-        return *visit;
+        auto& service = services_[{node.name(), caller.name}];
+        if (!service) service = admit(guard, caller.name.starts_with("node-"));
+        return *service;
       });
     }
   }
@@ -32,7 +32,7 @@ class SecureCluster : public Cluster {
 
   // What a tenant does that speaks the protocol by hand.
   wire::Reply ask(Node& node, const wire::Request& request) {
-    Later<wire::Reply> reply(world());
+    Future<wire::Reply> reply(world());
     const Pending call = client("by-hand").process().call(
         node.host().address, request, {},
         [done = reply.callback()](wire::Reply& answer) { done(answer); });
@@ -50,19 +50,19 @@ class SecureCluster : public Cluster {
   }
 
  private:
-  std::unique_ptr<Visit> admit(Guard& guard, bool is_node) {
-    auto visit = guard.admit([is_node] { return is_node; });
+  std::unique_ptr<ConnectionService> admit(Guard& guard, bool is_node) {
+    auto service = guard.admit([is_node] { return is_node; });
     wire::Request hello;
     hello.mutable_hello()->set_token(is_node ? "" : token_);
-    visit->handle(hello, {}, [](const wire::Reply&, const Bytes&) {});
-    return visit;
+    service->handle(hello, {}, [](const wire::Reply&, const Bytes&) {});
+    return service;
   }
 
   TemporaryFolder folder_;
   TokenKeys keys_;
   std::string token_;
   std::vector<std::unique_ptr<Guard>> guards_;
-  std::map<std::pair<std::string, std::string>, std::unique_ptr<Visit>> visits_;
+  std::map<std::pair<std::string, std::string>, std::unique_ptr<ConnectionService>> services_;
   size_t asked_ = 0;
 };
 

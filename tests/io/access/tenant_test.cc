@@ -32,11 +32,11 @@ Request prepare_request(const std::string& session, uint64_t session_id, uint64_
 
 class TenantTest : public testing::Test {
  protected:
-  Player create(const std::string& name = kName) {
-    return *Player::create(cluster_.client("owner"), name);
+  ScriptedSession create(const std::string& name = kName) {
+    return *ScriptedSession::create(cluster_.client("owner"), name);
   }
-  Later<Player> resume(const std::string& host) {
-    return Player::resume(cluster_.client(host), kName);
+  Future<ScriptedSession> resume(const std::string& host) {
+    return ScriptedSession::resume(cluster_.client(host), kName);
   }
   wire::Manifest manifest() { return *cluster_.manifest(kName); }
   void wait(Duration span) { cluster_.world().run_for(span); }
@@ -131,7 +131,7 @@ TEST_F(TenantTest, FalseClosedMarksDoNotMakeAStewardAddExtents) {
   }
   EXPECT_EQ(manifest().extents_size(), 1);
   EXPECT_EQ(cluster_.most_slots_on_a_node(), 1);
-  EXPECT_TRUE(Player::remove(cluster_.client("owner"), kName, {.force = true}).ok());
+  EXPECT_TRUE(ScriptedSession::remove(cluster_.client("owner"), kName, {.force = true}).ok());
 }
 
 TEST_F(TenantTest, AStewardDoesNotFollowAMarkIntoAnotherSessionsExtent) {
@@ -159,7 +159,7 @@ TEST_F(TenantTest, ABallotThatNobodyCanOutbidDoesNotMakeAStewardPrepareExtentsWi
   wait(20min);
   EXPECT_GT(cluster_.world().count("mark.refusals"), 0) << "the steward has tried";
   EXPECT_EQ(cluster_.most_slots_on_a_node(), 2);
-  EXPECT_TRUE(Player::remove(cluster_.client("owner"), kName, {.force = true}).ok());
+  EXPECT_TRUE(ScriptedSession::remove(cluster_.client("owner"), kName, {.force = true}).ok());
 }
 
 TEST_F(TenantTest, NothingLargeCanBeHiddenInAMark) {
@@ -190,7 +190,7 @@ TEST_F(TenantTest, NothingLargeCanBeHiddenInAMark) {
 TEST_F(TenantTest, EmptySessionsEndAtTheQuotaAndDeletingMakesRoom) {
   size_t made = 0;
   const auto create_another = [&] {
-    return Player::create(cluster_.client("owner"), fmt::format("acme/{}", made)).wait();
+    return ScriptedSession::create(cluster_.client("owner"), fmt::format("acme/{}", made)).wait();
   };
   while (made < 200 && create_another()) ++made;
   EXPECT_GE(made, kSlotsForNewSessions);
@@ -199,14 +199,14 @@ TEST_F(TenantTest, EmptySessionsEndAtTheQuotaAndDeletingMakesRoom) {
   ASSERT_TRUE(refused.is(ErrorCode::kFull));
   EXPECT_THAT(refused.error().message, HasSubstr("quota"));
 
-  ASSERT_TRUE(Player::remove(cluster_.client("owner"), "acme/0").ok());
+  ASSERT_TRUE(ScriptedSession::remove(cluster_.client("owner"), "acme/0").ok());
   wait(2s);
   EXPECT_TRUE(create_another());
 }
 
 // The log's warning that a node lacks memory goes by the counter "holder.full".
 TEST_F(TenantTest, AWriteThatTheQuotaRefusesDoesNotCountAsALackOfMemory) {
-  Player owner = create();
+  ScriptedSession owner = create();
   const std::string block(2 * kMiB, 'x');
   Result<uint32_t> appended = 0;
   while (appended) appended = owner.append(block).wait();
@@ -221,22 +221,22 @@ TEST_F(TenantTest, ExtentsThatAreNeverPublishedEndAtTheQuota) {
 }
 
 TEST_F(TenantTest, WithNoSlotLeftASessionCanStillBeResumedReadWrittenAndDeleted) {
-  Player first = create();
+  ScriptedSession first = create();
   ASSERT_TRUE(first.append("one").ok());
   reserve();
   GatePtr swaps = hoard_extents();
   ASSERT_EQ(cluster_.most_slots_on_a_node(), kSlotsForRolls);
-  Player second = *resume("second");
+  ScriptedSession second = *resume("second");
   EXPECT_FALSE(first.append("deposed").ok());
   EXPECT_TRUE(second.append("two").ok());
 
   // The steward has closed the extent by now, and cannot seal it.
   ASSERT_TRUE(second.handle().log().view().has_unsealed());
-  const Later<Player> third = resume("third");
+  const Future<ScriptedSession> third = resume("third");
   ASSERT_EQ(third.outcome(), "ok");
   EXPECT_THAT((*third).blocks(), ElementsAre("one", "two"));
   swaps.reset();
-  EXPECT_TRUE(Player::remove(cluster_.client("third"), kName).ok());
+  EXPECT_TRUE(ScriptedSession::remove(cluster_.client("third"), kName).ok());
 }
 
 TEST_F(TenantTest, ALargeMarkIsFencedFarBeyondTheQuota) {
@@ -247,7 +247,7 @@ TEST_F(TenantTest, ALargeMarkIsFencedFarBeyondTheQuota) {
   cluster_.set_quota(1);
   wait(20s);
   EXPECT_EQ(resume("poor").outcome(), "ok");
-  EXPECT_TRUE(Player::remove(cluster_.client("poor"), kName).ok());
+  EXPECT_TRUE(ScriptedSession::remove(cluster_.client("poor"), kName).ok());
 }
 
 TEST_F(TenantTest, AManifestMustNameTheSlotsThatWereCountedForIt) {
@@ -275,7 +275,7 @@ TEST_F(TenantTest, AManifestMustNameTheSlotsThatWereCountedForIt) {
 TEST_F(TenantTest, ADeletedSessionCannotBeCreatedAgainWithoutItsSlots) {
   Request request = create_request();
   ASSERT_EQ(cluster_.ask(request).status(), Reply::OK);
-  ASSERT_TRUE(Player::remove(cluster_.client("owner"), kName).ok());
+  ASSERT_TRUE(ScriptedSession::remove(cluster_.client("owner"), kName).ok());
   request.mutable_create()->set_prepared_at(cluster_.etcd().keys().revision());
   EXPECT_EQ(cluster_.ask(request).status(), Reply::DENIED);
 }
@@ -300,7 +300,7 @@ TEST_F(TenantTest, ASessionCannotRollToSlotsThatWereFreedWithItsNamesake) {
   Request request;
   wire::Seal& seal = *request.mutable_seal();
   seal.mutable_roll()->set_successor(reserve().id());
-  ASSERT_TRUE(Player::remove(cluster_.client("owner"), kName).ok());
+  ASSERT_TRUE(ScriptedSession::remove(cluster_.client("owner"), kName).ok());
   wait(1min);
   ASSERT_EQ(cluster_.ask(create_request()).status(), Reply::OK);
   seal.set_session(kName);

@@ -15,25 +15,26 @@ using testing::HasSubstr;
 using wire::Reply;
 
 // Echoes for whoever has said hello, and notes whether that was a node.
-struct EchoDoor : Door {
-  struct EchoVisit : Visit {
-    EchoVisit(EchoDoor& door, std::function<bool()> is_node)
-        : door(door), is_node(std::move(is_node)) {}
-    bool is_stranger() override { return !greeted || door.knows_nobody; }
-    Bytes landing_for(const wire::Request& request, size_t size) override {
-      return door.echo.landing_for(request, size);
+struct EchoAuthenticator : Authenticator {
+  struct EchoService : ConnectionService {
+    EchoService(EchoAuthenticator& authenticator, std::function<bool()> is_node)
+        : authenticator(authenticator), is_node(std::move(is_node)) {}
+    bool is_anonymous() override { return !greeted || authenticator.knows_nobody; }
+    Bytes receive_buffer_for(const wire::Request& request, size_t size) override {
+      return authenticator.echo.receive_buffer_for(request, size);
     }
     void handle(const wire::Request& request, Bytes payload, Responder respond) override {
-      if (request.has_hello()) door.callers.emplace_back(is_node(), request.hello().token());
+      if (request.has_hello())
+        authenticator.callers.emplace_back(is_node(), request.hello().token());
       greeted |= request.has_hello();
-      door.echo.handle(request, std::move(payload), std::move(respond));
+      authenticator.echo.handle(request, std::move(payload), std::move(respond));
     }
-    EchoDoor& door;
+    EchoAuthenticator& authenticator;
     std::function<bool()> is_node;
     bool greeted = false;
   };
-  std::unique_ptr<Visit> admit(std::function<bool()> is_node) override {
-    return std::make_unique<EchoVisit>(*this, std::move(is_node));
+  std::unique_ptr<ConnectionService> admit(std::function<bool()> is_node) override {
+    return std::make_unique<EchoService>(*this, std::move(is_node));
   }
 
   Echo echo;
@@ -71,9 +72,10 @@ class TlsTest : public Rig {
   Authority ours_;
   Authority theirs_;
   std::shared_ptr<Tls> tls_ = *Tls::for_node(ours_.path);
-  EchoDoor door_;
+  EchoAuthenticator authenticator_;
   std::unique_ptr<Listening> secured_ =
-      *listen(loop.io(), loop.runtime(), "127.0.0.1:0", {.door = &door_, .tls = tls_.get()});
+      *listen(loop.io(), loop.runtime(), "127.0.0.1:0",
+              {.authenticator = &authenticator_, .tls = tls_.get()});
 };
 
 TEST_F(TlsTest, CarriesPayloadsOfAnySizeBothWays) {
@@ -95,13 +97,14 @@ TEST_F(TlsTest, TakesOnlyANodesCertificateForANode) {
   theirs_.take("node.key", ours_.path / "etcd.key");
   EXPECT_EQ(ask_with({*Tls::for_node(theirs_.path)}).status(), Reply::UNREACHABLE);
 
-  EXPECT_EQ(door_.callers, (decltype(door_.callers){{false, "token"}, {true, ""}}));
+  EXPECT_EQ(authenticator_.callers,
+            (decltype(authenticator_.callers){{false, "token"}, {true, ""}}));
 }
 
 TEST_F(TlsTest, ShowsNoTokenToAServerThatItDoesNotTrust) {
   EXPECT_THAT(ask_with(client_of(theirs_)).detail(), HasSubstr("TLS: unable to get local issuer"));
   EXPECT_EQ(ask_with({}).status(), Reply::UNREACHABLE);
-  EXPECT_TRUE(door_.echo.seen.empty());
+  EXPECT_TRUE(authenticator_.echo.seen.empty());
 }
 
 TEST_F(TlsTest, TakesUpNewCertificatesButNotHalfOfThem) {
@@ -117,7 +120,7 @@ TEST_F(TlsTest, TakesUpNewCertificatesButNotHalfOfThem) {
 }
 
 // The key exchange that the two agree on, or nothing.
-std::string shake_hands(const TlsSession& caller, const TlsSession& server) {
+std::string handshake(const TlsSession& caller, const TlsSession& server) {
   BIO* near = nullptr;
   BIO* far = nullptr;
   BIO_new_bio_pair(&near, 0, &far, 0);
@@ -131,7 +134,7 @@ std::string shake_hands(const TlsSession& caller, const TlsSession& server) {
 }
 
 TEST_F(TlsTest, ExchangesKeysByX25519WhateverTheHostPrefers) {
-  EXPECT_THAT(shake_hands(client_of(ours_).tls->start_calling(kNodeName), tls_->start_serving()),
+  EXPECT_THAT(handshake(client_of(ours_).tls->start_calling(kNodeName), tls_->start_serving()),
               testing::ContainsRegex("^[xX]25519"));
 }
 
@@ -139,15 +142,15 @@ TEST_F(TlsTest, ServesACallerThatHasOnlyNistCurves) {
   for (const char* curve : {"secp256r1", "secp384r1", "secp521r1"}) {
     const TlsSession caller = client_of(ours_).tls->start_calling(kNodeName);
     ASSERT_EQ(SSL_set1_groups_list(caller.get(), curve), 1);
-    EXPECT_EQ(shake_hands(caller, tls_->start_serving()), curve);
+    EXPECT_EQ(handshake(caller, tls_->start_serving()), curve);
   }
 }
 
 TEST_F(TlsTest, ReadsLongHeadersOnlyFromThoseWhomItKnows) {
   wire::Request request;
-  request.mutable_lookup()->set_session(std::string(kMaxStrangerHeaderBytes, 'x'));
+  request.mutable_lookup()->set_session(std::string(kMaxAnonymousHeaderBytes, 'x'));
   EXPECT_EQ(ask_with(client_of(ours_), request).status(), Reply::OK);
-  door_.knows_nobody = true;
+  authenticator_.knows_nobody = true;
   EXPECT_EQ(ask_with(client_of(ours_), request).status(), Reply::UNREACHABLE);
 }
 

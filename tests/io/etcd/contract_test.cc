@@ -1,4 +1,4 @@
-// What kv.h promises, asked of the real etcd and of the simulator's stand-in alike.
+// What kv.h promises, asked of the real etcd and of the simulator's fake alike.
 #include <gtest/gtest.h>
 
 #include "sim/etcd/etcd.h"

@@ -7,8 +7,8 @@
 namespace shardkeep::net {
 namespace {
 
-constexpr Duration kLongestIdle = kMaxIdleLooks * kLookPeriod;
-constexpr Duration kLongestFragment = kMaxLooksAtOneFragment * kLookPeriod;
+constexpr Duration kLongestIdle = kMaxIdleChecks * kIdleCheckPeriod;
+constexpr Duration kLongestFragment = kMaxChecksAtOneFragment * kIdleCheckPeriod;
 
 class SlowCaller : public Rig {
  protected:
@@ -39,7 +39,7 @@ class SlowCaller : public Rig {
 TEST_F(SlowCaller, OneThatFallsSilentIsDismissed) {
   send(frame_);
   EXPECT_FALSE(is_dismissed_within(kLongestIdle));
-  EXPECT_TRUE(is_dismissed_within(kLookPeriod));
+  EXPECT_TRUE(is_dismissed_within(kIdleCheckPeriod));
   expect_hang_up();
 }
 
@@ -55,17 +55,17 @@ TEST_F(SlowCaller, TricklingAHeaderWinsNoTime) {
     send(frame_.substr(i, 1));
     EXPECT_FALSE(is_dismissed_within(kLongestIdle / 10));
   }
-  EXPECT_TRUE(is_dismissed_within(kLookPeriod));
+  EXPECT_TRUE(is_dismissed_within(kIdleCheckPeriod));
   expect_hang_up();
 }
 
 TEST_F(SlowCaller, TricklingAFragmentHoldsItsMemoryOnlyBriefly) {
   send(first_half_);
-  for (int i = 0; i < kMaxLooksAtOneFragment; ++i) {
-    EXPECT_FALSE(is_dismissed_within(kLookPeriod));
+  for (int i = 0; i < kMaxChecksAtOneFragment; ++i) {
+    EXPECT_FALSE(is_dismissed_within(kIdleCheckPeriod));
     send("x");
   }
-  EXPECT_TRUE(is_dismissed_within(kLookPeriod));
+  EXPECT_TRUE(is_dismissed_within(kIdleCheckPeriod));
   expect_hang_up();
   EXPECT_TRUE(echo.seen.empty());
 }
@@ -85,7 +85,7 @@ TEST_F(SlowCaller, OneThatTakesNoRepliesIsDismissed) {
     sent += peer_.offer(std::string_view(frame).substr(sent % frame.size()));
     return echo.seen.size() * kMiB >= kMaxQueuedReplyBytes;
   });
-  EXPECT_TRUE(is_dismissed_within(kLongestIdle + kLookPeriod));
+  EXPECT_TRUE(is_dismissed_within(kLongestIdle + kIdleCheckPeriod));
 }
 
 }  // namespace

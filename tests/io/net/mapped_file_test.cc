@@ -23,7 +23,7 @@ struct FileService : Service {
     close(descriptor);
   }
 
-  Bytes landing_for(const wire::Request&, size_t) override { return {}; }
+  Bytes receive_buffer_for(const wire::Request&, size_t) override { return {}; }
   void handle(const wire::Request& request, Bytes, Responder respond) override {
     respond({}, {memory.subspan(request.get().offset(), request.get().length())});
   }
@@ -41,16 +41,18 @@ class MappedFileTest : public Rig {
 
 TEST_F(MappedFileTest, RangesOfEverySizeArriveIntactAmongEachOther) {
   const auto serving = *loop.listen("127.0.0.1:0", file, {file.descriptor, file.memory});
-  std::deque<std::vector<std::byte>> landings;
+  std::deque<std::vector<std::byte>> receive_buffers;
   for (const size_t size : {kFileBytes, 1UL, 64 * kKiB, 64 * kKiB - 1, 3 * kMiB + 7, 256 * kKiB}) {
     wire::Request request = numbered(0);
     request.mutable_get()->set_offset(kFileBytes - size);
     request.mutable_get()->set_length(size);
-    start(at_port(serving->port()), request, {.landing = landings.emplace_back(size)});
+    start(at_port(serving->port()), request,
+          {.receive_buffer = receive_buffers.emplace_back(size)});
   }
-  for (size_t i = 0; i < landings.size(); ++i) {
+  for (size_t i = 0; i < receive_buffers.size(); ++i) {
     EXPECT_EQ(await(calls[i]).status(), wire::Reply::OK);
-    EXPECT_TRUE(std::ranges::equal(landings[i], file.memory.last(landings[i].size()))) << i;
+    EXPECT_TRUE(std::ranges::equal(receive_buffers[i], file.memory.last(receive_buffers[i].size())))
+        << i;
   }
 }
 
@@ -58,7 +60,8 @@ TEST_F(MappedFileTest, APayloadFromOtherMemoryIsCopiedAsEver) {
   const auto serving = *loop.listen("127.0.0.1:0", echo, {file.descriptor, file.memory});
   const auto sent = pattern(kMiB, 2);
   std::vector<std::byte> received(sent.size());
-  await(start(at_port(serving->port()), numbered(0), {.payload = sent, .landing = received}));
+  await(
+      start(at_port(serving->port()), numbered(0), {.payload = sent, .receive_buffer = received}));
   EXPECT_TRUE(received == sent);
 }
 

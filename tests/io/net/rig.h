@@ -31,7 +31,7 @@ inline wire::Request numbered(uint32_t number, wire::Priority priority = wire::P
 
 // Answers with the request's payload, and with its number in `free_bytes`.
 struct Echo : Service {
-  Bytes landing_for(const wire::Request&, size_t size) override {
+  Bytes receive_buffer_for(const wire::Request&, size_t size) override {
     return has_room ? pool.take(size) : Bytes{};
   }
   void handle(const wire::Request& request, Bytes payload, Responder respond) override {

@@ -14,9 +14,9 @@ TEST_F(Calls, PayloadsOfEverySizeComeBackExactly) {
   for (const size_t size : {size_t{0}, size_t{1}, kReadAheadBytes - 30, kReadAheadBytes,
                             256 * kKiB + 1, kMaxPayloadBytes}) {
     const auto sent = pattern(size, size);
-    std::vector<std::byte> landing(size);
-    EXPECT_EQ(ask(numbered(1), {sent, landing}).status(), wire::Reply::OK);
-    EXPECT_TRUE(landing == sent) << size;
+    std::vector<std::byte> receive_buffer(size);
+    EXPECT_EQ(ask(numbered(1), {sent, receive_buffer}).status(), wire::Reply::OK);
+    EXPECT_TRUE(receive_buffer == sent) << size;
   }
   EXPECT_EQ(count("net.dials"), 2);  // For requests with a payload, and without.
   EXPECT_GT(count("net.bytes_sent"), 2 * kMaxPayloadBytes);
@@ -34,24 +34,24 @@ TEST_F(Calls, EachGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
   Random random(5);
   const auto source = pattern(2 * kMiB);
   std::deque<std::vector<std::byte>> payloads;
-  std::deque<std::vector<std::byte>> landings;
+  std::deque<std::vector<std::byte>> receive_buffers;
   for (uint32_t i = 0; i < 1500; ++i) {
     const size_t size = random.below(size_t{2} << random.below(20));
     payloads.emplace_back(source.begin() + i, source.begin() + i + static_cast<long>(size));
     start(address, numbered(i, wire::Priority(random.below(9))),
-          {payloads.back(), landings.emplace_back(size)});
+          {payloads.back(), receive_buffers.emplace_back(size)});
     for (auto turns = random.below(3); turns > 0; --turns) run_one();
     const size_t victim = i - random.below(std::min(i + 1, 20U));
     if (random.below(2) == 0 && !calls[victim].reply) {
       calls[victim].pending.reset();
       payloads[victim] = std::vector<std::byte>();  // Freed, for the sanitizer to guard.
-      landings[victim] = std::vector<std::byte>();
+      receive_buffers[victim] = std::vector<std::byte>();
     }
   }
   for (uint32_t i = 0; i < calls.size(); ++i) {
     if (calls[i].pending == nullptr) continue;
     ASSERT_EQ(await(calls[i]).free_bytes(), i);
-    ASSERT_TRUE(landings[i] == payloads[i]);
+    ASSERT_TRUE(receive_buffers[i] == payloads[i]);
   }
   EXPECT_EQ(count("net.dials"), 3);
 }
@@ -71,26 +71,26 @@ TEST_F(Calls, OneThatIsCancelledBeforeItLeavesNeverArrives) {
   EXPECT_FALSE(calls.front().reply);
 }
 
-TEST_F(Calls, CancellingAHalfReceivedReplyLeavesTheLandingAlone) {
+TEST_F(Calls, CancellingAHalfReceivedReplyLeavesTheReceiveBufferAlone) {
   const auto sent = pattern(kMaxPayloadBytes);
-  std::vector<std::byte> landing(sent.size());
-  Call& call = start(address, numbered(1), {sent, landing});
-  run_until([&] { return landing[0] == sent[0] && landing[1] == sent[1]; });
+  std::vector<std::byte> receive_buffer(sent.size());
+  Call& call = start(address, numbered(1), {sent, receive_buffer});
+  run_until([&] { return receive_buffer[0] == sent[0] && receive_buffer[1] == sent[1]; });
   ASSERT_FALSE(call.reply);
   call.pending.reset();
-  const auto at_cancellation = landing;
+  const auto at_cancellation = receive_buffer;
   std::vector<std::byte> small(100);
   EXPECT_EQ(ask(numbered(2), {pattern(100), small}).free_bytes(), 2);  // On the same connection.
-  EXPECT_TRUE(landing == at_cancellation);
+  EXPECT_TRUE(receive_buffer == at_cancellation);
 }
 
 TEST_F(Calls, AReplyOfTheWrongSizeIsInvalidAndLandsNowhere) {
   const auto sent = pattern(100);
-  std::vector<std::byte> landing(99);
-  EXPECT_EQ(ask(numbered(1), {sent, landing}).status(), wire::Reply::INVALID);
-  EXPECT_EQ(landing, std::vector<std::byte>(99));
-  landing.resize(100);
-  EXPECT_EQ(ask(numbered(2), {sent, landing}).status(), wire::Reply::OK);
+  std::vector<std::byte> receive_buffer(99);
+  EXPECT_EQ(ask(numbered(1), {sent, receive_buffer}).status(), wire::Reply::INVALID);
+  EXPECT_EQ(receive_buffer, std::vector<std::byte>(99));
+  receive_buffer.resize(100);
+  EXPECT_EQ(ask(numbered(2), {sent, receive_buffer}).status(), wire::Reply::OK);
 }
 
 TEST_F(Calls, APayloadWithNowhereToLandIsSkipped) {

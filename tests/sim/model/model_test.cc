@@ -29,9 +29,9 @@ struct SessionModel : testing::Test {
     model.end(call);
     return call;
   }
-  bool reads(const Contents& contents) { return model.saw(model.begin_look(), holds(contents)); }
+  bool reads(const Contents& contents) { return model.saw(model.begin_read(), holds(contents)); }
   bool resumes_with(const Contents& contents) {
-    return model.resumed(model.begin_look(), holds(contents));
+    return model.resumed(model.begin_read(), holds(contents));
   }
 
   Model model;
@@ -42,7 +42,7 @@ struct SessionModel : testing::Test {
 };
 
 TEST_F(SessionModel, AReadMayBeOldOnlyIfItBeganBeforeTheAcknowledgement) {
-  const CallNumber early = model.begin_look();
+  const CallNumber early = model.begin_read();
   const CallNumber second = done(overwrite);
   EXPECT_FALSE(reads({first}));
   EXPECT_TRUE(reads({second}));
@@ -91,8 +91,8 @@ TEST_F(SessionModel, ADeposedOwnerIsAcknowledgedOnlyWhatItsSuccessorSaw) {
 }
 
 TEST_F(SessionModel, OfTwoRacingResumersEitherMayWinButNotBoth) {
-  const CallNumber b = model.begin_look();
-  const CallNumber c = model.begin_look();
+  const CallNumber b = model.begin_read();
+  const CallNumber c = model.begin_read();
   EXPECT_TRUE(model.resumed(b, holds({first})));
   EXPECT_TRUE(model.resumed(c, holds({first})));
   done({.kind = Kind::kAppend, .handle = b});
@@ -101,7 +101,7 @@ TEST_F(SessionModel, OfTwoRacingResumersEitherMayWinButNotBoth) {
 
 TEST_F(SessionModel, AnyOfFortyRacingResumersMayWin) {
   std::vector<CallNumber> resumers(40);
-  for (CallNumber& resumer : resumers) resumer = model.begin_look();
+  for (CallNumber& resumer : resumers) resumer = model.begin_read();
   for (const CallNumber resumer : resumers) {
     ASSERT_TRUE(model.resumed(resumer, holds({first})));
     model.end(resumer);
@@ -112,16 +112,16 @@ TEST_F(SessionModel, AnyOfFortyRacingResumersMayWin) {
 
 TEST_F(SessionModel, AReadSeesItsOwnersTimeOnlyIfItBeganInIt) {
   const auto resume = [&] {
-    const CallNumber call = model.begin_look();
+    const CallNumber call = model.begin_read();
     EXPECT_TRUE(model.resumed(call, holds({first})));
     model.end(call);
     return call;
   };
-  model.begin_look();  // Keeps the past from being forgotten.
+  model.begin_read();  // Keeps the past from being forgotten.
   const CallNumber b = resume();
-  const CallNumber early = model.begin_look();
+  const CallNumber early = model.begin_read();
   resume();
-  const CallNumber late = model.begin_look();
+  const CallNumber late = model.begin_read();
   resume();
   const auto owned_by_b = [b](const State& state) { return state.owner == b; };
   EXPECT_FALSE(model.saw(late, owned_by_b));
@@ -132,7 +132,7 @@ TEST_F(SessionModel, ALateRemovalCannotHitTheNextSessionOfThatName) {
   in_doubt({.kind = Kind::kRemove});
   done({.kind = Kind::kRemove});
   done({.kind = Kind::kCreate});
-  EXPECT_FALSE(model.saw(model.begin_look(), [](const State& state) { return !state.exists(); }));
+  EXPECT_FALSE(model.saw(model.begin_read(), [](const State& state) { return !state.exists(); }));
 }
 
 TEST_F(SessionModel, ABlockIsCriticalWhileItIsPinnedOrInTheWindow) {

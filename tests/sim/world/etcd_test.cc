@@ -1,4 +1,4 @@
-// The stand-in's faults. What it shares with the real etcd is in the catalog's contract suite.
+// The fake's faults. What it shares with the real etcd is in the catalog's contract suite.
 #include "sim/etcd/etcd.h"
 
 #include <gtest/gtest.h>

@@ -14,7 +14,7 @@ using wire::Reply;
 
 // Sends every payload back, and notes the numbers of the requests.
 struct Echo : Service {
-  Bytes landing_for(const wire::Request&, size_t size) override {
+  Bytes receive_buffer_for(const wire::Request&, size_t size) override {
     return has_room ? buffers.take(size) : Bytes{};
   }
   void handle(const wire::Request& request, Bytes payload, Responder respond) override {
@@ -43,22 +43,22 @@ struct VirtualTransport : testing::Test {
   Process& server = world.spawn("server");
   Process& client = world.spawn("client");
   std::vector<std::byte> payload = std::vector(1000, std::byte{7});
-  std::vector<std::byte> landing = std::vector(1000, std::byte{0});
+  std::vector<std::byte> receive_buffer = std::vector(1000, std::byte{0});
   std::vector<Pending> calls;
   std::vector<Reply::Status> statuses;
 };
 
 TEST_F(VirtualTransport, CarriesPayloadsBothWays) {
-  call({payload, landing});
+  call({payload, receive_buffer});
   EXPECT_TRUE(statuses.empty());
   world.run_for(1s);
   EXPECT_THAT(statuses, ElementsAre(Reply::OK));
-  EXPECT_EQ(landing, payload);
+  EXPECT_EQ(receive_buffer, payload);
 }
 
-TEST_F(VirtualTransport, AReplyThatDoesNotFillTheLandingIsInvalid) {
+TEST_F(VirtualTransport, AReplyThatDoesNotFillTheReceiveBufferIsInvalid) {
   echo.has_room = false;
-  call({payload, landing});
+  call({payload, receive_buffer});
   world.run_for(1s);
   EXPECT_THAT(statuses, ElementsAre(Reply::INVALID));
 }
@@ -72,12 +72,12 @@ TEST_F(VirtualTransport, DeliversEachRequestOnceInNoParticularOrder) {
 }
 
 TEST_F(VirtualTransport, ACancelledCallMayArriveButTouchesNothing) {
-  for (int i = 0; i < 20; ++i) call({payload, landing});
+  for (int i = 0; i < 20; ++i) call({payload, receive_buffer});
   calls.clear();
   world.run_for(1s);
   EXPECT_THAT(echo.served.size(), testing::AllOf(testing::Gt(0), testing::Lt(20)));
   EXPECT_TRUE(statuses.empty());
-  EXPECT_THAT(landing, Each(std::byte{0}));
+  EXPECT_THAT(receive_buffer, Each(std::byte{0}));
 }
 
 TEST_F(VirtualTransport, APausedServerIsSilentAndADeadOneUnreachable) {
@@ -123,7 +123,7 @@ TEST_F(VirtualTransport, AGateReleasesBreaksOrDropsChosenPackets) {
 
 TEST_F(VirtualTransport, ALimitedLinkQueuesAndSkipsWhatIsCancelled) {
   client.host().out.set_rate(1100);
-  for (int i = 0; i < 5; ++i) call({payload, landing});
+  for (int i = 0; i < 5; ++i) call({payload, receive_buffer});
   world.run_for(1500ms);
   EXPECT_EQ(echo.served.size(), 1);
   calls.clear();
