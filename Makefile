@@ -11,7 +11,7 @@
 #   make test-tsan   those with threads again, under ThreadSanitizer
 #   make test-fuzz   each fuzzer, briefly; `make fuzz RUNS=N` gives each N inputs
 #   make lint        clang-format, clang-tidy and ruff; `make format` mends the formatting
-#   make audit       not in `make test`: a real cluster fails, and is held to docs/guarantees.md
+#   make audit       not in `make test`: checks docs/concepts/guarantees.md on a failing cluster
 #   make docs        the documentation site, in build/site; a dead link or anchor fails it
 #   make install     into PREFIX
 #   make deb         build/shardkeep_*.deb

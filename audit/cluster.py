@@ -151,7 +151,7 @@ class Cluster:
             shutil.copyfile(copy, node.arena)
 
     def corrupt(self, node: Process) -> None:
-        """Flips bytes where docs/arena.md has the fragments, and a few in the table."""
+        """Flips bytes where docs/internals/arena.md has the fragments, and a few in the table."""
         self.record.note("fault", what="corrupt", to=[node.name])
         with open(node.arena, "r+b", buffering=0) as arena:
             size = arena.seek(0, os.SEEK_END)

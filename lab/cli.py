@@ -60,7 +60,7 @@ def _interrupt(*_):
 
 def _parser():
     parser = argparse.ArgumentParser(
-        prog="tools/lab", description="The fault lab: see docs/lab.md."
+        prog="tools/lab", description="The fault lab: see docs/testing/lab.md."
     )
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
 
@@ -93,9 +93,9 @@ def _parser():
     add("--out", metavar="DIR", required=True, help="for the joined records")
     help = "how long before their planned times the faults may have begun"
     add("--faults-early", metavar="TIME", default="0s", help=help)
-    help = "measure shardkeep, Redis Cluster and Mooncake Store in turn: see docs/peers.md"
+    help = "compare with Redis Cluster and Mooncake Store: see docs/testing/comparison.md"
     command("compare", comparison.compare, help, comparison.add_options)
-    help = "play the workloads of docs/performance.md, and print a line for each"
+    help = "play the workloads of docs/benchmarks.md, and print a line for each"
     command("figures", figures.play_all, help, figures.add_options)
     add = command("plot-machines", _plot_machines, "draw a storm against the number of machines")
     add("out", metavar="OUT.png")
@@ -123,7 +123,7 @@ def _run_options(add):
 
 
 def _sim_options(add):
-    add("--sim", action="store_true", help="in virtual time, with sizes for bytes: docs/scaling.md")
+    add("--sim", action="store_true", help="in virtual time: see docs/testing/lab.md")
     help = "with --sim; the outcome is the same (default: three quarters of the cores)"
     add("--threads", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4), help=help)
 

@@ -1,5 +1,5 @@
 # Prometheus rules for one cluster, scraped as the job "shardkeep". Each alert has a row in
-# docs/operations.md. "page" is worth waking someone for; "ticket" can wait for the morning.
+# docs/operating/monitoring.md. "page" should wake someone; "ticket" can wait for the morning.
 groups:
   - name: shardkeep
     rules:

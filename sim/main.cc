@@ -1,4 +1,4 @@
-// shardkeep-sim: runs the random campaign, or replays one seed. See docs/simulator.md.
+// shardkeep-sim: runs the random campaign, or replays one seed. See docs/testing/simulator.md.
 #include <fmt/core.h>
 #include <malloc.h>
 #include <sched.h>

@@ -1,5 +1,5 @@
 // shardkeep-catalogbench: seven real etcd members under the control traffic of a whole fleet, made
-// by the nodes' own catalog code. docs/scaling.md has the results.
+// by the nodes' own catalog code. journal/scaling-runs.md has the results.
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>

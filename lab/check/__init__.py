@@ -1,4 +1,4 @@
-"""Tests the record of a run against each promise. docs/history.md describes the record."""
+"""Tests the record of a run against each promise. docs/testing/history.md describes the record."""
 
 from collections import Counter
 from dataclasses import asdict

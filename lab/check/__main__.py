@@ -19,7 +19,7 @@ from .watch import Follower, inspect_all
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
-        prog="python3 -m lab.check", description="See docs/history.md."
+        prog="python3 -m lab.check", description="See docs/testing/history.md."
     )
     commands = parser.add_subparsers(dest="command", required=True)
 

@@ -1,4 +1,4 @@
-"""Reads the files of docs/history.md into calls, grouped by session name."""
+"""Reads the files of docs/testing/history.md into calls, grouped by session name."""
 
 import json
 import math

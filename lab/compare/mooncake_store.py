@@ -1,4 +1,4 @@
-"""Runs Mooncake Store over TCP with four replicas. docs/peers.md explains the settings."""
+"""Runs Mooncake Store over TCP with four replicas. See docs/testing/comparison.md."""
 
 import os
 import socket

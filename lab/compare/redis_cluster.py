@@ -1,6 +1,6 @@
 """Runs Redis Cluster with four copies of every key, in four racks.
 
-docs/peers.md explains the settings.
+docs/testing/comparison.md explains the settings.
 """
 
 import os

@@ -1,4 +1,4 @@
-// What a client process did, in the lines of docs/history.md that the lab's report reads. Blocks
+// A client's calls, in the lines of docs/testing/history.md that the lab's report reads. Blocks
 // have no contents here, so the checker cannot judge it.
 #pragma once
 

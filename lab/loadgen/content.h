@@ -1,5 +1,5 @@
 // What blocks hold. A content id stands for one write: the size and every byte follow from it, so
-// any process can check any block without having been told about it (docs/history.md).
+// any process can check any block without having been told about it (docs/testing/history.md).
 #pragma once
 
 #include <cstddef>

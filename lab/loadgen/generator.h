@@ -1,4 +1,4 @@
-// One client process of a real run. It executes the lab's commands, which docs/lab.md lists.
+// One client process of a real run. It executes the commands that docs/testing/lab.md lists.
 #pragma once
 
 #include <deque>

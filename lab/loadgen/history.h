@@ -1,4 +1,4 @@
-// One process's record of its calls and answers, in the format of docs/history.md.
+// One process's record of its calls and answers, in the format of docs/testing/history.md.
 #pragma once
 
 #include <boost/json/object.hpp>

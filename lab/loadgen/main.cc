@@ -41,7 +41,7 @@ int main(int argc, char** argv) {
   std::string history;
   uint32_t writer = 0;
   size_t buffer_bytes = 0;
-  CLI::App app("Makes, checks and records load, as ordered on the standard input (docs/lab.md).");
+  CLI::App app("Makes, checks and records load, as the standard input says (docs/testing/lab.md).");
   app.add_option("--history", history, "The file to record in")->required();
   app.add_option("--writer", writer, "A number that no other generator of the run has")
       ->required()

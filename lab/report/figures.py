@@ -1,4 +1,4 @@
-"""Plays the workloads of docs/performance.md with one seed, and prints one line for each.
+"""Plays the workloads of docs/benchmarks.md with one seed, and prints one line for each.
 
 It takes about 9 minutes, 32 idle cores and 90 GB of memory. Keys are those of the lab's report,
 shortened; a `!` marks a missed bound, and a/b is a time and its wire time. The whole reports,

@@ -1,4 +1,4 @@
-"""Makes the report that workloads/FORMAT.md defines. docs/lab.md settles what it leaves open."""
+"""Makes the report that workloads/FORMAT.md defines. docs/testing/lab.md has the details."""
 
 import collections
 import statistics

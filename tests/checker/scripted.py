@@ -1,4 +1,4 @@
-"""Writes the files of docs/history.md from a script. Every line comes a millisecond after the last."""
+"""Writes the files of docs/testing/history.md from a script. Its lines are a millisecond apart."""
 
 import json
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, step by step."""
+"""The procedures of docs/operating/, step by step."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-// Notes when each fragment comes to an arena and when it goes: arenas.jsonl in docs/history.md.
+// Notes when each fragment enters and leaves an arena: arenas.jsonl in docs/testing/history.md.
 #pragma once
 
 #include <string>

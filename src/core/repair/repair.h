@@ -1,4 +1,4 @@
-// All of repair in one node. docs/repair.md is the guide to this folder.
+// All of repair in one node. docs/internals/repair.md is the guide to this folder.
 #pragma once
 
 #include "core/repair/admin_service.h"

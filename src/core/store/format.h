@@ -1,4 +1,4 @@
-// The bytes of an arena, as docs/arena.md describes them: a label, then a table of entries that
+// The format of an arena (docs/internals/arena.md): a label, then a table of entries that
 // grows upwards, and fragments that grow downwards from the end.
 #pragma once
 

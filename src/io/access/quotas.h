@@ -1,4 +1,4 @@
-// What each tenant may keep on this node and in etcd: docs/security.md has the rules.
+// What each tenant may keep on this node and in etcd: docs/operating/security.md has the rules.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// Who may ask what. docs/security.md has the same as a table.
+// Who may ask what. docs/operating/security.md has the same as a table.
 #pragma once
 
 #include <string_view>

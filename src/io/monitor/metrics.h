@@ -1,4 +1,4 @@
-// One node's metrics, in Prometheus's text format. docs/operations.md lists them.
+// One node's metrics, in Prometheus's text format. docs/reference/metrics.md lists them.
 #pragma once
 
 #include <string>
