@@ -19,21 +19,39 @@ theme:
   palette: {primary: blue grey}
   features: [navigation.sections, navigation.footer, content.code.copy]
 
+extra_css: [site.css]
+
 markdown_extensions:
-  - def_list
   - pymdownx.highlight
   - pymdownx.superfences
-  - toc: {permalink: true, toc_depth: 2}
+  - toc: {permalink: true, toc_depth: 3}
 
 nav:
   - Home: index.md
+  - Getting started: getting-started.md
+  - Benchmarks: benchmarks.md
+  - limits.md
   - Concepts:
+      - concepts/sessions.md
+      - concepts/failures.md
       - concepts/guarantees.md
+      - concepts/glossary.md
   - Guides:
       - guides/python.md
+      - guides/langgraph.md
+      - guides/cpp.md
   - Operating:
       - operating/index.md
+      - operating/sizing.md
       - operating/security.md
+      - operating/monitoring.md
+      - operating/maintenance.md
+      - operating/incidents.md
+  - Reference:
+      - The program: reference/command-line.md
+      - reference/settings.md
+      - reference/metrics.md
+      - reference/errors.md
   - Internals:
       - internals/architecture.md
       - internals/protocol.md
@@ -42,10 +60,12 @@ nav:
       - internals/arena.md
       - internals/transport.md
   - Testing:
+      - testing/index.md
       - testing/simulator.md
       - testing/lab.md
       - testing/history.md
-      - testing/comparison.md
+      - testing/audit.md
+      - The comparison: testing/comparison.md
   - Project:
       - Design journal: repository/journal/README.md
       - Contributing: repository/CONTRIBUTING.md

@@ -1,7 +1,7 @@
 # The journal
 
 Why shardkeep is as it is: each decision, with the options that lost and their numbers. An entry's figures
-are those of the day when it was written; the release's are in [journal/performance-runs.md](performance-runs.md).
+are those of the day when it was written; [the benchmarks](../docs/benchmarks.md) have the current ones.
 
 ## The protocol
 
@@ -62,4 +62,11 @@ are those of the day when it was written; the release's are in [journal/performa
 - [checker](checker.md): checking histories without a search.
 - [lab](lab.md): shaped links that do not flatter.
 - [real-machines](real-machines.md): runs without a coordinator, and what 200 machines showed.
+- [documents](documents.md): a site whose links, examples and reference are tested.
 - [baseline](baseline.md): the first complete storm, against which later ones are measured.
+
+## Logs of runs
+
+- [performance-runs](performance-runs.md): the workloads on one machine, up to 0.1.0.
+- [comparison-runs](comparison-runs.md): beside Redis Cluster and Mooncake Store.
+- [scaling-runs](scaling-runs.md): up to 200 real machines, and 4,000 simulated nodes.

@@ -102,5 +102,5 @@ that such a write lands in a restored etcd. What follows from it is reasoned:
   that somebody waits for now trust a remembered value for only 3 s, as long as a call may take anyway.
 
 What remains: a seal that is still being tried, through a node that has seen no revision beyond the snapshot. A steward
-tries for 15 s, so [the procedure](../docs/operating/index.md#restoring-etcd) now leaves etcd down for a minute. It also has a frozen node
+tries for 15 s, so [the procedure](../docs/operating/incidents.md#restoring-etcd) now leaves etcd down for a minute. It also has a frozen node
 woken or killed first: one that slept right across the restore could otherwise carry out a seal that waited in its socket, if the token was not changed.

@@ -1,4 +1,4 @@
-# Performance
+# Runs of the workloads, up to 0.1.0
 
 With three racks silently dead and a node frozen, the slowest of a storm of resumes was ready to work
 in **1.07 to 1.31 times the wire time**: what its bytes need on an ideal network. The whole state took 0.95 to 1.26 times.
@@ -77,7 +77,7 @@ The bounds on resumes and on others' worst five seconds [pull against each other
 1.05 and 1.20 times the wire time, so with the faults that ratio is 1.02 and 1.01 times as large. The times themselves grow more, from 1,679
 and 1,343 ms to 2,312 and 1,993, because the wire time grows too: the dead hosts' sessions resume as well, 54 in place of 42.
 The third seed gave 1.14 with no fault, on the Xeon; across the two machines that makes **1.152**.
-Runs differ by as much as the bound allows, so this is not settled. [With TLS](../docs/operating/security.md#try-it) the storm is somewhat slower.
+Runs differ by as much as the bound allows, so this is not settled. [With TLS](handshakes.md) the storm is somewhat slower.
 
 ### Against the version before
 
@@ -230,7 +230,7 @@ flaps cost 0.97 of its bytes in traffic (at most 1.2), and one whose power flaps
 ## Against Redis Cluster and Mooncake Store
 
 Commit `8497e1f` on a shared 32-core Xeon, with `tools/lab compare --seeds 294028 625514 918011`, run a seed and a system at a time.
-[peers.md](../docs/testing/comparison.md) has every system's own figures and settings. At its worst seed, shardkeep resumed in 260 ms, wrote
+[The comparison](comparison-runs.md) has every system's own figures and settings. At its worst seed, shardkeep resumed in 260 ms, wrote
 6.1 GiB/s for 3.03 CPU s/GiB, and read 16.3 GiB/s for 1.13.
 
 | seed | 294028 | 625514 | 918011 | target | |
@@ -245,7 +245,7 @@ Commit `8497e1f` on a shared 32-core Xeon, with `tools/lab compare --seeds 29402
 | one client's cores | 3.27 | 3.20 | 3.01 | ≤ 4 | met |
 | idle node, % of a core | 0.50 | 0.40 | 0.60 | ≤ 1 | met |
 
-The release, on the same machine when it was busy, [missed both CPU targets and both rates](../docs/testing/comparison.md#the-release-on-a-busy-machine-misses-four).
+The release, on the same machine when it was busy, [missed both CPU targets and both rates](comparison-runs.md#the-release-on-a-busy-machine-misses-four).
 These also depend on the processor. **On an idle 32-core EPYC three are missed**: writes cost 0.62 to 0.67 of Redis's CPU, reads 1.19 to
 1.22, and one client reads its 8 GiB at 22 Gbit/s ([up from 17](stream-threads.md)).
 
@@ -253,4 +253,4 @@ These also depend on the processor. **On an idle 32-core EPYC three are missed**
 
 [Pieces against whole fragments](reading.md), [a window for each class](windows.md),
 [the code's width](code-width.md), [threads for a stream](stream-threads.md) and
-[zero-copy sends](zero-copy.md). [scaling.md](scaling-runs.md) has real machines and larger fleets.
+[zero-copy sends](zero-copy.md). [scaling-runs.md](scaling-runs.md) has real machines and larger fleets.

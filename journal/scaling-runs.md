@@ -1,11 +1,11 @@
-# Scaling
+# Runs at scale, up to 0.1.0
 
 ## Real machines (measured)
 
 Virtual machines of one core and 4 GiB, one rack each, about 2 ms apart. Their network runs through
 tunnels that use that core, and processors may differ by a factor of two, so compare sizes and not
 absolute times. Each machine ran a node and its share of the clients; seven also ran etcd. The workloads
-are in `workloads/scale/`, and [lab.md](../docs/testing/lab.md#real-machines) says how to run them. The runs are of `a8fad8d`, on one set of
+are in `workloads/scale/`, and [the lab](../docs/testing/lab.md#real-machines) says how to run them. The runs are of `a8fad8d`, on one set of
 machines, where the smaller clusters ran side by side. Three ran first, at `8ead4d5`, on another set that proved slower.
 
 In the storm, three machines are cut off and then lose power, a fourth has its node paused for 20 s, and
@@ -102,7 +102,7 @@ event, which takes the etcd leader.
 | others' read p99 before, and from the first flap until repair ends, ms | 6, 38 | **8, 39** | 5, 25 |
 | repair ends after the power event, s | 11.9 | 12.1 | **12.5** |
 
-The 23 blocks were of one session, and beyond what bulk blocks bear: [the odds](#the-chance-of-loss-calculated) are
+The 23 blocks were of one session, and beyond what bulk blocks bear: [the odds](../docs/operating/sizing.md#the-chance-of-loss) are
 one such session in three runs. In each run the nodes made 4,349 verdicts that a node was down, exactly
 one for each failure and each node that could witness it. The preload needs about 12 cores
 ([journal](real-machines.md)).
@@ -212,7 +212,7 @@ opened or accepted 5,500 (at most 6,700); the model never closes an idle one.
 
 ### How well the model agrees
 
-`tools/lab run workloads/W.toml --seed N`, with and without `--sim`: measured (the runs of [performance.md](performance-runs.md)) / simulated
+`tools/lab run workloads/W.toml --seed N`, with and without `--sim`: measured (the runs of [performance-runs.md](performance-runs.md)) / simulated
 (at `92c0a66`), in ms. Bold is more than 25% off.
 
 | workload, seed | resume p99 | whole state p99 | repair, s | read p99 before | during | worst 5 s | append p99 during |
@@ -226,38 +226,6 @@ opened or accepted 5,500 (at most 6,700); the model never closes an idle one.
 Resumes agree within 10%. **Repair takes 29 to 83% longer in the model**, which misses the aim of 25%, and is further off than before the model had
 slow start; why was not looked into. What other sessions feel of a failure is up to 40% too low in it, perhaps because it drops no packets; so
 distrust the fleet's read ratios most. Nothing is calibrated at 25 Gbit/s.
-
-## Sizing a cluster (reasoned)
-
-- **Racks.** 14 for the full code, 17 to keep it after losing three, and 19 for [the fastest storms](first-write.md). Fewer [work, with more
-  memory](../docs/operating/index.md) for a byte.
-- **Memory.** Take 1.3 times the live bytes at 14% critical (1.25 for bulk, 1.5 for critical). Multiply
-  by racks / (racks - 3) so that repair has room, by 1.07 for imbalance, and by 1.07 for the arena's
-  reserves. On 200 racks that is 1.5 bytes for each live byte, and on 24 it is 1.7.
-- **Links.** A resume takes its critical bytes over the lesser of its host's link and its share of the
-  uplink. A rack that takes 20 resumes at once on 250 Gbit/s gives each half of a 25 Gbit/s link.
-- **etcd.** Seven members in seven racks, with cores of their own. Three lost racks touch about
-  45 / racks of all sessions, at three writes each; divide by etcd's rate for the least time that repair takes.
-  Its pace assumes about 15 sessions a node and 200 racks. With many more sessions a node, or a large
-  fleet in few racks, the same burst is tighter than was tested.
-
-## The chance of loss (calculated)
-
-A session keeps one set of racks. Its bulk blocks are lost if three of their ten fail before repair,
-and its critical blocks if five of their twelve do. This is the share of sessions that one event hurts,
-with racks failing at random and no zones:
-
-| racks | any 2 fail | 3 fail: bulk | 5 fail: bulk | 5 fail: critical |
-|---|---|---|---|---|
-| 14 | 0 | 33% | 91% | 40% |
-| 24 | 0 | 5.9% | 33% | 1.9% |
-| 50 | 0 | 0.61% | 4.8% | 0.037% |
-| 100 | 0 | 0.074% | 0.66% | 0.0011% |
-| 200 | 0 | 0.0091% | 0.087% | 0.00003% |
-
-Racks that fail together because they share a power feed should carry one `zone` label: given enough
-zones, the loss of one then costs nothing. Eight are enough. With seven, one zone also holds an extent's fifteenth slot,
-which gets a bulk fragment only when five other slots are out.
 
 ## At 40,000 nodes (on paper)
 

@@ -1,7 +1,11 @@
+import doctest
+import os
 import re
 import subprocess
 import sys
 from pathlib import Path
+
+import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -10,6 +14,33 @@ def test_the_example_in_the_readme_prints_what_it_says(script):
     source = re.search(r"```python\n(.*?)```", (ROOT / "README.md").read_text(), re.DOTALL)[1]
     promised = re.findall(r"print\(.*\)  +# (.*)", source)
     assert script(source).splitlines() == promised != []
+
+
+def test_every_step_of_the_tutorial_prints_what_it_says(tmp_path):
+    page = (ROOT / "docs/getting-started.md").read_text()
+    for name, source in re.findall(r'```python title="(.*?)"\n(.*?)```', page, re.DOTALL):
+        (tmp_path / name).write_text(source)
+    transcript = "".join(re.findall(r"```console\n(.*?)```", page, re.DOTALL))
+    steps = [step.split("\n", 1) for step in re.split(r"^\$ ", transcript, flags=re.MULTILINE)[1:]]
+    assert steps
+    env = {"HOME": str(tmp_path), "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    options = {"shell": True, "env": env, "cwd": tmp_path, "text": True, "timeout": 300}
+    loosely = doctest.ELLIPSIS | doctest.NORMALIZE_WHITESPACE
+    try:
+        for command, promised in steps:
+            output = subprocess.check_output(command, stderr=subprocess.STDOUT, **options)
+            assert doctest.OutputChecker().check_output(promised, output, loosely), output
+    finally:
+        subprocess.run("shardkeep down", check=False, **options)
+
+
+@pytest.mark.parametrize("guide", ["python.md", "langgraph.md"])
+def test_the_examples_of_a_guide_run(guide, script, own_cluster, monkeypatch):
+    page = (ROOT / "docs/guides" / guide).read_text()
+    blocks = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
+    assert blocks
+    monkeypatch.setenv("SHARDKEEP_SEEDS", own_cluster.seeds)
+    script("\n".join(blocks))
 
 
 def test_the_langgraph_example_repeats_no_step():

@@ -22,7 +22,7 @@ def log_of(node):
 def test_the_alert_rules_fire_when_they_should_and_each_has_its_advice(shell):
     promtool("test", "rules", shell.root / "tests/cli/alerts_test.yml")
     alerts = re.findall(r"alert: Shardkeep(\w+)", (shell.root / "packaging/alerts.yml").read_text())
-    advice = (shell.root / "docs/operating/index.md").read_text()
+    advice = (shell.root / "docs/operating/monitoring.md").read_text()
     assert [alert for alert in alerts if f"`{alert}`" not in advice] == []
 
 
