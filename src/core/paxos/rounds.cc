@@ -4,14 +4,12 @@
 #include <vector>
 
 #include "core/paxos/mark.h"
+#include "core/paxos/tuning.h"
 
 namespace shardkeep {
 namespace {
 
 using Outcome = Tally::Outcome;
-
-// This is shorter than a read waits for a silent holder, so confirming never delays a read further.
-constexpr Duration kAskTheRestAfter = 4ms;
 
 wire::SlotRef& slot_field(wire::Request& request) {
   if (request.has_promise()) return *request.mutable_promise()->mutable_slot();

@@ -6,22 +6,11 @@
 
 #include "base/backoff.h"
 #include "base/check.h"
+#include "core/session/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr size_t kMaxLearnedGateways = 32;
-constexpr size_t kMaxAttemptsOut = 8;
-// If a cold client's first seed is silent. Thousands resume at once, so it does not begin with
-// more.
-constexpr int kColdAttempts = 3;
-// A gateway that answers pings and nothing else most likely waits for a busy etcd, as all would.
-constexpr Duration kSlowAfter = 1s;
-// One gateway may have old keys, or a clock that is ahead.
-constexpr int kDenialsBelieved = 3;
-constexpr Backoff kBackoff{.first = 10ms, .longest = 500ms, .growth_percent = 150};
-constexpr Duration kAskForACopyAfter = 1s;
 
 bool is_definite(const wire::Reply& reply) {
   if (reply.has_view() && !is_well_formed(reply.view().manifest())) return false;
@@ -76,7 +65,7 @@ class CatalogClient::HedgedRequest : public Operation {
   void ask_more() {
     const Time now = clock_.now();
     const size_t most =
-        is_cheap() ? std::min<size_t>(kColdAttempts, catalog_client_.gateways_.size()) : 1;
+        is_cheap() ? std::min<size_t>(kColdGatewayAttempts, catalog_client_.gateways_.size()) : 1;
     for (size_t i = 0; i < most; ++i) {
       const size_t gateway = next_gateway(now);
       ask(gateway, now);
@@ -86,7 +75,7 @@ class CatalogClient::HedgedRequest : public Operation {
 
   void ask(size_t gateway, Time now) {
     ++asked_;
-    if (attempts_.size() == kMaxAttemptsOut) attempts_.pop_front();
+    if (attempts_.size() == kMaxGatewayAttempts) attempts_.pop_front();
     const auto attempt = attempts_.insert(attempts_.end(), {gateway, now, nullptr});
     peer(gateway).ping();  // Tells a dead gateway from one that waits for etcd.
     attempt->call = peer(gateway).call(
@@ -96,7 +85,8 @@ class CatalogClient::HedgedRequest : public Operation {
   void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
     // Whoever gets as far as waiting for etcd has accepted the token.
     if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
-    const bool doubted = reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBelieved;
+    const bool doubted =
+        reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBeforeFailure;
     if (doubted || !is_definite(reply)) {
       if (!reply.detail().empty()) {
         catalog_client_.last_failure_ = {reply.detail(), request_.body_case(), clock_.now()};
@@ -119,7 +109,7 @@ class CatalogClient::HedgedRequest : public Operation {
     for (const Attempt& attempt : attempts_) {
       const Standing standing = peer(attempt.gateway).standing(now);
       if (standing == Standing::kSilent || (is_cheap() && standing == Standing::kUntried)) continue;
-      if (now - attempt.sent < kSlowAfter * std::ssize(attempts_)) return false;
+      if (now - attempt.sent < kGatewaySlowAfter * std::ssize(attempts_)) return false;
       any_alive = true;
     }
     return !any_alive || is_cheap() || may_try_a_quicker_one(now);
@@ -135,12 +125,12 @@ class CatalogClient::HedgedRequest : public Operation {
       return true;
     }
     if (now < catalog_client_.next_trial_at_) return false;
-    catalog_client_.next_trial_at_ = now + kSlowAfter;
+    catalog_client_.next_trial_at_ = now + kGatewaySlowAfter;
     return true;
   }
 
   void set_timer() {
-    timer_ = clock_.after(kBackoff.delay(hedges_), [this] {
+    timer_ = clock_.after(kGatewayHedgeBackoff.delay(hedges_), [this] {
       if (needs_another(clock_.now())) {
         catalog_client_.peers_.runtime().counters.add("directory.hedges");
         ++hedges_;
@@ -180,7 +170,7 @@ class CatalogClient::Refresh : public Operation {
   // Later each time, as the majority may only be busy.
   void ask_for_a_copy_later() {
     Runtime& runtime = catalog_client_.peers_.runtime();
-    copy_ = runtime.clock.after(runtime.random.around(++copies_ * kAskForACopyAfter), [this] {
+    copy_ = runtime.clock.after(runtime.random.around(++copies_ * kStaleManifestReadAfter), [this] {
       copy_ = catalog_client_.reload(known_, Freshness::kMaybeStale, [this](auto view) {
         if (!view || view->revision() <= seen_revision_) return ask_for_a_copy_later();
         catalog_client_.peers_.runtime().counters.add("directory.made_do_with_a_copy");

@@ -2,12 +2,10 @@
 
 #include <memory>
 
+#include "core/session/tuning.h"
+
 namespace shardkeep {
 namespace {
-
-constexpr Duration kFirstTick = 10ms;
-constexpr Duration kSlowestTick = 200ms;
-constexpr Duration kSuspectManifestAfter = 50ms;
 
 class FillGaps : public Operation {
  public:
@@ -34,11 +32,11 @@ class FillGaps : public Operation {
   // Time is counted in ticks, so a pause of this process does not pass for the slots' silence.
   void ask() {
     lister_.ask_for_gaps();
-    const Duration tick = std::min(kFirstTick + waited_, kSlowestTick);
+    const Duration tick = std::min(kFirstGapPoll + waited_, kSlowestGapPoll);
     timer_ = context_.runtime.clock.after(tick, [this, tick] {
       // While the catalog does not answer either, it may be we who are cut off.
       if (!reload_) waited_ += tick;
-      const bool first_lookup = !looked_up_ && waited_ >= kSuspectManifestAfter;
+      const bool first_lookup = !looked_up_ && waited_ >= kReloadManifestAfter;
       if (!reload_ && (first_lookup || waited_ >= kSilenceBeforeLost)) reload();
       ask();
     });

@@ -1,15 +1,10 @@
 #include "core/session/compactor.h"
 
 #include "core/paxos/mark.h"
+#include "core/session/tuning.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr uint32_t kRoundsPerExtent = 8;
-constexpr size_t kSparseBelowOneIn = 4;
-constexpr size_t kOverdueFactor = 2;
-// A batch is given up after this long, since the caller's writes are waiting behind it.
-constexpr Duration kLongestHold = 250ms;
 
 Change move_of(const Block& block, LogPlace place) {
   return {.kind = Change::Kind::kMove,
@@ -39,12 +34,12 @@ void Compactor::catch_up() {
     busy_ = true;
     return drop(unused);
   }
-  const std::optional<uint64_t> victim = choose_victim(usage, kOverdueFactor);
+  const std::optional<uint64_t> victim = choose_victim(usage, kCompactionOverdueFactor);
   if (!victim) return;
   context_.runtime.counters.add("compaction.batches_before_writes");
   busy_ = true;
   writer_.hold_callers(true);
-  step_ = context_.runtime.clock.after(kLongestHold, [this] { end_catching_up(); });
+  step_ = context_.runtime.clock.after(kCompactionHoldTimeout, [this] { end_catching_up(); });
   size_t records = 0;
   size_t bytes = 0;
   const Limits& limits = context_.limits;
@@ -83,7 +78,7 @@ void Compactor::on_progress() {
   last_size_ = log_.table().size();
   const bool due =
       truncated || stalled_ || end.position != last_round_.position ||
-      end.number > last_round_.number + context_.limits.extent_records / kRoundsPerExtent;
+      end.number > last_round_.number + context_.limits.extent_records / kCompactionChecksPerExtent;
   if (busy_ || !due) return;
   last_round_ = end;
   stalled_ = false;

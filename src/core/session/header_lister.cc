@@ -3,13 +3,9 @@
 #include <memory>
 
 #include "core/paxos/mark.h"
+#include "core/session/tuning.h"
 
 namespace shardkeep {
-namespace {
-
-constexpr Duration kAskAgainAfter = 2s;
-
-}  // namespace
 
 class HeaderLister::Watch : public Operation {
  public:
@@ -58,7 +54,7 @@ void HeaderLister::ask(const wire::SessionView& view, const wire::Extent& extent
   for (const Source& source : sources_of(view, extent)) {
     const Key key(id, source.slot, source.address);
     const auto out = requests_.find(key);
-    if (out == requests_.end() || now - out->second.sent > kAskAgainAfter) {
+    if (out == requests_.end() || now - out->second.sent > kResendListingAfter) {
       ask(key, log_.first_unseen(id));
     }
   }

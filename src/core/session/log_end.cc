@@ -6,14 +6,11 @@
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
+#include "core/session/tuning.h"
 #include "core/stripe/sources.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr Duration kFirstRoundTimeout = 250ms;
-constexpr Duration kLongestRoundTimeout = 4s;
-constexpr Backoff kBackoff{.first = 4ms, .longest = 500ms};
 
 using Kind = Intent::Kind;
 using Outcome = Tally::Outcome;
@@ -256,7 +253,7 @@ class FindLogEnd : public Operation {
   }
 
   void after_backoff(std::function<void()> then) {
-    const Duration delay = context_.runtime.random.around(kBackoff.delay(retries_++));
+    const Duration delay = context_.runtime.random.around(kRoundBackoff.delay(retries_++));
     step_ = context_.runtime.clock.after(delay, std::move(then));
   }
 

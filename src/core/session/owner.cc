@@ -2,16 +2,9 @@
 
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
+#include "core/session/tuning.h"
 
 namespace shardkeep {
-namespace {
-
-constexpr Duration kRoundTimeout = 2s;
-constexpr Duration kRetryAfter = 100ms;
-// How long to look for another's closed mark on a majority before taking a ballot to decide it.
-constexpr Duration kFollowTimeout = 250ms;
-
-}  // namespace
 
 Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
     : context_(context),
@@ -50,7 +43,7 @@ Pending Owner::send_mark(std::function<void()> on_chosen) {
     listener_.on_chosen(std::move(truncated));
   };
   const auto round = precedes(log_.mark(), proposed_) ? accept_round : confirm_round;
-  return round(*slots_, proposed_, kRoundTimeout, std::move(on_tally));
+  return round(*slots_, proposed_, kCommitRoundTimeout, std::move(on_tally));
 }
 
 void Owner::roll(const wire::Successor& successor) {
@@ -68,7 +61,7 @@ void Owner::roll(const wire::Successor& successor) {
 void Owner::find_final_mark() {
   context_.runtime.counters.add("owner.rolls_followed");
   interrupt();
-  step_ = peek_round(*slots_, kFollowTimeout, [this](const Tally& tally) {
+  step_ = peek_round(*slots_, kFollowRollTimeout, [this](const Tally& tally) {
     const bool is_final = tally.outcome == Tally::Outcome::kMajority &&
                           tally.holding_highest >= majority_of(slots_->extent()) &&
                           !tally.closed_before_restore && tally.highest.has_successor();
@@ -91,7 +84,7 @@ void Owner::seal() {
     }
     if (view.is(ErrorCode::kNotFound)) return fence(fenced_error());
     if (view.is(ErrorCode::kLost) || view.is(ErrorCode::kDenied)) return fence(view.error());
-    seal_ = context_.runtime.clock.after(kRetryAfter, [this] { seal(); });
+    seal_ = context_.runtime.clock.after(kSealRetryDelay, [this] { seal(); });
   });
 }
 

@@ -2,14 +2,11 @@
 
 #include <map>
 
+#include "core/session/tuning.h"
 #include "core/stripe/sources.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr int kMaxRecordsPerMessage = 512;  // A node frees them all in one event.
-constexpr size_t kMaxWaitingRecords = 8;
-constexpr Duration kPause = 25ms;
 
 // Every slot is told, since a hedged write may have landed on one that never said so.
 void tell_all(Peers& peers, const Log& log, ExtentId id, wire::Request& request) {
@@ -28,7 +25,7 @@ void release_superseded(Peers& peers, const Log& log, const std::vector<Version>
   for (const Version& version : versions) {
     wire::Request& request = requests[version.extent];
     *request.mutable_release()->add_superseded() = record_ref(version.record());
-    if (request.release().superseded_size() == kMaxRecordsPerMessage) {
+    if (request.release().superseded_size() == kMaxRecordsPerRelease) {
       tell_all(peers, log, version.extent, request);
       requests.erase(version.extent);
     }
@@ -40,14 +37,14 @@ void release_superseded(Peers& peers, const Log& log, const std::vector<Version>
 
 void Releaser::release(const std::vector<Version>& versions) {
   waiting_.insert(waiting_.end(), versions.begin(), versions.end());
-  if (!pause_ || waiting_.size() >= kMaxWaitingRecords) flush();
+  if (!pause_ || waiting_.size() >= kReleaseBatchRecords) flush();
 }
 
 void Releaser::flush() {
   pause_ = nullptr;
   if (waiting_.empty()) return;
   release_superseded(peers_, log_, std::exchange(waiting_, {}));
-  pause_ = peers_.runtime().clock.after(kPause, [this] { flush(); });
+  pause_ = peers_.runtime().clock.after(kReleaseBatchDelay, [this] { flush(); });
 }
 
 void release_abandoned(Peers& peers, const Log& log, ExtentId extent, RecordId record) {

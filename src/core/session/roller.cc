@@ -2,17 +2,9 @@
 
 #include "core/catalog/fleet_pace.h"
 #include "core/paxos/mark.h"
+#include "core/session/tuning.h"
 
 namespace shardkeep {
-namespace {
-
-// Spread out, because a power event makes slots of thousands of sessions bad at the same instant.
-constexpr Duration kMeanSilenceBeforeRoll = 3s;
-constexpr Duration kPauseWhenStuck = 100ms;
-constexpr Duration kPauseAfterFailure = 2s;
-constexpr Duration kLongestDrain = 200ms;
-
-}  // namespace
 
 Roller::Roller(Context& context, const Log& log, Owner& owner, std::function<void(Error)> on_full)
     : context_(context),
@@ -42,8 +34,8 @@ void Roller::on_open() {
 bool Roller::is_due() const {
   const Limits& limits = context_.limits;
   const Time now = context_.runtime.clock.now();
-  if (stuck_) return last_prepared_ < now - kPauseWhenStuck;
-  if (last_prepared_ >= now - kPauseAfterFailure) return false;
+  if (stuck_) return last_prepared_ < now - kStuckRollRetryDelay;
+  if (last_prepared_ >= now - kRollRetryDelay) return false;
   return extent_bytes_ >= limits.extent_bytes ||
          length_of(owner_.proposed()) >= limits.extent_records ||
          owner_.slots().unfit(bad_after_).any();
@@ -107,7 +99,7 @@ void Roller::on_prepared(Result<SuccessorSearch> result) {
   if (!result) return;
   if (result->moved_on) return owner_.retake();
   next_ = std::move(result->successor);
-  step_ = context_.runtime.clock.after(stuck_ || drained_ ? Duration{} : kLongestDrain,
+  step_ = context_.runtime.clock.after(stuck_ || drained_ ? Duration{} : kRollDrainTimeout,
                                        [this] { roll(); });
 }
 

@@ -2,13 +2,10 @@
 
 #include <fmt/core.h>
 
+#include "core/session/tuning.h"
+
 namespace shardkeep {
 namespace {
-
-constexpr Duration kRetryAfter = 20ms;
-// Enough for a cluster that has only just started, or that has just lost racks, to count them
-// again.
-constexpr Duration kTooFewRacksTimeout = 3s;
 
 // A call that is a chain of steps under one deadline.
 template <typename T>
@@ -77,7 +74,7 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
     manifest_.set_id(raw(context_.runtime.random.id<SessionId>()));
     step_ = context_.catalog_client.prepare(manifest_, {}, [this](Result<Preparation> result) {
       if (result.is(ErrorCode::kUnavailable) && context_.runtime.clock.now() < give_up_on_racks_) {
-        return retry(10 * kRetryAfter);
+        return retry(10 * kCreateRetryDelay);
       }
       if (!result) return end(result.error());
       if (result->prepared) return publish(*result->prepared);
@@ -103,7 +100,7 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
       }
       if (raced) {
         no_longer_in_doubt();
-        return retry(kRetryAfter);
+        return retry(kCreateRetryDelay);
       }
       if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
       auto handle = std::make_unique<Handle>(context_);

@@ -2,16 +2,9 @@
 
 #include <memory>
 
+#include "core/session/tuning.h"
+
 namespace shardkeep {
-
-namespace {
-
-// Confirming for every block would add a round trip to each.
-constexpr Duration kConfirmEvery = 1s;
-// A block keeps its room until it is skipped, and the link must not run dry meanwhile.
-constexpr size_t kReadsPerReadyBlock = 4;
-
-}  // namespace
 
 class Stream::Next : public Operation {
  public:
@@ -44,7 +37,7 @@ void Stream::choose() {
 Pending Stream::next(Callback<std::optional<Block>> done) {
   waiter_ = std::move(done);
   const Time now = context_.runtime.clock.now();
-  if (!error_ && (!confirm_ || (confirmed_ && now - confirmed_at_ > kConfirmEvery))) {
+  if (!error_ && (!confirm_ || (confirmed_ && now - confirmed_at_ > kStreamConfirmPeriod))) {
     confirmed_ = false;
     confirm_ = reader_.confirm([this](const Status& status) {
       if (!status) return fail(status.error());

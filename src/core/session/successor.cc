@@ -4,11 +4,10 @@
 
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
+#include "core/session/tuning.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr Duration kCheckTimeout = 1s;
 
 // A successor may have been reserved long ago, and a roll to nodes that have failed since would
 // lose the session. So its slots are asked first, which also opens the connections that writes will
@@ -33,7 +32,7 @@ class FindSuccessor : public Operation {
     *entered.mutable_manifest()->add_extents() = successor.extent();
     *entered.mutable_contacts() = successor.contacts();
     slots_ = std::make_unique<Slots>(context_.peers, entered);
-    step_ = fitness_round(*slots_, kCheckTimeout, [this, successor](const Tally& tally) {
+    step_ = fitness_round(*slots_, kSuccessorCheckTimeout, [this, successor](const Tally& tally) {
       if (tally.outcome == Tally::Outcome::kMajority) return end(SuccessorSearch{successor});
       context_.runtime.counters.add("roll.successors_passed_over");
       for (const NodeId node : slots_->to_avoid()) banned_.avoid.push_back(node);

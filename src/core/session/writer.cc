@@ -3,13 +3,11 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/session/tuning.h"
 #include "core/stripe/scatter.h"
 
 namespace shardkeep {
 namespace {
-
-// A roll sends the record all over again, so it is not worth it for a queue that has just built up.
-constexpr Duration kSilenceBeforeStuck = 150ms;
 
 Spread spread_of(const Plan& plan, const wire::Code& code) {
   return plan.stored_as_critical ? critical_spread(code) : bulk_spread(code);

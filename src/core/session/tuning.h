@@ -1,0 +1,115 @@
+// The timeouts and thresholds of a client's sessions. They affect latency and load, never safety.
+// The size limits that a test may override are in `Limits` (context.h).
+#pragma once
+
+#include "base/backoff.h"
+#include "base/runtime.h"
+
+namespace shardkeep {
+
+// Requests to gateways (catalog_client.cc).
+
+// How many gateways a client remembers beyond its seeds, so that it outlives all of them.
+inline constexpr size_t kMaxLearnedGateways = 32;
+// The attempts of one request that may be in flight. A further one cancels the oldest.
+inline constexpr size_t kMaxGatewayAttempts = 8;
+// How many more gateways a new client asks together if its first seed is silent. It starts with
+// only one, because thousands of clients resume at the same moment.
+inline constexpr int kColdGatewayAttempts = 3;
+// How long to wait, for each attempt in flight, for a gateway that answers pings but not the
+// request. It is probably waiting for a busy etcd, and any other gateway would wait too.
+inline constexpr Duration kGatewaySlowAfter = 1s;
+// A request fails as denied only after this many denials, because a single gateway may have old
+// keys or a clock that is ahead.
+inline constexpr int kDenialsBeforeFailure = 3;
+// When to check whether a request needs another gateway. The first check comes early, so that a
+// dead seed delays a resume very little.
+inline constexpr Backoff kGatewayHedgeBackoff{
+    .first = 10ms, .longest = 500ms, .growth_percent = 150};
+// A manifest read that etcd's majority has not answered by then also asks for a possibly stale
+// copy. The delay grows by this much each time, because the majority may only be busy.
+inline constexpr Duration kStaleManifestReadAfter = 1s;
+
+// Creating a session (sessions.cc).
+
+// The pause before creating again after losing a race for the name. The pause is ten times as long
+// while there are too few racks.
+inline constexpr Duration kCreateRetryDelay = 20ms;
+// How long to retry while there are too few racks. A cluster that has just started, or has just
+// lost racks, needs this long to count them again.
+inline constexpr Duration kTooFewRacksTimeout = 3s;
+
+// Finding the end of the log, and reading its headers (log_end.cc, catch_up.cc, header_lister.cc).
+
+// The timeout of a Paxos round. It doubles whenever no majority answers, so that a lost message is
+// retried soon and a slow network still succeeds.
+inline constexpr Duration kFirstRoundTimeout = 250ms;
+inline constexpr Duration kLongestRoundTimeout = 4s;
+// The pause between rounds. It is jittered, so that competing proposers stop preempting each other.
+inline constexpr Backoff kRoundBackoff{.first = 4ms, .longest = 500ms};
+// How often missing headers are requested. The interval grows with the time already waited, because
+// a gap that outlasts the first few requests is waiting for a silent node.
+inline constexpr Duration kFirstGapPoll = 10ms;
+inline constexpr Duration kSlowestGapPoll = 200ms;
+// A gap that lasts this long reloads the manifest, because repair may have moved the slots.
+inline constexpr Duration kReloadManifestAfter = 50ms;
+// A listing that is unanswered for this long is sent again, in case its connection has stalled.
+inline constexpr Duration kResendListingAfter = 2s;
+
+// Writing (owner.cc, writer.cc, release.cc).
+
+// The timeout of the round that commits the owner's mark. It is long, because the round may queue
+// behind the fragments that it commits.
+inline constexpr Duration kCommitRoundTimeout = 2s;
+// How long an owner looks for another proposer's closed mark on a majority, before it takes a
+// ballot to decide the mark itself.
+inline constexpr Duration kFollowRollTimeout = 250ms;
+// The pause before asking again to have a roll recorded in etcd, which may be electing a leader.
+inline constexpr Duration kSealRetryDelay = 100ms;
+// The least time that slots must be silent before a write counts as stuck and forces a roll. A roll
+// sends the record again, which is not worth it for a queue that has only just built up.
+inline constexpr Duration kSilenceBeforeStuck = 150ms;
+// The most records that one release message names, because a node frees them all in one event.
+inline constexpr int kMaxRecordsPerRelease = 512;
+// Superseded records are released in batches, to save a message to every slot for each write. A
+// batch is sent once it has this many records, or this long after the previous batch.
+inline constexpr size_t kReleaseBatchRecords = 8;
+inline constexpr Duration kReleaseBatchDelay = 25ms;
+
+// Rolling to a new extent (roller.cc, successor.cc).
+
+// How long a slot may be silent before the writer rolls away from it. Each session draws its own
+// delay around this mean, because a power event silences slots of thousands of sessions at once.
+inline constexpr Duration kMeanSilenceBeforeRoll = 3s;
+// The least time between two requests for a successor, which limits the load on etcd. It is much
+// shorter while writes are stuck, because the caller is then waiting.
+inline constexpr Duration kRollRetryDelay = 2s;
+inline constexpr Duration kStuckRollRetryDelay = 100ms;
+// How long a roll waits for the writes in flight, which it would otherwise have to send again.
+inline constexpr Duration kRollDrainTimeout = 200ms;
+// How long the nodes of a reserved successor get to show that they are fit. Otherwise the successor
+// is passed over.
+inline constexpr Duration kSuccessorCheckTimeout = 1s;
+
+// Compaction (compactor.cc).
+
+// How many times compaction is considered while one extent fills. Each time walks the block table.
+inline constexpr uint32_t kCompactionChecksPerExtent = 8;
+// An extent is sparse if its live bytes and records are both below this fraction of a full extent.
+inline constexpr size_t kSparseBelowOneIn = 4;
+// At this multiple of the limits on sparse extents and dead records, compaction runs before the
+// caller's writes. A session that is never idle would otherwise never be compacted.
+inline constexpr size_t kCompactionOverdueFactor = 2;
+// Such a batch is abandoned after this long, because the caller's writes are waiting behind it.
+inline constexpr Duration kCompactionHoldTimeout = 250ms;
+
+// Streaming reads (stream.cc).
+
+// How often a stream confirms that its view of the log is current. Confirming for every block would
+// add a round trip to each.
+inline constexpr Duration kStreamConfirmPeriod = 1s;
+// A stream hands out at most one in this many of its reads in advance. A block stays in the
+// read-ahead window until it is consumed, and the other reads keep the link busy meanwhile.
+inline constexpr size_t kReadsPerReadyBlock = 4;
+
+}  // namespace shardkeep
