@@ -34,7 +34,7 @@ def source_files():
 def code(folder=ROOT):
     """The text of every file under the folder, documents aside."""
     files = (p for p in source_files() if p.is_relative_to(folder) and not p.is_relative_to(DOCS))
-    return "\n".join(p.read_text() for p in files if p.suffix not in {".md", ".png"})
+    return "\n".join(p.read_text(errors="ignore") for p in files if p.suffix != ".md")
 
 
 @cache
