@@ -78,6 +78,26 @@ TEST(Roll, ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver) {
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
 }
 
+TEST(Roll, GoesOnAfterEveryReservedSuccessorHasLostFourVotes) {
+  Scenario s(Shape{.racks = 14});
+  ScriptedSession a = s.create("a");
+  Request request;
+  request.mutable_prepare()->set_session(kName);
+  request.mutable_prepare()->set_session_id(s.manifest(kName)->id());
+  request.mutable_prepare()->set_position(1);
+  request.mutable_prepare()->set_known_successors(kMaxSuccessors);
+  for (int i = 0; i < kMaxSuccessors; ++i) {
+    const Pending call =
+        s.client("h").process().call(s.nodes()[0].host().address, request, {}, [](auto&) {});
+    s.wait(100ms);
+  }
+  ASSERT_EQ(s.manifest(kName)->successors_size(), kMaxSuccessors);
+  for (int i = 0; i < 4; ++i) s.nodes()[i].power_off();
+  for (int i = 0; i < 4; ++i) s.nodes()[i].power_on();
+  s.wait(10min);
+  EXPECT_EQ(a.append("x", kCritical).outcome(), "ok");
+}
+
 TEST(Roll, AFullEtcdRefusesADeletionAndAnExpiryBeforeEitherHasClosedAnything) {
   Scenario s;
   ScriptedSession a = s.create("a", {.ttl = 5s});

@@ -5,6 +5,7 @@
 #include "core/paxos/roll.h"
 #include "core/paxos/rounds.h"
 #include "core/session/tuning.h"
+#include "wire/extent.h"
 
 namespace shardkeep {
 namespace {
@@ -26,13 +27,19 @@ class FindSuccessor : public Operation {
 
  private:
   void try_next() {
+    // Only a roll clears the reservations. When there is room for no more, a roll that the session
+    // cannot do without takes a successor that has a majority, and the next roll leaves it again.
+    if (tried_ == kMaxSuccessors && banned_.even_if_full && !std::exchange(makes_do_, true)) {
+      tried_ = 0;
+    }
     if (tried_ == view_.manifest().successors_size()) return reserve();
     const wire::Successor successor = successor_in(view_, tried_++);
     wire::SessionView entered;
     *entered.mutable_manifest()->add_extents() = successor.extent();
     *entered.mutable_contacts() = successor.contacts();
     slots_ = std::make_unique<Slots>(context_.peers, entered);
-    step_ = fitness_round(*slots_, kSuccessorCheckTimeout, [this, successor](const Tally& tally) {
+    const auto round = makes_do_ ? peek_round : fitness_round;
+    step_ = round(*slots_, kSuccessorCheckTimeout, [this, successor](const Tally& tally) {
       if (tally.outcome == Tally::Outcome::kMajority) return end(SuccessorSearch{successor});
       context_.runtime.counters.add("roll.successors_passed_over");
       for (const NodeId node : slots_->to_avoid()) banned_.avoid.push_back(node);
@@ -71,6 +78,7 @@ class FindSuccessor : public Operation {
   Callback<SuccessorSearch> done_;
   std::function<void()> on_asking_;
   int tried_ = 0;
+  bool makes_do_ = false;
   std::unique_ptr<Slots> slots_;
   Pending step_;
 };
