@@ -107,3 +107,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seeds 703009 and 710329 were mistakes of the campaign's new check of `recover`. It deleted the recovered session by force, which fences nobody, and it did not allow for a manifest at its limit.
 - By review: `recover` passed over a successor in which the owner was still writing, so that owner's writes were acknowledged after a resume, and then freed. Test: `Recover.FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers`.
 - By review: a session whose four reserved successors had each lost more votes than the tolerance could never roll again. Test: `Roll.GoesOnAfterEveryReservedSuccessorHasLostFourVotes`.
+- By review: when the silent nodes returned after a forced `recover`, old handles went on in the sealed extent for good, and the owner's writes were acknowledged. Test: `Recover.ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes`.

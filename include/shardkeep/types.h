@@ -51,7 +51,8 @@ struct RemoveOptions {
 
 struct RecoverOptions {
   // Goes ahead even if the session's nodes are only silent. They cannot be told to refuse its
-  // owner, so stop the owner first: whatever it writes to them later is lost.
+  // owner, so stop the owner first: if they return, whatever it writes before they have heard of
+  // the recovery is lost.
   bool force = false;
   Timeout timeout;
 };

@@ -137,5 +137,24 @@ TEST(Recover, TakesForceWhileTheNodesMayReturnAndLostBlocksCanThenBeOverwritten)
   EXPECT_THAT(b.blocks(), ElementsAre("again"));
 }
 
+TEST(Recover, ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes) {
+  Scenario s({.racks = 24});
+  ScriptedSession a = s.create("a");
+  // The second block keeps the extent in the manifest.
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
+  ScriptedSession reader = *s.open("r");
+  const std::vector<Node*> holders = s.holders();
+  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->process().pause();
+  s.wait(10s);
+  ASSERT_TRUE((*recover(s, true)).was_lost);
+  ASSERT_TRUE((*s.resume("b")).write(0, "b0").ok());
+
+  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->process().resume();
+  s.wait(1min);
+  EXPECT_EQ(reader.read(0).outcome(), "fenced");
+  EXPECT_FALSE(a.append("a2").ok());
+  EXPECT_EQ(a.read(0).outcome(), "fenced");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

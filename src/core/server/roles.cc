@@ -1,5 +1,6 @@
 #include "core/server/roles.h"
 
+#include "wire/extent.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -11,6 +12,13 @@ wire::Holder as_holder(const wire::Member& member) {
   holder.set_incarnation(member.incarnation());
   holder.set_rack(member.rack());
   return holder;
+}
+
+// Null unless the request is for a slot's vote.
+const wire::SlotRef* voter_in(const wire::Request& request) {
+  if (request.has_promise()) return &request.promise().slot();
+  if (request.has_accept()) return &request.accept().slot();
+  return request.has_peek() ? &request.peek().slot() : nullptr;
 }
 
 }  // namespace
@@ -48,6 +56,18 @@ Bytes Roles::receive_buffer_for(const wire::Request& request, size_t size) {
   return holder_.receive_buffer_for(request, size);
 }
 
+// A forced `recover` seals an extent without its silent slots (R8). If they voted again when they
+// return, old handles would go on in that extent, and never ask etcd.
+bool Roles::was_sealed_without_us(const wire::SlotRef& slot) const {
+  const ExtentId id{slot.extent()};
+  const HoldingView* holding = store_.find({id, slot.slot()});
+  if (!holding || holding->state.vote().mark().closed()) return false;
+  const ManifestRead* read = cache_.find(holding->state.session());
+  if (!read || !read->manifest || read->manifest->recoveries() == 0) return false;
+  const wire::Extent* extent = find_extent(*read->manifest, id);
+  return extent && extent->mark().closed();
+}
+
 void Roles::handle(const wire::Request& request, const Bytes& payload, Responder respond) {
   if (!strain_.admit(request)) {
     wire::Reply reply = reply_of(wire::Reply::UNAVAILABLE);
@@ -55,6 +75,9 @@ void Roles::handle(const wire::Request& request, const Bytes& payload, Responder
     return respond(reply, {});
   }
   if (repair_.handle(request, respond)) return;
+  if (const wire::SlotRef* slot = voter_in(request); slot && was_sealed_without_us(*slot)) {
+    return respond(reply_of(wire::Reply::WRONG_INCARNATION), {});
+  }
   if (auto answer = holder_.answer(request, payload)) {
     repair_.observe(request, *answer);
     strain_.annotate(request, answer->reply);

@@ -31,6 +31,8 @@ class Roles {
   void handle(const wire::Request& request, const Bytes& payload, Responder respond);
 
  private:
+  bool was_sealed_without_us(const wire::SlotRef& slot) const;
+
   Storage& store_;
   Membership membership_;
   Manifests manifests_;
