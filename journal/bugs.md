@@ -108,3 +108,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By review: `recover` passed over a successor in which the owner was still writing, so that owner's writes were acknowledged after a resume, and then freed. Test: `Recover.FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers`.
 - By review: a session whose four reserved successors had each lost more votes than the tolerance could never roll again. Test: `Roll.GoesOnAfterEveryReservedSuccessorHasLostFourVotes`.
 - By review: when the silent nodes returned after a forced `recover`, old handles went on in the sealed extent for good, and the owner's writes were acknowledged. Test: `Recover.ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes`.
+- By review, in a campaign with etcd full in every seed: an idle owner whose empty extent had been rolled and freed asked for a successor, so its writes waited for etcd. Test: `Roll.AnIdleOwnerWhoseEmptyExtentWasRolledAndFreedWritesWithoutEtcdsMajority`.

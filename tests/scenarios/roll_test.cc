@@ -55,6 +55,19 @@ TEST(Roll, AnIdleOwnerFollowsAStewardsRollWithNoEtcdAtAll) {
   EXPECT_TRUE(a.append("a1").ok());
 }
 
+TEST(Roll, AnIdleOwnerWhoseEmptyExtentWasRolledAndFreedWritesWithoutEtcdsMajority) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  Node& wiped = *s.holders()[13];
+  wiped.power_off();
+  wiped.power_on();
+  ASSERT_TRUE(s.until_rolled_to(1));
+  s.wait(1min);
+  ASSERT_GE(s.world().count("collector.holdings_freed"), 13);
+  for (int member = 1; member < s.etcd().size(); ++member) s.etcd().stop(member);
+  EXPECT_EQ(a.append("a0").outcome(), "ok");
+}
+
 TEST(Roll, ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver) {
   Scenario s(Shape{.nodes_per_rack = 3, .limits = {.extent_records = 2}});
   ScriptedSession a = s.create("a");

@@ -25,6 +25,9 @@ class Slots {
 
   // The incarnation that agreed to the slot is no more (R3).
   bool is_gone(int slot) const { return gone_[slot]; }
+  bool has_lost_its_majority() const {
+    return size() - static_cast<int>(gone_.count()) < majority_of(extent_);
+  }
   bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
   // What the last slot that was full said about it. Mostly nothing.
   const std::string& why_full() const { return why_full_; }

@@ -44,6 +44,9 @@ bool Roller::is_due() const {
 void Roller::consider(bool stuck, bool drained) {
   stuck_ = stuck;
   drained_ = drained;
+  // Such an extent cannot be closed. It may have been rolled and freed, which any copy of the
+  // manifest shows (R8), whereas a reservation would wait for etcd to take writes.
+  if (stuck && owner_.slots().has_lost_its_majority()) return owner_.retake();
   if (next_ && (stuck || drained)) return roll();
   if (!step_ && !log_.view().has_unsealed() && is_due()) prepare();
 }
