@@ -202,6 +202,9 @@ void ConvergenceCheck::remove(Session& session, bool force) {
 void ConvergenceCheck::reboot_in_turn() {
   World& world = cluster_.world();
   world.counters().add("audit.reboots_in_turn");
+  // A create that ended in doubt may still commit, and no node can wait for a session that does not
+  // exist yet.
+  if (config_.etcd.late_chance > 0) run_until([] { return false; }, config_.etcd.longest_lateness);
   for (Node& node : cluster_.nodes()) {
     if (!node.is_up() || ctx_.verdict.failed()) continue;
     world.trace().say("FAULT {} is rebooted", node.name());
