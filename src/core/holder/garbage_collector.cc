@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/holder/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -42,7 +43,7 @@ GarbageCollector::GarbageCollector(Runtime runtime, NodeId self, Storage& store,
         candidates_.insert(session);
         run_soon();
       })) {
-  run_after(kIdlePause);
+  run_after(kGcIdlePause);
 }
 
 void GarbageCollector::suspect(const std::string& session) {
@@ -62,7 +63,8 @@ void GarbageCollector::run_after(Duration pause) {
 }
 
 Duration GarbageCollector::usual_pause() const {
-  return kPausePerMember * std::max<int64_t>(std::ssize(membership_.member_list().by_name()), 20);
+  return kGcPausePerMember *
+         std::max<int64_t>(std::ssize(membership_.member_list().by_name()), kMinMembersForPacing);
 }
 
 void GarbageCollector::run_round() {
@@ -72,7 +74,7 @@ void GarbageCollector::run_round() {
   std::vector<std::string> sessions;
   std::ranges::set_union(suspects_, candidates_, std::back_inserter(sessions));
   idle_ = sessions.empty();
-  if (idle_) return run_after(kIdlePause);
+  if (idle_) return run_after(kGcIdlePause);
 
   // Drawn at random, so that none waits for ever behind others.
   const size_t count = std::min(sessions.size(), kSessionsPerProof);
@@ -87,7 +89,7 @@ void GarbageCollector::run_round() {
 void GarbageCollector::sweep() {
   const auto& sessions = store_.sessions();
   auto next = sessions.upper_bound(swept_up_to_);
-  for (size_t left = std::min(sessions.size(), kSessionsPerSweep); left > 0; --left, ++next) {
+  for (size_t left = std::min(sessions.size(), kSessionsPerGcSweep); left > 0; --left, ++next) {
     if (next == sessions.end()) next = sessions.begin();
     candidates_.insert(swept_up_to_ = next->first);
   }
@@ -112,7 +114,7 @@ void GarbageCollector::prove(const std::vector<std::string>& sessions) {
   step_ = manifests_.prove(sessions, std::move(seen), [=, this](auto proofs) {
     if (!proofs) {
       suspects_.insert(sessions.begin(), sessions.end());
-      return run_after(kIdlePause);
+      return run_after(kGcIdlePause);
     }
     for (size_t i = 0; i < sessions.size(); ++i) collect(sessions[i], snapshots[i], (*proofs)[i]);
     free_some();

@@ -13,16 +13,6 @@ namespace shardkeep {
 
 class GarbageCollector {
  public:
-  // All nodes together ask for at most about 200 proofs a second, however large the fleet.
-  static constexpr size_t kSessionsPerSweep = 32;
-  static constexpr size_t kSessionsPerProof = 32;
-  // Requests are served between these steps.
-  static constexpr size_t kRecordsFreedPerStep = 512;
-  static constexpr Duration kPausePerMember = 5ms;
-  static constexpr Duration kIdlePause = 5s;
-  // How long the first extent of a session waits for the session to be created.
-  static constexpr Duration kCreationGrace = 10min;
-
   GarbageCollector(Runtime runtime, NodeId self, Storage& store, ManifestCache& cache,
                    Manifests& manifests, const Membership& membership);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coding/checksum.h"
+#include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
@@ -12,12 +13,8 @@ namespace {
 
 using wire::Reply;
 
-// A page of a listing ends at the first new number beyond either of these. Reading and sending
-// one takes a fraction of a millisecond.
-constexpr size_t kListingPageBytes = 128 * kKiB;
-constexpr int kListingPageRecords = 512;
 // Room for the longest name, and for fields that a later version may add.
-constexpr size_t kMaxHeaderBytes = kKiB;
+constexpr size_t kMaxRecordHeaderBytes = kKiB;
 
 HoldingKey key_of(const wire::SlotRef& slot) { return {ExtentId{slot.extent()}, slot.slot()}; }
 
@@ -44,7 +41,7 @@ Answer plain(Reply::Status status, const char* detail = nullptr) {
 }  // namespace
 
 bool is_storable(const wire::RecordHeader& header) {
-  return is_well_formed(header) && header.ByteSizeLong() <= kMaxHeaderBytes;
+  return is_well_formed(header) && header.ByteSizeLong() <= kMaxRecordHeaderBytes;
 }
 
 Answer piece_of(const Bytes& fragment, const wire::Get& request) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/catalog/share.h"
+#include "core/holder/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -20,7 +21,7 @@ class ManifestCache::Subscription : public Operation {
 ManifestCache::ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
                              const Membership& membership)
     : runtime_(runtime), store_(store), manifests_(manifests), membership_(membership) {
-  sweep_after(500ms);
+  sweep_after(kFirstRefreshDelay);
 }
 
 const ManifestRead* ManifestCache::find(const std::string& session) const {
@@ -94,12 +95,12 @@ size_t ManifestCache::index_bytes() const {
 // unknown sessions come first, and from any copy, which needs no quorum.
 void ManifestCache::sweep() {
   if (auto unknown = unknown_sessions(); !unknown.empty()) {
-    const bool hurry = unknown.size() == kSessionsPerRead;
+    const bool hurry = unknown.size() == kManifestsPerRefresh;
     read(std::move(unknown), Consistency::kAnyCopy, hurry);
   } else if (auto next = next_sessions(); !next.empty()) {
     read(std::move(next), Consistency::kLinearizable, false);
   } else {
-    sweep_after(std::max(usual_pause(), kPauseBetweenSweeps));
+    sweep_after(std::max(usual_pause(), kRefreshSweepPause));
   }
 }
 
@@ -107,7 +108,7 @@ void ManifestCache::read(std::vector<std::string> sessions, Consistency consiste
   runtime_.counters.add("manifest_cache.reads");
   const Time began = runtime_.clock.now();
   step_ = manifests_.get_many(sessions, consistency, [=, this](auto reads) {
-    if (!reads) return sweep_after(std::max(usual_pause(), kPauseBetweenSweeps));
+    if (!reads) return sweep_after(std::max(usual_pause(), kRefreshSweepPause));
     for (size_t i = 0; i < sessions.size(); ++i) learn(sessions[i], (*reads)[i]);
     // Even in a hurry a node waits ten times as long as etcd took, so that a whole fleet that
     // starts at once slows down as etcd does.
@@ -120,14 +121,15 @@ void ManifestCache::sweep_after(Duration pause) {
 }
 
 Duration ManifestCache::usual_pause() const {
-  return kPausePerMember * std::max<int64_t>(std::ssize(membership_.member_list().by_name()), 20);
+  return kRefreshPausePerMember *
+         std::max<int64_t>(std::ssize(membership_.member_list().by_name()), kMinMembersForPacing);
 }
 
 std::vector<std::string> ManifestCache::unknown_sessions() const {
   std::vector<std::string> unknown;
   for (const auto& [session, holdings] : store_.sessions()) {
     if (!known_.contains(session)) unknown.push_back(session);
-    if (unknown.size() == kSessionsPerRead) break;
+    if (unknown.size() == kManifestsPerRefresh) break;
   }
   return unknown;
 }
@@ -135,7 +137,7 @@ std::vector<std::string> ManifestCache::unknown_sessions() const {
 std::vector<std::string> ManifestCache::next_sessions() {
   std::vector<std::string> next;
   auto at = known_.upper_bound(swept_up_to_);
-  for (; at != known_.end() && next.size() < kSessionsPerRead; ++at) next.push_back(at->first);
+  for (; at != known_.end() && next.size() < kManifestsPerRefresh; ++at) next.push_back(at->first);
   swept_up_to_ = next.empty() ? "" : next.back();
   for (const auto& session : next) forget_unless_held(session);
   return next;

@@ -15,11 +15,6 @@ namespace shardkeep {
 
 class ManifestCache {
  public:
-  // All sweeps together read about a thousand manifests a second, however large the fleet.
-  static constexpr size_t kSessionsPerRead = 10;
-  static constexpr Duration kPausePerMember = 10ms;
-  static constexpr Duration kPauseBetweenSweeps = 3s;
-
   ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
                 const Membership& membership);
 

@@ -3,13 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "core/repair/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
 namespace {
-
-constexpr size_t kMaxChanges = 16;
-constexpr int kMaxDrained = 4096;
 
 void apply(const wire::Steer& steer, wire::RepairSettings& settings) {
   std::set<std::string> drained(settings.drained().begin(), settings.drained().end());
@@ -42,7 +40,7 @@ void AdminService::handle(const wire::Steer& steer, Responder respond) {
 }
 
 std::optional<wire::Reply> AdminService::refusal_of(const wire::Steer& steer) const {
-  if (!membership_.ready() || changes_.size() >= kMaxChanges) {
+  if (!membership_.ready() || changes_.size() >= kMaxSettingsChanges) {
     return reply_of(wire::Reply::UNAVAILABLE, "this node is starting or busy; ask another");
   }
   if (steer.has_forget()) {

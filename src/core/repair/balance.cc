@@ -4,16 +4,11 @@
 
 #include "core/repair/free_memory.h"
 #include "core/repair/manifest_changes.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
 namespace {
 
-constexpr Duration kShortestPause = 20s;
-constexpr Duration kPausePerMember = 150ms;
-constexpr int kNodesDrawn = 32;
-// A move must leave its source fuller than its target by this much, so that none is ever undone.
-constexpr double kGapOfCapacity = 0.01;
-constexpr double kGapOfSource = 0.1;
 // More than the entries of a record take in an arena, with the longest name and all rounding.
 constexpr uint64_t kRecordOverheadBytes = 512;
 
@@ -37,7 +32,7 @@ class Balance : public Operation {
   std::set<NodeId> draw_targets() {
     std::set<NodeId> nodes;
     Random& random = ctx_.runtime.random;
-    for (int i = 0; i < kNodesDrawn && !loads_.empty(); ++i) {
+    for (int i = 0; i < kBalanceCandidates && !loads_.empty(); ++i) {
       const Rack& rack = topology_->racks()[random.below(topology_->racks().size())];
       const NodeId node = rack.nodes[random.below(rack.nodes.size())].id;
       if (ctx_.health.fitness_for_repair(node) == Fitness::kGood) nodes.insert(node);
@@ -79,7 +74,7 @@ class Balance : public Operation {
         ends_a_shortage ? 1 : fill_of(source, static_cast<double>(on_source.bytes + load.bytes));
     const double taken = fill_of(target, static_cast<double>(on_target.bytes) -
                                              static_cast<double>(load.bytes + load.missing_bytes));
-    return left * (1 - kGapOfSource) - kGapOfCapacity - taken;
+    return left * (1 - kBalanceGapOfSource) - kBalanceGapOfCapacity - taken;
   }
 
   static double fill_of(const wire::Member& member, double free_bytes) {
@@ -164,7 +159,7 @@ class Balance : public Operation {
 
 Duration balancing_pause(RepairContext& ctx) {
   const auto members = std::ssize(ctx.membership.member_list().by_name());
-  return ctx.runtime.random.around(std::max(kShortestPause, kPausePerMember * members));
+  return ctx.runtime.random.around(std::max(kMinBalancePause, kBalancePausePerMember * members));
 }
 
 Pending balance(RepairContext& ctx, wire::SessionView view, const Loads& loads,

@@ -3,22 +3,17 @@
 #include "core/catalog/manifests.h"
 #include "core/paxos/mark.h"
 #include "core/repair/steward.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
-namespace {
-
-constexpr Duration kTick = 1s;
-constexpr Duration kMarkExpectedWithin = 5s;
-constexpr int kMaxDoublings = 6;
-
-}  // namespace
 
 DamageReporter::DamageReporter(RepairContext& ctx) : ctx_(ctx) {
-  timer_ = ctx.runtime.clock.after(ctx.runtime.random.around(kTick), [this] { tick(); });
+  timer_ =
+      ctx.runtime.clock.after(ctx.runtime.random.around(kDamageReportPeriod), [this] { tick(); });
 }
 
 void DamageReporter::tick() {
-  timer_ = ctx_.runtime.clock.after(kTick, [this] { tick(); });
+  timer_ = ctx_.runtime.clock.after(kDamageReportPeriod, [this] { tick(); });
   for (const std::string& session : ctx_.store.take_damaged()) raise(session);
   find_orphans();
   for (auto at = alerts_.begin(); at != alerts_.end();) {
@@ -52,7 +47,8 @@ bool DamageReporter::send(const std::string& session, Alert& alert) {
   if (!steward) return true;
   Peer& peer = ctx_.peer(*steward);
   if (alert.tries > 0) peer.tell(hint_of(read->manifest->name(), *read));
-  alert.next_try = ctx_.now() + kTick * (1 << std::min(alert.tries++, kMaxDoublings));
+  alert.next_try =
+      ctx_.now() + kDamageReportPeriod * (1 << std::min(alert.tries++, kMaxDamageReportDoublings));
   wire::Request request;
   request.mutable_alert()->set_session(session);
   request.mutable_alert()->set_look(alert.look);

@@ -1,9 +1,9 @@
 #include "core/repair/free_memory.h"
 
+#include "core/repair/tuning.h"
+
 namespace shardkeep::repair {
 namespace {
-
-constexpr Duration kPingTimeout = 500ms;
 
 class AskFreeMemory : public Operation {
  public:
@@ -21,7 +21,7 @@ class AskFreeMemory : public Operation {
         if (calls_.empty()) end_after({});
       });
     }
-    end_after(calls_.empty() ? Duration{} : kPingTimeout);
+    end_after(calls_.empty() ? Duration{} : kFreeMemoryTimeout);
   }
 
  private:

@@ -6,19 +6,9 @@
 #include "core/catalog/fleet_pace.h"
 #include "core/catalog/stop_notice.h"
 #include "core/placement/code.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
-namespace {
-
-constexpr Duration kBatchFor = 100ms;
-constexpr Duration kForgetTheReplacedAfter = 1h;
-constexpr double kMostPenalty = 16;
-constexpr size_t kSeveralRacks = 2;
-constexpr size_t kMaxRacksReported = 32;
-// If more than one node in so many flaps, the network is to blame, and moving data will not help.
-constexpr size_t kFlappersOneIn = 4;
-
-}  // namespace
 
 Health::Health(Runtime runtime, Catalog& catalog, Membership& membership,
                std::function<void(const std::set<NodeId>&)> on_change)
@@ -48,7 +38,7 @@ void Health::settle_soon() {
   if (step_) return;
   const Duration pause =
       runtime_.random.around(failure_batch_delay(membership_.member_list().by_name().size()));
-  step_ = runtime_.clock.after(kBatchFor + pause, [this] { find_causes(); });
+  step_ = runtime_.clock.after(kHealthBatchDelay + pause, [this] { find_causes(); });
 }
 
 void Health::find_causes() {
@@ -76,7 +66,7 @@ void Health::find_causes() {
 void Health::settle() {
   step_ = nullptr;
   std::erase_if(outages_, [&](const auto& entry) {
-    return !membership_.find(entry.first) && now() - entry.second.since > kForgetTheReplacedAfter;
+    return !membership_.find(entry.first) && now() - entry.second.since > kForgetReplacedNodeAfter;
   });
   std::erase_if(penalties_, [&](const auto& entry) { return penalty_of(entry.first) < 0.1; });
   const auto flaps = [&](const auto& entry) {
@@ -94,7 +84,7 @@ void Health::settle() {
 
 // Racks that fail together have lost their power, and are not expected back.
 void Health::give_up_on_racks() {
-  if (outages_.size() < kSeveralRacks) return;
+  if (outages_.size() < kRacksInPowerFailure) return;
   std::vector<NodeId> in_failed_racks;
   size_t failed_racks = 0;
   const auto topology = topology_.get();
@@ -108,7 +98,7 @@ void Health::give_up_on_racks() {
     ++failed_racks;
     in_failed_racks.insert(in_failed_racks.end(), down.begin(), down.end());
   }
-  if (failed_racks < kSeveralRacks) return;
+  if (failed_racks < kRacksInPowerFailure) return;
   for (const NodeId node : in_failed_racks) {
     if (std::exchange(outages_.at(node).cause, Cause::kPermanent) != Cause::kPermanent) {
       changed_.insert(node);
@@ -141,7 +131,7 @@ void Health::penalise(NodeId node) {
   const double before = penalty_of(node);
   Penalty& penalty = penalties_[node];
   const bool flapped = penalty.flapping && before >= kPoorPenalty;
-  penalty = {std::min(before + 1, kMostPenalty), now(), flapped || before + 1 >= kFlappingPenalty};
+  penalty = {std::min(before + 1, kMaxPenalty), now(), flapped || before + 1 >= kFlappingPenalty};
 }
 
 double Health::penalty_of(NodeId node) const {
@@ -162,7 +152,7 @@ std::optional<wire::Penalty> Health::penalty(NodeId node) const {
 
 void Health::hear(const wire::Penalty& penalty) {
   const NodeId node{penalty.node()};
-  const double points = std::min(penalty.points(), kMostPenalty);
+  const double points = std::min(penalty.points(), kMaxPenalty);
   // Several nodes tell of each outage.
   if (!membership_.find(node) || !(points >= penalty_of(node) + kPoorPenalty / 2)) return;
   penalties_[node] = {points, now(), penalty.flapping()};

@@ -15,16 +15,6 @@ namespace shardkeep::repair {
 
 class Health {
  public:
-  // Longer than a flap, plus the seconds that it takes to notice a return.
-  static constexpr Duration kGrace = 45s;
-  static constexpr Duration kGraceWithMarginToSpare = 90s;
-  static constexpr Duration kGraceAfterCleanStop = 3min;
-  // Each sudden outage adds 1 to a node's penalty.
-  static constexpr Duration kPenaltyHalfLife = 5min;
-  static constexpr double kPoorPenalty = 0.5;
-  static constexpr double kFlappingPenalty = 2.5;
-  static constexpr Duration kBannedFor = 20s;
-
   // `on_change` gets the nodes about which something here may have changed, a batch at a time.
   Health(Runtime runtime, Catalog& catalog, Membership& membership,
          std::function<void(const std::set<NodeId>&)> on_change);

@@ -3,17 +3,11 @@
 #include <algorithm>
 #include <list>
 
+#include "core/repair/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep::repair {
 namespace {
-
-constexpr Duration kTick = 50ms;
-// The listings of a long session, all at once, would hold up this node's reads for milliseconds.
-constexpr Duration kBetweenExtents = 1ms;
-// How long a node may be silent, if the member list has it as down and if it does not.
-constexpr Duration kListTimeoutWhenDown = 500ms;
-constexpr Duration kListTimeout = 2s;
 
 bool comes_before(const ListedRecord& record, RecordId id) { return record.id < id; }
 
@@ -43,7 +37,7 @@ class TakeInventory : public Operation {
     }
     unasked_ = inventory_.extents.size();
     if (unasked_ > 0) ask_about_the_next(manifest);
-    tick_after(is_complete() ? Duration{} : kTick);
+    tick_after(is_complete() ? Duration{} : kInventoryTick);
   }
 
  private:
@@ -59,7 +53,8 @@ class TakeInventory : public Operation {
     ask_about(manifest, inventory_.extents[--unasked_]);
     if (is_complete()) tick_after({});
     if (unasked_ == 0) return;
-    pause_ = ctx_.runtime.clock.after(kBetweenExtents, [&, this] { ask_about_the_next(manifest); });
+    pause_ = ctx_.runtime.clock.after(kPauseBetweenListings,
+                                      [&, this] { ask_about_the_next(manifest); });
   }
 
   bool is_complete() const { return questions_.empty() && unasked_ == 0; }
@@ -120,10 +115,10 @@ class TakeInventory : public Operation {
     timer_ = ctx_.runtime.clock.after(delay, [this] {
       for (auto next = questions_.begin(); next != questions_.end();) {
         const QuestionAt question = next++;
-        question->waited += kTick;
+        question->waited += kInventoryTick;
         if (is_overdue(*question)) close(question, NodeInventory::Answer::kSilent);
       }
-      if (!is_complete()) return tick_after(kTick);
+      if (!is_complete()) return tick_after(kInventoryTick);
       timer_ = nullptr;
       finish(done_, std::move(inventory_));
     });

@@ -5,11 +5,10 @@
 #include "core/paxos/mark.h"
 #include "core/repair/manifest_changes.h"
 #include "core/repair/steps.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
 namespace {
-
-constexpr uint32_t kBlocksCutAtOnce = 65'536;
 
 class LearnUpToNow : public Operation {
  public:
@@ -19,7 +18,7 @@ class LearnUpToNow : public Operation {
     step_ = find_log_end(
         ctx.client, std::move(view), {Intent::Kind::kObserve},
         [this](Result<LogEnd> end) { end ? on_end(*std::move(end)) : fail(end.error()); });
-    deadline_ = ctx.runtime.clock.after(kTheEndTimeout, [this] { fail(outdated()); });
+    deadline_ = ctx.runtime.clock.after(kLogEndTimeout, [this] { fail(outdated()); });
   }
 
  private:

@@ -43,9 +43,6 @@ const wire::Mark& mark_of(const wire::Extent& extent, const wire::Mark& open);
                                       wire::SessionView view, std::set<NodeId>& silent,
                                       Callback<wire::SessionView> done);
 
-// How long a steward tries to find the end of a log.
-inline constexpr Duration kTheEndTimeout = 4s;
-
 // The error of a look that has to begin again.
 Error outdated();
 

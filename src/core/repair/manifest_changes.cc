@@ -7,6 +7,7 @@
 #include "core/repair/free_memory.h"
 #include "core/repair/slot_assignment.h"
 #include "core/repair/steps.h"
+#include "core/repair/tuning.h"
 #include "core/session/log_end.h"
 #include "core/session/successor.h"
 
@@ -15,8 +16,6 @@ namespace {
 
 using Kind = SlotChange::Kind;
 using EditAction = Manifests::EditAction;
-
-constexpr size_t kChoices = 2;
 
 wire::Extent* extent_in(wire::Manifest& manifest, uint64_t id) {
   auto& extents = *manifest.mutable_extents();
@@ -72,7 +71,7 @@ class ChangeSlots : public Operation {
     std::vector<NodeId> nodes =
         replacements_for(ctx_, after_, *find_extent(after_, change.extent), change.slot,
                          change.worst, ctx_.runtime.random.next());
-    nodes.resize(std::min(nodes.size(), kChoices));
+    nodes.resize(std::min(nodes.size(), kReplacementChoices));
     if (!nodes.empty()) {
       name_incoming(slot_of(change), ctx_.membership.find(nodes[0])->member(), ctx_.runtime.random);
     }

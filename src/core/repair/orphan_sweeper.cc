@@ -4,19 +4,11 @@
 
 #include "core/repair/steward.h"
 #include "core/repair/time_to_live.h"
+#include "core/repair/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep::repair {
 namespace {
-
-// A sweep reads at most 200 manifests a second, from any member's copy.
-constexpr size_t kManifestsPerRead = 10;
-constexpr Duration kPauseBetweenReads = 50ms;
-constexpr Duration kPauseAfterExpiry = 10ms;
-constexpr Duration kPauseBetweenSweeps = 5s;
-// A sweep may begin by reading the whole register of members.
-constexpr Duration kPausePerMember = 10ms;
-constexpr Duration kReplyTimeout = 1s;
 
 constexpr const char* kAllWiped =
     "the nodes of its open extent lost their memory or are gone, so nothing repairs it: open it "
@@ -47,7 +39,7 @@ bool has_a_voter_up(const wire::Extent& open, const Membership& membership) {
 }  // namespace
 
 OrphanSweeper::OrphanSweeper(RepairContext& ctx, Catalog& catalog) : ctx_(ctx), catalog_(catalog) {
-  then(&OrphanSweeper::begin_sweep, kPauseBetweenSweeps);
+  then(&OrphanSweeper::begin_sweep, kOrphanSweepPause);
 }
 
 void OrphanSweeper::then(Step step, Duration pause) {
@@ -71,7 +63,7 @@ bool OrphanSweeper::is_our_job() const {
 void OrphanSweeper::begin_sweep() {
   if (!is_our_job()) {
     suspects_.clear();
-    return then(&OrphanSweeper::begin_sweep, kPauseBetweenSweeps);
+    return then(&OrphanSweeper::begin_sweep, kOrphanSweepPause);
   }
   listed_up_to_.clear();
   if (!std::exchange(met_a_ttl_, false)) return list_names();
@@ -83,7 +75,7 @@ void OrphanSweeper::begin_sweep() {
 
 void OrphanSweeper::list_names() {
   step_ = ctx_.manifests.list("", listed_up_to_, [this](const Result<wire::Names>& page) {
-    if (!page) return then(&OrphanSweeper::list_names, kPauseBetweenSweeps);
+    if (!page) return then(&OrphanSweeper::list_names, kOrphanSweepPause);
     names_.assign(page->names().begin(), page->names().end());
     has_more_names_ = page->more() && !names_.empty();
     // Suspects that this page skips have been deleted.
@@ -98,12 +90,12 @@ void OrphanSweeper::list_names() {
 
 void OrphanSweeper::read_manifests() {
   if (names_.empty()) return has_more_names_ && is_our_job() ? list_names() : end_sweep();
-  const auto last = names_.begin() + std::min<ptrdiff_t>(std::ssize(names_), kManifestsPerRead);
+  const auto last = names_.begin() + std::min<ptrdiff_t>(std::ssize(names_), kOrphanSweepBatch);
   const std::vector<std::string> names(names_.begin(), last);
   names_.erase(names_.begin(), last);
   step_ = ctx_.manifests.get_many(names, Consistency::kAnyCopy, [this](const auto& reads) {
     // These wait for the next sweep, so that one damaged manifest does not hide all after it.
-    if (!reads) return then(&OrphanSweeper::read_manifests, kReplyTimeout);
+    if (!reads) return then(&OrphanSweeper::read_manifests, kOrphanSweepTimeout);
     reads_.assign(reads->begin(), reads->end());
     examine_next();
   });
@@ -114,7 +106,7 @@ void OrphanSweeper::end_sweep() {
   read_ = {};
   ctx_.runtime.counters.add("repair.orphan_sweeps");
   const auto members = std::ssize(ctx_.membership.member_list().by_name());
-  then(&OrphanSweeper::begin_sweep, kPauseBetweenSweeps + kPausePerMember * members);
+  then(&OrphanSweeper::begin_sweep, kOrphanSweepPause + kOrphanSweepPausePerMember * members);
 }
 
 void OrphanSweeper::examine_next() {
@@ -133,7 +125,7 @@ void OrphanSweeper::examine_next() {
     }
     return find_steward();
   }
-  then(&OrphanSweeper::read_manifests, kPauseBetweenReads);
+  then(&OrphanSweeper::read_manifests, kOrphanSweepBatchPause);
 }
 
 // The node whose turn it is may be one that has forgotten the session.
@@ -144,7 +136,7 @@ void OrphanSweeper::find_steward() {
   request.mutable_alert()->set_session(manifest().name());
   step_ = ctx_.peer(*steward).call(
       request, [this](const wire::Reply& reply) { on_steward(reply.status() == wire::Reply::OK); });
-  deadline_ = ctx_.runtime.clock.after(kReplyTimeout, [this] { on_steward(false); });
+  deadline_ = ctx_.runtime.clock.after(kOrphanSweepTimeout, [this] { on_steward(false); });
 }
 
 void OrphanSweeper::on_steward(bool found) {

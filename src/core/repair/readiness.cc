@@ -3,19 +3,9 @@
 #include <fmt/core.h>
 
 #include "base/printable.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
-namespace {
-
-// A pass over 4,000 members takes about 13 s. It may need a new connection to each.
-constexpr size_t kMembersPerBatch = 32;
-constexpr Duration kPauseBetweenBatches = 100ms;
-constexpr Duration kReplyTimeout = 2s;
-// A session can pass from a steward that has not been asked yet to one that has. The next pass
-// finds it.
-constexpr int kCleanPassesNeeded = 2;
-
-}  // namespace
 
 Readiness::Readiness(Runtime runtime, Transport& transport, Membership& membership,
                      Witness& witness)
@@ -34,7 +24,7 @@ std::string Readiness::waiting_for() const {
 void Readiness::begin_pass() {
   if (witness_.is_caught_up()) return;
   if (!membership_.ready()) {
-    timer_ = runtime_.clock.after(kPauseBetweenBatches, [this] { begin_pass(); });
+    timer_ = runtime_.clock.after(kReadinessBatchPause, [this] { begin_pass(); });
     return;
   }
   if (clean_passes_ == kCleanPassesNeeded) return witness_.set_caught_up();
@@ -51,7 +41,7 @@ void Readiness::ask_next_batch() {
   wire::Request request;
   request.mutable_check_repaired()->set_node(membership_.self().node());
   request.mutable_check_repaired()->set_incarnation(membership_.self().incarnation());
-  while (!to_ask_.empty() && unconfirmed_.size() < kMembersPerBatch) {
+  while (!to_ask_.empty() && unconfirmed_.size() < kReadinessBatch) {
     const NodeId member = to_ask_.back();
     to_ask_.pop_back();
     // The sessions of a member that is down have other stewards.
@@ -61,7 +51,8 @@ void Readiness::ask_next_batch() {
                         [this, member](const wire::Reply& reply) { on_reply(member, reply); });
   }
   awaited_replies_ = unconfirmed_.size();
-  timer_ = runtime_.clock.after(unconfirmed_.empty() ? 0s : kReplyTimeout, [this] { end_batch(); });
+  timer_ = runtime_.clock.after(unconfirmed_.empty() ? 0s : kReadinessReplyTimeout,
+                                [this] { end_batch(); });
 }
 
 void Readiness::on_reply(NodeId member, const wire::Reply& reply) {
@@ -93,7 +84,7 @@ void Readiness::end_batch() {
   if (to_ask_.empty()) {
     most_are_stopped_ = unreachable_ >= confirmations_;
   }
-  timer_ = runtime_.clock.after(kPauseBetweenBatches,
+  timer_ = runtime_.clock.after(kReadinessBatchPause,
                                 [this] { to_ask_.empty() ? begin_pass() : ask_next_batch(); });
 }
 

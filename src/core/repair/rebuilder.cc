@@ -5,6 +5,7 @@
 
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
+#include "core/repair/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
@@ -12,12 +13,6 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 using wire::Reply;
-
-// Enough to keep the window full between blocks. Less urgent jobs do not count against these.
-constexpr size_t kFetchesAtOnce = 4;
-constexpr size_t kFetchesAtOnceUnpaced = 64;
-constexpr size_t kMaxJobsHandingOn = 32;
-constexpr Seconds kRateOver = 2s;
 
 bool is_copy(const wire::Restore& order) {
   return order.sources_size() == 1 && order.sources(0).slot() == order.slot() &&
@@ -60,7 +55,7 @@ void Rebuilder::on_settings() {
 void Rebuilder::handle(const wire::Request& request, Responder respond) {
   const wire::Restore& order = request.restore();
   if (!is_sound(order)) return respond(reply_of(Reply::INVALID), {});
-  if (ctx_.settings().paused() || jobs_.size() >= kMaxJobs) {
+  if (ctx_.settings().paused() || jobs_.size() >= kMaxRebuildJobs) {
     return respond(reply_of(Reply::UNAVAILABLE), {});
   }
   const auto priority = std::clamp(request.priority(), wire::REPAIR_NO_MARGIN, wire::MAINTENANCE);
@@ -82,8 +77,9 @@ void Rebuilder::handle(const wire::Request& request, Responder respond) {
 
 void Rebuilder::enter(Job& job, Stage stage) {
   job.stage = stage;
-  job.deadline = ctx_.runtime.clock.after(stage == Stage::kFetching ? kLongestFetch : kLongestWait,
-                                          [this, &job] { end(job, Reply::UNAVAILABLE); });
+  job.deadline = ctx_.runtime.clock.after(
+      stage == Stage::kFetching ? kRebuildFetchTimeout : kRebuildWaitTimeout,
+      [this, &job] { end(job, Reply::UNAVAILABLE); });
 }
 
 void Rebuilder::pump_after(Duration delay) {
@@ -100,7 +96,7 @@ void Rebuilder::pump() {
     Job& job = (next++)->second;
     if (job.stage == Stage::kHandingOn) continue;
     if (job.stage == Stage::kQueued) {
-      if (job.decodes() && handing_on >= kMaxJobsHandingOn) continue;
+      if (job.decodes() && handing_on >= kMaxJobsForwarding) continue;
       if (next_start_ > ctx_.now()) return pump_after(next_start_ - ctx_.now());
       start(job);
     }
@@ -213,8 +209,8 @@ Reply::Status Rebuilder::keep(Job& job) {
   const uint64_t sum = fragment_checksum(key.extent, static_cast<int>(key.slot), id, fragment.span);
   if (!ctx_.store.put(key, job.order.header(), fragment, sum, Purpose::kRepair)) return Reply::FULL;
   ctx_.runtime.counters.add("repair.bytes_rebuilt", fragment.size());
-  recent_bytes_ =
-      static_cast<double>(bytes_per_s()) * kRateOver.count() + static_cast<double>(fragment.size());
+  recent_bytes_ = static_cast<double>(bytes_per_s()) * kRebuildRatePeriod.count() +
+                  static_cast<double>(fragment.size());
   recent_as_of_ = ctx_.now();
   return Reply::OK;
 }
@@ -261,8 +257,9 @@ void Rebuilder::end(Job& job, Reply::Status status) {
 }
 
 uint64_t Rebuilder::bytes_per_s() const {
-  const double faded = recent_bytes_ * std::exp(-Seconds(ctx_.now() - recent_as_of_) / kRateOver);
-  return static_cast<uint64_t>(faded / kRateOver.count());
+  const double faded =
+      recent_bytes_ * std::exp(-Seconds(ctx_.now() - recent_as_of_) / kRebuildRatePeriod);
+  return static_cast<uint64_t>(faded / kRebuildRatePeriod.count());
 }
 
 }  // namespace shardkeep::repair

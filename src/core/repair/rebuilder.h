@@ -15,11 +15,6 @@ namespace shardkeep::repair {
 
 class Rebuilder {
  public:
-  static constexpr size_t kMaxJobs = 4096;
-  static constexpr Duration kLongestWait = 60s;  // In the queue, and for others to fetch.
-  // The largest block at a window's floor. Its steward gives up sooner, and then asks again.
-  static constexpr Duration kLongestFetch = 5min;
-
   explicit Rebuilder(RepairContext& ctx);
 
   void handle(const wire::Request& request, Responder respond);

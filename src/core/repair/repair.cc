@@ -1,9 +1,9 @@
 #include "core/repair/repair.h"
 
+#include "core/repair/tuning.h"
+
 namespace shardkeep::repair {
 namespace {
-
-constexpr uint64_t kNodesThatTellOfAPenalty = 16;  // Of the whole fleet, on average.
 
 const wire::SlotRef* slot_written_by(const wire::Request& request) {
   if (request.has_put()) return &request.put().slot();
@@ -41,7 +41,7 @@ void Repair::notify_its_rack(const KnownMember& returned) {
   const std::optional<wire::Penalty> penalty = health_.penalty(returned.id());
   if (!penalty || rack == ctx_.membership.self().rack()) return;
   const size_t members = ctx_.membership.member_list().by_name().size();
-  if (runtime_.random.below(members) >= kNodesThatTellOfAPenalty) return;
+  if (runtime_.random.below(members) >= kPenaltyReporters) return;
   wire::Request request;
   *request.mutable_penalty() = *penalty;
   const auto topology = health_.topology();

@@ -8,16 +8,10 @@
 #include "core/repair/manifest_changes.h"
 #include "core/repair/time_to_live.h"
 #include "core/repair/trim.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
 namespace {
-
-constexpr Duration kCatalogTimeout = 15s;
-constexpr Duration kReservedTimeout = 1s;
-constexpr Duration kGiveWayToResume = 1s;
-constexpr Duration kRetryTrimAfter = 10s;
-constexpr Backoff kBackoff{.first = 5ms, .longest = 30s};
-constexpr int kPassesAfterSetback = 7;
 
 constexpr const char* kEndLost =
     "most nodes of its open extent lost their memory or their votes, so the end of its log is "
@@ -140,7 +134,8 @@ void RepairPass::note_mark() {
   const bool is_reserved = !scan_->view().manifest().successors().empty();
   repair_state_.reserved_since = since(is_reserved, repair_state_.reserved_since);
   // Whoever reserved a successor gets a moment to finish the roll.
-  if (repair_state_.reserved_since && now - *repair_state_.reserved_since >= kReservedTimeout &&
+  if (repair_state_.reserved_since &&
+      now - *repair_state_.reserved_since >= kReservedSuccessorTimeout &&
       scan_->end() == SessionScan::End::kKnown) {
     plan_.roll = plan_.has_work = true;
   }
@@ -188,7 +183,7 @@ void RepairPass::act() {
   }
   const auto on_changed = [this](const Status& status) { this->on_changed(status); };
   if (plan_.roll) {
-    const Time calm_at = repair_state_.contested_at + kGiveWayToResume;
+    const Time calm_at = repair_state_.contested_at + kYieldToResume;
     if (calm_at > ctx_.now() && !std::exchange(repair_state_.yielded, true)) {
       repair_state_.schedule_full_pass(calm_at);
       return end();
@@ -206,7 +201,7 @@ void RepairPass::change_manifest(Pending change) {
 }
 
 void RepairPass::set_deadline(std::function<void()> on_timeout) {
-  deadline_ = ctx_.runtime.clock.after(kCatalogTimeout, std::move(on_timeout));
+  deadline_ = ctx_.runtime.clock.after(kPassCatalogTimeout, std::move(on_timeout));
 }
 
 void RepairPass::on_changed(const Status& status) {
@@ -270,21 +265,21 @@ void RepairPass::rebalance() {
 }
 
 void RepairPass::retry_after_backoff() {
-  const Duration backoff = kBackoff.delay(repair_state_.passes_without_progress++);
+  const Duration backoff = kPassBackoff.delay(repair_state_.passes_without_progress++);
   repair_state_.schedule_full_pass(ctx_.now() + ctx_.runtime.random.around(backoff));
   end();
 }
 
 void RepairPass::end() {
   if (repair_state_.routine_at <= began_)
-    repair_state_.routine_at = ctx_.now() + ctx_.runtime.random.around(kRoutineInterval);
+    repair_state_.routine_at = ctx_.now() + ctx_.runtime.random.around(kRoutinePassPeriod);
   // What was due when this pass began has been tried, and waits for the backoff.
   const auto remind = [&](std::optional<Time> since, Duration after) {
     if (!since || *since + after <= began_) return;
     repair_state_.incremental_pass_at = std::min(repair_state_.incremental_pass_at, *since + after);
   };
   remind(repair_state_.orphans_since, kOrphanGrace);
-  remind(repair_state_.reserved_since, kReservedTimeout);
+  remind(repair_state_.reserved_since, kReservedSuccessorTimeout);
   remind(expiry(), {});
   if (repair_state_.quiet_at != Time::max()) scan_->leave_bookmark();
   finish(done_);

@@ -10,12 +10,6 @@ namespace shardkeep::repair {
 
 class RepairPass : public Operation {
  public:
-  // How long records may lie outside the log, with nothing else happening, before their writer is
-  // taken for dead. If it is not, it has to send them again.
-  static constexpr Duration kOrphanGrace = 30s;
-  // For whatever no hint has told of, and to even out memory.
-  static constexpr Duration kRoutineInterval = 10min;
-
   // It leaves in the repair state when the next pass is due. `on_tasks` runs if it settles down to
   // wait for other nodes, from when on it may be cancelled at no cost.
   RepairPass(RepairContext& ctx, SessionRepairState& repair_state, const ManifestRead& read,

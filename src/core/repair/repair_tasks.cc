@@ -1,16 +1,11 @@
 #include "core/repair/repair_tasks.h"
 
 #include "core/repair/rebuilder.h"
+#include "core/repair/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
 namespace {
-
-constexpr size_t kAtOnce = 12;
-// Help costs a few more messages.
-constexpr size_t kBytesBeforeOthersHelp = kMiB;
-constexpr Duration kStartFor = 5s;
-constexpr Duration kAdoptTimeout = 3s;
 
 using Site = wire::Restore::Site;
 
@@ -36,7 +31,7 @@ class RunTasks : public Operation {
       : ctx_(ctx),
         tasks_(std::move(tasks)),
         done_(std::move(done)),
-        last_start_(ctx.now() + kStartFor) {
+        last_start_(ctx.now() + kStartTasksFor) {
     start_more();
   }
 
@@ -49,7 +44,7 @@ class RunTasks : public Operation {
   };
 
   void start_more() {
-    while (calls_.size() < kAtOnce && ctx_.now() <= last_start_) {
+    while (calls_.size() < kTasksAtOnce && ctx_.now() <= last_start_) {
       std::optional<RepairTask> next = tasks_(failing_);
       if (!next) break;
       const size_t number = next_++;
@@ -57,7 +52,7 @@ class RunTasks : public Operation {
       if (const Site* reader = idler_reader(task)) pass_on(task, *reader);
       const auto& [node, request, helpers] = task;
       unread_bytes_[node] += bytes_to_read(task);
-      const Duration timeout = request.has_restore() ? Rebuilder::kLongestWait + 5s : kAdoptTimeout;
+      const Duration timeout = request.has_restore() ? kRestoreTimeout : kAdoptTimeout;
       calls_[number] = {
           node, bytes_to_read(task),
           ctx_.peer(node).call(request, [=, this](auto& reply) { on_reply(number, reply); }),

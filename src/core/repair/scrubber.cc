@@ -1,14 +1,11 @@
 #include "core/repair/scrubber.h"
 
+#include "core/repair/tuning.h"
+
 namespace shardkeep::repair {
-namespace {
-
-constexpr size_t kRecordCostsBytes = 8 * kKiB;  // Parsing its entries takes about as long.
-
-}  // namespace
 
 Scrubber::Scrubber(Runtime& runtime, Storage& store) : runtime_(runtime), store_(store) {
-  step_after(kPauseBetweenRounds);
+  step_after(kScrubRoundPause);
 }
 
 void Scrubber::step_after(Duration pause) {
@@ -22,20 +19,20 @@ void Scrubber::step() {
     const HoldingView& holding = *store_.find(key_);
     for (auto at = holding.record_from(record_); at; at = holding.record_after(record_)) {
       record_ = at->id;
-      if (bytes >= kBytesPerStep) return step_after(kPauseBetweenSteps);
+      if (bytes >= kScrubBytesPerStep) return step_after(kScrubStepPause);
       bytes += scrub(key_, record_, at->fragment_bytes);
     }
   }
   runtime_.counters.add("scrub.rounds");
   key_ = {};
   record_ = {};
-  step_after(kPauseBetweenRounds);
+  step_after(kScrubRoundPause);
 }
 
 size_t Scrubber::scrub(HoldingKey key, RecordId id, size_t size) {
   if (store_.header(key, id)) store_.verify(key, id);
   runtime_.counters.add("scrub.bytes", size);
-  return size + kRecordCostsBytes;
+  return size + kScrubBytesPerRecord;
 }
 
 }  // namespace shardkeep::repair

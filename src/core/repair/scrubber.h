@@ -8,11 +8,6 @@ namespace shardkeep::repair {
 
 class Scrubber {
  public:
-  // 16 MiB a second: a few thousandths of a core, and 90 minutes for a node with 87 GB.
-  static constexpr size_t kBytesPerStep = 2 * kMiB;
-  static constexpr Duration kPauseBetweenSteps = 125ms;
-  static constexpr Duration kPauseBetweenRounds = 30s;
-
   Scrubber(Runtime& runtime, Storage& store);
 
  private:

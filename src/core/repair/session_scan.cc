@@ -5,12 +5,10 @@
 #include "core/paxos/mark.h"
 #include "core/repair/manifest_changes.h"
 #include "core/repair/steps.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
 namespace {
-
-// Each costs a call to every slot.
-constexpr size_t kExtentsPerBatch = 64;
 
 bool is_unchanged(const wire::Extent& extent, const wire::Extent* now) {
   return now && now->mark().closed() == extent.mark().closed() && have_same_slots(extent, *now);
@@ -39,7 +37,7 @@ SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
     learn(ctx_, view_);
     on_end(std::move(found->mark), End::kKnown);
   });
-  deadline_ = ctx.runtime.clock.after(kTheEndTimeout, [without] { without(End::kUnreachable); });
+  deadline_ = ctx.runtime.clock.after(kLogEndTimeout, [without] { without(End::kUnreachable); });
 }
 
 // The bookmark leaves the repair state, so that a look that is cut short leaves none half updated.
@@ -140,7 +138,7 @@ void SessionScan::follow_demotions(std::function<void()> then) {
       uint32_t& first = next_scope_.try_emplace(place->extent, UINT32_MAX).first->second;
       first = std::min(first, place->number);
       repair_state_.incremental_pass_at =
-          std::min(repair_state_.incremental_pass_at, ctx_.now() + 500ms);
+          std::min(repair_state_.incremental_pass_at, ctx_.now() + kScanAfterDemotion);
     }
   };
   step_ = in_steps(ctx_.runtime.clock, {inventory_.extents.back().size()}, work, std::move(then));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/repair/tuning.h"
+
 namespace shardkeep::repair {
 namespace {
 

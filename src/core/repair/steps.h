@@ -7,8 +7,6 @@
 
 namespace shardkeep::repair {
 
-inline constexpr size_t kRecordsPerStep = 256;
-
 // The items from `begin` up to `end` of one list.
 struct Step {
   size_t list = 0;

@@ -5,20 +5,11 @@
 #include "base/hash.h"
 #include "core/catalog/fleet_pace.h"
 #include "core/repair/balance.h"
+#include "core/repair/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep::repair {
 namespace {
-
-// Passes that only wait for tasks do not count.
-constexpr size_t kPassesAtOnce = 16;
-constexpr Duration kScanAfterWrite = 1500ms;
-constexpr Duration kQuietAfter = 30s;
-constexpr Duration kUntilReady = 250ms;
-// A node that has just started meets every member for the first time.
-constexpr Duration kSettlesWithin = 10s;
-// A holder's return costs etcd at most one write for a session, and its failure three.
-constexpr int kSoonerAfterReturn = 3;
 
 template <typename Predicate>
 bool names_any(const wire::Manifest& manifest, Predicate matches) {
@@ -86,18 +77,18 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     schedule_pass_now(ours->second);
   }
   const size_t members = ctx_.membership.member_list().by_name().size();
-  if (std::exchange(members_, members) < members && ctx_.now() - started_ > kSettlesWithin)
+  if (std::exchange(members_, members) < members && ctx_.now() - started_ > kMemberListSettleTime)
     on_more_room();
   // A node that has come may be what a stuck session lacked.
   for (auto& [session, managed] : managed_) {
     if (!managed.repair_state.blocked_reason.empty())
-      managed.repair_state.schedule_full_pass(ctx_.now() + 2s);
+      managed.repair_state.schedule_full_pass(ctx_.now() + kRetryBlockedAfter);
   }
   wake_by(ctx_.now());
 }
 
 void Steward::on_more_room() {
-  balancing_until_ = ctx_.now() + RepairPass::kRoutineInterval;
+  balancing_until_ = ctx_.now() + kRoutinePassPeriod;
   for (auto& [session, managed] : managed_) {
     Time& routine_at = managed.repair_state.routine_at;
     routine_at = std::min(routine_at, ctx_.now() + balancing_pause(ctx_));
@@ -192,8 +183,8 @@ void Steward::reconsider(const std::string& session) {
       managed.repair_state.turn_at = turn_of(*read->manifest);
     }
     managed.repair_state.routine_at =
-        ctx_.now() + (is_balancing() ? balancing_pause(ctx_)
-                                     : ctx_.runtime.random.around(RepairPass::kRoutineInterval));
+        ctx_.now() +
+        (is_balancing() ? balancing_pause(ctx_) : ctx_.runtime.random.around(kRoutinePassPeriod));
   }
   if (std::exchange(managed.revision, read->changed_at) != read->changed_at) {
     managed.repair_state.schedule_full_pass(ctx_.now());
@@ -208,7 +199,7 @@ void Steward::wake_by(Time time) {
 
 void Steward::wake() {
   wake_at_ = Time::max();
-  if (!ctx_.membership.ready()) return wake_by(ctx_.now() + kUntilReady);
+  if (!ctx_.membership.ready()) return wake_by(ctx_.now() + kMembershipReadyPoll);
   for (const std::string& session : std::exchange(to_reconsider_, {})) reconsider(session);
   start_passes();
 }

@@ -10,8 +10,6 @@
 
 namespace shardkeep::repair {
 
-inline constexpr int kMaxTroubles = 100;  // That one node's report names.
-
 // By rendezvous hash among the open extent's holders that are up and still have their vote: those
 // know the manifest, and see every mark. Nodes that disagree waste some work, and harm nothing.
 std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership);

@@ -1,12 +1,11 @@
 #include "core/repair/total_loss.h"
 
 #include "core/catalog/registrar.h"
+#include "core/repair/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep::repair {
 namespace {
-
-constexpr Duration kReplyTimeout = 1s;
 
 // Takes the extents one at a time, the latest first.
 class TotalLoss : public Operation {
@@ -32,7 +31,8 @@ class TotalLoss : public Operation {
       ask(slot, NodeId{named.holder().node()});
       if (named.has_incoming()) ask(slot, NodeId{named.incoming().node()});
     }
-    timer_ = ctx_.runtime.clock.after(calls_.empty() ? 0s : kReplyTimeout, [this] { judge(); });
+    timer_ =
+        ctx_.runtime.clock.after(calls_.empty() ? 0s : kTotalLossReplyTimeout, [this] { judge(); });
   }
 
   // This node's member list may lag, so absence from it proves nothing. A register that is as new

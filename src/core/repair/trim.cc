@@ -4,11 +4,10 @@
 
 #include "core/paxos/rounds.h"
 #include "core/repair/steps.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
 namespace {
-
-constexpr Duration kTrimTimeout = 2s;
 
 class Trim : public Operation {
  public:

@@ -81,8 +81,8 @@ inline constexpr Duration kReleaseBatchDelay = 25ms;
 // How long a slot may be silent before the writer rolls away from it. Each session draws its own
 // delay around this mean, because a power event silences slots of thousands of sessions at once.
 inline constexpr Duration kMeanSilenceBeforeRoll = 3s;
-// The least time between two requests for a successor, which limits the load on etcd. It is much
-// shorter while writes are stuck, because the caller is then waiting.
+// The pause after a search that found no successor, or left the session with unfit slots. It limits
+// the load on etcd, and is much shorter while writes are stuck, because the caller is then waiting.
 inline constexpr Duration kRollRetryDelay = 2s;
 inline constexpr Duration kStuckRollRetryDelay = 100ms;
 // How long a roll waits for the writes in flight, which it would otherwise have to send again.

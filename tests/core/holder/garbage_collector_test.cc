@@ -1,5 +1,6 @@
 #include "core/holder/garbage_collector.h"
 
+#include "core/holder/tuning.h"
 #include "sim/etcd/etcd.h"
 #include "sim/world/match.h"
 #include "tests/core/store/rig.h"
@@ -127,9 +128,9 @@ TEST_F(GarbageCollectorTest, KeepsWhatTheManifestNamesAndWritesNothingToEtcd) {
 }
 
 TEST_F(GarbageCollectorTest, FindsGarbageThatNoChangeAnnouncesAmongMoreSessionsThanOneLookTakesIn) {
-  constexpr uint64_t kSessions = 3 * GarbageCollector::kSessionsPerSweep;
+  constexpr uint64_t kSessions = 3 * kSessionsPerGcSweep;
   for (uint64_t i = 0; i < kSessions; ++i) hold(1000 + i, 0, "never created " + std::to_string(i));
-  world_.run_for(GarbageCollector::kCreationGrace - 1s);
+  world_.run_for(kCreationGrace - 1s);
   EXPECT_EQ(store_.sessions().size(), kSessions);
   world_.run_for(30s);
   EXPECT_TRUE(store_.sessions().empty());
@@ -176,13 +177,13 @@ TEST_F(GarbageCollectorTest, KeepsAPreparedExtentForAsLongAsItsPositionIsFree) {
 TEST_F(GarbageCollectorTest, FreesTheFirstExtentOfASessionThatNeverCameOnlyAfterALongWait) {
   hold(100, 0);
   collector_.suspect("s");
-  world_.run_for(GarbageCollector::kCreationGrace - 1s);
+  world_.run_for(kCreationGrace - 1s);
   ASSERT_TRUE(holds(100));
   EXPECT_TRUE(soon_frees(100));
 }
 
 TEST_F(GarbageCollectorTest, AProofFromBeforeTheSessionWasCreatedFreesNothing) {
-  for (const Duration wait : {Duration(0s), GarbageCollector::kCreationGrace}) {
+  for (const Duration wait : {Duration(0s), kCreationGrace}) {
     const uint64_t extent = wait == 0s ? 100 : 200;
     const std::string name = std::to_string(extent);
     hold(extent, 0, name);

@@ -1,0 +1,48 @@
+// The pace of a holder's background work, and the size of its replies. A node has one thread, so
+// most of these bound how long one event can delay a read.
+#pragma once
+
+#include "base/runtime.h"
+
+namespace shardkeep {
+
+// Listings (holder.cc).
+
+// A page of a listing ends at the first new record number beyond either of these. Reading and
+// sending one page takes a fraction of a millisecond.
+inline constexpr size_t kListingPageBytes = 128 * kKiB;
+inline constexpr int kListingPageRecords = 512;
+
+// Keeping copies of manifests current (manifest_cache.cc).
+
+// Each read from etcd covers this many sessions, and the pause between reads grows with the
+// cluster. All nodes together therefore read about a thousand manifests a second, however many
+// there are.
+inline constexpr size_t kManifestsPerRefresh = 10;
+inline constexpr Duration kRefreshPausePerMember = 10ms;
+// The least pause after a complete sweep or a failed read. Hints bring most changes sooner.
+inline constexpr Duration kRefreshSweepPause = 3s;
+// The first read comes soon after the start, because a steward can do nothing without manifests.
+inline constexpr Duration kFirstRefreshDelay = 500ms;
+
+// Garbage collection (garbage_collector.cc).
+
+// The sessions that one round examines for garbage, and that one request to etcd asks about.
+inline constexpr size_t kSessionsPerGcSweep = 32;
+inline constexpr size_t kSessionsPerProof = 32;
+// The pause between rounds grows with the cluster, so that all nodes together ask etcd for at most
+// about 200 proofs a second.
+inline constexpr Duration kGcPausePerMember = 5ms;
+// The pause when there is no garbage, or etcd has failed. A changed manifest ends an idle pause.
+inline constexpr Duration kGcIdlePause = 5s;
+// The records freed in one event. Requests are served between events.
+inline constexpr size_t kRecordsFreedPerStep = 512;
+// How long the first extent of a session waits for the session to appear in etcd. It is far longer
+// than any creation takes, because an unused extent costs little.
+inline constexpr Duration kCreationGrace = 10min;
+
+// Pauses that grow with the cluster assume at least this many members, so that the nodes of a small
+// cluster do not poll etcd constantly.
+inline constexpr int64_t kMinMembersForPacing = 20;
+
+}  // namespace shardkeep

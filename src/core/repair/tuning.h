@@ -1,0 +1,206 @@
+// The timeouts and thresholds of repair. They decide how soon data is rebuilt and how much load
+// that causes.
+#pragma once
+
+#include "base/backoff.h"
+#include "base/runtime.h"
+
+namespace shardkeep::repair {
+
+// How long to wait for a node that is down before rebuilding its data (health.cc).
+
+// For a session that can lose one more rack. It covers a brief outage, plus the seconds that it
+// takes to notice the return. A session that can lose none is rebuilt at once.
+inline constexpr Duration kGrace = 45s;
+// For a session that can lose more, waiting longer is cheaper than moving its data.
+inline constexpr Duration kGraceWithMarginToSpare = 90s;
+// A node that stopped cleanly is probably being upgraded, and will return with its memory.
+inline constexpr Duration kGraceAfterCleanStop = 3min;
+// If this many racks are down together, they have probably lost power, and get no grace.
+inline constexpr size_t kRacksInPowerFailure = 2;
+// Membership changes are collected for at least this long, so that one event is handled once.
+inline constexpr Duration kHealthBatchDelay = 100ms;
+// The outage of a node that has left the member list is forgotten after this long, to bound memory.
+inline constexpr Duration kForgetReplacedNodeAfter = 1h;
+
+// Unreliable nodes (health.cc, repair.cc). Each sudden outage adds 1 to a node's penalty.
+
+// The penalty decays, so that only outages within minutes of each other add up.
+inline constexpr Duration kPenaltyHalfLife = 5min;
+// From this penalty on, placement prefers other nodes. One outage has that effect for a half-life.
+inline constexpr double kPoorPenalty = 0.5;
+// From this penalty on, a node counts as flapping. That takes three outages in quick succession.
+inline constexpr double kFlappingPenalty = 2.5;
+// The cap lets any node recover within five half-lives of its last outage.
+inline constexpr double kMaxPenalty = 16;
+// If more than one node in this many flaps, the network is at fault, and moving data will not help.
+inline constexpr size_t kFlappersOneIn = 4;
+// How many nodes of the cluster, on average, report a returning node's penalty to its rack. The
+// number is fixed, so that the cost of an outage does not grow with the cluster.
+inline constexpr uint64_t kPenaltyReporters = 16;
+// How long repair avoids a node that was full or silent, so that a retry goes elsewhere.
+inline constexpr Duration kBannedFor = 20s;
+
+// When a steward runs a repair pass (steward.cc, repair_pass.cc, session_scan.cc).
+
+// The passes that may scan at once, which bounds their memory. Those waiting for tasks do not
+// count.
+inline constexpr size_t kPassesAtOnce = 16;
+// An incremental pass follows a write after this long, so that one pass covers many writes.
+inline constexpr Duration kScanAfterWrite = 1500ms;
+// A pass that finds a demotion is followed by another after this long, to trim the demoted block.
+inline constexpr Duration kScanAfterDemotion = 500ms;
+// One full pass follows once a session has not been written for this long.
+inline constexpr Duration kQuietAfter = 30s;
+// Every session gets a full pass this often, to find damage that no hint has reported.
+inline constexpr Duration kRoutinePassPeriod = 10min;
+// A session whose repair is blocked is retried this long after a membership change, because a new
+// node may be what it lacked.
+inline constexpr Duration kRetryBlockedAfter = 2s;
+// How often a steward that has just started checks whether the member list is complete.
+inline constexpr Duration kMembershipReadyPoll = 250ms;
+// A node that has just started sees every member as new. For this long after its start, it does not
+// take that to mean that memory was added.
+inline constexpr Duration kMemberListSettleTime = 10s;
+// Passes after a holder's return are staggered over this many times less than after its failure,
+// because a return costs etcd at most one write for a session, and a failure three.
+inline constexpr int kSoonerAfterReturn = 3;
+// The pause after a pass that made no progress. It starts short, since most causes are lost races.
+inline constexpr Backoff kPassBackoff{.first = 5ms, .longest = 30s};
+// The step of that backoff (640 ms) to which a pass skips if a quick retry cannot help, as when
+// etcd is down. From this step on, failing tasks are reported to the operator.
+inline constexpr int kPassesAfterSetback = 7;
+
+// Within a pass (repair_pass.cc, log_summary.cc, inventory.cc, session_scan.cc, trim.cc).
+
+// A pass that has waited this long for etcd goes on with the repairs that need no manifest change.
+inline constexpr Duration kPassCatalogTimeout = 15s;
+// How long whoever reserved a successor has to finish the roll, before the steward finishes it.
+inline constexpr Duration kReservedSuccessorTimeout = 1s;
+// A steward that sees a new ballot delays its roll this long, once, so that a resume can finish.
+inline constexpr Duration kYieldToResume = 1s;
+// How long records may lie outside the log of an idle session before their writer is presumed dead.
+// If the writer is alive after all, it has to send them again.
+inline constexpr Duration kOrphanGrace = 30s;
+// How long a steward tries to find the end of a log, before it repairs only the sealed extents.
+inline constexpr Duration kLogEndTimeout = 4s;
+// How long an inventory waits for a silent node. It waits less for one that the member list has as
+// down, because an answer is unlikely and the repair is urgent.
+inline constexpr Duration kListTimeout = 2s;
+inline constexpr Duration kListTimeoutWhenDown = 500ms;
+// Those timeouts are counted in ticks, so that a pause of this process is not taken for silence.
+inline constexpr Duration kInventoryTick = 50ms;
+// The listings of a long session are spaced out, or they would delay this node's reads.
+inline constexpr Duration kPauseBetweenListings = 1ms;
+// The most extents in one batch of a scan. Each costs a call to every slot.
+inline constexpr size_t kExtentsPerBatch = 64;
+// The records handled in one event. A node has one thread, and serves requests between events.
+inline constexpr size_t kRecordsPerStep = 256;
+// For the same reason, a truncation that removes more blocks than this causes a full scan instead.
+inline constexpr uint32_t kBlocksCutAtOnce = 65'536;
+// The timeout of each round of a trim. A failed trim only wastes memory, so it is retried late.
+inline constexpr Duration kTrimTimeout = 2s;
+inline constexpr Duration kRetryTrimAfter = 10s;
+// How long to wait for nodes to report their free memory. Silent ones are left out.
+inline constexpr Duration kFreeMemoryTimeout = 500ms;
+// How long the proof of a total loss waits for an extent's holders to say that they hold nothing.
+// A holder that stays silent is assumed to have its data.
+inline constexpr Duration kTotalLossReplyTimeout = 1s;
+// A new holder is the best of this many candidates. Two even out memory, and still keep all
+// stewards from choosing the same node.
+inline constexpr size_t kReplacementChoices = 2;
+
+// A steward's tasks (repair_tasks.cc).
+
+// The tasks of one session in flight, enough to keep every slot of an extent busy.
+inline constexpr size_t kTasksAtOnce = 12;
+// A pass starts no task after this long, so that the next one plans from a recent inventory.
+inline constexpr Duration kStartTasksFor = 5s;
+// A node that needs no fragment itself does a rebuild only if it has this many fewer bytes to
+// fetch, because its help costs extra messages.
+inline constexpr size_t kBytesBeforeOthersHelp = kMiB;
+// Adopting a slot moves no data, so it needs only a short timeout.
+inline constexpr Duration kAdoptTimeout = 3s;
+
+// A node's rebuild jobs (rebuilder.cc).
+
+// Further jobs are refused, and their stewards ask again later.
+inline constexpr size_t kMaxRebuildJobs = 4096;
+// The jobs that fetch at once: enough to keep the flow-control window full between blocks. Less
+// urgent jobs do not count against these. The second applies if the operator turns pacing off.
+inline constexpr size_t kFetchesAtOnce = 4;
+inline constexpr size_t kFetchesAtOnceUnpaced = 64;
+// The jobs that may hold a decoded block for other nodes to fetch, which bounds that memory.
+inline constexpr size_t kMaxJobsForwarding = 32;
+// How long a job may wait in the queue, and how long for other nodes to fetch its result.
+inline constexpr Duration kRebuildWaitTimeout = 60s;
+// A steward waits a little longer than that, so that it normally hears how the job ended.
+inline constexpr Duration kRestoreTimeout = kRebuildWaitTimeout + 5s;
+// Long enough to fetch the largest block at the smallest flow-control window. The steward gives up
+// sooner, and then asks again.
+inline constexpr Duration kRebuildFetchTimeout = 5min;
+// The rebuild rate that a node reports is averaged over about this long.
+inline constexpr std::chrono::duration<double> kRebuildRatePeriod = 2s;
+
+// Evening out memory (balance.cc).
+
+// The pause between a node's attempts to move a slot. It grows with the cluster, so that all nodes
+// together make about seven attempts a second.
+inline constexpr Duration kMinBalancePause = 20s;
+inline constexpr Duration kBalancePausePerMember = 150ms;
+// The nodes sampled as targets of a move. Asking all would not scale.
+inline constexpr int kBalanceCandidates = 32;
+// A move must leave its source fuller than its target by these shares of a node's capacity and of
+// the source's fill, added together, so that no later move undoes it.
+inline constexpr double kBalanceGapOfCapacity = 0.01;
+inline constexpr double kBalanceGapOfSource = 0.1;
+
+// Finding damage (damage_reporter.cc, scrubber.cc, orphan_sweeper.cc).
+
+// How often a holder reports damage to stewards. The pause between reports about one session
+// doubles up to this many times, so that damage that cannot be repaired causes little traffic.
+inline constexpr Duration kDamageReportPeriod = 1s;
+inline constexpr int kMaxDamageReportDoublings = 6;
+// A record that no mark covers after this long is reported, because its writer may have died.
+inline constexpr Duration kMarkExpectedWithin = 5s;
+// The scrubber verifies 16 MiB a second. That takes a few thousandths of a core, and 90 minutes for
+// a node with 87 GB. The pause between rounds keeps a nearly empty node idle.
+inline constexpr size_t kScrubBytesPerStep = 2 * kMiB;
+inline constexpr Duration kScrubStepPause = 125ms;
+inline constexpr Duration kScrubRoundPause = 30s;
+// Each record counts as this much on top of its payload, because parsing it takes about as long.
+inline constexpr size_t kScrubBytesPerRecord = 8 * kKiB;
+// The sweep for sessions without a steward reads at most 200 manifests a second from etcd.
+inline constexpr size_t kOrphanSweepBatch = 10;
+inline constexpr Duration kOrphanSweepBatchPause = 50ms;
+// The pause after deleting an expired session, which limits the sweep's writes to etcd.
+inline constexpr Duration kPauseAfterExpiry = 10ms;
+// The pause between sweeps grows with the cluster, because a sweep may read every member's record.
+inline constexpr Duration kOrphanSweepPause = 5s;
+inline constexpr Duration kOrphanSweepPausePerMember = 10ms;
+// How long the sweep waits for a steward, and after a failed read, before it moves on.
+inline constexpr Duration kOrphanSweepTimeout = 1s;
+
+// Asking all stewards whether a restarted node has been repaired (readiness.cc).
+
+// Members are asked in batches, because each may need a new connection. A pass over 4,000 members
+// takes about 13 s.
+inline constexpr size_t kReadinessBatch = 32;
+inline constexpr Duration kReadinessBatchPause = 100ms;
+// A batch ends after this long, so that one silent member does not stop the pass.
+inline constexpr Duration kReadinessReplyTimeout = 2s;
+// A session can move from a steward that has not been asked yet to one that has. The second pass
+// finds it.
+inline constexpr int kCleanPassesNeeded = 2;
+
+// Bounds on operators' requests and on reports (admin_service.cc, health.cc, steward.cc).
+
+// The changes to the settings that one node has in flight at etcd.
+inline constexpr size_t kMaxSettingsChanges = 16;
+// The names that may be drained. Every node keeps the list, and gossip carries it.
+inline constexpr int kMaxDrained = 4096;
+// The most sessions in trouble, and the most flapping racks, that one node's report names.
+inline constexpr int kMaxTroubles = 100;
+inline constexpr size_t kMaxRacksReported = 32;
+
+}  // namespace shardkeep::repair
