@@ -1,12 +1,15 @@
 """Plays a workload's first storm with bare TCP, as a floor to hold the system's times against.
 
-Each resuming host connects to eight senders and pulls its session's critical bytes, and then the
-rest, in equal shares. Nothing else is on the links, so the wire time here has no paced load either.
+Each resuming host connects to eight senders and pulls its session's bytes from whichever is ready.
+TCP cannot put one host's critical bytes before another's bulk, as the wire time does, so the storm
+is played twice: with the critical bytes alone, and with all. Nothing else is on the links, so the
+wire time here has no paced load either.
 """
 
 import collections
 import contextlib
 import math
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -16,7 +19,8 @@ from lab.report import fluid
 from lab.report.percentiles import spread
 from lab.scenario.targets import Observed
 
-_LEAD_S = 0.2  # For the threads to start.
+_LEAD_S = 0.2  # For all threads to leave the barrier.
+_READY_TIMEOUT_S = 120
 
 
 @dataclass(frozen=True)
@@ -47,11 +51,12 @@ def measure_floor(scenario, fabric, storm) -> dict:
     unhealthy = {host for fault in storm.faults for host in fault.hosts}
     senders = [host for host in scenario.layout.hosts if host not in unhealthy]
     flows = [_flow(scenario, at_s, move) for at_s, move in storm.moves]
-    ends_s = dict(zip(flows, _pull_all(fabric, senders, flows)))
     fluid.simulate(flows)
-    floor = {"resume": _compare([ends_s[f][0] for f in flows], [f.critical_s for f in flows])}
+    taken_s = _pull_all(fabric, senders, {flow: flow.critical_bytes for flow in flows})
+    floor = {"resume": _compare(taken_s.values(), [flow.critical_s for flow in flows])}
     if whole := [flow for flow, (_, move) in zip(flows, storm.moves) if move.read_all]:
-        floor["resume_all"] = _compare([ends_s[f][1] for f in whole], [f.all_s for f in whole])
+        taken_s = _pull_all(fabric, senders, {f: f.critical_bytes + f.bulk_bytes for f in flows})
+        floor["resume_all"] = _compare(map(taken_s.get, whole), [flow.all_s for flow in whole])
     return floor
 
 
@@ -62,39 +67,49 @@ def _flow(scenario, at_s, move):
     return fluid.Flow(at_s - move.wave_s, move.host, move.host.rack, *rates, *sizes)
 
 
-def _choose_sources(senders, flows):
+def _choose_sources(senders, sizes):
     """The largest flow chooses first, and takes the least loaded host of the least loaded racks.
 
     The wire time assumes that senders are never the limit, and so should a floor.
     """
     by_host, by_rack, sources = collections.Counter(), collections.Counter(), {}
-    for flow in sorted(flows, key=lambda flow: -flow.critical_bytes - flow.bulk_bytes):
+    for flow in sorted(sizes, key=sizes.get, reverse=True):
         ranked = sorted(senders, key=lambda host: (by_rack[host.rack], by_host[host]))
         one_per_rack = {}
         for host in (host for host in ranked if host.rack != flow.rack):
             one_per_rack.setdefault(host.rack, host)
         sources[flow] = list(one_per_rack.values())[: bare_tcp.SOURCES]
         for host in sources[flow]:
-            by_host[host] += flow.critical_bytes + flow.bulk_bytes
-            by_rack[host.rack] += flow.critical_bytes + flow.bulk_bytes
+            by_host[host] += sizes[flow]
+            by_rack[host.rack] += sizes[flow]
     return sources
 
 
-def _pull_all(fabric, senders, flows):
-    sources = _choose_sources(senders, flows)
+def _pull_all(fabric, senders, sizes):
+    """Gives the seconds that each flow took, from its own start."""
+    sources = _choose_sources(senders, sizes)
+    zero_s = []
+    all_ready = threading.Barrier(
+        sum(map(len, sources.values())),
+        action=lambda: zero_s.append(time.monotonic() + _LEAD_S),
+        timeout=_READY_TIMEOUT_S,
+    )
 
     def pull(flow):
-        time.sleep(max(0, start_s + flow.start_s - time.monotonic()))
+        def await_start():
+            all_ready.wait()
+            time.sleep(max(0, zero_s[0] + flow.start_s - time.monotonic()))
+            return zero_s[0] + flow.start_s
+
         with fabric.inside(flow.host):
             ips = [fabric.ip(source) for source in sources[flow]]
-            return bare_tcp.pull(ips, [flow.critical_bytes, flow.bulk_bytes])
+            return bare_tcp.pull_from_any(ips, sizes[flow], await_start)
 
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(flows)) as pool:
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(sizes)) as pool:
         for host in senders:
             with fabric.inside(host):
                 stack.enter_context(bare_tcp.serving(fabric.ip(host)))
-        start_s = time.monotonic() + _LEAD_S
-        return list(pool.map(pull, flows))
+        return dict(zip(sizes, pool.map(pull, sizes)))
 
 
 def _compare(bare_s, wire_s):
