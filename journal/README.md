@@ -61,6 +61,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [lab-simulator](lab-simulator.md): one generator and one core for real and simulated runs, and how well the storms agree.
 - [checker](checker.md): checking histories without a search.
 - [lab](lab.md): shaped links that do not flatter.
+- [network-conditions](network-conditions.md): delay without netem, priorities, and 0.1.0 on every workload.
 - [real-machines](real-machines.md): runs without a coordinator, and what 200 machines showed.
 - [documents](documents.md): a site whose links, examples and reference are tested.
 - [baseline](baseline.md): the first complete storm, against which later ones are measured.
