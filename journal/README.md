@@ -19,6 +19,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 
 - [reading](reading.md): small pieces from the quickest holders, against whole fragments.
 - [crawling](crawling.md): a slow node learns that from its callers, and tells the others.
+- [flow-control](flow-control.md): a fixed number of bytes in the queues, measured one way. It replaces the next two.
 - [windows](windows.md): priorities over links that have none.
 - [transport](transport.md): Asio for readiness, and our own reads and writes.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages saved.

@@ -65,6 +65,9 @@ class Packet : public Event {
   // Before it is sent: it will arrive this much later.
   void hold_up(Duration delay) { held_up_ = delay; }
 
+  // Once it has arrived: when its first byte did.
+  Time head() const { return head_ + held_up_; }
+
   Queue queue = Queue::kUnmarked;
 
  private:

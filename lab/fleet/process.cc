@@ -102,6 +102,9 @@ class Process::Message final : public Task {
   std::string header;
   size_t payload_bytes = 0;
   size_t ahead_bytes = 0;  // Of the payload, or of the reply's.
+  Duration ahead_time{};   // That those took.
+  Time request_arrived{};
+  Time sent{};
 };
 
 class Process::Call final : public Operation {
@@ -180,7 +183,7 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   }
   request.SerializeToString(&message.header);
   message.payload_bytes = buffers.payload.size();
-  const size_t connection = kConnectionsPerPeer * callee->index + connection_for(request, buffers);
+  const size_t connection = kConnectionsPerPeer * callee->index + connection_for(request);
   message.queue = queue_for(request);
   message.dialled = dials(connection);
   const size_t bytes = std::max(buffers.payload.size(), buffers.receive_buffer.size());
@@ -190,10 +193,12 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   }
   call->unsent = std::move(owned);
   const SlowStart::Route route{callee, connection, buffers.payload.empty(), message.queue};
-  call->transfer = slow_start_.transfer(route, bytes, [this, &call = *call](size_t ahead_bytes) {
-    call.unsent->ahead_bytes = ahead_bytes;
-    send_request(std::move(call.unsent));
-  });
+  call->transfer =
+      slow_start_.transfer(route, bytes, [this, &call = *call, began = now()](size_t ahead_bytes) {
+        if (ahead_bytes > 0) call.unsent->ahead_time = now() - began;
+        call.unsent->ahead_bytes = ahead_bytes;
+        send_request(std::move(call.unsent));
+      });
   return call;
 }
 
@@ -252,10 +257,13 @@ void Process::on_request(Message& message) {
   if (message.payload_bytes > 0)
     payload = service_->receive_buffer_for(request, message.payload_bytes);
   auto respond = [this, &caller = message.caller, id = message.id, queue = message.queue,
-                  ahead_bytes = message.ahead_bytes](const wire::Reply& reply, const Bytes& bytes) {
+                  ahead_bytes = message.ahead_bytes, arrived = message.head(),
+                  ahead_time = message.ahead_time](const wire::Reply& reply, const Bytes& bytes) {
     auto owned = std::make_unique<Message>(caller, &host_, id);
     Message& answer = *owned;
     answer.is_reply = true;
+    answer.request_arrived = arrived - (bytes.size() == 0 ? ahead_time : Duration{});
+    answer.sent = std::max(now(), busy_until_);
     answer.queue = queue;
     reply.SerializeToString(&answer.header);
     answer.payload_bytes = bytes.size();
@@ -276,6 +284,9 @@ void Process::on_reply(Message& message) {
     reply.set_status(wire::Reply::UNREACHABLE);
   } else {
     reply.ParseFromString(message.header);
+    reply.set_request_arrived_ns(stamp_of(message.request_arrived));
+    reply.set_sent_ns(stamp_of(message.sent));
+    reply.set_arrived_ns(stamp_of(message.head()));
   }
   if (reply.status() == wire::Reply::OK &&
       message.payload_bytes != place.call->receive_buffer_bytes) {

@@ -1,5 +1,5 @@
 // Which connection a request takes, and which queue of a link with priorities. Its reply takes the
-// same. Keep both in step with the real transport's RPC client.
+// same.
 #pragma once
 
 #include "lab/fleet/network.h"
@@ -7,13 +7,17 @@
 
 namespace shardkeep::fleet {
 
-inline constexpr size_t kConnectionsPerPeer = 3;
+inline constexpr size_t kConnectionsPerPeer = kTrafficClasses;
 
-inline size_t connection_for(const wire::Request& request, const CallBuffers& buffers) {
-  return is_background(request.priority()) ? 2 : buffers.payload.empty() ? 0 : 1;
+inline size_t connection_for(const wire::Request& request) {
+  return static_cast<size_t>(class_of(request.priority()));
 }
 
-// The real transport sets no DSCP marks.
-inline Queue queue_for(const wire::Request& /*request*/) { return Queue::kUnmarked; }
+inline Queue queue_for(const wire::Request& request) {
+  const uint8_t mark = kDefaultDscp[connection_for(request)];
+  if (mark >= 32) return Queue::kCs4AndAbove;
+  if (mark >= 16) return Queue::kCs2AndCs3;
+  return mark == 0 ? Queue::kUnmarked : Queue::kCs1AndLe;
+}
 
 }  // namespace shardkeep::fleet

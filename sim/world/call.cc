@@ -150,6 +150,7 @@ void Call::respond(const wire::Reply& answer, Bytes payload) {
   check(!std::exchange(responded_, true), "a request is answered once");
   if (server_ == nullptr) return;
   server_memory_ = std::move(payload);
+  request_stamp_ = stamp_of(server_->now());
   turn_round(answer);
 }
 
@@ -174,6 +175,12 @@ void Call::hand_over() {
     } else {
       reply_ = reply_of(wire::Reply::INVALID);
     }
+  }
+  // The stamps are added last, to keep them out of traces.
+  if (request_stamp_ != 0) {
+    reply_.set_request_arrived_ns(request_stamp_);
+    reply_.set_sent_ns(request_stamp_);
+    reply_.set_arrived_ns(stamp_of(caller_.now()));
   }
   finish(on_reply_, reply_);
 }

@@ -48,7 +48,8 @@ class Call final : public Packet, public std::enable_shared_from_this<Call> {
   std::vector<std::byte> in_flight_;  // The payload, while it is between the hosts.
   Process* server_ = nullptr;         // Set while the call is in the server's `serving_`.
   uint64_t number_at_server_ = 0;
-  Bytes server_memory_;  // Where the request's payload lands, and then the reply's payload.
+  Bytes server_memory_;         // Where the request's payload lands, and then the reply's payload.
+  uint64_t request_stamp_ = 0;  // By the server's clock, when it answered.
   bool responded_ = false;
 };
 

@@ -8,10 +8,16 @@
 #include "base/ids.h"
 #include "base/runtime.h"
 #include "wire/message.pb.h"
+#include "wire/traffic_class.h"
 
 namespace shardkeep {
 
-inline bool is_background(wire::Priority priority) { return priority >= wire::REPAIR_NO_MARGIN; }
+// To and from the time stamps in a reply. A false stamp may be any number, so its top bits are
+// dropped and the difference of two never overflows.
+inline uint64_t stamp_of(Time time) {
+  return static_cast<uint64_t>(time.time_since_epoch().count());
+}
+inline Time time_of(uint64_t stamp) { return Time(Duration(stamp & (UINT64_MAX >> 3))); }
 
 // Buffers of the caller, which the transport uses in place. It stops touching them before the
 // reply's handler runs, or as soon as the call's Pending is destroyed.

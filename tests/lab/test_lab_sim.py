@@ -99,5 +99,5 @@ def test_no_call_fails_when_sessions_cannot_do_without_a_crawling_node(tmp_path)
     late = PROJECT / "workloads" / "storm-late.toml"
     flags = ("--sim", "--seed", "2", "--threads", "1", "--set", "duration=48s")
     report = run(late, tmp_path, *flags, exit_code=1)  # It misses its bounds on speed.
-    assert report["node_counters"]["holder.found_crawling"] > 0
+    assert report["client_counters"]["peer.found_slow"] > 0
     assert report["errors"]["total"] == 0

@@ -1,5 +1,5 @@
 // One scenario for each bug in the session's code that journal/bugs.md lists.
-#include "core/flow/latency.h"
+#include "core/flow/rtt.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -101,9 +101,9 @@ TEST(Regression, AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost) {
 }
 
 TEST(Regression, ABatchOfLateAnswersDoesNotTeachAClientToWaitForMinutes) {
-  Latency latency(20ms);
-  for (int i = 0; i < 50; ++i) latency.add(60s);
-  EXPECT_LE(latency.patience(), 1s);
+  RttEstimator rtt;
+  for (int i = 0; i < 50; ++i) rtt.add(60s);
+  EXPECT_LE(rtt.timeout(), 1s);
 }
 
 TEST(Regression, AClientThatWasCutOffDoesNotCallABlockLost) {

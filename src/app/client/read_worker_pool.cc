@@ -17,7 +17,7 @@ class ReadWorkerPool::Worker {
   explicit Worker(std::unique_ptr<EventLoop> loop)
       : loop_(std::move(loop)),
         peers_(loop_->runtime(), loop_->transport()),
-        inflow_(loop_->runtime(), Throttle::Direction::kIn),
+        flows_(peers_),
         thread_([this] { loop_->run(); }) {}
 
   ~Worker() {
@@ -39,8 +39,8 @@ class ReadWorkerPool::Worker {
           end(false);
         });
       };
-      gathers_[task].work =
-          gather(peers_, inflow_, std::move(plan), [end](const Status& s) { end(s.ok()); });
+      gathers_[task].work = gather(flows_.of(wire::RESUME_BULK), std::move(plan),
+                                   [end](const Status& s) { end(s.ok()); });
     });
   }
 
@@ -71,7 +71,7 @@ class ReadWorkerPool::Worker {
 
   std::unique_ptr<EventLoop> loop_;
   Peers peers_;
-  Throttle inflow_;
+  Flows flows_;
   std::map<const void*, Gather> gathers_;
   std::thread thread_;
 };
@@ -99,7 +99,7 @@ class ReadWorkerPool::Task : public Operation {
     worker_ = nullptr;
     if (ok) return finish(done_, Ok{});
     context_.runtime.counters.add("crew.handed_back");
-    at_home_ = gather(context_.peers, context_.inflow, std::move(plan_), std::move(done_));
+    at_home_ = gather(context_.flows.of(plan_.priority), GatherPlan(plan_), std::move(done_));
   }
 
   Context& context_;
@@ -119,7 +119,7 @@ ReadWorkerPool::~ReadWorkerPool() = default;
 // The client's own thread takes every third block, which keeps its measure of the link fresh.
 ReadWorkerPool::Worker* ReadWorkerPool::choose_worker(const GatherPlan& plan) {
   if (plan.into.size() < kSmallestBlockBytes || plan.backlog_bytes < options_.least_backlog_bytes ||
-      context_.inflow.peak_bytes_per_s() < options_.fast_bytes_per_s) {
+      context_.flows.of(plan.priority).window().bytes_per_s() < options_.fast_bytes_per_s) {
     return nullptr;
   }
   while (workers_.size() < options_.workers)
@@ -130,7 +130,8 @@ ReadWorkerPool::Worker* ReadWorkerPool::choose_worker(const GatherPlan& plan) {
 
 Pending ReadWorkerPool::fetch(GatherPlan plan, Callback<Ok> done) {
   Worker* worker = choose_worker(plan);
-  if (!worker) return gather(context_.peers, context_.inflow, std::move(plan), std::move(done));
+  Flow& flow = context_.flows.of(plan.priority);
+  if (!worker) return gather(flow, std::move(plan), std::move(done));
   context_.runtime.counters.add("crew.blocks");
   return std::make_unique<Task>(*this, *worker, std::move(plan), std::move(done));
 }

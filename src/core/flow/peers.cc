@@ -8,16 +8,7 @@ namespace {
 constexpr Duration kWatchInterval = 250ms;
 constexpr Duration kPingInterval = 500ms;
 constexpr Duration kWatchedAfterLastUse = 10s;
-constexpr Duration kFirstProbation = 500ms;
-constexpr Duration kLongestProbation = 30s;
-// Rare enough that no node is found to be crawling on the word of one process.
-constexpr Duration kComplaintInterval = 1s;
-constexpr Duration kCrawlingBelievedFor = 10s;
-constexpr Duration kCrawling = 100ms;
-constexpr Duration kLongestCrawl = 500ms;
-constexpr Duration kRelapseWithin = 5s;
 constexpr Duration kLongestWitnessedGap = 1s;
-constexpr Duration kPieceLatencyFreshFor = 250ms;
 constexpr size_t kMaxUnattendedCalls = 64;
 
 // Whether a healthy node answers within a round trip, so that silence means something.
@@ -47,8 +38,8 @@ class Peer::Call : public Operation {
     auto handler = [&peer, caller = caller_, sent, timed](wire::Reply& reply) {
       const bool attended = caller->call != nullptr;
       if (attended) caller->call->end();
-      peer.on_reply(reply);
-      if (timed && !peer.unreachable_) peer.peers_.latency_.add(peer.last_heard_ - sent);
+      peer.on_reply(reply, sent);
+      if (timed && !peer.unreachable_) peer.peers_.rtt_.add(peer.last_heard_ - sent);
       if (!attended) return peer.on_unattended_reply();
       if (caller->on_reply) finish(caller->on_reply, reply);
     };
@@ -87,10 +78,11 @@ Pending Peer::call(const wire::Request& request, ReplyHandler on_reply, CallBuff
 }
 
 void Peer::tell(const wire::Request& request) {
-  keep(peers_.transport_.call(address_, request, {}, [this](wire::Reply& reply) {
-    on_reply(reply);
-    on_unattended_reply();
-  }));
+  keep(peers_.transport_.call(address_, request, {},
+                              [this, sent = peers_.runtime_.clock.now()](wire::Reply& reply) {
+                                on_reply(reply, sent);
+                                on_unattended_reply();
+                              }));
 }
 
 void Peer::ping() {
@@ -124,7 +116,7 @@ void Peer::on_unattended_reply() {
   unattended_.clear();
 }
 
-void Peer::on_reply(const wire::Reply& reply) {
+void Peer::on_reply(const wire::Reply& reply, Time sent) {
   const Time now = peers_.runtime_.clock.now();
   unreachable_ = reply.status() == wire::Reply::UNREACHABLE;
   if (unreachable_) {
@@ -132,7 +124,10 @@ void Peer::on_reply(const wire::Reply& reply) {
     start_watching();
     return;
   }
-  said_crawling_ = reply.crawling();
+  if (reply.sent_ns() != 0) {
+    inbound_.add(time_of(reply.arrived_ns()) - time_of(reply.sent_ns()), now);
+    outbound_.add(time_of(reply.request_arrived_ns()) - sent, now);
+  }
   last_heard_ = now;
   pinged_since_.reset();
   peers_.witnessed_ +=
@@ -151,45 +146,27 @@ Standing Peer::standing(Time now) {
     start_watching();
     return Standing::kSilent;
   }
-  if (said_crawling_ && now - last_heard_ < kCrawlingBelievedFor) return Standing::kCrawling;
-  if (now < probation_ends_) return Standing::kOnProbation;
+  if (now < slow_until_) return Standing::kSlow;
   return last_heard_ == Time::min() ? Standing::kUntried : Standing::kGood;
 }
 
-void Peer::put_on_probation() {
+void Peer::suspect_slow(wire::Priority priority, Time since) {
   const Time now = peers_.runtime_.clock.now();
-  complain(now);
-  if (now < probation_ends_) return;
-  const bool relapsed = probation_ends_ > now - 2 * probation_term_ - kRelapseWithin;
-  probation_term_ = relapsed ? std::min(4 * probation_term_, kLongestProbation) : kFirstProbation;
-  probation_ends_ = now + probation_term_;
-  peers_.runtime_.counters.add("peer.probations");
-  ping();
-}
-
-void Peer::complain(Time now) {
-  if (last_complaint_ > now - kComplaintInterval) return;
-  last_complaint_ = now;
+  if (slow_probe_ && now < slow_until_) return;
+  peers_.runtime_.counters.add("peer.found_slow");
+  slow_until_ = now + flow::kLongestSlow;
   wire::Request request;
-  request.mutable_ping()->set_complaint(true);
-  tell(request);
-}
-
-void Peer::on_overdue_arrived(Duration latency, Time now) {
-  if (latency < kCrawling) return;
-  complain(now);
-  crawled_at_ = now;
-  crawled_for_ = std::min(latency, kLongestCrawl);
-}
-
-std::optional<Duration> Peer::piece_latency(Time now) const {
-  if (last_piece_ < now - kPieceLatencyFreshFor) return std::nullopt;
-  return piece_latency_;
-}
-
-void Peer::add_piece_latency(Duration latency, Time now) {
-  piece_latency_ = (piece_latency(now).value_or(latency) + latency) / 2;
-  last_piece_ = now;
+  request.set_priority(priority);
+  request.mutable_ping();
+  slow_probe_ =
+      peers_.transport_.call(address_, request, {}, [this, since, now](wire::Reply& reply) {
+        on_reply(reply, now);
+        const Time answered = peers_.runtime_.clock.now();
+        slow_until_ =
+            answered + std::min(flow::kSlowFactor * (answered - since), flow::kLongestSlow);
+        slow_probe_ = nullptr;
+      });
+  ping();
 }
 
 void Peer::start_watching() {

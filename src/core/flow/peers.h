@@ -1,5 +1,5 @@
 // What this process has learned about the nodes that it talks to, from its own traffic. It is
-// shared by all sessions, so a dead or crawling node costs a process one hedge, not one per
+// shared by all sessions, so a dead or slow node costs a process one hedge, not one per
 // request. Everything here is a hint: it decides whom to ask first, never what to believe.
 #pragma once
 
@@ -8,13 +8,14 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "core/flow/latency.h"
+#include "core/flow/base_delay.h"
+#include "core/flow/rtt.h"
 #include "wire/transport.h"
 
 namespace shardkeep {
 
 // From best to worst.
-enum class Standing : uint8_t { kGood, kUntried, kOnProbation, kCrawling, kSilent };
+enum class Standing : uint8_t { kGood, kUntried, kSlow, kSilent };
 
 class Peers;
 
@@ -36,36 +37,21 @@ class Peer {
   Duration witnessed_silence(Time now) const;
   Time last_heard() const { return last_heard_; }
 
-  // It answers, but too slowly. An offence soon after the last earns a longer term.
-  void put_on_probation();
+  // A piece that was asked for at `since` has lost to a hedge. The peer is slow until it has
+  // answered a ping behind that piece, and then for a multiple of how long that took.
+  void suspect_slow(wire::Priority priority, Time since);
 
-  // By its own word, which rests on the complaints of many.
-  bool is_crawling() const { return said_crawling_; }
-
-  // Pieces that it still owes although their readers have stopped counting on them, or any pieces
-  // if it is crawling. Asking for more would only bury it, until even its signs of life no longer
-  // get through.
-  [[nodiscard]] std::shared_ptr<void> count_overdue() const { return overdue_; }
-  bool is_swamped() const { return overdue_.use_count() - 1 >= kMaxOverduePieces; }
-
-  // An overdue piece has come at last. If it crawled, traffic that can wait leaves the peer's link
-  // to others for `rests` times as long as that took.
-  void on_overdue_arrived(Duration latency, Time now);
-  bool is_resting(int rests, Time now) const { return crawled_at_ > now - rests * crawled_for_; }
-
-  // How long a piece of a fragment would take now; empty if we have not fetched any lately.
-  std::optional<Duration> piece_latency(Time now) const;
-  void add_piece_latency(Duration latency, Time now);
+  // The ways from and to the peer, as of its latest reply.
+  const BaseDelay& inbound() const { return inbound_; }
+  const BaseDelay& outbound() const { return outbound_; }
 
  private:
   friend class Peers;
   class Call;
-  static constexpr long kMaxOverduePieces = 2;
 
-  void on_reply(const wire::Reply& reply);
+  void on_reply(const wire::Reply& reply, Time sent);
   void keep(Pending call);
   void send_ping();
-  void complain(Time now);
   void on_unattended_reply();
   void start_watching();
   bool watch(Time now);
@@ -79,16 +65,11 @@ class Peer {
   Time last_pinged_{};
   std::optional<Duration> pinged_since_;  // On the witnesses' clock.
   bool unreachable_ = false;
-  bool said_crawling_ = false;
   bool watched_ = false;
-  Time probation_ends_ = Time::min();
-  Duration probation_term_{};
-  Time last_complaint_ = Time::min();
-  Duration piece_latency_{};
-  const std::shared_ptr<void> overdue_ = std::make_shared<int>();
-  Time crawled_at_ = Time::min();
-  Duration crawled_for_{};
-  Time last_piece_ = Time::min();
+  Time slow_until_ = Time::min();
+  Pending slow_probe_;
+  BaseDelay inbound_;
+  BaseDelay outbound_;
   std::vector<Pending>
       unattended_;  // Calls that nobody waits for. Their answers are signs of life.
   size_t unattended_answers_ = 0;
@@ -103,7 +84,8 @@ class Peers {
 
   Runtime& runtime() { return runtime_; }
   // The silence after which a peer is passed over.
-  Duration patience() const { return latency_.patience(); }
+  Duration patience() const { return std::max(rtt_.timeout(), flow::kLeastSilence); }
+  const RttEstimator& rtt() const { return rtt_; }
 
  private:
   friend class Peer;
@@ -111,7 +93,7 @@ class Peers {
 
   Runtime& runtime_;
   Transport& transport_;
-  Latency latency_{20ms};
+  RttEstimator rtt_;
   Time last_heard_any_{};
   Duration witnessed_{};  // A clock that runs only while some peer is answering.
   std::unordered_map<Address, Peer> peers_;

@@ -1,57 +1,57 @@
 #include "core/flow/window.h"
 
 #include <algorithm>
+#include <bit>
+
+#include "core/flow/tuning.h"
 
 namespace shardkeep {
 namespace {
 
-constexpr double kGain = 1.1;
-constexpr double kFastestGrowth = 0.75;  // Both for each round trip.
-constexpr double kFastestShrinking = 0.55;
-constexpr double kHighestCeilingBytes = 8 * kMiB;
-constexpr Duration kToleratedWhenGivingWay = 750us;
-// However fast the link, a large piece takes this much longer than a small one.
-constexpr Duration kLeastTolerated = 300us;
-constexpr double kFloorWhenGivingWayBytes = 8 * kKiB;
-constexpr double kCrowdedBelow = 0.6;  // Of the path's peak rate.
+using namespace flow;
+
+// Averages are over about one row of pieces, which has one from each of a block's holders.
+constexpr double kSmoothing = 1.0 / 8;
+constexpr double kFastestGrowth = 0.5;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
-void Window::adjust(const Sample& sample, const Path& path) {
-  const Duration yields_at = sample.gives_way ? kToleratedWhenGivingWay : manners_.yields_at;
-  // What waits in our own sockets is in nobody's way.
-  const double tolerated_s = std::max(
-      seconds(kLeastTolerated),
-      std::min(seconds(yields_at), seconds(yields_at) / path.speed + seconds(path.own_delay)));
-  const double wanted_s = seconds(path.least_latency) + tolerated_s;
-  const double change = std::clamp(kGain * (wanted_s / seconds(sample.latency) - 1),
-                                   -kFastestShrinking, kFastestGrowth);
-  // A window that is mostly unused has not shown that it could be larger.
-  if (change > 0 && bytes() >= 4 * sample.in_flight_bytes) return;
-
-  const double step = std::min(bytes_, static_cast<double>(sample.piece_bytes));
-  const double highest = ceiling(sample, path);
-  // A ceiling that has come down is approached no faster than the window ever shrinks.
-  bytes_ = std::clamp(bytes_ + change * step, std::min(floor(sample, path), highest),
-                      std::max(highest, bytes_ - kFastestShrinking * step));
+size_t Window::piece_bytes() const {
+  const auto bytes = static_cast<size_t>(bytes_per_s_ * seconds(kPieceTime));
+  return std::bit_floor(std::clamp(bytes, kSmallestPieceBytes, kLargestPieceBytes));
 }
 
-double Window::floor(const Sample& sample, const Path& path) const {
-  if (sample.gives_way) return kFloorWhenGivingWayBytes;
-  return std::max(
-      {static_cast<double>(manners_.floor_bytes),
-       sample.least_bytes_per_s * seconds(sample.latency),
-       manners_.backlog_share * static_cast<double>(sample.backlog_bytes) / path.speed});
+double Window::allowed_queue_bytes(bool yields) const {
+  if (yields) return kQueuedBytesWhenYielding;
+  const double for_pieces = kQueuedPieces * bytes_per_s_ * seconds(kPieceTime);
+  // The link stays busy while our thread is away only if that much has been asked for beforehand.
+  const double for_own_wait = std::min<double>(bytes_per_s_ * own_wait_s_, kMaxBytesForOwnWait);
+  return std::max({static_cast<double>(kQueuedBytes), for_pieces, for_own_wait});
 }
 
-double Window::ceiling(const Sample& sample, const Path& path) const {
-  const bool crowded = sample.bytes_per_s < kCrowdedBelow * path.peak_bytes_per_s;
-  const size_t lowest =
-      std::max(manners_.lowest_ceiling_bytes, crowded ? manners_.crowded_ceiling_bytes : 0);
-  return std::clamp(path.peak_bytes_per_s * seconds(path.least_latency + manners_.own_queue),
-                    static_cast<double>(lowest), kHighestCeilingBytes);
+void Window::adjust(const Sample& sample) {
+  const double rate =
+      static_cast<double>(sample.arrived_meanwhile_bytes) / seconds(sample.round_trip);
+  bytes_per_s_ += kSmoothing * (rate - bytes_per_s_);
+  queued_bytes_ += kSmoothing * (rate * seconds(sample.queueing) - queued_bytes_);
+  // The long waits are the ones that matter, so this rises quickly and falls slowly.
+  const double own_wait_s = seconds(sample.own_wait);
+  own_wait_s_ +=
+      (own_wait_s > own_wait_s_ ? kSmoothing : kSmoothing / 8) * (own_wait_s - own_wait_s_);
+
+  // In each round trip, half of the error is corrected. Far below the target that would be too slow
+  // for a long or fast path, so there the window grows by up to a half instead.
+  const double allowed = allowed_queue_bytes(sample.yields);
+  const double change = std::max({(allowed - queued_bytes_) / 2, -bytes_ / 2,
+                                  queued_bytes_ < allowed / 2
+                                      ? kFastestGrowth * bytes_ * (1 - 2 * queued_bytes_ / allowed)
+                                      : -bytes_});
+  if (change > 0 && !sample.was_window_full) return;
+  const double share_of_round_trip = std::min(1.0, static_cast<double>(sample.bytes) / bytes_);
+  bytes_ = std::clamp<double>(bytes_ + share_of_round_trip * change, kQueuedBytesWhenYielding,
+                              kMaxWindowBytes);
 }
 
 }  // namespace shardkeep

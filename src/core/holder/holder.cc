@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coding/checksum.h"
+#include "core/flow/tuning.h"
 #include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
 #include "shardkeep/types.h"
@@ -76,7 +77,7 @@ std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& 
     case wire::Request::kPut:
       return put(request.put(), payload);
     case wire::Request::kGet:
-      return get(request.get());
+      return get(request.get(), request.priority());
     case wire::Request::kList:
       return list(request.list());
     case wire::Request::kRelease:
@@ -174,7 +175,7 @@ Answer Holder::put(const wire::Put& request, const Bytes& payload) {
   return plain(Reply::OK);
 }
 
-Answer Holder::get(const wire::Get& request) {
+Answer Holder::get(const wire::Get& request, wire::Priority priority) {
   const HoldingKey key = key_of(request.slot());
   const RecordId id{request.number(), Ballot{request.ballot()}};
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
@@ -183,6 +184,10 @@ Answer Holder::get(const wire::Get& request) {
   if (!fragment) return plain(Reply::NO_FRAGMENT);
   Answer answer = piece_of(*fragment, request);
   runtime_.counters.add("holder.served_bytes", answer.payload.size());
+  contended_for_pieces_ = priority == wire::RESUME_CRITICAL
+                              ? flow::kContendedPieces
+                              : std::max(0, contended_for_pieces_ - 1);
+  answer.reply.set_contended(priority == wire::RESUME_BULK && contended_for_pieces_ > 0);
   return answer;
 }
 

@@ -36,7 +36,7 @@ class Holder {
   Answer accept(const wire::Accept& request);
   Answer peek(const wire::Peek& request);
   Answer put(const wire::Put& request, const Bytes& payload);
-  Answer get(const wire::Get& request);
+  Answer get(const wire::Get& request, wire::Priority priority);
   Answer list(const wire::List& request);
   Answer release(const wire::Release& request);
 
@@ -49,6 +49,7 @@ class Holder {
   Runtime runtime_;
   Storage& store_;
   wire::Holder self_;
+  int contended_for_pieces_ = 0;
 };
 
 }  // namespace shardkeep

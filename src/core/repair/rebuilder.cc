@@ -174,14 +174,13 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
   plan.extent = ExtentId{job.order.extent()};
   plan.priority = job.priority();
   plan.likely.set();
-  if (ctx_.settings().unpaced())
-    job.own_inflow = std::make_unique<Throttle>(ctx_.runtime, Throttle::Direction::kIn);
-  Throttle& inflow = job.own_inflow ? *job.own_inflow : ctx_.client.inflow;
+  if (ctx_.settings().unpaced()) job.own_flows = std::make_unique<Flows>(ctx_.client.peers);
+  Flow& flow = (job.own_flows ? *job.own_flows : ctx_.client.flows).of(plan.priority);
   const auto on_fetched = [this, &job, then = std::move(then)](const Status& status) {
     status ? then() : end(job, Reply::NO_FRAGMENT);
   };
   job.steps.erase(kMaxSlots);
-  job.steps[job.order.slot()] = gather(ctx_.client.peers, inflow, std::move(plan), on_fetched);
+  job.steps[job.order.slot()] = gather(flow, std::move(plan), on_fetched);
 }
 
 // The block has passed its checksum, so its fragments are the very ones that its writer made.

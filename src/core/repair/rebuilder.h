@@ -40,7 +40,7 @@ class Rebuilder {
     Bytes block;
     std::map<uint32_t, Bytes> offers;  // By slot.
     wire::Restored result;
-    std::unique_ptr<Throttle> own_inflow;
+    std::unique_ptr<Flows> own_flows;
     std::map<uint32_t, Pending> steps;  // By slot.
     Pending deadline;
 

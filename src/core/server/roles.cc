@@ -33,7 +33,6 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& s
       compactor_(runtime, catalog, membership_),
       write_probe_(runtime, catalog),
       holder_(runtime, store, as_holder(self)),
-      strain_(runtime),
       cache_(runtime, store, manifests_, membership_),
       collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_),
       repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address(),
@@ -69,18 +68,12 @@ bool Roles::was_sealed_without_us(const wire::SlotRef& slot) const {
 }
 
 void Roles::handle(const wire::Request& request, const Bytes& payload, Responder respond) {
-  if (!strain_.admit(request)) {
-    wire::Reply reply = reply_of(wire::Reply::UNAVAILABLE);
-    strain_.annotate(request, reply);
-    return respond(reply, {});
-  }
   if (repair_.handle(request, respond)) return;
   if (const wire::SlotRef* slot = voter_in(request); slot && was_sealed_without_us(*slot)) {
     return respond(reply_of(wire::Reply::WRONG_INCARNATION), {});
   }
   if (auto answer = holder_.answer(request, payload)) {
     repair_.observe(request, *answer);
-    strain_.annotate(request, answer->reply);
     return respond(answer->reply, std::move(answer->payload));
   }
   if (request.has_gossip()) return membership_.handle(request.gossip(), std::move(respond));
@@ -90,7 +83,6 @@ void Roles::handle(const wire::Request& request, const Bytes& payload, Responder
   if (request.has_ping()) {
     reply.set_free_bytes(store_.free_bytes());
     reply.set_largest_free_bytes(store_.largest_free_bytes());
-    strain_.annotate(request, reply);
   } else if (request.has_manifest_changed()) {
     const auto& hint = request.manifest_changed();
     if (!cache_.hear(hint)) collector_.suspect(hint.session());

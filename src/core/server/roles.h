@@ -5,7 +5,6 @@
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
 #include "core/catalog/write_probe.h"
-#include "core/flow/strain.h"
 #include "core/gateway/gateway.h"
 #include "core/holder/garbage_collector.h"
 #include "core/holder/holder.h"
@@ -40,7 +39,6 @@ class Roles {
   HistoryCompactor compactor_;
   WriteProbe write_probe_;
   Holder holder_;
-  Strain strain_;
   ManifestCache cache_;
   GarbageCollector collector_;
   repair::Repair repair_;

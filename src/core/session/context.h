@@ -2,8 +2,7 @@
 
 #include <vector>
 
-#include "core/flow/peers.h"
-#include "core/flow/throttle.h"
+#include "core/flow/flow.h"
 #include "core/session/catalog_client.h"
 #include "core/session/fetcher.h"
 #include "shardkeep/types.h"
@@ -42,15 +41,13 @@ struct Context {
       : runtime(runtime),
         limits(limits),
         peers(runtime, transport),
-        inflow(runtime, Throttle::Direction::kIn),
-        outflow(runtime, Throttle::Direction::kOut),
+        flows(peers),
         catalog_client(peers, std::move(seeds)) {}
 
   Runtime& runtime;
   const Limits limits;
   Peers peers;
-  Throttle inflow;
-  Throttle outflow;
+  Flows flows;
   CatalogClient catalog_client;
   size_t pipeline_bytes = 0;
   // Whether to enter a successor on the word of a closed mark. A node does not, since a tenant can

@@ -116,8 +116,9 @@ class Reader::Read : public Operation {
       if (!*fetched_) silent_at_failure_ = silent_holders();
       if (confirmed_) on_fetched();
     };
-    gather_ = context.fetcher ? context.fetcher->fetch(std::move(plan), on_gathered)
-                              : gather(context.peers, context.inflow, std::move(plan), on_gathered);
+    gather_ = context.fetcher
+                  ? context.fetcher->fetch(std::move(plan), on_gathered)
+                  : gather(context.flows.of(request_.priority), std::move(plan), on_gathered);
   }
 
   // Racks fail as a whole, and each extent has the slot on another node of the same one. Asking

@@ -189,7 +189,7 @@ void Writer::send(Write write, Plan plan) {
   Record& record = records_.emplace_back(Record{
       std::move(write), std::move(plan), ExtentId{extent.id()}, context_.runtime.clock.now()});
   record.scatter =
-      scatter(owner_.slots(), context_.outflow, record.plan.header, data,
+      scatter(owner_.slots(), context_.flows.of(wire::WRITE), record.plan.header, data,
               spread_of(record.plan, extent.code()), [this, &record](const Scattered& result) {
                 if (result.refusal) return owner_.on_refused(result.refusal->mark());
                 record.held = result.held;

@@ -8,7 +8,7 @@
 #include <functional>
 #include <vector>
 
-#include "core/flow/throttle.h"
+#include "core/flow/flow.h"
 #include "core/stripe/sources.h"
 #include "shardkeep/result.h"
 
@@ -30,7 +30,7 @@ struct GatherPlan {
   ByteSpan into;  // Of exactly the block's size.
   // Added to every source's slot. With it, one fragment can be read as a block whose k is 1.
   int first_slot = 0;
-  // A source in this very process. Its pieces cross no link, so they tell the window nothing.
+  // A source in this very process. It is always asked, and its pieces take no room in the window.
   std::optional<int> own_slot;
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
   // of them is out of date. It must not destroy the gather.
@@ -42,6 +42,6 @@ struct GatherPlan {
 // Ends with the block verified against its checksum; with kLost if fewer than k of these sources
 // have good fragments and answer (the first half of R11); or with kUnavailable if fragments that
 // are sound by themselves keep making a block that is not. It has no deadline of its own.
-[[nodiscard]] Pending gather(Peers& peers, Throttle& inflow, GatherPlan plan, Callback<Ok> done);
+[[nodiscard]] Pending gather(Flow& flow, GatherPlan plan, Callback<Ok> done);
 
 }  // namespace shardkeep

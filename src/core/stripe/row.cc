@@ -31,14 +31,15 @@ Bytes Row::receive_buffer_for(int slot, BufferPool& buffers) const {
   return place.size() == size_ ? Bytes{place} : buffers.take(size_);
 }
 
-Row::Piece& Row::add(Sources::Holder& holder, Throttle::Flight flight, BufferPool& buffers) {
-  return pieces_.emplace_back(Piece{
-      .holder = &holder, .bytes = receive_buffer_for(holder.slot, buffers), .flight = flight});
+Row::Piece& Row::add(Sources::Holder& holder, BufferPool& buffers) {
+  Piece& piece = pieces_.emplace_back();
+  piece.holder = &holder;
+  piece.bytes = receive_buffer_for(holder.slot, buffers);
+  return piece;
 }
 
 void Row::on_arrived(Piece& piece) {
   piece.state = State::kArrived;
-  piece.overdue = nullptr;
   settle(piece.holder->slot, piece.bytes.span);
 }
 

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "core/flow/throttle.h"
+#include "core/flow/flow.h"
 #include "core/stripe/sources.h"
 
 namespace shardkeep {
@@ -16,9 +16,8 @@ class Row {
     Sources::Holder* holder = nullptr;
     Bytes bytes;
     State state = State::kAsked;
-    Throttle::Flight flight;
+    std::optional<Flow::Flight> flight;  // None for a piece that crosses no link.
     Pending call;
-    std::shared_ptr<void> overdue;  // While it is late.
   };
 
   Row(ByteSpan block, int k, size_t offset, size_t size);
@@ -29,7 +28,7 @@ class Row {
   SlotMask slots_in(State state) const;
 
   // A data piece lands in the block itself; parity and padding go to a buffer.
-  Piece& add(Sources::Holder& holder, Throttle::Flight flight, BufferPool& buffers);
+  Piece& add(Sources::Holder& holder, BufferPool& buffers);
 
   void on_arrived(Piece& piece);
 

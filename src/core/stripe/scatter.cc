@@ -11,25 +11,17 @@ namespace shardkeep {
 namespace {
 
 constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kDefaultHedgeDelay = 500ms;
-constexpr Duration kLateOnOurOwnLink = 3s;
 constexpr Duration kTrustedFor = 100ms;
-constexpr Duration kFirstAnswerDue = 3ms;
 constexpr Duration kResendAfter = 3s;
 constexpr Duration kDistrustSilenceOf = 1s;
 
-// Not yet silent, since patience grows with a storm's queues. But it has never answered at all.
-bool is_doubtful(Peer& peer, Time now) {
-  return peer.standing(now) == Standing::kUntried && peer.silence(now) > kFirstAnswerDue;
-}
-
-class Scatter : public Operation, Throttle::Consumer {
+class Scatter : public Operation, Flow::Consumer {
  public:
-  Scatter(Slots& slots, Throttle& outflow, const wire::RecordHeader& header, ByteView block,
-          Spread spread, std::function<void(const Scattered&)> done)
+  Scatter(Slots& slots, Flow& flow, const wire::RecordHeader& header, ByteView block, Spread spread,
+          std::function<void(const Scattered&)> done)
       : slots_(slots),
-        outflow_(outflow),
-        ticket_(outflow.ticket(wire::PACED)),
+        flow_(flow),
+        ticket_(flow.ticket(wire::WRITE)),
         runtime_(slots.peers().runtime()),
         spread_(spread),
         fragments_(block, static_cast<int>(slots.extent().code().k()), runtime_.buffers),
@@ -37,13 +29,13 @@ class Scatter : public Operation, Throttle::Consumer {
         puts_(slots.size()),
         done_(std::move(done)),
         started_(runtime_.clock.now()) {
-    request_.set_priority(wire::PACED);
+    request_.set_priority(wire::WRITE);
     *request_.mutable_put()->mutable_header() = header;
     // Fragments leave a few at a time, so ask everybody now rather than meet the dead one by one.
     for (int slot = 0; slot < slots.size(); ++slot) {
       if (slots.peer(slot).last_heard() < started_ - kTrustedFor) slots.peer(slot).ping();
     }
-    outflow_.want(ticket_, *this);
+    flow_.want(ticket_, *this);
   }
 
   ~Scatter() override { stop(); }
@@ -53,7 +45,7 @@ class Scatter : public Operation, Throttle::Consumer {
 
   struct Put {
     State state = State::kUnsent;
-    Throttle::Flight flight;
+    std::unique_ptr<Flow::Flight> flight;
     Time not_before = Time::min();
     Pending call;
   };
@@ -88,10 +80,17 @@ class Scatter : public Operation, Throttle::Consumer {
     return result;
   }
 
+  // It has never answered, and others would have by now.
+  bool is_doubtful(Peer& peer, Time now) const {
+    const RttEstimator& rtt = slots_.peers().rtt();
+    return peer.standing(now) == Standing::kUntried && rtt.has_samples() &&
+           peer.silence(now) > rtt.timeout();
+  }
+
   // Spares are for slots that have failed us, not for those that we have only just asked: the more
   // slots a session's blocks are on, the more ways there are for three racks to hurt it.
-  static Standing rank(Peer& peer, Time now) {
-    return is_doubtful(peer, now) ? Standing::kOnProbation
+  Standing rank(Peer& peer, Time now) const {
+    return is_doubtful(peer, now) ? Standing::kSlow
                                   : std::max(peer.standing(now), Standing::kUntried);
   }
 
@@ -104,7 +103,7 @@ class Scatter : public Operation, Throttle::Consumer {
     // In the midst of failures, a fragment beyond the promise is not worth waiting for a slow node.
     // Otherwise it is: repair would have to read the whole block to add it.
     while (slots_.unfit(kDistrustSilenceOf).any() && expected + std::ssize(chosen) > needed() &&
-           !chosen.empty() && slots_.peer(chosen.back()).standing(now) >= Standing::kOnProbation) {
+           !chosen.empty() && slots_.peer(chosen.back()).standing(now) >= Standing::kSlow) {
       chosen.pop_back();
     }
     return chosen;
@@ -136,9 +135,11 @@ class Scatter : public Operation, Throttle::Consumer {
     put.set_checksum(fragment_checksum(ExtentId{slots_.extent().id()}, slot, id_of(put.header()),
                                        fragments_.checksum_of(slot), fragment.size()));
     auto on_reply = [this, slot](const wire::Reply& reply) { on_put(slot, reply); };
-    puts_[slot] = {.state = State::kSent,
-                   .flight = outflow_.on_asked(wire::PACED, fragment.size()),
-                   .call = slots_.peer(slot).call(request_, on_reply, {.payload = fragment})};
+    puts_[slot] = {
+        .state = State::kSent,
+        .flight = std::make_unique<Flow::Flight>(flow_, slots_.peer(slot), wire::WRITE,
+                                                 fragment.size(), [this, slot] { on_late(slot); }),
+        .call = slots_.peer(slot).call(request_, on_reply, {.payload = fragment})};
   }
 
   void on_put(int slot, const wire::Reply& reply) {
@@ -147,10 +148,7 @@ class Scatter : public Operation, Throttle::Consumer {
     if (reply.status() == wire::Reply::REFUSED) return end({.refusal = reply.vote()});
     Put& put = puts_[slot];
     const bool stored = reply.status() == wire::Reply::OK;
-    if (put.state == State::kSent) {
-      stored ? outflow_.on_arrived(put.flight) : outflow_.on_given_up(put.flight);
-      if (stored) slowest_ = std::max(slowest_, now - put.flight.asked);
-    }
+    if (stored) put.flight->arrive(reply);
     put = {.state = stored ? State::kStored : State::kUnsent, .not_before = now + kRetryAfter};
     advance(now);
   }
@@ -159,44 +157,26 @@ class Scatter : public Operation, Throttle::Consumer {
     const SlotMask mask = held(now);
     const int stored = static_cast<int>(mask.count());
     if (stored >= spread_.target) return end({.held = mask});
-    if (!choose(now).empty()) return outflow_.want(ticket_, *this);
+    if (!choose(now).empty()) return flow_.want(ticket_, *this);
     if (stored >= needed() && count(State::kSent) == 0) {
       runtime_.counters.add("write.short_of_target");
       end({.held = mask});
     }
   }
 
-  // How long a fragment takes depends on its size and our link, so the yardstick is its siblings.
-  bool is_late(int slot, Time now) {
-    Peer& peer = slots_.peer(slot);
-    const Duration waited = now - puts_[slot].flight.asked;
-    const Duration timeout = slots_.peers().patience();
-    if (waited < timeout) return false;
-    if (peer.last_heard() < now - timeout) peer.ping();
-    if (peer.silence(now) > 2 * timeout) return true;
-    // If nothing passes it, our own link is slow, and more copies would only make that worse.
-    Duration limit =
-        outflow_.is_overtaken(puts_[slot].flight) ? kDefaultHedgeDelay : kLateOnOurOwnLink;
-    if (3 * count(State::kStored) >= spread_.target)
-      limit = std::max(2 * timeout, slowest_ * 5 / 2);
-    // When the links are full everybody is slow, and each hedge makes the next one likelier.
-    return waited > 4 * limit ||
-           (waited > limit && outflow_.spend_on_hedge(puts_[slot].flight.bytes));
+  void on_late(int slot) {
+    runtime_.counters.add("write.hedges");
+    puts_[slot].state = State::kLate;
+    timer_ = runtime_.clock.after({}, [this] { on_timer(); });
   }
 
+  // A request may have been lost with a connection.
   void on_timer() {
     const Time now = runtime_.clock.now();
-    for (int slot = 0; slot < slots_.size(); ++slot) {
-      Put& put = puts_[slot];
-      const Duration waited = now - put.flight.asked;
-      if (put.state == State::kSent && is_late(slot, now)) {
-        runtime_.counters.add("write.hedges");
-        put.state = State::kLate;
-        outflow_.on_given_up(put.flight);
-      } else if (put.state == State::kLate && waited > kResendAfter &&
-                 waited > (now - started_) / 2) {
-        put = {};
-      }
+    for (Put& put : puts_) {
+      if (put.state != State::kLate) continue;
+      const Duration waited = now - put.flight->asked();
+      if (waited > kResendAfter && waited > (now - started_) / 2) put = {};
     }
     set_timer();
     advance(now);
@@ -209,25 +189,23 @@ class Scatter : public Operation, Throttle::Consumer {
   }
 
   void stop() {
-    outflow_.withdraw(ticket_);
-    for (const Put& put : std::exchange(puts_, {})) {
-      if (put.state == State::kSent) outflow_.on_given_up(put.flight);
-    }
+    flow_.withdraw(ticket_);
+    puts_.clear();
     timer_ = nullptr;
   }
 
   void end(Scattered result) {
     result.block_checksum = block_checksum_.value_or(0);
-    for (int slot = 0; slot < slots_.size(); ++slot) {
-      if (puts_[slot].state == State::kLate) slots_.peer(slot).put_on_probation();
+    for (Put& put : puts_) {
+      if (put.state == State::kLate) put.flight->lose_to_hedge();
     }
     stop();
     finish(done_, result);
   }
 
   Slots& slots_;
-  Throttle& outflow_;
-  const Throttle::Ticket ticket_;
+  Flow& flow_;
+  const Flow::Ticket ticket_;
   Runtime& runtime_;
   const Spread spread_;
   Fragments fragments_;
@@ -237,7 +215,6 @@ class Scatter : public Operation, Throttle::Consumer {
   std::vector<Put> puts_;
   std::function<void(const Scattered&)> done_;
   const Time started_;
-  Duration slowest_{};  // Of the fragments that were stored in time.
   Pending timer_;
 };
 
@@ -253,9 +230,9 @@ Spread bulk_spread(const wire::Code& code) {
   return {fragments, fragments};
 }
 
-Pending scatter(Slots& slots, Throttle& outflow, const wire::RecordHeader& header, ByteView block,
+Pending scatter(Slots& slots, Flow& flow, const wire::RecordHeader& header, ByteView block,
                 Spread spread, std::function<void(const Scattered&)> done) {
-  return std::make_unique<Scatter>(slots, outflow, header, block, spread, std::move(done));
+  return std::make_unique<Scatter>(slots, flow, header, block, spread, std::move(done));
 }
 
 }  // namespace shardkeep

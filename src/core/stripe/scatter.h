@@ -3,8 +3,8 @@
 
 #include <functional>
 
+#include "core/flow/flow.h"
 #include "core/flow/slots.h"
-#include "core/flow/throttle.h"
 
 namespace shardkeep {
 
@@ -29,7 +29,7 @@ struct Scattered {
 
 // Sends to the first healthy slots, and gives the next slot its own fragment whenever one is late.
 // With too few slots it keeps trying until it is cancelled. `slots` and `block` must outlive it.
-[[nodiscard]] Pending scatter(Slots& slots, Throttle& outflow, const wire::RecordHeader& header,
+[[nodiscard]] Pending scatter(Slots& slots, Flow& flow, const wire::RecordHeader& header,
                               ByteView block, Spread spread,
                               std::function<void(const Scattered&)> done);
 

@@ -42,7 +42,6 @@ Pending Sources::get(Holder& holder, size_t offset, ByteSpan into, ReplyHandler 
   get.mutable_slot()->set_slot(first_slot_ + holder.slot);
   get.set_offset(offset);
   get.set_length(into.size());
-  get.set_last_resort(holder.peer->standing(clock_.now()) >= Standing::kCrawling);
   return holder.peer->call(get_, std::move(on_reply), {.receive_buffer = into});
 }
 
@@ -57,7 +56,6 @@ void Sources::note(Holder& holder, const wire::Reply& reply) {
       holder.has = Has::kNo;
       break;
     default:
-      if (reply.crawling()) break;  // Now that we know, it may be asked as a last resort.
       if (holder.has == Has::kYes) holder.has = Has::kProbably;
       holder.not_before = clock_.now() + kRetryAfter;
       break;

@@ -11,6 +11,7 @@ Connection::Connection(boost::asio::io_context& io, Runtime& runtime, FrameKind 
 
 void Connection::attach(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
+  if (class_) set_class(*std::exchange(class_, std::nullopt));
   stream_->when_readable(later(&Connection::on_readable));
   schedule_write();
 }
@@ -33,6 +34,19 @@ SendQueue::Ticket Connection::send(wire::Priority priority, Frame frame) {
   const auto ticket = queue_.push(priority, std::move(frame));
   schedule_write();
   return ticket;
+}
+
+// The kernel stamps packets by the wall clock, which may be set, so only their age is used.
+Time Connection::arrival() const {
+  const Time now = runtime_.clock.now();
+  const auto stamp = stream_->last_arrival();
+  return stamp ? now - std::clamp<Duration>(std::chrono::system_clock::now() - *stamp, 0s, 1s)
+               : now;
+}
+
+void Connection::set_class(TrafficClass traffic) {
+  if (std::exchange(class_, traffic) != traffic && stream_)
+    stream_->set_dscp(kDefaultDscp[static_cast<size_t>(traffic)]);
 }
 
 void Connection::resume_reading() {

@@ -9,6 +9,7 @@
 #include "io/net/frame_reader.h"
 #include "io/net/send_queue.h"
 #include "io/net/stream.h"
+#include "wire/traffic_class.h"
 
 namespace shardkeep::net {
 
@@ -37,6 +38,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Queues a frame. Frames that are queued in one iteration of the loop are written together.
   SendQueue::Ticket send(wire::Priority priority, Frame frame);
   void resume_reading();
+  // When the bytes that are being parsed reached this host.
+  Time arrival() const;
+  // Marks what this connection sends as belonging to that class.
+  void set_class(TrafficClass traffic);
   void fail(const std::string& why);
 
   Runtime& runtime() { return runtime_; }
@@ -60,6 +65,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<ByteStream> stream_;
   FrameReader reader_;
   SendQueue queue_;
+  std::optional<TrafficClass> class_;
   bool closed_ = false;
   bool read_paused_ = false;
   bool write_scheduled_ = false;

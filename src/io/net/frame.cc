@@ -16,8 +16,9 @@ std::array<uint8_t, 4> magic_of(FrameKind kind) {
 }  // namespace
 
 std::optional<Frame> make_frame(FrameKind kind, uint64_t call_id,
-                                const google::protobuf::MessageLite& header, ByteView payload) {
-  const size_t header_bytes = header.ByteSizeLong();
+                                const google::protobuf::MessageLite& header, ByteView payload,
+                                const google::protobuf::MessageLite* more) {
+  const size_t header_bytes = header.ByteSizeLong() + (more ? more->ByteSizeLong() : 0);
   if (header_bytes > kMaxHeaderBytes || payload.size() > kMaxPayloadBytes) return std::nullopt;
 
   Frame frame{.head = std::string(kPrefixBytes + header_bytes, '\0'), .payload = payload};
@@ -26,7 +27,8 @@ std::optional<Frame> make_frame(FrameKind kind, uint64_t call_id,
   boost::endian::store_little_u32(out + 4, header_bytes);
   boost::endian::store_little_u32(out + 8, payload.size());
   boost::endian::store_little_u64(out + 12, call_id);
-  header.SerializeWithCachedSizesToArray(out + kPrefixBytes);
+  uint8_t* end = header.SerializeWithCachedSizesToArray(out + kPrefixBytes);
+  if (more) more->SerializeWithCachedSizesToArray(end);
   return frame;
 }
 

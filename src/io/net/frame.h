@@ -34,9 +34,11 @@ struct Frame {
   size_t size() const { return head.size() + payload.size(); }
 };
 
-// Returns nothing if the header or the payload is too large.
+// Returns nothing if the header or the payload is too large. The fields of `more` are added to the
+// header's, which spares a copy of it.
 std::optional<Frame> make_frame(FrameKind kind, uint64_t call_id,
-                                const google::protobuf::MessageLite& header, ByteView payload);
+                                const google::protobuf::MessageLite& header, ByteView payload,
+                                const google::protobuf::MessageLite* more = nullptr);
 
 // Returns nothing unless the bytes start a frame of this kind, of our version and of a permitted
 // size.

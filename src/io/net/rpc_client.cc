@@ -17,12 +17,13 @@ class RpcClient::ClientConnection final : public Connection {
       : Connection(caller.io_, caller.runtime_, FrameKind::kReply),
         client_(caller),
         route_(std::move(route)) {
-    const auto role =
-        route_.second == Traffic::kBackground ? SocketRole::kBackground : SocketRole::kForeground;
+    const auto role = route_.second == TrafficClass::kBackground ? SocketRole::kBackground
+                                                                 : SocketRole::kForeground;
     dial_ = dial(caller.io_, runtime(), route_.first, role, [this](auto stream) {
       dial_.reset();
       stream ? attach(secured(std::move(*stream))) : fail(stream.error().message);
     });
+    set_class(route_.second);
     if (caller.credentials_.tls) say_hello();
   }
 
@@ -84,6 +85,7 @@ class RpcClient::ClientConnection final : public Connection {
     const auto found = calls_.find(prefix.call_id);
     if (found == calls_.end()) return true;
     arriving_ = found->second;
+    reply_.set_arrived_ns(stamp_of(arrival()));
     if (reply_.status() != wire::Reply::OK) return true;
     if (prefix.payload_bytes == arriving_->receive_buffer.size()) {
       reader().receive_into(arriving_->receive_buffer);
@@ -142,9 +144,8 @@ class RpcClient::ClientConnection final : public Connection {
 
 Pending RpcClient::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                         ReplyHandler on_reply) {
-  Traffic traffic = buffers.payload.empty() ? Traffic::kSmall : Traffic::kPayload;
-  if (is_background(request.priority())) traffic = Traffic::kBackground;
-  return connection_for({to, traffic}).start(request, buffers, std::move(on_reply));
+  return connection_for({to, class_of(request.priority())})
+      .start(request, buffers, std::move(on_reply));
 }
 
 RpcClient::ClientConnection& RpcClient::connection_for(const Route& route) {

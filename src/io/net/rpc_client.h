@@ -10,9 +10,7 @@
 
 namespace shardkeep::net {
 
-// Opens up to three connections to a peer, each when a call first needs it: one for background
-// traffic, one for requests with a payload, and one for small requests, which must not wait behind
-// payloads.
+// Opens one connection to a peer for each class of traffic, when a call first needs it.
 class RpcClient final : public Transport {
  public:
   RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials)
@@ -23,8 +21,7 @@ class RpcClient final : public Transport {
 
  private:
   class ClientConnection;
-  enum class Traffic : uint8_t { kSmall, kPayload, kBackground };
-  using Route = std::pair<Address, Traffic>;
+  using Route = std::pair<Address, TrafficClass>;
 
   ClientConnection& connection_for(const Route& route);
   void close_idle_connections();

@@ -40,10 +40,12 @@ class ServerConnection final : public Connection {
   // Responder.
   class PendingReply {
    public:
-    PendingReply(ServerConnection& connection, uint64_t call_id, wire::Priority priority)
+    PendingReply(ServerConnection& connection, uint64_t call_id, wire::Priority priority,
+                 Time arrived)
         : connection_(std::static_pointer_cast<ServerConnection>(connection.shared_from_this())),
           call_id_(call_id),
-          priority_(priority) {
+          priority_(priority),
+          arrived_(arrived) {
       ++connection.pending_replies_;
     }
     PendingReply(const PendingReply&) = delete;
@@ -52,7 +54,7 @@ class ServerConnection final : public Connection {
 
     void pay(const wire::Reply& reply, Bytes payload) {
       if (const auto connection = connection_.lock()) {
-        connection->send_reply(call_id_, priority_, reply, std::move(payload));
+        connection->send_reply(call_id_, priority_, arrived_, reply, std::move(payload));
       }
       settle();
     }
@@ -68,6 +70,7 @@ class ServerConnection final : public Connection {
     std::weak_ptr<ServerConnection> connection_;
     uint64_t call_id_;
     wire::Priority priority_;
+    Time arrived_;
   };
 
   void check_idle_later() {
@@ -88,6 +91,7 @@ class ServerConnection final : public Connection {
 
   bool on_header(const FramePrefix& prefix, ByteView header) override {
     if (!request_.ParseFromArray(header.data(), static_cast<int>(header.size()))) return false;
+    request_arrived_ = arrival();
     if (prefix.payload_bytes == 0) return true;
     payload_ = service_.receive_buffer_for(request_, prefix.payload_bytes);
     check(payload_.size() == 0 || payload_.size() == prefix.payload_bytes,
@@ -98,7 +102,9 @@ class ServerConnection final : public Connection {
   }
 
   void on_frame_end(const FramePrefix& prefix) override {
-    auto pending_reply = std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority());
+    auto pending_reply = std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(),
+                                                        request_arrived_);
+    if (!request_.has_hello()) set_class(class_of(request_.priority()));
     service_.handle(
         request_, std::exchange(payload_, {}),
         [pending_reply = std::move(pending_reply)](const wire::Reply& reply, Bytes payload) {
@@ -115,13 +121,16 @@ class ServerConnection final : public Connection {
     return pending_replies_ + queue().frames() < most && queue().bytes() < kMaxQueuedReplyBytes;
   }
 
-  void send_reply(uint64_t call_id, wire::Priority priority, const wire::Reply& reply,
+  void send_reply(uint64_t call_id, wire::Priority priority, Time arrived, const wire::Reply& reply,
                   Bytes payload) {
     if (closed()) return;
-    auto frame = make_frame(FrameKind::kReply, call_id, reply, payload.span);
+    wire::Reply stamps;
+    stamps.set_request_arrived_ns(stamp_of(arrived));
+    stamps.set_sent_ns(stamp_of(runtime().clock.now()));
+    auto frame = make_frame(FrameKind::kReply, call_id, reply, payload.span, &stamps);
     if (!frame) {
       const auto refusal = reply_of(wire::Reply::INVALID, "the reply is too large to send");
-      return send_reply(call_id, priority, refusal, {});
+      return send_reply(call_id, priority, arrived, refusal, {});
     }
     frame->payload_owner = std::move(payload.owner);
     send(priority, std::move(*frame));
@@ -134,6 +143,7 @@ class ServerConnection final : public Connection {
   int idle_checks_ = 0;
   Pending idle_check_;
   wire::Request request_;
+  Time request_arrived_{};
   Bytes payload_;
   size_t pending_replies_ = 0;
 };

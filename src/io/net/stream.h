@@ -3,8 +3,10 @@
 
 #include <sys/uio.h>
 
+#include <chrono>
 #include <cstddef>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <system_error>
@@ -29,6 +31,13 @@ class ByteStream {
   // after the stream is gone.
   virtual void when_readable(std::function<void()> ready) = 0;
   virtual void when_writable(std::function<void()> ready) = 0;
+
+  // When the last bytes that were read reached this host, if the kernel has said.
+  virtual std::optional<std::chrono::system_clock::time_point> last_arrival() const {
+    return std::nullopt;
+  }
+  // Sets the DSCP mark of the packets that are sent from now on.
+  virtual void set_dscp(uint8_t /*mark*/) {}
 
   virtual bool peer_is_node() const { return false; }
   virtual std::string describe(int error) const { return std::generic_category().message(error); }

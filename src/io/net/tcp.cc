@@ -5,7 +5,9 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cstring>
 #include <system_error>
 
 #include "io/net/limits.h"
@@ -24,6 +26,8 @@ void tune(int socket, SocketRole role) {
     setsockopt(socket, level, option, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // The kernel's receive time stamps let flow control tell the network's queues from our own delay.
+  set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
   // Keeps the kernel's unsent data small. A frame in our own queue can still be overtaken or
   // cancelled, but one in the kernel cannot.
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, role == SocketRole::kBackground ? 64 << 10 : 256 << 10);
@@ -64,14 +68,29 @@ Result<Socket> open_socket(boost::asio::io_context& io, const Endpoint& endpoint
   return error;
 }
 
+std::optional<std::chrono::system_clock::time_point> time_stamp_in(msghdr& message) {
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (!header || header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_TIMESTAMPNS)
+    return std::nullopt;
+  timespec stamp{};
+  std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
+  return std::chrono::system_clock::time_point(std::chrono::seconds(stamp.tv_sec) +
+                                               std::chrono::nanoseconds(stamp.tv_nsec));
+}
+
 class TcpStream final : public ByteStream {
  public:
   TcpStream(boost::asio::io_context& io, int descriptor, MappedFile mapped)
       : socket_(io, descriptor), mapped_(mapped) {}
 
   Transfer read(std::span<iovec> into) override {
-    msghdr message{.msg_iov = into.data(), .msg_iovlen = into.size()};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
+    msghdr message{.msg_iov = into.data(),
+                   .msg_iovlen = into.size(),
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
     const ssize_t bytes = recvmsg(socket_.native_handle(), &message, 0);
+    if (bytes > 0) last_arrival_ = time_stamp_in(message);
     return bytes == 0 ? Transfer{.error = ECONNRESET} : outcome(bytes);
   }
 
@@ -89,6 +108,16 @@ class TcpStream final : public ByteStream {
       if (sent.bytes < size_of(run)) return {sent_bytes, sent.error};
     }
     return {sent_bytes};
+  }
+
+  std::optional<std::chrono::system_clock::time_point> last_arrival() const override {
+    return last_arrival_;
+  }
+
+  void set_dscp(uint8_t mark) override {
+    const int field = mark << 2;
+    setsockopt(socket_.native_handle(), IPPROTO_IP, IP_TOS, &field, sizeof field);
+    setsockopt(socket_.native_handle(), IPPROTO_IPV6, IPV6_TCLASS, &field, sizeof field);
   }
 
   void when_readable(std::function<void()> ready) override {
@@ -126,6 +155,7 @@ class TcpStream final : public ByteStream {
 
   Socket socket_;
   MappedFile mapped_;
+  std::optional<std::chrono::system_clock::time_point> last_arrival_;
 };
 
 }  // namespace

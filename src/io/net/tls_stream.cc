@@ -63,6 +63,11 @@ class TlsStream final : public ByteStream {
     flush();
   }
 
+  std::optional<std::chrono::system_clock::time_point> last_arrival() const override {
+    return inner_->last_arrival();
+  }
+  void set_dscp(uint8_t mark) override { inner_->set_dscp(mark); }
+
   bool peer_is_node() const override {
     return handshake_done_ && SSL_get0_peer_certificate(session_.get()) != nullptr;
   }

@@ -18,7 +18,7 @@ TEST_F(Calls, PayloadsOfEverySizeComeBackExactly) {
     EXPECT_EQ(ask(numbered(1), {sent, receive_buffer}).status(), wire::Reply::OK);
     EXPECT_TRUE(receive_buffer == sent) << size;
   }
-  EXPECT_EQ(count("net.dials"), 2);  // For requests with a payload, and without.
+  EXPECT_EQ(count("net.dials"), 1);
   EXPECT_GT(count("net.bytes_sent"), 2 * kMaxPayloadBytes);
   EXPECT_EQ(count("net.bytes_sent"), count("net.bytes_received"));
 }
@@ -53,13 +53,13 @@ TEST_F(Calls, EachGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
     ASSERT_EQ(await(calls[i]).free_bytes(), i);
     ASSERT_TRUE(receive_buffers[i] == payloads[i]);
   }
-  EXPECT_EQ(count("net.dials"), 3);
+  EXPECT_EQ(count("net.dials"), kTrafficClasses);
 }
 
-TEST_F(Calls, TheMoreUrgentLeaveFirst) {
-  start(address, numbered(3, wire::RESUME_BULK));
-  start(address, numbered(2, wire::PACED));
-  start(address, numbered(1, wire::CONTROL));
+TEST_F(Calls, TheMoreUrgentOfOneClassLeaveFirst) {
+  start(address, numbered(3, wire::MAINTENANCE));
+  start(address, numbered(2, wire::REPAIR_BULK));
+  start(address, numbered(1, wire::REPAIR_NO_MARGIN));
   await(calls.front());
   EXPECT_THAT(echo.seen, ElementsAre(1, 2, 3));
 }

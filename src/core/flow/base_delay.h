@@ -1,0 +1,36 @@
+// The one-way delay of an empty path, from which the time spent in queues follows (as in RFC 6817).
+//
+// A sample is the difference between readings of two hosts' clocks. Their offset is unknown, but it
+// cancels when the least recent sample is subtracted.
+#pragma once
+
+#include <algorithm>
+
+#include "base/runtime.h"
+#include "core/flow/tuning.h"
+
+namespace shardkeep {
+
+class BaseDelay {
+ public:
+  void add(Duration sample, Time now) {
+    if (now >= period_ends_) {
+      previous_ = now < period_ends_ + flow::kBaseDelayPeriod ? current_ : Duration::max();
+      current_ = Duration::max();
+      period_ends_ = now + flow::kBaseDelayPeriod;
+    }
+    current_ = std::min(current_, sample);
+    latest_ = sample;
+  }
+
+  // How much longer than the least the latest sample was.
+  Duration latest_queueing() const { return latest_ - std::min({latest_, current_, previous_}); }
+
+ private:
+  Duration current_ = Duration::max();
+  Duration previous_ = Duration::max();
+  Duration latest_{};
+  Time period_ends_ = Time::min();
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,141 @@
+// One class of a process's traffic. It decides whose piece moves next and when, and which pieces
+// are so late that they should be asked for elsewhere.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/flow/peers.h"
+#include "core/flow/window.h"
+
+namespace shardkeep {
+
+class Flow {
+ public:
+  class Consumer {
+   public:
+    virtual ~Consumer() = default;
+    // Begins one flight, or returns false if it has none to begin now. It must not end anything.
+    virtual bool pull() = 0;
+  };
+
+  // A consumer's place in the queue: the more urgent first, and among equals the older.
+  struct Ticket {
+    wire::Priority priority;
+    Time waiting_since;
+    uint64_t number;
+    auto operator<=>(const Ticket&) const = default;
+  };
+
+  // A piece on its way, which takes room in the window until it arrives, is late or is destroyed.
+  class Flight : public boost::intrusive::list_base_hook<> {
+   public:
+    Flight(Flow& flow, Peer& peer, wire::Priority priority, size_t bytes,
+           std::function<void()> on_late);
+    Flight(const Flight&) = delete;
+    ~Flight() { leave(); }
+
+    Time asked() const { return asked_; }
+    bool is_late() const { return is_late_; }
+
+    // Call this from the handler of the peer's OK.
+    void arrive(const wire::Reply& reply);
+    // The piece is no longer needed, because another holder's has taken its place.
+    void lose_to_hedge();
+
+   private:
+    friend class Flow;
+    void leave();
+
+    Flow& flow_;
+    Peer& peer_;
+    const wire::Priority priority_;
+    const size_t bytes_;
+    const Time asked_;
+    const uint64_t arrived_before_bytes_;
+    std::function<void()> on_late_;  // It must not end anything.
+    bool is_late_ = false;
+  };
+
+  // How a peer is doing with this flow's pieces, from best to worst.
+  enum class Pace : uint8_t {
+    kOnTime,
+    kLagging,  // It has had a piece for longer than most take.
+    kLate,     // It owes a late piece, and should be asked for no more until that has come.
+  };
+
+  enum class Direction : uint8_t { kIn, kOut };
+  Flow(Peers& peers, Direction direction, size_t first_window_bytes);
+
+  Peers& peers() { return peers_; }
+  const Window& window() const { return window_; }
+  Pace pace_of(const Peer& peer) const;
+
+  Ticket ticket(wire::Priority priority, std::optional<Time> waiting_since = {});
+  // The consumer is pulled from, as the window allows, until it has nothing to begin or withdraws.
+  // If some piece is late at that time, it is pulled again when that piece has ended.
+  void want(Ticket ticket, Consumer& consumer);
+  void withdraw(Ticket ticket);
+
+ private:
+  Time now() const { return peers_.runtime().clock.now(); }
+  void on_arrived(const Flight& flight, const wire::Reply& reply);
+  void pump_soon();
+  void pump();
+  bool is_draining(Time now);
+  Duration timeout_of(const Flight& flight) const;
+  bool deserves_hedge(const Flight& flight, Time now);
+  void find_late_flights();
+  void watch(Time now);
+
+  Peers& peers_;
+  const Direction direction_;
+  Window window_;
+  RttEstimator rtt_;
+  double usual_bytes_ = 0;  // Of the pieces that `rtt_` has measured.
+
+  boost::intrusive::list<Flight> due_;  // In the order in which they began.
+  boost::intrusive::list<Flight> late_;
+  size_t due_bytes_ = 0;
+  uint64_t arrived_bytes_ = 0;
+  size_t hedge_budget_bytes_ = flow::kHedgeBurstBytes;
+  int yields_for_pieces_ = 0;
+  Time window_full_at_ = Time::min();
+  Time empty_at_{};
+  std::vector<const Peer*> lagging_;
+  std::vector<Peer*> used_;  // Since the flow was last empty.
+
+  uint64_t next_ticket_ = 0;
+  std::map<Ticket, Consumer*> wanting_;
+  std::map<Ticket, Consumer*> parked_;
+  Pending pump_;
+  Pending watch_;
+};
+
+// The flows of one process. Critical and bulk streams share one, in which the critical go first.
+class Flows {
+ public:
+  explicit Flows(Peers& peers)
+      : paced_(peers, Flow::Direction::kIn, flow::kQueuedBytes),
+        writes_(peers, Flow::Direction::kOut, flow::kQueuedBytes),
+        streams_(peers, Flow::Direction::kIn, flow::kQueuedBytes),
+        background_(peers, Flow::Direction::kIn, flow::kQueuedBytesWhenYielding) {}
+
+  Flow& of(wire::Priority priority) {
+    if (is_background(priority)) return background_;
+    if (priority == wire::WRITE) return writes_;
+    return priority >= wire::RESUME_CRITICAL ? streams_ : paced_;
+  }
+
+ private:
+  Flow paced_;
+  Flow writes_;
+  Flow streams_;
+  Flow background_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,34 @@
+// The classes of traffic. Each has its own connection to a peer, so that one class never waits in
+// TCP behind another, and its own DSCP mark, which switches may use to serve the more urgent first.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "wire/message.pb.h"
+
+namespace shardkeep {
+
+enum class TrafficClass : uint8_t {
+  kInteractive,  // Votes, the catalog, gossip, and the reads of working sessions.
+  kWrite,
+  kCriticalStream,
+  kBulkStream,
+  kBackground,
+};
+inline constexpr size_t kTrafficClasses = 5;
+
+inline bool is_background(wire::Priority priority) { return priority >= wire::REPAIR_NO_MARGIN; }
+
+inline TrafficClass class_of(wire::Priority priority) {
+  if (is_background(priority)) return TrafficClass::kBackground;
+  if (priority == wire::RESUME_BULK) return TrafficClass::kBulkStream;
+  if (priority == wire::RESUME_CRITICAL) return TrafficClass::kCriticalStream;
+  return priority == wire::WRITE ? TrafficClass::kWrite : TrafficClass::kInteractive;
+}
+
+// By class. The defaults are AF41, AF41, AF21, none, and CS1, as RFC 4594 uses them.
+using DscpMarks = std::array<uint8_t, kTrafficClasses>;
+inline constexpr DscpMarks kDefaultDscp{34, 34, 18, 0, 8};
+
+}  // namespace shardkeep

@@ -1,0 +1,200 @@
+// Flows over a model of one link, in virtual time.
+#include "core/flow/flow.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <map>
+
+#include "sim/world/world.h"
+
+namespace shardkeep {
+namespace {
+
+constexpr int kHolders = 8;
+constexpr double kMbit = 125e3;
+
+// Requests cross at once. Replies share one first-in first-out queue.
+class Link : public Transport {
+ public:
+  Link(Clock& clock, double bytes_per_s) : clock_(clock), bytes_per_s_(bytes_per_s) {}
+
+  Pending call(const Address& to, const wire::Request& request, CallBuffers /*buffers*/,
+               ReplyHandler on_reply) override {
+    const Time now = clock_.now();
+    const Time sent = now + way_there + stalls[to];
+    const Time first_byte = std::max(now, free_at_) + way_there + stalls[to] + way_back;
+    const Duration takes(static_cast<int64_t>(1e9 * request.get().length() / bytes_per_s_));
+    free_at_ = std::max(now, free_at_) + takes;
+    wire::Reply reply;
+    reply.set_request_arrived_ns(stamp_of(now + way_there + kClockOffset));
+    reply.set_sent_ns(stamp_of(sent + kClockOffset));
+    reply.set_arrived_ns(stamp_of(first_byte));
+    reply.set_contended(is_contended && request.priority() == wire::RESUME_BULK);
+    return clock_.after(first_byte + takes - now, [reply, on_reply]() mutable { on_reply(reply); });
+  }
+
+  double queue_bytes() const {
+    return bytes_per_s_ * std::chrono::duration<double>(free_at_ - clock_.now()).count();
+  }
+
+  Duration way_there = 50us;
+  Duration way_back = 50us;
+  std::map<Address, Duration> stalls;
+  bool is_contended = false;
+
+ private:
+  static constexpr Duration kClockOffset = 17h;
+
+  Clock& clock_;
+  double bytes_per_s_;
+  Time free_at_{};
+};
+
+// One process that reads from all holders in turn, for ever.
+class Download : Flow::Consumer {
+ public:
+  Download(Runtime given, Link& link, wire::Priority priority)
+      : runtime(given),
+        peers(runtime, link),
+        flows(peers),
+        flow(flows.of(priority)),
+        priority_(priority) {
+    // As a resume does, it hears from the holders before it asks for any bytes.
+    for (int holder = 0; holder < kHolders; ++holder) peers.at(std::to_string(holder)).ping();
+    start_ = runtime.clock.after(20ms, [this] { flow.want(flow.ticket(priority_), *this); });
+  }
+
+  Runtime runtime;
+  Peers peers;
+  Flows flows;
+  Flow& flow;
+  double arrived_bytes = 0;
+  int late_pieces = 0;
+
+ private:
+  struct Piece {
+    std::optional<Flow::Flight> flight;
+    Pending call;
+  };
+
+  bool pull() override {
+    Peer& peer = peers.at(std::to_string(asked_++ % kHolders));
+    if (flow.pace_of(peer) == Flow::Pace::kLate) return true;
+    wire::Request request;
+    request.set_priority(priority_);
+    const size_t bytes = flow.window().piece_bytes();
+    request.mutable_get()->set_length(bytes);
+    const auto piece = pieces_.emplace(pieces_.end());
+    piece->flight.emplace(flow, peer, priority_, bytes, [this] { ++late_pieces; });
+    piece->call = peer.call(request, [this, piece, bytes](const wire::Reply& reply) {
+      piece->flight->arrive(reply);
+      arrived_bytes += static_cast<double>(bytes);
+      pieces_.erase(piece);
+    });
+    return true;
+  }
+
+  wire::Priority priority_;
+  int asked_ = 0;
+  std::list<Piece> pieces_;
+  Pending start_;
+};
+
+class FlowTest : public testing::Test {
+ protected:
+  // Gives each download's rate over that time.
+  std::vector<double> rates(std::vector<Download*> downloads, Duration span) {
+    for (Download* download : downloads) download->arrived_bytes = 0;
+    world_.run_for(span);
+    std::vector<double> result;
+    result.reserve(downloads.size());
+    for (const Download* download : downloads) {
+      result.push_back(download->arrived_bytes / std::chrono::duration<double>(span).count());
+    }
+    return result;
+  }
+
+  sim::World world_{1};
+  sim::Process& process_ = world_.spawn("reader");
+};
+
+TEST_F(FlowTest, FillsSlowAndFastAndFarLinksAndKeepsTheirQueuesShort) {
+  for (const double rate : {100 * kMbit, 1000 * kMbit, 25'000 * kMbit}) {
+    for (const Duration one_way : {Duration(50us), Duration(5ms)}) {
+      SCOPED_TRACE(testing::Message() << rate << " B/s, " << one_way.count() << " ns");
+      Link link(process_, rate);
+      link.way_there = link.way_back = one_way;
+      Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+      world_.run_for(500ms);
+      EXPECT_GT(rates({&download}, 5s)[0], 0.95 * rate);
+      double mean_queue_bytes = 0;
+      for (int i = 0; i < 100; ++i) {
+        world_.run_for(7ms);
+        mean_queue_bytes += link.queue_bytes() / 100;
+      }
+      EXPECT_LT(mean_queue_bytes, std::max(2.0 * flow::kQueuedBytes, rate / 500));
+    }
+  }
+}
+
+TEST_F(FlowTest, FillsTheLinkAgainSoonAfterThePathHasBecomeLonger) {
+  Link link(process_, 1000 * kMbit);
+  Download download(process_.runtime(), link, wire::RESUME_BULK);
+  world_.run_for(2s);
+  link.way_there = link.way_back = 5ms;
+  world_.run_for(2 * flow::kBaseDelayPeriod + 500ms);
+  EXPECT_GT(rates({&download}, 1s)[0], 950 * kMbit);
+}
+
+TEST_F(FlowTest, ADelayOnTheWayOfItsRequestsDoesNotSlowItDown) {
+  Link link(process_, 1000 * kMbit);
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  world_.run_for(1s);
+  link.way_there = 10ms;
+  world_.run_for(200ms);
+  EXPECT_GT(rates({&download}, 200ms)[0], 950 * kMbit);
+}
+
+TEST_F(FlowTest, EqualsShareALinkEvenlyAndRepairAndContendedBulkYield) {
+  Link link(process_, 500 * kMbit);
+  Download critical(process_.runtime(), link, wire::RESUME_CRITICAL);
+  Download bulk(process_.runtime(), link, wire::RESUME_BULK);
+  Download repair(process_.runtime(), link, wire::REPAIR_BULK);
+  world_.run_for(200ms);
+  std::vector<double> got = rates({&critical, &bulk, &repair}, 1s);
+  EXPECT_NEAR(got[1] / got[0], 1, 0.3);
+  EXPECT_LT(got[2], got[0] / 3);
+  link.is_contended = true;
+  world_.run_for(100ms);
+  got = rates({&critical, &bulk, &repair}, 100ms);
+  EXPECT_LT(got[1], got[0] / 3);
+}
+
+TEST_F(FlowTest, OnlyThePiecesOfAHolderThatStallsAreLate) {
+  Link link(process_, 1000 * kMbit);
+  Download download(process_.runtime(), link, wire::PACED);
+  world_.run_for(1s);
+  EXPECT_EQ(download.late_pieces, 0);
+  link.stalls["3"] = 10s;
+  world_.run_for(15ms);
+  EXPECT_EQ(download.flow.pace_of(download.peers.at("3")), Flow::Pace::kLate);
+  EXPECT_GT(rates({&download}, 1s)[0], 950 * kMbit);
+  EXPECT_LE(download.late_pieces, 10);
+}
+
+TEST_F(FlowTest, APeerThatLostToAHedgeIsSlowForAMultipleOfWhatItTook) {
+  Link link(process_, 1000 * kMbit);
+  Runtime runtime = process_.runtime();
+  Peers peers(runtime, link);
+  Peer& peer = peers.at("0");
+  link.stalls["0"] = 10ms;
+  peer.suspect_slow(wire::PACED, process_.now());
+  world_.run_for(flow::kSlowFactor * 10ms);
+  EXPECT_EQ(peer.standing(process_.now()), Standing::kSlow);
+  world_.run_for(20ms);
+  EXPECT_EQ(peer.standing(process_.now()), Standing::kGood);
+}
+
+}  // namespace
+}  // namespace shardkeep
