@@ -63,7 +63,8 @@ plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/owner.cc
 plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
   core/gateway/gateway.cc
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])
-plant(AResumerWaitsForTheSeal campaign core/session/log_end.cc
+plant(AResumerWaitsForTheSeal EverybodyGoesOnInTheSuccessorWhileEtcdCannotRecordTheRoll
+  core/session/log_end.cc
   [[context_.trusts_marks && ]] [[false && ]])
 plant(AWriteWaitsForTheReservation campaign core/session/roller.cc
   [[[this] { is_checking_ = false; });]] [[nullptr);]])

@@ -29,6 +29,7 @@ TEST(Roll, EverybodyGoesOnInTheSuccessorWhileEtcdCannotRecordTheRoll) {
   ScriptedSession a = roll_without_sealing(s);
   ASSERT_TRUE(a.append("a2").ok());
   s.wait(1min);
+  ASSERT_EQ(s.open("r").outcome(), "ok");
   EXPECT_THAT((*s.open("r")).blocks(), ElementsAre("a0", "a1", "a2"));
   ScriptedSession b = *s.resume("b");
   ASSERT_TRUE(b.append("b3").ok());
