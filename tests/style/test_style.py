@@ -92,3 +92,11 @@ def test_no_two_headers_define_the_same_class_because_that_links_and_then_crashe
         for name in definition.findall(text)
     ]
     assert {name for name in names if names.count(name) > 1} == set()
+
+
+def test_no_two_tuning_constants_share_a_name():
+    constant = re.compile(r"^inline constexpr \S+ (k\w+)", re.MULTILINE)
+    headers = [path for path in sources("src") if path.name in {"tuning.h", "limits.h"}]
+    names = [name for path in headers for name in constant.findall(path.read_text())]
+    assert names
+    assert {name for name in names if names.count(name) > 1} == set()

@@ -2,16 +2,9 @@
 
 #include <algorithm>
 
+#include "core/catalog/tuning.h"
+
 namespace shardkeep {
-namespace {
-
-constexpr size_t kMaxCalls = 8192;
-constexpr Duration kAnnounceTimeout = 5s;
-// A long session has over a hundred holders. Telling all at once would hold up this node's reads.
-constexpr int kHintsAtOnce = 8;
-constexpr Duration kBetweenBursts = 1ms;
-
-}  // namespace
 
 std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
   std::set<NodeId> nodes;
@@ -33,12 +26,12 @@ void Announcer::announce(const wire::Request& request, const std::set<NodeId>& n
   for (const NodeId node : nodes) {
     const KnownMember* peer = membership_.find(node);
     if (!peer || !peer->up) continue;
-    if (calls_.size() >= kMaxCalls) calls_.erase(calls_.begin());
+    if (calls_.size() >= kMaxHintsInFlight) calls_.erase(calls_.begin());
     runtime_.counters.add("catalog.hints");
     runtime_.counters.add("catalog.hint_bytes", bytes);
     const uint64_t number = sent_++;
     calls_[number].timer = runtime_.clock.after(
-        told++ / kHintsAtOnce * kBetweenBursts,
+        told++ / kHintsPerBurst * kPauseBetweenHintBursts,
         [=, this, address = peer->member().address()] { send(number, address, *shared); });
   }
 }
@@ -47,7 +40,7 @@ void Announcer::send(uint64_t number, const Address& address, const wire::Reques
   const auto forget = [this, number](auto&&...) { calls_.erase(uint64_t{number}); };
   Call& call = calls_.at(number);
   call.call = transport_.call(address, request, {}, forget);
-  call.timer = runtime_.clock.after(kAnnounceTimeout, forget);
+  call.timer = runtime_.clock.after(kHintTimeout, forget);
 }
 
 }  // namespace shardkeep

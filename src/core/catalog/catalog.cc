@@ -12,13 +12,12 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/ids.h"
+#include "core/catalog/tuning.h"
 
 namespace shardkeep {
 namespace {
 
 constexpr int kTokensKept = 8;
-constexpr int kMaxSwapTries = 32;
-constexpr uint64_t kMeanBytesBetweenCompactions = 32 * kMiB;
 constexpr uint64_t kBytesPerRevision = 128;  // What etcd keeps beside a key and its value.
 constexpr size_t kHeadBytes =
     2 + kTokensKept * sizeof(uint64_t);  // The tokens, as they are stored.
@@ -27,7 +26,7 @@ constexpr size_t kHeadBytes =
 // can do no harm there. A seal can, so it skips the read only for as long as a call may take
 // anyway.
 Duration lifetime_of_guess(Urgency urgency) {
-  return urgency == Urgency::kForeground ? KvClient::kDeadline : 20s;
+  return urgency == Urgency::kForeground ? kEtcdDeadline : kBackgroundGuessLifetime;
 }
 
 Error unavailable(std::string why) { return {ErrorCode::kUnavailable, std::move(why)}; }
@@ -110,7 +109,7 @@ class Catalog::Opening : public Operation {
                    reply ? "the cluster's id is damaged" : reply.error().message);
     }
     Runtime& runtime = catalog_.runtime_;
-    step_ = runtime.clock.after(runtime.random.around(250ms), [this] { look(); });
+    step_ = runtime.clock.after(runtime.random.around(kCatalogOpenRetryDelay), [this] { look(); });
   }
 
   Catalog& catalog_;

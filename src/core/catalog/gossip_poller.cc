@@ -3,28 +3,19 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "core/catalog/tuning.h"
 
 namespace shardkeep {
-namespace {
-
-constexpr size_t kRings = 4;
-constexpr Duration kTick = 250ms;
-constexpr int kTicksToAccuse = 9;  // A source answers at least every 4.
-constexpr int kTicksJustHeard = 2;
-constexpr int kTicksCutOff = 6;
-constexpr uint64_t kTicksPerDownProbe = 8;
-
-}  // namespace
 
 GossipPoller::GossipPoller(Runtime runtime, Transport& transport, const MemberList& member_list,
                            Node& node)
     : runtime_(runtime), transport_(transport), member_list_(member_list), node_(node) {
-  ticker_ = runtime_.clock.after(runtime_.random.around(kTick), [this] { tick(); });
+  ticker_ = runtime_.clock.after(runtime_.random.around(kGossipTick), [this] { tick(); });
 }
 
 void GossipPoller::on_member_list_change() {
   sources_stale_ = true;
-  if (sources_.size() >= kRings || choosing_) return;
+  if (sources_.size() >= kGossipRings || choosing_) return;
   choosing_ = runtime_.clock.after(0s, [this] { choose_sources(); });
 }
 
@@ -33,7 +24,7 @@ void GossipPoller::heard_from(const wire::Member& member) {
 }
 
 void GossipPoller::tick() {
-  ticker_ = runtime_.clock.after(kTick, [this] { tick(); });
+  ticker_ = runtime_.clock.after(kGossipTick, [this] { tick(); });
   ++ticks_;
   ticks_since_heard_ = std::min(ticks_since_heard_ + 1, kTicksCutOff);
   // A new source sends its whole list, so a large fleet changes sources less often.
@@ -56,7 +47,7 @@ void GossipPoller::choose_sources() {
   }
 
   std::vector<NodeId> chosen;
-  for (uint64_t ring = 0; ring < kRings && !up.empty(); ++ring) {
+  for (uint64_t ring = 0; ring < kGossipRings && !up.empty(); ++ring) {
     const uint64_t here = mix(raw(self), ring);
     const auto next =
         std::ranges::min_element(up, {}, [&](NodeId id) { return mix(raw(id), ring) - here; });
@@ -73,7 +64,7 @@ void GossipPoller::choose_sources() {
 void GossipPoller::watch(Source& source) {
   source.silent_ticks = ticks_since_heard_ < kTicksCutOff ? source.silent_ticks + 1 : 0;
   const KnownMember* peer = member_list_.find(source.node);
-  if (peer && !peer->rumour.accused() && source.silent_ticks >= kTicksToAccuse &&
+  if (peer && !peer->rumour.accused() && source.silent_ticks >= kTicksToSuspect &&
       ticks_since_heard_ <= kTicksJustHeard) {
     runtime_.counters.add("membership.accused");
     source.silent_ticks = 0;
@@ -81,7 +72,7 @@ void GossipPoller::watch(Source& source) {
     accusation.set_accused(true);
     node_.hear(accusation);
   }
-  if (!source.call || ++source.waiting_ticks >= kTicksToAccuse) ask(source);
+  if (!source.call || ++source.waiting_ticks >= kTicksToSuspect) ask(source);
 }
 
 // After a long partition each side holds the other to be down, and follows nobody there. The odds

@@ -1,19 +1,17 @@
 #include "core/catalog/history_compactor.h"
 
+#include "core/catalog/tuning.h"
+
 namespace shardkeep {
-namespace {
-
-constexpr int kCompactors = 3;  // One of them may be unable to reach etcd.
-
-}  // namespace
 
 HistoryCompactor::HistoryCompactor(Runtime runtime, Catalog& catalog, const Membership& membership)
     : runtime_(runtime), catalog_(catalog), membership_(membership) {
-  timer_ = runtime_.clock.after(runtime_.random.around(kPeriod), [this] { tick(); });
+  timer_ =
+      runtime_.clock.after(runtime_.random.around(kHistoryCompactionPeriod), [this] { tick(); });
 }
 
 void HistoryCompactor::tick() {
-  timer_ = runtime_.clock.after(kPeriod, [this] { tick(); });
+  timer_ = runtime_.clock.after(kHistoryCompactionPeriod, [this] { tick(); });
   if (!membership_.ready() || !is_our_job()) return;
   reading_ = catalog_.get({}, Consistency::kLinearizable, [this](const auto& read) {
     if (read) compact();
@@ -24,7 +22,7 @@ bool HistoryCompactor::is_our_job() const {
   int ahead = 0;
   for (const auto& [name, peer] : membership_.member_list().by_name()) {
     if (name == membership_.self().name()) return true;
-    if (peer.up && ++ahead == kCompactors) break;
+    if (peer.up && ++ahead == kHistoryCompactors) break;
   }
   return false;
 }

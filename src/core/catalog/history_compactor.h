@@ -9,8 +9,6 @@ namespace shardkeep {
 // Every node has one. Those of the first few members that are up do the work.
 class HistoryCompactor {
  public:
-  static constexpr Duration kPeriod = 30s;
-
   HistoryCompactor(Runtime runtime, Catalog& catalog, const Membership& membership);
 
  private:

@@ -6,19 +6,10 @@
 
 #include "base/check.h"
 #include "core/catalog/fleet_pace.h"
+#include "core/catalog/tuning.h"
 
 namespace shardkeep {
 namespace {
-
-// Beside the first, enough to reach a live member when three are dead.
-constexpr size_t kSecondWave = 3;
-constexpr Duration kFirstScout = 20ms;
-constexpr Duration kScoutPeriod = 50ms;
-// Scouts rest this many times as long as a read takes, or they would keep a busy etcd busy.
-constexpr int kScoutRest = 24;
-constexpr Duration kResendPeriod = 1s;
-constexpr int kMaxMovesPerResend = 2;
-constexpr Duration kLongestRest = 2s;
 
 Error no_answer(const std::string& last_error) {
   return {ErrorCode::kUnavailable,
@@ -33,12 +24,12 @@ class KvClient::LocalRead : public Operation {
  public:
   LocalRead(KvClient& client, KvTxn txn, size_t first, Callback<KvReply> done)
       : client_(client), txn_(std::move(txn)), next_(first), done_(std::move(done)) {
-    deadline_ = clock().after(kDeadline, [this] { end(no_answer("")); });
+    deadline_ = clock().after(kEtcdDeadline, [this] { end(no_answer("")); });
     ask(1);
     const Duration hedge_delay = client_.hedge_delay();
     hedge_ = clock().after(hedge_delay, [this, hedge_delay] {
       client_.runtime_.counters.add("catalog.read_hedged");
-      ask(kSecondWave);
+      ask(kEtcdHedgeMembers);
       hedge_ = clock().after(4 * hedge_delay, [this] { ask(client_.members_.size()); });
     });
   }
@@ -109,7 +100,7 @@ class KvClient::LeaderCall : public Operation {
     if (in_background()) ++client_.background_in_flight_;
     set_deadline();  // Or etcd would do work for calls that have no time left to hear of it.
     send(client_.preferred_);
-    scout_after(kFirstScout + kScoutRest * client_.read_time() / 4 +
+    scout_after(kFirstEtcdProbe + kReadTimesPerEtcdProbe * client_.read_time() / 4 +
                 client_.slowest_leader_call_.at(clock().now()));
   }
 
@@ -127,8 +118,8 @@ class KvClient::LeaderCall : public Operation {
   }
 
   void set_deadline() {
-    deadline_ = clock().after(kDeadline, [this] {
-      if (has_turn_ && progress_seen_) client_.note_leader_time(kDeadline, ticket_.first);
+    deadline_ = clock().after(kEtcdDeadline, [this] {
+      if (has_turn_ && progress_seen_) client_.note_leader_time(kEtcdDeadline, ticket_.first);
       end(no_answer(last_error_));
     });
   }
@@ -146,7 +137,7 @@ class KvClient::LeaderCall : public Operation {
 
   // A member that is cut off from the rest still answers scouts.
   Duration resend_period() {
-    return kResendPeriod + 4 * client_.read_time() +
+    return kEtcdResendPeriod + 4 * client_.read_time() +
            2 * client_.slowest_leader_call_.at(clock().now());
   }
 
@@ -180,7 +171,7 @@ class KvClient::LeaderCall : public Operation {
       move_on_after(resend_period() + rest_);
       rest_ = 2 * std::max(rest_, clock().now() - sent_at_);
     }
-    scout_after(std::max(rest_, kScoutRest * client_.read_time()));
+    scout_after(std::max(rest_, kReadTimesPerEtcdProbe * client_.read_time()));
   }
 
   bool is_committing(Revision revision) {
@@ -224,7 +215,7 @@ class KvClient::LeaderCall : public Operation {
   Time sent_at_;
   std::optional<Revision> revision_;  // Of that member, as the last scout saw it.
   bool progress_seen_ = false;
-  Duration rest_ = kScoutPeriod;
+  Duration rest_ = kEtcdProbePeriod;
   int moves_ = 0;
   int errors_ = 0;
   std::string last_error_;
@@ -245,7 +236,7 @@ Pending KvClient::txn(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   if (txn.serializable) {
     return std::make_unique<LocalRead>(*this, std::move(txn), preferred_, std::move(done));
   }
-  if (waiting_.size() >= kMaxWaiting) {
+  if (waiting_.size() >= kMaxQueuedEtcdCalls) {
     return runtime_.clock.after(0s, [done = std::move(done)] {
       done(Error{ErrorCode::kUnavailable, "too many calls are waiting for etcd; try again"});
     });
@@ -268,7 +259,7 @@ void KvClient::note_leader_time(Duration taken, Urgency urgency) {
   slowest_leader_call_.note(runtime_.clock.now(), taken);
   const auto rests = static_cast<int64_t>(fleet_size_ / kNodesInBackground);
   if (urgency == Urgency::kForeground || rests == 0) return;
-  const Duration rest = runtime_.random.around(std::min(rests * taken, kLongestRest));
+  const Duration rest = runtime_.random.around(std::min(rests * taken, kMaxBackgroundPause));
   background_rest_ = runtime_.clock.after(rest, [this] {
     background_rest_ = nullptr;
     admit_waiting();
@@ -276,12 +267,13 @@ void KvClient::note_leader_time(Duration taken, Urgency urgency) {
 }
 
 void KvClient::admit_waiting() {
-  const bool busy = slowest_leader_call_.at(runtime_.clock.now()) >= kBusyAfter;
-  const size_t share = std::clamp<size_t>(kBusyFleetInFlight / (fleet_size_ + 1), 1, kMaxInFlight);
-  while (!waiting_.empty() && in_flight_ < (busy ? share : kMaxInFlight)) {
+  const bool busy = slowest_leader_call_.at(runtime_.clock.now()) >= kEtcdBusyAfter;
+  const size_t share =
+      std::clamp<size_t>(kBusyClusterEtcdCalls / (fleet_size_ + 1), 1, kMaxEtcdCalls);
+  while (!waiting_.empty() && in_flight_ < (busy ? share : kMaxEtcdCalls)) {
     LeaderCall* next = waiting_.begin()->second;
     if (next->in_background() &&
-        (background_rest_ || background_in_flight_ >= kMaxBackgroundInFlight))
+        (background_rest_ || background_in_flight_ >= kMaxBackgroundEtcdCalls))
       return;
     waiting_.erase(waiting_.begin());
     next->take_turn();

@@ -20,17 +20,6 @@ enum class Urgency : uint8_t { kForeground, kBackground };
 // the others are asking, so each goes by how slow etcd has just been (journal/etcd-client.md).
 class KvClient {
  public:
-  static constexpr Duration kDeadline = 3s;
-  static constexpr size_t kMaxInFlight = 8;
-  static constexpr size_t kMaxBackgroundInFlight = 2;
-  static constexpr size_t kMaxWaiting = 4096;
-  // A leader that takes this long is busy. Then the fleet shares this many turns, or has one a
-  // node.
-  static constexpr Duration kBusyAfter = 250ms;
-  static constexpr size_t kBusyFleetInFlight = 4000;
-  // Nodes rest between background calls so that about this many of them have one under way.
-  static constexpr int kNodesInBackground = 128;
-
   KvClient(Runtime runtime, std::vector<Kv*> members);
 
   // Errors are as in Kv. kFull ends the call at once: all members would say the same, and writes

@@ -4,13 +4,13 @@
 
 #include "base/hash.h"
 #include "core/catalog/share.h"
+#include "core/catalog/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
 namespace {
 
 constexpr std::string_view kPrefix = "sessions/";
-constexpr uint32_t kNamesPerPage = 1000;
 // etcd takes 1.5 MiB. Owners stop adding data at Limits::manifest_bytes, far below this, which
 // leaves room for repair to name an incoming holder in every slot.
 constexpr size_t kMaxManifestBytes = kMiB;

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/hash.h"
+#include "core/catalog/tuning.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {
@@ -135,7 +136,7 @@ void MemberList::unindex(const KnownMember& peer) {
 
 void MemberList::suspect(KnownMember& peer) {
   if (!peer.up) return;
-  suspicion_timers_[&peer] = clock_.after(kTimeToAnswer, [this, &peer] {
+  suspicion_timers_[&peer] = clock_.after(kSuspicionTimeout, [this, &peer] {
     peer.up = false;
     on_change_(peer);
   });

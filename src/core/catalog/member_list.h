@@ -27,10 +27,6 @@ bool supersedes(const wire::Rumour& a, const wire::Rumour& b);
 
 class MemberList {
  public:
-  static constexpr size_t kMaxMembers = 65536;
-  // How long an accused member has to answer before it counts as down.
-  static constexpr Duration kTimeToAnswer = 1250ms;
-
   // `on_change` runs when a member joins, changes, goes down, comes up or is replaced.
   MemberList(Clock& clock, std::function<void(const KnownMember&)> on_change)
       : clock_(clock), on_change_(std::move(on_change)) {}

@@ -6,17 +6,10 @@
 #include "core/catalog/gossip_poller.h"
 #include "core/catalog/registrar.h"
 #include "core/catalog/subscribers.h"
+#include "core/catalog/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
-namespace {
-
-constexpr Duration kHeartbeat = 1s;
-constexpr Duration kGatherNews = 20ms;
-constexpr int kRumoursPerAnswer = 1024;
-constexpr size_t kMaxWaitingPolls = 1024;
-
-}  // namespace
 
 class Membership::Impl : public GossipPoller::Node {
  public:
@@ -85,8 +78,9 @@ class Membership::Impl : public GossipPoller::Node {
     if (gossip.digest() == member_list_.digest()) waiting.sequence = member_list_.sequence();
     waiting.settings_revision = gossip.settings_revision();
     waiting.respond = std::move(respond);
-    waiting.timer = runtime_.clock.after(has_news_for(waiting) ? kGatherNews : kHeartbeat,
-                                         [this, number] { answer(number); });
+    waiting.timer =
+        runtime_.clock.after(has_news_for(waiting) ? kGossipBatchDelay : kGossipHeartbeat,
+                             [this, number] { answer(number); });
   }
 
  private:
@@ -119,7 +113,7 @@ class Membership::Impl : public GossipPoller::Node {
 
   void spread_news() {
     if (spreading_) return;
-    spreading_ = runtime_.clock.after(kGatherNews, [this] {
+    spreading_ = runtime_.clock.after(kGossipBatchDelay, [this] {
       spreading_ = nullptr;
       for (auto it = waiting_.begin(); it != waiting_.end();) {
         const auto& [number, waiting] = *it++;
@@ -132,7 +126,7 @@ class Membership::Impl : public GossipPoller::Node {
     const Waiting waiting = std::move(waiting_.extract(number).mapped());
     wire::Reply reply;
     wire::News& news = *reply.mutable_news();
-    const uint64_t sequence = member_list_.collect(waiting.sequence, kRumoursPerAnswer, news);
+    const uint64_t sequence = member_list_.collect(waiting.sequence, kMembersPerGossipReply, news);
     news.mutable_cursor()->set_process(process_);
     news.mutable_cursor()->set_sequence(sequence);
     if (waiting.settings_revision < settings_revision_) {

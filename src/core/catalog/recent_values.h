@@ -7,14 +7,12 @@
 
 #include "base/bytes.h"
 #include "core/catalog/kv.h"
+#include "core/catalog/tuning.h"
 
 namespace shardkeep {
 
 class RecentValues {
  public:
-  static constexpr size_t kMaxCount = 64;
-  static constexpr size_t kMaxValueBytes = 16 * kKiB;
-
   struct Value {
     std::string key;
     KvPage page;  // Of that key alone.
@@ -25,8 +23,8 @@ class RecentValues {
   void note(Value value) {
     std::erase_if(values_, [&](const Value& old) { return old.key == value.key; });
     const auto& entries = value.page.entries;
-    if (!entries.empty() && entries.front().value.size() > kMaxValueBytes) return;
-    if (values_.size() == kMaxCount) values_.pop_front();
+    if (!entries.empty() && entries.front().value.size() > kMaxRecentValueBytes) return;
+    if (values_.size() == kMaxRecentValues) values_.pop_front();
     values_.push_back(std::move(value));
   }
 

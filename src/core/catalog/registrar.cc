@@ -6,13 +6,12 @@
 
 #include "base/backoff.h"
 #include "base/hash.h"
+#include "core/catalog/tuning.h"
 
 namespace shardkeep {
 namespace {
 
-constexpr Backoff kBackoff{.first = 1s, .longest = 8s};
 constexpr const char* kPrefix = "members/";
-constexpr uint32_t kPageSize = 32;
 
 // Keys are in the order of a hash, so any page is a fair sample of the racks.
 std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kPrefix, hash); }
@@ -97,14 +96,14 @@ void Registrar::read_settings(Consistency consistency) {
   });
 }
 
-// A page is the share of the hashes that holds about kPageSize members.
+// A page is the share of the hashes that holds about kMembersPerPage members.
 void Registrar::read_page(Consistency consistency) {
-  const uint64_t pages = 1 + members() / kPageSize;
+  const uint64_t pages = 1 + members() / kMembersPerPage;
   const uint64_t page = next_page_++ % pages;
   const uint64_t span = std::numeric_limits<uint64_t>::max() / pages;
   const Catalog::Scan scan{.prefix = kPrefix,
                            .after = key_at(page * span),
-                           .limit = 4 * kPageSize,
+                           .limit = 4 * kMembersPerPage,
                            .before = page + 1 < pages ? key_at((page + 1) * span) : ""};
   reading_ = catalog_.scan(scan, consistency, [this](const auto& read) {
     if (!read) return read_again_after(back_off());
@@ -130,6 +129,6 @@ uint64_t Registrar::members() const {
   return std::max<uint64_t>(member_list_.by_name().size(), expected_.value_or(0));
 }
 
-Duration Registrar::back_off() { return kBackoff.delay(retries_++); }
+Duration Registrar::back_off() { return kRegistrarBackoff.delay(retries_++); }
 
 }  // namespace shardkeep

@@ -2,14 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "core/catalog/tuning.h"
+
 namespace shardkeep {
 namespace {
-
-// All nodes together probe at most 40 times a second, however large the fleet.
-constexpr Duration kPause = 5s;
-constexpr Duration kPausePerMember = 25ms;
-// One node is enough to raise the alarm, but it is over only when every node has probed again.
-constexpr int kSoonerUnderAlarm = 4;
 
 constexpr const char* kConsequence =
     "Sessions cannot be created or deleted, and repair cannot move slots";
@@ -21,8 +17,9 @@ WriteProbe::WriteProbe(Runtime runtime, Catalog& catalog) : runtime_(runtime), c
 }
 
 void WriteProbe::probe_later() {
-  Duration pause = kPause + kPausePerMember * static_cast<int64_t>(catalog_.fleet_size());
-  if (!alarm_.empty()) pause /= kSoonerUnderAlarm;
+  Duration pause =
+      kWriteProbePause + kWriteProbePausePerMember * static_cast<int64_t>(catalog_.fleet_size());
+  if (!alarm_.empty()) pause /= kWriteProbeSpeedupUnderAlarm;
   step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { probe(false); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/catalog/tuning.h"
 #include "core/gateway/new_extent.h"
 #include "core/gateway/slot_check.h"
 #include "core/paxos/roll.h"
@@ -15,8 +16,6 @@ namespace {
 using EditAction = Manifests::EditAction;
 using wire::Reply;
 using wire::Request;
-
-constexpr int kMaxIdsInRequest = 4096;
 
 // Messages may quote a session's name, which need not be the UTF-8 that `detail` must be.
 Reply refusal_for(const Error& error) {
@@ -111,7 +110,7 @@ void Gateway::handle(const Request& request, Responder respond) {
   if (!membership_.ready()) {
     return respond(reply_of(Reply::UNAVAILABLE, "this node is still learning the member list"), {});
   }
-  if (jobs_.size() >= kMaxRequests) {
+  if (jobs_.size() >= kMaxGatewayRequests) {
     return respond(reply_of(Reply::UNAVAILABLE, "this node is busy; ask another"), {});
   }
   const uint64_t number = ++jobs_started_;

@@ -13,8 +13,6 @@ namespace shardkeep {
 
 class Gateway {
  public:
-  static constexpr size_t kMaxRequests = 4096;
-
   // `fitness_of` adds to what the gateway knows of nodes by itself: drains and flap penalties.
   Gateway(Runtime runtime, Transport& transport, Manifests& manifests, const Membership& membership,
           FitnessOf fitness_of = nullptr);

@@ -1,16 +1,10 @@
 #include "core/gateway/new_extent.h"
 
+#include "core/catalog/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
-
-// A caller that names nodes to avoid has met a failure, and a resume may be waiting. A routine roll
-// can afford to wait, and a rack that it gives up on leaves the session's set for good.
-constexpr Duration kUrgentProbeTimeout = 15ms;
-constexpr Duration kProbeTimeout = 100ms;
-constexpr Duration kFirstWaitForAgreement = 100ms;
-constexpr int kMaxRounds = 5;
 
 // If any slot does not agree, the round starts over under a new extent id. That is rare, since its
 // node has just answered a ping; the slots that did agree are collected like any unpublished
@@ -39,7 +33,7 @@ class NewExtent : public Operation {
   void start_round() {
     calls_.clear();
     if (++rounds_ > 1) ctx_.runtime.counters.add("gateway.agreement_failed");
-    if (rounds_ > kMaxRounds) {
+    if (rounds_ > kMaxPlacementRounds) {
       return end(reply_of(wire::Reply::UNAVAILABLE,
                           "nodes keep failing while an extent is placed on them; try again"));
     }
@@ -68,7 +62,7 @@ class NewExtent : public Operation {
     all_agreed_ = true;
     asked_ = ctx_.runtime.clock.now();
     const Duration wait =
-        std::max(kFirstWaitForAgreement * (1 << (rounds_ - 1)), found.probe_timeout);
+        std::max(kFirstAgreementTimeout * (1 << (rounds_ - 1)), found.probe_timeout);
     step_ = ctx_.runtime.clock.after(wait, [this] { on_silence(); });
   }
 

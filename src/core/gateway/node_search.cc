@@ -4,18 +4,12 @@
 
 #include <algorithm>
 
+#include "core/catalog/tuning.h"
 #include "core/placement/code.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr size_t kSpareRacks = 3;
-constexpr int kChoices = 2;
-constexpr Duration kWaitForSecondChoice = 5ms;
-// Only a silence this long makes the code narrower.
-constexpr Duration kGiveUp = 500ms;
-constexpr Duration kMaxProbeTimeout = 1s;
 
 bool has_room(uint64_t free_bytes, uint64_t capacity_bytes) {
   return free_bytes > std::min<uint64_t>(capacity_bytes / 64, 16 * kMiB);
@@ -106,7 +100,7 @@ Fitness NodeSearch::fitness_of(size_t rack) const {
     const Probe& probe = found->second;
     if (probe.state == Probe::State::kHasRoom) return known;
     if (probe.state != Probe::State::kWaiting ||
-        now() - probe.silent_since >= std::max(kGiveUp, probe_timeout())) {
+        now() - probe.silent_since >= std::max(kSilenceBeforeNarrowerCode, probe_timeout())) {
       return Fitness::kOut;
     }
     return is_late(probe) ? std::max(known, Fitness::kPoor) : known;
@@ -134,12 +128,12 @@ void NodeSearch::probe_rack(size_t rack) {
     }
     if (probe.state == Probe::State::kWaiting && !is_late(probe)) ++hopeful;
   }
-  if (hopeful >= kChoices) return;
+  if (hopeful >= kPlacementChoices) return;
   const auto known = [this](const Rack& r, NodeId node) { return fitness_of(r, node); };
   for (const NodeId node : candidates_in(racks()[rack], known, salt_)) {
     if (probes.contains(node)) continue;
     probe(rack, node);
-    if (++hopeful == kChoices) return;
+    if (++hopeful == kPlacementChoices) return;
   }
 }
 

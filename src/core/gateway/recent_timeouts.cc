@@ -1,11 +1,8 @@
 #include "core/gateway/recent_timeouts.h"
 
+#include "core/catalog/tuning.h"
+
 namespace shardkeep {
-namespace {
-
-constexpr Duration kMemory = 4s;
-
-}  // namespace
 
 void RecentTimeouts::note(NodeId node, const Address& address, Time since) {
   const auto [entry, is_new] = recent_timeouts_.try_emplace(node, Silence{.since = since});
@@ -15,7 +12,7 @@ void RecentTimeouts::note(NodeId node, const Address& address, Time since) {
   ping.mutable_ping();
   // A refusal ends the silence too: it costs the next placement no time.
   entry->second.ping = transport_.call(address, ping, {}, forget);
-  entry->second.expiry = runtime_.clock.after(kMemory, forget);
+  entry->second.expiry = runtime_.clock.after(kRememberTimeoutFor, forget);
 }
 
 std::optional<Time> RecentTimeouts::silent_since(NodeId node) const {

@@ -1,11 +1,10 @@
 #include "core/gateway/slot_check.h"
 
+#include "core/catalog/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr Duration kSlotCheckTimeout = 2s;
 
 class SlotCheck : public Operation {
  public:

@@ -3,14 +3,13 @@
 #include <optional>
 
 #include "core/catalog/stop_notice.h"
+#include "core/catalog/tuning.h"
 #include "core/placement/code.h"
 #include "core/server/roles.h"
 #include "core/store/store.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr Duration kAnchorPeriod = 1s;
 
 wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
   wire::Member member;

@@ -2,21 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "io/monitor/limits.h"
 #include "io/monitor/log.h"
 
 namespace shardkeep {
-namespace {
-
-constexpr Duration kPeriod = 5s;
-constexpr Duration kRecent = 1min;
-
-}  // namespace
 
 AlarmLogger::AlarmLogger(Clock& clock, std::function<wire::NodeReport()> report)
-    : clock_(clock), report_(std::move(report)), timer_(clock.after(kPeriod, [this] { poll(); })) {}
+    : clock_(clock),
+      report_(std::move(report)),
+      timer_(clock.after(kAlarmCheckPeriod, [this] { poll(); })) {}
 
 void AlarmLogger::poll() {
-  timer_ = clock_.after(kPeriod, [this] { poll(); });
+  timer_ = clock_.after(kAlarmCheckPeriod, [this] { poll(); });
   const wire::NodeReport report = report_();
   if (!report.serving()) return;
   const wire::RepairReport& repair = report.repair();
@@ -53,7 +50,7 @@ bool AlarmLogger::is_growing(const wire::NodeReport& report, const std::string& 
   Growth& growth = counters_[name];
   for (const auto& counter : report.counters()) {
     if (counter.name() == name && counter.value() > growth.value) {
-      growth = {counter.value(), clock_.now() + kRecent};
+      growth = {counter.value(), clock_.now() + kCounterAlarmDuration};
     }
   }
   return clock_.now() < growth.recent_until;

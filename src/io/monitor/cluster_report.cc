@@ -7,15 +7,10 @@
 #include <set>
 
 #include "core/placement/code.h"
+#include "io/monitor/limits.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr Duration kReportTimeout = 2s;
-constexpr size_t kNodesAskedAboutTheCatalog = 3;
-// A node that asks a whole fleet has its own work to do in between.
-constexpr size_t kNodesPerTurn = 32;
-constexpr Duration kPauseBetweenTurns = 10ms;
 
 void add(wire::MemoryUse& sum, const wire::MemoryUse& part) {
   sum.set_capacity_bytes(sum.capacity_bytes() + part.capacity_bytes());
@@ -97,14 +92,14 @@ class ReportCollector : public Operation {
   void ask_more_nodes() {
     wire::Request request;
     request.mutable_node_status();
-    const size_t end = std::min(cluster_.nodes.size(), calls_.size() + kNodesPerTurn);
+    const size_t end = std::min(cluster_.nodes.size(), calls_.size() + kReportBatch);
     while (calls_.size() < end) {
       ClusterReport::Node& node = cluster_.nodes[calls_.size()];
       calls_.push_back(transport_.call(node.member.address(), request, {},
                                        [this, &node](auto& reply) { on_report(node, reply); }));
     }
     timer_ = end < cluster_.nodes.size()
-                 ? runtime_.clock.after(kPauseBetweenTurns, [this] { ask_more_nodes(); })
+                 ? runtime_.clock.after(kReportBatchPause, [this] { ask_more_nodes(); })
                  : runtime_.clock.after(kReportTimeout, [this] { ask_about_the_catalog(); });
   }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "io/monitor/http_server.h"
+#include "io/monitor/limits.h"
 #include "io/monitor/metrics.h"
 #include "io/monitor/report_json.h"
 
@@ -14,11 +15,6 @@ namespace {
 constexpr const char* kPage =
 #include "io/monitor/page.inc"
     ;
-
-// However many people watch, a report serves for this long: 1 s, and 9 s with 4,000 nodes.
-constexpr Duration kShortestFreshness = 1s;
-constexpr Duration kFreshnessPerNode = 2ms;
-constexpr size_t kMaxWaitingForAReport = 64;
 
 WebAnswer json_answer(std::string body) {
   return {.type = "application/json", .body = std::move(body)};
@@ -73,7 +69,7 @@ class Endpoints : public Operation {
       collecting_ = collect_report(loop_.runtime(), loop_.transport(), members(),
                                    std::bind_front(&Endpoints::on_report, this));
     }
-    if (waiting_.size() == kMaxWaitingForAReport)
+    if (waiting_.size() == kMaxWaitingForReport)
       return respond(refusal(503, "too many are asking"));
     waiting_.emplace_back([&text, respond] { respond(json_answer(text)); });
   }
@@ -81,8 +77,8 @@ class Endpoints : public Operation {
   void on_report(const ClusterReport& seen) {
     overview_ = boost::json::serialize(overview_json(seen));
     troubles_ = boost::json::serialize(troubles_json(seen));
-    stale_at_ = loop_.runtime().clock.now() + kShortestFreshness +
-                kFreshnessPerNode * std::ssize(seen.nodes);
+    stale_at_ = loop_.runtime().clock.now() + kMinReportLifetime +
+                kReportLifetimePerNode * std::ssize(seen.nodes);
     for (const auto& answer : std::exchange(waiting_, {})) answer();
     collecting_ = nullptr;
   }

@@ -7,6 +7,7 @@
 #include <boost/beast/http.hpp>
 #include <map>
 
+#include "io/monitor/limits.h"
 #include "io/monitor/web_request.h"
 #include "io/net/address.h"
 
@@ -17,10 +18,6 @@ namespace http = boost::beast::http;
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr size_t kMaxConnections = 64;
-constexpr size_t kMaxRequestBytes = 8 * kKiB;
-constexpr Duration kMaxConnectionTime = 15s;
-constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr const char* kNothingFromElsewhere =
     "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; "
     "connect-src 'self'; frame-ancestors 'none'";
@@ -33,7 +30,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       : socket_(std::move(socket)), handler_(handler), on_end_(std::move(on_end)) {}
 
   void start(Clock& clock) {
-    deadline_ = clock.after(kMaxConnectionTime, [this] { finish(on_end_); });
+    deadline_ = clock.after(kMaxHttpConnectionTime, [this] { finish(on_end_); });
     http::async_read(socket_, buffer_, request_,
                      [self = shared_from_this()](error_code error, size_t) {
                        if (self->socket_.is_open()) error ? finish(self->on_end_) : self->handle();
@@ -72,7 +69,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   tcp::socket socket_;
   const WebHandler& handler_;
   std::function<void()> on_end_;
-  boost::beast::flat_buffer buffer_{kMaxRequestBytes};
+  boost::beast::flat_buffer buffer_{kMaxHttpRequestBytes};
   http::request<http::empty_body> request_;
   http::response<http::string_body> response_;
   Pending deadline_;
@@ -94,13 +91,13 @@ class HttpServer : public Operation {
         [this, alive = std::weak_ptr(alive_)](error_code error, tcp::socket socket) {
           if (alive.expired()) return;
           if (!error) admit(std::move(socket));
-          retry_ = clock_.after(error ? kAcceptRetryDelay : 0s, [this] { accept(); });
+          retry_ = clock_.after(error ? kHttpAcceptRetryDelay : 0s, [this] { accept(); });
         });
   }
 
   // The oldest makes room, so callers that say nothing cannot keep out a health check.
   void admit(tcp::socket socket) {
-    if (connections_.size() == kMaxConnections) end(connections_.begin()->first);
+    if (connections_.size() == kMaxHttpConnections) end(connections_.begin()->first);
     const uint64_t number = ++last_number_;
     connections_[number] =
         std::make_shared<HttpConnection>(std::move(socket), handler_, [=, this] { end(number); });

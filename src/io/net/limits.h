@@ -50,4 +50,15 @@ inline constexpr int kMaxChecksAtOneFragment = 12;
 inline constexpr size_t kMaxAnonymousHeaderBytes = 8 * kKiB;
 inline constexpr size_t kMaxAnonymousOwedReplies = 64;
 
+// The connections accepted before the loop serves others, so that a burst does not delay reads.
+inline constexpr int kAcceptsPerTurn = 64;
+// The pause when a server is at its limit of connections, or has no free descriptor.
+inline constexpr Duration kAcceptRetryDelay = 100ms;
+
+// A timer that is this late means that the process was stalled, and the reply that it waits for may
+// have arrived meanwhile. So the loop reads its sockets before such a timer fires. Asio polls once
+// in an iteration and runs the handlers in the next, so three iterations read twice.
+inline constexpr Duration kStall = 5ms;
+inline constexpr int kTurnsAfterStall = 3;
+
 }  // namespace shardkeep::net

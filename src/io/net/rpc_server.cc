@@ -8,15 +8,13 @@
 #include "base/check.h"
 #include "io/net/address.h"
 #include "io/net/connection.h"
+#include "io/net/limits.h"
 #include "io/net/tcp.h"
 #include "io/net/tls_stream.h"
 #include "wire/reply.h"
 
 namespace shardkeep::net {
 namespace {
-
-constexpr int kAcceptsPerTurn = 64;
-constexpr Duration kAcceptRetryDelay = 100ms;
 
 // The server's end of one connection. It stops reading requests while the client does not read its
 // replies.

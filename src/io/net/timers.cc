@@ -3,16 +3,9 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "io/net/limits.h"
+
 namespace shardkeep::net {
-namespace {
-
-// A timer that is this late means that the process was stalled, and the reply that it waits for may
-// have arrived meanwhile. So the loop reads its sockets before such a timer fires. Asio polls once
-// in an iteration and runs the handlers in the next, so three iterations read twice.
-constexpr Duration kStall = 5ms;
-constexpr int kTurnsAfterStall = 3;
-
-}  // namespace
 
 class Timers::Timer final : public Operation {
  public:

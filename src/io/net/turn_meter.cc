@@ -20,7 +20,7 @@ void TurnMeter::end_turn() {
   if (now - read_at_ < kResolution) return;
   read_at_ = now;
   if (now >= period_ends_) {
-    period_ends_ = now + kPeriod;
+    period_ends_ = now + kWorstTurnPeriod;
     longest_before_ = std::exchange(longest_, {});
   }
   const Duration before = std::exchange(processor_time_, processor_time_of_this_thread());

@@ -13,7 +13,7 @@ class TurnMeter {
   // since the last reading are added to the one that is measured.
   static constexpr Duration kResolution = 500us;
   // At least as long as the time between two scrapes of the metrics.
-  static constexpr Duration kPeriod = 1min;
+  static constexpr Duration kWorstTurnPeriod = 1min;
 
   void start();
   void end_turn();

@@ -1,4 +1,5 @@
 #include "core/catalog/stop_notice.h"
+#include "core/catalog/tuning.h"
 #include "tests/core/catalog/rig.h"
 
 namespace shardkeep {
@@ -123,9 +124,9 @@ TEST_F(CatalogTest, WritesInFlightAreBoundedAndBackgroundOnesLeaveRoom) {
     world.run_for(200ms);
   };
   begin_twenty(Urgency::kBackground);
-  EXPECT_EQ(gate->held().size(), KvClient::kMaxBackgroundInFlight);
+  EXPECT_EQ(gate->held().size(), kMaxBackgroundEtcdCalls);
   begin_twenty(Urgency::kForeground);
-  EXPECT_EQ(gate->held().size(), KvClient::kMaxInFlight);
+  EXPECT_EQ(gate->held().size(), kMaxEtcdCalls);
   gate.reset();
   world.run_for(1s);
   EXPECT_EQ(applied, 40);
@@ -143,7 +144,7 @@ TEST_F(CatalogTest, ACallThatWaitsInABusyEtcdIsNotSentAgain) {
 
 TEST_F(CatalogTest, ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain) {
   const auto writes_sent_of_twenty = [&] {
-    catalog().set_fleet_size(KvClient::kBusyFleetInFlight);
+    catalog().set_fleet_size(kBusyClusterEtcdCalls);
     const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
     std::vector<Pending> proofs;
     for (int i = 0; i < 20; ++i) {
@@ -157,7 +158,7 @@ TEST_F(CatalogTest, ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQ
   etcd.behaviour().commit_time = usual;
   EXPECT_EQ(writes_sent_of_twenty(), 1);
   world.run_for(5s);
-  EXPECT_EQ(writes_sent_of_twenty(), KvClient::kMaxBackgroundInFlight);
+  EXPECT_EQ(writes_sent_of_twenty(), kMaxBackgroundEtcdCalls);
 }
 
 TEST_F(CatalogTest, TheNodesOfAFleetShareTheTurnsOfASlowEtcd) {
@@ -175,7 +176,7 @@ TEST_F(CatalogTest, TheNodesOfAFleetShareTheTurnsOfASlowEtcd) {
     world.run_for(100ms);
     return gate->held().size();
   };
-  EXPECT_EQ(writes_sent_of_twenty(3), KvClient::kMaxInFlight);
+  EXPECT_EQ(writes_sent_of_twenty(3), kMaxEtcdCalls);
   EXPECT_EQ(writes_sent_of_twenty(1200), 3);
   EXPECT_EQ(writes_sent_of_twenty(4000), 1);
 }
@@ -198,7 +199,7 @@ TEST_F(CatalogTest, ANodeOfALargeFleetWaitsOutACrowdBeforeItHedgesARead) {
 TEST_F(CatalogTest, ANodeOfALargeFleetRestsBetweenBackgroundCallsOnly) {
   const auto time_for_ten = [&](Consistency consistency) {
     const Duration began = world.now();
-    catalog().set_fleet_size(20 * KvClient::kNodesInBackground);
+    catalog().set_fleet_size(20 * kNodesInBackground);
     for (int i = 0; i < 10; ++i) EXPECT_TRUE(get(consistency));
     return world.now() - began;
   };
@@ -251,7 +252,7 @@ TEST_F(CatalogTest, AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdA
   for (int i = 0; i < 100; ++i) etcd.commit({.writes = {{"other", "1"}}});
   ASSERT_TRUE(get(Consistency::kLinearizable));
   ASSERT_TRUE(append(1));
-  world.run_for(KvClient::kDeadline + 1s);
+  world.run_for(kEtcdDeadline + 1s);
   etcd.restore_backup(backup);
 
   EXPECT_FALSE(append(0));
@@ -262,7 +263,7 @@ TEST_F(CatalogTest, ANodeThatSawNothingBeyondTheSnapshotKnowsARestoreByEtcdsNewI
   ASSERT_TRUE(append(0));
   const Revision backup = etcd.keys().revision();
   etcd.commit({.writes = {{"unheard of", "1"}}});
-  world.run_for(KvClient::kDeadline + 1s);
+  world.run_for(kEtcdDeadline + 1s);
   etcd.restore_backup(backup);
   etcd.renew_id();
 
@@ -290,7 +291,7 @@ TEST_F(CatalogTest, EveryStopNoticeHasALaterRevision) {
 TEST_F(CatalogTest, HistoryIsCompactedEvenIfTheFirstNodeIsDown) {
   nodes[0]->process.pause();
   ASSERT_TRUE(append(1));
-  world.run_for(4 * HistoryCompactor::kPeriod);
+  world.run_for(4 * kHistoryCompactionPeriod);
   EXPECT_GT(world.count("catalog.compacted"), 0);
 }
 

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "core/catalog/tuning.h"
 #include "tests/core/gateway/rig.h"
 #include "wire/reply.h"
 
@@ -60,7 +61,7 @@ struct OddGateways : testing::Test {
     wire::Reply::Status status;
     Duration delay{};
   };
-  static constexpr Behaviour kWithoutEtcd{wire::Reply::UNAVAILABLE, KvClient::kDeadline};
+  static constexpr Behaviour kWithoutEtcd{wire::Reply::UNAVAILABLE, kEtcdDeadline};
 
   struct Node : Service {
     Node(sim::Process& process, std::deque<Behaviour>& behaviours)

@@ -1,0 +1,148 @@
+// The timeouts and thresholds of the catalog, of membership and of gateways. Most of them keep a
+// large cluster from overloading etcd. The delays that grow with its size are in fleet_pace.h.
+#pragma once
+
+#include "base/backoff.h"
+#include "base/runtime.h"
+
+namespace shardkeep {
+
+// Calls to etcd (kv_client.cc; journal/etcd-client.md has the measurements).
+
+// A call fails after this long, which leaves time for etcd to elect a new leader.
+inline constexpr Duration kEtcdDeadline = 3s;
+// The calls that one node has in flight at etcd's leader. Only a few may be background calls, so
+// that repair cannot delay a resume.
+inline constexpr size_t kMaxEtcdCalls = 8;
+inline constexpr size_t kMaxBackgroundEtcdCalls = 2;
+// The calls that may queue behind those. Further ones fail at once, which bounds memory.
+inline constexpr size_t kMaxQueuedEtcdCalls = 4096;
+// A leader that takes this long to answer is busy. The whole cluster then shares a fixed number of
+// calls in flight, but each node keeps at least one.
+inline constexpr Duration kEtcdBusyAfter = 250ms;
+inline constexpr size_t kBusyClusterEtcdCalls = 4000;
+// Nodes pause between background calls, so that about this many of them have one in flight. The
+// pause is capped, so that one slow call does not stall a node's repair.
+inline constexpr int kNodesInBackground = 128;
+inline constexpr Duration kMaxBackgroundPause = 2s;
+// The further members that a hedged read asks: enough to reach a live one when three are dead.
+inline constexpr size_t kEtcdHedgeMembers = 3;
+// While a call waits for the leader, cheap local reads (probes) find out whether its member has
+// died or the leader has changed. The first comes after a healthy call would have ended, and the
+// others often enough to add little to an election.
+inline constexpr Duration kFirstEtcdProbe = 20ms;
+inline constexpr Duration kEtcdProbePeriod = 50ms;
+// Probes are at least this many read times apart, or they would keep a busy etcd busy.
+inline constexpr int kReadTimesPerEtcdProbe = 24;
+// A call is sent to another member after at least this long without progress, because a member that
+// is cut off from the leader still answers probes.
+inline constexpr Duration kEtcdResendPeriod = 1s;
+// How often probes may move a call within that period. Each move may make etcd do the work again.
+inline constexpr int kMaxMovesPerResend = 2;
+
+// The catalog (catalog.cc, recent_values.h, history_compactor.cc, write_probe.cc, announcer.cc).
+
+// The pause between attempts to reach etcd while a node starts.
+inline constexpr Duration kCatalogOpenRetryDelay = 250ms;
+// A compare-and-swap gives up after losing this many races, rather than retrying without end.
+inline constexpr int kMaxSwapTries = 32;
+// A node remembers this many recent values, of at most this size, so that a swap can start without
+// a read. Together they take at most 1 MiB.
+inline constexpr size_t kMaxRecentValues = 64;
+inline constexpr size_t kMaxRecentValueBytes = 16 * kKiB;
+// How long a background swap may start from such a value. A stale one only costs a failed swap.
+inline constexpr Duration kBackgroundGuessLifetime = 20s;
+// The session names in one page of a listing, which bounds the size of etcd's reply.
+inline constexpr uint32_t kNamesPerPage = 1000;
+// How often etcd's history is compacted. Nothing reads old revisions, and they fill etcd's quota.
+inline constexpr Duration kHistoryCompactionPeriod = 30s;
+// The nodes that do so. There are several, because one of them may be unable to reach etcd.
+inline constexpr int kHistoryCompactors = 3;
+// Writers also compact at random, once for about this many bytes written, so that a burst cannot
+// fill etcd within one period.
+inline constexpr uint64_t kMeanBytesBetweenCompactions = 32 * kMiB;
+// The pause between a node's checks that etcd accepts writes. It grows with the cluster, so that
+// all nodes together probe at most 40 times a second.
+inline constexpr Duration kWriteProbePause = 5s;
+inline constexpr Duration kWriteProbePausePerMember = 25ms;
+// A node probes this many times as often under an alarm, which ends only once every node has
+// probed.
+inline constexpr int kWriteProbeSpeedupUnderAlarm = 4;
+// How often a node saves etcd's revision in its arena, so that it notices a rollback of etcd even
+// after a restart.
+inline constexpr Duration kAnchorPeriod = 1s;
+// Hints about changed manifests go out in bursts. A long session has over a hundred holders, and
+// telling all at once would delay this node's reads.
+inline constexpr int kHintsPerBurst = 8;
+inline constexpr Duration kPauseBetweenHintBursts = 1ms;
+// A hint is dropped after this long, or if it is the oldest of too many. That is harmless, because
+// holders also read their manifests from etcd.
+inline constexpr Duration kHintTimeout = 5s;
+inline constexpr size_t kMaxHintsInFlight = 8192;
+
+// Membership (gossip_poller.cc, membership.cc, member_list.cc, registrar.cc).
+
+// A node polls its neighbour on each of this many hash rings, so that a few failures cannot isolate
+// any node.
+inline constexpr size_t kGossipRings = 4;
+// A poll is answered after this long even without updates, which shows that the source is alive.
+inline constexpr Duration kGossipHeartbeat = 1s;
+// Updates are collected for this long before they are sent, so that one reply carries many.
+inline constexpr Duration kGossipBatchDelay = 20ms;
+// The member records in one reply, and the polls that one node holds. Both bound its memory.
+inline constexpr int kMembersPerGossipReply = 1024;
+inline constexpr size_t kMaxWaitingPolls = 1024;
+// Silence is counted in ticks, so that a pause of this process is not taken for a source's failure.
+inline constexpr Duration kGossipTick = 250ms;
+// A source is suspected after this many silent ticks, which is more than two heartbeats.
+inline constexpr int kTicksToSuspect = 9;
+// A node suspects others only if it has heard from another rack within the first number of ticks.
+// After the second it stops counting their silence, because it is probably cut off itself.
+inline constexpr int kTicksJustHeard = 2;
+inline constexpr int kTicksCutOff = 6;
+// How often a node contacts one member that it has as down, so that a healed partition is noticed.
+inline constexpr uint64_t kTicksPerDownProbe = 8;
+// How long a suspected member has to hear of the suspicion and refute it, before it counts as down.
+inline constexpr Duration kSuspicionTimeout = 1250ms;
+// The member list takes no more names than this, which bounds what bad gossip can cost.
+inline constexpr size_t kMaxMembers = 65536;
+// Nodes also read the member records from etcd, about this many at a time, to find members that
+// gossip has missed.
+inline constexpr uint32_t kMembersPerPage = 32;
+// The pause after a failure to register or to read those records. All nodes fail together when etcd
+// does, so it starts long.
+inline constexpr Backoff kRegistrarBackoff{.first = 1s, .longest = 8s};
+
+// Gateways (core/gateway/).
+
+// The requests that a gateway handles at once. It refuses more, and the client asks another.
+inline constexpr size_t kMaxGatewayRequests = 4096;
+// The most nodes or extents that one request may name, which bounds the work that it causes.
+inline constexpr int kMaxIdsInRequest = 4096;
+// Placement probes this many racks beyond the code's width, so that a failed one costs no time.
+inline constexpr size_t kSpareRacks = 3;
+// It probes this many nodes in each rack and takes the emptier. Two are enough to even out memory.
+inline constexpr int kPlacementChoices = 2;
+// The second of them is awaited only briefly, because it merely improves the balance.
+inline constexpr Duration kWaitForSecondChoice = 5ms;
+// A probe is late after at least this long. A routine roll can afford to wait, and a rack that it
+// gives up on leaves the session's set for good.
+inline constexpr Duration kProbeTimeout = 100ms;
+// A caller that names nodes to avoid has met a failure, and a resume may be waiting for it.
+inline constexpr Duration kUrgentProbeTimeout = 15ms;
+// The timeout grows up to this when all nodes answer slowly, since more probes would add to the
+// load.
+inline constexpr Duration kMaxProbeTimeout = 1s;
+// Only a silence this long makes placement choose a narrower code, which costs more memory.
+inline constexpr Duration kSilenceBeforeNarrowerCode = 500ms;
+// How long a node that timed out is avoided, so that the next placements do not wait for it too.
+inline constexpr Duration kRememberTimeoutFor = 4s;
+// How long the chosen nodes have to agree to their slots. Placement then starts over with twice the
+// timeout, up to this many rounds in all.
+inline constexpr Duration kFirstAgreementTimeout = 100ms;
+inline constexpr int kMaxPlacementRounds = 5;
+// Before it creates a session, a gateway may ask the nodes whether they still have its slots.
+// Without a majority by then, the client is told to try again.
+inline constexpr Duration kSlotCheckTimeout = 2s;
+
+}  // namespace shardkeep
