@@ -47,6 +47,12 @@ void ConvergenceCheck::after_round() {
 }
 
 void ConvergenceCheck::check_session(Session& session) {
+  // A create that ended in doubt may still commit, with slots that this round's faults have taken.
+  // The session must be judged while the ledger still has those faults.
+  if (config_.etcd.late_chance > 0 && session.oracle.model().unsettled() > 0) {
+    const auto exists = [&] { return cluster_.manifest(session.oracle.name()).has_value(); };
+    run_until(exists, config_.etcd.longest_lateness);
+  }
   // A read-only handle changes nothing, so that repair must manage without any client's help.
   Result<TrackedHandlePtr> observer = get_handle(session, false);
   if (observer.is(ErrorCode::kLost) && observer.error().may_return) {
@@ -202,9 +208,6 @@ void ConvergenceCheck::remove(Session& session, bool force) {
 void ConvergenceCheck::reboot_in_turn() {
   World& world = cluster_.world();
   world.counters().add("audit.reboots_in_turn");
-  // A create that ended in doubt may still commit, and no node can wait for a session that does not
-  // exist yet.
-  if (config_.etcd.late_chance > 0) run_until([] { return false; }, config_.etcd.longest_lateness);
   for (Node& node : cluster_.nodes()) {
     if (!node.is_up() || ctx_.verdict.failed()) continue;
     world.trace().say("FAULT {} is rebooted", node.name());
