@@ -106,6 +106,26 @@ TEST_F(Readiness, WaitsForASuccessorThatEtcdHasNotSealed) {
   EXPECT_TRUE(gets_ready(node));
 }
 
+TEST_F(Readiness, WaitsForASessionWhoseHoldersWereNotToldOfItsCreation) {
+  start({.racks = 14});
+  const GatePtr hints = cluster().network().hold(requests(wire::Request::kManifestChanged));
+  GatePtr slow = cluster().network().hold(requests(wire::Request::kCreate));
+  std::map<std::string, Future<ScriptedSession>> created;
+  for (const std::string name : {"a", "b", "c", "d", "e", "f", "g", "h"}) {
+    created.emplace(name, ScriptedSession::create(cluster().client("owner"), name));
+  }
+  run_for(10s);  // The holders have read that there are no such sessions.
+  slow.reset();
+  for (const auto& [name, session] : created) ASSERT_TRUE(session.ok());
+
+  Node& node = cluster().nodes()[0];
+  reboot(node);
+  ASSERT_TRUE(gets_ready(node));
+  for (const auto& [name, session] : created) {
+    EXPECT_EQ(open_extent(manifest(name)).position(), 1) << name;
+  }
+}
+
 TEST_F(Readiness, ANodeThatKeptItsVotesWaitsForNoRepair) {
   start();
   leave("s", 1, 1);
