@@ -77,13 +77,13 @@ class CatalogClient::HedgedRequest : public Operation {
     ++asked_;
     if (attempts_.size() == kMaxGatewayAttempts) attempts_.pop_front();
     const auto attempt = attempts_.insert(attempts_.end(), {gateway, now, nullptr});
-    peer(gateway).ping();  // Tells a dead gateway from one that waits for etcd.
+    peer(gateway).ping();  // Distinguishes a dead gateway from one that waits for etcd.
     attempt->call = peer(gateway).call(
         request_, [this, attempt](wire::Reply& reply) { on_reply(attempt, reply); });
   }
 
   void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
-    // Whoever gets as far as waiting for etcd has accepted the token.
+    // A gateway that got as far as waiting for etcd has accepted the token.
     if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
     const bool doubted =
         reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBeforeFailure;
@@ -115,9 +115,10 @@ class CatalogClient::HedgedRequest : public Operation {
     return !any_alive || is_cheap() || may_try_a_quicker_one(now);
   }
 
-  // If every question that waits did so, they would double the load of a busy cluster. So one goes
-  // ahead, and the others follow if it finds a gateway that answers. Going back to a favourite that
-  // has failed this question would keep it from ever getting further.
+  // Whether to leave a gateway that is alive but slow. If every waiting request did, they would
+  // double the load of a busy cluster. So one request tries another gateway, and the rest follow if
+  // it answers. A request never returns to a gateway that it is already waiting for, or it would
+  // make no progress.
   bool may_try_a_quicker_one(Time now) {
     if (std::exchange(followed_, catalog_client_.preferred_) != catalog_client_.preferred_ &&
         std::ranges::count(attempts_, followed_, &Attempt::gateway) == 0) {
@@ -167,7 +168,7 @@ class CatalogClient::Refresh : public Operation {
   }
 
  private:
-  // Later each time, as the majority may only be busy.
+  // The delay grows each time, because etcd's majority may only be busy.
   void ask_for_a_copy_later() {
     Runtime& runtime = catalog_client_.peers_.runtime();
     copy_ = runtime.clock.after(runtime.random.around(++copies_ * kStaleManifestReadAfter), [this] {

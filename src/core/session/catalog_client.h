@@ -1,5 +1,5 @@
-// The catalog as a client sees it: through any node, hedged. Every call keeps trying until it has a
-// definite answer or is cancelled.
+// The catalog as a client sees it. Requests go to any node, and are hedged with others. Every call
+// keeps trying until it has a definite answer or is cancelled.
 #pragma once
 
 #include <set>
@@ -22,14 +22,15 @@ struct Refreshed {
   Freshness freshness;
 };
 
-// The first extent of a session that is yet to be created. Otherwise the view, which has a new
-// successor or has moved beyond the position that was asked for.
+// The result of `prepare`. For a session that is yet to be created, it has the first extent.
+// Otherwise it has the view, which has a new successor or has moved beyond the requested position.
 struct Preparation {
   std::optional<wire::Prepared> prepared;
   wire::SessionView view;
 };
 
-// Nodes to keep out of a new extent: `avoid` if others will do, and `full` in any case.
+// Nodes to keep out of a new extent. Those in `avoid` are used only if no others will do, and those
+// in `full` never.
 struct BannedNodes {
   std::vector<NodeId> avoid;
   std::set<NodeId> full;
@@ -45,27 +46,30 @@ class CatalogClient {
   // As lookup, but a later session of the same name is kNotFound.
   [[nodiscard]] Pending reload(const wire::Manifest& known, Freshness freshness,
                                Callback<wire::SessionView> done);
-  // A linearizable reload. But etcd may have no majority, so if that takes long it makes do with a
-  // member's copy that is newer than `seen`. Such a copy is news, and proves no absence of news.
+  // A linearizable reload. etcd may have no majority, so if that takes long it settles for a
+  // member's copy that is newer than `seen_revision`. Such a copy shows a change, but does not
+  // prove that there is no later one.
   [[nodiscard]] Pending refresh(const wire::Manifest& known, int64_t seen_revision,
                                 Callback<Refreshed> done);
 
-  // For the extent after the manifest's last one, or for its first if it has none yet.
+  // Has a gateway place the extent after the manifest's last one, or its first if it has none yet.
   [[nodiscard]] Pending prepare(const wire::Manifest& manifest, const BannedNodes& banned,
                                 Callback<Preparation> done);
-  // Ends with kLost if etcd does not know the successor, which only a restore can bring about.
+  // Records a roll in the manifest. Ends with kLost if etcd does not know the successor, which
+  // happens only after etcd has been restored from a snapshot.
   [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Roll& roll,
                              Callback<wire::SessionView> done);
-  // Deletes the session, if `closed` is its open extent or is 0. Gives the view if it is neither,
-  // and kNotFound once the session is gone.
+  // Deletes the session if `closed` is its open extent or is 0, and otherwise returns the view.
+  // Ends with kNotFound once the session is gone.
   [[nodiscard]] Pending erase(const wire::Manifest& manifest, ExtentId closed,
                               Callback<wire::SessionView> done);
 
-  // Any request of wire/gateway.proto. A view in the reply is well formed.
+  // Sends any request of wire/gateway.proto. A view in the reply has been checked to be well
+  // formed.
   [[nodiscard]] Pending ask(wire::Request request, ReplyHandler done);
 
-  // For a caller that gives up after `span`: `message`, and why the latest attempt in that time
-  // failed, unless a request of the same kind has been answered since.
+  // Appends to `message` why the latest attempt within `span` failed, unless a request of the same
+  // kind has been answered since. This is for callers that time out.
   std::string with_last_failure(const std::string& message, Duration span) const;
 
  private:
@@ -84,15 +88,16 @@ class CatalogClient {
   Peers& peers_;
   std::vector<Address> gateways_;  // The seeds, then some nodes met since, in case all seeds die.
   size_t max_gateways_;
-  size_t preferred_ = 0;              // The last one that answered.
-  Time next_trial_at_ = Time::min();  // Of another, while that one is alive but slow.
+  size_t preferred_ = 0;  // The last one that answered.
+  // When a request may next leave a preferred gateway that is alive but slow.
+  Time next_trial_at_ = Time::min();
   Failure last_failure_;
 };
 
-// For a reply that is neither OK nor expected by its caller.
+// The error for a reply that is neither OK nor expected by its caller.
 Error error_of(const wire::Reply& reply);
 
-// For a session whose log goes on in an extent that etcd has forgotten.
+// The error for a session whose log continues in an extent that etcd has forgotten.
 Error forgotten_end();
 
 }  // namespace shardkeep

@@ -29,12 +29,12 @@ class FillGaps : public Operation {
  private:
   bool is_complete() const { return log_.last_gap() <= tolerated_; }
 
-  // Time is counted in ticks, so a pause of this process does not pass for the slots' silence.
+  // Time is counted in ticks, so that a pause of this process is not taken for the slots' silence.
   void ask() {
     lister_.ask_for_gaps();
     const Duration tick = std::min(kFirstGapPoll + waited_, kSlowestGapPoll);
     timer_ = context_.runtime.clock.after(tick, [this, tick] {
-      // While the catalog does not answer either, it may be we who are cut off.
+      // Time does not count while the catalog is silent too, because this process may be cut off.
       if (!reload_) waited_ += tick;
       const bool first_lookup = !looked_up_ && waited_ >= kReloadManifestAfter;
       if (!reload_ && (first_lookup || waited_ >= kSilenceBeforeLost)) reload();
@@ -65,7 +65,7 @@ class FillGaps : public Operation {
         });
   }
 
-  // A holder that answers other nodes is only slow, or we are.
+  // If a silent holder answers other nodes, then it or this process is only slow.
   bool awaits_live_holder(const wire::SessionView& view) const {
     const Time now = context_.runtime.clock.now();
     return std::ranges::any_of(view.contacts(), [&](const wire::Contact& contact) {

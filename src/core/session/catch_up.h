@@ -1,13 +1,13 @@
-// Brings a Log up to date: the mark, then the headers of everything in it.
+// Brings a Log up to date, by finding the mark and then the headers of all the records in it.
 #pragma once
 
 #include "core/session/header_lister.h"
 
 namespace shardkeep {
 
-// Surveys until the log has no gap after `tolerated`, and says whether it got there. It gives up
-// only when the slots have had their time (R11), or at once if the manifest has changed, in which
-// case it hands over the new view.
+// Lists headers until the log has no gap after `tolerated`, and reports whether it got there. It
+// gives up when the slots have been silent for long enough (R11), or at once if the manifest has
+// changed, in which case it returns the new view.
 struct GapsFilled {
   bool complete = false;
   std::optional<wire::SessionView> newer_view;
@@ -16,7 +16,7 @@ struct GapsFilled {
                                 std::optional<LogPlace> tolerated, Callback<GapsFilled> done);
 
 // Finds the end of the log, starting from `view`, and fills the gaps that are new. It succeeds even
-// if some remain: the blocks that they concern then read lost.
+// if some remain. The blocks that those could have replaced then read as lost.
 [[nodiscard]] Pending catch_up(Context& context, Log& log, HeaderLister& lister,
                                wire::SessionView view, Intent intent, Callback<Ok> done);
 

@@ -1,3 +1,4 @@
+// A write as its caller asked for it, before it has a place in the log.
 #pragma once
 
 #include <optional>
@@ -9,7 +10,7 @@
 
 namespace shardkeep {
 
-// A write, as it was asked for. It becomes a record when its turn comes: see plan.h.
+// A change becomes a record when it reaches the front of the writer's queue (plan.h).
 struct Change {
   enum class Kind : uint8_t {
     kAppend,
@@ -28,13 +29,14 @@ struct Change {
   ByteView data;
   std::optional<bool> critical;
   std::string name;
-  // It continues the change before it, so its time starts to run only when it is next in line.
+  // The change continues the one before it, so its timeout starts only when it is next in line.
   bool chained = false;
-  // Handle::failures_reported() as the caller knew it, if the change comes from another thread. It
-  // fails if there has been a failure since, or it would take the place of the write that failed.
+  // Handle::failures_reported() as the caller knew it, if the change comes from another thread. The
+  // change fails if there has been a failure since, because it would otherwise take the place of
+  // the write that failed.
   std::optional<uint64_t> failures_known;
-  // Set if the call is already known to be wrong. It still goes to the writer, which fails the rest
-  // of its pipeline too.
+  // Set if the call is already known to be invalid. It still goes to the writer, so that the rest
+  // of its pipeline fails too.
   std::optional<Error> refusal;
   LogPlace place;
   std::shared_ptr<void> keep_alive;

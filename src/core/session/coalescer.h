@@ -1,3 +1,4 @@
+// Lets many callers share one round trip.
 #pragma once
 
 #include <functional>
@@ -9,8 +10,7 @@
 
 namespace shardkeep {
 
-// Lets many callers share one round trip. Each gets the result of a round that began after it
-// asked, which is what makes the answer fresh.
+// Each caller gets the result of a round that began after it asked, so the answer is never stale.
 template <typename T>
 class Coalescer {
  public:
@@ -33,7 +33,7 @@ class Coalescer {
     if (!round_) round_ = clock_.after({}, [this] { begin(); });
   }
 
-  // Abandons the round in progress. Whoever waited for it gets the next one.
+  // Abandons the round in progress. Its callers get the result of the next one.
   void restart() {
     round_ = nullptr;
     waiting_.insert(waiting_.end(), served_.begin(), served_.end());
@@ -41,7 +41,7 @@ class Coalescer {
     kick();
   }
 
-  // Gives everybody who waits now this answer.
+  // Ends all waiting calls with this error.
   void fail(const Error& error) {
     served_.insert(served_.end(), waiting_.begin(), waiting_.end());
     waiting_.clear();

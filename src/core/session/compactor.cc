@@ -25,11 +25,13 @@ Compactor::Compactor(Context& context, Log& log, Reader& reader, Writer& writer)
   if (log.manifest().extents_size() > 1 && !log.view().has_unsealed()) catch_up();
 }
 
-// The batch is as large as the pipeline, which is as much as a turn can write without waiting.
+// Moves one batch before the caller's writes. The batch is as large as the pipeline, so that it
+// takes a single round of writes.
 void Compactor::catch_up() {
   if (writer_.owner().fenced() || log_.last_gap()) return;
   const std::map<uint64_t, Usage> usage = usage_by_position();
-  // An extent that an earlier handle has emptied needs only one request, which outlives this one.
+  // An extent that an earlier handle emptied needs only one request, which takes effect even if
+  // this handle closes first.
   if (const auto unused = unused_extents(usage); !unused.empty()) {
     busy_ = true;
     return drop(unused);
@@ -90,7 +92,8 @@ void Compactor::rest(bool run_again) {
   step_ = run_again ? context_.runtime.clock.after({}, [this] { run_round(); }) : nullptr;
 }
 
-// A pass does nothing while other writes to its blocks are in flight. The next must wait for them.
+// A pass writes nothing while other writes to its blocks are in flight. The next pass then waits
+// for the log to advance.
 void Compactor::end_pass() {
   stalled_ = log_end() == pass_began_at_;
   rest(!stalled_);
@@ -123,14 +126,15 @@ std::vector<ExtentId> Compactor::unused_extents(const std::map<uint64_t, Usage>&
 }
 
 void Compactor::run_round() {
-  // With a gap in the log, we cannot know what is live.
+  // With a gap in the log, it is unknown which records are live.
   if (writer_.owner().fenced() || log_.last_gap()) return rest(false);
-  // etcd cannot drop an extent that it still takes for the open one.
+  // etcd cannot drop an extent that it still records as open.
   stalled_ = log_.view().has_unsealed();
   if (stalled_) return rest(false);
   const std::map<uint64_t, Usage> usage = usage_by_position();
   if (const auto unused = unused_extents(usage); !unused.empty()) return drop(unused);
-  // A move that finds no room may force a roll, and so leave one more sparse extent to compact.
+  // After a failed move, wait for a caller's write. A move that finds no free memory may force a
+  // roll, which leaves one more sparse extent to compact.
   if (failed_after_writes_ == writer_.callers_writes()) return rest(false);
   const std::optional<uint64_t> victim = choose_victim(usage, 1);
   if (!victim) return rest(false);
@@ -140,7 +144,7 @@ void Compactor::run_round() {
   move_next();
 }
 
-// Most sparse extents empty by themselves, so one is taken only when they have piled up.
+// Chooses an extent only once sparse ones have piled up, because most empty by themselves.
 std::optional<uint64_t> Compactor::choose_victim(const std::map<uint64_t, Usage>& usage,
                                                  size_t slack) const {
   const Limits& limits = context_.limits;

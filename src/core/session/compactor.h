@@ -1,10 +1,10 @@
-// Keeps the manifest short and the headers few. Fragments are freed as they are superseded; what is
-// left of an old extent is its headers, and those can go only with the whole extent (R9). So the
-// owner drops extents that nothing live refers to, and empties sparse ones by writing again.
+// Compaction keeps the manifest short and the headers few. Fragments are freed when they are
+// superseded, but their headers can go only with the whole extent (R9). So the owner drops extents
+// that nothing live refers to, and empties sparse ones by writing their blocks again.
 //
-// That is background work, one block at a time. A handle that lives for one turn is closed before
-// any of it is done, so one that finds twice the usual backlog moves a batch before its first
-// write.
+// This normally runs in the background, one block at a time. A handle that is open for a single
+// turn of an agent closes before any of it is done. So a handle that finds twice the usual backlog
+// moves a batch before its first write.
 #pragma once
 
 #include <map>

@@ -1,3 +1,4 @@
+// The state and the limits that all sessions of one process share.
 #pragma once
 
 #include <vector>
@@ -35,7 +36,7 @@ struct Limits {
   size_t dead_record_slack = 1024;
 };
 
-// What all sessions of one process share. It must outlive them.
+// It must outlive the sessions that use it.
 struct Context {
   Context(Runtime& runtime, Transport& transport, std::vector<Address> seeds, Limits limits = {})
       : runtime(runtime),
@@ -50,9 +51,9 @@ struct Context {
   Flows flows;
   CatalogClient catalog_client;
   size_t pipeline_bytes = 0;
-  // Whether to enter a successor on the word of a closed mark. A node does not, since a tenant can
-  // write any mark and could point it at another tenant's extent: it has etcd record the roll
-  // first.
+  // Whether a closed mark is enough to enter the successor that it names. A node has etcd record
+  // the roll first, because a tenant can write any mark, and could point it at another tenant's
+  // extent.
   bool trusts_marks = true;
   Fetcher* fetcher = nullptr;  // Optional.
 };

@@ -1,10 +1,11 @@
+// The interface through which a reader can run its gathers on other threads.
 #pragma once
 
 #include "core/stripe/gather.h"
 
 namespace shardkeep {
 
-// Where a reader's gathers run, if not simply on its own Runtime. The contract is that of gather().
+// `fetch` has the same contract as gather().
 class Fetcher {
  public:
   virtual ~Fetcher() = default;

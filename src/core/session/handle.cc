@@ -48,10 +48,11 @@ void Handle::become_owner(HandleId id) {
 Pending Handle::confirm(Callback<Ok> done) {
   if (writer_) return writer_->owner().confirm(std::move(done));
   if (observer_) return observer_->join(std::move(done));
-  return context_.runtime.clock.after({}, [done = std::move(done)] { done(Ok{}); });  // Salvaged.
+  // A salvaged handle never advances.
+  return context_.runtime.clock.after({}, [done = std::move(done)] { done(Ok{}); });
 }
 
-// Gives a piece of work a deadline, and keeps it until it has ended.
+// Runs an operation under a deadline, and keeps it alive until it has ended.
 template <typename T, typename Start>
 void Handle::run(Duration timeout, Callback<T> done, Start start) {
   if (closed_) return outbox_.post(std::move(done), closed_error());
@@ -84,7 +85,7 @@ void Handle::read(uint32_t index, std::optional<ByteSpan> into, Duration timeout
   ReadRequest request{.index = index, .longest_wait = timeout * 3 / 4};
   if (into) {
     request.place = [memory = *into](const BlockInfo&) { return memory; };
-    // A read that is cut short leaves bytes that are unverified or unconfirmed.
+    // A failed read may leave unverified or unconfirmed bytes, so the buffer is zeroed.
     done = [memory = into->first(std::min(into->size(), kMaxBlockBytes)),
             done = std::move(done)](Result<Block> block) {
       if (!block) std::ranges::fill(memory, std::byte{0});

@@ -1,6 +1,6 @@
-// An open session, as its owner or read-only: the core of the public Session, without threads.
+// An open session, owned or read-only. This is the core of the public Session, without threads.
 // Each callback runs once, from a timer of its own, so it may call or destroy the handle. Buffers
-// are in use until then. Destroying the handle drops the callbacks that are still owed.
+// are in use until then. Destroying the handle drops the callbacks that have not run.
 #pragma once
 
 #include <map>
@@ -23,13 +23,13 @@ class Handle {
   explicit Handle(Context& context);
   ~Handle();
 
-  // One of these comes first: see sessions.h.
+  // Call one of these before anything else. The functions in sessions.h do so.
   void start_as_creator(const wire::SessionView& view, const wire::Extent& first);
   [[nodiscard]] Pending start(wire::SessionView view, Intent intent, Callback<Ok> done);
 
-  // Gives the index of the block concerned.
+  // The result is the index of the block that was changed.
   void change(Change change, Duration timeout, Callback<uint32_t> done);
-  // Into `into` if there is one, else into a buffer from the pool.
+  // Reads into `into` if it is given, and otherwise into a buffer from the pool.
   void read(uint32_t index, std::optional<ByteSpan> into, Duration timeout, Callback<Block> done);
   void refresh(Duration timeout, Callback<Ok> done);
 
@@ -39,7 +39,8 @@ class Handle {
   void skip_to(StreamId stream, uint32_t index);
   void close_stream(StreamId stream);
 
-  // Rises just before the callback of a write that takes those behind it down with it.
+  // Counts the writes whose failure also failed those queued behind them. It rises just before such
+  // a write's callback.
   uint64_t failures_reported() const;
 
   const Log& log() const { return log_; }
@@ -66,7 +67,7 @@ class Handle {
   Reader reader_;
   std::unique_ptr<Writer> writer_;
   std::unique_ptr<Compactor> compactor_;
-  std::optional<Coalescer<Ok>> observer_;  // Of a read-only handle that follows the owner.
+  std::optional<Coalescer<Ok>> observer_;  // Refreshes the log of a read-only handle.
   std::map<StreamId, std::unique_ptr<Stream>> streams_;
   std::map<StreamId, uint64_t> awaiting_;  // The latest call on each stream.
   std::map<uint64_t, Call> calls_;

@@ -17,14 +17,16 @@ class HeaderLister {
  public:
   HeaderLister(Context& context, Log& log) : context_(context), log_(log) {}
 
-  // Asks before the end of the log is known, to save a round trip. The answers wait for `release`.
+  // Requests listings before the end of the log is known, to save a round trip. The answers are
+  // held back until `release`.
   void ask_ahead(const wire::SessionView& view);
   void release();
 
-  // Asks about the records that the log has not seen, unless that question is out already.
+  // Asks for the records that the log has not seen, unless that request is already in flight.
   void ask_for_gaps();
 
-  // Runs after each listing that was learned, until the Pending is destroyed, which it may do.
+  // Calls `on_news` after each listing that the log has learned, until the Pending is destroyed.
+  // The callback may destroy it.
   [[nodiscard]] Pending watch(std::function<void()> on_news);
 
  private:

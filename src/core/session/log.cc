@@ -9,7 +9,8 @@
 namespace shardkeep {
 
 std::vector<Version> Log::advance(const LogEnd& end) {
-  // A view that was read before we dropped an extent must not bring it back, as a gap.
+  // A view that was read before this handle dropped an extent must not bring it back, because it
+  // would appear as a gap.
   std::vector<ExtentId> dropped;
   for (const wire::Extent& extent : end.view.manifest().extents()) {
     const ExtentId id{extent.id()};
@@ -34,7 +35,7 @@ void Log::update_holders(const wire::SessionView& newer) {
   newest_view_ = newer;
   for (wire::Extent& extent : *view_.mutable_manifest()->mutable_extents()) {
     const wire::Extent* same = find_extent(newer.manifest(), ExtentId{extent.id()});
-    // In the extent that we take for open, the slots are the voters and must stay as they agreed.
+    // The slots of the extent that this log takes as open are its voters, so they must not change.
     if (same && extent.mark().closed()) *extent.mutable_slots() = same->slots();
   }
   for (const wire::Contact& contact : newer.contacts()) {

@@ -21,15 +21,15 @@ class Log {
   const Table& table() const { return table_; }
   size_t manifest_bytes() const { return manifest_bytes_; }
 
-  // Moves to a later end, whose view was read before its mark: the other way round, an extent might
-  // have been dropped for the sake of records that the mark does not include. Gives the versions
-  // that have been truncated.
+  // Moves to a later end of the log, and returns the versions that were truncated. The view must
+  // have been read before the mark. Otherwise it might lack an extent that was compacted into
+  // records that the mark does not include.
   std::vector<Version> advance(const LogEnd& end);
   std::vector<Version> advance(const wire::Mark& mark);
 
-  // Takes from a newer view only where things are, not what is in the log.
+  // Takes the holders and their addresses from a newer view, without changing what is in the log.
   void update_holders(const wire::SessionView& newer);
-  // Takes a view that has the roll which was unsealed.
+  // Takes a view in which etcd has recorded the unsealed roll.
   void note_sealed(const wire::SessionView& newer);
   int64_t newest_revision() const { return std::max(view_.revision(), newest_view_.revision()); }
   void forget_extents(const std::vector<ExtentId>& dropped);
@@ -39,7 +39,7 @@ class Log {
 
   bool includes(ExtentId extent, RecordId record) const;
 
-  // These ignore records that are not in the log. The first gives the version that is superseded.
+  // These ignore records that are not in the log. The first returns the version that is superseded.
   std::optional<Version> learn(ExtentId extent, const wire::RecordHeader& header, SlotMask held);
   void learn(ExtentId extent, int slot, const wire::Listing& listing);
 
@@ -50,14 +50,15 @@ class Log {
   // The block's version, unless a gap could have overwritten it.
   const Version* certain_version(uint32_t index) const;
 
-  // The slots worth asking first: those seen to hold it, and where a listing is still missing,
-  // those to which it would have gone on a good day.
+  // The slots to ask first. These are the slots seen to hold the version, and among those not
+  // listed yet, the ones that a write uses when no holder is late.
   SlotMask likely_holders(const Version& version) const;
 
  private:
   struct Seen {
     uint32_t first_unseen = 0;
-    std::set<uint32_t> beyond;  // Not a bitmap, whose size one false record would choose.
+    // Not a bitmap, because one forged record number could make that huge.
+    std::set<uint32_t> beyond;
     SlotMask listed;
     Runs runs;
     // Headers that arrived before the link that says whether they are in the log.
@@ -71,7 +72,7 @@ class Log {
                               const wire::RecordHeader& header, SlotMask held);
 
   wire::SessionView view_;
-  wire::SessionView newest_view_;  // So that an older one never brings old holders back.
+  wire::SessionView newest_view_;  // Kept so that an older view never brings old holders back.
   size_t manifest_bytes_ = 0;
   wire::Mark mark_;
   Table table_;

@@ -120,8 +120,8 @@ class FindLogEnd : public Operation {
     });
   }
 
-  // A successor is used only after a majority hold the closed mark, so every majority has a slot
-  // that says so.
+  // A successor is used only after a majority hold the closed mark, so every majority includes a
+  // slot that reports it.
   static bool may_go_on_unseen(const Tally& tally) {
     return tally.closed_before_restore && tally.highest.closed();
   }
@@ -133,7 +133,8 @@ class FindLogEnd : public Operation {
     });
   }
 
-  // The first refusal usually just tells us the ballot. More of them mean a duel.
+  // The first refusal usually just reveals the current ballot. Further ones mean a competing
+  // proposer, so those back off.
   void on_refused(const Tally& tally) {
     count("mark.refusals");
     last_answered_ = now();
@@ -146,8 +147,8 @@ class FindLogEnd : public Operation {
     take_ballot();
   }
 
-  // The manifest may be stale (R8). The rounds go on meanwhile, as etcd may be the one that is
-  // down.
+  // Reloads the manifest, which may be stale (R8). The rounds continue meanwhile, because etcd may
+  // be down.
   void on_no_majority(const Tally& tally) {
     count("mark.no_majority");
     round_timeout_ = std::min(2 * round_timeout_, kLongestRoundTimeout);
@@ -160,8 +161,8 @@ class FindLogEnd : public Operation {
     });
   }
 
-  // Rounds also fail when this process is paused or its link is slow. Then the slots answer our
-  // pings all the same, or at least those of other nodes.
+  // Rounds also fail when this process is paused or its link is slow. In that case the slots still
+  // answer pings, from this process or at least from other nodes.
   bool most_are_silent_or_gone() {
     int present = 0;
     for (const Source& source : sources_of(view_, slots_->extent())) {
@@ -201,7 +202,8 @@ class FindLogEnd : public Operation {
            !find_extent(view_.manifest(), ExtentId{mark.successor().extent().id()});
   }
 
-  // Nobody is told "not found" before etcd agrees, or a create that follows could be told "exists".
+  // "Not found" is reported only once etcd agrees. Otherwise a create that follows could fail with
+  // "exists".
   void finish_deletion() {
     step_ = context_.catalog_client.erase(
         view_.manifest(), ExtentId{slots_->extent().id()}, [this](Result<wire::SessionView> view) {
@@ -219,7 +221,7 @@ class FindLogEnd : public Operation {
           if (!refreshed) return end(refreshed.error());
           wire::SessionView& view = refreshed->view;
           const wire::Extent& open = open_extent(view.manifest());
-          // etcd may not have heard yet of the roll by which we got here.
+          // etcd may not have recorded yet the roll that led to this extent.
           const bool is_behind = open.position() < slots_->extent().position();
           if (!is_behind && open.id() != slots_->extent().id()) return move_to(std::move(view));
           if (refreshed->freshness == Freshness::kMaybeStale) {
@@ -262,7 +264,8 @@ class FindLogEnd : public Operation {
   void end(Result<LogEnd> result) {
     step_ = nullptr;
     reload_ = nullptr;
-    // Whoever finds the mark on a slot that returns will finish the deletion.
+    // The outcome is open, because whoever finds the mark on a returning slot finishes the
+    // deletion.
     if (has_sent_deletion_ && result.is(ErrorCode::kLost)) result = deletion_in_doubt();
     finish(done_, std::move(result));
   }

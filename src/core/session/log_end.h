@@ -14,11 +14,12 @@ struct LogEnd {
 
 struct Intent {
   enum class Kind : uint8_t {
-    // Disturbs nobody if it can help it.
+    // Reads the mark, and takes a ballot only if it must, so that the owner is not disturbed.
     kObserve,
     // As kObserve, but without a majority it settles for the highest mark that any node remembers.
     kSalvage,
-    // Takes a new ballot and leaves the owner, so that whatever is outside the mark stays outside.
+    // Takes a new ballot without changing the owner, so that no record outside the mark can enter
+    // it.
     kSettle,
     // As kSettle, but ends with kFenced unless `handle` is the owner (R7).
     kRetake,
@@ -27,10 +28,10 @@ struct Intent {
     // Closes the view's open extent, and ends as soon as it knows a later one. The result's mark is
     // then the one with which that extent started.
     kRoll,
-    // Closes the open extent for good and has etcd forget the session, so it ends with kNotFound.
+    // Closes the open extent for good and removes the session from etcd. Success is kNotFound.
     kDelete,
-    // Closes the view's open extent with nothing to follow it, so it ends with kLost. It ends as
-    // kRoll does if etcd has moved on from that extent, or has passed it over.
+    // Closes the view's open extent without a successor, and ends with kLost. It ends as kRoll does
+    // if etcd has moved on from that extent, or has passed it over.
     kAbandon,
   };
 
@@ -43,10 +44,11 @@ struct Intent {
   std::optional<wire::Mark> only_if_still;
 };
 
-// Keeps trying until it is cancelled, or ends with kNotFound if the session was deleted, kLost if
-// the open extent can never have a majority again or (but for kRetake) has had none for a few
-// seconds while the catalog answers, or if a restored catalog may have forgotten what follows it;
-// or kFenced. A deletion whose mark has been sent ends with kInDoubt in place of kLost.
+// Keeps trying until it is cancelled, or ends with an error. kNotFound means that the session was
+// deleted, and kFenced that it has another owner. kLost means that the open extent can never have a
+// majority again, or has had none for a few seconds while the catalog answers (except for kRetake),
+// or that a restored catalog may have forgotten its successor. A deletion whose mark has been sent
+// ends with kInDoubt in place of kLost.
 [[nodiscard]] Pending find_log_end(Context& context, wire::SessionView view, Intent intent,
                                    Callback<LogEnd> done);
 

@@ -1,3 +1,5 @@
+// A queue of users' callbacks. They run in order from a timer, so that user code never runs in the
+// middle of a state change.
 #pragma once
 
 #include <functional>
@@ -8,7 +10,6 @@
 
 namespace shardkeep {
 
-// Holds users' callbacks, in order, until the state machine that owes them has come to rest.
 class Outbox {
  public:
   explicit Outbox(Clock& clock) : clock_(clock) {}
@@ -22,7 +23,7 @@ class Outbox {
     if (!timer_) timer_ = clock_.after({}, [this] { flush(); });
   }
 
-  // A callback may destroy this.
+  // A callback may destroy this outbox, so the batch is moved out first.
   void flush() {
     const auto batch = std::exchange(queue_, {});
     timer_ = nullptr;

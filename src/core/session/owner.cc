@@ -56,8 +56,8 @@ void Owner::roll(const wire::Successor& successor) {
   });
 }
 
-// Somebody else has closed the extent. Its slots say where the log goes on. So does the manifest,
-// which is the only place left to look if that was long ago and the slots have been freed.
+// Another proposer has closed the extent. This asks both its slots and the manifest where the log
+// continues, because the slots may have been freed if the roll was long ago.
 void Owner::find_final_mark() {
   context_.runtime.counters.add("owner.rolls_followed");
   interrupt();
@@ -74,7 +74,7 @@ void Owner::find_final_mark() {
       });
 }
 
-// Tells etcd of the latest roll. Nothing waits for this but the next roll.
+// Records the latest roll in etcd. Writes do not wait for this, but the next roll does.
 void Owner::seal() {
   if (!log_.view().has_unsealed()) return seal_.reset();
   seal_ = context_.catalog_client.seal(log_.manifest(), log_.view().unsealed(), [this](auto view) {
@@ -88,8 +88,8 @@ void Owner::seal() {
   });
 }
 
-// Ballot 0 of a later extent is ours if that extent names us, whoever published it. Should anybody
-// have been there first, our next round is refused.
+// Ballot 0 of a later extent belongs to this handle if the extent names it, whoever published the
+// extent. If another proposer got there first, the next round is refused.
 void Owner::follow(const wire::SessionView& view) {
   const wire::Extent& extent = open_extent(view.manifest());
   if (extent.mark().owner() != raw(handle_)) return fence(fenced_error());
@@ -99,8 +99,8 @@ void Owner::follow(const wire::SessionView& view) {
 
 void Owner::on_refused(const wire::Mark& seen) {
   if (deposes(seen, handle_, Ballot{proposed_.ballot()})) return fence(fenced_error());
-  // Whoever holds the higher ballot gets a moment to finish, so that a resume does not have to
-  // fight the handle that it replaces.
+  // Wait briefly for the holder of the higher ballot to finish, so that a resume does not compete
+  // with the handle that it replaces.
   if (!seen.closed()) return retake(context_.peers.patience());
   find_final_mark();
 }
@@ -116,12 +116,13 @@ void Owner::take_new_ballot() {
   step_ = find_log_end(context_, log_.view(), intent, [this](Result<LogEnd> end) {
     if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
     if (end.is(ErrorCode::kLost) && end.error().may_return) {
-      // Reads are told. The handle has nowhere else to go, so it waits on for the silent slots.
+      // Waiting reads fail. The handle keeps trying, because the silent slots may return.
       rounds_.fail(end.error());
       return retake();
     }
     if (!end) return fence(end.error());
-    // Handles never return, so nobody else has written since: the table needs only our own records.
+    // A fenced handle never becomes the owner again, so no other has written since. The table needs
+    // only this handle's own records.
     listener_.on_chosen(log_.advance(*end));
     open();
   });

@@ -1,5 +1,6 @@
-// The owner's hold on the open extent: it keeps the mark moving (R2), confirms reads with it (R10),
-// rolls (R6), and wins its ballot back or learns that it is fenced (R7).
+// The owner's side of the open extent's Paxos register. It advances the mark (R2), confirms reads
+// with it (R10), rolls (R6), and after a refusal takes a new ballot or learns that it is fenced
+// (R7).
 #pragma once
 
 #include <memory>
@@ -15,7 +16,7 @@ class Owner {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // Stop using the slots and the ballot.
+    // The listener must stop using the slots and the ballot.
     virtual void on_interrupted() = 0;
     // The log has advanced.
     virtual void on_chosen(std::vector<Version> truncated) = 0;
@@ -30,7 +31,7 @@ class Owner {
   Owner(Context& context, Log& log, HandleId handle, Listener& listener);
 
   bool is_open() const { return state_ == State::kOpen; }
-  // Why this handle is done, if it is.
+  // Why this handle can no longer be used, if that is so.
   const std::optional<Error>& fenced() const { return fenced_; }
 
   // These need is_open().
@@ -44,8 +45,9 @@ class Owner {
 
   void fence(Error why);
 
-  // Succeeds once a majority have taken the latest mark since the call. A read-only handle may see
-  // a mark before its owner knows that it is chosen; after this, the owner's log is no older.
+  // Succeeds once a majority have accepted the latest mark since the call. A read-only handle may
+  // see a mark before its owner knows that it is chosen. After this call, the owner's log is no
+  // older than what any such handle has seen.
   [[nodiscard]] Pending confirm(Callback<Ok> done) { return rounds_.join(std::move(done)); }
 
  private:

@@ -1,4 +1,5 @@
-// Turns a change into a record: its index, its class, and what the moving window makes of it.
+// Turns a change into a record, by deciding its index, its class and its effect on the critical
+// window.
 #pragma once
 
 #include <optional>
@@ -16,13 +17,13 @@ struct Plan {
   bool stored_as_critical = false;
 };
 
-// The session as it will be once the records in flight are acknowledged.
+// Plans against the session as it will be once the records in flight are acknowledged.
 class WritePlanner {
  public:
   WritePlanner(const Log& log, std::vector<const Plan*> in_flight, uint32_t max_blocks)
       : log_(log), in_flight_(std::move(in_flight)), max_blocks_(max_blocks) {}
 
-  // Nothing if the change would have no effect.
+  // The result is empty if the change would have no effect.
   Result<std::optional<Plan>> plan(const Change& change) const;
 
   // The bulk blocks that a truncation would bring back into the window. Nothing may be in flight.

@@ -9,8 +9,8 @@
 
 namespace shardkeep {
 
-// The fragments are fetched while the log is being confirmed. The version that the table names at
-// that moment is the one to return; it nearly always is the one under way.
+// One read. It fetches the fragments while the log is being confirmed, and returns the version that
+// the table names after that. This is nearly always the version that it has been fetching.
 class Reader::Read : public Operation {
  public:
   Read(Reader& reader, ReadRequest request, Callback<Block> done)
@@ -56,7 +56,7 @@ class Reader::Read : public Operation {
     return (fetched_ && fetched_->ok()) || sources_ == sources_for(version);
   }
 
-  // Then it is not begun again just because repair has named other holders.
+  // Such a fetch is not restarted just because repair has named other holders.
   bool is_going_well(const Version& version) const {
     return version_ && version_->place == version.place && !fetched_ && !is_short_;
   }
@@ -121,8 +121,8 @@ class Reader::Read : public Operation {
                   : gather(context.flows.of(request_.priority), std::move(plan), on_gathered);
   }
 
-  // Racks fail as a whole, and each extent has the slot on another node of the same one. Asking
-  // them now spares later reads from finding them dead one by one.
+  // Pings the nodes that hold this slot in the other extents. They are in the same rack, and racks
+  // fail as a whole, so later reads need not find them dead one by one.
   void doubt_rack_of(int slot) {
     Peers& peers = reader_.context_.peers;
     const Time now = reader_.context_.runtime.clock.now();
@@ -133,8 +133,8 @@ class Reader::Read : public Operation {
     }
   }
 
-  // The version may have been superseded and freed, or repair may have moved its fragments. No need
-  // to wait for the old holders to be given up on.
+  // Reloads the mark and the holders without waiting for the old holders to time out. The version
+  // may have been superseded and freed, or repair may have moved its fragments.
   void find_new_holders() {
     is_short_ = true;
     if (confirmed_) confirm([this] { on_confirmed(); });
@@ -147,11 +147,12 @@ class Reader::Read : public Operation {
   void on_fetched() {
     if (fetched_->ok()) return end(std::move(block_));
     if (!fetched_->is(ErrorCode::kLost)) return end(fetched_->error());
-    // The mark comes first, as it needs no catalog and usually has the explanation.
+    // Check the mark first, because that needs no catalog and usually explains the failure.
     confirm([this] { is_still_wanted() ? make_sure_it_is_lost() : try_again(); });
   }
 
-  // Lost only if the manifest and the mark, read again, name the same record and holders (R11).
+  // The block is lost only if the manifest and the mark, read again, name the same record and
+  // holders (R11).
   void make_sure_it_is_lost() {
     step_ = reader_.holders_.join([this](const Result<Freshness>& reloaded) {
       confirm([this, reloaded] {
@@ -167,8 +168,8 @@ class Reader::Read : public Operation {
     });
   }
 
-  // One of the holders that we gave up on has answered since, or answers other nodes. Then it was
-  // only slow, or it is this process that was cut off.
+  // Whether a holder that timed out has answered since, or answers other nodes. Then it was only
+  // slow, or this process was cut off.
   bool has_doubts() const {
     const std::set<Address> still_silent = silent_holders();
     return std::ranges::any_of(silent_at_failure_, [&](const Address& address) {
@@ -237,7 +238,8 @@ class Reader::Read : public Operation {
   Reader& reader_;
   const Log& log_;
   const ReadRequest request_;
-  // Kept when it starts over, or a block that is often overwritten would never get its turn.
+  // Kept when the read restarts, or a block that is often overwritten would never reach the front
+  // of the queue.
   const Time waiting_since_;
   Callback<Block> done_;
   bool confirmed_ = false;

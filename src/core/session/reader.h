@@ -1,4 +1,5 @@
-// Reads blocks by index: R10 and R11.
+// Reads blocks by index. It confirms each read with a majority (R10), and decides when a block is
+// lost (R11).
 #pragma once
 
 #include <functional>
@@ -11,11 +12,11 @@ namespace shardkeep {
 struct ReadRequest {
   uint32_t index = 0;
   wire::Priority priority = wire::PACED;
-  // Gives the memory for the block. Left empty, it comes from the pool.
+  // Provides the memory for the block. If it is empty, the memory comes from the pool.
   std::function<ByteSpan(const BlockInfo&)> place;
-  // The log has been confirmed since the caller's own call began, so need not be again.
+  // The log has been confirmed since the caller's own call began, so the read skips that round.
   bool confirmed = false;
-  // These three are GatherPlan's.
+  // These three are passed on to GatherPlan.
   size_t backlog_bytes = 0;
   std::optional<Duration> longest_wait;
   std::optional<Time> waiting_since;
@@ -28,7 +29,7 @@ class Reader {
 
   Reader(Context& context, Log& log, HeaderLister& lister, Confirm confirm);
 
-  // Has no deadline of its own.
+  // The read has no deadline of its own.
   [[nodiscard]] Pending read(ReadRequest request, Callback<Block> done);
   [[nodiscard]] Pending confirm(Callback<Ok> done) { return confirm_(std::move(done)); }
 

@@ -36,7 +36,8 @@ class Recover : public Operation {
   }
 
  private:
-  // While a majority may still exist, an owner may be writing to it, and we could not fence it.
+  // Checks first that the end is really lost. While a majority may exist, an owner may be writing
+  // to it, and a recovery could not fence that owner.
   void make_sure_it_is_lost(wire::SessionView view) {
     step_ = find_log_end(context_, view, {Intent::Kind::kObserve}, [this, view](auto found) {
       if (found) {
@@ -63,7 +64,8 @@ class Recover : public Operation {
     });
   }
 
-  // Those that are reserved already may have failed too, or hold records that follow missing ones.
+  // Reserves a new successor. Those already reserved may have failed too, or may hold records that
+  // come after missing ones.
   void reserve_successor(const wire::SessionView& view, const wire::Mark& final_mark) {
     wire::Roll roll;
     roll.set_extent(open_extent(view.manifest()).id());
@@ -81,7 +83,7 @@ class Recover : public Operation {
     step_ = context_.catalog_client.prepare(view.manifest(), {.even_if_full = true}, on_reserved);
   }
 
-  // The log may have gone on in any reserved successor, without a node remembering which. An owner
+  // Closes every other reserved successor. The log may have continued in any of them, and an owner
   // that writes there needs nothing from the lost extent, so only that successor can fence it.
   void close_successors(const wire::SessionView& view, const wire::Roll& roll, int index = 0) {
     if (index == view.manifest().successors_size()) return seal(view, roll);
@@ -110,7 +112,8 @@ class Recover : public Operation {
     wire::Mark& mark = *seal.mutable_roll()->mutable_final_mark();
     mark.set_closed(true);
     mark.clear_sequel();
-    // The old owner would otherwise follow into the next extent, unaware of any missing write (R7).
+    // Name an owner that matches no handle. The old owner would otherwise follow into the next
+    // extent, unaware that writes are missing (R7).
     mark.set_owner(raw(context_.runtime.random.id<HandleId>()));
 
     on_timeout_ = {ErrorCode::kInDoubt,

@@ -8,7 +8,7 @@
 namespace shardkeep {
 namespace {
 
-// Every slot is told, since a hedged write may have landed on one that never said so.
+// Tells every slot, because a hedged write may be stored on one that never acknowledged it.
 void tell_all(Peers& peers, const Log& log, ExtentId id, wire::Request& request) {
   const wire::Extent* extent = find_extent(log.manifest(), id);
   if (!extent) return;

@@ -1,4 +1,5 @@
-// Tells slots what they may free (R13). These messages may be lost; the steward catches up on them.
+// Tells slots what they may free (R13). These messages may be lost, and the steward then frees the
+// fragments later.
 #pragma once
 
 #include <vector>
@@ -7,8 +8,8 @@
 
 namespace shardkeep {
 
-// Releases at once, unless it has only just done so: a session that overwrites flat out would
-// otherwise send more releases than fragments.
+// Releases at once, or in a batch if it has only just done so. A session that overwrites at full
+// speed would otherwise send more releases than fragments.
 class Releaser {
  public:
   Releaser(Peers& peers, const Log& log) : peers_(peers), log_(log) {}
@@ -25,7 +26,7 @@ class Releaser {
   Pending pause_;
 };
 
-// No mark may ever include the record.
+// Frees a withdrawn record. The caller must ensure that no mark can ever include it.
 void release_abandoned(Peers& peers, const Log& log, ExtentId extent, RecordId record);
 
 }  // namespace shardkeep

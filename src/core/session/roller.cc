@@ -44,14 +44,16 @@ bool Roller::is_due() const {
 void Roller::consider(bool stuck, bool drained) {
   stuck_ = stuck;
   drained_ = drained;
-  // Such an extent cannot be closed. It may have been rolled and freed, which any copy of the
-  // manifest shows (R8), whereas a reservation would wait for etcd to take writes.
+  // An extent without a majority cannot be closed, so reload the manifest instead. Any copy of it
+  // shows whether the extent was rolled and freed (R8), whereas a reservation would wait for etcd
+  // to take writes.
   if (stuck && owner_.slots().has_lost_its_majority()) return owner_.retake();
   if (next_ && (stuck || drained)) return roll();
   if (!step_ && !log_.view().has_unsealed() && is_due()) prepare();
 }
 
-// The gateway may reach nodes that we cannot, so those that we left stay out while they are silent.
+// Nodes that the session has left stay excluded while they are silent, because the gateway may
+// reach nodes that this client cannot.
 std::vector<NodeId> Roller::nodes_to_avoid() {
   const Time now = context_.runtime.clock.now();
   std::erase_if(left_behind_, [&](const auto& entry) {
@@ -65,8 +67,8 @@ std::vector<NodeId> Roller::nodes_to_avoid() {
   return nodes;
 }
 
-// A node may have room in the gateway's eyes, and still none for this block. Unless we say so, the
-// session rolls from such nodes to such nodes until the write times out.
+// Remembers the nodes that refused this block as full. The gateway may still see free memory on
+// them, and the session would then roll among such nodes until the write times out.
 void Roller::note_full_slots() {
   const Slots& slots = owner_.slots();
   for (int slot = 0; slot < slots.size(); ++slot) {

@@ -21,12 +21,13 @@ class Roller {
   void on_interrupted();
   void on_open();
 
-  // `stuck`: the oldest record cannot reach enough slots. `drained`: no record is being stored.
-  // The owner must be open, and may have begun to roll when this returns.
+  // Rolls if a roll is due. `stuck` means that the oldest record cannot reach enough slots, and
+  // `drained` that no record is being stored. The owner must be open, and may have begun to roll
+  // when this returns.
   void consider(bool stuck, bool drained);
 
-  // The roll needs nothing more from etcd, and writes wait for its last round trips. A handle that
-  // lives for a single write could otherwise never finish one.
+  // True once the roll needs nothing more from etcd. Writes then wait for its last round trips,
+  // because a handle that lives for a single write could otherwise never finish a roll.
   bool holds_writes() const { return next_ || is_checking_; }
 
  private:
@@ -47,7 +48,7 @@ class Roller {
   bool drained_ = true;
   Time last_prepared_ = Time::min();
   std::map<NodeId, Peer*> left_behind_;
-  std::set<NodeId> found_full_;  // Since the last write that got through.
+  std::set<NodeId> found_full_;  // Since the last acknowledged write.
   bool is_checking_ = false;  // The manifest had a successor already, whose slots are being asked.
   std::optional<wire::Successor> next_;
   Pending step_;

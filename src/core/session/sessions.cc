@@ -20,7 +20,7 @@ class MultiStepCall : public Operation {
   }
 
  protected:
-  // Otherwise it ends the call.
+  // Ends the call with an error, and returns false, if the name is invalid.
   bool accepts_name(const std::string& name) {
     if (!name.empty() && name.size() <= kMaxNameBytes) return true;
     step_ = context_.runtime.clock.after({}, [this] {
@@ -92,7 +92,7 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
     from_now_on_in_doubt();
     step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
       const bool raced = reply.status() == wire::Reply::CONFLICT;
-      // Trying again could create it a second time.
+      // A retry could create the session a second time.
       if (reply.was_resent() && raced) {
         return end(Error{ErrorCode::kInDoubt,
                          "a session was deleted meanwhile, and may have been this one: resume it, "
@@ -165,7 +165,7 @@ class Delete : public MultiStepCall<Ok> {
   }
 
  private:
-  // Both ways of deleting end by not finding the session.
+  // Both ways of deleting report success as kNotFound.
   void conclude(const Error& error) {
     if (error.code == ErrorCode::kNotFound) return end(Ok{});
     if (error.code != ErrorCode::kLost) return end(error);

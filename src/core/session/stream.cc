@@ -21,7 +21,8 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
   if (choose_now) choose();
 }
 
-// A block that a gap may have overwritten may be critical, so it is reported with those.
+// Selects the stream's blocks. One that a gap may have overwritten may be critical, so it counts as
+// critical.
 void Stream::choose() {
   const Log& log = reader_.log();
   chosen_.emplace();

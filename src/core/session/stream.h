@@ -1,4 +1,4 @@
-// Many blocks in order, read ahead. This is what a resume spends its time in.
+// Reads many blocks in order, with read-ahead. A resume spends most of its time here.
 #pragma once
 
 #include <deque>
@@ -13,14 +13,14 @@ class Stream {
   // An owner's table is current, so its stream can choose its blocks at once.
   Stream(Context& context, Reader& reader, Blocks which, StreamOptions options, bool choose_now);
 
-  // One at a time.
+  // Only one call may be in progress at a time.
   [[nodiscard]] Pending next(Callback<std::optional<Block>> done);
   bool is_awaited() const { return static_cast<bool>(waiter_); }
-  // Some of the blocks that `next` would give at once, in order. `skip_to` takes those below
-  // an index as given.
+  // Some of the blocks that `next` would return at once, in order. `skip_to` marks the blocks below
+  // an index as consumed.
   std::vector<Block> ready_blocks() const;
   void skip_to(uint32_t index);
-  // Stops all reads, and has every `next` give this error.
+  // Stops all reads. Every later `next` returns this error.
   void fail(Error error);
 
  private:

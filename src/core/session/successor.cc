@@ -10,9 +10,9 @@
 namespace shardkeep {
 namespace {
 
-// A successor may have been reserved long ago, and a roll to nodes that have failed since would
-// lose the session. So its slots are asked first, which also opens the connections that writes will
-// use.
+// Checks a reserved successor's slots before using it. It may have been reserved long ago, and a
+// roll to nodes that have failed since would lose the session. The check also opens the connections
+// that writes will use.
 class FindSuccessor : public Operation {
  public:
   FindSuccessor(Context& context, wire::SessionView view, BannedNodes banned,

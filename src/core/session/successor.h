@@ -6,7 +6,7 @@
 
 namespace shardkeep {
 
-// One of the two.
+// Exactly one of the fields is set.
 struct SuccessorSearch {
   std::optional<wire::Successor> successor;
   std::optional<wire::SessionView> moved_on;  // Somebody else has rolled the extent.

@@ -1,7 +1,7 @@
 // Which record holds each block of a session (R9).
 //
 // Every block below the session's length was written after the last truncation that reached it. So
-// the table is simply the latest record for each index, cut to the length that the mark states, and
+// the table is the latest record for each index, cut to the length that the mark states, and
 // records may be learned in any order and any number of times.
 #pragma once
 
@@ -24,8 +24,8 @@ struct LogPlace {
   auto operator<=>(const LogPlace&) const = default;
 };
 
-// What a record with a block says, without its name. An owner and a steward each keep one for every
-// block, so it is plain and small.
+// The header of a block's record, without the name. An owner and a steward each keep one for every
+// block, so it is a small, flat struct.
 struct Version {
   static Version of(LogPlace place, ExtentId extent, const wire::RecordHeader& header,
                     SlotMask held = {});
@@ -47,24 +47,24 @@ class Table {
   using Class = wire::RecordHeader::Class;
 
   uint32_t size() const { return size_; }
-  // Gives the versions that fall off the end.
+  // Returns the versions that a shorter length cuts off.
   std::vector<Version> resize(uint32_t blocks);
 
-  // Takes a record that is in the log, and gives the version that it supersedes.
+  // Takes a record that is in the log, and returns the version that it supersedes.
   std::optional<Version> learn(const wire::Extent& extent, const wire::RecordHeader& header,
                                SlotMask held);
 
   // The latest record known for the block; null if there is none.
   const Version* version(uint32_t index) const;
-  // Calls `see` with each of them, by index. A false mark may claim millions of blocks beyond
-  // those.
+  // Calls `see` with each known version, by index. This does not iterate up to size(), because a
+  // forged mark may claim millions of blocks.
   template <typename See>
   void for_each_version(See see) const {
     versions_.for_each(0, [&](uint32_t /*index*/, const Version& version) {
       if (version.extent != ExtentId{}) see(version);
     });
   }
-  // The record that made it bulk, if one did.
+  // The record that demoted the block to bulk, if there is one.
   std::optional<LogPlace> demotion(uint32_t index) const;
   Class class_of(uint32_t index) const;
   BlockInfo info(uint32_t index) const;

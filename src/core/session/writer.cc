@@ -66,7 +66,8 @@ void Writer::arm(Write& write) {
   });
 }
 
-// Only a roll can show that the other nodes are full too, and that takes etcd.
+// The message for a write that timed out. Full slots alone do not show that the cluster is full:
+// only a roll can, and that needs etcd.
 std::string Writer::why_late() {
   Slots& slots = owner_.slots();
   if (!slots.is_short_of_room()) return "too few of the session's nodes answered in time";
@@ -86,7 +87,7 @@ void Writer::pump_soon() {
 
 void Writer::pump() {
   pump_ = nullptr;
-  // A roll that is due and has its successor goes before a burst of writes, and not after it.
+  // A roll that is due and has its successor goes before a burst of writes, rather than after it.
   if (records_.empty() && !queue_.empty() && owner_.is_open()) roller_.consider(false, true);
   while (!queue_.empty()) {
     arm(queue_.front());
@@ -115,8 +116,8 @@ bool Writer::has_room_for(const Write& write) const {
                               context_.pipeline_bytes + bytes <= limits.client_pipeline_bytes);
 }
 
-// Blocks that return to the window are written again before the truncation, so that the window is
-// critical at every point of the log. Says whether the truncation has to wait.
+// Blocks that return to the critical window are written again before the truncation, so that the
+// window is critical at every point of the log. Returns whether the truncation has to wait.
 bool Writer::promotes_first(Write& truncation) {
   if (log_.manifest().critical_last() == 0) return false;
   if (!truncation.to_promote) {
@@ -133,7 +134,7 @@ bool Writer::promotes_first(Write& truncation) {
     const Pending finished = std::move(promotion_);
     const auto waiting = std::ranges::find_if(queue_, [](auto& w) { return !!w.to_promote; });
     waiting->to_promote->pop_back();
-    if (block) {  // One that is lost stays as it is.
+    if (block) {  // A lost block is not promoted.
       context_.runtime.counters.add("write.promotions");
       queue_.insert(waiting, {next_id_++, Change{.kind = Change::Kind::kPromote,
                                                  .index = index,
@@ -171,7 +172,7 @@ void Writer::start_next() {
 }
 
 void Writer::send(Write write, Plan plan) {
-  // No room for an earlier block says nothing about this one, which may be smaller.
+  // A slot that was too full for an earlier block may still take this one, which may be smaller.
   if (records_.empty()) owner_.slots().forget_who_is_full();
   const wire::Extent& extent = owner_.slots().extent();
   plan.header.set_ballot(owner_.proposed().ballot());
@@ -212,7 +213,7 @@ bool Writer::is_stuck() {
   const auto oldest = std::ranges::find(records_, false, &Record::proposed);
   if (oldest == records_.end()) return false;
   Slots& slots = owner_.slots();
-  // Even a full node takes a record without a payload: that is how a full cluster is emptied.
+  // Even a full node takes a record without a payload, so that a full cluster can be emptied.
   const Duration silence = std::max(kSilenceBeforeStuck, 2 * context_.peers.patience());
   const bool is_empty = oldest->write.change.data.empty();
   const SlotMask unfit = is_empty ? slots.failed(silence) : slots.unfit(silence);
@@ -271,7 +272,8 @@ void Writer::on_sealed() {
   on_progress_();
 }
 
-// Records in doubt are the next owner's business, and must not use up the client's pipeline.
+// The next owner decides the records in doubt. They are dropped here, so that they do not count
+// against the client's pipeline.
 void Writer::on_fenced() {
   fail(0, 0, *owner_.fenced());
   records_.clear();
@@ -286,7 +288,7 @@ void Writer::fail_queued(size_t first, const Error& error) {
   queue_.resize(first);
 }
 
-// No mark may ever include it.
+// The caller must ensure that no mark can ever include the record.
 void Writer::drop_last_record() {
   const Record& record = records_.back();
   release_abandoned(context_.peers, log_, record.extent, id_of(record.plan.header));
@@ -295,10 +297,11 @@ void Writer::drop_last_record() {
   records_.pop_back();
 }
 
-// Housekeeping must not stand in the way of a truncation, which is how a full cluster gets room.
+// Fails the stuck write. Housekeeping is abandoned too, because it must not block a truncation,
+// which is how a full cluster gets free memory.
 void Writer::on_full(const Error& full) {
   const auto stuck = std::ranges::find(records_, false, &Record::proposed);
-  // One without a payload needs no room. It waits for its slots, or for the steward's roll.
+  // A record without a payload needs no memory. It waits for its slots, or for the steward's roll.
   if (stuck == records_.end() || stuck->write.change.data.empty()) return;
   if (stuck->write.timeout) return fail_from(stuck->write.id, full);
   context_.runtime.counters.add("write.housekeeping_given_up");

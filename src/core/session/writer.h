@@ -27,7 +27,7 @@ class Writer : Owner::Listener {
   void hold_callers(bool hold);
 
   Owner& owner() { return owner_; }
-  // How many have been acknowledged, not counting housekeeping.
+  // How many of the caller's writes have been acknowledged. Housekeeping does not count.
   uint64_t callers_writes() const { return callers_writes_; }
   uint64_t failures_reported() const { return *failures_reported_; }
 
@@ -92,13 +92,13 @@ class Writer : Owner::Listener {
   size_t record_bytes_ = 0;
   uint64_t callers_writes_ = 0;
   uint64_t failures_ = 0;
-  Error last_failure_;  // As it is told to the writes behind it.
+  Error last_failure_;  // As it is reported to the writes behind it.
   // Shared with the outbox, whose callbacks may destroy this.
   std::shared_ptr<uint64_t> failures_reported_ = std::make_shared<uint64_t>(0);
   Pending promotion_;
   bool holds_callers_ = false;
-  // After a quota has ended an extent, one record tries the next alone. If that has a full slot
-  // too, a pipeline would use up the other slots' shares for nothing, and they would pass for full.
+  // After a quota has forced a roll, a single record tries the next extent. If that has a full slot
+  // too, a whole pipeline would use up the other slots' quotas in vain, and make them look full.
   bool met_quota_ = false;
   bool is_trying_for_room_ = false;
   Pending pump_;
