@@ -1,4 +1,4 @@
-// How long a client's calls take: from their start on its thread to their callback.
+// Histograms of how long a client's calls take, from their start on its thread to their callback.
 #pragma once
 
 #include <array>
@@ -11,9 +11,9 @@ namespace shardkeep {
 
 class CallTimes {
  public:
-  // `kind` is a literal.
+  // `kind` must be a string literal, because it is kept.
   void add(std::string_view kind, Duration time, bool ok);
-  // As Client::counters() describes them.
+  // Adds the counters that Client::counters() describes.
   void add_to(std::map<std::string, uint64_t>& counters) const;
 
  private:

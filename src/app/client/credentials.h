@@ -1,3 +1,4 @@
+// How a client finds its access token and its certificate authority.
 #pragma once
 
 #include "io/net/credentials.h"
@@ -5,7 +6,7 @@
 
 namespace shardkeep {
 
-// From the options, or else from SHARDKEEP_TOKEN and SHARDKEEP_TLS.
+// Takes them from the options, or else from SHARDKEEP_TOKEN and SHARDKEEP_TLS.
 Result<Credentials> find_credentials(const ClientOptions& options = {});
 
 }  // namespace shardkeep

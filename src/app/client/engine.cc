@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::days(365);
 
-// Signals are the application's business.
+// Blocks all signals, so that they are delivered to the application's own threads.
 void ignore_signals_on_this_thread() {
   sigset_t all;
   sigfillset(&all);

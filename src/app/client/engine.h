@@ -1,4 +1,4 @@
-// The thread on which a client's core runs, and the ways of getting on and off it.
+// The thread on which a client's core runs, and how other threads pass work to it and wait for it.
 #pragma once
 
 #include <future>
@@ -25,7 +25,7 @@ struct Client::Impl {
   CallTimes& call_times() { return core_->call_times; }
   Time now() { return context().runtime.clock.now(); }
   ReadWorkerPool& worker_pool() { return core_->worker_pool; }
-  // Keeps a call going until its callback runs.
+  // Keeps an operation alive until its callback runs.
   template <typename T, typename Start>
   void run(Callback<T> done, Start start) {
     const uint64_t id = core_->next_call++;
@@ -35,8 +35,8 @@ struct Client::Impl {
     });
   }
 
-  // These are for any thread.
-  // In the cluster, the names of a tenant's sessions begin with this. The tenant never sees it.
+  // The rest may be called from any thread. In the cluster, the names of a tenant's sessions begin
+  // with this prefix, which the tenant never sees.
   const std::string& prefix() const { return prefix_; }
   std::string full_name(const std::string& name) const {
     return name.empty() ? "" : prefix_ + name;
@@ -58,7 +58,7 @@ struct Client::Impl {
     return result.get();
   }
 
-  // Makes the blocking form of a call from the other one.
+  // Starts an asynchronous call, and blocks until it has ended.
   template <typename T, typename Start>
   Result<T> wait(Start start) {
     if (is_own_thread()) {
@@ -89,7 +89,8 @@ struct Client::Impl {
 
   const std::chrono::milliseconds timeout_;
   const std::string prefix_;
-  std::shared_ptr<Core> core_;  // Shared with the thread, on which the last user may let go.
+  // Shared with the thread, because the last reference to the client may be dropped there.
+  std::shared_ptr<Core> core_;
   std::thread thread_;
 };
 

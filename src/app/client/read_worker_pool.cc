@@ -6,6 +6,7 @@
 namespace shardkeep {
 namespace {
 
+// A smaller block is read on the client's own thread, because handing it over would cost too much.
 constexpr size_t kSmallestBlockBytes = 512 * kKiB;
 
 }  // namespace
@@ -25,7 +26,7 @@ class ReadWorkerPool::Worker {
     thread_.join();
   }
 
-  // `report` runs on the hand's thread, once it has let go of the plan's memory.
+  // `report` runs on the worker's thread, once the worker has stopped using the plan's memory.
   void start(const void* task, GatherPlan plan, std::function<void(bool)> report) {
     loop_->post([this, task, plan = std::move(plan), report = std::move(report)]() mutable {
       const auto end = [this, task, report](bool ok) {
@@ -116,7 +117,8 @@ ReadWorkerPool::ReadWorkerPool(EventLoop& home, Context& context, MakeLoop make_
 
 ReadWorkerPool::~ReadWorkerPool() = default;
 
-// The client's own thread takes every third block, which keeps its measure of the link fresh.
+// The client's own thread takes its share of the blocks, which keeps its estimate of the link's
+// rate current.
 ReadWorkerPool::Worker* ReadWorkerPool::choose_worker(const GatherPlan& plan) {
   if (plan.into.size() < kSmallestBlockBytes || plan.backlog_bytes < options_.least_backlog_bytes ||
       context_.flows.of(plan.priority).window().bytes_per_s() < options_.fast_bytes_per_s) {

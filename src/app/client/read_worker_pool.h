@@ -1,8 +1,8 @@
 // Extra threads for streams on links that are faster than one core can copy and checksum.
 //
-// They start when a stream first proves that fast, and only ever do the easy case: a gather that
-// meets any trouble is done again on the client's own thread, which knows the peers and gives
-// verdicts.
+// They start when a stream first reaches that rate, and handle only gathers that go well. One that
+// meets any trouble is repeated on the client's own thread, which knows the peers' health and
+// decides whether a block is lost.
 #pragma once
 
 #include <functional>
@@ -16,7 +16,7 @@
 
 namespace shardkeep {
 
-// All of it is for the client's own thread.
+// All methods must be called on the client's own thread.
 class ReadWorkerPool : public Fetcher {
  public:
   using MakeLoop = std::function<std::unique_ptr<EventLoop>()>;

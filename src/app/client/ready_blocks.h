@@ -1,6 +1,6 @@
-// The way to the client's thread and back can take as long as a block does to arrive. So a stream's
-// blocking `next` brings along some blocks that are ready, for the calls that follow soon. They
-// remain the stream's own until it is told that they were taken.
+// A cache of a stream's next blocks for the calling thread. A trip to the client's thread and back
+// can take as long as a block takes to arrive, so a blocking `next` brings along some ready blocks
+// for the calls that follow. The stream keeps them until it is told that they were taken.
 #pragma once
 
 #include <mutex>
@@ -12,7 +12,7 @@
 
 namespace shardkeep {
 
-// For any thread.
+// All methods are thread-safe.
 class ReadyBlocks {
  public:
   void offer(std::vector<Block> blocks) {
@@ -30,7 +30,7 @@ class ReadyBlocks {
     return block;
   }
 
-  // Gives the index after that of the last block taken.
+  // Empties the cache, and returns the index after that of the last block taken.
   uint32_t withdraw() {
     const std::lock_guard lock(mutex_);
     last_first_.clear();
@@ -38,7 +38,7 @@ class ReadyBlocks {
   }
 
  private:
-  // Short beside the second within which a stream notices that its owner is deposed.
+  // Much shorter than the second within which a stream notices that its owner has been fenced.
   static constexpr Duration kFreshFor = 50ms;
 
   std::mutex mutex_;

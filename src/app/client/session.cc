@@ -25,7 +25,8 @@ void launch(const Shared& session, const char* kind, Timeout timeout, Callback<T
   });
 }
 
-// A write goes ahead only if there has been no failure but these.
+// The count of failures that the caller knew of. A write goes ahead only if there has been no
+// other.
 uint64_t failures_known_to(Session::Impl& session, bool pipelined) {
   if (!pipelined) session.failures_before_pipeline = session.failures_reported.load();
   return session.failures_before_pipeline;
@@ -46,7 +47,7 @@ Callback<uint32_t> without_index(Callback<Ok> done) {
   };
 }
 
-// Ends when all its blocks have, since the caller's buffer is in use until then.
+// Ends only when all its blocks have, because the caller's buffer is in use until then.
 struct ExtendCall {
   void on_block(size_t number, const Result<uint32_t>& index) {
     const bool first_failure = !index && (!outcome || outcome->ok());

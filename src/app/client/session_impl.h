@@ -1,3 +1,4 @@
+// The state behind a public Session.
 #pragma once
 
 #include <atomic>
