@@ -1,5 +1,5 @@
-// Serves an operator's requests to drain, undrain, pause, cap and forget. They go into etcd, and
-// gossip brings them to every node within about a second.
+// Serves an operator's requests to drain, undrain, pause, cap and forget. It writes them to etcd,
+// and gossip brings them to every node within about a second.
 #pragma once
 
 #include <map>

@@ -9,7 +9,7 @@
 namespace shardkeep::repair {
 namespace {
 
-// More than the entries of a record take in an arena, with the longest name and all rounding.
+// An upper bound on what a record's entries take in an arena, with the longest name and rounding.
 constexpr uint64_t kRecordOverheadBytes = 512;
 
 class Balance : public Operation {
@@ -62,9 +62,8 @@ class Balance : public Operation {
     });
   }
 
-  // Above 0 if the move is worth making. Neither kind of move can go on for ever: one goes to a
-  // node that is sure to take what is missing, and so ends the shortage, and the other only ever
-  // goes to an emptier node.
+  // Positive if the move is worth making. Moves cannot go on for ever: either the target can take
+  // all that is missing, which ends the shortage, or it is emptier than the source.
   double gain_of(const Load& load, const wire::Member& source, Room on_source,
                  const wire::Member& target, Room on_target) const {
     if (on_target.in_one_piece < load.largest_missing) return 0;
@@ -81,7 +80,8 @@ class Balance : public Operation {
     return 1 - free_bytes / static_cast<double>(std::max<uint64_t>(member.capacity_bytes(), 1));
   }
 
-  // Within the rack; or to one that is new to the session, and whose zone has room for it.
+  // A move must stay within the rack, or go to a rack that the session does not use yet and whose
+  // zone may take another slot.
   bool may_move(const wire::Member& source, const wire::Member& target) const {
     if (source.rack() == target.rack()) return true;
     const auto zone_of = [&](const std::string& rack) {
@@ -99,7 +99,7 @@ class Balance : public Operation {
     });
   }
 
-  // A session keeps one set of racks, so if it leaves a rack, it does so with all its extents.
+  // A session keeps one set of racks, so it leaves a rack with all its extents at once.
   void begin_moves() {
     const bool changes_rack = source_.rack() != target_.rack();
     wire::Manifest after = view_.manifest();
@@ -146,7 +146,7 @@ class Balance : public Operation {
   RepairContext& ctx_;
   const std::shared_ptr<const Topology> topology_;
   wire::SessionView view_;
-  const std::set<NodeId> full_;  // If any, only these are sources.
+  const std::set<NodeId> full_;  // If this is not empty, only these nodes are sources.
   Callback<bool> done_;
   Loads loads_;
   std::set<NodeId> targets_;

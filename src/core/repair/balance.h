@@ -7,18 +7,18 @@
 
 namespace shardkeep::repair {
 
-// Ends with whether it has begun a move. The session must be at rest, and the loads from a full
-// look.
+// Ends with whether it has begun a move. The session must need no repair, and `loads` must come
+// from a full scan.
 [[nodiscard]] Pending balance(RepairContext& ctx, wire::SessionView view, const Loads& loads,
                               Callback<bool> done);
 
-// The same, for a session whose repair is stuck on holders without room. Those may even seem to
-// have some, if it lies in small holes. A slot goes only to a node that has room for what it lacks
-// too. It waits for moves that are under way.
+// The same, for a session whose repair is stuck on full holders. Those may still report free
+// memory, if it is fragmented. A slot moves only to a node that can also take what the slot lacks.
+// Moves that are under way finish first.
 [[nodiscard]] Pending leave_full_nodes(RepairContext& ctx, wire::SessionView view,
                                        const Loads& loads, Callback<bool> done);
 
-// Drawn so that all stewards together look at about a hundred sessions a second.
+// A random pause, chosen so that all stewards together examine about a hundred sessions a second.
 Duration balancing_pause(RepairContext& ctx);
 
 }  // namespace shardkeep::repair

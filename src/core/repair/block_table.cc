@@ -36,8 +36,8 @@ void BlockTable::learn_newer(ExtentId extent, const wire::RecordHeader& header) 
   if (header.has_demotes() && header.demotes() < size_) entries_[header.demotes()].bulk = true;
 }
 
-// Records come extent by extent, so an extent is entered once, or a few times if it is the open
-// one.
+// Records arrive extent by extent, so an extent is added to `extents_` once, or a few times if it
+// is the open one.
 void BlockTable::set_record(Entry& entry, ExtentId extent, uint32_t number, bool certain) {
   if (extents_.empty() || extents_.back() != extent) extents_.push_back(extent);
   check(extents_.size() <= UINT16_MAX, "a table does not outlive so many extents");

@@ -1,6 +1,6 @@
-// A steward's form of the table (R9): which record holds each block, in eight bytes a block. It
-// keeps no names and no order of records. Instead the caller says whether a record is older or
-// newer than all that have been learned, so the log is learned from some point outwards.
+// A steward's compact form of the table (R9): which record holds each block, in eight bytes a
+// block. It keeps no names and no order of records. Instead the caller says whether a record is
+// older or newer than all those learned so far, so the log is learned outwards from some point.
 #pragma once
 
 #include <array>
@@ -14,7 +14,7 @@ namespace shardkeep::repair {
 
 struct BlockCounts {
   std::array<uint32_t, kMaxSlots> by_margin{};
-  uint32_t degraded = 0;  // Of those.
+  uint32_t degraded = 0;  // Of the blocks in `by_margin`, those that lack fragments.
   uint32_t lost = 0;
 };
 
@@ -26,16 +26,17 @@ class BlockTable {
   };
 
   uint32_t size() const { return size_; }
-  // Its work grows with the number of blocks that fall off the end.
+  // Takes time in proportion to the number of blocks that are cut off.
   void resize(uint32_t blocks);
 
   // These take records that are in the log.
   void learn_older(ExtentId extent, const wire::RecordHeader& header);
   void learn_newer(ExtentId extent, const wire::RecordHeader& header);
-  // The next older record is missing. It may have overwritten any block that is learned after this.
+  // Notes that the next older record is missing. It may have overwritten any block that is learned
+  // after this.
   void note_gap() { has_gap_ = true; }
   bool has_gap() const { return has_gap_; }
-  // Those for which nobody can say which record holds them.
+  // The blocks whose current record is unknown, because of a gap.
   uint32_t untraced_blocks() const { return has_gap_ ? size_ - certain_blocks_ : 0; }
 
   // The latest record known for the block.
@@ -43,9 +44,9 @@ class BlockTable {
   bool is_live(ExtentId extent, const wire::RecordHeader& header) const;
   bool is_critical(uint32_t index) const;
 
-  // Notes how a block that has a record fares. Below a margin of 0 it is lost.
+  // Counts a block that has a record. A margin below 0 means that it is lost.
   void count(uint32_t index, int margin, bool degraded);
-  // Without the untraced blocks.
+  // The counts exclude untraced blocks.
   const BlockCounts& counts() const { return counts_; }
 
  private:

@@ -38,7 +38,7 @@ void DamageReporter::find_orphans() {
   });
 }
 
-// Says whether the alert is still wanted.
+// Returns whether the alert is still needed.
 bool DamageReporter::send(const std::string& session, Alert& alert) {
   const ManifestRead* read = ctx_.cache.find(session);
   if (!ctx_.store.sessions().contains(session)) return false;

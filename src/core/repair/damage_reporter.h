@@ -1,5 +1,5 @@
-// A holder's part in repair: it tells a session's steward what only a holder can see, which is a
-// fragment that it has dropped as corrupt, and a record whose writer never came back with a mark.
+// A holder's part in repair. It tells a session's steward what only a holder can see: a fragment
+// that it has dropped as corrupt, or a record for which no mark has followed.
 #pragma once
 
 #include <map>
@@ -14,7 +14,7 @@ class DamageReporter {
   explicit DamageReporter(RepairContext& ctx);
 
   void on_put(HoldingKey key) { last_put_[key] = ctx_.now(); }
-  // Makes sure that the session's new steward knows, in case it has missed a hint.
+  // Alerts the session's new steward, in case it has missed the hint about the manifest.
   void hand_over(const std::string& session) { alerts_[session]; }
 
  private:

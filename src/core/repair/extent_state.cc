@@ -59,7 +59,7 @@ std::optional<LiveRecord> ExtentState::if_live(const ListedRecord& record) const
   live.wanted = (live.critical ? critical_spread(code) : bulk_spread(code)).target;
   live.held = record.fragments();
   live.margin = static_cast<int>(live.held.count()) - k();
-  // The header is all that there is to an empty block.
+  // An empty block has no fragments, so its header is enough.
   if (block.size() == 0) live.margin = std::max(live.margin, 0);
   return live;
 }

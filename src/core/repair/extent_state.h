@@ -1,6 +1,5 @@
-// One extent as an inventory found it: the facts from which a repair plan is drawn up. They are
-// gathered record by record, so that deciding what to do with the slots needs no loop over the
-// records.
+// One extent as an inventory found it, which is the input to a repair plan. The facts are gathered
+// record by record, so that deciding what to do with the slots needs no loop over the records.
 #pragma once
 
 #include "core/repair/block_table.h"
@@ -10,7 +9,7 @@ namespace shardkeep::repair {
 
 struct LiveRecord : ListedRecord {
   bool critical = false;
-  int wanted = 0;  // Its class's n.
+  int wanted = 0;  // The n of its class.
   int margin = 0;
   SlotMask held;  // By either node of the slot.
 
@@ -21,7 +20,7 @@ struct ExtentState {
   // `mark` was chosen before the inventory began, and `blocks` is at that mark or a later one.
   ExtentState(const Health& health, const ExtentInventory& contents, const wire::Mark& mark,
               const BlockTable& blocks);
-  // Is called once for each record of the inventory.
+  // Must be called once for each record of the inventory.
   void add(const ListedRecord& record);
 
   const wire::Extent& extent;
@@ -32,24 +31,25 @@ struct ExtentState {
   const wire::Mark& mark;
 
   SlotMask silent;   // A node of the slot did not answer.
-  SlotMask staying;  // Its holder has answered, and is not on its way out.
+  SlotMask staying;  // The holder has answered, and is neither drained nor flapping.
   // How many more slots may fail before a block, a header or the vote is lost.
   int margin = kMaxSlots;
   uint32_t logged = 0;    // The number of the mark's records that were listed.
   bool is_short = false;  // A live record has fewer fragments than its n.
   bool silent_may_have_a_lost_block = false;
   int most_wanted = 0;  // The highest n of a block that can be read.
-  // Where a node lacks a header of the log, or a fragment that the slot's other node has and that
-  // is not surplus.
+  // The slots in which a node lacks a header of the log, or lacks a needed fragment that the slot's
+  // other node has.
   ListedRecord::Slots holders_lack;
   ListedRecord::Slots incoming_lack;
-  SlotMask incoming_could_add;  // It lacks its fragment of a short block that can be read.
+  // The incoming holder lacks its fragment of a readable block that has fewer than n.
+  SlotMask incoming_could_add;
 
   bool includes(RecordId record) const { return contents.runs.includes(mark, record); }
   int width() const { return extent.slots_size(); }
   int k() const { return static_cast<int>(extent.code().k()); }
   bool is_whole_inventory() const { return contents.from == 0; }
-  // Whether something is lost that silent nodes may still have enough of.
+  // Whether something is lost of which silent nodes may still have enough to bring it back.
   bool needs_silent_nodes() const;
   // Empty unless the record, which is in the log, is the latest for its block.
   std::optional<LiveRecord> if_live(const ListedRecord& record) const;

@@ -1,3 +1,4 @@
+// Asks nodes how much memory they have free, so that repair can choose among them.
 #pragma once
 
 #include <map>

@@ -50,7 +50,7 @@ void tidy(RepairContext& ctx, const ScanResult& scan, const ExtentState& state, 
     } else if (!state.includes(record.id)) {
       plan.has_orphans |= record.id.number >= length_of(state.mark) && record.headers().any();
     } else if (state.blocks.has_gap()) {
-      continue;  // Only a complete table can tell what is superseded.
+      continue;  // Only a table without gaps shows what is superseded.
     } else if (const auto live = state.if_live(record)) {
       note_surplus(state, *live, task_list);
     } else if (record.header->has_block() && record.fragments().any()) {

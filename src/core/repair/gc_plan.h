@@ -1,5 +1,5 @@
-// Frees what may go in an extent (R13): what the owner's releases missed, and what a writer left
-// behind when it died. It also finds fragments beyond a record's n.
+// Garbage collection for one extent (R13). It frees what the owner's releases missed, and what a
+// writer left behind when it died. It also finds fragments beyond a record's n.
 #pragma once
 
 #include "core/repair/repair_plan.h"
@@ -7,7 +7,8 @@
 
 namespace shardkeep::repair {
 
-// For the records of one step: sends the releases, adds surpluses to the orders, and notes orphans.
+// For the records of one step, this sends the releases, adds surpluses to the task list, and notes
+// orphans in the plan.
 void tidy(RepairContext& ctx, const ScanResult& scan, const ExtentState& state, const Step& step,
           RepairPlan& plan, TaskList& task_list);
 

@@ -82,7 +82,8 @@ void Health::settle() {
   on_change_(std::exchange(changed_, {}));
 }
 
-// Racks that fail together have lost their power, and are not expected back.
+// Ends the grace of nodes in racks that failed together. They have probably lost power, and with it
+// their memory.
 void Health::give_up_on_racks() {
   if (outages_.size() < kRacksInPowerFailure) return;
   std::vector<NodeId> in_failed_racks;
@@ -116,12 +117,12 @@ bool Health::is_too_many(size_t nodes, size_t one_in) const {
 
 std::optional<Time> Health::grace_ends(NodeId node, int margin) {
   if (membership_.is_up(node)) return std::nullopt;
-  // One that is not in the list at all has been replaced, or has only just joined.
+  // A node that is not in the list at all has been replaced, or has only just joined.
   const Outage& outage = outages_.try_emplace(node, Outage{now(), Cause::kSudden}).first->second;
   if (outage.cause == Cause::kNotKnownYet) return std::nullopt;
   if (membership_.settings().repair().eager()) return outage.since;
   if (outage.cause == Cause::kCleanStop) return outage.since + kGraceAfterCleanStop;
-  // More likely it is this node that is cut off.
+  // If most nodes seem down, it is more likely that this node is cut off.
   if (most_seem_down_) return outage.since + kGraceWithMarginToSpare;
   if (outage.cause == Cause::kPermanent || margin <= 0) return outage.since;
   return outage.since + (margin == 1 ? kGrace : kGraceWithMarginToSpare);
@@ -153,7 +154,7 @@ std::optional<wire::Penalty> Health::penalty(NodeId node) const {
 void Health::hear(const wire::Penalty& penalty) {
   const NodeId node{penalty.node()};
   const double points = std::min(penalty.points(), kMaxPenalty);
-  // Several nodes tell of each outage.
+  // Several nodes report each outage, so only a clearly higher penalty is taken.
   if (!membership_.find(node) || !(points >= penalty_of(node) + kPoorPenalty / 2)) return;
   penalties_[node] = {points, now(), penalty.flapping()};
   changed_.insert(node);

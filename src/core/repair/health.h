@@ -1,6 +1,6 @@
-// What this node makes of the others' ups and downs: how long to wait for one that is down, and
-// which to keep data away from. All of it is hints; nothing is done to a node that answers a probe,
-// unless it is being drained.
+// Tracks other nodes' outages, to decide how long to wait for one that is down, and which to keep
+// data away from. All of this is only a hint: a node that answers the steward is left alone, unless
+// it is being drained.
 #pragma once
 
 #include <functional>
@@ -23,22 +23,22 @@ class Health {
   // Empty if the member list does not have it as down.
   std::optional<Time> grace_ends(NodeId node, int margin);
 
-  // Whether there is news of the node that `on_change` has not been told yet.
+  // Whether the node has a change that has not been passed to `on_change` yet.
   bool has_news_of(NodeId node) const { return changed_.contains(node); }
   bool is_drained(NodeId node) const;
-  bool is_flapping(NodeId node) const;           // For long enough that it is drained too.
-  std::set<std::string> flapping_racks() const;  // Those with such a node; the first few.
-  // For new extents.
+  bool is_flapping(NodeId node) const;           // Such a node is treated as drained.
+  std::set<std::string> flapping_racks() const;  // The first few racks that have such a node.
+  // How suitable the node is for new extents.
   Fitness fitness(NodeId node) const;
 
-  // Empty if there is nothing much against the node.
+  // Empty if the node's penalty is too small to matter.
   std::optional<wire::Penalty> penalty(NodeId node) const;
   void hear(const wire::Penalty& penalty);
 
-  // It was full, or did not answer, when repair wanted to use it.
+  // Avoids a node for a while, because it was full or silent when repair wanted to use it.
   void ban(NodeId node);
   bool is_banned(NodeId node) const;
-  // For incoming holders.
+  // How suitable the node is as an incoming holder.
   Fitness fitness_for_repair(NodeId node) const;
 
   std::shared_ptr<const Topology> topology() { return topology_.get(); }
@@ -49,12 +49,13 @@ class Health {
     kNotKnownYet,
     kCleanStop,
     kSudden,
-    kPermanent,  // It went with several racks, or another node has taken its place.
+    kPermanent,  // It failed together with several racks, or another node has replaced it.
   };
   struct Outage {
     Time since;
     Cause cause = Cause::kNotKnownYet;
-    Revision registered_at = 0;  // Of the process that went. An earlier stop notice is not its own.
+    // Of the process that stopped. An earlier stop notice belongs to an earlier process.
+    Revision registered_at = 0;
   };
   struct Penalty {
     double points = 0;

@@ -63,7 +63,7 @@ class TakeInventory : public Operation {
     for (auto& [holder, incoming] : extent.slots) {
       if (!passed_over_.contains(holder.node)) list(add(extent, holder), extent.from);
       if (!incoming || passed_over_.contains(incoming->node)) continue;
-      // Until it has adopted the slot, it may be about to free what it lists as garbage.
+      // Have the node adopt the slot first. Until then it may free as garbage what it lists.
       const QuestionAt question = add(extent, *incoming);
       call(question, adopt_request(manifest, extent.extent, holder.slot),
            [=, this](const wire::Reply& reply) {
@@ -110,7 +110,8 @@ class TakeInventory : public Operation {
     if (is_complete()) tick_after({});
   }
 
-  // Time is counted in ticks, so a pause of this process does not pass for the holders' silence.
+  // Time is counted in ticks, so that a pause of this process is not taken for the holders'
+  // silence.
   void tick_after(Duration delay) {
     timer_ = ctx_.runtime.clock.after(delay, [this] {
       for (auto next = questions_.begin(); next != questions_.end();) {
@@ -124,7 +125,8 @@ class TakeInventory : public Operation {
     });
   }
 
-  // A node that is down and has long owed us another answer is not waited for again.
+  // A node that is down, and has already left another call unanswered for that long, is not waited
+  // for again.
   bool is_overdue(const ListRequest& question) const {
     const NodeId node = question.contents.node;
     if (ctx_.membership.is_up(node)) return question.waited >= kListTimeout;
@@ -137,7 +139,8 @@ class TakeInventory : public Operation {
   const std::set<NodeId> passed_over_;
   std::function<void(Inventory)> done_;
   Inventory inventory_;
-  size_t unasked_ = 0;  // So many of the first extents.
+  // How many extents, at the front of the list, have not been asked about yet.
+  size_t unasked_ = 0;
   std::list<ListRequest> questions_;
   Pending timer_;
   Pending pause_;

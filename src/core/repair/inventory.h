@@ -1,6 +1,6 @@
 // Asks every holder of some extents what it has. Unlike a reader's header lister, it waits for all
-// of them, and keeps their answers apart. It is also the steward's own probe of those that seem
-// down.
+// of them, and keeps their answers apart. It also serves as the steward's own probe of nodes that
+// seem down.
 #pragma once
 
 #include <google/protobuf/arena.h>
@@ -26,7 +26,7 @@ struct ListedRecord {
   };
 
   RecordId id;
-  // Without its name: as a string, each name would have to be freed by itself.
+  // The header lacks the block's name, because a string in it would have to be freed individually.
   const wire::RecordHeader* header = nullptr;
   std::string_view name;
   Slots holders;
@@ -37,7 +37,7 @@ struct ListedRecord {
   SlotMask fragments() const { return holders.fragment | incoming.fragment; }
 };
 
-// One node's part in one slot.
+// One node's answer for one slot.
 struct NodeInventory {
   enum class Answer : uint8_t { kSilent, kEmpty, kListed };
 
@@ -71,10 +71,10 @@ class ExtentInventory {
   const wire::Extent& extent;
   const uint32_t from;  // Earlier records were not asked about.
   std::vector<SlotInventory> slots;
-  Runs runs;  // By the links in the listed headers.
+  Runs runs;  // Learned from the links in the listed headers.
 
-  // All records that anyone has, in the log or not, are numbered in the order of their ids. A node
-  // that fell silent in the middle of its listing counts for none of them.
+  // All records that any node has, in the log or not, are indexed in the order of their ids. A node
+  // that fell silent in the middle of its listing is counted as holding none of them.
   size_t size() const { return records_.size(); }
   ListedRecord at(size_t index) const;
   std::optional<ListedRecord> find(RecordId id) const;
@@ -101,16 +101,16 @@ struct Inventory {
 // The first record to ask about, in each extent that is to be asked about at all.
 using InventoryScope = std::map<ExtentId, uint32_t>;
 
-// The slots remember the stamp, unless it is 0: see trim.h. Nodes in `silent` are not asked, and
-// those that do not answer are added, so that a series of inventories waits for each only once. The
-// manifest must outlive the inventory.
+// The slots remember the stamp, unless it is 0 (see trim.h). Nodes in `silent` are not asked, and
+// those that do not answer are added to it, so that a series of inventories waits for each only
+// once. The manifest must outlive the inventory.
 [[nodiscard]] Pending take_inventory(RepairContext& ctx, const wire::Manifest& manifest,
                                      const InventoryScope& scope, uint64_t stamp,
                                      std::set<NodeId>& silent, std::function<void(Inventory)> done);
 
 wire::Slot unreversed(wire::Slot slot);
 
-// Without headers.
+// A request to adopt the slot, without any headers.
 wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot);
 
 }  // namespace shardkeep::repair

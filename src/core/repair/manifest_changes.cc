@@ -65,7 +65,8 @@ class ChangeSlots : public Operation {
     return *extent_in(after_, raw(change.extent))->mutable_slots(change.slot);
   }
 
-  // The first is named at once, so that the next slot's candidates are of another rack.
+  // The first candidate is entered at once, so that the next slot's candidates come from another
+  // rack.
   std::vector<NodeId> nominate(const SlotChange& change) {
     if (change.kind != Kind::kBegin) return {};
     std::vector<NodeId> nodes =
@@ -91,7 +92,8 @@ class ChangeSlots : public Operation {
     step_ = swap_slots(ctx_, before_, after_, std::move(done_));
   }
 
-  // One with no room for new data may still have its reserve for repair (R12).
+  // A node that is full for new data still qualifies, because it may have its reserve for repair
+  // (R12).
   const wire::Member* best_of(const std::vector<NodeId>& nodes, const FreeBytes& room) {
     const wire::Member* best = nullptr;
     std::pair<Fitness, double> best_cost;
@@ -151,7 +153,8 @@ class Roll : public Operation {
   Pending step_;
 };
 
-// etcd must first show that it takes writes: once the extent is closed, the session answers nobody.
+// Checks first that etcd takes writes, because the session is unusable from the moment that its
+// extent is closed until its manifest is deleted.
 class Expire : public Operation {
  public:
   Expire(RepairContext& ctx, wire::SessionView view, wire::Mark idle, Callback<Ok> done)

@@ -1,5 +1,5 @@
 // A steward's changes to a manifest. Each ends with kUnavailable if it is worth trying again, and
-// teaches the cache what it has read.
+// passes what it has read to the manifest cache.
 #pragma once
 
 #include "core/repair/repair_plan.h"
@@ -25,7 +25,7 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
 [[nodiscard]] Pending expire(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
                              Callback<Ok> done);
 
-// From the cache's form of a manifest to a client's, and back.
+// These convert the cache's form of a manifest to a client's, and back.
 wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read);
 void learn(RepairContext& ctx, const wire::SessionView& view);
 

@@ -17,7 +17,7 @@ constexpr const char* kAllDown =
     "no node of its open extent is up with its memory, so nothing repairs it: bring back those "
     "that are down, or `shardkeep forget` them";
 
-// By the member list, which is only a hint.
+// This goes by the member list, so it is only a hint.
 bool seems_to_have_its_vote(const wire::Slot& slot, const Membership& membership) {
   const KnownMember* known = membership.find(NodeId{slot.holder().node()});
   return known && known->member().incarnation() == slot.holder().incarnation();
@@ -46,8 +46,8 @@ void OrphanSweeper::then(Step step, Duration pause) {
   step_ = ctx_.runtime.clock.after(pause, [this, step] { (this->*step)(); });
 }
 
-// A node that is cut off sees itself as the first that is up, and every session as lost. So it must
-// also see most members up.
+// The first member that is up does the sweep, but only if it sees most members up. A node that is
+// cut off sees itself as the first, and every session as lost.
 bool OrphanSweeper::is_our_job() const {
   if (!ctx_.membership.ready()) return false;
   size_t members = 0;
@@ -94,7 +94,7 @@ void OrphanSweeper::read_manifests() {
   const std::vector<std::string> names(names_.begin(), last);
   names_.erase(names_.begin(), last);
   step_ = ctx_.manifests.get_many(names, Consistency::kAnyCopy, [this](const auto& reads) {
-    // These wait for the next sweep, so that one damaged manifest does not hide all after it.
+    // Skip these until the next sweep, so that one damaged manifest does not hide all after it.
     if (!reads) return then(&OrphanSweeper::read_manifests, kOrphanSweepTimeout);
     reads_.assign(reads->begin(), reads->end());
     examine_next();
@@ -128,7 +128,7 @@ void OrphanSweeper::examine_next() {
   then(&OrphanSweeper::read_manifests, kOrphanSweepBatchPause);
 }
 
-// The node whose turn it is may be one that has forgotten the session.
+// Asks the expected steward, because that node may have forgotten the session.
 void OrphanSweeper::find_steward() {
   const std::optional<NodeId> steward = steward_of(manifest(), ctx_.membership);
   if (!steward) return on_steward(false);
@@ -142,7 +142,8 @@ void OrphanSweeper::find_steward() {
 void OrphanSweeper::on_steward(bool found) {
   deadline_ = nullptr;
   const wire::Extent& open = open_extent(manifest());
-  // The manifest has the length only as of the last roll, and somebody must be paged in any case.
+  // The manifest has the length only as of the last roll. Report at least one block, so that the
+  // alarm fires.
   suspect().lost_blocks = found ? 0 : std::max(open.mark().blocks(), 1U);
   suspect().may_return = has_a_holder_down(manifest(), ctx_.membership);
 
@@ -154,8 +155,8 @@ void OrphanSweeper::on_steward(bool found) {
   step_ = prove_total_loss(ctx_, read_, *registered_, [this](bool proven) { on_proof(proven); });
 }
 
-// The first proof starts the time to live. The one at its end is for forgotten nodes, which may
-// have come back.
+// The first proof starts the time to live. A second one follows at its end, because a forgotten
+// node may have come back.
 void OrphanSweeper::on_proof(bool proven) {
   std::optional<Time>& idle_since = suspect().idle_since;
   if (proven && idle_since) return expire();
@@ -163,8 +164,8 @@ void OrphanSweeper::on_proof(bool proven) {
   examine_next();
 }
 
-// The proofs were about a copy of the manifest that may be stale. Expiries go one at a time, so
-// they need none of the pacing that all nodes' background work gets.
+// Deletes the manifest only if it is unchanged, because the proofs used a copy that may be stale.
+// Expiries go one at a time, so they do not need the pacing of background calls.
 void OrphanSweeper::expire() {
   const auto edit = [proven = read_.manifest](const wire::Manifest& latest) {
     const bool is_same = google::protobuf::util::MessageDifferencer::Equals(latest, *proven);

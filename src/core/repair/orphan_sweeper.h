@@ -1,6 +1,6 @@
-// Looks after sessions that have no steward. A steward is one of a session's own holders, so when
-// those lose their memory or are down, only etcd knows of the session. The first member that is up
-// therefore reads all manifests, slowly and over and over. It reports such sessions as lost, and
+// Finds sessions that have no steward. A steward is one of a session's own holders, so when those
+// lose their memory or are down, only etcd knows of the session. The first member that is up
+// therefore reads all manifests, slowly and repeatedly. It reports such sessions as lost, and
 // expires those of which nothing is left. spec/expiry.pml models the expiry.
 #pragma once
 
@@ -47,7 +47,8 @@ class OrphanSweeper {
   RepairContext& ctx_;
   Catalog& catalog_;
   std::map<std::string, Suspect> suspects_;  // At most one for each session in etcd.
-  bool met_a_ttl_ = false;  // Among the suspects. Then the next sweep reads the register.
+  // Some suspect has a time to live, so the next sweep reads the member records.
+  bool met_a_ttl_ = false;
 
   // The sweep that is under way.
   std::optional<RegisteredNodes> registered_;
@@ -55,7 +56,7 @@ class OrphanSweeper {
   bool has_more_names_ = false;
   std::deque<std::string> names_;
   std::deque<ManifestRead> reads_;
-  ManifestRead read_;  // That is being examined.
+  ManifestRead read_;  // The manifest that is being examined.
   Pending step_;
   Pending deadline_;
 };

@@ -56,7 +56,7 @@ void Readiness::ask_next_batch() {
 }
 
 void Readiness::on_reply(NodeId member, const wire::Reply& reply) {
-  // INVALID comes from a version that does not know the question, and never will.
+  // INVALID comes from an older version that lacks this request, so waiting would not help.
   if (reply.status() == wire::Reply::OK || reply.status() == wire::Reply::INVALID) {
     ++confirmations_;
     unconfirmed_.erase(member);
@@ -79,8 +79,8 @@ void Readiness::end_batch() {
                                  printable(known->member().name()));
     }
   }
-  // The first nodes to start after a power cut are too few to find out that the others are down,
-  // and must not hold up their start. They go on asking.
+  // After a power cut, the first nodes to start are too few to mark the others as down. Their
+  // readiness must not block the others' start, so they stop waiting but keep asking.
   if (to_ask_.empty()) {
     most_are_stopped_ = unreachable_ >= confirmations_;
   }

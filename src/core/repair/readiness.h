@@ -1,7 +1,7 @@
-// Finds out when the cluster has made up for what this node lost before its present incarnation:
-// its open extents have been rolled, and its fragments rebuilt. Until then, losing the next node
-// counts as losing both at once, so `/readyz` waits. A node with an empty arena does not know which
-// sessions it held, and so it asks every member about the sessions that fall to that member.
+// Finds out when the cluster has repaired what this node lost before its present incarnation: its
+// open extents have been rolled, and its fragments rebuilt. Until then, losing another node counts
+// as losing both at once, so `/readyz` waits. A node with an empty arena does not know which
+// sessions it held, so it asks every member about the sessions of which that member is the steward.
 #pragma once
 
 #include <map>
@@ -15,12 +15,12 @@ namespace shardkeep::repair {
 
 class Readiness {
  public:
-  // Make it before the node joins. The result is kept in the witness, so a restart neither skips
-  // the wait nor repeats it.
+  // Construct this before the node joins. The result is kept in the witness, so a restart neither
+  // skips the wait nor repeats it.
   Readiness(Runtime runtime, Transport& transport, Membership& membership, Witness& witness);
 
-  // Empty once the node has caught up, and while most of the cluster is not running. Otherwise what
-  // it is waiting for, in words.
+  // What the node is waiting for, in words. Empty once it has caught up, and while most of the
+  // cluster is not running.
   std::string waiting_for() const;
 
  private:

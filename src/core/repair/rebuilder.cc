@@ -61,7 +61,7 @@ void Rebuilder::handle(const wire::Request& request, Responder respond) {
   const auto priority = std::clamp(request.priority(), wire::REPAIR_NO_MARGIN, wire::MAINTENANCE);
   Job job{{priority, !is_copy(order), ++jobs_taken_}, order, std::move(respond)};
 
-  // A steward that has started over, or its successor, asks again for what is under way.
+  // A steward that has started over, or its successor, may ask again for a job that is under way.
   if (const auto twin = by_name_.find(job.name()); twin != by_name_.end()) {
     if (twin->second->stage != Stage::kQueued) {
       return std::exchange(twin->second->respond, job.respond)(reply_of(Reply::UNAVAILABLE), {});
@@ -86,7 +86,8 @@ void Rebuilder::pump_after(Duration delay) {
   pump_ = ctx_.runtime.clock.after(delay, [this] { pump(); });
 }
 
-// Copies wait for nothing but each other, so two nodes that hand on to each other cannot stall.
+// Copies never wait for jobs that decode, so two nodes that forward fragments to each other cannot
+// deadlock.
 void Rebuilder::pump() {
   const size_t at_once = ctx_.settings().unpaced() ? kFetchesAtOnceUnpaced : kFetchesAtOnce;
   const size_t handing_on = std::ranges::count(
@@ -124,7 +125,7 @@ void Rebuilder::start(Job& job) {
   job.decodes() ? rebuild(job) : copy(job);
 }
 
-// The source checks its fragment and names its checksum. The rest is a read like any other.
+// The source first verifies its fragment and returns the checksum. The rest is an ordinary read.
 void Rebuilder::copy(Job& job) {
   wire::Request request;
   request.set_priority(job.priority());
@@ -183,7 +184,7 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
   job.steps[job.order.slot()] = gather(flow, std::move(plan), on_fetched);
 }
 
-// The block has passed its checksum, so its fragments are the very ones that its writer made.
+// The block has passed its checksum, so the fragments encoded here equal the writer's.
 void Rebuilder::encode(Job& job) {
   const Bytes block = std::move(job.block);
   Fragments fragments(block.span, static_cast<int>(job.order.k()), ctx_.runtime.buffers);

@@ -18,14 +18,15 @@ class Rebuilder {
   explicit Rebuilder(RepairContext& ctx);
 
   void handle(const wire::Request& request, Responder respond);
-  // For a fragment that was rebuilt here and waits to be fetched by its holder.
+  // Serves a fragment that was rebuilt here and waits to be fetched by its holder.
   std::optional<Answer> answer(const wire::Get& get) const;
 
   uint64_t bytes_per_s() const;
 
  private:
   using FragmentName = std::pair<HoldingKey, RecordId>;
-  // Copies go before rebuilds, since a node that has rebuilt the fragment may be waiting.
+  // The order of jobs. Copies go before rebuilds, because a node that has rebuilt the fragment may
+  // be waiting.
   using Turn = std::tuple<wire::Priority, bool, uint64_t>;
   enum class Stage : uint8_t { kQueued, kFetching, kHandingOn };
 
@@ -66,7 +67,7 @@ class Rebuilder {
   std::map<Turn, Job> jobs_;
   std::map<FragmentName, Job*> by_name_;
   uint64_t jobs_taken_ = 0;
-  Time next_start_ = Time::min();  // Under the operator's cap.
+  Time next_start_ = Time::min();  // Enforces the operator's cap on the rate.
   double recent_bytes_ = 0;
   Time recent_as_of_{};
   Pending pump_;

@@ -61,7 +61,8 @@ bool Repair::has_repaired(const wire::CheckRepaired& check) const {
            const ManifestRead* read = ctx_.cache.find(session);
            // This node has restarted too, and has yet to read the session's manifest.
            if (!read) return ctx_.store.find(*holdings.begin())->adopted_at <= started_;
-           // The session may have been created since we looked, and the hint been lost.
+           // The session may have been created since the cache last read it, and the hint may have
+           // been lost.
            if (!read->manifest) return read->as_of < known->rumour.registered_at();
            return steward_.is_mending(session, *read->manifest, node);
          });

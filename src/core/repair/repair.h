@@ -12,15 +12,15 @@ namespace shardkeep::repair {
 
 class Repair {
  public:
-  // Make it before the node joins, so that it misses no news of members.
+  // Construct this before the node joins, so that it misses no change of membership.
   Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membership& membership,
          Manifests& manifests, ManifestCache& cache, Storage& store, const Address& own_address,
          uint32_t batch_records);
 
-  // For placing new extents: drains, and penalties for flapping.
+  // How suitable the node is for new extents, given drains and penalties for flapping.
   Fitness fitness(NodeId node) const { return health_.fitness(node); }
 
-  // Takes the request if it is for repair, and says whether it did.
+  // Handles the request if it is for repair, and returns whether it did.
   bool handle(const wire::Request& request, Responder& respond);
   // Learns from a request that this node has answered as a holder.
   void observe(const wire::Request& request, const Answer& answer);

@@ -1,3 +1,4 @@
+// What the parts of repair in one node share.
 #pragma once
 
 #include "core/holder/manifest_cache.h"
@@ -6,7 +7,7 @@
 
 namespace shardkeep::repair {
 
-// What the parts of repair in one node share. It outlives them.
+// It must outlive those parts.
 struct RepairContext {
   Runtime& runtime;
   Context& client;  // A steward talks to slots and to the catalog as any client does.

@@ -56,8 +56,8 @@ void RepairPass::on_batch(const Status& status) {
   step_ = plan_batch(ctx_, scan, plan_, task_list_, [this] { on_planned(); });
 }
 
-// A batch's orders go with it, so they are carried out now or left to the next pass. They are left
-// if the manifest is to be changed first, since one swap serves all batches.
+// A batch's tasks point into the batch, so they run now or are left to the next pass. They are left
+// if the manifest has to change first, because one swap serves all batches.
 void RepairPass::on_planned() {
   if (ctx_.settings().paused()) {
     std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
@@ -85,7 +85,7 @@ void RepairPass::trim_batch(std::function<void()> then) {
   }
   step_ = trim(ctx_, scan_->view(), scan_->stamp(), std::move(task_list_.surpluses),
                [this, then = std::move(then)](const Status& status) {
-                 // Not worth an alarm, but worth coming back for.
+                 // A failed trim only wastes memory, so it is retried without an alarm.
                  if (!status) repair_state_.schedule_full_pass(ctx_.now() + kRetryTrimAfter);
                  then();
                });
@@ -133,7 +133,8 @@ void RepairPass::note_mark() {
   repair_state_.orphans_since = since(plan_.has_orphans, repair_state_.orphans_since);
   const bool is_reserved = !scan_->view().manifest().successors().empty();
   repair_state_.reserved_since = since(is_reserved, repair_state_.reserved_since);
-  // Whoever reserved a successor gets a moment to finish the roll.
+  // Finish a roll whose successor has been reserved for a while, because its initiator may have
+  // died.
   if (repair_state_.reserved_since &&
       now - *repair_state_.reserved_since >= kReservedSuccessorTimeout &&
       scan_->end() == SessionScan::End::kKnown) {
@@ -156,7 +157,8 @@ void RepairPass::note_plan() {
   if (scan_->end() != SessionScan::End::kKnown) {
     const bool lost = scan_->end() == SessionScan::End::kLost;
     repair_state_.blocked_reason = lost ? kEndLost : kEndUnreachable;
-    // Its length may never have been known here, and somebody must be paged all the same.
+    // The length may never have been known here. Report at least one block, so that the alarm
+    // fires.
     const uint32_t blocks = std::max({table.size(), repair_state_.mark.blocks(), 1U});
     if (lost) repair_state_.untraced_blocks = blocks;
     return;
@@ -273,7 +275,7 @@ void RepairPass::retry_after_backoff() {
 void RepairPass::end() {
   if (repair_state_.routine_at <= began_)
     repair_state_.routine_at = ctx_.now() + ctx_.runtime.random.around(kRoutinePassPeriod);
-  // What was due when this pass began has been tried, and waits for the backoff.
+  // Whatever was already due when this pass began has been tried, and is retried after the backoff.
   const auto remind = [&](std::optional<Time> since, Duration after) {
     if (!since || *since + after <= began_) return;
     repair_state_.incremental_pass_at = std::min(repair_state_.incremental_pass_at, *since + after);

@@ -1,6 +1,6 @@
-// One round of a steward's care for one session: look, free what may go, and take the next step, be
-// it a roll, a swap or some rebuilding. A repair is a series of passes, each of which starts from
-// what the holders and the manifest say. So any of them may be cut short, or be another steward's.
+// One pass of a steward over one session. It scans, frees garbage, and takes the next step: a roll,
+// a swap or some rebuilding. A repair is a series of passes, each of which starts from what the
+// holders and the manifest say. So any pass may be cut short, or be run by another steward.
 #pragma once
 
 #include "core/repair/repair_tasks.h"
@@ -10,8 +10,8 @@ namespace shardkeep::repair {
 
 class RepairPass : public Operation {
  public:
-  // It leaves in the repair state when the next pass is due. `on_tasks` runs if it settles down to
-  // wait for other nodes, from when on it may be cancelled at no cost.
+  // The pass records in the repair state when the next one is due. `on_tasks` runs when it starts
+  // waiting for other nodes' tasks. From then on it may be cancelled at no cost.
   RepairPass(RepairContext& ctx, SessionRepairState& repair_state, const ManifestRead& read,
              std::function<void()> on_tasks, std::function<void()> done);
 
@@ -45,10 +45,10 @@ class RepairPass : public Operation {
   std::function<void()> done_;
   std::optional<SessionScan> scan_;
   RepairPlan plan_;
-  TaskList task_list_;  // Of the look's present batch.
+  TaskList task_list_;  // For the scan's current batch.
   RepairTaskResults results_;
   bool had_tasks_ = false;
-  // Set once the manifest could not be changed. The extents are then gone through again.
+  // Set once the manifest could not be changed. The extents are then planned again, without swaps.
   bool without_catalog_ = false;
   bool runs_tasks_ = false;
   Pending step_;

@@ -54,7 +54,7 @@ class RestorePlanner {
 
   void plan_block(const LiveRecord& record, size_t index) {
     const int missing = record.missing();
-    // Without a surplus, which this very pass may free.
+    // Surplus fragments do not count, because this pass may free them.
     const int margin = std::min(record.margin, record.wanted - state_.k());
     scan_.blocks.count(record.header->block().index(), margin, margin >= 0 && missing > 0);
     plan_copies(record, index);
@@ -64,8 +64,8 @@ class RestorePlanner {
                  missing - static_cast<int>((assignment_.awaited & ~record.held).count()));
   }
 
-  // A slot that changes hands gets every header, superseded or not (R9). The others get those that
-  // have grown scarce.
+  // A slot that changes holder gets every header, superseded or not (R9). The others get the
+  // headers that have too few copies.
   void plan_headers(const NodeInventory& target, bool is_first_step) {
     const wire::Code& code = state_.extent.code();
     const size_t enough = std::max(code.k() + code.bulk_parity(), code.tolerance() + 1);
@@ -82,7 +82,7 @@ class RestorePlanner {
     }
   }
 
-  // What a holder that is up hands over needs no decoding. That goes for lost blocks too.
+  // A fragment that a live holder has is copied without decoding, even if its block is lost.
   void plan_copies(const LiveRecord& record, size_t index) {
     for (int slot = 0; slot < state_.width(); ++slot) {
       const NodeInventory* target = assignment_.targets[slot];
@@ -112,7 +112,7 @@ class RestorePlanner {
     if (count > 0 && plan_.blocked_reason.empty()) plan_.blocked_reason = kNoSlots;
   }
 
-  // Low slots first: reads from them need no decoding, and trimming keeps them.
+  // Low slots come first, because reads from them need no decoding, and trimming keeps them.
   const std::vector<int>& slots_to_fill() {
     if (slots_to_fill_) return *slots_to_fill_;
     std::vector<int>& slots = slots_to_fill_.emplace();

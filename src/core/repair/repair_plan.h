@@ -1,4 +1,4 @@
-// What a steward finds wrong with a session, and what it means to do about it.
+// What a steward finds wrong with a session, and the steps that it will take.
 #pragma once
 
 #include <optional>
@@ -15,18 +15,18 @@ struct SlotChange {
   enum class Kind : uint8_t {
     kBegin,    // Names an incoming holder.
     kRetire,   // The incoming holder becomes the holder.
-    kCancel,   // The incoming holder goes.
+    kCancel,   // The incoming holder is removed.
     kReverse,  // As kRetire, but the old holder is still named.
   };
 
   Kind kind = Kind::kBegin;
   ExtentId extent{};
   int slot = 0;
-  Fitness worst = Fitness::kPoor;  // With kBegin: the worst incoming holder that will do.
-  Incarnation incarnation{};       // With kRetire: the one that has the copy.
+  Fitness worst = Fitness::kPoor;  // With kBegin: the least fitness to accept.
+  Incarnation incarnation{};       // With kRetire: the incarnation that has the copy.
 };
 
-// The fragments of one session that a holder has, and those that it has been ordered to rebuild.
+// The fragments of one session that a holder has, and those that it is to rebuild.
 struct Load {
   uint64_t records = 0;  // Of both kinds.
   uint64_t bytes = 0;
@@ -38,7 +38,8 @@ struct Load {
 };
 using Loads = std::map<NodeId, Load>;
 
-// What concerns the session as a whole. It grows batch by batch, and has nothing for each record.
+// The part of the plan that concerns the whole session. It grows batch by batch, and stores nothing
+// for each record.
 struct RepairPlan {
   bool roll = false;
   std::vector<SlotChange> changes;
@@ -46,13 +47,13 @@ struct RepairPlan {
 
   Loads loads;
   uint64_t bytes_left = 0;
-  bool has_orphans = false;  // Records that are not in the log, and may yet come to be.
+  bool has_orphans = false;  // Some records are outside the log, but may still enter it.
   bool unsure = false;       // A holder is silent, but not known to be down.
   std::optional<Time> grace_ends;
   std::string blocked_reason;  // In words, for an operator.
 };
 
-// One batch of a look.
+// One batch of a scan.
 struct ScanResult {
   const wire::Manifest& manifest;
   // Chosen before the inventory began. Later records were still being written while it was taken.
@@ -65,8 +66,8 @@ struct ScanResult {
   bool may_free = true;
 };
 
-// Adds the batch to the repair plan and to the table's counts, and fills in its orders. It sends
-// the releases as it goes, and nothing else.
+// Adds the batch to the repair plan and to the table's counts, and fills in its task list. The only
+// messages that it sends are releases.
 [[nodiscard]] Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
                                  TaskList& task_list, std::function<void()> done);
 

@@ -63,8 +63,8 @@ class RunTasks : public Operation {
     ending_ = ctx_.runtime.clock.after({}, [this] { finish(done_, results_); });
   }
 
-  // Reading the block is most of the work, and any of its holders can do it. Choosing only now
-  // gives the most to the nodes that have the least else to do, so that all finish together.
+  // Chooses the node with the fewest bytes left to read. Reading the block is most of the work, and
+  // any of its holders can do it. Choosing as late as possible lets all nodes finish together.
   const Site* idler_reader(const RepairTask& task) {
     const Site* best = nullptr;
     size_t least_bytes = unread_bytes_[task.node];
@@ -86,7 +86,7 @@ class RunTasks : public Operation {
     const NodeId node = finished.mapped().node;
     unread_bytes_[node] -= finished.mapped().bytes_to_read;
     ++(reply.status() == wire::Reply::OK ? results_.done : results_.failed);
-    // Only a lack of sources says nothing about the node's other tasks.
+    // Any failure but a lack of sources is likely to hit the node's other tasks too.
     if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_FRAGMENT) {
       failing_.insert(node);
     }
@@ -107,7 +107,7 @@ class RunTasks : public Operation {
   const Time last_start_;
   size_t next_ = 0;
   std::map<size_t, Call> calls_;
-  std::map<NodeId, size_t> unread_bytes_;  // Of the calls that are out.
+  std::map<NodeId, size_t> unread_bytes_;  // Of the calls in flight.
   std::set<NodeId> failing_;
   RepairTaskResults results_;
   Pending ending_;

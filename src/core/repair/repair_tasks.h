@@ -1,4 +1,4 @@
-// Sends a batch's tasks to the nodes, and counts how they fare.
+// Sends a batch's tasks to the nodes, and counts their outcomes.
 #pragma once
 
 #include "core/repair/task_list.h"

@@ -1,4 +1,4 @@
-// Checks all that this node holds against its checksums, round and round. The store drops what is
+// Continuously verifies all that this node holds against its checksums. The store drops what is
 // corrupt, and the damage reporter tells the steward.
 #pragma once
 

@@ -10,7 +10,7 @@
 
 namespace shardkeep::repair {
 
-// Where a short pass goes on.
+// Where an incremental pass continues.
 struct ScanCursor {
   LogSummary summary;
   InventoryScope scope;
@@ -20,14 +20,14 @@ struct ScanCursor {
 struct SessionRepairState {
   SessionId session{};
 
-  // A full pass lists everything. A short one lists only the bookmark's scope, and keeps up with a
-  // writer.
+  // A full pass lists everything. An incremental one lists only the cursor's scope, which lets it
+  // keep up with a writer.
   Time full_pass_at = Time::max();
   Time incremental_pass_at = Time::max();
   Time quiet_at = Time::max();  // A last full pass, once the writes have stopped.
   Time routine_at = Time::max();
-  // After a failure, work waits for this (core/catalog/fleet_pace.h). It is kept until nothing is
-  // left to do.
+  // After a failure, work starts at this staggered time, to spread the load on etcd
+  // (core/catalog/fleet_pace.h). It is kept until nothing is left to do.
   std::optional<Time> turn_at;
   int passes_without_progress = 0;
 
@@ -40,11 +40,11 @@ struct SessionRepairState {
   Time used_at{};
   std::optional<Time> orphans_since;
   std::optional<Time> reserved_since;  // The manifest has had a successor since then.
-  Time contested_at = Time::min();     // Somebody asked our own slot for a promise.
+  Time contested_at = Time::min();     // When this node's slot was last asked for a promise.
   bool yielded = false;
 
   BlockCounts blocks;
-  uint32_t untraced_blocks = 0;  // Lost too: nobody can say which records hold them.
+  uint32_t untraced_blocks = 0;  // These count as lost too, because their records are unknown.
   uint64_t bytes_left = 0;
   bool busy = true;
   bool waiting = false;

@@ -25,7 +25,8 @@ SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
       stamp_(ctx.runtime.random.next() | 1),
       view_(view_of(ctx, read)) {
   const Intent intent{settle ? Intent::Kind::kSettle : Intent::Kind::kObserve};
-  // The mark with which the open extent started was chosen too, if long ago.
+  // If the end is unknown, use the mark with which the open extent started. It is old, but was
+  // chosen.
   const auto without = [this](End end) { on_end(open_extent(view_.manifest()).mark(), end); };
   step_ = find_log_end(ctx.client, view_, intent, [this, without](Result<LogEnd> found) {
     if (found.is(ErrorCode::kNotFound)) return conclude(found.error());
@@ -40,7 +41,8 @@ SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
   deadline_ = ctx.runtime.clock.after(kLogEndTimeout, [without] { without(End::kUnreachable); });
 }
 
-// The bookmark leaves the repair state, so that a look that is cut short leaves none half updated.
+// The cursor is moved out of the repair state, so that a scan that is cut short does not leave it
+// half updated.
 void SessionScan::on_end(wire::Mark mark, End end) {
   deadline_ = nullptr;
   mark_ = std::move(mark);
@@ -65,8 +67,8 @@ void SessionScan::rewind(Callback<Ok> done) {
   next_batch(std::move(done));
 }
 
-// The owner may drop extents faster than a long look ends. Those are passed over, once the records
-// that took their place have been learned.
+// The owner may drop extents during a long scan. Those are skipped, once the records that replaced
+// them have been learned.
 void SessionScan::next_batch(Callback<Ok> done) {
   done_ = std::move(done);
   states_.clear();
@@ -127,7 +129,7 @@ void SessionScan::learn_batch() {
   });
 }
 
-// The next pass goes back as far as the blocks that have become bulk, to trim them.
+// Extends the next pass back to the blocks that have been demoted to bulk, so that it trims them.
 void SessionScan::follow_demotions(std::function<void()> then) {
   const auto work = [this](const Step& step) {
     for (size_t i = step.begin; i < step.end; ++i) {
@@ -176,7 +178,7 @@ void SessionScan::catch_up(wire::SessionView view, std::function<void()> then) {
                           });
 }
 
-// An extent that has been dropped looks just like one that is lost.
+// Reloads the manifest, because a dropped extent cannot otherwise be told from a lost one.
 void SessionScan::check_manifest() {
   const std::string& name = view_.manifest().name();
   step_ = ctx_.manifests.get(name, Consistency::kLinearizable, [this, &name](const auto& read) {

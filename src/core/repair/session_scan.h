@@ -12,18 +12,18 @@ class SessionScan : public Operation {
  public:
   enum class End : uint8_t {
     kKnown,
-    kUnreachable,  // For now. The findings cover the sealed extents only, as of the last seal.
-    kLost,         // For good. Likewise.
+    kUnreachable,  // For now. The result covers only the sealed extents, as of the last seal.
+    kLost,         // Permanently. The result is as with kUnreachable.
   };
 
   // `done` runs when the first batch is ready. It gets kNotFound if the session is gone, and
-  // kUnavailable if the batch's extents have just changed. With `settle` the look first shuts out
-  // records that are not in the log.
+  // kUnavailable if the batch's extents have just changed. With `settle`, the scan first takes a
+  // ballot, so that records outside the log can never enter it.
   SessionScan(RepairContext& ctx, SessionRepairState& repair_state, const ManifestRead& read,
               bool full, bool settle, Callback<Ok> done);
 
   bool has_more() const { return unlisted_ > 0; }
-  // Each gives up the present batch. The second goes back to the first.
+  // Both discard the current batch. `rewind` goes back to the first.
   void next_batch(Callback<Ok> done);
   void rewind(Callback<Ok> done);
 
@@ -35,7 +35,8 @@ class SessionScan : public Operation {
   const LogSummary& summary() const { return summary_; }
   ScanResult scan() { return {view_.manifest(), mark_, states_, summary_.blocks}; }
 
-  // Leaves in the repair state what lets the next pass be a short one, if the look got to its end.
+  // If the scan is complete, saves a cursor in the repair state, so that the next pass can be
+  // incremental.
   void leave_bookmark();
 
  private:
@@ -56,16 +57,16 @@ class SessionScan : public Operation {
   bool full_;
   Callback<Ok> done_;
   const uint64_t stamp_;
-  // As they were when the look began. Every batch is judged by these.
+  // As they were when the scan began. Every batch is planned against these.
   wire::SessionView view_;
   wire::Mark mark_;
   End end_ = End::kKnown;
-  ScanCursor before_;  // Of the last pass. Its summary has moved to the next member.
+  ScanCursor before_;  // From the last pass. Its summary has been moved to `summary_`.
   LogSummary summary_;
   std::optional<wire::SessionView> later_;  // The summary's view, if the manifest has changed.
   InventoryScope next_scope_;
   std::set<NodeId> silent_;
-  int unlisted_ = 0;         // So many of the manifest's first extents are still to come.
+  int unlisted_ = 0;         // How many of the manifest's first extents are still to be listed.
   bool is_learned_ = false;  // The summary covers every batch.
   bool failed_ = false;
   Inventory inventory_;

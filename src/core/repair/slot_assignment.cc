@@ -123,7 +123,8 @@ class SlotAssigner {
     }
   }
 
-  // Blocks that can be read come before the hope for lost ones, which the holder keeps alive.
+  // Whether readable blocks need more slots than answer. A silent holder is then given up, even
+  // though it might bring back a lost block.
   bool is_short_of_slots() const {
     const auto answering =
         std::ranges::count_if(state_.contents.slots, [](const SlotInventory& slot) {

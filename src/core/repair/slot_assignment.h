@@ -1,5 +1,5 @@
-// Decides, for each slot of an extent, which node is to have its fragments: whom to wait for, whom
-// to replace, and which moves to end.
+// Decides which node is to hold the fragments of each slot of an extent: which holders to wait for,
+// which to replace, and which moves to complete.
 #pragma once
 
 #include "core/repair/repair_plan.h"

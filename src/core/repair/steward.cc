@@ -79,7 +79,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
   const size_t members = ctx_.membership.member_list().by_name().size();
   if (std::exchange(members_, members) < members && ctx_.now() - started_ > kMemberListSettleTime)
     on_more_room();
-  // A node that has come may be what a stuck session lacked.
+  // A node that has joined or returned may be what a blocked session lacked.
   for (auto& [session, managed] : managed_) {
     if (!managed.repair_state.blocked_reason.empty())
       managed.repair_state.schedule_full_pass(ctx_.now() + kRetryBlockedAfter);
@@ -141,8 +141,9 @@ bool Steward::alert(const wire::Alert& alert) {
   return true;
 }
 
-// Lost racks touch a fifth of all sessions, and each must change its manifest. Those that have
-// lost more than one slot of an extent go first.
+// When the session's repair may start. Lost racks touch a fifth of all sessions, and each must
+// change its manifest, so the starts are staggered. Those that have lost more than one slot of an
+// extent start at once.
 Time Steward::turn_of(const wire::Manifest& manifest) const {
   for (const wire::Extent& extent : manifest.extents()) {
     if (holders_down(extent, ctx_.membership) > 1) return ctx_.now();
@@ -167,7 +168,7 @@ void Steward::reconsider(const std::string& session) {
   if (found != managed_.end()) {
     ManagedSession& managed = found->second;
     const bool same = exists && read->manifest->id() == raw(managed.repair_state.session);
-    // A roll is better finished than left to the next steward.
+    // A running pass may be in the middle of a roll, so it finishes before the handover.
     managed.released = same && !ours && managed.pass && !managed.pass->runs_tasks();
     if (managed.released) return;
     if (!same || !ours) managed_.erase(found);
@@ -178,7 +179,8 @@ void Steward::reconsider(const std::string& session) {
   ManagedSession& managed = entry->second;
   if (is_new) {
     managed.repair_state.session = SessionId{read->manifest->id()};
-    // Its last steward may have failed, along with many others. Once rolled, it has had its turn.
+    // The last steward may have failed along with many others, so the start is staggered. A session
+    // that has been rolled since has waited already.
     if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
       managed.repair_state.turn_at = turn_of(*read->manifest);
     }
@@ -227,7 +229,7 @@ void Steward::start_passes() {
     };
     const bool verifies = managed.changes_mended < managed.changes &&
                           managed.repair_state.next_full_pass_at() <= ctx_.now();
-    managed.repair_state.busy |= verifies;  // A pass that fails leaves it so.
+    managed.repair_state.busy |= verifies;  // A pass that fails leaves this set.
     const auto on_done = [&managed, on_step, verifies, changes = managed.changes] {
       if (verifies && !managed.repair_state.busy) managed.changes_mended = changes;
       managed.pass = nullptr;
@@ -259,7 +261,8 @@ bool Steward::is_mending(const std::string& session, const wire::Manifest& manif
     voters += has_vote && known->up ? 1 : 0;
     lacks_a_vote |= !has_vote && is_concerned(holder);
   }
-  // Repair can do nothing for it, and waiting could keep the nodes that it needs from starting.
+  // Repair cannot help a session without a majority, and waiting for it could keep the nodes that
+  // it needs from starting.
   if (voters < majority_of(open_extent(manifest))) return false;
   if (to_reconsider_.contains(session)) return true;
   const auto ours = managed_.find(session);

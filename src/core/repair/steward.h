@@ -1,5 +1,5 @@
-// Looks after the sessions that fall to this node: decides which those are, and when each is
-// scanned. A session that nobody writes and whose holders are well costs a pass every few minutes.
+// Decides of which sessions this node is the steward, and schedules their repair passes. A session
+// that is idle and whose holders are healthy costs one pass every few minutes.
 #pragma once
 
 #include <map>
@@ -10,11 +10,11 @@
 
 namespace shardkeep::repair {
 
-// By rendezvous hash among the open extent's holders that are up and still have their vote: those
-// know the manifest, and see every mark. Nodes that disagree waste some work, and harm nothing.
+// Chooses by rendezvous hash among the open extent's holders that are up and still have their vote,
+// because those know the manifest and see every mark. If nodes disagree, they only waste work.
 std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership);
 
-// Whether the manifest names a member that is down. A node that was forgotten or replaced is none.
+// Whether the manifest names a member that is down. Forgotten and replaced nodes do not count.
 bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership);
 
 class Steward {
@@ -23,13 +23,13 @@ class Steward {
   Steward(RepairContext& ctx, std::function<void(const std::string& session)> on_handover);
 
   void on_health(const std::set<NodeId>& nodes);
-  // A Promise, an Accept or a Put for one of the session's slots on this node.
+  // Takes note of a Promise, an Accept or a Put for one of the session's slots on this node.
   void observe(const std::string& session, const wire::Request& request);
-  // Says whether the session is ours.
+  // Returns whether this node is the session's steward.
   bool alert(const wire::Alert& alert);
 
-  // Whether the session is ours, or about to be, and repair has not yet made up for what `node`,
-  // or a node that has been replaced, has lost of it.
+  // Whether this node is the session's steward, or about to be, and has not yet repaired what
+  // `node`, or a node that has been replaced, has lost of it.
   bool is_mending(const std::string& session, const wire::Manifest& manifest, NodeId node) const;
 
   void report(wire::RepairReport& report) const;
@@ -43,7 +43,7 @@ class Steward {
     // pass that found nothing to do.
     uint64_t changes = 1;
     uint64_t changes_mended = 0;
-    bool released = false;  // It is another's now, and goes when the pass ends.
+    bool released = false;  // Another node is its steward now. It is dropped when the pass ends.
   };
 
   void on_more_room();

@@ -1,5 +1,5 @@
-// What nodes are to be asked to do for one batch of extents. An order only points into the batch,
-// and becomes a request when its turn comes, since a request takes twenty times the memory.
+// The tasks for one batch of extents. A task only points into the batch, and becomes a request just
+// before it is sent, because a request takes twenty times the memory.
 #pragma once
 
 #include <deque>
@@ -18,14 +18,15 @@ struct RepairTask {
   SlotMask helpers;  // Those of a Restore's sources that may do the work in the node's place.
 };
 
-// Gives the next task that is not for one of these nodes, or nothing if none is left.
+// Returns the next task that is not for a failing node, or nothing if none is left.
 using TaskSource = std::function<std::optional<RepairTask>(const std::set<NodeId>& failing)>;
 
 struct SlotAssignment {
   const ExtentState& state;
   // By slot: the node that takes what the slot lacks. Null if there is none just now.
   std::vector<const NodeInventory*> targets;
-  // It is likely to count again soon, or to be replaced: nothing is rebuilt elsewhere for it.
+  // The slots that will probably return or be replaced soon, so nothing is rebuilt elsewhere for
+  // them.
   SlotMask awaited;
 };
 
@@ -50,8 +51,8 @@ struct Surplus {
   ExtentId extent{};
   RecordId record;
   int wanted = 0;
-  SlotMask slots;    // These have one to spare,
-  SlotMask staying;  // if n lower ones of these have theirs.
+  SlotMask slots;    // These slots have a surplus fragment,
+  SlotMask staying;  // provided that n lower ones of these have theirs.
 };
 
 struct TaskList {

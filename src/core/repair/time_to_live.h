@@ -9,7 +9,7 @@
 
 namespace shardkeep::repair {
 
-// Empty if the session never expires. It has a little to spare, for clocks that run at different
+// Empty if the session never expires. The result has some slack, for clocks that run at different
 // rates.
 inline std::optional<Duration> time_to_live(const wire::Manifest& manifest) {
   constexpr uint64_t kLongestMs = uint64_t{1} << 41;  // 70 years. A Time holds no more than 290.

@@ -7,7 +7,7 @@
 namespace shardkeep::repair {
 namespace {
 
-// Takes the extents one at a time, the latest first.
+// Checks the extents one at a time, the latest first.
 class TotalLoss : public Operation {
  public:
   TotalLoss(RepairContext& ctx, ManifestRead read, const RegisteredNodes& registered,
@@ -35,8 +35,8 @@ class TotalLoss : public Operation {
         ctx_.runtime.clock.after(calls_.empty() ? 0s : kTotalLossReplyTimeout, [this] { judge(); });
   }
 
-  // This node's member list may lag, so absence from it proves nothing. A register that is as new
-  // as the manifest has every member that the manifest names.
+  // This node's member list may lag, so absence from it proves nothing. The member records in etcd,
+  // read no earlier than the manifest, include every member that the manifest names.
   bool is_gone_for_good(NodeId node) const {
     return !ctx_.membership.find(node) && !registered_.nodes.contains(node) &&
            registered_.as_of >= read_.changed_at;
@@ -76,7 +76,7 @@ class TotalLoss : public Operation {
   const ManifestRead read_;
   const RegisteredNodes& registered_;
   std::function<void(bool)> done_;
-  std::vector<const wire::Extent*> extents_;  // That are yet to be proven lost.
+  std::vector<const wire::Extent*> extents_;  // Those not yet proven lost.
   std::vector<int> unaccounted_;              // By slot: how many of its nodes may still have it.
   std::vector<Pending> calls_;
   size_t replies_ = 0;
@@ -85,8 +85,8 @@ class TotalLoss : public Operation {
 
 }  // namespace
 
-// The register does not show that a node has taken another's address, nor that a forgotten node
-// has spoken up again. So the member list decides for the nodes that it knows.
+// The member records in etcd do not show that a node has taken another's address, or that a
+// forgotten node has returned. So the member list decides for the nodes that it knows.
 Pending read_registered_nodes(Catalog& catalog, const Membership& membership,
                               Callback<RegisteredNodes> done) {
   return read_register(catalog, [&membership, done](const Result<Register>& all) {

@@ -8,7 +8,7 @@
 
 namespace shardkeep::repair {
 
-// The nodes in etcd's register, without those that were forgotten or replaced.
+// The nodes that have a member record in etcd, without those that were forgotten or replaced.
 struct RegisteredNodes {
   std::set<NodeId> nodes;
   Revision as_of = 0;

@@ -30,8 +30,9 @@ class Trim : public Operation {
   }
 
  private:
-  // Holders change only once an extent is sealed, and that takes a closed mark on a majority. This
-  // keeps etcd out of the usual case, which a moving window brings about with every append.
+  // Holders change only once an extent is sealed, which takes a closed mark on a majority. Asking
+  // the slots keeps etcd out of the usual case: a moving critical window causes a trim with every
+  // append.
   void ask_slots() {
     slots_.emplace(ctx_.client.peers, view_);
     step_ = peek_round(*slots_, kTrimTimeout, [this](const Tally& tally) {
