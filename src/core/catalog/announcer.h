@@ -1,4 +1,4 @@
-// Tells holders that a manifest has changed. Only a hint, so nothing is sent twice.
+// Tells holders that a manifest has changed. This is only a hint, so it is never retried.
 #pragma once
 
 #include <map>
@@ -22,7 +22,7 @@ class Announcer {
  private:
   struct Call {
     Pending call;
-    Pending timer;  // Until it is sent, and then until it is given up.
+    Pending timer;  // First delays the sending, and then times the call out.
   };
 
   void send(uint64_t number, const Address& address, const wire::Request& request);

@@ -22,16 +22,16 @@ constexpr uint64_t kBytesPerRevision = 128;  // What etcd keeps beside a key and
 constexpr size_t kHeadBytes =
     2 + kTokensKept * sizeof(uint64_t);  // The tokens, as they are stored.
 
-// A swap that starts from a guess skips the read that would notice a restored etcd. Repair's swaps
-// can do no harm there. A seal can, so it skips the read only for as long as a call may take
-// anyway.
+// How long a swap may start from a remembered value. Such a swap skips the read that would notice a
+// restored etcd. Repair's swaps can do no harm there. A seal can, so it skips the read only for as
+// long as a call may take anyway.
 Duration lifetime_of_guess(Urgency urgency) {
   return urgency == Urgency::kForeground ? kEtcdDeadline : kBackgroundGuessLifetime;
 }
 
 Error unavailable(std::string why) { return {ErrorCode::kUnavailable, std::move(why)}; }
 
-// Somebody waits for a linearizable read; nobody does for a proof.
+// A caller is waiting for a linearizable read, whereas a proof is background work.
 Urgency urgency_of(Consistency consistency) {
   return consistency == Consistency::kProven ? Urgency::kBackground : Urgency::kForeground;
 }
@@ -53,7 +53,8 @@ std::string end_of(std::string prefix) {
   return prefix;
 }
 
-// How a value begins, which tells it from any other of its key. It is shorter than the value.
+// The first bytes of a value, which distinguish it from any other value of its key. The head is
+// always shorter than the value.
 std::string head_of(const KvPage& page) {
   if (page.entries.empty() || page.entries.front().value.empty()) return {};
   const std::string& value = page.entries.front().value;
@@ -133,7 +134,8 @@ class Catalog::Update : public Operation {
  private:
   using Is = KvCondition::Is;
 
-  // Only a swap that writes a value can be sure to notice that the guess was stale.
+  // Starts from a remembered value, to save a read. Deletions do not, because only a swap that
+  // writes a value is sure to notice that the guess was stale.
   void guess() {
     const Time now = catalog_.runtime_.clock.now();
     const auto* recent = catalog_.recent_.find(key_, now - lifetime_of_guess(urgency_));
@@ -174,7 +176,7 @@ class Catalog::Update : public Operation {
     deleting_ = !change.value;
     KvTxn txn{.conditions = std::move(change.also_if), .writes = std::move(change.also_write)};
     txn.conditions.push_back({.key = key_, .revision = compared_});
-    // A restored etcd gives its revisions out again, to other values.
+    // Compare the value's head too, because a restored etcd reuses revisions for other values.
     compared_head_ = head_;
     if (!head_.empty()) {
       txn.conditions.push_back({.key = key_, .is = Is::kValueAbove, .value = head_});
@@ -184,7 +186,8 @@ class Catalog::Update : public Operation {
     run(std::move(txn), [this](bool succeeded) { on_swapped(succeeded); });
   }
 
-  // The tokens go first, to be the head. Protobuf reads two messages in a row as one.
+  // The tokens are serialized first, so that they form the head. Protobuf parses two concatenated
+  // messages as one.
   std::string wrap(std::string& value) {
     stored_.clear_value();
     auto& tokens = *stored_.mutable_tokens();
@@ -197,7 +200,7 @@ class Catalog::Update : public Operation {
 
   void on_swapped(bool succeeded) {
     if (succeeded) return end(true);
-    // The swap may have lost to a copy of itself (R14).
+    // The swap may have lost to a resent copy of itself (R14).
     if (deleting_ ? !item_.value : std::ranges::count(stored_.tokens(), token_) > 0) {
       catalog_.runtime_.counters.add("catalog.own_write_recognised");
       return end(true);
@@ -284,8 +287,7 @@ Pending Catalog::update(std::string key, Edit edit, Urgency urgency, Callback<Ou
   return std::make_unique<Update>(*this, std::move(key), std::move(edit), urgency, std::move(done));
 }
 
-// No revision is below 0, so the put is never made. etcd judges the request as a write all the
-// same.
+// No revision is below 0, so the put is never made. etcd still treats the request as a write.
 Pending Catalog::try_a_write(Callback<Ok> done) {
   const std::string key = key_prefix(stamp_.cluster) + "probe";
   KvTxn txn{.conditions = {{key, KvCondition::Is::kBelow, 0}}, .writes = {{key, "1"}}};
@@ -308,7 +310,8 @@ KvTxn Catalog::reading(Consistency consistency) {
   return txn;
 }
 
-// Moves the transaction into the cluster's keys and back, and has it read the cluster's id too.
+// Adds the cluster's prefix to the transaction's keys and removes it from the reply. The
+// transaction also reads the cluster's id, so that the reply can be checked.
 Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   if (stamp_.cluster == ClusterId{} || (!alarm_.empty() && !txn.serializable)) {
     const Error error = unavailable(alarm_.empty() ? "this node has not reached etcd yet" : alarm_);
@@ -329,7 +332,8 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   const Revision floor = txn.serializable ? 0 : stamp_.revision;
   auto on_reply = [this, done, floor, only_key, wrote = !txn.writes.empty(),
                    skip = prefix.size()](Result<KvReply> reply) {
-    // To our callers kFull would mean that the nodes are full, and that the change was not made.
+    // Never pass on kFull, which tells callers that the nodes are full and that the change was not
+    // made.
     if (!reply) return done(unavailable(reply.error().message));
     if (const Status trusted = check_reply(*reply, wrote, floor); !trusted)
       return done(trusted.error());
@@ -343,9 +347,10 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   return client_.txn(std::move(txn), urgency, std::move(on_reply));
 }
 
-// Every write leaves its predecessor in etcd's history, so a client that changes large manifests
-// quickly could fill etcd between two of HistoryCompactor's turns. With a chance that is in
-// proportion to the bytes, the history stays short without any node knowing what the others write.
+// Compacts with a probability proportional to the bytes written. Every write leaves its predecessor
+// in etcd's history, so a client that changes large manifests quickly could fill etcd between two
+// runs of HistoryCompactor. This keeps the history short without any node knowing what the others
+// write.
 void Catalog::compact_by_chance(const KvTxn& txn) {
   uint64_t bytes = 0;
   for (const KvWrite& write : txn.writes) {
@@ -374,7 +379,7 @@ Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
                ? went_back(fmt::format("etcd's revision went back from {} to {}", floor, before))
                : raise_alarm(fmt::format("etcd does not hold cluster {}", text_of(stamp_.cluster)));
   }
-  // A read may merely be stale. A write will tell.
+  // A read may merely be stale, so check with a write whether etcd was rolled back.
   if (!rollback_check_)
     rollback_check_ =
         get({}, Consistency::kProven, [this](const auto&) { rollback_check_ = nullptr; });

@@ -15,11 +15,12 @@ namespace shardkeep {
 
 enum class ClusterId : uint64_t {};  // Drawn by the first node that finds etcd empty.
 
-// What a node knows of the catalog's past. Keep it with the data, and hand it to the next life.
+// What a node has seen of the catalog. Store it with the data, and pass it to the node's next run.
 struct CatalogStamp {
   ClusterId cluster{};  // Zero if the node has never seen one.
   Revision revision = 0;
-  // Outlives a restart, because a restored etcd's revision catches up and its contents do not.
+  // etcd was rolled back. This outlives a restart, because a restored etcd's revision catches up
+  // while its contents do not.
   bool went_back = false;
   bool operator==(const CatalogStamp&) const = default;
 };
@@ -46,7 +47,7 @@ class Catalog {
   };
   struct Page {
     std::vector<Item> items;
-    uint64_t count = 0;  // Of these and all after them.
+    uint64_t count = 0;  // The number of keys in this page and all later ones.
   };
   struct Scan {
     std::string prefix;
@@ -63,19 +64,20 @@ class Catalog {
   };
   struct Outcome {
     bool applied = false;
-    Item item;                // Linearizable, and no older than the change.
-    bool was_resent = false;  // Then it may have been applied all the same, and deleted since.
+    Item item;  // Linearizable, and no older than the change.
+    // If so, an earlier copy may have been applied, and its value deleted since.
+    bool was_resent = false;
   };
   using Edit = std::function<std::optional<Change>(const Item&)>;
 
   Catalog(Runtime runtime, std::vector<Kv*> members, std::string_view cluster_name,
           CatalogStamp known = {});
 
-  // Learns the cluster's id, or founds the cluster with these settings; tries until it has. With a
-  // known id it finishes at once. Until then everything else fails.
+  // Learns the cluster's id, or founds the cluster with these settings, and retries until it has.
+  // With a known id it finishes at once. Until then every other call fails.
   [[nodiscard]] Pending open(const wire::ClusterSettings& founding, std::function<void()> done);
 
-  // The more nodes share etcd, the less of it each takes for background work.
+  // The more nodes share etcd, the less background work each sends to it.
   void set_fleet_size(uint64_t nodes) { client_.set_fleet_size(nodes); }
   uint64_t fleet_size() const { return client_.fleet_size(); }
 
@@ -83,16 +85,16 @@ class Catalog {
 
   // Empty, or why this etcd is not trusted. From then on only kAnyCopy reads can succeed.
   const std::string& alarm() const { return alarm_; }
-  // Raises the alarm, for a caller that finds a committed change undone.
+  // Raises the alarm that etcd was rolled back, for a caller that finds a committed change undone.
   Error went_back(std::string what);
 
   [[nodiscard]] Pending get(std::vector<std::string> keys, Consistency consistency,
                             Callback<std::vector<Item>> done);
   [[nodiscard]] Pending scan(const Scan& scan, Consistency consistency, Callback<Page> done);
 
-  // Reads, edits and swaps, again and again while others get in between. Not applied if the edit
-  // returns nothing or `also_if` fails. After an error the change may still come to be applied.
-  // The first edit may be of a stale value; the last one never is.
+  // Reads, edits and swaps, and repeats that while other writers get in between. The change is not
+  // applied if the edit returns nothing or `also_if` fails. After an error it may still be applied
+  // later. The first edit may see a stale value, but the last one never does.
   [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done);
 
   // Finds out whether etcd takes writes, and changes nothing. The error is kFull if etcd is full.
@@ -116,7 +118,7 @@ class Catalog {
   KvClient client_;
   std::string root_;
   CatalogStamp stamp_;
-  uint64_t etcd_id_ = 0;  // Its own, which a restore under a new token changes.
+  uint64_t etcd_id_ = 0;  // etcd's own cluster id, which a restore under a new token changes.
   RecentValues recent_;
   std::string alarm_;
   Pending rollback_check_;

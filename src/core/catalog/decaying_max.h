@@ -1,5 +1,5 @@
-// The longest of recent durations. It halves every second, so a burst is believed at once, and
-// forgotten soon even by a node that has nothing more to ask.
+// The longest of recent durations. It rises at once and halves every second, so even a node that
+// makes no more calls soon forgets a slow period.
 #pragma once
 
 #include <algorithm>

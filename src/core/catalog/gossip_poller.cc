@@ -27,7 +27,7 @@ void GossipPoller::tick() {
   ticker_ = runtime_.clock.after(kGossipTick, [this] { tick(); });
   ++ticks_;
   ticks_since_heard_ = std::min(ticks_since_heard_ + 1, kTicksCutOff);
-  // A new source sends its whole list, so a large fleet changes sources less often.
+  // A new source sends its whole list, so a large cluster changes sources less often.
   if (sources_stale_ &&
       ticks_ % std::min<size_t>(1 + member_list_.by_name().size() / 256, 4) == 0) {
     choose_sources();
@@ -75,8 +75,9 @@ void GossipPoller::watch(Source& source) {
   if (!source.call || ++source.waiting_ticks >= kTicksToSuspect) ask(source);
 }
 
-// After a long partition each side holds the other to be down, and follows nobody there. The odds
-// are such that the whole fleet knocks about once on each member that is down.
+// After a long partition, each side has the other as down and polls none of its nodes. So nodes
+// probe members that are down, with such a probability that the whole cluster probes each about
+// once a period.
 void GossipPoller::probe_down_member() {
   down_probe_ = {};
   const uint64_t drawn = runtime_.random.below(std::max<size_t>(member_list_.by_name().size(), 1));

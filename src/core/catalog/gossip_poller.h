@@ -1,9 +1,9 @@
-// The asking half of gossip. A node follows a few sources: it always has a request waiting at each,
-// learns their news from the answers, and accuses one that falls silent.
+// The polling half of gossip. A node polls a few sources: it always has a request waiting at each,
+// learns their updates from the answers, and suspects one that falls silent.
 //
 // The sources are the node's successors on several rings, each a different shuffle of the members
-// that are up. So every member has about as many pollers, and news crosses the fleet in a number
-// of hops that grows with the logarithm of its size.
+// that are up. So every member has about as many pollers, and an update crosses the cluster in a
+// number of hops that grows with the logarithm of its size.
 #pragma once
 
 #include <map>
@@ -19,7 +19,7 @@ class GossipPoller {
    public:
     virtual ~Node() = default;
     virtual const wire::Member& self() const = 0;
-    virtual wire::Gossip greeting() const = 0;  // All but what depends on the source.
+    virtual wire::Gossip greeting() const = 0;  // The fields that are the same for all sources.
     virtual void hear(const wire::Rumour& rumour) = 0;
     virtual void hear(const wire::ClusterSettings& settings, int64_t revision) = 0;
   };
@@ -31,7 +31,8 @@ class GossipPoller {
   void heard_from(const wire::Member& member);
 
  private:
-  // Silence is counted in ticks, not read from the clock, so a pause of this node accuses nobody.
+  // Silence is counted in ticks rather than read from the clock, so that a pause of this node does
+  // not make it suspect others.
   struct Source {
     NodeId node{};
     wire::GossipCursor cursor;

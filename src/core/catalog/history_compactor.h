@@ -1,4 +1,5 @@
-// Keeps etcd's history short. Nothing here reads old revisions, and etcd forgets none unless told.
+// Keeps etcd's history short. Nothing here reads old revisions, and etcd keeps them all unless it
+// is told to compact.
 #pragma once
 
 #include "core/catalog/catalog.h"
@@ -6,7 +7,7 @@
 
 namespace shardkeep {
 
-// Every node has one. Those of the first few members that are up do the work.
+// Every node has one, but only those of the first few members that are up do the work.
 class HistoryCompactor {
  public:
   HistoryCompactor(Runtime runtime, Catalog& catalog, const Membership& membership);
@@ -19,7 +20,7 @@ class HistoryCompactor {
   Runtime runtime_;
   Catalog& catalog_;
   const Membership& membership_;
-  Revision seen_ = 0;  // A period ago.
+  Revision seen_ = 0;  // etcd's revision one period ago.
   Revision compacted_ = 0;
   Pending timer_;
   Pending reading_;

@@ -65,7 +65,8 @@ struct KvReply {
   Revision revision = 0;      // Of the copy that answered, after the writes.
   bool succeeded = false;     // All conditions held.
   std::vector<KvPage> pages;  // One for each read.
-  bool was_resent = false;    // By KvClient, so another copy may have fared otherwise.
+  // Set by KvClient. Another copy of the transaction may have had a different outcome.
+  bool was_resent = false;
 };
 
 // Every error leaves the outcome open. It is kFull if etcd has reached its quota, and otherwise

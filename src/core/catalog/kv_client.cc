@@ -19,7 +19,8 @@ Error no_answer(const std::string& last_error) {
 
 }  // namespace
 
-// A serializable read: any member will do, so silence soon brings in more of them.
+// A serializable read. Any member can answer it, so it is hedged with more members after a short
+// silence.
 class KvClient::LocalRead : public Operation {
  public:
   LocalRead(KvClient& client, KvTxn txn, size_t first, Callback<KvReply> done)
@@ -76,9 +77,9 @@ class KvClient::LocalRead : public Operation {
   Pending deadline_;
 };
 
-// A transaction that needs the leader. Hedging these blindly would bury an etcd that is merely
-// busy, so while one waits, cheap local reads scout for a reason to send it again: the member is
-// silent, or there is a new leader, and what went to the old one is lost.
+// A transaction that needs the leader. Hedging these blindly would overload an etcd that is merely
+// busy. So while one waits, cheap local reads probe for a reason to send it again: the member is
+// silent, or there is a new leader and what went to the old one is lost.
 class KvClient::LeaderCall : public Operation {
  public:
   LeaderCall(KvClient& client, KvTxn txn, Urgency urgency, Callback<KvReply> done)
@@ -98,7 +99,8 @@ class KvClient::LeaderCall : public Operation {
     has_turn_ = true;
     ++client_.in_flight_;
     if (in_background()) ++client_.background_in_flight_;
-    set_deadline();  // Or etcd would do work for calls that have no time left to hear of it.
+    // The deadline restarts, or etcd would work on calls that are about to time out.
+    set_deadline();
     send(client_.preferred_);
     scout_after(kFirstEtcdProbe + kReadTimesPerEtcdProbe * client_.read_time() / 4 +
                 client_.slowest_leader_call_.at(clock().now()));
@@ -135,7 +137,8 @@ class KvClient::LeaderCall : public Operation {
     move_on_after(resend_period());
   }
 
-  // A member that is cut off from the rest still answers scouts.
+  // A member that is cut off from the rest still answers probes, so calls are also resent on a
+  // timer.
   Duration resend_period() {
     return kEtcdResendPeriod + 4 * client_.read_time() +
            2 * client_.slowest_leader_call_.at(clock().now());
@@ -166,7 +169,8 @@ class KvClient::LeaderCall : public Operation {
       ++moves_;
       send(quickest);
     } else if (answered && quickest == member_ && is_committing(answered->revision)) {
-      // The call merely stands in a queue, which a copy of it or more scouts would make longer.
+      // etcd is committing, so the call is only queued. Another copy or more probes would lengthen
+      // the queue.
       progress_seen_ = true;
       move_on_after(resend_period() + rest_);
       rest_ = 2 * std::max(rest_, clock().now() - sent_at_);
@@ -210,10 +214,10 @@ class KvClient::LeaderCall : public Operation {
   Callback<KvReply> done_;
   bool has_turn_ = false;
   int copies_ = 0;
-  size_t member_ = 0;  // That got the latest copy.
+  size_t member_ = 0;  // The member that got the latest copy.
   uint64_t sent_in_term_ = 0;
   Time sent_at_;
-  std::optional<Revision> revision_;  // Of that member, as the last scout saw it.
+  std::optional<Revision> revision_;  // That member's revision at the last probe.
   bool progress_seen_ = false;
   Duration rest_ = kEtcdProbePeriod;
   int moves_ = 0;
@@ -228,7 +232,7 @@ class KvClient::LeaderCall : public Operation {
 KvClient::KvClient(Runtime runtime, std::vector<Kv*> members)
     : runtime_(runtime), members_(std::move(members)) {
   check(!members_.empty(), "etcd has a member");
-  // Each node has an order of its own, so the load of a dead member spreads over all the others.
+  // Each node shuffles the members, so that the load of a dead one spreads over all the others.
   std::ranges::shuffle(members_, runtime_.random.engine());
 }
 

@@ -1,4 +1,4 @@
-// All of etcd's members as one store that answers, or fails, by a deadline.
+// Presents all of etcd's members as one store that answers, or fails, by a deadline.
 #pragma once
 
 #include <functional>
@@ -10,20 +10,21 @@
 
 namespace shardkeep {
 
-// Background calls wait behind the others, and get only a few of the turns.
+// Background calls queue behind the others, and only a few may be in flight.
 enum class Urgency : uint8_t { kForeground, kBackground };
 
-// A transaction may be sent to several members, and several copies may be carried out; the reply is
-// that of any one. It outlives its operations.
+// A transaction may be sent to several members, and several copies may be carried out. The reply is
+// that of any one. The client must outlive its operations.
 //
-// Calls that need the leader take turns, and may wait one deadline for theirs. No node knows what
-// the others are asking, so each goes by how slow etcd has just been (journal/etcd-client.md).
+// Only a limited number of calls that need the leader are in flight, and the others may queue for
+// one deadline. No node knows what the others are sending, so each sets its limit by how slow etcd
+// has just been (journal/etcd-client.md).
 class KvClient {
  public:
   KvClient(Runtime runtime, std::vector<Kv*> members);
 
-  // Errors are as in Kv. kFull ends the call at once: all members would say the same, and writes
-  // that kept trying would take the turns that reads need.
+  // Errors are as in Kv. kFull ends the call at once, because all members would say the same, and
+  // writes that kept trying would keep reads waiting.
   [[nodiscard]] Pending txn(KvTxn txn, Urgency urgency, Callback<KvReply> done);
 
   void set_fleet_size(uint64_t nodes) { fleet_size_ = nodes; }
@@ -45,7 +46,7 @@ class KvClient {
 
   Runtime runtime_;
   std::vector<Kv*> members_;
-  size_t preferred_ = 0;  // Won the latest race, so it is alive and its connection is warm.
+  size_t preferred_ = 0;  // It answered first last time, so it is alive and its connection is open.
   uint64_t term_ = 0;
   Duration usual_read_time_ = 25ms;
   DecayingMax slowest_read_;

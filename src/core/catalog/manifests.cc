@@ -18,8 +18,9 @@ constexpr uint64_t kTombstoneBuckets = 65536;
 
 std::string key_of(std::string_view name) { return std::string(kPrefix).append(name); }
 
-// A deletion touches the tombstone of its name, so a late creation can tell that it is late. Names
-// share tombstones, which bounds the keys, and now and then turns an innocent creation away.
+// A deletion writes the tombstone of its name, so that a delayed creation can tell that it is late.
+// Names share tombstones, which bounds the number of keys, but occasionally makes an unrelated
+// creation retry.
 std::string tombstone_of(std::string_view name) {
   return fmt::format("graves/{:04x}", hash_of(name) % kTombstoneBuckets);
 }

@@ -28,8 +28,8 @@ class Manifests {
  public:
   enum class EditAction : uint8_t { kLeave, kSwap, kDelete };
 
-  // Runs once for each try, the last time on the latest manifest. It may meet its own change, made
-  // by another node or by an earlier call: then it should leave the manifest alone.
+  // Runs once for each attempt, the last time on the latest manifest. It may find its own change
+  // already made, by another node or by an earlier call, and should then return kLeave.
   using Edit = std::function<EditAction(wire::Manifest&)>;
 
   Manifests(Runtime runtime, Transport& transport, Catalog& catalog, const Membership& membership);
@@ -40,8 +40,9 @@ class Manifests {
   [[nodiscard]] Pending get_many(const std::vector<std::string>& names, Consistency consistency,
                                  Callback<std::vector<ManifestRead>> done);
 
-  // Like a proven get_many, of half as many. `seen` has for each name the latest change that the
-  // caller knows of. If etcd has none as late, it went back, whatever its revision says by now.
+  // Like a proven get_many, for half as many names. `seen` has for each name the latest change that
+  // the caller knows of. If etcd has none as late, it was rolled back, whatever its revision is by
+  // now.
   [[nodiscard]] Pending prove(const std::vector<std::string>& names, std::vector<Revision> seen,
                               Callback<std::vector<ManifestRead>> done);
 
@@ -52,7 +53,7 @@ class Manifests {
   [[nodiscard]] Pending create(wire::Manifest manifest, Revision prepared_at,
                                Callback<ManifestOutcome> done);
 
-  // Whether a session of this name may have been deleted after `revision`. False is certain.
+  // Whether a session of this name may have been deleted after `revision`. Only false is certain.
   [[nodiscard]] Pending deleted_since(std::string_view name, Revision revision,
                                       Callback<bool> done);
 

@@ -11,7 +11,8 @@ namespace {
 
 bool fits(const std::string& label) { return !label.empty() && label.size() <= kMaxNameBytes; }
 
-// Two lives of a node that could not register may use the same epoch.
+// Two runs of a node that could not register may use the same epoch, so further fields break the
+// tie.
 auto rank_of(const wire::Rumour& r) {
   return std::tuple(r.registered_at(), r.epoch(), r.accused(), r.member().incarnation(),
                     std::string_view(r.member().address()));
@@ -40,7 +41,7 @@ bool is_well_formed(const wire::Member& member) {
 bool supersedes(const wire::Rumour& a, const wire::Rumour& b) { return rank_of(a) > rank_of(b); }
 
 bool MemberList::merge(const wire::Rumour& rumour) {
-  // Most rumours are old news, and this is the quick way to find that out.
+  // Most records are known already, so check for that first.
   const KnownMember* known = find(NodeId{rumour.member().node()});
   if (known && !supersedes(rumour, known->rumour)) return false;
 

@@ -1,4 +1,5 @@
-// One node's copy of the member list. Copies that have heard the same rumours, in any order, agree.
+// One node's copy of the member list. Copies that have merged the same records agree, whatever the
+// order.
 #pragma once
 
 #include <functional>
@@ -15,7 +16,7 @@ namespace shardkeep {
 struct KnownMember {
   wire::Rumour rumour;
   bool up = true;         // A hint. Confirm it with a probe before acting on it.
-  bool replaced = false;  // It is forgotten, or a later one has its address, id or name.
+  bool replaced = false;  // It is forgotten, or a later member has its address, id or name.
   uint64_t sequence = 0;  // When this copy last changed it.
 
   const wire::Member& member() const { return rumour.member(); }
@@ -31,12 +32,13 @@ class MemberList {
   MemberList(Clock& clock, std::function<void(const KnownMember&)> on_change)
       : clock_(clock), on_change_(std::move(on_change)) {}
 
-  bool merge(const wire::Rumour& rumour);  // Whether it was news.
+  bool merge(const wire::Rumour& rumour);  // Returns whether the record was new.
 
   // Pointers stay valid, but a name may pass to another node.
   const KnownMember* find(NodeId node) const;  // Null if unknown or replaced.
   const KnownMember* find_name(const std::string& name) const;
-  const std::map<std::string, KnownMember>& by_name() const { return peers_; }  // The replaced too.
+  // Includes replaced members.
+  const std::map<std::string, KnownMember>& by_name() const { return peers_; }
 
   uint64_t sequence() const { return sequence_; }
   uint64_t digest() const { return digest_; }                    // Equal in copies that agree.

@@ -49,7 +49,7 @@ class Membership::Impl : public GossipPoller::Node {
     if (!about_us) {
       if (member_list_.merge(rumour)) spread_news();
     } else if (supersedes(rumour, own_)) {
-      // An accusation, or what an earlier life of this node said.
+      // This is a suspicion, or a record from an earlier run of this node. Refute it.
       if (rumour.accused()) runtime_.counters.add("membership.refuted");
       speak_up(rumour.registered_at(), rumour.epoch() + 1);
     }
@@ -224,7 +224,7 @@ Pending Membership::forget(const wire::Member& member, Callback<Ok> done) {
   auto mark = [node = member.node()](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     wire::Member registered;
     if (!item.value || !registered.ParseFromString(*item.value) || registered.node() != node) {
-      return std::nullopt;  // A new node has taken the name, which comes to the same.
+      return std::nullopt;  // A new node has taken the name, which has the same effect.
     }
     registered.set_forgotten(true);
     return Catalog::Change{registered.SerializeAsString()};

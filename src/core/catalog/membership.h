@@ -1,8 +1,8 @@
 // Who is in the cluster, who seems to be up, and the cluster's settings.
 //
-// etcd keeps the register of members and the settings, but nodes learn them, and each other's
-// health, from one another. So an outage of etcd changes no hint, and etcd's load does not grow
-// with the square of the fleet. journal/membership.md has the reasons and the figures.
+// etcd keeps the member records and the settings, but nodes learn them, and each other's health, by
+// gossip. So an outage of etcd changes no hint, and etcd's load does not grow with the square of
+// the cluster's size. journal/membership.md has the reasons and the figures.
 #pragma once
 
 #include <functional>
@@ -19,11 +19,12 @@ class Membership {
   Membership(Runtime runtime, Transport& transport, Catalog& catalog);
   ~Membership();
 
-  // Call it once, after the catalog is open and the incarnation is settled. Registers this node,
-  // trying for as long as it takes; a node that was a member before rejoins without a quorum.
+  // Registers this node, and retries for as long as it takes. A node that was a member before
+  // rejoins without a quorum. Call this once, after the catalog is open and the incarnation is
+  // settled.
   void join(const wire::Member& self);
 
-  // Whether the list has caught up with the register as it was when this node joined.
+  // Whether the list has caught up with the member records as they were when this node joined.
   bool ready() const;
   // Whether this node is the first of its name, so that no older manifest can depend on it.
   bool is_newcomer() const;
@@ -45,8 +46,8 @@ class Membership {
   [[nodiscard]] Pending change_settings(std::function<void(wire::ClusterSettings&)> edit,
                                         Callback<Ok> done);
 
-  // Takes a member off every list. Its name stays in the register, marked, so that old rumours
-  // cannot bring it back. If it is alive after all, it speaks up and is a member again.
+  // Takes a member off every list. Its record stays in etcd, marked as forgotten, so that old
+  // gossip cannot bring it back. If it is alive after all, it refutes that and is a member again.
   [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done);
 
   void handle(const wire::Gossip& gossip, Responder respond);

@@ -1,5 +1,6 @@
-// What a node has lately read from etcd or written there. A session's changes come in runs, so this
-// is a good guess for the next swap to start from, and the swap's compare finds out if it is wrong.
+// The values that a node has recently read from etcd or written there. A session's changes come in
+// bursts, so these are good guesses for the next swap to start from. The swap's comparison detects
+// a wrong guess.
 #pragma once
 
 #include <algorithm>

@@ -56,11 +56,12 @@ void Registrar::register_self() {
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
     if (outcome) {
       signed_in_ = true;
-      // Our member list then sees that node replaced, so that our stewards do not wait for it.
+      // The member list then has that node as replaced, so that this node's stewards do not wait
+      // for it.
       if (predecessor_ && predecessor_->member().node() != self_.node()) {
         listener_.member(*predecessor_);
       }
-      // Someone of the same name may have signed in over us already.
+      // Another node of the same name may already have overwritten this registration.
       const bool ours = outcome->item.value == self_.SerializeAsString();
       listener_.registered(outcome->item.changed_at - (ours ? 0 : 1));
       return expected_ ? read_settings(Consistency::kLinearizable)
@@ -73,7 +74,7 @@ void Registrar::register_self() {
   registering_ = catalog_.update(member_key(self_.name()), edit, Urgency::kForeground, on_outcome);
 }
 
-// The one read whose cost to etcd grows with the fleet.
+// This is the only read whose cost to etcd grows with the cluster.
 void Registrar::count(Consistency consistency) {
   const Catalog::Scan scan{.prefix = kPrefix, .limit = 1, .keys_only = true};
   reading_ = catalog_.scan(scan, consistency, [this, consistency](const auto& page) {
@@ -112,8 +113,8 @@ void Registrar::read_page(Consistency consistency) {
       rumour.set_registered_at(item.changed_at);
       if (rumour.mutable_member()->ParseFromString(*item.value)) listener_.member(rumour);
     }
-    // The larger the fleet, the longer each node waits: together they read at most 500 pages a
-    // second while they start, and 40 once they have caught up.
+    // The pause grows with the cluster, so that all nodes together read at most 500 pages a second
+    // while they start, and 40 once they have caught up.
     const auto count = static_cast<int64_t>(members());
     read_again_after(caught_up() ? 5s + 25ms * count : 250ms + 2ms * count);
   });

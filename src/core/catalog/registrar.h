@@ -1,5 +1,5 @@
-// A node's dealings with etcd's register of members: it signs in once, and reads a page now and
-// then. Pages give a new node its first sources, and in time mend whatever gossip has missed.
+// Registers a node in etcd once, and then reads a page of the member records now and then. Pages
+// give a new node its first gossip sources, and eventually supply whatever gossip has missed.
 #pragma once
 
 #include "core/catalog/catalog.h"
@@ -9,7 +9,7 @@ namespace shardkeep {
 
 std::string member_key(const std::string& name);
 
-// All of the register, read linearizably. It is large, so this is for rare occasions.
+// All member records, read linearizably. They are many, so read them rarely.
 struct Register {
   std::vector<wire::Member> members;
   Revision as_of = 0;
@@ -27,9 +27,9 @@ class Registrar {
   Registrar(Runtime runtime, Catalog& catalog, const MemberList& member_list,
             const wire::Member& self, Listener listener);
 
-  // Whether the member list is as long as the register was just after signing in.
+  // Whether the member list has as many members as etcd had just after this node registered.
   bool caught_up() const { return expected_ && member_list_.by_name().size() >= *expected_; }
-  // Whether it has signed in, and no node had its name before.
+  // Whether it has registered, and no node had its name before.
   bool is_newcomer() const { return signed_in_ && !predecessor_; }
 
  private:
@@ -48,7 +48,7 @@ class Registrar {
   Listener listener_;
   std::optional<uint64_t> expected_;
   bool signed_in_ = false;
-  std::optional<wire::Rumour> predecessor_;  // What the register had under our name.
+  std::optional<wire::Rumour> predecessor_;  // The record that etcd had under this node's name.
   uint64_t next_page_;
   int retries_ = 0;
   Pending registering_;

@@ -1,3 +1,5 @@
+// Makes an immutable, shared copy of a manifest. This has a file of its own, so that the fleet
+// simulator can link a version that keeps one copy for its thousands of nodes.
 #pragma once
 
 #include <memory>
@@ -7,8 +9,7 @@
 
 namespace shardkeep {
 
-// A manifest as it was written at that revision, which nobody will change. It has a file of its own
-// so that a program with thousands of nodes in it can link a version that keeps each only once.
+// `changed_at` is the revision at which the manifest was written.
 std::shared_ptr<const wire::Manifest> share(const wire::Manifest& manifest, Revision changed_at);
 
 }  // namespace shardkeep

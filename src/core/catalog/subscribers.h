@@ -1,3 +1,4 @@
+// A list of callbacks for an event that recurs.
 #pragma once
 
 #include <functional>
@@ -8,7 +9,7 @@
 
 namespace shardkeep {
 
-// Callbacks that run many times, in the order of subscribing. They may subscribe and unsubscribe.
+// Callbacks run in the order in which they subscribed. They may subscribe and unsubscribe.
 template <typename... Args>
 class Subscribers {
  public:

@@ -1,5 +1,5 @@
-// Notices an etcd that answers reads and refuses writes, as a full one does, and notices when it is
-// well again. It tries a write of its own now and then, because an idle cluster makes no others.
+// Detects an etcd that answers reads but refuses writes, as a full one does, and detects when it
+// has recovered. It tries a write of its own now and then, because an idle cluster makes no others.
 #pragma once
 
 #include <string>

@@ -170,7 +170,7 @@ void Gateway::prepare(Job& job) {
     place(job, std::move(manifest), read->as_of);
   };
   // An extent that cannot be reserved keeps its slots until the session rolls. So after one such
-  // failure, etcd has to show that it takes writes before more slots are given out.
+  // failure, etcd must show that it takes writes before more slots are allocated.
   const bool in_doubt = reservation_failed_ && job.request.prepare().position() > 0;
   const Consistency consistency = in_doubt ? Consistency::kProven : Consistency::kLinearizable;
   job.step = manifests_.get(job.request.prepare().session(), consistency, on_read);
@@ -207,8 +207,9 @@ void Gateway::reserve(Job& job, const wire::Extent& successor) {
                                Urgency::kForeground, on_outcome);
 }
 
-// A quota counts sessions by their slots, and nodes free those that wait too long to be published.
-// An earlier copy of the request may have got through, so the outcome stays open.
+// Checks first that the nodes still have the slots, because a quota counts sessions by their slots,
+// and nodes free those that stay unpublished too long. An earlier copy of the request may have
+// succeeded, so a failure leaves the outcome open.
 void Gateway::create_if_counted(Job& job) {
   const wire::Extent& extent = open_extent(job.request.create().manifest());
   job.step = check_slots(runtime_, transport_, membership_, extent, [this, &job](bool held) {
@@ -227,7 +228,7 @@ void Gateway::create(Job& job) {
     conflict.set_was_resent(outcome->was_resent);
     if (!outcome->now.manifest) return answer(job, conflict);
     // Another session has the name. Unless one was deleted meanwhile, no copy of this request has
-    // got through. Nor will one, since deleting that session turns later copies away.
+    // succeeded. None will, because deleting that session makes later copies fail.
     job.step =
         manifests_.deleted_since(create.manifest().name(), create.prepared_at(),
                                  [this, &job, conflict](const Result<bool>& deleted) {

@@ -1,3 +1,4 @@
+// Creates a session's next extent: chooses its nodes, and has them agree to their slots.
 #pragma once
 
 #include "core/gateway/node_search.h"

@@ -38,7 +38,7 @@ void NodeSearch::step_after(Duration delay) {
   timer_ = ctx_.runtime.clock.after(delay, [this] { step(); });
 }
 
-// Plans afresh from all that is known by now, and asks whomever the plan needs.
+// Plans again from all answers so far, and probes the nodes that the plan needs.
 void NodeSearch::step() {
   std::vector<Fitness> rack_fitness(racks().size());
   for (size_t rack = 0; rack < rack_fitness.size(); ++rack) rack_fitness[rack] = fitness_of(rack);
@@ -75,7 +75,7 @@ void NodeSearch::fall_back_to_full_nodes() {
   step();
 }
 
-// As far as is known without this search's probes.
+// The node's fitness as known without this search's probes.
 Fitness NodeSearch::fitness_of(const Rack& rack, NodeId node) const {
   const KnownMember* peer = ctx_.membership.find(node);
   if (!peer || constraints_.full.contains(node) || constraints_.failed.contains(node))
@@ -89,7 +89,7 @@ Fitness NodeSearch::fitness_of(const Rack& rack, NodeId node) const {
 
 Fitness NodeSearch::fitness_of(size_t rack) const {
   const RackProbes& probes = probes_[rack];
-  // One late node may be paused. With a second sign, the whole rack has probably gone.
+  // One late node may only be paused. With a second sign, the whole rack has probably failed.
   const auto late = std::ranges::count_if(probes.nodes, [&](auto& p) { return is_late(p.second); });
   const bool seems_gone = late + (probes.suspect ? 1 : 0) >= 2;
 
@@ -107,8 +107,8 @@ Fitness NodeSearch::fitness_of(size_t rack) const {
   });
 }
 
-// A node is late only beside the others. When all are slow, this node or the whole cluster is busy,
-// and a search that went on to ask every rack would make it busier.
+// The timeout is relative to how fast the other nodes answered. When all are slow, this node or the
+// whole cluster is busy, and probing every rack would add to the load.
 Duration NodeSearch::probe_timeout() const {
   const Duration usual = half_answered_at_.value_or(now()) - began_;
   return std::clamp(3 * usual, constraints_.probe_timeout, kMaxProbeTimeout);
@@ -118,7 +118,7 @@ bool NodeSearch::is_late(const Probe& probe) const {
   return probe.state == Probe::State::kWaiting && now() - probe.asked >= probe_timeout();
 }
 
-// Keeps two probes going until one has found room.
+// Keeps two probes in flight until one has found free memory.
 void NodeSearch::probe_rack(size_t rack) {
   auto& probes = probes_[rack].nodes;
   int hopeful = 0;
@@ -157,7 +157,7 @@ void NodeSearch::probe(size_t rack, NodeId node) {
 void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
                           const wire::Reply& reply) {
   if (2 * ++answered_ >= first_wave_ && !half_answered_at_) half_answered_at_ = now();
-  if (reply.status() == wire::Reply::FULL) {  // It would not agree, not even just to vote.
+  if (reply.status() == wire::Reply::FULL) {  // It is at a quota, and would not agree even to vote.
     probe.state = Probe::State::kFailed;
     constraints_.full.insert(node);
     why_full_ = reply.detail();

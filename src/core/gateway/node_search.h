@@ -1,6 +1,6 @@
-// Finds a live node with room for each slot of a session's next extent, by pinging two nodes in
-// each of the racks that it wants and in a few more. It does not wait for the member list to notice
-// a failure: a rack that is late gives way to one that has answered.
+// Finds a live node with free memory for each slot of a session's next extent. It pings two nodes
+// in each of the racks that it wants, and in a few more. It does not wait for the member list to
+// notice a failure: a rack that is late is replaced by one that has answered.
 #pragma once
 
 #include <map>
@@ -13,7 +13,7 @@
 
 namespace shardkeep {
 
-// What placing an extent needs of the node that does it.
+// What placement needs from the node on which it runs.
 struct PlacementContext {
   Runtime runtime;
   Transport& transport;
@@ -37,10 +37,10 @@ class NodeSearch : public Operation {
     wire::Code code;
     std::vector<NodeId> nodes;  // By slot. Empty if there is no place: then see `refusal`.
     wire::Reply refusal;
-    Duration probe_timeout{};  // That it came to have.
+    Duration probe_timeout{};  // The timeout that the search ended with.
   };
 
-  // The placer and the manifest outlive it.
+  // The context and the manifest must outlive the search.
   NodeSearch(const PlacementContext& ctx, const wire::Manifest& manifest, Constraints constraints,
              std::function<void(Outcome)> done);
 
@@ -82,12 +82,12 @@ class NodeSearch : public Operation {
   uint64_t salt_;
   const Time began_;
   int probed_ = 0;
-  int first_wave_ = 0;  // Probes.
+  int first_wave_ = 0;  // The number of probes sent at the start.
   int answered_ = 0;
   std::optional<Time> half_answered_at_;  // Of the first wave.
-  bool last_resort_ = false;              // Hints and wishes no longer put a node out.
+  bool last_resort_ = false;              // Hints and `avoid` no longer exclude a node.
   bool needs_room_ = true;
-  std::string why_full_;  // In the words of a node that is at the slot limit.
+  std::string why_full_;  // The message from a node that is at its slot limit.
   std::vector<RackProbes> probes_;
   Pending timer_;
 };

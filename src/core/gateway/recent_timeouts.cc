@@ -10,7 +10,7 @@ void RecentTimeouts::note(NodeId node, const Address& address, Time since) {
   const auto forget = [this, node](auto&&...) { recent_timeouts_.erase(NodeId{node}); };
   wire::Request ping;
   ping.mutable_ping();
-  // A refusal ends the silence too: it costs the next placement no time.
+  // A refused connection ends the entry too, because it does not delay the next placement.
   entry->second.ping = transport_.call(address, ping, {}, forget);
   entry->second.expiry = runtime_.clock.after(kRememberTimeoutFor, forget);
 }

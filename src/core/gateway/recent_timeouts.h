@@ -1,5 +1,5 @@
-// Nodes that lately left a probe unanswered, so that the next placement need not wait to find out.
-// It bridges the seconds before the member list shows them as down.
+// Nodes that recently left a probe unanswered, so that the next placement need not wait for them
+// too. This covers the seconds before the member list shows them as down.
 #pragma once
 
 #include <map>

@@ -1,3 +1,4 @@
+// Checks that a prepared extent still exists before a session is created on it.
 #pragma once
 
 #include "core/catalog/membership.h"
@@ -5,7 +6,7 @@
 
 namespace shardkeep {
 
-// Whether a majority of a prepared extent's nodes say, soon, that they still have their slots.
+// Ends with whether a majority of the extent's nodes confirm their slots in time.
 [[nodiscard]] Pending check_slots(Runtime runtime, Transport& transport,
                                   const Membership& membership, const wire::Extent& extent,
                                   std::function<void(bool)> done);

@@ -13,8 +13,7 @@ bool has_been_used(const HoldingView& holding) {
   return holding.state.has_vote() || holding.record_from({});
 }
 
-// Without a search through the manifest for each of a long session's holdings, if it is still
-// there.
+// Tries the extent's position first, to avoid a linear search for each holding of a long session.
 const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id, uint64_t position) {
   const auto at =
       std::ranges::lower_bound(manifest.extents(), position, {}, &wire::Extent::position);
@@ -52,7 +51,7 @@ void GarbageCollector::suspect(const std::string& session) {
   run_soon();
 }
 
-// Not at once: one change reaches hundreds of nodes at the same instant.
+// The round is delayed, because one change reaches hundreds of nodes at the same instant.
 void GarbageCollector::run_soon() {
   if (std::exchange(idle_, false)) run_after(usual_pause());
 }
@@ -76,7 +75,7 @@ void GarbageCollector::run_round() {
   idle_ = sessions.empty();
   if (idle_) return run_after(kGcIdlePause);
 
-  // Drawn at random, so that none waits for ever behind others.
+  // Start at a random session, so that none is starved.
   const size_t count = std::min(sessions.size(), kSessionsPerProof);
   const auto first = static_cast<std::ptrdiff_t>(runtime_.random.below(sessions.size()));
   std::rotate(sessions.begin(), sessions.begin() + first, sessions.end());
@@ -84,8 +83,8 @@ void GarbageCollector::run_round() {
   prove(sessions);
 }
 
-// For garbage that no change of a manifest announces. Going through all sessions at once would hold
-// up the node's reads for milliseconds.
+// Examines the next few sessions, to find garbage that no manifest change announces. Examining all
+// at once would delay the node's reads by milliseconds.
 void GarbageCollector::sweep() {
   const auto& sessions = store_.sessions();
   auto next = sessions.upper_bound(swept_up_to_);
@@ -134,8 +133,8 @@ void GarbageCollector::collect(const std::string& session,
   }
 }
 
-// A holding loses its records from the last to the first, and goes together with the last of them.
-// If it is adopted meanwhile, its steward finds the rest missing and sends them again.
+// Frees a holding's records from the last to the first, and then the holding itself. If it is
+// adopted meanwhile, its steward finds those records missing and sends them again.
 void GarbageCollector::free_some() {
   for (size_t left = kRecordsFreedPerStep; left > 0 && !proven_.empty();) {
     const HoldingSnapshot snapshot = proven_.front();
@@ -182,16 +181,18 @@ std::vector<GarbageCollector::HoldingSnapshot> GarbageCollector::snapshots_of(
 
 bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const ManifestRead& read) const {
   const wire::StoredHolding& state = store_.find(snapshot.key)->state;
-  // Deleted, unless this is a first extent whose session is yet to be created.
+  // The session was deleted, unless this is a first extent whose session is yet to be created.
   if (!read.manifest) return state.position() > 0 || snapshot.used || snapshot.overdue;
-  // Deleted, or it lost the name. Once the winner is deleted, a late Create is refused.
+  // The session was deleted, or lost the race for its name. A late Create is refused even after the
+  // winner has been deleted.
   if (read.manifest->id() != state.session_id()) return true;
   if (const wire::Extent* extent =
           find_extent(*read.manifest, snapshot.key.extent, state.position())) {
     return !names(*extent, snapshot.key.slot, self_);
   }
-  // Dropped, or it lost its position. While that is free the extent may yet be published, however
-  // late, and without its slots nobody could tell where the log ends.
+  // The extent was dropped, or another took its position. While the position is free, the extent
+  // may still be published, however late, and without its slots the end of the log would be
+  // unknown.
   return state.position() <= open_extent(*read.manifest).position();
 }
 

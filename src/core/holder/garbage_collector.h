@@ -1,5 +1,6 @@
-// Frees whole holdings that no manifest can name any more (R13). The cache only raises suspicions:
-// nothing goes without a proof, read from the catalog by a transaction that writes.
+// Frees whole holdings that no manifest can name any more (R13). The manifest cache only suggests
+// candidates. Nothing is freed without a proof, which is read from the catalog in a transaction
+// that writes.
 #pragma once
 
 #include <deque>
@@ -20,7 +21,7 @@ class GarbageCollector {
   void suspect(const std::string& session);
 
  private:
-  // A holding as it was before a proof was asked for. The proof is about this, and nothing later.
+  // A holding as it was before a proof was requested. The proof covers only this state.
   struct HoldingSnapshot {
     HoldingKey key;
     uint64_t generation = 0;
@@ -49,7 +50,7 @@ class GarbageCollector {
   Manifests& manifests_;
   const Membership& membership_;
   std::set<std::string> suspects_;      // All were held when they were added.
-  std::set<std::string> candidates_;    // These seemed to have garbage, or are to be looked at.
+  std::set<std::string> candidates_;    // These seemed to have garbage, or are due for a check.
   std::deque<HoldingSnapshot> proven_;  // Garbage that is yet to be freed.
   std::string swept_up_to_;
   bool idle_ = true;

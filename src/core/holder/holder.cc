@@ -89,7 +89,7 @@ std::optional<Answer> Holder::answer(const wire::Request& request, const Bytes& 
   }
 }
 
-// A node with no room for data agrees too, and says so: its vote may be what a roll needs.
+// A full node agrees too, and reports its free memory, because a roll may need its vote.
 Answer Holder::agree(const wire::Agree& request) {
   if (!is_sound(request)) {
     return plain(Reply::INVALID, "an agreement needs an extent, a slot and a session");

@@ -1,5 +1,5 @@
 // A node's side of wire/slot.proto: it votes, and stores and serves fragments. Every request is
-// answered at once, and any field of one may hold anything.
+// answered at once, and all its fields are validated.
 #pragma once
 
 #include <optional>
@@ -40,7 +40,7 @@ class Holder {
   Answer list(const wire::List& request);
   Answer release(const wire::Release& request);
 
-  // The answer for a slot that is not here, or in which this incarnation has no say (R3).
+  // The refusal for a slot that is not here, or in which this incarnation has no vote (R3).
   std::optional<Answer> reject_unless_voter(const wire::SlotRef& slot);
   const wire::Vote& vote_of(const wire::SlotRef& slot) const;
   Answer with_vote(wire::Reply::Status status, const wire::SlotRef& slot) const;

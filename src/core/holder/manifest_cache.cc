@@ -41,7 +41,8 @@ Pending ManifestCache::on_change(std::function<void(const std::string&)> changed
 
 void ManifestCache::learn(const std::string& session, const ManifestRead& read) {
   if (!store_.sessions().contains(session)) return;
-  // Only a restored etcd says this. A steward that believed it would roll an extent a second time.
+  // A manifest that is older than a known change means that etcd was restored. A steward that used
+  // it would roll an extent a second time.
   const Revision latest = latest_change(session);
   if (read.manifest && read.changed_at < latest && latest <= read.as_of) {
     std::ignore = manifests_.lost_change(latest);
@@ -91,8 +92,8 @@ size_t ManifestCache::index_bytes() const {
   return bytes;
 }
 
-// A node that has just started knows no manifest, and its stewards are blind until it does. So
-// unknown sessions come first, and from any copy, which needs no quorum.
+// Unknown sessions are read first, and from any copy, which needs no quorum. A node that has just
+// started knows no manifest, and cannot act as a steward until it does.
 void ManifestCache::sweep() {
   if (auto unknown = unknown_sessions(); !unknown.empty()) {
     const bool hurry = unknown.size() == kManifestsPerRefresh;
@@ -110,8 +111,8 @@ void ManifestCache::read(std::vector<std::string> sessions, Consistency consiste
   step_ = manifests_.get_many(sessions, consistency, [=, this](auto reads) {
     if (!reads) return sweep_after(std::max(usual_pause(), kRefreshSweepPause));
     for (size_t i = 0; i < sessions.size(); ++i) learn(sessions[i], (*reads)[i]);
-    // Even in a hurry a node waits ten times as long as etcd took, so that a whole fleet that
-    // starts at once slows down as etcd does.
+    // Even while catching up, a node waits ten times as long as etcd took, so that a cluster that
+    // starts all at once slows down when etcd does.
     sweep_after(hurry ? 10 * (runtime_.clock.now() - began) + 10ms : usual_pause());
   });
 }

@@ -1,6 +1,6 @@
-// The manifests of the sessions that this node holds slots of. They may be stale: act on one only
-// through a compare-and-swap or a proof. Hints keep them fresh, and a slow sweep covers for lost
-// ones.
+// The manifests of the sessions of which this node holds slots. They may be stale, so act on one
+// only through a compare-and-swap or a proof. Hints keep them current, and a slow sweep makes up
+// for lost hints.
 #pragma once
 
 #include <functional>
@@ -18,19 +18,21 @@ class ManifestCache {
   ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
                 const Membership& membership);
 
-  // Null until the first news of the session. Without a manifest, it did not exist then.
+  // Null until the session has first been read. A result without a manifest means that it did not
+  // exist then.
   const ManifestRead* find(const std::string& session) const;
   const std::map<std::string, ManifestRead>& by_session() const { return known_; }
   // The latest revision at which the session's manifest is known to have changed, or 0.
   Revision latest_change(const std::string& session) const;
 
   // Runs, until the Pending is destroyed, whenever find() has a new answer for a session, null
-  // included. It runs in the midst of other work: take a note, and act from a timer.
+  // included. It runs in the middle of other work, so it should only take a note and act from a
+  // timer.
   [[nodiscard]] Pending on_change(std::function<void(const std::string& session)> changed);
 
   // Takes what anyone has read from the catalog, if it is newer and this node holds a part of it.
   void learn(const std::string& session, const ManifestRead& read);
-  // Believes a hint only if it carries the manifest of a session held here, and says whether it
+  // Accepts a hint only if it carries the manifest of a session held here, and returns whether it
   // did.
   bool hear(const wire::ManifestChanged& hint);
   void forget_unless_held(const std::string& session);

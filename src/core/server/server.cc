@@ -39,7 +39,8 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity)
   return validate(settings.founding);
 }
 
-// False if some holding had no room for the note.
+// Flags every closed mark as older than a restore of etcd. Returns false if some holding had no
+// memory for that.
 bool note_restore(Storage& store) {
   bool noted = true;
   for (auto key = store.holding_from({}); key; key = store.holding_after(*key)) {
@@ -53,7 +54,7 @@ bool note_restore(Storage& store) {
 
 }  // namespace
 
-// A node's life: open the catalog, serve, stop.
+// One run of a node: it opens the catalog, serves, and stops.
 class Server::Impl {
  public:
   Impl(Runtime runtime, Transport& transport, std::vector<Kv*> etcd, const ServerSettings& settings,
@@ -72,7 +73,8 @@ class Server::Impl {
   Roles* roles() { return roles_ ? &*roles_ : nullptr; }
   const Storage& store() const { return *store_; }
 
-  // A steward that has not noticed the restore may ask for our vote at any moment.
+  // This must precede any vote, because a steward that has not noticed the restore may ask at any
+  // moment.
   void note_a_new_alarm() {
     if (!catalog_.stamp().went_back || std::exchange(alarm_noted_, true)) return;
     save_anchor();

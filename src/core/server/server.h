@@ -28,9 +28,9 @@ struct NodeIdentity {
 struct ServerSettings {
   // The share of the arena that only repair may fill (R12).
   double repair_reserve = 0.05;
-  // A steward works on extents of at most so many records at a time, or on one extent. This bounds
-  // its memory, at about 4 MB a repair pass. A session of 8 GB in blocks of 2 MiB fits, dead
-  // records and all.
+  // A steward works on extents of at most this many records at a time, or on one extent. This
+  // bounds its memory, at about 4 MB for each repair pass. A session of 8 GB in blocks of 2 MiB
+  // fits, including its dead records.
   uint32_t repair_batch_records = 16'384;
   // The cluster's settings, if this node is the one that founds it.
   wire::ClusterSettings founding;
@@ -40,10 +40,11 @@ struct ServerSettings {
 
 class Server : public Service {
  public:
-  // Opens the arena, which is all zeros or what an earlier life of this node left, and begins to
-  // start. Fails, with the arena untouched, if it is too small or belongs to something else. The
-  // arena is aligned to 8 bytes and outlives the server and every payload that the server lent. The
-  // witness outlives the server too. If it matches the arena, the node keeps its votes (R4).
+  // Opens the arena, which is all zeros or what an earlier run of this node left, and begins to
+  // start. Fails, with the arena untouched, if it is too small or belongs to another node. The
+  // arena must be aligned to 8 bytes, and outlive the server and every payload that the server has
+  // lent. The witness must outlive the server too. If it matches the arena, the node keeps its
+  // votes (R4).
   static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
                                               std::vector<Kv*> etcd, const ServerSettings& settings,
                                               const NodeIdentity& identity, ByteSpan arena,
@@ -54,10 +55,11 @@ class Server : public Service {
                                               const NodeIdentity& identity,
                                               std::unique_ptr<Storage> store, Witness& witness);
 
-  // Without `stop`, as good as a crash: it writes nothing and sends nothing.
+  // Without `stop`, this is equivalent to a crash: it writes nothing and sends nothing.
   ~Server() override;
 
-  // Until then, and after `stop`, everything but NodeStatus is answered UNAVAILABLE.
+  // While this is false, at the start and after `stop`, every request but NodeStatus gets
+  // UNAVAILABLE.
   bool serving() const;
   // Whether it also knows the members, and so can answer for the catalog.
   bool ready() const;
@@ -65,7 +67,7 @@ class Server : public Service {
   std::string waiting_for() const;
   // How many members there are, up or down. 0 until it is ready.
   size_t fleet_size() const;
-  // Of a session that it holds a part of. It may be stale, or null.
+  // The manifest of a session of which this node holds a part. It may be stale, or null.
   const wire::Manifest* cached_manifest(const std::string& session) const;
 
   // Stops answering, then leaves a notice that makes repair wait longer for this node. Gives up on

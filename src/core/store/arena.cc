@@ -40,7 +40,7 @@ struct Arena::Fragments {
   std::map<uint64_t, Pin> pins;  // By offset.
 };
 
-// What the last owner of a loan runs.
+// The deleter that runs when the last user of a pinned fragment drops it.
 struct Arena::Return {
   void operator()(void*) const { fragments->end_loan(place); }
 

@@ -1,5 +1,5 @@
-// Shares a span of memory between entries and fragments, keeps the reserves, and keeps a fragment's
-// bytes in place while anyone uses them. What the entries mean is the store's business.
+// Divides a span of memory between entries and fragments, enforces the reserves, and keeps a
+// fragment's bytes in place while they are in use. Only the store knows what the entries mean.
 #pragma once
 
 #include <memory>
@@ -11,7 +11,7 @@
 
 namespace shardkeep {
 
-// What memory is wanted for. Each may use a reserve that those before it must leave (R12).
+// What memory is wanted for. Each purpose may use a reserve that those before it may not (R12).
 enum class Purpose {
   kNewData,
   kRepair,
@@ -26,7 +26,7 @@ class Arena {
 
   // A restart first passes every entry by rising offset, then every fragment by falling offset.
   void recover_entry(Place place);
-  // False if it lies where no fragment can.
+  // Returns false if no fragment can be at that place.
   bool recover_fragment(uint64_t offset, uint64_t size);
 
   std::optional<Place> add_entry(const wire::StoredEntry& entry, Purpose purpose);
@@ -34,10 +34,10 @@ class Arena {
   // Does nothing if the place is empty, as does remove_fragment().
   void remove_entry(Place place);
 
-  // Memory to receive a fragment in, or none. Given back with its last owner, unless it is added.
-  // Owners may outlive the arena, but are dropped on its thread.
+  // Memory to receive a fragment in, or none. It is freed with its last owner, unless it has been
+  // added as a fragment. Owners may outlive the arena, but must be dropped on its thread.
   Bytes receive_buffer(size_t size, Purpose purpose);
-  // Takes a receive buffer as it lies, and copies anything else.
+  // Takes a receive buffer without a copy, and copies any other memory.
   std::optional<Place> add_fragment(const Bytes& bytes, Purpose purpose);
   Bytes lend(Place fragment);
   // Its memory is reused only once it is no longer lent.

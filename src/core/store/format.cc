@@ -48,7 +48,7 @@ ByteView bytes_of(const T& value) {
   return std::as_bytes(std::span(&value, 1));
 }
 
-// One store that cannot be torn, and that no other is moved across.
+// A single store that cannot be torn, and across which no other store is reordered.
 void publish(ByteSpan arena, uint64_t offset, uint64_t word) {
   std::atomic_ref(*reinterpret_cast<uint64_t*>(arena.data() + offset))
       .store(word, std::memory_order_release);
@@ -72,7 +72,7 @@ uint64_t table_bytes_of(const Label& label) {
   return label.table & ((uint64_t{1} << kTableLengthBits) - 1);
 }
 
-// The salt and the offset keep a user's bytes, or a moved entry, from passing for an entry.
+// The salt and the offset keep a user's bytes, or a moved entry, from being taken for an entry.
 uint64_t entry_checksum(ByteView arena, uint64_t offset, ByteView entry) {
   const uint64_t salt = load<uint64_t>(arena, offsetof(Label, salt));
   return checksum(entry.subspan(sizeof(uint64_t)), salt ^ offset);

@@ -58,8 +58,9 @@ void set_table_bytes(ByteSpan arena, uint64_t bytes);
 
 size_t bytes_for(const wire::StoredEntry& entry);
 
-// Each takes effect with a single store, after everything that was written before it, and tells the
-// witness. So a process that is killed leaves a prefix of its calls, and a witness that matches.
+// Each takes effect with a single store, after everything that was written before it, and updates
+// the witness. So a process that is killed leaves a prefix of its calls, and a witness that
+// matches.
 void write_entry(ByteSpan arena, Witness& witness, Place place, const wire::StoredEntry& entry);
 void erase_entry(ByteSpan arena, Witness& witness, Place place);
 

@@ -1,5 +1,5 @@
-// Hands out ranges of a region that grows from zero. It touches none of the memory, and nothing of
-// it is stored: a restart builds it again from the ranges that are in use.
+// Allocates ranges of a region that grows from zero. It touches none of the memory, and its state
+// is not stored: a restart rebuilds it from the ranges that are in use.
 #pragma once
 
 #include <cstdint>

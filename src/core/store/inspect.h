@@ -1,4 +1,4 @@
-// Looks into an arena from outside, for tools and fault tests. Its node may be running.
+// Reads an arena from outside, for tools and fault tests. Its node may be running.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Builds a store's index from whatever the last life left in the arena.
+// Builds a store's index from whatever the last process left in the arena.
 #include <algorithm>
 #include <vector>
 
@@ -55,7 +55,7 @@ class Store::Recovery {
     }
   }
 
-  // Says whether the entry is newer than the one kept so far, and so took its place.
+  // Returns whether the entry is newer than the one kept so far, and so has replaced it.
   bool keep_newer(Place place, const wire::StoredEntry& entry, Place& kept, uint64_t& version) {
     const bool newer = kept.empty() || entry.version() > version;
     if (newer) {

@@ -62,8 +62,8 @@ class Storage {
   // By the session's name, under which there may be holdings of deleted sessions too.
   virtual const std::map<std::string, std::set<HoldingKey>>& sessions() const = 0;
 
-  // Here and below, false means that there is no room, and that nothing changed.
-  // Begins a new generation: of a new holding with this state, or of an existing one as it is.
+  // Here and below, false means that memory is full, and that nothing changed. `adopt` begins a new
+  // generation, either of a new holding with this state, or of an existing one as it is.
   [[nodiscard]] virtual bool adopt(HoldingKey key, const wire::StoredHolding& state) = 0;
 
   // The calls that follow need a holding that exists. They ignore records that do not.
@@ -97,7 +97,8 @@ class Storage {
   virtual void set_anchor(const wire::CatalogAnchor& anchor) = 0;
 
   virtual uint64_t free_bytes() const = 0;
-  // The most of that in one piece. A fragment needs one piece, and the room may lie in small holes.
+  // The largest contiguous part of that. A fragment must be contiguous, and free memory may be
+  // fragmented.
   virtual uint64_t largest_free_bytes() const = 0;
   virtual wire::MemoryUse memory_use() const = 0;
 };

@@ -78,7 +78,7 @@ bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
 
 void Store::erase(HoldingKey key) {
   Holding& holding = holdings_.at(key);
-  // This first: after a crash, the records of a holding that is gone are swept away.
+  // Remove the holding's entry first. After a crash, recovery removes records that have no holding.
   arena_.remove_entry(holding.entry);
   for (auto& [id, record] : holding.records) {
     release_fragment(holding, record);
@@ -92,7 +92,7 @@ void Store::erase(HoldingKey key) {
 
 bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
   Holding& holding = holdings_.at(key);
-  // Every read of an owner repeats its mark.
+  // Skip the write if nothing changes, because an owner repeats its mark with every read.
   if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
   wire::StoredEntry entry = holding_entry(key, holding.state);
   *entry.mutable_holding()->mutable_vote() = vote;

@@ -5,7 +5,7 @@
 namespace shardkeep {
 namespace {
 
-// One store that cannot be torn, and that no other is moved across.
+// A single store that cannot be torn, and across which no other store is reordered.
 void publish(uint64_t& word, uint64_t value) {
   std::atomic_ref(word).store(value, std::memory_order_release);
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -17,7 +17,7 @@ bool Witness::begin(uint64_t found, Incarnation fresh) {
   const bool unbroken = incarnation_ != 0 && (found == digest_ || found == next_digest_);
   // The incarnation changes first, so that the old one is never paired with the new digest.
   if (!unbroken) renew(fresh);
-  // The node is about to answer from this state, so the other one must not match any more.
+  // The node is about to answer from this state, so the other digest must not match any more.
   publish(digest_, found);
   publish(next_digest_, found);
   return unbroken;

@@ -1,7 +1,7 @@
-// The proof that a node's memory is unbroken (R4). A witness is a few words outside the arena that
-// hold a digest of all of the arena's entries. It outlives the process, as the arena does, but is
-// not copied or restored with it. So an arena that is old, empty or damaged does not match it.
-// spec/witness.pml checks the order of the stores.
+// The proof that a node's memory is intact and current (R4). A witness is a few words outside the
+// arena that hold a digest of all of the arena's entries. It outlives the process, as the arena
+// does, but is not copied or restored with it. So an arena that is old, empty or damaged does not
+// match it. spec/witness.pml checks the order of the stores.
 #pragma once
 
 #include <cstdint>
@@ -10,11 +10,12 @@
 
 namespace shardkeep {
 
-// All zeros, as new memory is, it matches no arena. Only the process that has the arena may use it.
+// A witness of all zeros, as new memory is, matches no arena. Only the process that has the arena
+// may use it.
 class Witness {
  public:
-  // Call it at a start, before the arena changes. The incarnation goes on if `found` is the digest
-  // that the last process left, and is `fresh` otherwise. Returns whether it goes on.
+  // Call this at the start, before the arena changes. The incarnation is kept if `found` is the
+  // digest that the last process left, and becomes `fresh` otherwise. Returns whether it was kept.
   bool begin(uint64_t found, Incarnation fresh);
 
   Incarnation incarnation() const { return Incarnation{incarnation_}; }
@@ -26,7 +27,7 @@ class Witness {
   void prepare(uint64_t entry_digest);
   void commit();
 
-  // Whether the cluster has made up for what this node lost before its present incarnation.
+  // Whether the cluster has repaired what this node lost before its present incarnation.
   bool is_caught_up() const { return caught_up_ == incarnation_; }
   void set_caught_up();
 
