@@ -1,3 +1,4 @@
+// Protects the client's objects against use after a fork.
 #pragma once
 
 #include <unistd.h>

@@ -22,7 +22,7 @@ Result<wire::Members> list_members(EventLoop& loop, const ClientOptions& cluster
 
 Status send(EventLoop& loop, const ClientOptions& cluster, const wire::Members& members,
             const wire::Steer& steer) {
-  // One node at a time: a late copy of this order could undo the operator's next one.
+  // Ask one node at a time, because a late copy of this request could undo the operator's next one.
   wire::Request request;
   *request.mutable_steer() = steer;
   Error error{ErrorCode::kUnavailable, "no node is up"};

@@ -1,4 +1,4 @@
-// `shardkeep drain`, `undrain` and `repair`.
+// The commands `shardkeep drain`, `undrain`, `repair` and `forget`.
 #pragma once
 
 #include "shardkeep/client.h"

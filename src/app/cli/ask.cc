@@ -41,7 +41,7 @@ Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
   for (const wire::Reply& reply : replies) {
     if (reply.status() == wire::Reply::DENIED) return Error{ErrorCode::kDenied, reply.detail()};
   }
-  // A node that did answer has more to say than one that could not be reached.
+  // Prefer the error of a node that answered, which says more than UNREACHABLE.
   std::string why = "there is none to ask";
   for (const wire::Reply& reply : replies) {
     why = reply.detail().empty() ? wire::Reply::Status_Name(reply.status()) : reply.detail();

@@ -1,4 +1,4 @@
-// Blocking questions to nodes, for the commands that look at a cluster rather than at a session.
+// Blocking requests to nodes, for the commands that concern a cluster rather than a session.
 #pragma once
 
 #include <vector>

@@ -1,3 +1,4 @@
+// Reads a node's settings from a TOML file.
 #pragma once
 
 #include <CLI/App.hpp>

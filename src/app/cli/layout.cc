@@ -92,7 +92,8 @@ Result<Arenas> fit_arenas(uint64_t asked_bytes, uint64_t nodes) {
   return Arenas{bytes, bytes <= shared_each};
 }
 
-// Binding fails if anyone has the port. Allowing reuse only afterwards lets our own process in.
+// Binding fails if the port is in use. Reuse is allowed only afterwards, so that the cluster's own
+// process can bind it.
 bool reserve(int port, std::vector<File>& reserved) {
   const File& socket = reserved.emplace_back(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const sockaddr_in at{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};

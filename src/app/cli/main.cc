@@ -1,4 +1,4 @@
-// The `shardkeep` program: its words and flags. What each command does is in a file of its own.
+// The `shardkeep` program's commands and flags. Each command is implemented in a file of its own.
 #include <fmt/core.h>
 #include <sys/resource.h>
 
@@ -48,7 +48,7 @@ int exit_code(ErrorCode code) {
   return 1;
 }
 
-// The options that a command's flags fill in, and how the command went.
+// The options that a command's flags fill in, and the command's outcome.
 struct Invocation {
   ClientOptions client;
   UpOptions up{.dir = default_cluster_dir()};

@@ -68,7 +68,8 @@ std::vector<pid_t> running(const std::vector<Command>& commands) {
   return found;
 }
 
-// A zombie holds nothing, once its other threads have gone too.
+// A zombie counts as exited once its other threads have gone too, because it then holds no
+// resources.
 bool has_exited(pid_t process) {
   std::ifstream file(fmt::format("/proc/{}/status", process));
   bool is_zombie = false;

@@ -16,8 +16,8 @@ using Command = std::vector<std::string>;
 // Starts it in a session of its own, with its output in `log`.
 Result<pid_t> spawn(const Command& command, const std::filesystem::path& log);
 
-// The processes that run exactly one of these commands. A remembered pid will not do: the node may
-// have been started again by hand, and the number may be somebody else's by now.
+// The processes that run exactly one of these commands. A remembered pid is not enough: the node
+// may have been restarted by hand, and the number may have been reused.
 std::vector<pid_t> running(const std::vector<Command>& commands);
 
 bool has_exited(pid_t process);

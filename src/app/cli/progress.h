@@ -1,3 +1,4 @@
+// Shows the size and the progress of a transfer.
 #pragma once
 
 #include <cstdint>

@@ -8,7 +8,7 @@
 namespace shardkeep::cli {
 namespace {
 
-// Reads every block, since nothing less shows that it can be read.
+// Reads every block, because nothing else proves that it is readable.
 Result<std::vector<uint32_t>> find_lost_blocks(Client& client, const std::string& name) {
   auto session = client.open(name);
   if (!session) return session.error();

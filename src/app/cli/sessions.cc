@@ -81,7 +81,8 @@ Status download_to(const std::string& path, Session& session, const GetOptions& 
   return download(session, output.get(), options);
 }
 
-// Half a session must not be mistaken for all of it, nor replace a good file.
+// Downloads to a temporary file, so that a partial download is neither mistaken for a whole one nor
+// replaces a good file.
 Status download_and_replace(Session& session, const GetOptions& options) {
   const std::string draft = fmt::format("{}.{}.part", options.file, getpid());
   Status done = download_to(draft, session, options);

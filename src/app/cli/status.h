@@ -1,4 +1,4 @@
-// `shardkeep status`
+// The command `shardkeep status`, which prints a cluster's report.
 #pragma once
 
 #include "shardkeep/client.h"

@@ -66,7 +66,7 @@ Result<File> lock(const fs::path& dir) {
   return Error{ErrorCode::kExists, "another `up` or `down` is at work in " + dir.string()};
 }
 
-// What a reboot leaves is cleared away. Anything more may still hold data.
+// Removes what a reboot has left of an earlier cluster, but refuses if that may still hold data.
 Status clear_for_start(const fs::path& dir) {
   const auto record = record_in(dir);
   if (!record) return Ok{};
@@ -143,7 +143,7 @@ Status spawn_all(std::vector<LocalProcess>& processes) {
   return Ok{};
 }
 
-// etcd first: a node that is there before it warns that it waits.
+// etcd starts first, because a node that starts before it logs warnings.
 Status start_processes(LocalCluster& cluster, const std::shared_ptr<Tls>& tls,
                        const StopSignals& signals) {
   EventLoop loop({.tls = tls});
@@ -207,7 +207,8 @@ void announce(const LocalCluster& cluster, const UpOptions& options) {
   std::fflush(stdout);
 }
 
-// Until a signal, or a `down` from elsewhere. Nodes that die stay dead: that is what one tries out.
+// Waits for a signal, or a `down` from elsewhere. Nodes that die are not restarted, so that the
+// user can try out failures.
 Status stay_with(const LocalCluster& cluster, const fs::path& dir, const StopSignals& signals) {
   while (!signals.arrive_within(200ms)) {
     const bool taken_down = !fs::exists(cluster.data);

@@ -15,7 +15,7 @@ constexpr std::string_view kDefaultPrefix = "shardkeep-";
 constexpr size_t kIdDigits = 16;
 
 // A node whose folder is wiped draws a new id, and with it a new default arena. The old arena stays
-// in shared memory, where it may take the very room that the new one needs.
+// in shared memory, where it may take the memory that the new one needs.
 std::string unused_arenas_beside(const std::filesystem::path& path) {
   std::string text;
   std::error_code unreadable;
@@ -35,7 +35,8 @@ std::string unused_arenas_beside(const std::filesystem::path& path) {
   return text;
 }
 
-// Takes the pages now: a sparse file would end the process with SIGBUS when memory runs out.
+// Allocates the pages now, because a sparse file would end the process with SIGBUS when memory runs
+// out.
 Status allocate(const File& file, const std::filesystem::path& path, size_t bytes) {
   const int error = posix_fallocate(file.descriptor(), 0, static_cast<off_t>(bytes));
   if (error == 0) return Ok{};
@@ -57,7 +58,7 @@ Status prepare(const File& file, const std::filesystem::path& path, size_t bytes
   }
   struct stat about {};
   if (fstat(file.descriptor(), &about) != 0) return file_error("examine", path);
-  // Anyone may leave a file in /dev/shm, and then read what we put into it.
+  // Any user can create a file in /dev/shm, and could then read what this node stores in it.
   if (!S_ISREG(about.st_mode) || about.st_uid != geteuid() || (about.st_mode & 0077) != 0) {
     return refuse(ErrorCode::kDenied, "must be a plain file of this user, with mode 600");
   }
@@ -85,7 +86,7 @@ Result<ArenaFile> ArenaFile::open(const std::filesystem::path& path, size_t byte
   void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
                       file->descriptor(), 0);
   if (memory == MAP_FAILED) return file_error("map", path);
-  madvise(memory, bytes, MADV_DONTDUMP);  // Gigabytes of other people's data.
+  madvise(memory, bytes, MADV_DONTDUMP);  // Keeps users' data out of core dumps.
   return ArenaFile(std::move(*file), {static_cast<std::byte*>(memory), bytes});
 }
 

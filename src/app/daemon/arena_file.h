@@ -1,3 +1,4 @@
+// A node's arena as a file in shared memory, so that it outlives the process.
 #pragma once
 
 #include <filesystem>
@@ -10,8 +11,8 @@ namespace shardkeep {
 
 std::filesystem::path default_arena_path(NodeId node);
 
-// A node's memory: a file in shared memory, so that it outlives the process. It is locked, private
-// to this user, and faulted in at once, because a first touch costs more than coding a block.
+// The file is locked, private to this user, and faulted in at once, because a first touch costs
+// more than coding a block.
 class ArenaFile {
  public:
   // A new file is all zeros. One that is there already is left as it is, and must have this size.

@@ -1,3 +1,4 @@
+// The settings of `shardkeep node`, and their validation.
 #pragma once
 
 #include <cstdint>

@@ -1,3 +1,4 @@
+// An open file that closes itself, and the error messages for file operations.
 #pragma once
 
 #include <filesystem>

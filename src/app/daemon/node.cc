@@ -25,7 +25,7 @@ namespace {
 constexpr Duration kStartCheckPeriod = 100ms;
 constexpr int kChecksPerComplaint = 50;
 
-// The members are in the order of their making, and each needs those above it.
+// The members are declared in the order of their construction, and each needs those above it.
 class Node {
  public:
   Node(NodeConfig config, std::shared_ptr<Tls> tls)
@@ -129,7 +129,7 @@ class Node {
     return Ok{};
   }
 
-  // HTTP is in the clear, so names and tokens do not leave this machine by it.
+  // HTTP is unencrypted, so sessions' names and tokens are served only on loopback.
   bool may_see_names(std::string_view token) const {
     if (!config_.allow_insecure && !is_loopback(parse_address(config_.http)->host)) return false;
     return guard_ == nullptr || guard_->is_administrator(token);
@@ -177,7 +177,7 @@ Status run_node(const NodeConfig& given) {
   if (!config) return config.error();
 
   start_log(config->name, config->rack, config->log_level);
-  std::signal(SIGPIPE, SIG_IGN);  // A reader of our log that has gone is no reason to die.
+  std::signal(SIGPIPE, SIG_IGN);  // The node must survive if the reader of its log goes away.
 
   auto tls = config->tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(config->tls);
   if (!tls) return tls.error();

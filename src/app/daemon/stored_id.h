@@ -1,3 +1,4 @@
+// All that a node keeps on disk: its id, which is drawn at the first start.
 #pragma once
 
 #include <filesystem>
@@ -8,7 +9,7 @@
 
 namespace shardkeep {
 
-// All that a node keeps on disk: its id, drawn at the first start. One process at a time has it.
+// The lock ensures that only one process at a time uses the id.
 struct StoredId {
   static Result<StoredId> open(const std::filesystem::path& path, Random& random);
 

@@ -36,7 +36,7 @@ class Guard::GuardedService final : public ConnectionService {
     if (!request.has_put() || refusal_of(request)) return {};
     if (has_quota()) {
       reservation_ = guard_.quotas_.reserve(*claims_, size);
-      // Without a landing, the holder answers FULL.
+      // Without a receive buffer, the holder answers FULL.
       over_quota_ = !reservation_;
       if (over_quota_) return {};
     }
@@ -107,7 +107,8 @@ class Guard::GuardedService final : public ConnectionService {
     if (requirement.slot != nullptr) {
       const auto* holding =
           guard_.store_.find({ExtentId{requirement.slot->extent()}, requirement.slot->slot()});
-      // Not left to the node, whose repair serves fragments of slots that it does not hold.
+      // Refuse here, because the node's repair also serves fragments of slots that it does not
+      // hold.
       if (holding == nullptr) return reply_of(Reply::NO_SLOT);
       session = &holding->state.session();
     }
@@ -143,7 +144,7 @@ class Guard::GuardedService final : public ConnectionService {
     guard_.node_.handle(request, {}, std::move(respond));
   }
 
-  // Never one of the tenant's own making, which could name another tenant.
+  // Always overwrites the limit, because one that the tenant sent could name another tenant.
   void set_slot_limit(Request& request) const {
     const bool for_a_roll = request.prepare().position() > 0;
     *request.mutable_slot_limit() = guard_.quotas_.slot_limit(*claims_, for_a_roll);
@@ -174,7 +175,7 @@ class Guard::GuardedService final : public ConnectionService {
   std::optional<Claims> claims_;
   std::string prefix_;
   Pending reservation_;      // For the fragment that is arriving.
-  bool over_quota_ = false;  // It got none.
+  bool over_quota_ = false;  // The reservation failed.
 };
 
 Result<std::unique_ptr<Guard>> Guard::open(Runtime runtime, Service& node, const Storage& store,

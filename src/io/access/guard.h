@@ -1,3 +1,5 @@
+// Enforces access control and quotas between the connections and a node, so that the core behind it
+// need know nothing of tenants.
 #pragma once
 
 #include <functional>
@@ -10,8 +12,7 @@
 
 namespace shardkeep {
 
-// Stands between the connections and a node, and lets through only what each caller may ask. The
-// core behind it knows nothing of tenants. It outlives its connections.
+// Lets through only what each caller may ask. It must outlive its connections.
 class Guard final : public Authenticator {
  public:
   // `store` is the one behind `node`. The keys are loaded again whenever their file changes.

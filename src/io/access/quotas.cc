@@ -5,17 +5,20 @@
 namespace shardkeep {
 namespace {
 
-// Roughly what they take beyond their headers, in the arena's table and in the index.
+// Roughly what a record and a holding take beyond their headers, in the arena's table and in the
+// index.
 constexpr uint64_t kRecordBytes = 256;
 constexpr uint64_t kHoldingBytes = 1024;
 
-// Far more than a slot takes in the arena: it also brings a manifest, on the node and in etcd.
+// A tenant may have one slot for each this many bytes of its share. That is far more than a slot
+// takes in the arena, because it also brings a manifest, on the node and in etcd.
 constexpr uint64_t kShareBytesPerSlot = 16 * kKiB;
 constexpr uint64_t kFewestSlots = 64;
 
 constexpr uint64_t kSlackBytes = 256 * kKiB;
 constexpr Duration kShortestCountPeriod = 100ms;
-constexpr Duration kLongestCountPeriod = 10s;  // Repair adds to a tenant's bytes unseen.
+// A sum is never older, because repair adds bytes unseen.
+constexpr Duration kLongestCountPeriod = 10s;
 
 uint64_t bytes_of(const HoldingView& holding) {
   const HoldingView::Usage usage = holding.usage();

@@ -16,9 +16,9 @@ using FleetSize = std::function<size_t()>;
 // The manifest that this node has cached for a session, or null.
 using FindManifest = std::function<const wire::Manifest*(const std::string& session)>;
 
-// Holds each tenant to this node's even share of its quota, so that no node has to ask another. The
-// store knows nothing of tenants, so this adds up what it lets in, and counts afresh when that sum
-// is in the way or has grown old.
+// Limits each tenant to this node's even share of its quota, so that no node has to ask another.
+// The store knows nothing of tenants, so this adds up what it admits, and counts again when that
+// sum would cause a refusal or has grown old.
 class Quotas {
  public:
   Quotas(const Clock& clock, const Storage& store, FleetSize fleet_size, FindManifest find_manifest)
@@ -29,10 +29,12 @@ class Quotas {
 
   bool knows_shares() const { return fleet_size_() > 0; }
 
-  // Room for a fragment that is on its way, for as long as the result lives. Null if there is none.
+  // Reserves quota for a fragment that is arriving, for as long as the result lives. Null if the
+  // quota is used up.
   [[nodiscard]] Pending reserve(const Claims& claims, uint64_t bytes);
-  // Charges for a request that has arrived, with its fragment if any. Records without bytes may go
-  // a little beyond the share, because truncating is a way back below it. Marks are never refused.
+  // Charges for a request that has arrived, with its fragment if any. Records without a payload may
+  // slightly exceed the share, because truncating is how a tenant gets back below it. Marks are
+  // never refused.
   [[nodiscard]] bool charge(const Claims& claims, const wire::Request& request,
                             uint64_t fragment_bytes);
 
@@ -48,7 +50,7 @@ class Quotas {
     uint64_t arriving_bytes = 0;
     uint64_t slots = 0;
     uint64_t etcd_bytes = 0;
-    bool counts_bytes = false;  // That takes a walk over all records, so only under a quota.
+    bool counts_bytes = false;  // Counting walks all records, so it is done only under a quota.
     Time counted_at = Time::min();
   };
   class Reservation;

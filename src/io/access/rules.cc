@@ -27,7 +27,7 @@ Requirement requirement_of(const wire::Request& request) {
       return owner_of(request.put().slot());
     case Request::kGet:
       return owner_of(request.get().slot());
-    // Stamps are the stewards'.
+    // Only stewards may use stamps.
     case Request::kList:
       return request.list().stamp() == 0 ? owner_of(request.list().slot())
                                          : Requirement{Role::kNode};

@@ -10,7 +10,7 @@ namespace shardkeep {
 // Each may do all that those before it may.
 enum class Role : uint8_t { kAnonymous, kTenant, kAdministrator, kNode };
 
-// What a request takes. A tenant must also own what it names.
+// What a request requires of its caller. A tenant must also own what the request names.
 struct Requirement {
   Role role = Role::kNode;
   const std::string* session = nullptr;  // A name, or the prefix of a listing.

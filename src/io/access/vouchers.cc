@@ -15,7 +15,7 @@ constexpr size_t kMaxUnvouchedBytes = kKiB;
 struct VoucherScope {
   const std::string& session;
   uint64_t session_id = 0;
-  // With this, a voucher is no good once the session has been deleted.
+  // This makes a voucher invalid once the session has been deleted.
   int64_t prepared_at = 0;
 };
 

@@ -40,7 +40,7 @@ void AlarmLogger::note(const std::string& event, bool holds, const std::string& 
   }
 }
 
-// An alarm that comes while another stands gets its line too.
+// A new alarm is logged even while another is still active.
 void AlarmLogger::note_alarms(const std::string& alarms) {
   if (std::exchange(alarms_, alarms) != alarms && !alarms.empty()) open_events_.erase("alarm");
   note("alarm", !alarms.empty(), alarms);

@@ -1,5 +1,5 @@
-// Logs what goes wrong on this node: once when it begins, and once when it is over. It reads the
-// node's report now and then, so no flood of failures can become a flood of lines.
+// Logs each problem on this node once when it begins, and once when it ends. It polls the node's
+// report, so a flood of failures cannot become a flood of log lines.
 #pragma once
 
 #include <map>

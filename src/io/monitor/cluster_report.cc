@@ -21,7 +21,7 @@ void add(wire::MemoryUse& sum, const wire::MemoryUse& part) {
   sum.set_fragments(sum.fragments() + part.fragments());
 }
 
-// A node that was cut off has seen the others come and go, so one opinion is not enough.
+// A node that was cut off has seen the others come and go, so one node's report is not enough.
 std::vector<std::string> flapping_racks_of(const ClusterReport& cluster) {
   std::map<std::string, int> votes;
   for (const auto& node : cluster.nodes) {
@@ -121,7 +121,8 @@ class ReportCollector : public Operation {
     std::ranges::shuffle(asked, runtime_.random.engine());
     asked.resize(std::min(asked.size(), kNodesAskedAboutTheCatalog));
     wire::Request request;
-    request.mutable_list_sessions()->set_prefix("\xff");  // Linearizable, and as good as empty.
+    // A linearizable read that is almost always empty.
+    request.mutable_list_sessions()->set_prefix("\xff");
     for (const Address& address : asked) {
       calls_.push_back(transport_.call(address, request, {}, [this](const wire::Reply& reply) {
         cluster_.catalog_answers = reply.status() == wire::Reply::OK;

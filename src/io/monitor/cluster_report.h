@@ -1,4 +1,4 @@
-// One look at a whole cluster. It needs no etcd.
+// Collects a snapshot of a whole cluster's state. It works without etcd.
 #pragma once
 
 #include <string>

@@ -107,7 +107,7 @@ class Endpoints : public Operation {
     return ask(request).members();
   }
 
-  // For what a node answers at once, from its memory.
+  // Only for requests that the node answers synchronously.
   wire::Reply ask(const wire::Request& request) {
     const auto kept = std::make_shared<wire::Reply>();
     node_.handle(request, {}, [kept](const wire::Reply& reply, const Bytes&) { *kept = reply; });

@@ -1,10 +1,11 @@
-// What a node shows over HTTP. Nothing here changes anything.
+// A node's HTTP endpoints. All are read-only.
 //
 //   /  /status.json            the status page, and the report that it draws
 //   /metrics /healthz /readyz  for Prometheus and for supervisors
-//   /troubles.json             the sessions that repair cannot put right  } These name sessions, so
-//   /session.json?NAME         where one session lives                    } only an administrator
-//   may.
+//   /troubles.json             the sessions that repair cannot fix
+//   /session.json?NAME         where one session lives
+//
+// The last two name sessions, so they are served only to an administrator.
 #pragma once
 
 #include <functional>

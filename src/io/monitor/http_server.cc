@@ -22,8 +22,8 @@ constexpr const char* kNothingFromElsewhere =
     "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; "
     "connect-src 'self'; frame-ancestors 'none'";
 
-// Asio calls back even when cancelled, so a connection keeps itself in memory, and is over once its
-// socket is closed.
+// Asio calls back even after a cancellation, so a connection keeps itself alive. It has ended once
+// its socket is closed.
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
   HttpConnection(tcp::socket socket, const WebHandler& handler, std::function<void()> on_end)
@@ -95,7 +95,8 @@ class HttpServer : public Operation {
         });
   }
 
-  // The oldest makes room, so callers that say nothing cannot keep out a health check.
+  // At the limit, the oldest connection is closed, so that idle callers cannot keep out a health
+  // check.
   void admit(tcp::socket socket) {
     if (connections_.size() == kMaxHttpConnections) end(connections_.begin()->first);
     const uint64_t number = ++last_number_;

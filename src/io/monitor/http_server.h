@@ -1,5 +1,5 @@
-// Answers GET requests on the loop's own thread, one to a connection. It costs nothing while nobody
-// asks, and connections, their lives and the size of a request are all bounded.
+// Answers GET requests on the loop's own thread, one for each connection. It costs nothing while
+// idle. The number of connections, their lifetime and the size of a request are all bounded.
 #pragma once
 
 #include <functional>

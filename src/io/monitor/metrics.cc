@@ -13,7 +13,8 @@
 namespace shardkeep {
 namespace {
 
-// A rule cannot see the first step of a counter that did not exist before it.
+// These are exported from the start, because an alerting rule cannot see the first increment of a
+// counter that did not exist before.
 constexpr std::string_view kCountersWithAlerts[] = {
     "net.version_mismatches", "store.corrupt_fragments", "store.corrupt_headers"};
 
@@ -79,7 +80,8 @@ void add_repair(MetricsBuilder& metrics, const wire::RepairReport& repair) {
   }
 }
 
-// Every node has the same view, more or less. So it gives totals, and no series for each member.
+// Every node has nearly the same member list, so each exports only totals, and no series for each
+// member.
 void add_members(MetricsBuilder& metrics, const wire::Members& members) {
   std::map<std::string_view, bool> racks;
   uint64_t up = 0;

@@ -8,7 +8,7 @@
 
 namespace shardkeep {
 
-// They are made from the node's report when somebody asks, so the data path pays nothing for them.
+// They are built from the node's report on request, so they cost the data path nothing.
 std::string metrics_text(const wire::NodeReport& report, const wire::Members& members,
                          Duration longest_turn);
 

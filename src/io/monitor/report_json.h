@@ -9,7 +9,7 @@ namespace shardkeep {
 
 // Everything, with each node's counters and the names of sessions in trouble.
 boost::json::object status_json(const ClusterReport& cluster);
-// Names no session, and says little of each node.
+// Leaves out sessions' names, and has only a summary of each node.
 boost::json::object overview_json(const ClusterReport& cluster);
 boost::json::array troubles_json(const ClusterReport& cluster);
 

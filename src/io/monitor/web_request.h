@@ -1,3 +1,4 @@
+// Extracts the path, the query and the bearer token from a parsed HTTP request.
 #pragma once
 
 #include <boost/beast/http/fields.hpp>
