@@ -1,5 +1,5 @@
-// Overhears which racks have said that they hold a fragment, to check placement at the moment of
-// acknowledgement.
+// Observes which racks have acknowledged each fragment, to check placement at the moment when a
+// write is acknowledged.
 #pragma once
 
 #include <map>

@@ -1,4 +1,5 @@
-// Many seeds on many cores. Workers are processes, so that a seed that crashes is just reported.
+// Runs many seeds on many cores. Workers are processes, so that a seed that crashes is only
+// reported.
 #pragma once
 
 #include <cstdint>

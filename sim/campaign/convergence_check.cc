@@ -56,7 +56,7 @@ void ConvergenceCheck::check_session(Session& session) {
   // A read-only handle changes nothing, so that repair must manage without any client's help.
   Result<TrackedHandlePtr> observer = get_handle(session, false);
   if (observer.is(ErrorCode::kLost) && observer.error().may_return) {
-    // Every node that will return has done so. Ask again when their silence is no excuse.
+    // Every node that will return has done so. Ask again once their earlier silence has expired.
     run_until([] { return false; }, kCallTimeout);
     observer = get_handle(session, false);
   }
@@ -194,7 +194,7 @@ void ConvergenceCheck::recover(Session& session, uint32_t salvaged_blocks) {
 }
 
 void ConvergenceCheck::remove(Session& session, bool force) {
-  // A forced removal fences nobody, so its user must have stopped them.
+  // A forced removal fences no handle, so its user must have closed them.
   for (const TrackedHandlePtr& tracked : session.handles) {
     if (force && !tracked->handle.expired()) tracked->client->close(tracked->handle.lock());
   }
@@ -204,7 +204,7 @@ void ConvergenceCheck::remove(Session& session, bool force) {
   if (removed.is(ErrorCode::kLost) && !force) remove(session, true);
 }
 
-// None of this goes into the ledger of damage, so it excuses no loss.
+// None of this goes into the fault ledger, so it excuses no loss.
 void ConvergenceCheck::reboot_in_turn() {
   World& world = cluster_.world();
   world.counters().add("audit.reboots_in_turn");
@@ -237,7 +237,7 @@ void ConvergenceCheck::at_end(Mortals& mortals) {
   }
   await(kTimeToFree, [&] {
     if (std::string overdue = mortals.overdue(); !overdue.empty()) return overdue;
-    // A creation that was in doubt may still come true.
+    // A creation that was in doubt may still take effect.
     for (Session& session : workload_.sessions()) {
       if (cluster_.manifest(session.oracle.name())) remove(session, false);
     }

@@ -1,4 +1,4 @@
-// What must become true, by itself, once the faults have healed.
+// Checks what must become true without intervention, once the faults have healed.
 #pragma once
 
 #include "sim/campaign/mortals.h"
@@ -34,7 +34,7 @@ class ConvergenceCheck {
   void remove(Session& session, bool force);
   std::string remains();
 
-  // Each tries again after an answer that leaves the matter open, and does not accept one for ever.
+  // These retry after an inconclusive answer, a limited number of times.
   Status retry(const std::string& what, const std::function<void(Oracle::Then)>& call);
   Result<TrackedHandlePtr> get_handle(Session& session, bool as_owner);
   // `problem` is empty once all is well.

@@ -7,7 +7,7 @@ namespace shardkeep::sim {
 namespace {
 
 constexpr Duration kWatchInterval = 250ms;
-// A call may share a round of questions that began before it did.
+// A call may share a round of requests that began before it did.
 constexpr Duration kSlack = 4s;
 
 template <typename Key>

@@ -1,4 +1,4 @@
-// A ledger of what was done to the cluster, to tell whether *lost* was a fair answer.
+// A ledger of the faults that were injected, to decide whether *lost* was a justified answer.
 #pragma once
 
 #include <map>
@@ -20,21 +20,21 @@ class FaultLedger {
   // It may have a new incarnation, and so its votes may not count. A restart with the memory and
   // the witness intact is not noted here, because it excuses nothing (R4).
   void note_restarted(const Node& node) { restarted_.insert(node.rack()); }
-  // It will never be back. That counts as destruction, until repair has made up for it.
+  // It will never return. That counts as destruction, until repair has replaced it.
   void note_retired(const Node& node) { retired_.insert(node.host().index); }
   // It has been paused or down until now.
   void note_silent(const Node& node) { silent_at_[node.host().index] = cluster_.world().now(); }
-  // Trouble that is no one rack's: with etcd, with a client, or with the network at large.
+  // Notes a fault that is not confined to one rack: of etcd, of a client, or of the whole network.
   [[nodiscard]] std::shared_ptr<void> disrupt();
   // etcd refuses writes until the result is dropped.
   [[nodiscard]] std::shared_ptr<void> fill_etcd();
-  // Redundancy has been seen to be whole again.
+  // Call this once full redundancy has been verified.
   void reset_after_repair();
 
   size_t retired() const { return retired_.size(); }
   const Racks& destroyed() const { return destroyed_; }
   const Racks& restarted() const { return restarted_; }
-  // Those that `client` may have had to do without, at some moment from `since` until now.
+  // The racks that may have been unavailable to `client` at some moment from `since` until now.
   Racks without_fragments(const Host& client, Duration since) const;
   Racks without_votes(const Host& client, Duration since) const;
   // A rack that is destroyed, is given another slot and is destroyed again takes two of a record's

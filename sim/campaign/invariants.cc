@@ -1,4 +1,4 @@
-// The promises, as invariants on answers.
+// The guarantees, as invariants on answers.
 #include <algorithm>
 
 #include "sim/campaign/contents.h"
@@ -50,7 +50,7 @@ std::string Oracle::describe(const Handle& handle) {
   return text;
 }
 
-// An owner sees only what was so while it was the owner.
+// An owner may see only states from the time when it was the owner.
 bool Oracle::sees(const Call& call, const Model::Test& test) {
   const TrackedHandle& tracked = *call.tracked;
   require(call.number < tracked.fenced_before, call, "the handle had been fenced for good");
@@ -139,7 +139,7 @@ void Oracle::check_error(const Call& call, const Error& error, std::optional<uin
   }
 }
 
-// Failures within the tolerance cost a moment, not the call.
+// Failures within the tolerance may delay a call, but must not make it time out.
 void Oracle::check_timeout(const Call& call) {
   const FaultLedger& ledger = ctx_.ledger;
   if (ctx_.cluster.world().now() - call.since < kAmpleTime || ledger.was_disrupted(call.since))

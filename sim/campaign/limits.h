@@ -1,5 +1,4 @@
-// What the limits of a session mean to a run: whether they have been reached, and whether they
-// hold.
+// Checks whether a session's limits have been reached, and whether they are enforced.
 #pragma once
 
 #include <string>

@@ -1,6 +1,5 @@
-// Sessions with a time to live, beside the workload's. One client uses them now and then, and
-// nobody removes them, so every deletion in etcd is an expiry, and is checked against their last
-// use.
+// Sessions with a time to live, beside the workload's. One client uses them now and then and never
+// removes them, so every deletion in etcd is an expiry, and is checked against their last use.
 #pragma once
 
 #include <deque>
@@ -49,7 +48,7 @@ class Mortals {
   Pending next_action_;
 };
 
-// Whether some node's report names the session as one that repair cannot put right.
+// Whether some node's report names the session as one that repair cannot fix.
 bool is_reported(Cluster& cluster, const std::string& session);
 
 }  // namespace shardkeep::sim

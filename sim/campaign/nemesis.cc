@@ -21,7 +21,7 @@ constexpr std::array kFilteredKinds{Request::kAccept,  Request::kAccept,  Reques
                                     Request::kPrepare, Request::kLookup,  Request::kManifestChanged,
                                     Request::kAdopt,   Request::kRestore, Request::kAlert};
 
-// The steps between which the protocol must not be left hanging.
+// The steps of the protocol at which a fault is most likely to expose a bug.
 bool is_delicate(const Packet& packet) {
   if (packet.request == nullptr) return false;
   const Request& request = *packet.request;
@@ -213,7 +213,7 @@ void Nemesis::restart_cleanly(Node& node) {
   });
 }
 
-// As a bad release or an upgrade does. Nobody waits for anything between two nodes.
+// Restarts every node, as a bad release or an upgrade does, without waiting for repair in between.
 void Nemesis::restart_all() {
   const bool cleanly = chance(random_, 0.3);
   const Duration gap = chance(random_, 0.5) ? 0s : draw_length() / cluster_.nodes().size();
@@ -249,7 +249,7 @@ void Nemesis::black_out() {
   for (Node& node : cluster_.nodes()) cut_power(node.rack(), draw_length());
 }
 
-// As many racks as the promise allows, at one instant, and among a session's own.
+// Fails as many of a session's own racks as the guarantee allows, at one instant.
 void Nemesis::cause_disaster() {
   const std::optional<wire::Extent> extent = some_extent();
   if (!extent) return;
@@ -420,7 +420,8 @@ void Nemesis::heal_later(Duration length, std::function<void()> cure) {
       std::move(cure), cluster_.world().scheduler().after(length, [=, this] { heal(number); })};
 }
 
-// What a cut has held may arrive very late, or never, with or without a word to the sender.
+// Packets that a cut has held may arrive very late or never, with or without an error for the
+// sender.
 void Nemesis::heal_later(GatePtr gate) {
   heal_later([this, gate = std::shared_ptr(std::move(gate))] {
     trace_.say("a cut heals");

@@ -1,4 +1,4 @@
-// Inflicts a seed's faults, and heals each after a while.
+// Injects a seed's faults, and heals each after a while.
 #pragma once
 
 #include <functional>
@@ -50,7 +50,8 @@ class Nemesis {
   void corrupt(Node& node);
   void take_out_etcd_members();
 
-  // These say whether the round's allowance covers it, and if so enter it in the ledger.
+  // These return whether the round's limit on faults allows this one, and if so enter it in the
+  // ledger.
   bool may_restart(const Node& node);
   bool may_restart_intact(const Node& node);
   bool may_destroy(Node& node);

@@ -11,7 +11,7 @@ void Operator::drain(const std::string& name) {
   check_and_steer();
 }
 
-// It never stops looking, because a change that was given up on may land late.
+// It never stops checking, because a change that timed out may still be applied later.
 void Operator::check_and_steer() {
   timer_ = cluster_.world().scheduler().after(500ms, [this] { check_and_steer(); });
   const wire::ClusterSettings settings = cluster_.settings();

@@ -1,4 +1,4 @@
-// Drains and undrains, and keeps at it until etcd agrees.
+// A simulated operator that drains and undrains nodes, and retries until etcd has the change.
 #pragma once
 
 #include <set>

@@ -1,4 +1,4 @@
-// The calls. How their answers are judged is in invariants.cc.
+// The oracle's calls. Their answers are checked in invariants.cc.
 #include "sim/campaign/oracle.h"
 
 #include "sim/campaign/contents.h"
@@ -129,7 +129,7 @@ void Oracle::remove(Client& client, bool force, Duration timeout, Then then) {
   rivals_[call->number] = UINT32_MAX;
   client.remove(name_, {.force = force}, timeout, [=, this](const Status& status) {
     call->note_answer(status);
-    // Of two removals at once, both may report success, and one may meet its own work.
+    // Of two concurrent removals, both may report success, and one may find its own deletion done.
     if (status) {
       rivals_[call->number] = latest_call_;
       require(model_.saw(call->number, is_absent), *call, "the session is still there");

@@ -1,4 +1,4 @@
-// Makes calls on one session's name, and judges every answer against the promises.
+// Makes calls on one session's name, and checks every answer against the guarantees.
 #pragma once
 
 #include <functional>
@@ -43,7 +43,7 @@ using TrackedHandlePtr = std::shared_ptr<TrackedHandle>;
 
 class Oracle {
  public:
-  // Runs after the answer has been judged, but not if the client dies first. It may be empty.
+  // Runs after the answer has been checked, but not if the client dies first. It may be empty.
   using Then = std::function<void(const Status&)>;
   using ThenWithHandle = std::function<void(Result<TrackedHandlePtr>)>;
 
@@ -55,7 +55,7 @@ class Oracle {
   void remove(Client& client, bool force, Duration timeout, Then then);
 
   void write(const TrackedHandlePtr& tracked, Edit change, Duration timeout, Then then);
-  // With no memory of its own, into the library's.
+  // If `own_memory_bytes` is 0, this reads into the library's memory.
   void read(const TrackedHandlePtr& tracked, uint32_t index, size_t own_memory_bytes,
             Duration timeout, Then then);
   void refresh(const TrackedHandlePtr& tracked, Duration timeout, Then then);
@@ -103,7 +103,7 @@ class Oracle {
   CallNumber latest_call_ = 0;
   std::multimap<size_t, CallNumber> writes_by_size_;
   // For each resume and removal, the latest call when it was answered. One that failed may still
-  // depose anybody.
+  // fence any handle.
   std::map<CallNumber, CallNumber> rivals_;
 };
 

@@ -1,4 +1,4 @@
-// Whether a session is stored as it should be, judged by the arenas and the true manifest.
+// Checks whether a session is stored as it should be, from the arenas and the true manifest.
 #pragma once
 
 #include <string>

@@ -7,7 +7,7 @@ namespace {
 
 // A steward that is stuck tries again at least every 45 s.
 constexpr Duration kRestWhileStuck = 3min;
-// Long enough for a change of a manifest to bring its visit.
+// Long enough for a change of a manifest to trigger its repair pass.
 constexpr Duration kRest = 500ms;
 
 }  // namespace

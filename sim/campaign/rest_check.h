@@ -1,5 +1,5 @@
-// Checks that repair comes to rest: once faults and calls have ended, it finishes its work or gives
-// up, also on a cluster that is too full. It does not go on moving slots or fragments for ever.
+// Checks that repair terminates. Once faults and calls have ended, it must finish its work or give
+// up, even on a cluster that is too full, rather than move slots or fragments for ever.
 #pragma once
 
 #include <string>
@@ -12,7 +12,7 @@ class RestCheck {
  public:
   explicit RestCheck(Cluster& cluster) : cluster_(cluster) {}
 
-  // Empty once repair is at rest. It is asked again and again while time passes.
+  // Empty once repair is at rest. Call it repeatedly while time passes.
   std::string problem();
 
  private:

@@ -101,7 +101,8 @@ void draw_pipelines(Random& random, SeedConfig& config) {
   if (chance(random, 0.3)) config.shape.limits.queued_writes = 3;
 }
 
-// Few seeds allow every rack to be destroyed, so half of them get what that is to test.
+// Few seeds allow every rack to be destroyed, so half of those get the blackout and the expiry that
+// this is meant to test.
 void draw_lifetimes(Random& random, SeedConfig& config) {
   config.longest_ttl = one_of<Duration>(random, {0s, 0s, 5s, 5min});
   if (std::cmp_less(config.racks_to_destroy, config.shape.racks) || chance(random, 0.5)) return;

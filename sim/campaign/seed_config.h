@@ -1,5 +1,5 @@
-// What one seed is made of. Each seed switches off about half of everything, because a run in which
-// all things happen a little seldom goes deep into any of them.
+// The configuration that a seed determines. Each seed switches off about half of the faults and
+// actions, because a run with a little of everything seldom explores any of them deeply.
 #pragma once
 
 #include <string>
@@ -27,7 +27,7 @@ enum class Fault : uint8_t {
   kDrain,
   kClientCrash,
   kEtcdFull,  // It excuses only calls that need to write to etcd.
-  // From here on they excuse a call that times out, however few racks are affected.
+  // The faults from here on excuse a call that times out, however few racks are affected.
   kSlowHost,
   kPartition,      // Between random sets of hosts, often one way only.
   kFilter,         // Of one kind of request or reply.
@@ -62,14 +62,14 @@ struct SeedConfig {
   uint64_t link_bytes_per_s = 0;
   int64_t max_skew_ppm = 0;
 
-  int rounds = 1;  // Each is a time of faults, then healing and an audit.
+  int rounds = 1;  // Each has faults, then healing and a convergence check.
   Duration round_length{};
 
   std::vector<Fault> faults;  // One is listed several times to make it more likely.
   Duration fault_gap{};
   Duration longest_fault{};
   bool reboots_in_turn = false;      // At the end, each node as soon as the last one is ready.
-  double targeted_fault_chance = 0;  // Of a fault at a delicate step of the protocol.
+  double targeted_fault_chance = 0;  // Of a fault at a critical step of the protocol.
   // How many racks may lose memory, and how many may lose their votes, in one round.
   size_t racks_to_destroy = 0;
   size_t racks_to_restart = 0;

@@ -1,3 +1,4 @@
+// The outcome of one simulated run.
 #pragma once
 
 #include <string>

@@ -198,7 +198,7 @@ Oracle::ThenWithHandle Workload::keep(Session& session) {
   };
 }
 
-// Usually the newest one that does not know itself to be fenced.
+// Usually picks the newest handle that does not know that it is fenced.
 TrackedHandlePtr Workload::pick_handle(Session& session, bool owner) {
   std::vector<TrackedHandlePtr> able;
   const bool even_if_fenced = chance(random_, 0.05);

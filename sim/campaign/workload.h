@@ -1,5 +1,5 @@
-// The clients' doings. They know nothing of one another: any of them resumes, opens or removes any
-// session at any time, and a handle is used on long after it has been deposed.
+// The clients' calls. Clients do not coordinate: any of them resumes, opens or removes any session
+// at any time, and a handle stays in use long after it has been fenced.
 #pragma once
 
 #include <deque>

@@ -1,4 +1,4 @@
-// What is really in the nodes' memory at one moment, read from the arenas behind the nodes' backs.
+// What is really in the nodes' memory at one moment, read directly from their arenas.
 #pragma once
 
 #include <vector>

@@ -10,7 +10,7 @@ namespace shardkeep::sim {
 namespace {
 
 constexpr std::string_view kSessionsInKey = "/sessions/";
-// Long enough for word of the last member to have reached all others.
+// Long enough for gossip about the last member to have reached all others.
 constexpr Duration kSettling = 2s;
 
 template <typename Message>

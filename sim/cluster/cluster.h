@@ -16,7 +16,7 @@ struct Shape {
   int zones = 0;
   int etcd_members = 3;
   size_t arena_bytes = 256 * kKiB;
-  int small_nodes = 0;  // The first so many have the smallest arena that there is.
+  int small_nodes = 0;  // This many of the first nodes have the smallest possible arena.
   ServerSettings server;
   Limits limits;
 };

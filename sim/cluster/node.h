@@ -1,4 +1,5 @@
-// A machine that runs a node: its memory, and one life of the process after another.
+// A simulated machine that runs a node. Its memory persists from one run of the process to the
+// next.
 #pragma once
 
 #include <memory>
@@ -25,7 +26,7 @@ class Node {
   void crash();
   // The process ends once it has left its stop notice, or has given up on that.
   void stop_cleanly();
-  // Silently: callers wait, where after a crash they are refused. The memory is gone.
+  // Callers get no answer, whereas after a crash they are refused. The memory is lost.
   void power_off();
   void power_on();
 
@@ -43,13 +44,13 @@ class Node {
   // As `/readyz` would say.
   bool is_caught_up() const;
   Server& server() { return *server_; }
-  Process& process() { return *process_; }  // Of its latest life.
+  Process& process() { return *process_; }  // Of its latest run.
   Host& host() const { return host_; }
   NodeId id() const { return identity_.node; }
   const std::string& name() const { return identity_.name; }
   const std::string& rack() const { return identity_.rack; }
   const std::string& zone() const { return identity_.zone; }
-  ServerSettings& settings() { return settings_; }  // For its next life.
+  ServerSettings& settings() { return settings_; }  // For its next run.
 
  private:
   World& world_;

@@ -1,6 +1,6 @@
-// For scenario tests. A call returns at once with a Future; looking at that runs the world until
-// the answer is there. So `a.append("x").ok()` blocks, and an answer that is kept can be left
-// hanging.
+// Helpers for scenario tests. A call returns a Future at once, and reading that runs the world
+// until the answer is there. So `a.append("x").ok()` blocks, while a Future that is only kept
+// leaves its call in progress.
 #pragma once
 
 #include <memory>

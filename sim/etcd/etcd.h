@@ -52,12 +52,12 @@ class Etcd {
   // The member's copy stays as it is until the result is destroyed. It takes part in all else.
   [[nodiscard]] Pending hold_back_copy(int member);
 
-  // Operators' accidents (R13).
+  // These simulate operators' mistakes (R13).
   void restore_backup(Revision revision);
   void renew_id() { cluster_id_ = random_.next() | 1; }
   void replace_with_empty_cluster();
 
-  // The truth, for tests to look at or to meddle with.
+  // The true state, for tests to inspect or change.
   const KeySpace& keys() const { return keys_; }
   KvReply commit(const KvTxn& txn);
   // Shows every transaction that changes something, as it commits.

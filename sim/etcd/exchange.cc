@@ -67,7 +67,7 @@ size_t EtcdExchange::size_bytes() const {
 std::string EtcdExchange::describe() const {
   std::string text = txn_.serializable ? "stale" : "txn";
   for (const KvCondition& condition : txn_.conditions) {
-    if (!condition.value.empty()) continue;  // Bytes that would tell a reader nothing.
+    if (!condition.value.empty()) continue;  // These bytes would mean nothing in a trace.
     text += fmt::format(" if {} {} {}", printable(condition.key),
                         condition.is == KvCondition::Is::kAt ? "at" : "below", condition.revision);
   }
