@@ -1,4 +1,4 @@
-"""Session state in the memory of a cluster, alive through the loss of whole racks.
+"""Session state in the memory of a cluster, which survives the loss of whole racks.
 
 Start with `connect`, or with `LocalCluster` to try it out. `shardkeep.aio` is the same for asyncio,
 and `shardkeep.langgraph` is a checkpointer.

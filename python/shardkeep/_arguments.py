@@ -1,4 +1,4 @@
-"""Checks what callers give, and puts it in the form that the binding takes."""
+"""Validates callers' arguments, and converts them to the form that the binding takes."""
 
 import math
 import numbers

@@ -31,7 +31,7 @@ def connect(
 
 
 class Client(ClientBase):
-    """The way into a cluster, for any number of sessions and threads. `connect` makes one."""
+    """A client of one cluster, for any number of sessions and threads. `connect` makes one."""
 
     def __enter__(self) -> Self:
         return self
@@ -50,8 +50,8 @@ class Client(ClientBase):
     ) -> Session:
         """Makes an empty session and owns it. Raises Exists if the name is taken.
 
-        The first `critical_first` and the newest `critical_last` blocks are critical without being
-        told. With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
+        The first `critical_first` and the newest `critical_last` blocks are critical automatically.
+        With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
         """
         call = self._create(name, critical_first, critical_last, ttl, timeout)
         return self._adopt(Session(wait(call)))
@@ -156,7 +156,7 @@ class Session(SessionBase):
             return wait(call)
 
     def refresh(self, *, timeout: Seconds | None = None) -> None:
-        """A read-only handle catches up, and an owner learns whether it still is one."""
+        """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
         return wait(self._refresh(timeout))
 
     def blocks(

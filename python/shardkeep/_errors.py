@@ -8,7 +8,7 @@ class Error(Exception):
 
 
 class Lost(Error):
-    """More holders failed than the block's class tolerates. No byte of it was handed out.
+    """More holders failed than the block's class tolerates. None of its bytes were returned.
 
     `blocks` are the indexes concerned: none, if it is the end of the session that is unknown.
     `may_return` says whether nodes that are silent now could still bring them back.
@@ -25,7 +25,7 @@ class Fenced(Error):
 
 
 class Unavailable(Error):
-    """The time ran out with no verdict. A write that raises this did not happen."""
+    """The call timed out. A write that raises this did not happen."""
 
 
 class InDoubt(Error):
@@ -41,7 +41,7 @@ class Exists(Error):
 
 
 class Full(Error):
-    """The cluster has no room. Nothing that was acknowledged has been touched."""
+    """The cluster has no free memory. Nothing that was acknowledged has been touched."""
 
 
 class Invalid(Error, ValueError):

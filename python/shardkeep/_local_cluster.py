@@ -27,8 +27,8 @@ class LocalCluster:
         with shardkeep.LocalCluster() as cluster:
             client = cluster.connect()
 
-    It is ready when the constructor returns. It goes, with its data, at `close`, at the end of
-    `with`, or when this process ends. `memory` is each node's. It needs `etcd` on the PATH.
+    It is ready when the constructor returns. It is deleted, with its data, at `close`, at the end
+    of `with`, or when this process ends. `memory` is each node's. It needs `etcd` on the PATH.
     """
 
     def __init__(self, racks: int = 20, nodes_per_rack: int = 1, memory: str | int = "64MiB"):
@@ -99,7 +99,7 @@ def _stop(keeper: subprocess.Popen[bytes], owner: int) -> None:
 
 
 def _is_running(node: dict[str, Any]) -> bool:
-    """The number of a process that has died may be another's by now."""
+    """The pid of a process that has died may have been reused."""
     try:
         return bool(node["arena"] in Path(f"/proc/{node['pid']}/cmdline").read_text())
     except OSError:

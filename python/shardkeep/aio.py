@@ -44,7 +44,7 @@ def connect(
 
 
 class Client(ClientBase):
-    """The way into a cluster, for any number of sessions and threads. `connect` makes one."""
+    """A client of one cluster, for any number of sessions and threads. `connect` makes one."""
 
     def __init__(self, native: _native.Client):
         super().__init__(native)
@@ -72,8 +72,8 @@ class Client(ClientBase):
     ) -> Opening:
         """Makes an empty session and owns it. Raises Exists if the name is taken.
 
-        The first `critical_first` and the newest `critical_last` blocks are critical without being
-        told. With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
+        The first `critical_first` and the newest `critical_last` blocks are critical automatically.
+        With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
         """
         return Opening(
             self._session(self._create, name, critical_first, critical_last, ttl, timeout)
@@ -105,7 +105,7 @@ class Client(ClientBase):
 
 
 class Opening(Coroutine[Any, Any, "Session"]):
-    """A session to come: `await` it, or give it straight to `async with`."""
+    """A session that is being opened: `await` it, or give it straight to `async with`."""
 
     def __init__(self, coroutine: Coroutine[Any, Any, Session]):
         self._coroutine = coroutine
@@ -216,7 +216,7 @@ class Session(SessionBase):
             return await self._waiter.wait(call)
 
     async def refresh(self, *, timeout: Seconds | None = None) -> None:
-        """A read-only handle catches up, and an owner learns whether it still is one."""
+        """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
         return await self._waiter.wait(self._refresh(timeout))
 
     def blocks(
@@ -254,7 +254,7 @@ class Session(SessionBase):
         try:
             with self._lending(buffer, call):
                 return await self._waiter.wait(call)
-        except Exception:  # Not a cancellation, which leaves the write in its place.
+        except Exception:  # A cancellation does not count: the write stays in the pipeline.
             if call in self._pipeline:
                 self._pipeline.clear()
             raise

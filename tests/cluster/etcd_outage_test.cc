@@ -32,9 +32,10 @@ TEST_P(EtcdOutage, OfTheQuorumLetsASessionWithThreeSlotsDownResume) {
   append(resumed, kMiB);
   ASSERT_EQ(resumed.size(), written.size());
   for (const uint32_t index : {0, 3, 6, 7}) expect_exact(must(resumed.read(index)));
-  // The older bulk blocks are beyond their tolerance, and "lost" needs etcd's word (R11).
+  // The older bulk blocks are beyond their tolerance, and a read needs etcd to report "lost" (R11).
   for (const uint32_t index : {1, 2, 4, 5}) {
-    // The first waits well beyond the silence that a verdict takes, which counts for the rest too.
+    // The first read waits longer than the silence that "lost" takes, which counts for the rest
+    // too.
     const auto block = resumed.read(index, index == 1 ? 8s : 1s);
     if (block) {
       expect_exact(*block);

@@ -74,7 +74,7 @@ TEST_F(ReadWorkerPoolTest, LeavesABlockThatIsShortOfHoldersToTheClientsThread) {
   const Names racks = cluster.first_racks("s", 5);
   const StreamId stream = resume_and_stream();
   cluster.inflict(Fault::kFreeze, racks);
-  // How soon a hand notices depends on the machine, so the racks stay frozen until one has.
+  // How soon a worker notices depends on the machine, so the racks stay frozen until one has.
   Pending thaw;
   const std::function<void()> thaw_once_noticed = [&] {
     if (loop.runtime().counters.values().contains("crew.handed_back")) return cluster.revive(racks);

@@ -1,3 +1,4 @@
+// Runs an owner of the session "s" in a process of its own, so that a test can kill it.
 #pragma once
 
 #include <fcntl.h>
@@ -13,7 +14,7 @@
 
 namespace shardkeep::rig {
 
-// An owner of the session "s" in a process of its own: see writer/main.cc.
+// The program is writer/main.cc.
 class Writer {
  public:
   Writer(const Cluster& cluster, uint64_t life) {
@@ -41,7 +42,7 @@ class Writer {
 
   void send(int signal) const { kill(pid_, signal); }
 
-  // Takes in its next line. False once it has ended.
+  // Reads its next line. False once it has ended.
   bool listen() {
     std::array<char, 32> word{};
     if (fscanf(output_, "%31s", word.data()) != 1) return false;

@@ -1,4 +1,4 @@
-// Whole nodes get altered copies of real requests, through their guards, from callers of each rank.
+// Whole nodes get altered copies of real requests, through their guards, from callers of each role.
 //
 // Starting a cluster costs as much as hundreds of requests, so one cluster takes many inputs, and a
 // crash may need those before it. They are left in requests-PID.scene, which is itself an input.

@@ -1,3 +1,4 @@
+// Real requests, recorded in a simulated cluster, for the fuzzers to alter.
 #pragma once
 
 #include <vector>

@@ -1,3 +1,4 @@
+// The simulated cluster and the session that the fuzzers attack.
 #pragma once
 
 #include "sim/cluster/script.h"

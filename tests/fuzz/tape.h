@@ -1,4 +1,5 @@
-// What real nodes answered to one client, so that it can be answered again without any nodes.
+// Records what real nodes answered to one client, so that the answers can be replayed without any
+// nodes.
 #pragma once
 
 #include <map>

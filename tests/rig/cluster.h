@@ -1,5 +1,5 @@
-// A real cluster from `shardkeep up`, to be broken on purpose: for the tests and the demo. It goes
-// when this object or its process does. Whatever goes wrong with the rig itself is thrown.
+// A real cluster from `shardkeep up`, into which the tests and the demo inject faults. It ends with
+// this object or its process. Failures of the rig itself are thrown.
 #pragma once
 
 #include <functional>
@@ -20,7 +20,7 @@ T must(Result<T> result, const char* file = __builtin_FILE(), int line = __built
                            result.error().message);
 }
 
-// Asks again and again, and says whether it became true in time.
+// Polls, and returns whether the condition became true in time.
 bool eventually(const std::function<bool()>& holds, Duration timeout = 90s);
 
 enum class Fault : uint8_t {

@@ -1,3 +1,4 @@
+// Generates blocks from seeds, so that a test can check any read without keeping a copy.
 #pragma once
 
 #include <algorithm>
@@ -11,8 +12,8 @@ namespace shardkeep::rig {
 
 using Content = std::vector<std::byte>;
 
-// Bytes that a seed stands for. No two seeds or offsets give the same word, so a stale, mixed or
-// misplaced fragment cannot pass for the right one.
+// No two seeds or offsets give the same word, so a stale, mixed or misplaced fragment cannot be
+// taken for the right one.
 inline Content content(uint64_t seed, size_t size) {
   Content bytes(size + sizeof(uint64_t));
   for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {

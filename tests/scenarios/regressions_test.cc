@@ -163,7 +163,7 @@ TEST(Regression, OnlyTheFirstReadOfALostBlockWaitsSecondsForTheVerdict) {
   EXPECT_EQ(second.outcome(), "lost");
 }
 
-// Reads of block 0, which keep the player's link busy for a quarter of a second each.
+// Reads of block 0, which keep the client's link busy for a quarter of a second each.
 Future<std::string> queue_reads(ScriptedSession& scripted, int count) {
   scripted.host().in.set_rate(256 * kKiB);
   while (--count > 0) scripted.read(0);
@@ -458,7 +458,7 @@ TEST(Regression, CompactionThatFindsNoRoomWaitsForTheNextWrite) {
   const uint64_t passes = s.world().count("compaction.extents_emptied");
   ASSERT_GT(passes, 0);
 
-  // Any roll makes the compactor look again. In the seed that found this, they were its own.
+  // Any roll makes the compactor run again. In the seed that found this, the rolls were its own.
   Node& restarted = *s.holders()[0];
   restarted.crash();
   restarted.lose_witness();

@@ -1,6 +1,6 @@
 """Which threads this worker has open, and when it takes one over.
 
-Reading takes nothing from anyone. The first write resumes the session, and so fences its old owner.
+A read does not change the owner. The first write resumes the session, and so fences its old owner.
 Ownership only makes writes atomic. Whether a write may be made at all is decided in _lineage.py.
 """
 
@@ -117,7 +117,7 @@ class Hold:
 
     def _catch_up(self) -> None:
         if self._thread:
-            # These speak of the handle's session, and the name may have another by now.
+            # These concern the handle's session, and the name may belong to another by now.
             with suppress(Fenced, NotFound, Lost), self._dropping_on_error():
                 return self._thread.refresh()
         self._thread = self._observe()

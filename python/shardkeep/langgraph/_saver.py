@@ -42,8 +42,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     What a thread's next step needs is critical, and its older history is bulk. Reading a checkpoint
     that is lost raises `shardkeep.Lost`, and an older one is never given in its place; with
     `skip_lost_history`, listings leave it out. A run whose thread another run has taken further
-    fails with `shardkeep.Fenced`. With `ttl`, a thread goes once it has been idle for that long.
-    At most `open_threads` idle threads are kept open.
+    fails with `shardkeep.Fenced`. With `ttl`, a thread is deleted once it has been idle for that
+    long. At most `open_threads` idle threads are kept open.
     """
 
     def __init__(

@@ -18,7 +18,7 @@ struct MembershipTest : ClusterTest {
     return eventually([&](TestNode& node) { return up_count(node) == count; }, limit);
   }
 
-  // Starts a fleet with three etcd members frozen, then freezes three racks of it.
+  // Starts a cluster with three etcd members frozen, then freezes three racks of it.
   void start_and_lose_three_racks(int racks, int per_rack) {
     for (const int member : {0, 1, 2}) etcd.freeze(member);
     start(racks, per_rack);
@@ -61,7 +61,7 @@ TEST_F(MembershipTest, HintsKeepWorkingWithoutEtcd) {
 TEST_F(MembershipTest, AForgottenNodeLeavesEveryListAndComesBackOnlyIfItIsAlive) {
   start(20);
   nodes[3]->process.pause();
-  nodes[4]->process.pause();  // It misses the news, and later gossips what it knew.
+  nodes[4]->process.pause();  // It misses the update, and later gossips its old records.
   ASSERT_TRUE(all_see_up(18));
   const auto forget = [&](auto done) { return nodes[0]->membership.forget(nodes[3]->self, done); };
   ASSERT_TRUE(await<Ok>(forget).ok());
@@ -77,7 +77,7 @@ TEST_F(MembershipTest, AForgottenNodeLeavesEveryListAndComesBackOnlyIfItIsAlive)
 
   nodes[3]->process.resume();
   EXPECT_TRUE(all_see_up(21));
-  world.run_for(60s);  // Pages of the register still have it as forgotten.
+  world.run_for(60s);  // The member records in etcd still have it as forgotten.
   EXPECT_TRUE(all_see_up(21, 1s));
 }
 

@@ -1,4 +1,4 @@
-// How a client with many questions treats gateways that are alive, but do not answer them.
+// How a client with many requests treats gateways that are alive, but do not answer them.
 #include "core/session/catalog_client.h"
 
 #include <deque>
@@ -55,7 +55,7 @@ TEST_F(ManyQuestions, AllFollowTheOneThatFindsAQuickerGateway) {
   EXPECT_EQ(answered, kQuestions);
 }
 
-// All answer pings. They take their manners in the order in which they are first asked.
+// All answer pings. They are given their behaviours in the order in which they are first asked.
 struct OddGateways : testing::Test {
   struct Behaviour {
     wire::Reply::Status status;

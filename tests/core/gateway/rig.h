@@ -1,3 +1,4 @@
+// The fixture of the gateway's tests, which sends requests as a client would.
 #pragma once
 
 #include "core/paxos/mark.h"

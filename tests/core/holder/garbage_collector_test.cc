@@ -242,7 +242,7 @@ TEST_F(GarbageCollectorTest, AStaleCopyOfEtcdFreesNothing) {
   create(manifest_of("s", {101}));
   ASSERT_TRUE(world_.run_until([&] { return cache_.find("s") != nullptr; }));
   ASSERT_FALSE(cache_.find("s")->manifest);
-  collector_.suspect("s");  // Or the next sweep may put the cache right before any proof.
+  collector_.suspect("s");  // Otherwise the next sweep may correct the cache before any proof.
   EXPECT_FALSE(soon_frees(101));
   EXPECT_GT(world_.count("collector.proofs"), 0);
 }

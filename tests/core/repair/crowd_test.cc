@@ -1,4 +1,4 @@
-// One event sends a whole fleet to etcd at once, so its members take turns
+// One event sends a whole cluster to etcd at once, so its members stagger their calls
 // (core/catalog/fleet_pace.h).
 #include <fmt/core.h>
 
@@ -42,7 +42,7 @@ class Crowd : public RepairTest {
     run_for(5min);
   }
 
-  // The fleet's turns are spread over half a minute.
+  // The sessions' starts are spread over half a minute.
   void expect_a_failure_to_be_met_in_turns(const std::function<void()>& each_second) {
     Node& victim = *holders("0")[0];
     const auto open_on_victim = [&] {

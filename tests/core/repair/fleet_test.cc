@@ -1,4 +1,4 @@
-// Nodes that come and go: graces, flaps, restarts, drains and new nodes.
+// Nodes that come and go: grace periods, flaps, restarts, drains and new nodes.
 #include "core/catalog/announcer.h"
 #include "tests/core/repair/rig.h"
 

@@ -32,7 +32,7 @@ namespace {
 
 constexpr uint32_t kBlocks = 20'000;
 constexpr uint32_t kBatchRecords = 2048;
-// The most headers that one event handles are a listing's page of 512, and in repair twelve orders
+// The most headers that one event handles are a listing's page of 512, and in repair twelve tasks
 // of 256. A named header in a listing is five objects, which the simulated network copies, and each
 // is allocated and freed.
 constexpr uint64_t kCallsPerHeader = uint64_t{5} * 2 * 2;
@@ -151,7 +151,7 @@ TEST_F(LongSession, IsRepairedWhileItsOwnerKeepsChangingTheManifest) {
   Node& failed = *holders(name_of_session())[0];
   steer([](wire::Steer& steer) { steer.set_eager(true); });
   failed.crash();
-  // Each pass replaces a whole extent, so there are several rolls and drops during every look.
+  // Each iteration replaces a whole extent, so there are several rolls and drops during every scan.
   const Duration limit = cluster().world().now() + 30s;
   while (cluster().world().now() < limit && names(name_of_session(), failed)) {
     for (uint32_t i = 1; i < kExtentRecords; ++i) owner_->write(i, "y");

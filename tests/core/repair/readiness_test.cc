@@ -1,4 +1,4 @@
-// When a node that has lost its votes or its memory says that the next one may go.
+// When a node that has lost its votes or its memory reports that the next one may be taken down.
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {

@@ -1,4 +1,4 @@
-// Whole simulated clusters with sessions in them, and ways to see what repair has made of those.
+// Whole simulated clusters with sessions in them, and ways to inspect the results of repair.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -25,7 +25,7 @@ class RepairTest : public testing::Test {
   void start(Shape shape = {.racks = 20}) { cluster_.emplace(std::move(shape)); }
   Cluster& cluster() { return *cluster_; }
   void run_for(Duration span) { cluster().world().run_for(span); }
-  // Looks every 100 ms.
+  // Checks every 100 ms.
   bool within(Duration limit, const std::function<bool()>& holds);
   uint64_t count(std::string_view counter) { return cluster().world().count(counter); }
 

@@ -1,3 +1,4 @@
+// A temporary folder that is removed with its contents at the end of a test.
 #pragma once
 
 #include <cstdlib>

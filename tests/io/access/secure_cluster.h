@@ -1,4 +1,4 @@
-// A simulated cluster with a real guard before each node. Every client is the tenant "acme".
+// A simulated cluster with a real guard in front of each node. Every client is the tenant "acme".
 #pragma once
 
 #include "io/access/guard.h"

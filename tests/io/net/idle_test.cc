@@ -1,4 +1,4 @@
-// Real sockets, and a server whose clock the test turns.
+// Real sockets, and a server whose clock the test advances.
 #include "io/net/limits.h"
 #include "io/net/rpc_server.h"
 #include "sim/world/world.h"

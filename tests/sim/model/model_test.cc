@@ -1,4 +1,4 @@
-// The simulator's judge must be able to say no.
+// The simulator's model must be able to reject a history.
 #include "sim/model/model.h"
 
 #include <gtest/gtest.h>
@@ -117,7 +117,7 @@ TEST_F(SessionModel, AReadSeesItsOwnersTimeOnlyIfItBeganInIt) {
     model.end(call);
     return call;
   };
-  model.begin_read();  // Keeps the past from being forgotten.
+  model.begin_read();  // Keeps the history from being pruned.
   const CallNumber b = resume();
   const CallNumber early = model.begin_read();
   resume();
