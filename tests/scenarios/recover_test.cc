@@ -101,6 +101,18 @@ TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers) {
   EXPECT_EQ(a.append("a2").outcome(), "fenced");
 }
 
+TEST(Recover, LeavesASalvagedHandleSayingWhichBlocksAreLost) {
+  Scenario s(with_extents_of(2));
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_rolled_to(1));
+  for (Node& node : s.nodes()) node.power_off();
+  for (Node& node : s.nodes()) node.power_on();
+  s.wait(5s);
+  ScriptedSession salvaged = *ScriptedSession::open(s.client("r"), kName, {.salvage = true});
+  ASSERT_TRUE((*recover(s)).was_lost);
+  EXPECT_EQ(salvaged.read(0).outcome(), "lost");
+}
+
 TEST(Recover, EndsEveryHandleThatMayHaveSeenAMissingWrite) {
   Scenario s;
   ScriptedSession a = s.create("a");

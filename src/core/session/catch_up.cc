@@ -51,7 +51,8 @@ class FillGaps : public Operation {
           if (!refreshed) return end(refreshed.error());
           wire::SessionView& view = refreshed->view;
           log_.update_holders(view);
-          if (view.revision() > log_.view().revision() && differs_in_extents(view)) {
+          if (!log_.is_frozen() && view.revision() > log_.view().revision() &&
+              differs_in_extents(view)) {
             return end(GapsFilled{.newer_view = std::move(view)});
           }
           const bool has_new_holders = std::exchange(revision_, view.revision()) != view.revision();

@@ -29,6 +29,7 @@ void Handle::start_as_creator(const wire::SessionView& view, const wire::Extent&
 Pending Handle::start(wire::SessionView view, Intent intent, Callback<Ok> done) {
   auto on_caught_up = [this, intent, done = std::move(done)](const Status& status) {
     if (status && intent.kind == Intent::Kind::kClaim) become_owner(intent.handle);
+    if (status && intent.kind == Intent::Kind::kSalvage) log_.freeze();
     if (status && intent.kind == Intent::Kind::kObserve) {
       observer_.emplace(context_.runtime.clock, [this, intent](Callback<Ok> observed) {
         return catch_up(context_, log_, lister_, log_.view(), intent, std::move(observed));

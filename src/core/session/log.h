@@ -31,6 +31,9 @@ class Log {
   void update_holders(const wire::SessionView& newer);
   // Takes a view in which etcd has recorded the unsealed roll.
   void note_sealed(const wire::SessionView& newer);
+  // A salvaged log stays as it was found, whatever extents the manifest gains or loses later.
+  void freeze() { is_frozen_ = true; }
+  bool is_frozen() const { return is_frozen_; }
   int64_t newest_revision() const { return std::max(view_.revision(), newest_view_.revision()); }
   void forget_extents(const std::vector<ExtentId>& dropped);
   // The mark must have been confirmed since that view was read, for the same reason as in
@@ -74,6 +77,7 @@ class Log {
   wire::SessionView view_;
   wire::SessionView newest_view_;  // Kept so that an older view never brings old holders back.
   size_t manifest_bytes_ = 0;
+  bool is_frozen_ = false;
   wire::Mark mark_;
   Table table_;
   std::map<ExtentId, Seen> seen_;
