@@ -51,6 +51,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread.
 - [security](security.md): a guard in front of the node, and what TLS costs.
 - [handshakes](handshakes.md): most of that cost was the host's choice of key exchange.
+- [connections](connections.md): idle ones make room, and a server asks its clients to close theirs.
 
 ## Testing and measuring
 

@@ -287,7 +287,7 @@ void add_repair(CLI::App& app, Invocation& in) {
   repair.callback([&in] { in.outcome = run_admin(in.client, in.steer); });
 }
 
-// A node has a connection from every client, and `status` one to every node.
+// The transport stays within any limit, but a higher one saves handshakes.
 void allow_many_connections() {
   rlimit files{};
   if (getrlimit(RLIMIT_NOFILE, &files) != 0) return;

@@ -29,7 +29,9 @@ constexpr int kChecksPerComplaint = 50;
 class Node {
  public:
   Node(NodeConfig config, std::shared_ptr<Tls> tls)
-      : config_(std::move(config)), tls_(std::move(tls)), loop_({.tls = tls_}) {}
+      : config_(std::move(config)),
+        tls_(std::move(tls)),
+        loop_({.tls = tls_}, net::limits_of_node()) {}
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 

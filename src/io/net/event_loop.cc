@@ -21,9 +21,11 @@ uint64_t fresh_seed() {
 }  // namespace
 
 struct EventLoop::Impl {
-  explicit Impl(Credentials given) : credentials(std::move(given)) {}
+  Impl(Credentials given, net::ConnectionLimits given_limits)
+      : credentials(std::move(given)), limits(given_limits) {}
 
   Credentials credentials;
+  net::ConnectionLimits limits;
   // No concurrency hint: with one, posts from the loop itself could be overtaken by later ones.
   boost::asio::io_context io;
   net::Timers timers{io};
@@ -31,12 +33,12 @@ struct EventLoop::Impl {
   Counters counters;
   BufferPool buffers;
   Runtime runtime{timers, random, counters, buffers};
-  net::RpcClient caller{io, runtime, credentials};
+  net::RpcClient caller{io, runtime, credentials, limits.outgoing};
   net::TurnMeter turns;
 };
 
-EventLoop::EventLoop(Credentials credentials)
-    : impl_(std::make_unique<Impl>(std::move(credentials))) {}
+EventLoop::EventLoop(Credentials credentials, net::ConnectionLimits limits)
+    : impl_(std::make_unique<Impl>(std::move(credentials), limits)) {}
 EventLoop::~EventLoop() = default;
 
 Runtime& EventLoop::runtime() { return impl_->runtime; }
@@ -46,14 +48,17 @@ Duration EventLoop::longest_turn() const { return impl_->turns.longest(); }
 
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service,
                                                      net::MappedFile mapped) {
-  return net::listen(impl_->io, impl_->runtime, address, {.service = &service, .mapped = mapped});
+  return net::listen(impl_->io, impl_->runtime, address,
+                     {.service = &service, .mapped = mapped, .limits = impl_->limits});
 }
 
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address,
                                                      Authenticator& authenticator) {
   check(impl_->credentials.tls != nullptr, "a door needs TLS");
   return net::listen(impl_->io, impl_->runtime, address,
-                     {.authenticator = &authenticator, .tls = impl_->credentials.tls.get()});
+                     {.authenticator = &authenticator,
+                      .tls = impl_->credentials.tls.get(),
+                      .limits = impl_->limits});
 }
 
 void EventLoop::run() {

@@ -7,6 +7,7 @@
 
 #include "base/runtime.h"
 #include "io/net/authenticator.h"
+#include "io/net/connection_limits.h"
 #include "io/net/credentials.h"
 #include "io/net/mapped_file.h"
 #include "shardkeep/result.h"
@@ -27,7 +28,8 @@ class Listening : public Operation {
 // must be destroyed before it.
 class EventLoop {
  public:
-  explicit EventLoop(Credentials credentials = {});
+  explicit EventLoop(Credentials credentials = {},
+                     net::ConnectionLimits limits = net::limits_of_client());
   ~EventLoop();
 
   Runtime& runtime();

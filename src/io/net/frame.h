@@ -18,6 +18,10 @@ namespace shardkeep::net {
 inline constexpr uint8_t kWireVersion = 2;
 inline constexpr size_t kPrefixBytes = 20;
 
+// No call has this id. A reply that carries it asks the client to start no more calls on the
+// connection, and to close it when those that are open have ended, as HTTP/2's GOAWAY does.
+inline constexpr uint64_t kGoAwayId = UINT64_MAX;
+
 enum class FrameKind : uint8_t { kRequest = 1, kReply = 2 };
 
 struct FramePrefix {

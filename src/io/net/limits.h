@@ -32,7 +32,14 @@ inline constexpr size_t kMaxOpenCalls = 65'536;
 // A server stops reading from a connection that is beyond either of these.
 inline constexpr size_t kMaxOwedReplies = 8192;
 inline constexpr size_t kMaxQueuedReplyBytes = 64 * kMiB;
-inline constexpr size_t kMaxAcceptedConnections = 100'000;
+
+// The most connections, however many files a process may open (connection_limits.h). A client keeps
+// those to the holders of some dozens of sessions, since a read should not wait for a handshake. A
+// node keeps fewer: it calls ever new peers to place extents, announce manifests and repair, and
+// would end up connected to the whole cluster.
+inline constexpr size_t kMaxAcceptedConnections = 16'384;
+inline constexpr size_t kMaxConnectionsOfClient = 4096;
+inline constexpr size_t kMaxConnectionsOfNode = 512;
 
 inline constexpr Duration kFirstRedialDelay = 50ms;
 inline constexpr Duration kMaxRedialDelay = 400ms;

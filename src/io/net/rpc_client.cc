@@ -2,12 +2,21 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
+
 #include "io/net/connection.h"
 #include "io/net/dial.h"
 #include "io/net/tls_stream.h"
 #include "wire/reply.h"
 
 namespace shardkeep::net {
+namespace {
+
+// The limit on open files belongs to the process, so its loops count together.
+std::atomic<size_t> clients_in_process = 0;
+std::atomic<size_t> connections_in_process = 0;
+
+}  // namespace
 
 // One connection and the calls that are open on it. A cancelled call leaves nothing behind: a reply
 // whose id is unknown is skipped.
@@ -25,6 +34,24 @@ class RpcClient::ClientConnection final : public Connection {
     });
     set_class(route_.second);
     if (caller.credentials_.tls) say_hello();
+    ++connections_in_process;
+  }
+  ~ClientConnection() override { --connections_in_process; }
+
+  static ClientConnection& open(RpcClient& client, const Route& route) {
+    auto& opened = *client.idle_.emplace_back(std::make_shared<ClientConnection>(client, route));
+    opened.list_ = &client.idle_;
+    opened.place_ = std::prev(client.idle_.end());
+    client.routes_.emplace(route, &opened);
+    return opened;
+  }
+
+  // Closes the connection and takes it from the client, which may destroy it.
+  void remove() {
+    const auto keep = shared_from_this();
+    close();
+    stop_taking_calls();
+    std::exchange(list_, nullptr)->erase(place_);
   }
 
   Pending start(const wire::Request& request, CallBuffers buffers, ReplyHandler on_reply) {
@@ -46,10 +73,11 @@ class RpcClient::ClientConnection final : public Connection {
     call->receive_buffer = buffers.receive_buffer;
     call->on_reply = std::move(on_reply);
     calls_.emplace_hint(calls_.end(), id, call.get());
+    move_to(client_.busy_);
     return call;
   }
 
-  bool idle_since_last_asked() { return !std::exchange(used_, false) && calls_.empty(); }
+  bool idle_since_last_asked() { return !std::exchange(used_, false); }
 
  private:
   struct Call final : Operation {
@@ -63,6 +91,17 @@ class RpcClient::ClientConnection final : public Connection {
     ByteSpan receive_buffer;
     ReplyHandler on_reply;
   };
+
+  void move_to(Connections& list) { list.splice(list.end(), *std::exchange(list_, &list), place_); }
+
+  void stop_taking_calls() {
+    if (std::exchange(takes_calls_, false)) client_.routes_.erase(route_);
+  }
+
+  // This may destroy the connection.
+  void rest_if_idle() {
+    if (calls_.empty() && !closed()) takes_calls_ ? move_to(client_.idle_) : remove();
+  }
 
   std::unique_ptr<ByteStream> secured(std::unique_ptr<ByteStream> stream) const {
     Tls* tls = client_.credentials_.tls.get();
@@ -97,13 +136,16 @@ class RpcClient::ClientConnection final : public Connection {
     return true;
   }
 
-  void on_frame_end(const FramePrefix& /*prefix*/) override {
-    if (arriving_ != nullptr) complete(*arriving_, reply_);
+  void on_frame_end(const FramePrefix& prefix) override {
+    if (arriving_ != nullptr) return complete(*arriving_, reply_);
+    if (prefix.call_id != kGoAwayId) return;
+    stop_taking_calls();
+    rest_if_idle();
   }
 
   void on_broken(const std::string& why) override {
     // This comes first, so that a handler that calls again opens a new connection.
-    client_.connections_.erase(route_);
+    remove();
     while (!calls_.empty()) {
       auto reply = reply_of(wire::Reply::UNREACHABLE, fmt::format("{}: {}", route_.first, why));
       complete(*calls_.begin()->second, reply);
@@ -124,6 +166,7 @@ class RpcClient::ClientConnection final : public Connection {
     }
     calls_.erase(call.id);
     call.connection = nullptr;
+    rest_if_idle();
   }
 
   Pending refuse(wire::Reply reply, ReplyHandler on_reply) {
@@ -134,6 +177,9 @@ class RpcClient::ClientConnection final : public Connection {
 
   RpcClient& client_;
   Route route_;
+  Connections* list_ = nullptr;  // The client's list that owns it, and its place there.
+  Connections::iterator place_;
+  bool takes_calls_ = true;
   Pending dial_;
   std::map<uint64_t, Call*> calls_;
   uint64_t last_id_ = 0;
@@ -142,6 +188,14 @@ class RpcClient::ClientConnection final : public Connection {
   bool used_ = false;
 };
 
+RpcClient::RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials,
+                     size_t max_connections)
+    : io_(io), runtime_(runtime), credentials_(credentials), max_connections_(max_connections) {
+  ++clients_in_process;
+}
+
+RpcClient::~RpcClient() { --clients_in_process; }
+
 Pending RpcClient::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                         ReplyHandler on_reply) {
   return connection_for({to, class_of(request.priority())})
@@ -149,18 +203,43 @@ Pending RpcClient::call(const Address& to, const wire::Request& request, CallBuf
 }
 
 RpcClient::ClientConnection& RpcClient::connection_for(const Route& route) {
-  auto& connection = connections_[route];
-  if (connection == nullptr) connection = std::make_shared<ClientConnection>(*this, route);
+  if (const auto found = routes_.find(route); found != routes_.end()) return *found->second;
+  if (!make_room()) {
+    if (ClientConnection* shared = connection_to_share(route)) return *shared;
+  }
   if (idle_check_ == nullptr) {
     idle_check_ = runtime_.clock.after(kIdlePeriod, [this] { close_idle_connections(); });
   }
-  return *connection;
+  return ClientConnection::open(*this, route);
+}
+
+// A loop can close only its own connections. It may keep an equal share of the limit, or one that
+// started late would have none, so a process with several loops may hold up to twice the limit.
+bool RpcClient::make_room() {
+  const auto is_full = [this] {
+    return connections_in_process >= max_connections_ &&
+           busy_.size() + idle_.size() >= max_connections_ / clients_in_process;
+  };
+  while (is_full()) {
+    if (idle_.empty()) return false;
+    runtime_.counters.add("net.evictions");
+    idle_.front()->remove();
+  }
+  return true;
+}
+
+// Returns the connection of another class to the same peer, if there is one.
+RpcClient::ClientConnection* RpcClient::connection_to_share(const Route& route) {
+  const auto found = routes_.lower_bound({route.first, TrafficClass{}});
+  return found != routes_.end() && found->first.first == route.first ? found->second : nullptr;
 }
 
 void RpcClient::close_idle_connections() {
-  std::erase_if(connections_,
-                [](const auto& entry) { return entry.second->idle_since_last_asked(); });
-  idle_check_ = connections_.empty()
+  for (auto next = idle_.begin(); next != idle_.end();) {
+    ClientConnection& connection = **next++;
+    if (connection.idle_since_last_asked()) connection.remove();
+  }
+  idle_check_ = busy_.empty() && idle_.empty()
                     ? nullptr
                     : runtime_.clock.after(kIdlePeriod, [this] { close_idle_connections(); });
 }

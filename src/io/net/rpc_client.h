@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <list>
 #include <map>
 #include <memory>
 
@@ -10,11 +11,14 @@
 
 namespace shardkeep::net {
 
-// Opens one connection to a peer for each class of traffic, when a call first needs it.
+// Opens one connection to a peer for each class of traffic, when a call first needs it. At
+// `max_connections` it first closes those that have been idle longest. It never closes one that has
+// an open call, and never makes a call wait for room, which would look like a silent peer.
 class RpcClient final : public Transport {
  public:
-  RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials)
-      : io_(io), runtime_(runtime), credentials_(credentials) {}
+  RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials,
+            size_t max_connections);
+  ~RpcClient() override;
 
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;
@@ -22,14 +26,20 @@ class RpcClient final : public Transport {
  private:
   class ClientConnection;
   using Route = std::pair<Address, TrafficClass>;
+  using Connections = std::list<std::shared_ptr<ClientConnection>>;
 
   ClientConnection& connection_for(const Route& route);
+  bool make_room();
+  ClientConnection* connection_to_share(const Route& route);
   void close_idle_connections();
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
   const Credentials& credentials_;
-  std::map<Route, std::shared_ptr<ClientConnection>> connections_;
+  const size_t max_connections_;
+  Connections busy_;
+  Connections idle_;                           // The one that has been idle longest comes first.
+  std::map<Route, ClientConnection*> routes_;  // Without those whose server has sent kGoAwayId.
   Pending idle_check_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
+#include <boost/intrusive/list.hpp>
 #include <map>
 
 #include "base/check.h"
@@ -18,19 +19,27 @@ namespace {
 
 // The server's end of one connection. It stops reading requests while the client does not read its
 // replies.
-class ServerConnection final : public Connection {
+class ServerConnection final : public Connection, public boost::intrusive::list_base_hook<> {
  public:
   ServerConnection(boost::asio::io_context& io, Runtime& runtime, const ServerOptions& options,
-                   std::function<void()> on_gone)
+                   std::function<void(ServerConnection&)> on_used, std::function<void()> on_gone)
       : Connection(io, runtime, FrameKind::kRequest),
         own_service_(options.authenticator
                          ? options.authenticator->admit([this] { return peer_is_node(); })
                          : nullptr),
         service_(own_service_ ? *own_service_ : *options.service),
+        on_used_(std::move(on_used)),
         on_gone_(std::move(on_gone)),
         welcome_(own_service_ == nullptr) {
     if (!welcome_) reader().allow_headers_of(kMaxAnonymousHeaderBytes);
     check_idle_later();
+  }
+
+  // Only the client knows whether a request is on its way, so it is left to close the connection.
+  void go_away() {
+    runtime().counters.add("net.go_aways");
+    going_away_ = true;
+    send(wire::CONTROL, *make_frame(FrameKind::kReply, kGoAwayId, wire::Reply(), {}));
   }
 
  private:
@@ -110,6 +119,7 @@ class ServerConnection final : public Connection {
         });
     idle_checks_ = 0;
     welcome_if_known();
+    if (welcome_ && !going_away_ && !closed()) on_used_(*this);
   }
 
   void on_broken(const std::string& /*why*/) override { on_gone_(); }
@@ -136,8 +146,10 @@ class ServerConnection final : public Connection {
 
   std::unique_ptr<ConnectionService> own_service_;
   Service& service_;
+  std::function<void(ServerConnection&)> on_used_;
   std::function<void()> on_gone_;
   bool welcome_;
+  bool going_away_ = false;
   int idle_checks_ = 0;
   Pending idle_check_;
   wire::Request request_;
@@ -172,7 +184,7 @@ class RpcServer final : public Listening {
 
   void accept_for_a_turn() {
     for (int i = 0; i < kAcceptsPerTurn; ++i) {
-      if (connections_.size() >= kMaxAcceptedConnections) return wait_for_room();
+      if (connections_.size() >= options_.limits.accepted) return wait_for_room();
       const int descriptor =
           accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (descriptor >= 0) {
@@ -194,12 +206,27 @@ class RpcServer final : public Listening {
   void admit(int descriptor) {
     const uint64_t number = ++last_number_;
     auto connection = std::make_shared<ServerConnection>(
-        io_, runtime_, options_, [this, number] { connections_.erase(number); });
+        io_, runtime_, options_, [this](ServerConnection& used) { on_used(used); },
+        [this, number] { forget(number); });
     auto stream = make_tcp_stream(io_, descriptor, options_.mapped);
     if (options_.tls)
       stream = make_tls_stream(io_, std::move(stream), options_.tls->start_serving());
     connection->attach(std::move(stream));
     connections_.emplace(number, std::move(connection));
+  }
+
+  void on_used(ServerConnection& connection) {
+    if (connection.is_linked()) by_last_use_.erase(by_last_use_.iterator_to(connection));
+    by_last_use_.push_back(connection);
+    if (by_last_use_.size() <= options_.limits.incoming) return;
+    by_last_use_.front().go_away();
+    by_last_use_.pop_front();
+  }
+
+  void forget(uint64_t number) {
+    ServerConnection& connection = *connections_.at(number);
+    if (connection.is_linked()) by_last_use_.erase(by_last_use_.iterator_to(connection));
+    connections_.erase(number);
   }
 
   boost::asio::io_context& io_;
@@ -209,6 +236,9 @@ class RpcServer final : public Listening {
   ServerOptions options_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
   std::map<uint64_t, std::shared_ptr<ServerConnection>> connections_;
+  // Without those that are going away, and without anonymous ones, so that a flood of those cannot
+  // push out clients that have authenticated.
+  boost::intrusive::list<ServerConnection> by_last_use_;
   uint64_t last_number_ = 0;
   Pending retry_;
 };

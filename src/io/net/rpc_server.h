@@ -15,6 +15,7 @@ struct ServerOptions {
   MappedFile mapped;
   Authenticator* authenticator = nullptr;
   Tls* tls = nullptr;
+  ConnectionLimits limits = limits_of_node();
 };
 
 // Serves at `address` until the result is destroyed.

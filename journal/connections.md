@@ -1,0 +1,33 @@
+# Bounding connections
+
+## The problem
+
+A node of the [simulated fleet](scaling-runs.md) held 5,700 connections, before each class of traffic had its own. A connection
+was closed only after 3 to 6 idle minutes. A node that ran out of descriptors stopped accepting, and its own calls failed as if
+their peers were down. The client library lives in a process that may have only the usual 1,024.
+
+Gossip is not the cause, since a node polls four fixed neighbours. But a node calls ever new peers to place extents, announce
+manifests, list and rebuild, so within minutes it has met much of the cluster. Clients' connections to a node grow with the
+sessions that it holds, and not with the cluster.
+
+## The options
+
+They were compared by reasoning, and only the chosen ones were built.
+
+| At the limit | |
+|---|---|
+| A call waits for a free connection | A strict bound, but the wait looks like a silent peer. Calls to three dead racks would hold every place for 2 s |
+| **The client closes the connection that has been idle longest** | Chosen. No call is open there, so none can fail |
+| **If none is idle, classes share a connection** | Chosen. What is beyond the limit is then one connection for each peer with an open call |
+| The server closes an idle connection | A request may be on its way. It would fail, and cannot be sent again, as requests are delivered at most once |
+| **The server asks the client to close it**, as HTTP/2's GOAWAY does | Chosen. It accepts a third more than its limit, for those that are about to close |
+| A shorter idle time | It bounds nothing in a burst, and a session that reads seldom would pay a handshake for each read |
+
+A node keeps 512 outgoing connections. That covers the open extents of the 15 sessions that it is steward of at the target,
+twice over. On average it then has as many from other nodes, whatever the size of the cluster.
+
+## What is not bounded
+
+A process that has calls open to more peers at once than it has descriptors still fails those calls. A client that is paused
+does not close what it is asked to, so the server waits for its own ten idle minutes. The fleet simulator has its own transport,
+which closes nothing, so its count of connections is that of all that were ever opened.

@@ -1,0 +1,29 @@
+#include "io/net/connection_limits.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "io/net/limits.h"
+
+namespace shardkeep::net {
+namespace {
+
+// A quarter of the descriptors are for outgoing connections and half for incoming ones. The rest
+// are for files, for etcd, and for outgoing connections that are beyond the limit but all in use.
+ConnectionLimits limits_with(size_t max_outgoing) {
+  rlimit files{};
+  check(getrlimit(RLIMIT_NOFILE, &files) == 0, "the limit on open files can be read");
+  const size_t accepted = std::min<rlim_t>(files.rlim_cur / 2, kMaxAcceptedConnections);
+  return {.outgoing = std::min<rlim_t>(files.rlim_cur / 4, max_outgoing),
+          .incoming = accepted - accepted / 4,
+          .accepted = accepted};
+}
+
+}  // namespace
+
+ConnectionLimits limits_of_client() { return limits_with(kMaxConnectionsOfClient); }
+ConnectionLimits limits_of_node() { return limits_with(kMaxConnectionsOfNode); }
+
+}  // namespace shardkeep::net

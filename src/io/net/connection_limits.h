@@ -1,0 +1,24 @@
+// How many connections an event loop keeps. The limits follow from the process's limit on open
+// files, so that no process needs that raised to be safe (journal/connections.md).
+#pragma once
+
+#include <cstddef>
+
+namespace shardkeep::net {
+
+struct ConnectionLimits {
+  // At this many outgoing connections, the one that has been idle longest makes room for a new one.
+  // The loops of a process share this number.
+  size_t outgoing;
+  // Beyond this many incoming connections, the server asks the client that it has not heard from
+  // for longest to close its own.
+  size_t incoming;
+  // At this many, including those that are anonymous or about to close, it accepts no more.
+  size_t accepted;
+};
+
+// Both read the limit on open files as it is now.
+ConnectionLimits limits_of_client();
+ConnectionLimits limits_of_node();
+
+}  // namespace shardkeep::net
