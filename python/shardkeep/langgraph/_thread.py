@@ -1,8 +1,8 @@
 """The checkpoints of one LangGraph thread, as records, and which of them are critical.
 
-    c <namespace's digest> <checkpoint id>     a checkpoint, its metadata and its small values w
-    <namespace's digest> <checkpoint id>     what one task wrote on top of that checkpoint v
-    <namespace's digest> <digest>            one large value, shared by the checkpoints that have it
+    c <namespace's digest> <checkpoint id>     a checkpoint, its metadata and its small values
+    w <namespace's digest> <checkpoint id>     what one task wrote on top of that checkpoint
+    v <namespace's digest> <digest>            one large value, shared by the checkpoints that have it
 
 Everything is written critical. It is demoted once a newer checkpoint is safe and does not need it.
 """
