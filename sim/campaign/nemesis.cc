@@ -22,7 +22,7 @@ constexpr std::array kFilteredKinds{Request::kAccept,  Request::kAccept,  Reques
                                     Request::kAdopt,   Request::kRestore, Request::kAlert};
 
 // The steps of the protocol at which a fault is most likely to expose a bug.
-bool is_delicate(const Packet& packet) {
+bool is_critical_step(const Packet& packet) {
   if (packet.request == nullptr) return false;
   const Request& request = *packet.request;
   return request.has_promise() || request.has_prepare() || request.has_seal() ||
@@ -30,7 +30,7 @@ bool is_delicate(const Packet& packet) {
          request.has_restore() || (request.has_accept() && request.accept().mark().closed());
 }
 
-bool is_upsetting(Fault fault) { return fault >= Fault::kSlowHost; }
+bool is_disruptive(Fault fault) { return fault >= Fault::kSlowHost; }
 
 bool fits(Racks racks, const Node& node, size_t allowance) {
   racks.insert(node.rack());
@@ -80,7 +80,7 @@ void Nemesis::inject_later() {
 }
 
 void Nemesis::inject_at_critical_step(const Packet& packet) {
-  if (!next_fault_ || targeted_fault_ || !is_delicate(packet)) return;
+  if (!next_fault_ || targeted_fault_ || !is_critical_step(packet)) return;
   if (!chance(random_, config_.targeted_fault_chance)) return;
   Host* target = one_of(random_, {packet.from, packet.to});
   Scheduler& scheduler = cluster_.world().scheduler();
@@ -98,7 +98,8 @@ void Nemesis::inject(Fault fault, Host* target) {
   Host& host = target != nullptr ? *target : chance(random_, 0.3) ? client->host() : node->host();
   Etcd& etcd = cluster_.etcd();
   // No fault lasts longer.
-  if (is_upsetting(fault)) heal_later(config_.longest_fault + 3s, [disrupt = ledger_.disrupt()] {});
+  if (is_disruptive(fault))
+    heal_later(config_.longest_fault + 3s, [disrupt = ledger_.disrupt()] {});
 
   switch (fault) {
     case Fault::kDisaster:

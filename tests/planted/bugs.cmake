@@ -37,7 +37,7 @@ plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
 plant(ANodeIsReadyBeforeItsRepair campaign core/repair/readiness.cc [[if (membership_.is_newcomer())]] [[]])
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward.cc
-  [[return managed.changes_mended < managed.changes ||]] [[return]])
+  [[return managed.changes_repaired < managed.changes ||]] [[return]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
   core/repair/steward.cc [[!is_reserved && ]] [[]])
 plant(TheWitnessMissesARemoval campaign core/store/format.cc
@@ -160,9 +160,9 @@ plant(NodesRefuseTheLongestName campaign wire/extent.cc
 
 # Coming to rest
 plant(AStuckSlotMovesToAnyNode campaign core/repair/balance.cc
-  [[if (on_target.in_one_piece < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
+  [[if (on_target.largest_bytes < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
 plant(AMoveIgnoresWhatTheSlotLacks IsKeptIfNoOtherNodeCouldTakeWhatItLacks core/repair/balance.cc
-  [[if (on_target.in_one_piece < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
+  [[if (on_target.largest_bytes < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
 
 # Bounded work
 plant(AStewardListsAWholeSessionAtOnce IsLookedAtRepairedAndDeletedInShortStepsAndLittleMemory

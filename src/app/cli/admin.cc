@@ -57,7 +57,7 @@ Status run_forget(const ClientOptions& cluster, const std::string& name) {
   EventLoop loop(*credentials);
   const auto members = list_members(loop, cluster);
   if (!members) return members.error();
-  std::vector<wire::Steer> orders;
+  std::vector<wire::Steer> changes;
   for (const auto& entry : members->entries()) {
     const wire::Member& member = entry.member();
     if (member.name() != name && member.rack() != name) continue;
@@ -66,15 +66,15 @@ Status run_forget(const ClientOptions& cluster, const std::string& name) {
                                             " still counts as up: drain it, stop it, and give the "
                                             "others a few seconds to notice"};
     }
-    orders.emplace_back().set_forget(member.name());
+    changes.emplace_back().set_forget(member.name());
   }
-  if (orders.empty()) {
+  if (changes.empty()) {
     return Error{ErrorCode::kNotFound,
                  "no node or rack has that name; `shardkeep status` lists them"};
   }
-  for (const wire::Steer& order : orders) {
-    if (auto sent = send(loop, cluster, *members, order); !sent) return sent;
-    fmt::print("{} is forgotten\n", order.forget());
+  for (const wire::Steer& change : changes) {
+    if (auto sent = send(loop, cluster, *members, change); !sent) return sent;
+    fmt::print("{} is forgotten\n", change.forget());
   }
   return Ok{};
 }

@@ -88,11 +88,11 @@ class Catalog::Opening : public Operation {
                             {catalog_.key_prefix(cluster).append(kSettingsKey),
                              settings.SerializeAsString()}},
                  .reads = {{.key = catalog_.id_key()}}};
-    look();
+    read_id();
   }
 
  private:
-  void look() { ask({.reads = founding_.reads, .serializable = true}); }
+  void read_id() { ask({.reads = founding_.reads, .serializable = true}); }
 
   void ask(const KvTxn& txn) {
     step_ = catalog_.client_.txn(txn, Urgency::kForeground,
@@ -110,7 +110,8 @@ class Catalog::Opening : public Operation {
                    reply ? "the cluster's id is damaged" : reply.error().message);
     }
     Runtime& runtime = catalog_.runtime_;
-    step_ = runtime.clock.after(runtime.random.around(kCatalogOpenRetryDelay), [this] { look(); });
+    step_ =
+        runtime.clock.after(runtime.random.around(kCatalogOpenRetryDelay), [this] { read_id(); });
   }
 
   Catalog& catalog_;

@@ -93,16 +93,16 @@ class KvClient::LeaderCall : public Operation {
     client_.admit_waiting();
   }
 
-  ~LeaderCall() override { leave_turn(); }
+  ~LeaderCall() override { release_admission(); }
 
   void take_turn() {
-    has_turn_ = true;
+    is_admitted_ = true;
     ++client_.in_flight_;
     if (in_background()) ++client_.background_in_flight_;
     // The deadline restarts, or etcd would work on calls that are about to time out.
     set_deadline();
     send(client_.preferred_);
-    scout_after(kFirstEtcdProbe + kReadTimesPerEtcdProbe * client_.read_time() / 4 +
+    probe_after(kFirstEtcdProbe + kReadTimesPerEtcdProbe * client_.read_time() / 4 +
                 client_.slowest_leader_call_.at(clock().now()));
   }
 
@@ -111,9 +111,9 @@ class KvClient::LeaderCall : public Operation {
  private:
   Clock& clock() { return client_.runtime_.clock; }
 
-  void leave_turn() {
+  void release_admission() {
     client_.waiting_.erase(ticket_);
-    if (!std::exchange(has_turn_, false)) return;
+    if (!std::exchange(is_admitted_, false)) return;
     --client_.in_flight_;
     if (in_background()) --client_.background_in_flight_;
     client_.admit_waiting();
@@ -121,7 +121,7 @@ class KvClient::LeaderCall : public Operation {
 
   void set_deadline() {
     deadline_ = clock().after(kEtcdDeadline, [this] {
-      if (has_turn_ && progress_seen_) client_.note_leader_time(kEtcdDeadline, ticket_.first);
+      if (is_admitted_ && progress_seen_) client_.note_leader_time(kEtcdDeadline, ticket_.first);
       end(no_answer(last_error_));
     });
   }
@@ -151,15 +151,15 @@ class KvClient::LeaderCall : public Operation {
     });
   }
 
-  void scout_after(Duration delay) {
-    scout_ = clock().after(delay, [this] {
+  void probe_after(Duration delay) {
+    probe_ = clock().after(delay, [this] {
       KvTxn read{.reads = {{.key = "shardkeep"}}, .serializable = true};
-      scout_ = std::make_unique<LocalRead>(client_, std::move(read), member_,
-                                           [this](const Result<KvReply>& r) { on_scout(r); });
+      probe_ = std::make_unique<LocalRead>(client_, std::move(read), member_,
+                                           [this](const Result<KvReply>& r) { on_probe(r); });
     });
   }
 
-  void on_scout(const Result<KvReply>& answered) {
+  void on_probe(const Result<KvReply>& answered) {
     const size_t quickest = client_.preferred_;
     if (answered && client_.term_ > sent_in_term_) {
       client_.runtime_.counters.add("catalog.resent_to_new_leader");
@@ -175,7 +175,7 @@ class KvClient::LeaderCall : public Operation {
       move_on_after(resend_period() + rest_);
       rest_ = 2 * std::max(rest_, clock().now() - sent_at_);
     }
-    scout_after(std::max(rest_, kReadTimesPerEtcdProbe * client_.read_time()));
+    probe_after(std::max(rest_, kReadTimesPerEtcdProbe * client_.read_time()));
   }
 
   bool is_committing(Revision revision) {
@@ -201,10 +201,10 @@ class KvClient::LeaderCall : public Operation {
 
   void end(Result<KvReply> reply) {
     calls_.clear();
-    scout_ = nullptr;
+    probe_ = nullptr;
     resend_ = nullptr;
     deadline_ = nullptr;
-    leave_turn();
+    release_admission();
     finish(done_, std::move(reply));
   }
 
@@ -212,7 +212,7 @@ class KvClient::LeaderCall : public Operation {
   KvTxn txn_;
   Ticket ticket_;
   Callback<KvReply> done_;
-  bool has_turn_ = false;
+  bool is_admitted_ = false;
   int copies_ = 0;
   size_t member_ = 0;  // The member that got the latest copy.
   uint64_t sent_in_term_ = 0;
@@ -224,7 +224,7 @@ class KvClient::LeaderCall : public Operation {
   int errors_ = 0;
   std::string last_error_;
   std::vector<Pending> calls_;  // By member.
-  Pending scout_;
+  Pending probe_;
   Pending resend_;
   Pending deadline_;
 };

@@ -20,11 +20,11 @@ auto rank_of(const wire::Rumour& r) {
 
 uint64_t digest_of(const wire::Rumour& r) {
   if (r.registered_at() == 0) return 0;
-  const uint64_t life = mix(mix(r.member().node(), r.member().incarnation()), r.registered_at());
-  return mix(life, 2 * r.epoch() + (r.accused() ? 1 : 0));
+  const uint64_t run = mix(mix(r.member().node(), r.member().incarnation()), r.registered_at());
+  return mix(run, 2 * r.epoch() + (r.accused() ? 1 : 0));
 }
 
-bool is_same_life(const wire::Rumour& a, const wire::Rumour& b) {
+bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
   return a.registered_at() == b.registered_at() &&
          a.member().incarnation() == b.member().incarnation() &&
          a.member().address() == b.member().address() &&
@@ -55,7 +55,7 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   peer.sequence = ++sequence_;
   by_sequence_.emplace_hint(by_sequence_.end(), peer.sequence, &peer);
 
-  bool changed = !is_same_life(rumour, peer.rumour);
+  bool changed = !is_same_run(rumour, peer.rumour);
   if (changed) {
     take_over(peer, rumour);
   } else {

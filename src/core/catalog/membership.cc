@@ -27,7 +27,7 @@ class Membership::Impl : public GossipPoller::Node {
     if (!is_well_formed(self)) return;
     registrar_.emplace(
         runtime_, catalog_, member_list_, self,
-        Registrar::Listener{[this](Revision at) { speak_up(at, 0); },
+        Registrar::Listener{[this](Revision at) { announce_self(at, 0); },
                             [this](const wire::Rumour& rumour) { hear(rumour); },
                             [this](const auto& settings, Revision at) { hear(settings, at); }});
   }
@@ -47,11 +47,11 @@ class Membership::Impl : public GossipPoller::Node {
     const bool about_us =
         rumour.member().node() == self().node() && rumour.member().name() == self().name();
     if (!about_us) {
-      if (member_list_.merge(rumour)) spread_news();
+      if (member_list_.merge(rumour)) send_updates();
     } else if (supersedes(rumour, own_)) {
       // This is a suspicion, or a record from an earlier run of this node. Refute it.
       if (rumour.accused()) runtime_.counters.add("membership.refuted");
-      speak_up(rumour.registered_at(), rumour.epoch() + 1);
+      announce_self(rumour.registered_at(), rumour.epoch() + 1);
     }
   }
 
@@ -59,7 +59,7 @@ class Membership::Impl : public GossipPoller::Node {
     if (revision <= settings_revision_) return;
     settings_ = settings;
     settings_revision_ = revision;
-    spread_news();
+    send_updates();
     settings_subscribers_.notify();
   }
 
@@ -79,7 +79,7 @@ class Membership::Impl : public GossipPoller::Node {
     waiting.settings_revision = gossip.settings_revision();
     waiting.respond = std::move(respond);
     waiting.timer =
-        runtime_.clock.after(has_news_for(waiting) ? kGossipBatchDelay : kGossipHeartbeat,
+        runtime_.clock.after(has_updates_for(waiting) ? kGossipBatchDelay : kGossipHeartbeat,
                              [this, number] { answer(number); });
   }
 
@@ -93,11 +93,11 @@ class Membership::Impl : public GossipPoller::Node {
     Pending timer;
   };
 
-  void speak_up(Revision registered_at, uint64_t epoch) {
+  void announce_self(Revision registered_at, uint64_t epoch) {
     if (std::pair(registered_at, epoch) <= std::pair(own_.registered_at(), own_.epoch())) return;
     own_.set_registered_at(registered_at);
     own_.set_epoch(epoch);
-    if (member_list_.merge(own_)) spread_news();
+    if (member_list_.merge(own_)) send_updates();
   }
 
   void on_change(const KnownMember& peer) {
@@ -106,18 +106,18 @@ class Membership::Impl : public GossipPoller::Node {
     member_subscribers_.notify(peer);
   }
 
-  bool has_news_for(const Waiting& waiting) const {
+  bool has_updates_for(const Waiting& waiting) const {
     return waiting.sequence < member_list_.sequence() ||
            waiting.settings_revision < settings_revision_;
   }
 
-  void spread_news() {
+  void send_updates() {
     if (spreading_) return;
     spreading_ = runtime_.clock.after(kGossipBatchDelay, [this] {
       spreading_ = nullptr;
       for (auto it = waiting_.begin(); it != waiting_.end();) {
         const auto& [number, waiting] = *it++;
-        if (has_news_for(waiting)) answer(number);
+        if (has_updates_for(waiting)) answer(number);
       }
     });
   }

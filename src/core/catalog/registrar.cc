@@ -20,10 +20,10 @@ std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kPrefix, ha
 
 std::string member_key(const std::string& name) { return key_at(hash_of(name)) + name; }
 
-Pending read_register(Catalog& catalog, Callback<Register> done) {
+Pending read_member_records(Catalog& catalog, Callback<MemberRecords> done) {
   return catalog.scan({.prefix = kPrefix}, Consistency::kLinearizable, [done](const auto& page) {
     if (!page) return done(page.error());
-    Register all;
+    MemberRecords all;
     for (const Catalog::Item& item : page->items) {
       all.as_of = item.as_of;
       if (!all.members.emplace_back().ParseFromString(*item.value)) {
@@ -55,7 +55,7 @@ void Registrar::register_self() {
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
     if (outcome) {
-      signed_in_ = true;
+      registered_ = true;
       // The member list then has that node as replaced, so that this node's stewards do not wait
       // for it.
       if (predecessor_ && predecessor_->member().node() != self_.node()) {

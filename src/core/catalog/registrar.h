@@ -10,11 +10,11 @@ namespace shardkeep {
 std::string member_key(const std::string& name);
 
 // All member records, read linearizably. They are many, so read them rarely.
-struct Register {
+struct MemberRecords {
   std::vector<wire::Member> members;
   Revision as_of = 0;
 };
-[[nodiscard]] Pending read_register(Catalog& catalog, Callback<Register> done);
+[[nodiscard]] Pending read_member_records(Catalog& catalog, Callback<MemberRecords> done);
 
 class Registrar {
  public:
@@ -30,7 +30,7 @@ class Registrar {
   // Whether the member list has as many members as etcd had just after this node registered.
   bool caught_up() const { return expected_ && member_list_.by_name().size() >= *expected_; }
   // Whether it has registered, and no node had its name before.
-  bool is_newcomer() const { return signed_in_ && !predecessor_; }
+  bool is_newcomer() const { return registered_ && !predecessor_; }
 
  private:
   void register_self();
@@ -47,7 +47,7 @@ class Registrar {
   wire::Member self_;
   Listener listener_;
   std::optional<uint64_t> expected_;
-  bool signed_in_ = false;
+  bool registered_ = false;
   std::optional<wire::Rumour> predecessor_;  // The record that etcd had under this node's name.
   uint64_t next_page_;
   int retries_ = 0;

@@ -121,19 +121,19 @@ bool NodeSearch::is_late(const Probe& probe) const {
 // Keeps two probes in flight until one has found free memory.
 void NodeSearch::probe_rack(size_t rack) {
   auto& probes = probes_[rack].nodes;
-  int hopeful = 0;
+  int in_flight = 0;
   for (const auto& [node, probe] : probes) {
     if (probe.state == Probe::State::kHasRoom && fitness_of(racks()[rack], node) != Fitness::kOut) {
       return;
     }
-    if (probe.state == Probe::State::kWaiting && !is_late(probe)) ++hopeful;
+    if (probe.state == Probe::State::kWaiting && !is_late(probe)) ++in_flight;
   }
-  if (hopeful >= kPlacementChoices) return;
+  if (in_flight >= kPlacementChoices) return;
   const auto known = [this](const Rack& r, NodeId node) { return fitness_of(r, node); };
   for (const NodeId node : candidates_in(racks()[rack], known, salt_)) {
     if (probes.contains(node)) continue;
     probe(rack, node);
-    if (++hopeful == kPlacementChoices) return;
+    if (++in_flight == kPlacementChoices) return;
   }
 }
 

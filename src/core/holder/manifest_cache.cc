@@ -96,8 +96,8 @@ size_t ManifestCache::index_bytes() const {
 // started knows no manifest, and cannot act as a steward until it does.
 void ManifestCache::sweep() {
   if (auto unknown = unknown_sessions(); !unknown.empty()) {
-    const bool hurry = unknown.size() == kManifestsPerRefresh;
-    read(std::move(unknown), Consistency::kAnyCopy, hurry);
+    const bool catching_up = unknown.size() == kManifestsPerRefresh;
+    read(std::move(unknown), Consistency::kAnyCopy, catching_up);
   } else if (auto next = next_sessions(); !next.empty()) {
     read(std::move(next), Consistency::kLinearizable, false);
   } else {
@@ -105,7 +105,8 @@ void ManifestCache::sweep() {
   }
 }
 
-void ManifestCache::read(std::vector<std::string> sessions, Consistency consistency, bool hurry) {
+void ManifestCache::read(std::vector<std::string> sessions, Consistency consistency,
+                         bool catching_up) {
   runtime_.counters.add("manifest_cache.reads");
   const Time began = runtime_.clock.now();
   step_ = manifests_.get_many(sessions, consistency, [=, this](auto reads) {
@@ -113,7 +114,7 @@ void ManifestCache::read(std::vector<std::string> sessions, Consistency consiste
     for (size_t i = 0; i < sessions.size(); ++i) learn(sessions[i], (*reads)[i]);
     // Even while catching up, a node waits ten times as long as etcd took, so that a cluster that
     // starts all at once slows down when etcd does.
-    sweep_after(hurry ? 10 * (runtime_.clock.now() - began) + 10ms : usual_pause());
+    sweep_after(catching_up ? 10 * (runtime_.clock.now() - began) + 10ms : usual_pause());
   });
 }
 

@@ -43,7 +43,7 @@ class ManifestCache {
   class Subscription;
 
   void sweep();
-  void read(std::vector<std::string> sessions, Consistency consistency, bool hurry);
+  void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
   void sweep_after(Duration pause);
   Duration usual_pause() const;
   std::vector<std::string> unknown_sessions() const;

@@ -25,7 +25,8 @@ class Balance : public Operation {
     if (!full_.empty()) std::erase_if(loads_, [&](auto& of) { return !full_.contains(of.first); });
     std::set<NodeId> nodes = targets_ = draw_targets();
     for (const auto& [node, load] : loads_) nodes.insert(node);
-    step_ = ask_free_memory(ctx, nodes, [this](const FreeBytes& room) { on_room(room); });
+    step_ = ask_free_memory(
+        ctx, nodes, [this](const FreeMemoryByNode& free_memory) { on_free_memory(free_memory); });
   }
 
  private:
@@ -40,15 +41,17 @@ class Balance : public Operation {
     return nodes;
   }
 
-  void on_room(const FreeBytes& room) {
+  void on_free_memory(const FreeMemoryByNode& free_memory) {
     double best_gap = 0;
     for (const auto& [source_id, load] : loads_) {
       for (const NodeId target_id : targets_) {
         const KnownMember* source = ctx_.membership.find(source_id);
         const KnownMember* target = ctx_.membership.find(target_id);
-        if (!source || !target || !room.contains(source_id) || !room.contains(target_id)) continue;
-        const double gap = gain_of(load, source->member(), room.at(source_id), target->member(),
-                                   room.at(target_id));
+        if (!source || !target || !free_memory.contains(source_id) ||
+            !free_memory.contains(target_id))
+          continue;
+        const double gap = gain_of(load, source->member(), free_memory.at(source_id),
+                                   target->member(), free_memory.at(target_id));
         if (gap <= best_gap || !may_move(source->member(), target->member())) continue;
         best_gap = gap;
         source_ = source->member();
@@ -64,11 +67,11 @@ class Balance : public Operation {
 
   // Positive if the move is worth making. Moves cannot go on for ever: either the target can take
   // all that is missing, which ends the shortage, or it is emptier than the source.
-  double gain_of(const Load& load, const wire::Member& source, Room on_source,
-                 const wire::Member& target, Room on_target) const {
-    if (on_target.in_one_piece < load.largest_missing) return 0;
+  double gain_of(const Load& load, const wire::Member& source, FreeMemory on_source,
+                 const wire::Member& target, FreeMemory on_target) const {
+    if (on_target.largest_bytes < load.largest_missing) return 0;
     const uint64_t needed = load.bytes + load.missing_bytes + load.records * kRecordOverheadBytes;
-    const bool ends_a_shortage = !full_.empty() && on_target.in_one_piece >= needed;
+    const bool ends_a_shortage = !full_.empty() && on_target.largest_bytes >= needed;
     const double left =
         ends_a_shortage ? 1 : fill_of(source, static_cast<double>(on_source.bytes + load.bytes));
     const double taken = fill_of(target, static_cast<double>(on_target.bytes) -

@@ -8,14 +8,14 @@ namespace {
 class AskFreeMemory : public Operation {
  public:
   AskFreeMemory(RepairContext& ctx, const std::set<NodeId>& nodes,
-                std::function<void(const FreeBytes&)> done)
+                std::function<void(const FreeMemoryByNode&)> done)
       : clock_(ctx.runtime.clock), done_(std::move(done)) {
     wire::Request ping;
     ping.mutable_ping();
     for (const NodeId node : nodes) {
       calls_[node] = ctx.peer(node).call(ping, [this, node](const wire::Reply& reply) {
         if (reply.status() == wire::Reply::OK) {
-          room_[node] = {reply.free_bytes(), reply.largest_free_bytes()};
+          free_memory_[node] = {reply.free_bytes(), reply.largest_free_bytes()};
         }
         const auto finished = calls_.extract(node);
         if (calls_.empty()) end_after({});
@@ -28,13 +28,13 @@ class AskFreeMemory : public Operation {
   void end_after(Duration delay) {
     timer_ = clock_.after(delay, [this] {
       calls_.clear();
-      finish(done_, FreeBytes(std::move(room_)));
+      finish(done_, FreeMemoryByNode(std::move(free_memory_)));
     });
   }
 
   Clock& clock_;
-  std::function<void(const FreeBytes&)> done_;
-  FreeBytes room_;
+  std::function<void(const FreeMemoryByNode&)> done_;
+  FreeMemoryByNode free_memory_;
   std::map<NodeId, Pending> calls_;
   Pending timer_;
 };
@@ -42,7 +42,7 @@ class AskFreeMemory : public Operation {
 }  // namespace
 
 Pending ask_free_memory(RepairContext& ctx, const std::set<NodeId>& nodes,
-                        std::function<void(const FreeBytes&)> done) {
+                        std::function<void(const FreeMemoryByNode&)> done) {
   return std::make_unique<AskFreeMemory>(ctx, nodes, std::move(done));
 }
 

@@ -8,14 +8,14 @@
 
 namespace shardkeep::repair {
 
-struct Room {
+struct FreeMemory {
   uint64_t bytes = 0;
-  uint64_t in_one_piece = 0;
+  uint64_t largest_bytes = 0;
 };
-using FreeBytes = std::map<NodeId, Room>;
+using FreeMemoryByNode = std::map<NodeId, FreeMemory>;
 
 // Pings the nodes for their free memory. Those that do not answer soon are left out.
 [[nodiscard]] Pending ask_free_memory(RepairContext& ctx, const std::set<NodeId>& nodes,
-                                      std::function<void(const FreeBytes&)> done);
+                                      std::function<void(const FreeMemoryByNode&)> done);
 
 }  // namespace shardkeep::repair

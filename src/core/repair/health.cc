@@ -201,12 +201,12 @@ Fitness Health::fitness_for_repair(NodeId node) const {
 }
 
 bool Health::has_racks_for_an_extent() {
-  const FitnessOf standing = [this](const Rack&, NodeId node) {
+  const FitnessOf fitness_of = [this](const Rack&, NodeId node) {
     return membership_.is_up(node) ? fitness(node) : Fitness::kOut;
   };
   const auto topology = topology_.get();
   const auto usable = std::ranges::count_if(topology->racks(), [&](const Rack& rack) {
-    return best_fitness(rack, standing) != Fitness::kOut;
+    return best_fitness(rack, fitness_of) != Fitness::kOut;
   });
   return usable >= fewest_racks(membership_.settings());
 }

@@ -24,7 +24,7 @@ class Health {
   std::optional<Time> grace_ends(NodeId node, int margin);
 
   // Whether the node has a change that has not been passed to `on_change` yet.
-  bool has_news_of(NodeId node) const { return changed_.contains(node); }
+  bool has_unreported_change(NodeId node) const { return changed_.contains(node); }
   bool is_drained(NodeId node) const;
   bool is_flapping(NodeId node) const;           // Such a node is treated as drained.
   std::set<std::string> flapping_racks() const;  // The first few racks that have such a node.

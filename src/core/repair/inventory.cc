@@ -47,7 +47,7 @@ class TakeInventory : public Operation {
     Duration waited{};
     Pending call;
   };
-  using QuestionAt = std::list<ListRequest>::iterator;
+  using RequestAt = std::list<ListRequest>::iterator;
 
   void ask_about_the_next(const wire::Manifest& manifest) {
     ask_about(manifest, inventory_.extents[--unasked_]);
@@ -57,56 +57,56 @@ class TakeInventory : public Operation {
                                       [&, this] { ask_about_the_next(manifest); });
   }
 
-  bool is_complete() const { return questions_.empty() && unasked_ == 0; }
+  bool is_complete() const { return requests_.empty() && unasked_ == 0; }
 
   void ask_about(const wire::Manifest& manifest, ExtentInventory& extent) {
     for (auto& [holder, incoming] : extent.slots) {
       if (!passed_over_.contains(holder.node)) list(add(extent, holder), extent.from);
       if (!incoming || passed_over_.contains(incoming->node)) continue;
       // Have the node adopt the slot first. Until then it may free as garbage what it lists.
-      const QuestionAt question = add(extent, *incoming);
-      call(question, adopt_request(manifest, extent.extent, holder.slot),
+      const RequestAt asked = add(extent, *incoming);
+      call(asked, adopt_request(manifest, extent.extent, holder.slot),
            [=, this](const wire::Reply& reply) {
-             if (reply.status() == wire::Reply::OK) return list(question, question->extent.from);
-             if (reply.status() == wire::Reply::FULL) ctx_.health.ban(question->contents.node);
-             close(question, reply.status() == wire::Reply::FULL ? NodeInventory::Answer::kEmpty
-                                                                 : NodeInventory::Answer::kSilent);
+             if (reply.status() == wire::Reply::OK) return list(asked, asked->extent.from);
+             if (reply.status() == wire::Reply::FULL) ctx_.health.ban(asked->contents.node);
+             close(asked, reply.status() == wire::Reply::FULL ? NodeInventory::Answer::kEmpty
+                                                              : NodeInventory::Answer::kSilent);
            });
     }
   }
 
-  QuestionAt add(ExtentInventory& extent, NodeInventory& contents) {
-    return questions_.insert(questions_.end(), {extent, contents});
+  RequestAt add(ExtentInventory& extent, NodeInventory& contents) {
+    return requests_.insert(requests_.end(), {extent, contents});
   }
 
-  void call(QuestionAt question, const wire::Request& request, ReplyHandler on_reply) {
-    question->waited = {};
-    question->call = ctx_.peer(question->contents.node).call(request, std::move(on_reply));
+  void call(RequestAt asked, const wire::Request& request, ReplyHandler on_reply) {
+    asked->waited = {};
+    asked->call = ctx_.peer(asked->contents.node).call(request, std::move(on_reply));
   }
 
-  void list(QuestionAt question, uint32_t from) {
+  void list(RequestAt asked, uint32_t from) {
     wire::Request request;
     request.set_priority(wire::PACED);
     wire::List& list = *request.mutable_list();
-    list.mutable_slot()->set_extent(question->extent.extent.id());
-    list.mutable_slot()->set_slot(question->contents.slot);
+    list.mutable_slot()->set_extent(asked->extent.extent.id());
+    list.mutable_slot()->set_slot(asked->contents.slot);
     list.set_from(from);
     list.set_stamp(stamp_);
-    call(question, request, [=, this](wire::Reply& reply) {
+    call(asked, request, [=, this](wire::Reply& reply) {
       if (reply.status() == wire::Reply::NO_SLOT)
-        return close(question, NodeInventory::Answer::kEmpty);
-      if (reply.status() != wire::Reply::OK) return close(question, NodeInventory::Answer::kSilent);
-      question->contents.incarnation = Incarnation{reply.listing().incarnation()};
-      question->extent.add(question->contents, *reply.mutable_listing(), *inventory_.headers);
+        return close(asked, NodeInventory::Answer::kEmpty);
+      if (reply.status() != wire::Reply::OK) return close(asked, NodeInventory::Answer::kSilent);
+      asked->contents.incarnation = Incarnation{reply.listing().incarnation()};
+      asked->extent.add(asked->contents, *reply.mutable_listing(), *inventory_.headers);
       const uint32_t next = reply.listing().next();
-      next > from ? this->list(question, next) : close(question, NodeInventory::Answer::kListed);
+      next > from ? this->list(asked, next) : close(asked, NodeInventory::Answer::kListed);
     });
   }
 
-  void close(QuestionAt question, NodeInventory::Answer answer) {
-    question->extent.conclude(question->contents, answer);
-    if (answer == NodeInventory::Answer::kSilent) silent_.insert(question->contents.node);
-    questions_.erase(question);
+  void close(RequestAt asked, NodeInventory::Answer answer) {
+    asked->extent.conclude(asked->contents, answer);
+    if (answer == NodeInventory::Answer::kSilent) silent_.insert(asked->contents.node);
+    requests_.erase(asked);
     if (is_complete()) tick_after({});
   }
 
@@ -114,10 +114,10 @@ class TakeInventory : public Operation {
   // silence.
   void tick_after(Duration delay) {
     timer_ = ctx_.runtime.clock.after(delay, [this] {
-      for (auto next = questions_.begin(); next != questions_.end();) {
-        const QuestionAt question = next++;
-        question->waited += kInventoryTick;
-        if (is_overdue(*question)) close(question, NodeInventory::Answer::kSilent);
+      for (auto next = requests_.begin(); next != requests_.end();) {
+        const RequestAt asked = next++;
+        asked->waited += kInventoryTick;
+        if (is_overdue(*asked)) close(asked, NodeInventory::Answer::kSilent);
       }
       if (!is_complete()) return tick_after(kInventoryTick);
       timer_ = nullptr;
@@ -127,10 +127,10 @@ class TakeInventory : public Operation {
 
   // A node that is down, and has already left another call unanswered for that long, is not waited
   // for again.
-  bool is_overdue(const ListRequest& question) const {
-    const NodeId node = question.contents.node;
-    if (ctx_.membership.is_up(node)) return question.waited >= kListTimeout;
-    return std::max(question.waited, ctx_.peer(node).silence(ctx_.now())) >= kListTimeoutWhenDown;
+  bool is_overdue(const ListRequest& asked) const {
+    const NodeId node = asked.contents.node;
+    if (ctx_.membership.is_up(node)) return asked.waited >= kListTimeout;
+    return std::max(asked.waited, ctx_.peer(node).silence(ctx_.now())) >= kListTimeoutWhenDown;
   }
 
   RepairContext& ctx_;
@@ -141,7 +141,7 @@ class TakeInventory : public Operation {
   Inventory inventory_;
   // How many extents, at the front of the list, have not been asked about yet.
   size_t unasked_ = 0;
-  std::list<ListRequest> questions_;
+  std::list<ListRequest> requests_;
   Pending timer_;
   Pending pause_;
 };

@@ -56,7 +56,9 @@ class ChangeSlots : public Operation {
           std::set<NodeId> nodes;
           for (const auto& candidates : candidates_)
             nodes.insert(candidates.begin(), candidates.end());
-          step_ = ask_free_memory(ctx_, nodes, [this](const FreeBytes& room) { on_room(room); });
+          step_ = ask_free_memory(ctx_, nodes, [this](const FreeMemoryByNode& free_memory) {
+            on_free_memory(free_memory);
+          });
         });
   }
 
@@ -79,11 +81,11 @@ class ChangeSlots : public Operation {
     return nodes;
   }
 
-  void on_room(const FreeBytes& room) {
+  void on_free_memory(const FreeMemoryByNode& free_memory) {
     for (size_t i = 0; i < changes_.size(); ++i) {
       if (candidates_[i].empty()) continue;
       wire::Slot& slot = slot_of(changes_[i]);
-      if (const wire::Member* best = best_of(candidates_[i], room)) {
+      if (const wire::Member* best = best_of(candidates_[i], free_memory)) {
         name_incoming(slot, *best, ctx_.runtime.random);
       } else {
         end_move(slot, {.kind = Kind::kCancel});
@@ -94,18 +96,19 @@ class ChangeSlots : public Operation {
 
   // A node that is full for new data still qualifies, because it may have its reserve for repair
   // (R12).
-  const wire::Member* best_of(const std::vector<NodeId>& nodes, const FreeBytes& room) {
+  const wire::Member* best_of(const std::vector<NodeId>& nodes,
+                              const FreeMemoryByNode& free_memory) {
     const wire::Member* best = nullptr;
     std::pair<Fitness, double> best_cost;
     for (const NodeId node : nodes) {
       const KnownMember* known = ctx_.membership.find(node);
-      if (!known || !room.contains(node)) {
+      if (!known || !free_memory.contains(node)) {
         ctx_.health.ban(node);
         continue;
       }
       const std::pair cost(ctx_.health.fitness(node),
-                           -placement_score(room.at(node).bytes, known->member().capacity_bytes(),
-                                            ctx_.runtime.random));
+                           -placement_score(free_memory.at(node).bytes,
+                                            known->member().capacity_bytes(), ctx_.runtime.random));
       if (!best || cost < best_cost) std::tie(best, best_cost) = std::pair(&known->member(), cost);
     }
     return best;

@@ -27,12 +27,12 @@ class Rebuilder {
   using FragmentName = std::pair<HoldingKey, RecordId>;
   // The order of jobs. Copies go before rebuilds, because a node that has rebuilt the fragment may
   // be waiting.
-  using Turn = std::tuple<wire::Priority, bool, uint64_t>;
-  enum class Stage : uint8_t { kQueued, kFetching, kHandingOn };
+  using QueueKey = std::tuple<wire::Priority, bool, uint64_t>;
+  enum class Stage : uint8_t { kQueued, kFetching, kForwarding };
 
   struct Job {
-    Turn turn;
-    wire::Restore order;
+    QueueKey queue_key;
+    wire::Restore restore;
     Responder respond;
     Stage stage = Stage::kQueued;
     bool lacks_own = false;
@@ -45,8 +45,8 @@ class Rebuilder {
     std::map<uint32_t, Pending> steps;  // By slot.
     Pending deadline;
 
-    wire::Priority priority() const { return std::get<0>(turn); }
-    bool decodes() const { return std::get<1>(turn); }
+    wire::Priority priority() const { return std::get<0>(queue_key); }
+    bool decodes() const { return std::get<1>(queue_key); }
     FragmentName name() const;
   };
 
@@ -60,11 +60,11 @@ class Rebuilder {
   void fetch(Job& job, GatherPlan plan, std::function<void()> then);
   void encode(Job& job);
   wire::Reply::Status keep(Job& job);
-  void hand_on(Job& job, const wire::Restore::Site& site);
+  void forward_fragment(Job& job, const wire::Restore::Site& site);
   void end(Job& job, wire::Reply::Status status);
 
   RepairContext& ctx_;
-  std::map<Turn, Job> jobs_;
+  std::map<QueueKey, Job> jobs_;
   std::map<FragmentName, Job*> by_name_;
   uint64_t jobs_taken_ = 0;
   Time next_start_ = Time::min();  // Enforces the operator's cap on the rate.

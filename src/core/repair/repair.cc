@@ -55,7 +55,7 @@ bool Repair::has_repaired(const wire::CheckRepaired& check) const {
   const KnownMember* known = ctx_.membership.find(node);
   const bool has_noticed = ctx_.membership.ready() && known && known->up &&
                            known->member().incarnation() == check.incarnation() &&
-                           !health_.has_news_of(node);
+                           !health_.has_unreported_change(node);
   return has_noticed && std::ranges::none_of(ctx_.store.sessions(), [&](const auto& held) {
            const auto& [session, holdings] = held;
            const ManifestRead* read = ctx_.cache.find(session);
@@ -64,7 +64,7 @@ bool Repair::has_repaired(const wire::CheckRepaired& check) const {
            // The session may have been created since the cache last read it, and the hint may have
            // been lost.
            if (!read->manifest) return read->as_of < known->rumour.registered_at();
-           return steward_.is_mending(session, *read->manifest, node);
+           return steward_.is_repairing(session, *read->manifest, node);
          });
 }
 

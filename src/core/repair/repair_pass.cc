@@ -18,7 +18,7 @@ constexpr const char* kEndLost =
     "unknown: open it with `salvage`, `shardkeep recover` it, or delete it with `force`";
 constexpr const char* kEndUnreachable =
     "most nodes of its open extent do not answer: bring them back";
-constexpr const char* kNoRoom = "nodes are too full to take its fragments: free or add memory";
+constexpr const char* kNodesFull = "nodes are too full to take its fragments: free or add memory";
 constexpr const char* kNoProgress =
     "nodes keep failing to rebuild its fragments: check the network between them";
 
@@ -73,7 +73,7 @@ void RepairPass::on_planned() {
     scan_->next_batch([this](const Status& status) { on_batch(status); });
   };
   const bool must_wait = plan_.roll || !plan_.changes.empty() || !scan_->is_full() ||
-                         repair_state_.turn_at > ctx_.now();
+                         repair_state_.staggered_start > ctx_.now();
   if (!task_list_.has_tasks()) return trim_batch(go_on);
   must_wait ? go_on() : run_batch(go_on);
 }
@@ -149,7 +149,8 @@ void RepairPass::note_plan() {
     repair_state_.untraced_blocks = 0;
     repair_state_.bytes_left = plan_.bytes_left;
     repair_state_.busy = plan_.has_work || plan_.unsure;
-    if (!repair_state_.busy && repair_state_.turn_at <= began_) repair_state_.turn_at.reset();
+    if (!repair_state_.busy && repair_state_.staggered_start <= began_)
+      repair_state_.staggered_start.reset();
     repair_state_.waiting = plan_.grace_ends.has_value();
     if (!plan_.has_work || !plan_.blocked_reason.empty())
       repair_state_.blocked_reason = plan_.blocked_reason;
@@ -174,8 +175,8 @@ std::optional<Time> RepairPass::expiry() const {
 }
 
 void RepairPass::act() {
-  if (plan_.has_work && repair_state_.turn_at > ctx_.now()) {
-    repair_state_.schedule_full_pass(*repair_state_.turn_at);
+  if (plan_.has_work && repair_state_.staggered_start > ctx_.now()) {
+    repair_state_.schedule_full_pass(*repair_state_.staggered_start);
     return end();
   }
   if (!scan_->is_full()) {
@@ -231,7 +232,7 @@ void RepairPass::end_after_tasks() {
     repair_state_.passes_without_progress = 0;
     repair_state_.blocked_reason = plan_.blocked_reason;
   } else if (results_.failed > 0 && repair_state_.passes_without_progress >= kPassesAfterSetback) {
-    repair_state_.blocked_reason = results_.met_full_node ? kNoRoom : kNoProgress;
+    repair_state_.blocked_reason = results_.met_full_node ? kNodesFull : kNoProgress;
     if (results_.met_full_node && scan_->end() == SessionScan::End::kKnown)
       return find_free_memory();
   }
@@ -283,7 +284,7 @@ void RepairPass::end() {
   remind(repair_state_.orphans_since, kOrphanGrace);
   remind(repair_state_.reserved_since, kReservedSuccessorTimeout);
   remind(expiry(), {});
-  if (repair_state_.quiet_at != Time::max()) scan_->leave_bookmark();
+  if (repair_state_.quiet_at != Time::max()) scan_->save_cursor();
   finish(done_);
 }
 

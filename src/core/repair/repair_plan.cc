@@ -70,15 +70,15 @@ class RestorePlanner {
     const wire::Code& code = state_.extent.code();
     const size_t enough = std::max(code.k() + code.bulk_parity(), code.tolerance() + 1);
     const bool changes_holder = state_.contents.slots[target.slot].incoming || !target.is_listed();
-    AdoptTask order{&assignment_, target.slot};
+    AdoptTask task{&assignment_, target.slot};
     for (const auto& [index, record] : logged_) {
       if (target.has_header(record)) continue;
       if (changes_holder || record.headers().count() + assignment_.awaited.count() < enough) {
-        order.records.push_back(index);
+        task.records.push_back(index);
       }
     }
-    if (!order.records.empty() || (is_first_step && !target.is_listed())) {
-      task_list_.adoptions.push_back(std::move(order));
+    if (!task.records.empty() || (is_first_step && !target.is_listed())) {
+      task_list_.adoptions.push_back(std::move(task));
     }
   }
 
@@ -94,7 +94,7 @@ class RestorePlanner {
   }
 
   void plan_rebuild(const LiveRecord& record, size_t index, int count) {
-    RestoreTask* order = nullptr;
+    RestoreTask* task = nullptr;
     for (const int slot : slots_to_fill()) {
       if (count <= 0) return;
       if (record.held[slot]) continue;
@@ -103,10 +103,10 @@ class RestorePlanner {
                        .missing_bytes = size_of(record),
                        .largest_missing = size_of(record),
                        .in_open_extent = state_.is_open};
-      if (order) {
-        order->others.set(slot);
+      if (task) {
+        task->others.set(slot);
       } else {
-        order = &add_restore(index, slot, priority_of(record));
+        task = &add_restore(index, slot, priority_of(record));
       }
     }
     if (count > 0 && plan_.blocked_reason.empty()) plan_.blocked_reason = kNoSlots;
@@ -170,7 +170,7 @@ Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
   const auto work = [&, scan](const Step& step) {
     const ExtentState& state = scan.extents[step.list];
     if (step.begin == 0) task_list.assignments.push_back(assign_slots(ctx, scan, state, plan));
-    tidy(ctx, scan, state, step, plan, task_list);
+    plan_gc(ctx, scan, state, step, plan, task_list);
     RestorePlanner(ctx, scan, task_list.assignments.back(), plan, task_list).run(step);
     plan.has_work |= plan.roll || !plan.changes.empty() || task_list.has_tasks();
   };

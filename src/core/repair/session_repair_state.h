@@ -28,11 +28,11 @@ struct SessionRepairState {
   Time routine_at = Time::max();
   // After a failure, work starts at this staggered time, to spread the load on etcd
   // (core/catalog/fleet_pace.h). It is kept until nothing is left to do.
-  std::optional<Time> turn_at;
+  std::optional<Time> staggered_start;
   int passes_without_progress = 0;
 
   // Kept only while the session is being written.
-  std::optional<ScanCursor> bookmark;
+  std::optional<ScanCursor> cursor;
 
   // The latest chosen mark, and when it was first seen to have this owner and this length.
   ExtentId open{};

@@ -48,7 +48,7 @@ void SessionScan::on_end(wire::Mark mark, End end) {
   mark_ = std::move(mark);
   end_ = end;
   const ExtentId open{open_extent(view_.manifest()).id()};
-  std::optional<ScanCursor> last = std::exchange(repair_state_.bookmark, std::nullopt);
+  std::optional<ScanCursor> last = std::exchange(repair_state_.cursor, std::nullopt);
   full_ |= end != End::kKnown || !last || last->summary.revision != view_.revision() ||
            last->summary.open != open || last->summary.is_cut_deeply_by(mark_);
   if (full_) {
@@ -202,9 +202,9 @@ void SessionScan::conclude(Status status) {
   finish(done_, std::move(status));
 }
 
-void SessionScan::leave_bookmark() {
+void SessionScan::save_cursor() {
   if (!is_learned_ || failed_ || later_ || end_ != End::kKnown) return;
-  repair_state_.bookmark = {std::move(summary_), std::move(next_scope_), length_of(mark_)};
+  repair_state_.cursor = {std::move(summary_), std::move(next_scope_), length_of(mark_)};
 }
 
 }  // namespace shardkeep::repair

@@ -37,7 +37,7 @@ class SessionScan : public Operation {
 
   // If the scan is complete, saves a cursor in the repair state, so that the next pass can be
   // incremental.
-  void leave_bookmark();
+  void save_cursor();
 
  private:
   void on_end(wire::Mark mark, End end);

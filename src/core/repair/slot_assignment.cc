@@ -168,11 +168,11 @@ SlotAssignment assign_slots(RepairContext& ctx, const ScanResult& scan, const Ex
 std::vector<NodeId> replacements_for(RepairContext& ctx, const wire::Manifest& manifest,
                                      const wire::Extent& extent, int slot, Fitness worst,
                                      uint64_t salt) {
-  const FitnessOf standing = [&](const Rack&, NodeId node) {
+  const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
     const Fitness fitness = ctx.health.fitness_for_repair(node);
     return fitness <= worst ? fitness : Fitness::kOut;
   };
-  return choose_replacement(*ctx.health.topology(), standing, manifest, extent, slot, salt);
+  return choose_replacement(*ctx.health.topology(), fitness_of, manifest, extent, slot, salt);
 }
 
 }  // namespace shardkeep::repair

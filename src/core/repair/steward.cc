@@ -66,19 +66,20 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     if (ours == managed_.end()) continue;
     SessionRepairState& repair_state = ours->second.repair_state;
     ++ours->second.changes;
-    Time turn_at = turn_of(*read.manifest);
+    Time staggered_start = staggered_start_of(*read.manifest);
     const auto has_left = [&](NodeId node) {
       return nodes.contains(node) && !ctx_.membership.is_up(node);
     };
     if (!names_any(*read.manifest, has_left)) {
-      turn_at = ctx_.now() + (turn_at - ctx_.now()) / kSoonerAfterReturn;
+      staggered_start = ctx_.now() + (staggered_start - ctx_.now()) / kSoonerAfterReturn;
     }
-    repair_state.turn_at = std::min(repair_state.turn_at.value_or(Time::max()), turn_at);
+    repair_state.staggered_start =
+        std::min(repair_state.staggered_start.value_or(Time::max()), staggered_start);
     schedule_pass_now(ours->second);
   }
   const size_t members = ctx_.membership.member_list().by_name().size();
   if (std::exchange(members_, members) < members && ctx_.now() - started_ > kMemberListSettleTime)
-    on_more_room();
+    on_memory_added();
   // A node that has joined or returned may be what a blocked session lacked.
   for (auto& [session, managed] : managed_) {
     if (!managed.repair_state.blocked_reason.empty())
@@ -87,7 +88,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
   wake_by(ctx_.now());
 }
 
-void Steward::on_more_room() {
+void Steward::on_memory_added() {
   balancing_until_ = ctx_.now() + kRoutinePassPeriod;
   for (auto& [session, managed] : managed_) {
     Time& routine_at = managed.repair_state.routine_at;
@@ -97,7 +98,7 @@ void Steward::on_more_room() {
 
 void Steward::on_settings() {
   const int drained = ctx_.settings().drained_size();
-  if (std::exchange(drained_, drained) > drained) on_more_room();
+  if (std::exchange(drained_, drained) > drained) on_memory_added();
   for (auto& [session, managed] : managed_) {
     const ManifestRead* read = ctx_.cache.find(session);
     const auto is_drained = [&](NodeId node) { return ctx_.health.is_drained(node); };
@@ -144,7 +145,7 @@ bool Steward::alert(const wire::Alert& alert) {
 // When the session's repair may start. Lost racks touch a fifth of all sessions, and each must
 // change its manifest, so the starts are staggered. Those that have lost more than one slot of an
 // extent start at once.
-Time Steward::turn_of(const wire::Manifest& manifest) const {
+Time Steward::staggered_start_of(const wire::Manifest& manifest) const {
   for (const wire::Extent& extent : manifest.extents()) {
     if (holders_down(extent, ctx_.membership) > 1) return ctx_.now();
   }
@@ -157,7 +158,7 @@ void Steward::schedule_pass_now(ManagedSession& managed) {
   managed.repair_state.busy = true;
   managed.repair_state.passes_without_progress = 0;
   managed.repair_state.schedule_full_pass(
-      std::max(ctx_.now(), managed.repair_state.turn_at.value_or(Time::min())));
+      std::max(ctx_.now(), managed.repair_state.staggered_start.value_or(Time::min())));
 }
 
 void Steward::reconsider(const std::string& session) {
@@ -182,7 +183,7 @@ void Steward::reconsider(const std::string& session) {
     // The last steward may have failed along with many others, so the start is staggered. A session
     // that has been rolled since has waited already.
     if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
-      managed.repair_state.turn_at = turn_of(*read->manifest);
+      managed.repair_state.staggered_start = staggered_start_of(*read->manifest);
     }
     managed.repair_state.routine_at =
         ctx_.now() +
@@ -227,11 +228,11 @@ void Steward::start_passes() {
       if (managed.released) to_reconsider_.insert(session);
       wake_by(ctx_.now());
     };
-    const bool verifies = managed.changes_mended < managed.changes &&
+    const bool verifies = managed.changes_repaired < managed.changes &&
                           managed.repair_state.next_full_pass_at() <= ctx_.now();
     managed.repair_state.busy |= verifies;  // A pass that fails leaves this set.
     const auto on_done = [&managed, on_step, verifies, changes = managed.changes] {
-      if (verifies && !managed.repair_state.busy) managed.changes_mended = changes;
+      if (verifies && !managed.repair_state.busy) managed.changes_repaired = changes;
       managed.pass = nullptr;
       on_step();
     };
@@ -240,8 +241,8 @@ void Steward::start_passes() {
   }
 }
 
-bool Steward::is_mending(const std::string& session, const wire::Manifest& manifest,
-                         NodeId node) const {
+bool Steward::is_repairing(const std::string& session, const wire::Manifest& manifest,
+                           NodeId node) const {
   const Membership& membership = ctx_.membership;
   const auto is_replaced = [&](NodeId named) { return !membership.find(named); };
   const auto is_concerned = [&](NodeId named) { return named == node || is_replaced(named); };
@@ -270,7 +271,7 @@ bool Steward::is_mending(const std::string& session, const wire::Manifest& manif
   const ManagedSession& managed = ours->second;
   if (managed.repair_state.waiting && names_any(manifest, is_replaced)) return true;
   // With untraced blocks and no work, its end may be lost although it has a majority (R8).
-  return managed.changes_mended < managed.changes ||
+  return managed.changes_repaired < managed.changes ||
          ((lacks_a_vote || is_reserved) && managed.repair_state.untraced_blocks == 0);
 }
 

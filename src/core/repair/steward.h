@@ -30,7 +30,7 @@ class Steward {
 
   // Whether this node is the session's steward, or about to be, and has not yet repaired what
   // `node`, or a node that has been replaced, has lost of it.
-  bool is_mending(const std::string& session, const wire::Manifest& manifest, NodeId node) const;
+  bool is_repairing(const std::string& session, const wire::Manifest& manifest, NodeId node) const;
 
   void report(wire::RepairReport& report) const;
 
@@ -42,15 +42,15 @@ class Steward {
     // How often its holders have changed, and what that count was at the start of the last full
     // pass that found nothing to do.
     uint64_t changes = 1;
-    uint64_t changes_mended = 0;
+    uint64_t changes_repaired = 0;
     bool released = false;  // Another node is its steward now. It is dropped when the pass ends.
   };
 
-  void on_more_room();
+  void on_memory_added();
   bool is_balancing() const { return ctx_.now() < balancing_until_; }
   void on_settings();
   void reconsider(const std::string& session);
-  Time turn_of(const wire::Manifest& manifest) const;
+  Time staggered_start_of(const wire::Manifest& manifest) const;
   void schedule_pass_now(ManagedSession& managed);
   void wake_by(Time time);
   void wake();

@@ -3,9 +3,9 @@
 namespace shardkeep::repair {
 namespace {
 
-template <typename Order>
-NodeId node_of(const Order& order) {
-  return order.assignment->targets[order.slot]->node;
+template <typename Planned>
+NodeId node_of(const Planned& planned) {
+  return planned.assignment->targets[planned.slot]->node;
 }
 
 void set_site(wire::Restore::Site& site, const NodeInventory& contents) {
@@ -13,34 +13,34 @@ void set_site(wire::Restore::Site& site, const NodeInventory& contents) {
   site.set_node(raw(contents.node));
 }
 
-RepairTask task_for(const AdoptTask& order, const wire::Manifest& manifest) {
-  RepairTask task{node_of(order),
-                  adopt_request(manifest, order.assignment->state.extent, order.slot)};
+RepairTask task_for(const AdoptTask& planned, const wire::Manifest& manifest) {
+  RepairTask task{node_of(planned),
+                  adopt_request(manifest, planned.assignment->state.extent, planned.slot)};
   task.request.set_priority(wire::REPAIR_NO_MARGIN);
-  for (const uint32_t index : order.records) {
-    order.assignment->state.contents.at(index).copy_header_to(
+  for (const uint32_t index : planned.records) {
+    planned.assignment->state.contents.at(index).copy_header_to(
         *task.request.mutable_adopt()->add_headers());
   }
   return task;
 }
 
-RepairTask task_for(const RestoreTask& order, wire::Priority priority) {
-  const ExtentState& state = order.assignment->state;
-  const ListedRecord record = state.contents.at(order.record);
-  RepairTask task{node_of(order)};
+RepairTask task_for(const RestoreTask& planned, wire::Priority priority) {
+  const ExtentState& state = planned.assignment->state;
+  const ListedRecord record = state.contents.at(planned.record);
+  RepairTask task{node_of(planned)};
   task.request.set_priority(priority);
   wire::Restore& restore = *task.request.mutable_restore();
   restore.set_extent(raw(state.id));
-  restore.set_slot(order.slot);
+  restore.set_slot(planned.slot);
   restore.set_k(state.k());
   record.copy_header_to(*restore.mutable_header());
-  if (record.fragments()[order.slot]) {
-    set_site(*restore.add_sources(), state.contents.slots[order.slot].holder);
+  if (record.fragments()[planned.slot]) {
+    set_site(*restore.add_sources(), state.contents.slots[planned.slot].holder);
     return task;
   }
   for (int slot = 0; slot < state.width(); ++slot) {
-    const NodeInventory* target = order.assignment->targets[slot];
-    if (order.others[slot]) set_site(*restore.add_others(), *target);
+    const NodeInventory* target = planned.assignment->targets[slot];
+    if (planned.others[slot]) set_site(*restore.add_others(), *target);
     if (!record.fragments()[slot]) continue;
     const auto& [holder, incoming] = state.contents.slots[slot];
     set_site(*restore.add_sources(), holder.has_fragment(record) ? holder : *incoming);
@@ -55,8 +55,8 @@ TaskSource adoptions_of(const TaskList& task_list, const wire::Manifest& manifes
   return
       [&, next = size_t{0}](const std::set<NodeId>& failing) mutable -> std::optional<RepairTask> {
         while (next < task_list.adoptions.size()) {
-          const AdoptTask& order = task_list.adoptions[next++];
-          if (!failing.contains(node_of(order))) return task_for(order, manifest);
+          const AdoptTask& planned = task_list.adoptions[next++];
+          if (!failing.contains(node_of(planned))) return task_for(planned, manifest);
         }
         return std::nullopt;
       };
@@ -67,8 +67,8 @@ TaskSource restores_of(const TaskList& task_list) {
           next = size_t{0}](const std::set<NodeId>& failing) mutable -> std::optional<RepairTask> {
     for (; queue != task_list.restores.end(); ++queue, next = 0) {
       while (next < queue->second.size()) {
-        const RestoreTask& order = queue->second[next++];
-        if (!failing.contains(node_of(order))) return task_for(order, queue->first);
+        const RestoreTask& planned = queue->second[next++];
+        if (!failing.contains(node_of(planned))) return task_for(planned, queue->first);
       }
     }
     return std::nullopt;

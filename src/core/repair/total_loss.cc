@@ -89,7 +89,7 @@ class TotalLoss : public Operation {
 // forgotten node has returned. So the member list decides for the nodes that it knows.
 Pending read_registered_nodes(Catalog& catalog, const Membership& membership,
                               Callback<RegisteredNodes> done) {
-  return read_register(catalog, [&membership, done](const Result<Register>& all) {
+  return read_member_records(catalog, [&membership, done](const Result<MemberRecords>& all) {
     if (!all) return done(all.error());
     RegisteredNodes registered{.as_of = all->as_of};
     for (const wire::Member& member : all->members) {

@@ -9,22 +9,22 @@ namespace shardkeep {
 
 class HeaderLister::Watch : public Operation {
  public:
-  Watch(HeaderLister& lister, std::function<void()> on_news)
-      : lister_(lister), on_news_(std::move(on_news)) {
+  Watch(HeaderLister& lister, std::function<void()> on_listing)
+      : lister_(lister), on_listing_(std::move(on_listing)) {
     lister.watches_.push_back(this);
   }
   ~Watch() override { std::erase(lister_.watches_, this); }
 
-  void notify() { timer_ = lister_.context_.runtime.clock.after({}, on_news_); }
+  void notify() { timer_ = lister_.context_.runtime.clock.after({}, on_listing_); }
 
  private:
   HeaderLister& lister_;
-  std::function<void()> on_news_;
+  std::function<void()> on_listing_;
   Pending timer_;
 };
 
-Pending HeaderLister::watch(std::function<void()> on_news) {
-  return std::make_unique<Watch>(*this, std::move(on_news));
+Pending HeaderLister::watch(std::function<void()> on_listing) {
+  return std::make_unique<Watch>(*this, std::move(on_listing));
 }
 
 void HeaderLister::ask_ahead(const wire::SessionView& view) {
@@ -39,8 +39,8 @@ void HeaderLister::release() {
 }
 
 void HeaderLister::ask_for_gaps() {
-  std::erase_if(requests_, [&](const auto& question) {
-    return !find_extent(log_.manifest(), std::get<ExtentId>(question.first));
+  std::erase_if(requests_, [&](const auto& entry) {
+    return !find_extent(log_.manifest(), std::get<ExtentId>(entry.first));
   });
   for (const wire::Extent& extent : log_.manifest().extents()) {
     const uint32_t length = length_of(extent.mark().closed() ? extent.mark() : log_.mark());

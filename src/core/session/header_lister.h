@@ -27,7 +27,7 @@ class HeaderLister {
 
   // Calls `on_news` after each listing that the log has learned, until the Pending is destroyed.
   // The callback may destroy it.
-  [[nodiscard]] Pending watch(std::function<void()> on_news);
+  [[nodiscard]] Pending watch(std::function<void()> on_listing);
 
  private:
   class Watch;

@@ -29,7 +29,8 @@ class FindSuccessor : public Operation {
   void try_next() {
     // Only a roll clears the reservations. When there is room for no more, a roll that the session
     // cannot do without takes a successor that has a majority, and the next roll leaves it again.
-    if (tried_ == kMaxSuccessors && banned_.even_if_full && !std::exchange(makes_do_, true)) {
+    if (tried_ == kMaxSuccessors && banned_.even_if_full &&
+        !std::exchange(accepts_majority_, true)) {
       tried_ = 0;
     }
     if (tried_ == view_.manifest().successors_size()) return reserve();
@@ -38,7 +39,7 @@ class FindSuccessor : public Operation {
     *entered.mutable_manifest()->add_extents() = successor.extent();
     *entered.mutable_contacts() = successor.contacts();
     slots_ = std::make_unique<Slots>(context_.peers, entered);
-    const auto round = makes_do_ ? peek_round : fitness_round;
+    const auto round = accepts_majority_ ? peek_round : fitness_round;
     step_ = round(*slots_, kSuccessorCheckTimeout, [this, successor](const Tally& tally) {
       if (tally.outcome == Tally::Outcome::kMajority) return end(SuccessorSearch{successor});
       context_.runtime.counters.add("roll.successors_passed_over");
@@ -78,7 +79,7 @@ class FindSuccessor : public Operation {
   Callback<SuccessorSearch> done_;
   std::function<void()> on_asking_;
   int tried_ = 0;
-  bool makes_do_ = false;
+  bool accepts_majority_ = false;
   std::unique_ptr<Slots> slots_;
   Pending step_;
 };

@@ -28,7 +28,7 @@ struct Arena::Fragments {
     space.give_back(mirror(place.offset(), place.size()), cell_bytes(place.size()));
   }
 
-  void end_loan(Place place) {
+  void unpin(Place place) {
     const auto pin = pins.find(place.offset());
     if (--pin->second.owners > 0) return;
     if (pin->second.state != Pin::kStored) give_back(place);
@@ -42,7 +42,7 @@ struct Arena::Fragments {
 
 // The deleter that runs when the last user of a pinned fragment drops it.
 struct Arena::Return {
-  void operator()(void*) const { fragments->end_loan(place); }
+  void operator()(void*) const { fragments->unpin(place); }
 
   std::shared_ptr<Fragments> fragments;
   Place place;

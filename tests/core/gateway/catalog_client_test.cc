@@ -10,10 +10,10 @@
 namespace shardkeep {
 namespace {
 
-struct ManyQuestions : GatewayTest {
-  static constexpr size_t kQuestions = 50;
+struct ManyRequests : GatewayTest {
+  static constexpr size_t kRequests = 50;
 
-  ManyQuestions() {
+  ManyRequests() {
     start(4);
     std::vector<Address> seeds;
     for (const auto& node : nodes) seeds.push_back(node->self.address());
@@ -21,7 +21,7 @@ struct ManyQuestions : GatewayTest {
   }
 
   void ask_all() {
-    for (size_t i = 0; i < kQuestions; ++i) {
+    for (size_t i = 0; i < kRequests; ++i) {
       questions.push_back(catalog_client->lookup(std::to_string(i), Freshness::kLinearizable,
                                                  [this](const auto&) { ++answered; }));
     }
@@ -34,15 +34,15 @@ struct ManyQuestions : GatewayTest {
   size_t answered = 0;
 };
 
-TEST_F(ManyQuestions, WhileEveryGatewayIsSlowOnlyOneASecondIsAskedAgain) {
+TEST_F(ManyRequests, WhileEveryGatewayIsSlowOnlyOneASecondIsAskedAgain) {
   const sim::GatePtr held = world.network().hold(sim::requests(wire::Request::kLookup));
   ask_all();
   world.run_for(5s);
-  EXPECT_GT(held->held().size(), kQuestions);
-  EXPECT_LE(held->held().size(), kQuestions + 5);
+  EXPECT_GT(held->held().size(), kRequests);
+  EXPECT_LE(held->held().size(), kRequests + 5);
 }
 
-TEST_F(ManyQuestions, AllFollowTheOneThatFindsAQuickerGateway) {
+TEST_F(ManyRequests, AllFollowTheOneThatFindsAQuickerGateway) {
   const sim::Host* slow = nullptr;
   const sim::GatePtr held = world.network().hold([&](const sim::Packet& packet) {
     if (!sim::requests(wire::Request::kLookup)(packet)) return false;
@@ -51,8 +51,8 @@ TEST_F(ManyQuestions, AllFollowTheOneThatFindsAQuickerGateway) {
   });
   ask_all();
   world.run_for(1100ms);
-  EXPECT_EQ(held->held().size(), kQuestions);
-  EXPECT_EQ(answered, kQuestions);
+  EXPECT_EQ(held->held().size(), kRequests);
+  EXPECT_EQ(answered, kRequests);
 }
 
 // All answer pings. They are given their behaviours in the order in which they are first asked.

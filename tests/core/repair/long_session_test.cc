@@ -36,7 +36,7 @@ constexpr uint32_t kBatchRecords = 2048;
 // of 256. A named header in a listing is five objects, which the simulated network copies, and each
 // is allocated and freed.
 constexpr uint64_t kCallsPerHeader = uint64_t{5} * 2 * 2;
-constexpr uint64_t kMostCallsToLook = kCallsPerHeader * 512;
+constexpr uint64_t kMostCallsToScan = kCallsPerHeader * 512;
 constexpr uint64_t kMostCallsToRepair = kCallsPerHeader * 12 * 256;
 
 int64_t heap_bytes() { return static_cast<int64_t>(mallinfo2().hblkhd + mallinfo2().uordblks); }
@@ -104,7 +104,7 @@ class LongSession : public RepairTest {
     const uint64_t passes = count("repair.full_visits");
     ASSERT_TRUE(watch(20min, [&] { return count("repair.full_visits") > passes; }));
     EXPECT_EQ(counted_blocks(), kBlocks);
-    EXPECT_LE(most_calls_, kMostCallsToLook) << "in a routine visit";
+    EXPECT_LE(most_calls_, kMostCallsToScan) << "in a routine visit";
     heap_of_a_pass_ = most_heap_bytes_;
 
     steer([](wire::Steer& steer) { steer.set_paused(false); });

@@ -20,7 +20,7 @@ struct Real {
   std::unique_ptr<Kv> kv = etcd.connect(0);
 };
 
-struct StandIn {
+struct Fake {
   template <typename T>
   Result<T> await(const std::function<Pending(Callback<T>)>& begin) {
     std::optional<Result<T>> result;
@@ -54,7 +54,7 @@ struct KvContract : testing::Test {
   Store store;
 };
 
-using Stores = testing::Types<Real, StandIn>;
+using Stores = testing::Types<Real, Fake>;
 TYPED_TEST_SUITE(KvContract, Stores);
 
 TYPED_TEST(KvContract, EachTransactionThatChangesSomethingIsOneRevision) {

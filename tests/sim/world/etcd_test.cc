@@ -6,7 +6,7 @@
 namespace shardkeep::sim {
 namespace {
 
-struct EtcdStandIn : testing::Test {
+struct FakeEtcd : testing::Test {
   // Nothing if there is an error, or no answer within a second.
   std::optional<KvReply> ask(int member, const KvTxn& txn) {
     std::optional<KvReply> answer;
@@ -25,7 +25,7 @@ struct EtcdStandIn : testing::Test {
   const KvTxn stale_read{.reads = {{"key"}}, .serializable = true};
 };
 
-TEST_F(EtcdStandIn, AMemberCutOffFromTheOthersAnswersOnlyFromItsStaleCopy) {
+TEST_F(FakeEtcd, AMemberCutOffFromTheOthersAnswersOnlyFromItsStaleCopy) {
   GatePtr cut = world.network().cut({&etcd.host(0), &etcd.host(1)}, {&etcd.host(2)});
   ASSERT_TRUE(ask(0, put));
   EXPECT_EQ(ask(1, stale_read).value().pages[0].count, 1);
@@ -35,7 +35,7 @@ TEST_F(EtcdStandIn, AMemberCutOffFromTheOthersAnswersOnlyFromItsStaleCopy) {
   EXPECT_EQ(ask(2, stale_read).value().pages[0].count, 1);
 }
 
-TEST_F(EtcdStandIn, AnAbandonedWriteCommitsWhenTheQuorumIsBack) {
+TEST_F(FakeEtcd, AnAbandonedWriteCommitsWhenTheQuorumIsBack) {
   etcd.freeze(1);
   etcd.stop(2);
   EXPECT_FALSE(ask(0, put));
@@ -45,7 +45,7 @@ TEST_F(EtcdStandIn, AnAbandonedWriteCommitsWhenTheQuorumIsBack) {
   EXPECT_EQ(etcd.keys().revision(), 2);
 }
 
-TEST_F(EtcdStandIn, AnElectionStallsWritesAndRaisesTheTerm) {
+TEST_F(FakeEtcd, AnElectionStallsWritesAndRaisesTheTerm) {
   const uint64_t term = ask(0, read).value().term;
   etcd.hold_election(1500ms);
   EXPECT_FALSE(ask(0, put));
