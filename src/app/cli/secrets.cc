@@ -91,23 +91,19 @@ void add_secret_commands(CLI::App& app, Status& outcome) {
           ->check([](const std::string& name) { return name.empty() ? "empty" : ""; });
   bearer->add_flag("--admin")->description("Sees every session, and steers the cluster");
   bearer->require_option(1);
-  token
-      ->add_option(
-          "--quota", options->claims.quota_bytes,
-          "The most memory that the tenant may fill in the whole cluster, parity included. "
-          "Each node allows an even share of it (default: no limit)")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
-      ->check(CLI::Range(1.0, 1e18).description(""))
-      ->type_name("SIZE")
-      ->needs(tenant);
-  token
-      ->add_option("--etcd-quota", options->claims.etcd_quota_bytes,
-                   "The most that the tenant's manifests may take in etcd. Give 5KiB for each "
-                   "session, and 3KiB for each GiB of its blocks (default: 512MiB)")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
-      ->check(CLI::Range(1.0, 1e18).description(""))
-      ->type_name("SIZE")
-      ->needs(tenant);
+  const auto add_quota = [&](const char* flag, uint64_t& bytes, const char* help) {
+    token->add_option(flag, bytes, help)
+        ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
+        ->check(CLI::Range(1.0, 1e18).description(""))
+        ->type_name("SIZE")
+        ->needs(tenant);
+  };
+  add_quota("--quota", options->claims.quota_bytes,
+            "The most memory that the tenant may fill in the whole cluster, parity included. "
+            "Each node allows an even share of it (default: no limit)");
+  add_quota("--etcd-quota", options->claims.etcd_quota_bytes,
+            "The most that the tenant's manifests may take in etcd. Give 5KiB for each "
+            "session, and 3KiB for each GiB of its blocks (default: 512MiB)");
   token->add_option("--expires-in", options->lifetime_s, "(default: when its key is retired)")
       ->check(CLI::Range(1.0, 1e10).description(""))
       ->type_name("SECONDS");

@@ -3,13 +3,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstddef>
 #include <cstring>
 #include <vector>
 
 #include "base/hash.h"
 #include "coding/checksum.h"
+#include "core/store/publish.h"
 
 namespace shardkeep {
 namespace {
@@ -48,11 +48,8 @@ ByteView bytes_of(const T& value) {
   return std::as_bytes(std::span(&value, 1));
 }
 
-// A single store that cannot be torn, and across which no other store is reordered.
 void publish(ByteSpan arena, uint64_t offset, uint64_t word) {
-  std::atomic_ref(*reinterpret_cast<uint64_t*>(arena.data() + offset))
-      .store(word, std::memory_order_release);
-  std::atomic_signal_fence(std::memory_order_seq_cst);
+  shardkeep::publish(*reinterpret_cast<uint64_t*>(arena.data() + offset), word);
 }
 
 uint64_t checksum_of(const Label& label) {

@@ -1,17 +1,8 @@
 #include "core/store/witness.h"
 
-#include <atomic>
+#include "core/store/publish.h"
 
 namespace shardkeep {
-namespace {
-
-// A single store that cannot be torn, and across which no other store is reordered.
-void publish(uint64_t& word, uint64_t value) {
-  std::atomic_ref(word).store(value, std::memory_order_release);
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-}
-
-}  // namespace
 
 bool Witness::begin(uint64_t found, Incarnation fresh) {
   const bool unbroken = incarnation_ != 0 && (found == digest_ || found == next_digest_);
