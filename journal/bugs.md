@@ -68,7 +68,6 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The checker, in `test_sessions_resume_through_a_storm`: a read said *lost*, rightly, while an overwrite of that block was still waiting for a roll, and was judged by the holders of the new version. Test: `test_a_block_may_be_lost_until_its_overwrite_is_acknowledged`.
 - Trying the procedure for a lost block: a session whose open extent was lost, and whose new steward had never seen its length, counted no lost block, so nobody was paged. Test: `test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_ends`.
 - Lab, overload.toml: at twice the capacity, writes hedged one another until a third of the links' work was wasted ([security](security.md)). Test: `test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak`.
-- 4,000 creates at once on a busy machine threw away two extents for each that they kept, since every node seemed late and every gateway slow ([real machines](real-machines.md)). Tests: `Prepare.WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated`, `ManyRequests.*`.
 - A review, not a test: a question that met a slow gateway went back to the favourite, even if that had just failed it. With a dead or refusing favourite and a next gateway cut off from etcd, it never reached a third; and one node with old keys could supply all three denials, which ends an owner's handle. Tests: `OddGateways.*`.
 - 4,000 creates at once on a busy machine threw away more extents than they kept, since every node seemed late and every gateway slow ([real machines](real-machines.md)). Tests: `Prepare.WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated`, `ManyRequests.*`.
 - `test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_share` failed once in about 180 runs, with 1.21 times the quota in use. A critical write makes do without the slot whose share is used up, and repair, which no quota stops, then adds that fragment: 15 shares became 20. A write that meets a quota now needs all its fragments.

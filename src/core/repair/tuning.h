@@ -43,8 +43,7 @@ inline constexpr Duration kBannedFor = 20s;
 
 // When a steward runs a repair pass (steward.cc, repair_pass.cc, session_scan.cc).
 
-// The passes that may scan at once, which bounds their memory. Those waiting for tasks do not
-// count.
+// The passes that may scan at once, to bound memory. Those that wait for tasks do not count.
 inline constexpr size_t kPassesAtOnce = 16;
 // An incremental pass follows a write after this long, so that one pass covers many writes.
 inline constexpr Duration kScanAfterWrite = 1500ms;
@@ -112,7 +111,7 @@ inline constexpr size_t kReplacementChoices = 2;
 
 // A steward's tasks (repair_tasks.cc).
 
-// The tasks of one session in flight, enough to keep every slot of an extent busy.
+// The tasks of one pass in flight. The rest wait, so that each can go to the node least busy then.
 inline constexpr size_t kTasksAtOnce = 12;
 // A pass starts no task after this long, so that the next one plans from a recent inventory.
 inline constexpr Duration kStartTasksFor = 5s;
@@ -144,8 +143,8 @@ inline constexpr std::chrono::duration<double> kRebuildRatePeriod = 2s;
 
 // Evening out memory (balance.cc).
 
-// The pause between a node's attempts to move a slot. It grows with the cluster, so that all nodes
-// together make about seven attempts a second.
+// The pause between a session's attempts to move a slot, while memory is being evened out. It grows
+// with the cluster, so that all stewards together examine about a hundred sessions a second.
 inline constexpr Duration kMinBalancePause = 20s;
 inline constexpr Duration kBalancePausePerMember = 150ms;
 // The nodes sampled as targets of a move. Asking all would not scale.
