@@ -147,9 +147,13 @@ Duration Flow::timeout_of(const Flight& flight) const {
 // that.
 bool Flow::deserves_hedge(const Flight& flight, Time now) {
   if (flight.peer_.standing(now) == Standing::kSilent) return true;
-  if (now - flight.asked_ <= timeout_of(flight)) return false;
-  flight.peer_.ping();
-  const bool is_overtaken = arrived_bytes_ - flight.arrived_before_bytes_ >= due_bytes_;
+  if (now - flight.asked_ <= time_to_probe(flight)) return false;
+  const bool is_overdue = flight.peer_.is_overdue(now);
+  const bool has_timed_out = now - flight.asked_ > timeout_of(flight);
+  if (has_timed_out || flight.peer_.last_heard() < flight.asked_) flight.peer_.ping();
+  if (!is_overdue && !has_timed_out) return false;
+  const bool is_overtaken =
+      is_overdue || arrived_bytes_ - flight.arrived_before_bytes_ >= due_bytes_;
   if (now - flight.asked_ > 3 * kMostSilence) return true;
   if (!is_overtaken || flight.bytes_ > hedge_budget_bytes_) return false;
   hedge_budget_bytes_ -= flight.bytes_;
@@ -175,7 +179,7 @@ void Flow::watch(Time now) {
   if (watch_ || due_.empty()) return;
   const Flight& oldest = due_.front();
   const Duration waited = now - oldest.asked_;
-  const Duration left = std::min(timeout_of(oldest), peers_.patience()) - waited;
+  const Duration left = std::min(time_to_probe(oldest), peers_.patience()) - waited;
   watch_ = peers_.runtime().clock.after(std::max(left, waited / 4) + Duration(1),
                                         [this] { find_late_flights(); });
 }

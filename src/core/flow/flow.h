@@ -88,6 +88,8 @@ class Flow {
   void pump();
   bool is_draining(Time now);
   Duration timeout_of(const Flight& flight) const;
+  // From then on, a piece is late if its holder is overdue. Half leaves the time for a probe.
+  Duration time_to_probe(const Flight& flight) const { return timeout_of(flight) / 2; }
   bool deserves_hedge(const Flight& flight, Time now);
   void find_late_flights();
   void watch(Time now);

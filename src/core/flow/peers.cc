@@ -17,6 +17,12 @@ bool is_prompt(const wire::Request& request) {
          request.has_list() || request.has_ping();
 }
 
+// Whether the answer is also small, so that it says how soon the node can be reached.
+bool is_probe(const wire::Request& request) {
+  return is_prompt(request) && !request.has_get() && !request.has_list() &&
+         !is_background(request.priority());
+}
+
 }  // namespace
 
 // When its caller loses interest, a call without buffers stays out, for its answer's sake: most
@@ -34,6 +40,7 @@ class Peer::Call : public Operation {
       peer.waiting_since_ = peer.waiting_since_.value_or(sent);
       peer.start_watching();
     }
+    if (is_probe(request)) peer.probed_at_ = peer.probed_at_.value_or(sent);
     const bool timed = prompt_ && !is_background(request.priority());
     auto handler = [&peer, caller = caller_, sent, timed](wire::Reply& reply) {
       const bool attended = caller->call != nullptr;
@@ -74,6 +81,9 @@ class Peer::Call : public Operation {
 Pending Peer::call(const wire::Request& request, ReplyHandler on_reply, CallBuffers buffers) {
   last_wanted_ = peers_.runtime_.clock.now();
   if (waiting_since_) start_watching();
+  if (!is_background(request.priority()) && !std::exchange(in_use_, true)) {
+    peers_.in_use_.push_back(this);
+  }
   return std::make_unique<Call>(*this, request, std::move(on_reply), buffers);
 }
 
@@ -87,7 +97,7 @@ void Peer::tell(const wire::Request& request) {
 
 void Peer::ping() {
   last_wanted_ = peers_.runtime_.clock.now();
-  if (!waiting_since_) send_ping();
+  if (!probed_at_) send_ping();
   start_watching();
 }
 
@@ -95,7 +105,8 @@ void Peer::send_ping() {
   const Time now = peers_.runtime_.clock.now();
   if (!pinged_since_ || now - last_pinged_ > 2 * kPingInterval) pinged_since_ = peers_.witnessed_;
   last_pinged_ = now;
-  waiting_since_ = waiting_since_.value_or(last_pinged_);
+  waiting_since_ = waiting_since_.value_or(now);
+  probed_at_ = probed_at_.value_or(now);
   wire::Request request;
   request.mutable_ping();
   tell(request);
@@ -129,6 +140,8 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
     outbound_.add(time_of(reply.request_arrived_ns()) - sent, now);
   }
   last_heard_ = now;
+  if (const auto probed = std::exchange(probed_at_, {})) peers_.probe_rtt_.add(now - *probed);
+  peers_.newest_answered_ = std::max(peers_.newest_answered_, sent);
   pinged_since_.reset();
   peers_.witnessed_ +=
       std::min(now - std::exchange(peers_.last_heard_any_, now), kLongestWitnessedGap);
@@ -138,6 +151,11 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
 Duration Peer::witnessed_silence(Time now) const {
   if (!pinged_since_ || now - last_pinged_ > 2 * kPingInterval) return {};
   return std::min(silence(now), peers_.witnessed_ - *pinged_since_);
+}
+
+bool Peer::is_overdue(Time now) const {
+  return probed_at_ && peers_.newest_answered_ >= *probed_at_ &&
+         now - *probed_at_ > peers_.probe_timeout();
 }
 
 Standing Peer::standing(Time now) {
@@ -167,6 +185,7 @@ void Peer::suspect_slow(wire::Priority priority, Time since) {
         slow_probe_ = nullptr;
       });
   ping();
+  if (last_heard_ < since) peers_.ping_peers_in_use(since);
 }
 
 void Peer::start_watching() {
@@ -184,6 +203,18 @@ bool Peer::watch(Time now) {
 
 Peer& Peers::at(const Address& address) {
   return peers_.try_emplace(address, *this, address).first->second;
+}
+
+// Nodes fail together, by rack or by power feed. So when one has gone quiet, the others are asked
+// at once, and later calls need not find them dead one by one. There is at most one such ping for
+// each call that was made anyway.
+void Peers::ping_peers_in_use(Time unless_heard_since) {
+  const Time now = runtime_.clock.now();
+  for (Peer* peer : std::exchange(in_use_, {})) {
+    peer->in_use_ = false;
+    const bool is_recent = now - peer->last_wanted_ <= kWatchedAfterLastUse;
+    if (is_recent && peer->last_heard_ < unless_heard_since) peer->ping();
+  }
 }
 
 void Peers::watch_silent_peers() {

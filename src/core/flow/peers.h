@@ -27,10 +27,14 @@ class Peer {
                              CallBuffers buffers = {});
   // For hints: nobody waits for the answer, and it may be dropped.
   void tell(const wire::Request& request);
-  // Makes sure that a question is out, so that silence will show.
+  // Makes sure that a probe is out, so that silence will show.
   void ping();
 
   Standing standing(Time now);
+  // Whether a probe, such as a ping or a vote, has drawn no sign of life for longer than usual,
+  // while another peer has answered a later request. This shows a failure within a few round trips,
+  // but is often wrong on busy hosts, so only cheap decisions may rest on it.
+  bool is_overdue(Time now) const;
   // For how long it has owed us an answer without giving any.
   Duration silence(Time now) const { return waiting_since_ ? now - *waiting_since_ : Duration{}; }
   // The part of it during which we kept asking, and heard from others: so the fault was not ours.
@@ -60,12 +64,14 @@ class Peer {
   const Address address_;
   int prompt_calls_ = 0;
   std::optional<Time> waiting_since_;
+  std::optional<Time> probed_at_;  // Of the first probe since it was last heard.
   Time last_heard_ = Time::min();
   Time last_wanted_{};
   Time last_pinged_{};
   std::optional<Duration> pinged_since_;  // On the witnesses' clock.
   bool unreachable_ = false;
   bool watched_ = false;
+  bool in_use_ = false;
   Time slow_until_ = Time::min();
   Pending slow_probe_;
   BaseDelay inbound_;
@@ -85,19 +91,27 @@ class Peers {
   Runtime& runtime() { return runtime_; }
   // The silence after which a peer is passed over.
   Duration patience() const { return std::max(rtt_.timeout(), flow::kLeastSilence); }
+  // The time after a probe from which a peer may be overdue.
+  Duration probe_timeout() const {
+    return probe_rtt_.has_samples() ? probe_rtt_.timeout() : patience();
+  }
   const RttEstimator& rtt() const { return rtt_; }
 
  private:
   friend class Peer;
   void watch_silent_peers();
+  void ping_peers_in_use(Time unless_heard_since);
 
   Runtime& runtime_;
   Transport& transport_;
   RttEstimator rtt_;
+  RttEstimator probe_rtt_;  // From a probe to the next sign of life.
   Time last_heard_any_{};
-  Duration witnessed_{};  // A clock that runs only while some peer is answering.
+  Time newest_answered_{};  // When the newest request that has been answered was sent.
+  Duration witnessed_{};    // A clock that runs only while some peer is answering.
   std::unordered_map<Address, Peer> peers_;
   std::vector<Peer*> watched_;  // A node of a large fleet knows thousands, and waits for few.
+  std::vector<Peer*> in_use_;   // Called in the foreground since they were last pinged together.
   Pending watch_;
 };
 

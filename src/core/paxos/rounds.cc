@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "core/paxos/mark.h"
-#include "core/paxos/tuning.h"
 
 namespace shardkeep {
 namespace {
@@ -35,7 +34,7 @@ class Round : public Operation {
     Clock& clock = slots.peers().runtime().clock;
     tally_.highest = tally_.remembered = slots.extent().mark();
     if (strategy == Strategy::kMajorityFirst && ask_a_good_majority(clock.now())) {
-      widen_ = clock.after(kAskTheRestAfter, [this] { ask_the_rest(); });
+      widen_ = clock.after(slots.peers().probe_timeout(), [this] { ask_the_rest(); });
     } else {
       ask_the_rest();
     }
@@ -48,7 +47,10 @@ class Round : public Operation {
   bool ask_a_good_majority(Time now) {
     const size_t majority = majority_of(slots_.extent());
     for (int slot = 0; slot < slots_.size() && asked_.count() < majority; ++slot) {
-      if (!slots_.is_gone(slot) && slots_.peer(slot).standing(now) == Standing::kGood) ask(slot);
+      Peer& peer = slots_.peer(slot);
+      if (!slots_.is_gone(slot) && peer.standing(now) == Standing::kGood && !peer.is_overdue(now)) {
+        ask(slot);
+      }
     }
     return asked_.count() == majority;
   }

@@ -111,13 +111,14 @@ class Gather : public Operation, Flow::Consumer {
   // Among equals the lowest slot wins, so a healthy block is read without decoding.
   Holder* best_holder(Row& row, SlotMask covered, Time now) {
     Holder* best = nullptr;
-    std::pair<Standing, Flow::Pace> best_rank;
+    std::tuple<bool, Standing, Flow::Pace> best_rank;
     for (Holder& holder : sources_.holders()) {
       if (covered[holder.slot] || !Sources::is_usable(holder, now)) continue;
       if (std::ranges::count(row.pieces(), &holder, &Piece::holder) > 0) continue;
       if (holder.slot == plan_.own_slot) return &holder;
-      const std::pair rank(holder.peer->standing(now), flow_.pace_of(*holder.peer));
-      if (rank.second == Flow::Pace::kLate) continue;
+      const Flow::Pace pace = flow_.pace_of(*holder.peer);
+      if (pace == Flow::Pace::kLate) continue;
+      const std::tuple rank(holder.peer->is_overdue(now), holder.peer->standing(now), pace);
       if (!best || rank < best_rank) std::tie(best, best_rank) = std::pair(&holder, rank);
     }
     return best;

@@ -11,7 +11,6 @@ namespace shardkeep {
 namespace {
 
 constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kTrustedFor = 100ms;
 constexpr Duration kResendAfter = 3s;
 constexpr Duration kDistrustSilenceOf = 1s;
 
@@ -32,9 +31,7 @@ class Scatter : public Operation, Flow::Consumer {
     request_.set_priority(wire::WRITE);
     *request_.mutable_put()->mutable_header() = header;
     // Fragments leave a few at a time, so ask everybody now rather than meet the dead one by one.
-    for (int slot = 0; slot < slots.size(); ++slot) {
-      if (slots.peer(slot).last_heard() < started_ - kTrustedFor) slots.peer(slot).ping();
-    }
+    ping_slots_unheard_since(started_ - slots.peers().patience());
     flow_.want(ticket_, *this);
   }
 
@@ -49,6 +46,12 @@ class Scatter : public Operation, Flow::Consumer {
     Time not_before = Time::min();
     Pending call;
   };
+
+  void ping_slots_unheard_since(Time since) {
+    for (int slot = 0; slot < slots_.size(); ++slot) {
+      if (slots_.peer(slot).last_heard() < since) slots_.peer(slot).ping();
+    }
+  }
 
   int needed() const { return has_payload_ ? spread_.needed_on(slots_) : spread_.least; }
 
@@ -80,8 +83,9 @@ class Scatter : public Operation, Flow::Consumer {
     return result;
   }
 
-  // It has never answered, and others would have by now.
+  // It has not answered, and others would have by now.
   bool is_doubtful(Peer& peer, Time now) const {
+    if (peer.is_overdue(now)) return true;
     const RttEstimator& rtt = slots_.peers().rtt();
     return peer.standing(now) == Standing::kUntried && rtt.has_samples() &&
            peer.silence(now) > rtt.timeout();
@@ -100,13 +104,18 @@ class Scatter : public Operation, Flow::Consumer {
     if (expected >= spread_.target) return {};
     std::vector<int> chosen = candidates(now);
     chosen.resize(std::min<size_t>(chosen.size(), spread_.target - expected));
-    // In the midst of failures, a fragment beyond the promise is not worth waiting for a slow node.
-    // Otherwise it is: repair would have to read the whole block to add it.
-    while (slots_.unfit(kDistrustSilenceOf).any() && expected + std::ssize(chosen) > needed() &&
-           !chosen.empty() && slots_.peer(chosen.back()).standing(now) >= Standing::kSlow) {
+    while (!chosen.empty() && expected + std::ssize(chosen) > needed() &&
+           !is_worth_waiting_for(slots_.peer(chosen.back()), now)) {
       chosen.pop_back();
     }
     return chosen;
+  }
+
+  // For a fragment beyond the promise. Without it, repair has to read the whole block to add it, so
+  // a node that is merely slow is waited for, except in the midst of failures.
+  bool is_worth_waiting_for(Peer& peer, Time now) {
+    if (peer.is_overdue(now)) return false;
+    return peer.standing(now) < Standing::kSlow || slots_.unfit(kDistrustSilenceOf).none();
   }
 
   bool pull() override {
@@ -167,6 +176,7 @@ class Scatter : public Operation, Flow::Consumer {
   void on_late(int slot) {
     runtime_.counters.add("write.hedges");
     puts_[slot].state = State::kLate;
+    ping_slots_unheard_since(puts_[slot].flight->asked());
     timer_ = runtime_.clock.after({}, [this] { on_timer(); });
   }
 
