@@ -56,10 +56,9 @@ plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwne
 
 # R6
 plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/owner.cc
-  [[  find_final_mark();
-}]]
-  [[  seen.has_successor() ? follow(rolled(log_.view(), seen)) : find_final_mark();
-}]])
+  [[if (seen.closed()) return find_final_mark();]]
+  [[if (seen.has_successor()) return follow(rolled(log_.view(), seen));
+  if (seen.closed()) return find_final_mark();]])
 plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
   core/gateway/gateway.cc
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])

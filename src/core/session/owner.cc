@@ -61,12 +61,7 @@ void Owner::roll(const wire::Successor& successor) {
 void Owner::find_final_mark() {
   context_.runtime.counters.add("owner.rolls_followed");
   interrupt();
-  step_ = peek_round(*slots_, kFollowRollTimeout, [this](const Tally& tally) {
-    const bool is_final = tally.outcome == Tally::Outcome::kMajority &&
-                          tally.holding_highest >= majority_of(slots_->extent()) &&
-                          !tally.closed_before_restore && tally.highest.has_successor();
-    is_final ? follow(rolled(log_.view(), tally.highest)) : retake();
-  });
+  watch_rival(context_.runtime.clock.now());
   reload_ =
       context_.catalog_client.reload(log_.manifest(), Freshness::kMaybeStale, [this](auto view) {
         if (view && open_extent(view->manifest()).position() > slots_->extent().position())
@@ -99,16 +94,32 @@ void Owner::follow(const wire::SessionView& view) {
 
 void Owner::on_refused(const wire::Mark& seen) {
   if (deposes(seen, handle_, Ballot{proposed_.ballot()})) return fence(fenced_error());
-  // Wait briefly for the holder of the higher ballot to finish, so that a resume does not compete
-  // with the handle that it replaces.
-  if (!seen.closed()) return retake(context_.peers.patience());
-  find_final_mark();
+  if (seen.closed()) return find_final_mark();
+  interrupt();
+  watch_rival(context_.runtime.clock.now());
 }
 
-void Owner::retake(Duration delay) {
+// A steward's roll and a resume both take two round trips. Taking a higher ballot meanwhile would
+// make them start again, so the owner only reads the slots until it sees the outcome. If there is
+// none by the time that a node would count as silent, the rival has probably failed.
+void Owner::watch_rival(Time since) {
+  step_ = peek_round(*slots_, kFollowRollTimeout, [this, since](const Tally& tally) {
+    if (tally.outcome != Tally::Outcome::kMajority || tally.closed_before_restore) return retake();
+    const wire::Mark& mark = tally.highest;
+    if (mark.closed() && tally.holding_highest >= majority_of(slots_->extent())) {
+      return mark.has_successor() ? follow(rolled(log_.view(), mark)) : retake();
+    }
+    if (deposes(mark, handle_, Ballot{proposed_.ballot()})) return fence(fenced_error());
+    const Duration waited = context_.runtime.clock.now() - since;
+    if (waited >= context_.peers.patience()) return retake();
+    step_ = context_.runtime.clock.after(waited / 4, [this, since] { watch_rival(since); });
+  });
+}
+
+void Owner::retake() {
   context_.runtime.counters.add("owner.retakes");
   interrupt();
-  step_ = context_.runtime.clock.after(delay, [this] { take_new_ballot(); });
+  step_ = context_.runtime.clock.after({}, [this] { take_new_ballot(); });
 }
 
 void Owner::take_new_ballot() {

@@ -41,7 +41,7 @@ class Owner {
   void propose(uint32_t blocks_after);
   void roll(const wire::Successor& successor);
   void on_refused(const wire::Mark& seen);
-  void retake(Duration delay = {});
+  void retake();
 
   void fence(Error why);
 
@@ -56,6 +56,7 @@ class Owner {
   Pending start_round(Callback<Ok> done);
   Pending send_mark(std::function<void()> on_chosen);
   void find_final_mark();
+  void watch_rival(Time since);
   void follow(const wire::SessionView& view);
   void seal();
   void take_new_ballot();
