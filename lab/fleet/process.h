@@ -33,6 +33,7 @@ class Process final : public Clock, public Transport {
   void serve(Service& service);
 
   Time now() const override { return shard_.now(); }
+  Duration wall_time() const override { return now().time_since_epoch(); }
   Pending after(Duration delay, std::function<void()> fire) override;
   // A timer that only the death of the process cancels.
   void at(Time time, std::function<void()> task);

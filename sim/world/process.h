@@ -45,6 +45,8 @@ class Process final : public Clock, public Transport {
   void when_running(std::function<void()> work);
 
   Time now() const override;
+  // The same in all processes at the world's start. It drifts apart by their skews.
+  Duration wall_time() const override { return 1h + (now() - epoch_); }
   Pending after(Duration delay, std::function<void()> fire) override;
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;

@@ -15,7 +15,7 @@ std::string shorten(std::string_view digits) {
   if (high == 0) return std::string(digits);
   // A number with a small high half is taken for a ballot, because random ids are rarely that
   // small.
-  if (high < 100'000) return fmt::format("b{}.{:04x}", high, (number >> 16) & 0xffff);
+  if (high < 100'000) return fmt::format("b{:x}", number);
   return fmt::format("#{:04x}", number >> 48);
 }
 

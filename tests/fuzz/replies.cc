@@ -39,6 +39,7 @@ class Task final : public Clock, public Transport {
   }
 
   Time now() const override { return Time(1h) + scheduler_.now(); }
+  Duration wall_time() const override { return now().time_since_epoch(); }
   Pending after(Duration delay, std::function<void()> fire) override {
     return scheduler_.after(std::min<Duration>(delay, 24h), std::move(fire));
   }

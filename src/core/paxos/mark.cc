@@ -3,6 +3,13 @@
 #include <tuple>
 
 namespace shardkeep {
+namespace {
+
+// A ballot is a count followed by this many random bits, which make it unlikely that two proposers
+// draw the same one.
+constexpr int kRandomBits = 11;
+
+}  // namespace
 
 bool precedes(const wire::Mark& a, const wire::Mark& b) {
   return std::tuple(a.ballot(), length_of(a), a.closed()) <
@@ -26,7 +33,12 @@ void add_record(wire::Mark& mark) {
 }
 
 Ballot ballot_above(Ballot seen, Random& random) {
-  return Ballot{((raw(seen) >> 32) + 1) << 32 | random.next() >> 32};
+  return Ballot{((raw(seen) >> kRandomBits) + 1) << kRandomBits | random.below(1 << kRandomBits)};
+}
+
+// The mask leaves half of all ballots above the result, however wrong the clock is.
+Ballot ballot_at(Duration wall_time) {
+  return Ballot{(static_cast<uint64_t>(wall_time / 1us) << kRandomBits) & (UINT64_MAX >> 1)};
 }
 
 bool try_promise(wire::Vote& vote, Ballot ballot) {

@@ -28,6 +28,10 @@ void add_record(wire::Mark& mark);
 
 Ballot ballot_above(Ballot seen, Random& random);
 
+// A guess at a ballot above all that were taken before this time. A resumer starts from it, so that
+// its first Promise is granted. A wrong clock costs one refusal, which tells the right ballot.
+Ballot ballot_at(Duration wall_time);
+
 // The acceptor's rules. Each returns whether the slot agrees, and changes the vote only if it does.
 
 // Refuses a ballot that equals the promised one, so that two proposers that draw the same ballot

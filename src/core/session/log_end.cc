@@ -80,6 +80,9 @@ class FindLogEnd : public Operation {
   }
 
   void take_ballot() {
+    if (intent_.kind == Kind::kClaim) {
+      promised_ = std::max(promised_, ballot_at(context_.runtime.clock.wall_time()));
+    }
     promised_ = ballot_above(promised_, context_.runtime.random);
     step_ = promise_round(*slots_, promised_, round_timeout_,
                           [this, ballot = promised_](const Tally& t) { on_promised(ballot, t); });

@@ -17,6 +17,9 @@ class Timers final : public Clock {
   explicit Timers(boost::asio::io_context& io) : io_(io), alarm_(io) {}
 
   Time now() const override { return std::chrono::steady_clock::now(); }
+  Duration wall_time() const override {
+    return std::chrono::system_clock::now().time_since_epoch();
+  }
   Pending after(Duration delay, std::function<void()> fire) override;
 
  private:
