@@ -84,7 +84,7 @@ bool is_beyond_tolerance(const Cluster& cluster, const Log& log, uint32_t index)
   const bool bulk = is_bulk(log, index);
   uint32_t failed = 0;
   for (int slot = 0; slot < extent->slots_size(); ++slot) {
-    const bool held = slot < fragments_wanted(code, bulk) || version->held[slot];
+    const bool held = slot < fragments_wanted(code, bulk) || log.known_holders(*version)[slot];
     const wire::Slot& named = extent->slots(slot);
     const wire::Holder& first = named.reversed() ? named.incoming() : named.holder();
     failed += held && cluster.node_of(first).has_failed;

@@ -65,6 +65,7 @@ inline constexpr std::array kRareBranches{
     "store.corrupt_fragments",
     "store.corrupt_headers",
     "table.gaps_left",
+    "table.pages_hedged",
     "table.stale_manifests",
     "write.behind_a_failure",
     "write.hedges",

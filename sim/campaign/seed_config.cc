@@ -154,6 +154,7 @@ SeedConfig draw_config(uint64_t seed) {
   config.reboots_in_turn = chance(random, 0.15);
   draw_long_full_etcd(random, config);
   draw_extremes(random, config);
+  config.shape.limits.headers_without_outline = one_of(random, {0, 0, 2, 8});
   return config;
 }
 

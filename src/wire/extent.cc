@@ -67,6 +67,23 @@ wire::RecordRef record_ref(RecordId id) {
   return ref;
 }
 
+wire::Ranges ranges_of(const RangeSet& numbers) {
+  wire::Ranges ranges;
+  for (const auto [start, end] : numbers.ranges()) {
+    ranges.add_bounds(start);
+    ranges.add_bounds(end);
+  }
+  return ranges;
+}
+
+RangeSet numbers_in(const wire::Ranges& ranges) {
+  const auto& bounds = ranges.bounds();
+  const auto in_order = std::is_sorted_until(bounds.begin(), bounds.end()) - bounds.begin();
+  RangeSet numbers;
+  for (int i = 0; i + 1 < in_order; i += 2) numbers.add(bounds[i], bounds[i + 1]);
+  return numbers;
+}
+
 bool is_well_formed(const wire::Mark& mark) {
   const wire::Run& run = mark.last_run();
   if (mark.has_last_run() && (run.start() >= run.end() || run.ballot() > mark.ballot())) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "base/range_set.h"
 #include "wire/message.pb.h"
 
 namespace shardkeep {
@@ -45,6 +46,10 @@ bool is_said_to_be_up(const wire::SessionView& view, const Address& address);
 
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
 wire::RecordRef record_ref(RecordId id);
+
+wire::Ranges ranges_of(const RangeSet& numbers);
+// Stops at the first range that is out of order.
+RangeSet numbers_in(const wire::Ranges& ranges);
 
 // These check the structure that the rest of the code relies on. Call them on every message that
 // comes from outside the process.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coding/checksum.h"
+#include "core/holder/listing.h"
 #include "core/flow/tuning.h"
 #include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
@@ -193,30 +194,11 @@ Answer Holder::get(const wire::Get& request, wire::Priority priority) {
 
 Answer Holder::list(const wire::List& request) {
   const HoldingKey key = key_of(request.slot());
-  const HoldingView* holding = store_.find(key);
-  if (!holding) return plain(Reply::NO_SLOT);
-
-  Answer answer;
-  wire::Listing& listing = *answer.reply.mutable_listing();
-  listing.set_incarnation(self_.incarnation());
+  if (!store_.find(key)) return plain(Reply::NO_SLOT);
   if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
-  size_t page_bytes = 0;
-  RecordId id{request.from()};
-  for (auto at = holding->record_from(id); at; at = holding->record_after(id)) {
-    const bool is_full =
-        page_bytes >= kListingPageBytes || listing.entries_size() >= kListingPageRecords;
-    if (is_full && at->id.number != id.number) {
-      listing.set_next(at->id.number);
-      break;
-    }
-    id = at->id;
-    if (auto header = store_.header(key, id)) {
-      auto& entry = *listing.add_entries();
-      *entry.mutable_header() = std::move(*header);
-      entry.set_held(at->has_fragment);
-      page_bytes += entry.ByteSizeLong();
-    }
-  }
+  Answer answer;
+  *answer.reply.mutable_listing() = listing_of(store_, key, request);
+  answer.reply.mutable_listing()->set_incarnation(self_.incarnation());
   return answer;
 }
 

@@ -6,12 +6,14 @@
 
 namespace shardkeep {
 
-// Listings (holder.cc).
+// Listings (listing.cc).
 
 // A page of a listing ends at the first new record number beyond either of these. Reading and
 // sending one page takes a fraction of a millisecond.
 inline constexpr size_t kListingPageBytes = 128 * kKiB;
 inline constexpr int kListingPageRecords = 512;
+// The same for an outline, which reads no header. This is twice the records of a full extent.
+inline constexpr size_t kOutlineRecords = 8192;
 
 // Keeping copies of manifests current (manifest_cache.cc).
 

@@ -102,7 +102,7 @@ class FillGaps : public Operation {
 
 class CatchUp : public Operation {
  public:
-  CatchUp(Context& context, Log& log, HeaderLister& lister, wire::SessionView view, Intent intent,
+  CatchUp(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view, Intent intent,
           Callback<Ok> done)
       : context_(context),
         log_(log),
@@ -110,8 +110,8 @@ class CatchUp : public Operation {
         intent_(intent),
         tolerated_(log.last_gap()),
         done_(std::move(done)) {
+    find_end(view);
     if (log.manifest().extents().empty()) lister.ask_ahead(view);
-    find_end(std::move(view));
   }
 
  private:
@@ -151,9 +151,9 @@ Pending fill_gaps(Context& context, Log& log, HeaderLister& lister,
   return std::make_unique<FillGaps>(context, log, lister, tolerated, std::move(done));
 }
 
-Pending catch_up(Context& context, Log& log, HeaderLister& lister, wire::SessionView view,
+Pending catch_up(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view,
                  Intent intent, Callback<Ok> done) {
-  return std::make_unique<CatchUp>(context, log, lister, std::move(view), intent, std::move(done));
+  return std::make_unique<CatchUp>(context, log, lister, view, intent, std::move(done));
 }
 
 }  // namespace shardkeep

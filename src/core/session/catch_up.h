@@ -18,6 +18,6 @@ struct GapsFilled {
 // Finds the end of the log, starting from `view`, and fills the gaps that are new. It succeeds even
 // if some remain. The blocks that those could have replaced then read as lost.
 [[nodiscard]] Pending catch_up(Context& context, Log& log, HeaderLister& lister,
-                               wire::SessionView view, Intent intent, Callback<Ok> done);
+                               const wire::SessionView& view, Intent intent, Callback<Ok> done);
 
 }  // namespace shardkeep

@@ -30,6 +30,9 @@ struct Limits {
 
   size_t read_ahead_blocks = 1024;
 
+  // A slot with no more headers to list than this sends them at once, which saves a round trip.
+  uint32_t headers_without_outline = 8;
+
   // A session is compacted when it has more sparse extents than this, or when its sealed extents
   // have more dead records than twice the live ones plus this slack.
   size_t sparse_extents = 8;

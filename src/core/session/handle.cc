@@ -26,7 +26,7 @@ void Handle::start_as_creator(const wire::SessionView& view, const wire::Extent&
   if (open.id() != first.id() && writer_->owner().is_open()) writer_->owner().retake();
 }
 
-Pending Handle::start(wire::SessionView view, Intent intent, Callback<Ok> done) {
+Pending Handle::start(const wire::SessionView& view, Intent intent, Callback<Ok> done) {
   auto on_caught_up = [this, intent, done = std::move(done)](const Status& status) {
     if (status && intent.kind == Intent::Kind::kClaim) become_owner(intent.handle);
     if (status && intent.kind == Intent::Kind::kSalvage) log_.freeze();
@@ -37,7 +37,7 @@ Pending Handle::start(wire::SessionView view, Intent intent, Callback<Ok> done) 
     }
     done(status);
   };
-  return catch_up(context_, log_, lister_, std::move(view), intent, std::move(on_caught_up));
+  return catch_up(context_, log_, lister_, view, intent, std::move(on_caught_up));
 }
 
 void Handle::become_owner(HandleId id) {

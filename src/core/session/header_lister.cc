@@ -6,6 +6,17 @@
 #include "core/session/tuning.h"
 
 namespace shardkeep {
+namespace {
+
+wire::Request list_request(ExtentId extent, const Source& source, wire::Priority priority) {
+  wire::Request request;
+  request.set_priority(priority);
+  request.mutable_list()->mutable_slot()->set_extent(raw(extent));
+  request.mutable_list()->mutable_slot()->set_slot(source.slot);
+  return request;
+}
+
+}  // namespace
 
 class HeaderLister::Watch : public Operation {
  public:
@@ -27,9 +38,14 @@ Pending HeaderLister::watch(std::function<void()> on_listing) {
   return std::make_unique<Watch>(*this, std::move(on_listing));
 }
 
+// The priority is that of the reads that will follow, so this opens the connections that they use.
 void HeaderLister::ask_ahead(const wire::SessionView& view) {
   held_back_.emplace();
-  for (const wire::Extent& extent : view.manifest().extents()) ask(view, extent);
+  for (const wire::Extent& extent : view.manifest().extents()) {
+    const bool is_known = extent.mark().closed() &&
+                          log_.first_unseen(ExtentId{extent.id()}) >= length_of(extent.mark());
+    if (!is_known) ask_for_outlines(view, extent, wire::RESUME_CRITICAL);
+  }
 }
 
 void HeaderLister::release() {
@@ -39,48 +55,116 @@ void HeaderLister::release() {
 }
 
 void HeaderLister::ask_for_gaps() {
-  std::erase_if(requests_, [&](const auto& entry) {
-    return !find_extent(log_.manifest(), std::get<ExtentId>(entry.first));
-  });
+  std::erase_if(extents_,
+                [&](const auto& entry) { return !find_extent(log_.manifest(), entry.first); });
   for (const wire::Extent& extent : log_.manifest().extents()) {
-    const uint32_t length = length_of(extent.mark().closed() ? extent.mark() : log_.mark());
-    if (log_.first_unseen(ExtentId{extent.id()}) < length) ask(log_.view(), extent);
+    const ExtentId id{extent.id()};
+    if (log_.unseen(id).empty()) continue;
+    ExtentState& state = extents_[id];
+    const Duration waited = now() - std::max(last_progress_, state.last_asked);
+    if (state.pages_awaited > 0 && waited <= context_.peers.patience()) continue;
+    if (state.pages_awaited > 0) context_.runtime.counters.add("table.pages_hedged");
+    forget_old_pages(state);
+    const size_t awaited_before = state.pages_awaited;
+    begin_attempt(id, wire::CONTROL);
+    if (state.pages_awaited == awaited_before) ask_for_outlines(log_.view(), extent, wire::CONTROL);
   }
 }
 
-void HeaderLister::ask(const wire::SessionView& view, const wire::Extent& extent) {
+void HeaderLister::forget_old_pages(ExtentState& state) {
+  for (auto& [source, holder] : state.holders) {
+    state.pages_awaited -= holder.pages.remove_if(
+        [&](const Request& page) { return now() - page.sent > kResendListingAfter; });
+  }
+}
+
+void HeaderLister::ask_for_outlines(const wire::SessionView& view, const wire::Extent& extent,
+                                    wire::Priority priority) {
   const ExtentId id{extent.id()};
-  const Time now = context_.runtime.clock.now();
   for (const Source& source : sources_of(view, extent)) {
-    const Key key(id, source.slot, source.address);
-    const auto out = requests_.find(key);
-    if (out == requests_.end() || now - out->second.sent > kResendListingAfter) {
-      ask(key, log_.first_unseen(id));
+    const Request& last = extents_[id].holders[source].outline;
+    if (!last.call || now() - last.sent > kResendListingAfter) {
+      ask_for_outline(id, source, log_.first_unseen(id), priority);
     }
   }
 }
 
-void HeaderLister::ask(const Key& key, uint32_t from) {
-  const auto& [extent, slot, address] = key;
-  wire::Request request;
-  request.mutable_list()->mutable_slot()->set_extent(raw(extent));
-  request.mutable_list()->mutable_slot()->set_slot(slot);
+void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32_t from,
+                                   wire::Priority priority) {
+  wire::Request request = list_request(extent, source, priority);
   request.mutable_list()->set_from(from);
-  auto handler = [this, key, from](wire::Reply& reply) { on_reply(Key(key), from, reply); };
-  requests_[key] = {context_.runtime.clock.now(),
-                    context_.peers.at(address).call(request, std::move(handler))};
+  request.mutable_list()->set_outline_beyond(context_.limits.headers_without_outline);
+  Holder& holder = extents_[extent].holders[source];
+  auto on_reply = [=, this, &holder](wire::Reply& reply) {
+    const Pending finished = std::move(holder.outline.call);
+    if (reply.status() != wire::Reply::OK) return;
+    wire::Listing& listing = *reply.mutable_listing();
+    if (listing.next() > from) ask_for_outline(extent, source, listing.next(), priority);
+    holder.offered = holder.offered.below(from);
+    holder.offered.add(numbers_in(listing.outline().headers()));
+    learn(extent, source.slot, listing);
+    ask_for_headers(extent, source, priority);
+  };
+  holder.outline = {now(), context_.peers.at(source.address).call(request, std::move(on_reply))};
 }
 
-void HeaderLister::on_reply(const Key& key, uint32_t from, wire::Reply& reply) {
-  requests_.erase(key);
-  if (reply.status() != wire::Reply::OK) return;
-  if (reply.listing().next() > from) ask(key, reply.listing().next());
-  const auto& [extent, slot, address] = key;
-  if (held_back_) {
-    held_back_->push_back({extent, slot, std::move(*reply.mutable_listing())});
-    return;
+// A holder that still owes a page is passed over, as it may be the reason for this attempt.
+void HeaderLister::begin_attempt(ExtentId extent, wire::Priority priority) {
+  ExtentState& state = extents_[extent];
+  state.asked = {};
+  for (const auto& [source, holder] : state.holders) {
+    if (holder.pages.empty()) ask_for_headers(extent, source, priority);
   }
-  log_.learn(extent, slot, reply.listing());
+}
+
+// All pages are asked for at once, so that a long extent takes no more round trips than a short one.
+void HeaderLister::ask_for_headers(ExtentId extent, const Source& source, wire::Priority priority) {
+  ExtentState& state = extents_[extent];
+  Holder& holder = state.holders[source];
+  RangeSet wanted = holder.offered.without(state.asked);
+  if (!held_back_) wanted = wanted.without(wanted.without(log_.unseen(extent)));
+  while (!wanted.empty() && holder.pages.size() < kMaxPagesFromOneSlot) {
+    const RangeSet page = wanted.lowest(kHeadersPerPage);
+    wanted = wanted.without(page);
+    holder.offered = holder.offered.without(page);
+    state.asked.add(page);
+    ask_for_page(extent, source, page, priority);
+  }
+}
+
+void HeaderLister::ask_for_page(ExtentId extent, const Source& source, const RangeSet& numbers,
+                                wire::Priority priority) {
+  context_.runtime.counters.add("table.pages");
+  wire::Request request = list_request(extent, source, priority);
+  *request.mutable_list()->mutable_only() = ranges_of(numbers);
+  ExtentState& state = extents_[extent];
+  Holder& holder = state.holders[source];
+  const auto page = holder.pages.insert(holder.pages.end(), {now(), nullptr});
+  state.last_asked = now();
+  ++state.pages_awaited;
+  auto on_reply = [=, this, &state, &holder](wire::Reply& reply) {
+    const Pending finished = std::move(page->call);
+    holder.pages.erase(page);
+    --state.pages_awaited;
+    if (reply.status() == wire::Reply::OK) {
+      const uint32_t next = reply.listing().next();
+      const RangeSet rest = numbers.without({0, next});
+      if (next > numbers.ranges().front().start && !rest.empty()) {
+        ask_for_page(extent, source, rest, priority);
+      }
+      const RangeSet unseen = log_.unseen(extent);
+      learn(extent, source.slot, *reply.mutable_listing());
+      if (held_back_ || log_.unseen(extent) != unseen) last_progress_ = now();
+    }
+    // The holder may have failed, or had a record of that number which is not the one in the log.
+    if (state.pages_awaited == 0 && !held_back_) begin_attempt(extent, priority);
+  };
+  page->call = context_.peers.at(source.address).call(request, std::move(on_reply));
+}
+
+void HeaderLister::learn(ExtentId extent, int slot, wire::Listing& listing) {
+  if (held_back_) return held_back_->push_back({extent, slot, std::move(listing)});
+  log_.learn(extent, slot, listing);
   for (Watch* watch : watches_) watch->notify();
 }
 

@@ -1,28 +1,34 @@
 // Lists the slots of a session, and feeds what they have into its Log.
+//
+// Ten or more slots have each header, and one copy is enough. So every slot is first asked only for
+// an outline: the numbers of its records. Each header is then fetched from the first slot whose
+// outline has it. The outlines also show which holders are alive and which have a fragment, so no
+// request for headers or fragments has to wait for a dead node to time out.
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
-#include <tuple>
 #include <vector>
 
+#include "core/session/context.h"
 #include "core/session/log.h"
 #include "core/stripe/sources.h"
 
 namespace shardkeep {
 
-// It lives as long as its Log, because a listing that comes after the table is complete still says
+// It lives as long as its Log, because an outline that comes after the table is complete still says
 // where fragments are.
 class HeaderLister {
  public:
   HeaderLister(Context& context, Log& log) : context_(context), log_(log) {}
 
-  // Requests listings before the end of the log is known, to save a round trip. The answers are
-  // held back until `release`.
+  // Lists while the end of the log is still being found, which takes two round trips as well. The
+  // answers are kept from the log until `release`.
   void ask_ahead(const wire::SessionView& view);
   void release();
 
-  // Asks for the records that the log has not seen, unless that request is already in flight.
+  // Asks about the records that the log has not seen, except where answers are on their way.
   void ask_for_gaps();
 
   // Calls `on_news` after each listing that the log has learned, until the Pending is destroyed.
@@ -31,11 +37,23 @@ class HeaderLister {
 
  private:
   class Watch;
-  using Key = std::tuple<ExtentId, int, Address>;
 
-  struct ListRequest {
+  struct Request {
     Time sent;
     Pending call;
+  };
+  struct Holder {
+    Request outline;
+    RangeSet offered;  // Its outline, less the numbers that it has been asked for since.
+    std::list<Request> pages;
+  };
+  struct ExtentState {
+    std::map<Source, Holder> holders;
+    // The numbers that some holder has been asked for in this attempt. The next attempt asks other
+    // holders for those that are still missing.
+    RangeSet asked;
+    size_t pages_awaited = 0;
+    Time last_asked{};
   };
   struct Answer {
     ExtentId extent;
@@ -43,13 +61,23 @@ class HeaderLister {
     wire::Listing listing;
   };
 
-  void ask(const wire::SessionView& view, const wire::Extent& extent);
-  void ask(const Key& key, uint32_t from);
-  void on_reply(const Key& key, uint32_t from, wire::Reply& reply);
+  void ask_for_outlines(const wire::SessionView& view, const wire::Extent& extent,
+                        wire::Priority priority);
+  void ask_for_outline(ExtentId extent, const Source& source, uint32_t from,
+                       wire::Priority priority);
+  void begin_attempt(ExtentId extent, wire::Priority priority);
+  void ask_for_headers(ExtentId extent, const Source& source, wire::Priority priority);
+  void ask_for_page(ExtentId extent, const Source& source, const RangeSet& numbers,
+                    wire::Priority priority);
+  void learn(ExtentId extent, int slot, wire::Listing& listing);
+  void forget_old_pages(ExtentState& state);
+  Time now() const { return context_.runtime.clock.now(); }
 
   Context& context_;
   Log& log_;
-  std::map<Key, ListRequest> requests_;
+  std::map<ExtentId, ExtentState> extents_;
+  // When a page last brought news. While pages keep doing so, the others are only queued.
+  Time last_progress_{};
   std::optional<std::vector<Answer>> held_back_;
   std::vector<Watch*> watches_;
 };

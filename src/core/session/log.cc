@@ -92,7 +92,9 @@ std::optional<Version> Log::learn(ExtentId extent, const wire::RecordHeader& hea
 void Log::learn(ExtentId extent, int slot, const wire::Listing& listing) {
   const wire::Extent* found = find_extent(manifest(), extent);
   if (!found) return;
-  seen_[extent].listed.set(slot);
+  Seen& seen = seen_[extent];
+  seen.listed.set(slot);
+  if (listing.has_outline()) seen.fragments[slot].add(numbers_in(listing.outline().fragments()));
   for (const auto& entry : listing.entries()) {
     if (!is_well_formed(entry.header())) continue;
     learn(*found, entry.header(), SlotMask().set(slot, entry.held()));
@@ -119,29 +121,29 @@ std::optional<Version> Log::learn(const wire::Extent& extent, const wire::Record
 std::optional<Version> Log::take(const wire::Extent& extent, Seen& seen,
                                  const wire::RecordHeader& header, SlotMask held) {
   if (!seen.runs.includes(mark_of(extent), id_of(header))) return std::nullopt;
-  if (header.number() > seen.first_unseen) seen.beyond.insert(header.number());
-  if (header.number() == seen.first_unseen) {
-    do ++seen.first_unseen;
-    while (seen.beyond.erase(seen.first_unseen) > 0);
-  }
+  seen.numbers.add(header.number(), header.number() + 1);
   return table_.learn(extent, header, held);
 }
 
+RangeSet Log::unseen(ExtentId extent) const {
+  const wire::Extent* found = find_extent(manifest(), extent);
+  const RangeSet all(0, found ? length_of(mark_of(*found)) : 0);
+  const auto seen = seen_.find(extent);
+  return seen == seen_.end() ? all : all.without(seen->second.numbers);
+}
+
 uint32_t Log::first_unseen(ExtentId extent) const {
-  const auto found = seen_.find(extent);
-  return found == seen_.end() ? 0 : found->second.first_unseen;
+  const auto seen = seen_.find(extent);
+  const bool has_first = seen != seen_.end() && seen->second.numbers.contains(0);
+  return has_first ? seen->second.numbers.ranges().front().end : 0;
 }
 
 std::optional<LogPlace> Log::last_gap() const {
   for (int i = manifest().extents_size() - 1; i >= 0; --i) {
     const wire::Extent& extent = manifest().extents(i);
-    const uint32_t length = length_of(mark_of(extent));
-    if (first_unseen(ExtentId{extent.id()}) >= length) continue;
-    uint32_t number = length - 1;
-    if (const auto found = seen_.find(ExtentId{extent.id()}); found != seen_.end()) {
-      while (found->second.beyond.contains(number)) --number;
-    }
-    return LogPlace{extent.position(), number};
+    const ExtentId id{extent.id()};
+    if (first_unseen(id) >= length_of(mark_of(extent))) continue;
+    return LogPlace{extent.position(), unseen(id).ranges().back().end - 1};
   }
   return std::nullopt;
 }
@@ -151,6 +153,16 @@ const Version* Log::certain_version(uint32_t index) const {
   return version && last_gap() < version->place ? version : nullptr;
 }
 
+SlotMask Log::known_holders(const Version& version) const {
+  SlotMask held = version.held;
+  const auto seen = seen_.find(version.extent);
+  if (seen == seen_.end()) return held;
+  for (const auto& [slot, numbers] : seen->second.fragments) {
+    if (numbers.contains(version.place.number)) held.set(slot);
+  }
+  return held;
+}
+
 SlotMask Log::likely_holders(const Version& version) const {
   const wire::Extent* extent = find_extent(manifest(), version.extent);
   const auto seen = seen_.find(version.extent);
@@ -158,8 +170,10 @@ SlotMask Log::likely_holders(const Version& version) const {
   const bool bulk = table_.class_of(version.index) == wire::RecordHeader::BULK;
   const int usual = (bulk ? bulk_spread(extent->code()) : critical_spread(extent->code())).target;
   if (static_cast<int>(version.held.count()) >= usual) return version.held;
+  const SlotMask held = known_holders(version);
+  if (static_cast<int>(held.count()) >= usual) return held;
   const SlotMask first_slots((uint64_t{1} << usual) - 1);
-  return version.held | (first_slots & ~seen->second.listed);
+  return held | (first_slots & ~seen->second.listed);
 }
 
 }  // namespace shardkeep

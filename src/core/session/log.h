@@ -4,7 +4,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "core/paxos/runs.h"
@@ -46,23 +45,25 @@ class Log {
   std::optional<Version> learn(ExtentId extent, const wire::RecordHeader& header, SlotMask held);
   void learn(ExtentId extent, int slot, const wire::Listing& listing);
 
-  // The number of the extent's first record that is not accounted for.
+  // The numbers of the extent's records that are not accounted for, and the first of them.
+  RangeSet unseen(ExtentId extent) const;
   uint32_t first_unseen(ExtentId extent) const;
   // The last record of the log whose header is missing.
   std::optional<LogPlace> last_gap() const;
   // The block's version, unless a gap could have overwritten it.
   const Version* certain_version(uint32_t index) const;
 
+  // The slots that were seen to hold it.
+  SlotMask known_holders(const Version& version) const;
   // The slots to ask first. These are the slots seen to hold the version, and among those not
   // listed yet, the ones that a write uses when no holder is late.
   SlotMask likely_holders(const Version& version) const;
 
  private:
   struct Seen {
-    uint32_t first_unseen = 0;
-    // Not a bitmap, because one forged record number could make that huge.
-    std::set<uint32_t> beyond;
+    RangeSet numbers;
     SlotMask listed;
+    std::map<int, RangeSet> fragments;  // By slot, from the outlines.
     Runs runs;
     // Headers that arrived before the link that says whether they are in the log.
     std::map<RecordId, std::pair<wire::RecordHeader, SlotMask>> unplaced;

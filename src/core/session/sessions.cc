@@ -133,7 +133,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
           blame_timeout_on(
               "too few of the session's nodes answered in time: see `shardkeep status`");
           handle_ = std::make_unique<Handle>(context_);
-          step_ = handle_->start(*std::move(view), intent_, [this](const Status& status) {
+          step_ = handle_->start(*view, intent_, [this](const Status& status) {
             if (status) return end(std::move(handle_));
             // The manifest was that of a deleted session, and there may be a new one of that name.
             if (status.is(ErrorCode::kNotFound)) return look_up(Freshness::kLinearizable);

@@ -55,6 +55,10 @@ inline constexpr Duration kSlowestGapPoll = 200ms;
 inline constexpr Duration kReloadManifestAfter = 50ms;
 // A listing that is unanswered for this long is sent again, in case its connection has stalled.
 inline constexpr Duration kResendListingAfter = 2s;
+// How many headers one request asks for. A node serves that many in a fraction of a millisecond.
+inline constexpr uint32_t kHeadersPerPage = 512;
+// Enough for twice the records of a full extent. It bounds what a false outline can cause.
+inline constexpr size_t kMaxPagesFromOneSlot = 16;
 
 // Writing (owner.cc, writer.cc, release.cc).
 

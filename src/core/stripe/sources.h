@@ -14,7 +14,7 @@ inline constexpr Duration kSilenceBeforeLost = 3s;
 struct Source {
   int slot = 0;
   Address address;
-  bool operator==(const Source&) const = default;
+  auto operator<=>(const Source&) const = default;
 };
 
 // Every holder of the extent, incoming ones included.
