@@ -67,6 +67,7 @@ inline constexpr std::array kRareBranches{
     "table.gaps_left",
     "table.pages_hedged",
     "table.stale_manifests",
+    "table.taken_from_cache",
     "write.behind_a_failure",
     "write.hedges",
     "write.housekeeping_given_up",

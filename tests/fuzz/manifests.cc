@@ -2,6 +2,7 @@
 // from.
 #include "base/check.h"
 #include "core/session/log.h"
+#include "core/session/log_end.h"
 #include "tests/fuzz/tamper.h"
 #include "wire/extent.h"
 

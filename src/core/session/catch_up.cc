@@ -51,8 +51,7 @@ class FillGaps : public Operation {
           if (!refreshed) return end(refreshed.error());
           wire::SessionView& view = refreshed->view;
           log_.update_holders(view);
-          if (!log_.is_frozen() && view.revision() > log_.view().revision() &&
-              differs_in_extents(view)) {
+          if (!log_.is_frozen() && view.revision() > log_.view().revision() && !has_same_extents(view.manifest(), log_.manifest())) {
             return end(GapsFilled{.newer_view = std::move(view)});
           }
           const bool has_new_holders = std::exchange(revision_, view.revision()) != view.revision();
@@ -73,11 +72,6 @@ class FillGaps : public Operation {
       return contact.up() &&
              context_.peers.at(contact.address()).silence(now) > kSilenceBeforeLost / 2;
     });
-  }
-
-  bool differs_in_extents(const wire::SessionView& view) const {
-    return !std::ranges::equal(view.manifest().extents(), log_.manifest().extents(), {},
-                               &wire::Extent::id, &wire::Extent::id);
   }
 
   void end(Result<GapsFilled> result) {
@@ -111,13 +105,28 @@ class CatchUp : public Operation {
         tolerated_(log.last_gap()),
         done_(std::move(done)) {
     find_end(view);
-    if (log.manifest().extents().empty()) lister.ask_ahead(view);
+    if (!log.manifest().extents().empty()) return;
+    if (intent.kind == Intent::Kind::kClaim) start_from_cache(view);
+    lister.ask_ahead(view);
   }
 
  private:
+  void start_from_cache(const wire::SessionView& view) {
+    const std::shared_ptr<const Log> cached = context_.closed_logs.take(view.manifest());
+    if (!cached) return;
+    context_.runtime.counters.add("table.taken_from_cache");
+    log_ = cached->reopened(view);
+    is_from_cache_ = true;
+  }
+
   void find_end(wire::SessionView view) {
     step_ = find_log_end(context_, std::move(view), intent_, [this](Result<LogEnd> end) {
       if (!end) return finish(done_, end.error());
+      // The first view was stale, and the session may have been recovered since.
+      if (std::exchange(is_from_cache_, false) &&
+          !has_same_extents(log_.manifest(), end->view.manifest())) {
+        log_ = {};
+      }
       // This handle may know of records that are no longer in the log.
       if (!log_.manifest().extents().empty() &&
           log_.manifest().recoveries() != end->view.manifest().recoveries()) {
@@ -141,6 +150,7 @@ class CatchUp : public Operation {
   const Intent intent_;
   const std::optional<LogPlace> tolerated_;
   Callback<Ok> done_;
+  bool is_from_cache_ = false;
   Pending step_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/session/header_lister.h"
+#include "core/session/log_end.h"
 
 namespace shardkeep {
 

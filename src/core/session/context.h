@@ -6,6 +6,7 @@
 #include "core/flow/flow.h"
 #include "core/session/catalog_client.h"
 #include "core/session/fetcher.h"
+#include "core/session/log_cache.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {
@@ -32,6 +33,8 @@ struct Limits {
 
   // A slot with no more headers to list than this sends them at once, which saves a round trip.
   uint32_t headers_without_outline = 8;
+  // The size of the LogCache. A record takes 100 to 200 bytes, and twice its name.
+  size_t cached_records = size_t{1} << 16;
 
   // A session is compacted when it has more sparse extents than this, or when its sealed extents
   // have more dead records than twice the live ones plus this slack.
@@ -46,13 +49,15 @@ struct Context {
         limits(limits),
         peers(runtime, transport),
         flows(peers),
-        catalog_client(peers, std::move(seeds)) {}
+        catalog_client(peers, std::move(seeds)),
+        closed_logs(limits.cached_records) {}
 
   Runtime& runtime;
   const Limits limits;
   Peers peers;
   Flows flows;
   CatalogClient catalog_client;
+  LogCache closed_logs;
   size_t pipeline_bytes = 0;
   // Whether a closed mark is enough to enter the successor that it names. A node has etcd record
   // the roll first, because a tenant can write any mark, and could point it at another tenant's

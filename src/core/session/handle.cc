@@ -139,7 +139,7 @@ void Handle::close_stream(StreamId stream) {
 }
 
 void Handle::close() {
-  closed_ = true;
+  if (!std::exchange(closed_, true) && writer_) context_.closed_logs.keep(shared_log_);
   const Error closed{ErrorCode::kUnavailable, "the handle was closed"};
   while (!calls_.empty()) finish(calls_.begin()->second.fail, closed);
   streams_.clear();

@@ -62,7 +62,8 @@ class Handle {
 
   Context& context_;
   Outbox outbox_;
-  Log log_;
+  const std::shared_ptr<Log> shared_log_ = std::make_shared<Log>();  // With the LogCache.
+  Log& log_ = *shared_log_;
   HeaderLister lister_;
   Reader reader_;
   std::unique_ptr<Writer> writer_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/paxos/mark.h"
+#include "core/session/log_end.h"
 #include "core/stripe/scatter.h"
 
 namespace shardkeep {
@@ -28,6 +29,13 @@ std::vector<Version> Log::advance(const LogEnd& end) {
 std::vector<Version> Log::advance(const wire::Mark& mark) {
   mark_ = mark;
   return table_.resize(mark.blocks());
+}
+
+Log Log::reopened(const wire::SessionView& view) const {
+  Log copy = *this;
+  copy.view_ = view;
+  copy.newest_view_.Clear();
+  return copy;
 }
 
 void Log::update_holders(const wire::SessionView& newer) {

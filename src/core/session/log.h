@@ -7,10 +7,11 @@
 #include <vector>
 
 #include "core/paxos/runs.h"
-#include "core/session/log_end.h"
 #include "core/session/table.h"
 
 namespace shardkeep {
+
+struct LogEnd;
 
 class Log {
  public:
@@ -25,6 +26,9 @@ class Log {
   // records that the mark does not include.
   std::vector<Version> advance(const LogEnd& end);
   std::vector<Version> advance(const wire::Mark& mark);
+
+  // Returns a copy for a new handle. It has that view's holders, whose extents must be the same.
+  Log reopened(const wire::SessionView& view) const;
 
   // Takes the holders and their addresses from a newer view, without changing what is in the log.
   void update_holders(const wire::SessionView& newer);

@@ -8,6 +8,7 @@
 #include "core/paxos/rounds.h"
 #include "core/session/coalescer.h"
 #include "core/session/log.h"
+#include "core/session/log_end.h"
 
 namespace shardkeep {
 

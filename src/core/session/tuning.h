@@ -59,6 +59,9 @@ inline constexpr Duration kResendListingAfter = 2s;
 inline constexpr uint32_t kHeadersPerPage = 512;
 // Enough for twice the records of a full extent. It bounds what a false outline can cause.
 inline constexpr size_t kMaxPagesFromOneSlot = 16;
+// In the cache of logs, an extent's slots and contacts take about as much memory as this many
+// records.
+inline constexpr size_t kCachedRecordsPerExtent = 64;
 
 // Writing (owner.cc, writer.cc, release.cc).
 
