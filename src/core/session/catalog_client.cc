@@ -38,7 +38,12 @@ class CatalogClient::HedgedRequest : public Operation {
         done_(std::move(done)),
         followed_(catalog_client.preferred_),
         next_(followed_) {
-    ask(next_gateway(clock_.now()), clock_.now());
+    const Time now = clock_.now();
+    const size_t first = next_gateway(now);
+    ask(first, now);
+    if (is_cheap() && peer(first).last_heard() < now - catalog_client.peers_.patience()) {
+      send_scouts(now);
+    }
     set_timer();
   }
 
@@ -60,6 +65,33 @@ class CatalogClient::HedgedRequest : public Operation {
       if (peer(next_ % count).standing(now) != Standing::kSilent) break;
     }
     return next_++ % count;
+  }
+
+  // A cold client has no round trip to go by, and its first gateway may be dead. So it pings a few
+  // others, which costs etcd nothing, and the first answer shows how long to wait.
+  void send_scouts(Time now) {
+    wire::Request ping;
+    ping.mutable_ping();
+    const size_t count = catalog_client_.gateways_.size();
+    for (size_t i = 0; i < std::min<size_t>(kColdGatewayAttempts, count - 1); ++i) {
+      const size_t gateway = (next_ + i) % count;
+      scouts_.push_back(peer(gateway).call(ping, [this, gateway, now](const wire::Reply& reply) {
+        if (reply.status() == wire::Reply::OK) on_scout(gateway, clock_.now() - now);
+      }));
+    }
+  }
+
+  void on_scout(size_t gateway, Duration round_trip) {
+    scouts_.clear();
+    const Duration grace = attempts_.empty() ? Duration{} : kGatewayGraceRoundTrips * round_trip;
+    scouts_.push_back(clock_.after(grace, [this, gateway] {
+      const auto will_do = [&](const Attempt& attempt) {
+        return attempt.gateway == gateway || peer(attempt.gateway).last_heard() >= attempt.sent;
+      };
+      if (std::ranges::any_of(attempts_, will_do)) return;
+      catalog_client_.peers_.runtime().counters.add("directory.hedges");
+      ask(gateway, clock_.now());
+    }));
   }
 
   void ask_more() {
@@ -99,6 +131,7 @@ class CatalogClient::HedgedRequest : public Operation {
     catalog_client_.preferred_ = attempt->gateway;
     catalog_client_.learn_gateways(reply.view());
     attempts_.clear();
+    scouts_.clear();
     timer_ = nullptr;
     if (asked_ > 1) reply.set_was_resent(true);
     finish(done_, reply);
@@ -151,6 +184,7 @@ class CatalogClient::HedgedRequest : public Operation {
   int denials_ = 0;
   int hedges_ = 0;
   std::list<Attempt> attempts_;
+  std::vector<Pending> scouts_;
   Pending timer_;
 };
 

@@ -9,6 +9,16 @@ namespace {
 
 Error closed_error() { return {ErrorCode::kInvalid, "the handle is closed"}; }
 
+// Writes have connections of their own. Their handshakes would otherwise delay the first append.
+void connect_for_writes(Peers& peers, const wire::SessionView& view) {
+  wire::Request ping;
+  ping.set_priority(wire::WRITE);
+  ping.mutable_ping();
+  for (const Source& source : sources_of(view, open_extent(view.manifest()))) {
+    peers.at(source.address).tell(ping);
+  }
+}
+
 }  // namespace
 
 Handle::Handle(Context& context)
@@ -37,7 +47,9 @@ Pending Handle::start(const wire::SessionView& view, Intent intent, Callback<Ok>
     }
     done(status);
   };
-  return catch_up(context_, log_, lister_, view, intent, std::move(on_caught_up));
+  Pending started = catch_up(context_, log_, lister_, view, intent, std::move(on_caught_up));
+  if (intent.kind == Intent::Kind::kClaim) connect_for_writes(context_.peers, view);
+  return started;
 }
 
 void Handle::become_owner(HandleId id) {

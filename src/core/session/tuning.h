@@ -13,17 +13,20 @@ namespace shardkeep {
 inline constexpr size_t kMaxLearnedGateways = 32;
 // The attempts of one request that may be in flight. A further one cancels the oldest.
 inline constexpr size_t kMaxGatewayAttempts = 8;
-// How many more gateways a new client asks together if its first seed is silent. It starts with
-// only one, because thousands of clients resume at the same moment.
+// How many more gateways a new client pings beside the one that it asks, and asks together if all
+// are silent. It asks only one at first, because thousands of clients resume at the same moment.
 inline constexpr int kColdGatewayAttempts = 3;
+// Once one of those has answered, the first gateway has this many more of its round trips to answer
+// a ping. The quickest of three is well below the usual round trip.
+inline constexpr int kGatewayGraceRoundTrips = 2;
 // How long to wait, for each attempt in flight, for a gateway that answers pings but not the
 // request. It is probably waiting for a busy etcd, and any other gateway would wait too.
 inline constexpr Duration kGatewaySlowAfter = 1s;
 // A request fails as denied only after this many denials, because a single gateway may have old
 // keys or a clock that is ahead.
 inline constexpr int kDenialsBeforeFailure = 3;
-// When to check whether a request needs another gateway. The first check comes early, so that a
-// dead seed delays a resume very little.
+// When to check whether a request needs another gateway. A resume gets past a dead seed sooner,
+// by the rule above.
 inline constexpr Backoff kGatewayHedgeBackoff{
     .first = 10ms, .longest = 500ms, .growth_percent = 150};
 // A manifest read that etcd's majority has not answered by then also asks for a possibly stale
