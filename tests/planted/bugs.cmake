@@ -92,6 +92,12 @@ plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/
 # R9
 plant(GapsAreIgnored campaign core/session/log.cc
   [[version && last_gap() < version->place ? version : nullptr]] [[version]])
+plant(AnOutlineCountsAsItsHeaders campaign core/session/log.cc
+  [[seen.listed.set(slot);]] [[seen.numbers.add(numbers_in(listing.outline().headers()));]])
+plant(OnlyTheFirstSlotIsAskedForAHeader TurnsToAnotherSlotIfOneFallsSilentAfterItsOutline
+  core/session/header_lister.cc [[  state.asked = {};]] [[]])
+plant(ACachedLogOutlivesARecovery TakesAMissingWriteFromAClientThatRemembersItsClosedHandlesLog
+  core/session/log_cache.cc [[has_same_extents(log->manifest(), manifest) ? log : nullptr]] [[log]])
 plant(ADemotionOutlivesAnOverwrite campaign core/session/table.cc
   [[ || last->second < current->place]] [[]])
 

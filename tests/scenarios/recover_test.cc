@@ -54,6 +54,25 @@ TEST(Recover, KeepsTheLatestStateThatAnyNodeRemembers) {
   EXPECT_FALSE((*recover(s)).was_lost);
 }
 
+TEST(Recover, TakesAMissingWriteFromAClientThatRemembersItsClosedHandlesLog) {
+  for (const bool looks_up_a_stale_manifest : {false, true}) {
+    Scenario s;
+    ScriptedSession a = s.create("a");
+    ASSERT_TRUE(a.append("kept").ok());
+    roll_back_around(s, [&] {
+      ASSERT_TRUE(a.write(0, "missing").ok());
+      s.wait(100ms);  // Or the release of the first version would arrive after the rollback.
+    });
+    a.close();
+    std::vector<Pending> frozen;
+    if (looks_up_a_stale_manifest) frozen = s.freeze_copies_of_the_manifest();
+    ASSERT_TRUE((*recover(s)).was_lost);
+    const Future<ScriptedSession> again = s.resume("a");
+    ASSERT_EQ(again.outcome(), "ok");
+    EXPECT_THAT((*again).blocks(), ElementsAre("kept"));
+  }
+}
+
 TEST(Recover, FollowsARollThatEtcdHasNotHeardOf) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a");

@@ -1,0 +1,149 @@
+// What a resume waits for before it asks for its first block (journal/takeover.md).
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr uint32_t kCriticalFirst = 2;
+
+Shape roomy(uint32_t extent_records) {
+  return {.arena_bytes = 8 * kMiB, .limits = {.extent_records = extent_records}};
+}
+
+ScriptedSession fill(Scenario& s, uint32_t blocks) {
+  ScriptedSession a = s.create("a", {.critical_first = kCriticalFirst});
+  for (uint32_t index = 0; index < blocks; ++index) {
+    const Future<uint32_t> appended = a.append(std::to_string(index));
+    const bool goes_on = index % 64 != 63 && index + 1 < blocks;
+    EXPECT_TRUE(goes_on || appended.ok());
+  }
+  s.wait(100ms);
+  return a;
+}
+
+std::shared_ptr<int> count_headers_sent_to(Scenario& s, Host& host) {
+  auto headers = std::make_shared<int>(0);
+  s.network().tap([headers, &host](const Packet& packet) {
+    if (packet.reply && packet.to == &host) *headers += packet.reply->listing().entries_size();
+  });
+  return headers;
+}
+
+// Resumes on a cold client, and counts the round trips until it asks for a fragment. All replies are
+// let through together, once the others have had time to come and long before any timeout.
+int round_trips_until_the_first_get(Scenario& s) {
+  s.network().conditions().delay = 1us;
+  Client& client = s.client("cold");
+  const GatePtr replies = s.hold(to(client.host()));
+  const GatePtr gets = s.hold(requests(Request::kGet) & from(client.host()));
+  client.resume(kName, kScriptTimeout, [](const Result<HandlePtr>& resumed) {
+    Handle& handle = **resumed;
+    handle.next(handle.open_stream(Blocks::kCritical, {}), kScriptTimeout, [](const auto&) {});
+  });
+  int round_trips = 0;
+  for (s.wait(1ms); gets->held().empty() && round_trips < 20; s.wait(1ms)) {
+    replies->release();
+    ++round_trips;
+  }
+  client.crash();
+  return round_trips;
+}
+
+TEST(Resume, AsksForItsFirstBlockAfterThreeRoundTripsWhateverTheSessionsSize) {
+  for (const uint32_t blocks : {1, 100, 4000, 30'000}) {
+    Scenario s(roomy(4096));
+    fill(s, blocks);
+    EXPECT_EQ(round_trips_until_the_first_get(s), 3) << blocks;
+  }
+}
+
+TEST(Resume, TakesNoMoreRoundTripsAfterEarlierResumes) {
+  Scenario s(roomy(64));
+  fill(s, 200);
+  for (const char* host : {"b", "c", "d"}) ASSERT_TRUE((*s.resume(host)).append(host).ok());
+  EXPECT_EQ(round_trips_until_the_first_get(s), 3);
+}
+
+TEST(Resume, TakesNoMoreRoundTripsWithThreeRacksSilentAndAFourthNodeFrozen) {
+  Scenario s(roomy(64));
+  fill(s, 200);
+  const std::vector<Host*> failed = s.slots(0, 4);
+  const GatePtr silent = s.hold(to(failed) & ~requests(Request::kLookup));
+  EXPECT_EQ(round_trips_until_the_first_get(s), 3);
+}
+
+TEST(Resume, GetsPastADeadSeedWithinAFewRoundTrips) {
+  Scenario s;
+  s.create("a");
+  const Host* seed = nullptr;
+  const GatePtr dead = s.hold([&](const Packet& packet) {
+    if (!seed && packet.from->name == "b") seed = packet.to;
+    return packet.to == seed;
+  });
+  const Duration round_trip = 2 * s.network().conditions().delay;
+  const Future<ScriptedSession> b = s.resume("b");
+  s.wait(10 * round_trip);
+  EXPECT_TRUE(b.is_ready() && b.ok());
+}
+
+TEST(Resume, WithAClockThatIsBehindCostsOneRefusal) {
+  Scenario s;
+  s.create("a");
+  s.wait(10s);
+  s.client("behind").restart(-500'000);
+  ASSERT_TRUE((*s.resume("b")).append("b0").ok());
+  EXPECT_THAT((*s.resume("behind")).blocks(), ElementsAre("b0"));
+  EXPECT_EQ(s.world().count("mark.refusals"), 1);
+}
+
+TEST(Resume, FetchesEachHeaderOnce) {
+  Scenario s(roomy(256));
+  fill(s, 1000);
+  const auto headers = count_headers_sent_to(s, s.client("b").host());
+  ASSERT_TRUE(s.resume("b").ok());
+  s.wait(100ms);
+  EXPECT_LT(*headers, 1100);  // A roll leaves some records behind that are not in the log.
+}
+
+TEST(Resume, TurnsToAnotherSlotIfOneFallsSilentAfterItsOutline) {
+  Scenario s(roomy(256));
+  fill(s, 100);
+  const Host* first = nullptr;
+  const GatePtr silent = s.hold(requests(Request::kList) & [&](const Packet& packet) {
+    if (!first && packet.request->list().has_only()) first = packet.to;
+    return packet.to == first;
+  });
+  const Future<ScriptedSession> resumed = s.resume("b");
+  ASSERT_TRUE(resumed.ok());
+  ScriptedSession b = *resumed;
+  EXPECT_NE(first, nullptr);
+  ASSERT_FALSE(b.handle().log().last_gap());
+  EXPECT_EQ(*b.read(99), "99");
+}
+
+TEST(Resume, FollowsPagesThatLongNamesCutShort) {
+  Scenario s(roomy(4096));
+  ScriptedSession a = s.create("a");
+  const auto name = [](int i) { return fmt::format("{:x<{}}", i, kMaxNameBytes); };
+  for (int i = 0; i < 600; ++i) ASSERT_TRUE(a.append("x", {.name = name(i)}).ok());
+  const auto headers = count_headers_sent_to(s, s.client("b").host());
+  ScriptedSession b = *s.resume("b");
+  EXPECT_EQ(b.handle().log().table().find(name(511)), 511);
+  EXPECT_EQ(*headers, 600);
+}
+
+TEST(Resume, OnTheLastOwnersClientListsOnlyWhatOthersHaveWrittenSince) {
+  Scenario s(roomy(256));
+  fill(s, 1000).close();
+  ScriptedSession b = *s.resume("b");
+  ASSERT_TRUE(b.truncate(999).ok() && b.append("appended").ok() && b.write(7, "written").ok());
+  const auto headers = count_headers_sent_to(s, s.client("a").host());
+  ScriptedSession a = *s.resume("a");
+  EXPECT_LE(*headers, 3 * std::ssize(s.holders()));
+  EXPECT_EQ(*a.read(7), "written");
+  EXPECT_EQ(*a.read(8), "8");
+  EXPECT_EQ(*a.read(999), "appended");
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
