@@ -2,4 +2,5 @@
 add_subdirectory(catalog)
 add_subdirectory(python)
 add_subdirectory(resume)
+add_subdirectory(small)
 add_subdirectory(wire)

@@ -1,0 +1,69 @@
+// The measured half of run.py. Each command is one process, which prints the seconds that the
+// measured part took, on the wall clock and on the CPU.
+//   shardkeep-smallbench write|read|turns BLOCKS BLOCK_BYTES SEEDS
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <chrono>
+#include <ctime>
+#include <iostream>
+#include <vector>
+
+#include "shardkeep/client.h"
+
+namespace shardkeep::bench {
+namespace {
+
+template <typename T>
+T must(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return std::move(*result);
+}
+
+template <typename Work>
+void measure(Work work) {
+  const auto start = std::chrono::steady_clock::now();
+  const std::clock_t cpu_start = std::clock();
+  work();
+  const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - start;
+  fmt::print("{} {}\n", taken.count(),
+             static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC);
+}
+
+void run(const std::vector<std::string>& words) {
+  if (words.size() != 4) throw std::runtime_error("start it through bench/small/run.py");
+  const size_t blocks = std::stoul(words[1]);
+  const size_t block_bytes = std::stoul(words[2]);
+  const std::string name = "small";
+  Client client = must(Client::connect({.seeds = words[3]}));
+  if (words[0] == "write") {
+    const std::vector<std::byte> data(blocks * block_bytes, std::byte{1});
+    Session session = must(client.create(name));
+    return measure([&] { must(session.extend(data, {}, block_bytes)); });
+  }
+  if (words[0] == "read") {
+    BlockStream stream = must(client.resume(name)).blocks();
+    measure([&] {
+      while (must(stream.next())) continue;
+    });
+  } else {
+    const std::vector<std::byte> data(block_bytes, std::byte{1});
+    must(client.create(name));
+    measure([&] {
+      for (size_t turn = 0; turn < blocks; ++turn) must(must(client.resume(name)).append(data));
+    });
+  }
+  must(client.remove(name));
+}
+
+}  // namespace
+}  // namespace shardkeep::bench
+
+int main(int argc, char** argv) {
+  try {
+    shardkeep::bench::run({argv + 1, argv + argc});
+  } catch (const std::exception& failure) {
+    std::cerr << "shardkeep-smallbench: " << failure.what() << std::endl;
+    return EXIT_FAILURE;
+  }
+}
