@@ -1,6 +1,7 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+shardkeep_test(base sk_base)
 shardkeep_test(coding sk_coding)
 shardkeep_test(sim/world sim_etcd)
 shardkeep_test(io/net sk_net sim_world)

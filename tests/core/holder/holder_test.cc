@@ -3,6 +3,7 @@
 #include "core/paxos/mark.h"
 #include "core/store/inspect.h"
 #include "tests/core/store/rig.h"
+#include "wire/extent.h"
 
 namespace shardkeep {
 namespace {
@@ -202,6 +203,24 @@ TEST_F(HolderTest, ASupersededRecordKeepsItsHeaderAndAnAbandonedOneDoesNot) {
   EXPECT_FALSE(listing.entries(0).held());
   EXPECT_EQ(listing.entries(1).header().number(), 2);
   EXPECT_TRUE(listing.entries(1).held());
+}
+
+TEST_F(HolderTest, OutlinesManyRecordsAndListsThoseThatAreAskedFor) {
+  for (uint32_t i = 0; i < 6; ++i) ASSERT_EQ(put(i, 10), Reply::OK);
+  ASSERT_EQ(status(release(4, 2)), Reply::OK);
+  Request request = list(1);
+  request.mutable_list()->set_outline_beyond(3);
+  wire::Listing listing = ask(request).reply.listing();
+  EXPECT_EQ(listing.entries_size(), 0);
+  const RangeSet headers = RangeSet(1, 6).without({2, 3});
+  EXPECT_EQ(numbers_in(listing.outline().headers()), headers);
+  EXPECT_EQ(numbers_in(listing.outline().fragments()), headers.without({4, 5}));
+
+  *request.mutable_list()->mutable_only() = ranges_of(RangeSet(0, 5).without({1, 4}));
+  listing = ask(request).reply.listing();
+  ASSERT_EQ(listing.entries_size(), 2);
+  EXPECT_EQ(listing.entries(0).header().number(), 0);
+  EXPECT_EQ(listing.entries(1).header().number(), 4);
 }
 
 TEST_F(HolderTest, ChecksAFragmentOnlyWhenAskedAndThenDropsACorruptOne) {
