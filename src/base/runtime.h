@@ -48,7 +48,8 @@ class Clock {
  public:
   virtual ~Clock() = default;
   virtual Time now() const = 0;
-  // The time since 1970 by this machine's clock. It may be wrong and may jump, so it is only a hint.
+  // The time since 1970 by this machine's clock. It may be wrong and may jump, so it is only a
+  // hint.
   virtual Duration wall_time() const = 0;
   // Timers that are due at the same time fire in the order in which they were set.
   [[nodiscard]] virtual Pending after(Duration delay, std::function<void()> fire) = 0;

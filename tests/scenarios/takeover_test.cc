@@ -29,8 +29,8 @@ std::shared_ptr<int> count_headers_sent_to(Scenario& s, Host& host) {
   return headers;
 }
 
-// Resumes on a cold client, and counts the round trips until it asks for a fragment. All replies are
-// let through together, once the others have had time to come and long before any timeout.
+// Resumes on a cold client, and counts the round trips until it asks for a fragment. All replies
+// are let through together, once the others have had time to come and long before any timeout.
 int round_trips_until_the_first_get(Scenario& s) {
   s.network().conditions().delay = 1us;
   Client& client = s.client("cold");

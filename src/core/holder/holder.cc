@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "coding/checksum.h"
-#include "core/holder/listing.h"
 #include "core/flow/tuning.h"
+#include "core/holder/listing.h"
 #include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
 #include "shardkeep/types.h"

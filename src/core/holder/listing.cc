@@ -6,8 +6,8 @@
 namespace shardkeep {
 namespace {
 
-// Calls `see` with the records that have these numbers, in order, until `is_full` holds. A page never
-// ends between two records of one number. Returns the number with which the next page begins.
+// Calls `see` with the records that have these numbers, in order, until `is_full` holds. A page
+// never ends between two records of one number. Returns the number with which the next page begins.
 template <typename IsFull, typename See>
 std::optional<uint32_t> walk(const HoldingView& holding, const RangeSet& numbers, IsFull is_full,
                              See see) {

@@ -51,7 +51,8 @@ class FillGaps : public Operation {
           if (!refreshed) return end(refreshed.error());
           wire::SessionView& view = refreshed->view;
           log_.update_holders(view);
-          if (!log_.is_frozen() && view.revision() > log_.view().revision() && !has_same_extents(view.manifest(), log_.manifest())) {
+          if (!log_.is_frozen() && view.revision() > log_.view().revision() &&
+              !has_same_extents(view.manifest(), log_.manifest())) {
             return end(GapsFilled{.newer_view = std::move(view)});
           }
           const bool has_new_holders = std::exchange(revision_, view.revision()) != view.revision();
@@ -96,8 +97,8 @@ class FillGaps : public Operation {
 
 class CatchUp : public Operation {
  public:
-  CatchUp(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view, Intent intent,
-          Callback<Ok> done)
+  CatchUp(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view,
+          Intent intent, Callback<Ok> done)
       : context_(context),
         log_(log),
         lister_(lister),

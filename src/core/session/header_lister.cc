@@ -117,7 +117,8 @@ void HeaderLister::begin_attempt(ExtentId extent, wire::Priority priority) {
   }
 }
 
-// All pages are asked for at once, so that a long extent takes no more round trips than a short one.
+// All pages are asked for at once, so that a long extent takes no more round trips than a short
+// one.
 void HeaderLister::ask_for_headers(ExtentId extent, const Source& source, wire::Priority priority) {
   ExtentState& state = extents_[extent];
   Holder& holder = state.holders[source];

@@ -1,8 +1,8 @@
 // The logs of the sessions that this process has lately owned and closed. A process that resumes a
 // session for every turn starts from its last log, and lists only the records written since.
 //
-// A chosen mark is a prefix of every later one (R5), so an old log is incomplete but never wrong. It
-// is caught up in the same way as the log of a read-only handle that has been idle.
+// A chosen mark is a prefix of every later one (R5), so an old log is incomplete but never wrong.
+// It is caught up in the same way as the log of a read-only handle that has been idle.
 #pragma once
 
 #include <list>
