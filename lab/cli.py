@@ -151,6 +151,10 @@ def _follow_options(add):
     help = "before the start, for bare TCP, starting up and the preload (default: 40s)"
     add("--lead", metavar="TIME", default="40s", help=help)
     add("--settle", metavar="TIME", default="30s", help="for repair at the end (default: 30s)")
+    help = "after that, for the last inspection and the read-back (default: 20s)"
+    add("--closing", metavar="TIME", default="20s", help=help)
+    help = "inject the faults that hit this machine; a power failure needs root and nft"
+    add("--inject", action="store_true", help=help)
     add("--skew", default="5ms", help="the most by which this clock may be off (default: 5ms)")
     _program_options(add)
 
@@ -261,16 +265,21 @@ def _plot_machines(arguments):
 def _timetable(arguments):
     plan = machines.Plan(_scenario(arguments, len(arguments.machines)), start_unix_s=0)
     for fault in plan.faults():
-        print(json.dumps(fault | {"machines": [arguments.machines[i] for i in fault["hosts"]]}))
+        print(json.dumps(fault | {"machines": [arguments.machines[i] for i in fault["racks"]]}))
 
 
 def _follow(arguments):
     if not 0 <= arguments.index < len(arguments.machines):
         raise LabError(f"--index should be from 0 to {len(arguments.machines) - 1}")
     plan = machines.Plan(_scenario(arguments, len(arguments.machines)), arguments.start)
-    times_s = map(seconds, (arguments.skew, arguments.lead, arguments.settle))
+    times_s = map(seconds, (arguments.skew, arguments.lead, arguments.settle, arguments.closing))
     machine = Machine(
-        arguments.index, arguments.machines, arguments.disk, *times_s, _node_flags(arguments)
+        arguments.index,
+        arguments.machines,
+        arguments.disk,
+        *times_s,
+        _node_flags(arguments),
+        arguments.inject,
     )
     follow(plan, machine, find_programs(arguments.build), arguments.out)
 

@@ -31,10 +31,21 @@ def check_room(workload, arena_dir):
 
 
 class Cluster:
-    def __init__(self, scenario, network, processes, programs, disk_dir, arena_dir, node_flags):
+    def __init__(
+        self,
+        scenario,
+        network,
+        processes,
+        programs,
+        disk_dir,
+        arena_dir,
+        node_flags,
+        node_port=lambda host: NODE_PORT,
+    ):
         self._scenario, self._layout = scenario, scenario.layout
         self._network, self._processes, self._programs = network, processes, programs
         self._disk_dir, self._arena_dir, self._node_flags = disk_dir, arena_dir, node_flags
+        self._node_port = node_port
         self.nodes = {}  # Host -> its latest process.
         self.members = {}  # Number -> its latest process.
         self._probe, self._probe_lock = programs.start_probe(), threading.Lock()
@@ -60,7 +71,7 @@ class Cluster:
             raise LabError(f"{late.name} did not start to serve:\n{late.log_tail()}")
 
     def address(self, host) -> str:
-        return f"{self._network.ip(host)}:{NODE_PORT}"
+        return f"{self._network.ip(host)}:{self._node_port(host)}"
 
     def addresses(self) -> list[str]:
         return [self.address(host) for host in self._layout.hosts]

@@ -14,6 +14,7 @@ from ledgers import assert_the_ledger_agrees_with_the_first_look
 
 from lab.backends.local.loopback import Loopback
 from lab.backends.machines.plan import scaled_to
+from lab.backends.processes import run_tool
 from lab.scenario.layout import Host
 from lab.scenario.workload import parse, read_document
 
@@ -44,7 +45,8 @@ def folders(tmp_path_factory):
     try:
         for fault in map(json.loads, lab("timetable", *plan).stdout.splitlines()):
             time.sleep(max(0, start + fault["at_s"] - time.time()))
-            pid = int((outs[ips.index(fault["machines"][0])] / "node.pid").read_text())
+            (node,) = fault["nodes"]
+            pid = int((outs[ips.index(fault["machines"][0])] / f"{node}.pid").read_text())
             os.kill(pid, signal.SIGSTOP if "fault" in fault else signal.SIGCONT)
         assert [machine.wait() for machine in machines] == [0] * MACHINES
     finally:
@@ -72,8 +74,33 @@ def test_a_merge_without_some_machine_is_refused(folders, tmp_path):
     assert result.returncode == 2 and "every machine" in result.stderr
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="dropping packets needs root")
+def test_machines_with_several_nodes_inject_their_own_faults(tmp_path):
+    network = Loopback()
+    ips = [network.ip(Host(i, i, "", None)) for i in range(MACHINES)]
+    start = time.time() + LEAD_S + 8
+    common = [WORKLOAD.with_name("machines-racks.toml"), "--machines", ",".join(ips), "--inject"]
+    common += [f"--start={start}", f"--lead={LEAD_S}s", "--settle=2s", "--build", BUILD]
+    outs = [tmp_path / f"out{i}" for i in range(MACHINES)]
+    machines = [
+        subprocess.Popen([*LAB, "follow", *common, f"--index={i}", "--out", out, "--disk", out])
+        for i, out in enumerate(outs)
+    ]
+    for machine in machines:
+        machine.wait()
+    lab("merge", *outs, "--out", tmp_path / "run", "--json", tmp_path / "report.json")
+    report = json.loads((tmp_path / "report.json").read_text())
+    # On a busy machine a fault may come late, which the lab rightly reports.
+    late = [name for name in report["crashes"] if name.startswith("the faults of")]
+    assert report["errors"]["total"] == len(late), report["crashes"]
+    assert report["violations"] == 0 and report["sessions_whole"] == 1
+    assert report["nodes"] == 2 * MACHINES and report["resume_ms"]["n"] == 2
+    assert report["repair"]["bytes_rebuilt"] > 0, "the rack should have come back empty"
+    assert ips[0].replace(".", "_")[:-2] not in run_tool("nft", "list", "tables")
+
+
 def test_the_load_grows_with_the_machines_and_the_faults_do_not():
     workload = parse(scaled_to(read_document(PROJECT / "workloads" / "storm.toml"), 96))
-    assert (workload.cluster.racks, workload.cluster.nodes_per_rack) == (96, 1)
-    assert [group.sessions for group in workload.groups] == [84, 192]
+    assert (workload.cluster.racks, workload.cluster.nodes_per_rack) == (96, 2)
+    assert [group.sessions for group in workload.groups] == [168, 384]
     assert workload.events[0].targets == 3

@@ -110,7 +110,7 @@ class Fabric:
             for senders, receivers in cuts
             if senders and receivers
         ]
-        _replace_rules("bridge cuts", "hook forward", rules)
+        replace_rules("bridge cuts", "hook forward", rules)
 
     def slow_down(self, host, rate=None, loss=0):
         """Sets the host's link, both ways. With neither a rate nor a loss, restores it."""
@@ -127,7 +127,7 @@ class Fabric:
             run_batch("ip", [f"link set {device} gso_max_segs {1 if loss else 65535}"])
             rule = f"numgen random mod {_LOSS_SCALE} <= {round(loss * _LOSS_SCALE) - 1} drop"
             hook = f"hook ingress device {device}"
-            _replace_rules(f"netdev loss_{device}", hook, [rule] if loss else [])
+            replace_rules(f"netdev loss_{device}", hook, [rule] if loss else [])
 
     def _build_switches(self):
         links = [
@@ -201,7 +201,7 @@ class Fabric:
             list(pool.map(action, hosts))
 
 
-def _replace_rules(table, hook, rules):
+def replace_rules(table, hook, rules):
     script = [f"add table {table}", f"delete table {table}"]
     if rules:
         script += [

@@ -1,13 +1,13 @@
-"""Plays one real machine's part in a run: its node, its etcd members, and its clients.
+"""Plays one real machine's part in a run: the nodes of a rack, its etcd members, and its clients.
 
 It acts by the clock alone, sends no command to any other machine, and ends by itself.
 """
 
 import contextlib
+import functools
 import json
 import resource
 import shutil
-import socket
 import sys
 import tempfile
 import time
@@ -27,14 +27,14 @@ from lab.report.histories import surviving_sessions
 from lab.rundir import RunDir
 from lab.scenario.units import NS_PER_S, MiB
 
-from . import bare_tcp
+from . import bare_tcp, faults
+from .addresses import Addresses
 
 _FLAT_OUT_BYTES = 128 * MiB
 _BARE_TRIAL_S = 4
 _LOOK_LEAD_S = 4  # The preload must be over this long before the timed part.
 _WEIGH_LEAD_S = 3
 _LAST_CALLS_S = 8
-_CLOSING_S = 20  # For the last calls, the last look and the read-back.
 
 
 @dataclass(frozen=True)
@@ -45,79 +45,86 @@ class Machine:
     skew_s: float
     lead_s: float  # From the first trial of bare TCP to the timed part.
     settle_s: float  # From the end of the timed part to the last look.
+    closing_s: float  # For the last calls, the last inspection and the read-back.
     node_flags: tuple[str, ...]
+    injects: bool  # Whether it injects the faults that hit it.
 
 
 def follow(plan, machine, programs, out):
     """What should have begun already is left out, so a machine can run it again after a reboot."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    if machine.injects:
+        faults.check_supported(plan)
     with contextlib.ExitStack() as stack:
         _Agent(plan, machine, programs, out, stack).run()
-
-
-class _Addresses:
-    """Stands where a lab on one machine has its Fabric."""
-
-    def __init__(self, names):
-        try:
-            self._ips = [socket.gethostbyname(name) for name in names]
-        except OSError as error:
-            raise LabError(f"--machines should be names or IPv4 addresses: {error}") from None
-
-    def ip(self, host) -> str:
-        return self._ips[host.index]
-
-    def inside(self, host):
-        return contextlib.nullcontext()
 
 
 class _Agent:
     def __init__(self, plan, machine, programs, out, stack):
         self._plan, self._scenario, self._machine = plan, plan.scenario, machine
         self._programs = programs
-        self._hosts = plan.scenario.layout.hosts
-        self._host = self._hosts[machine.index]
+        self._hosts = plan.hosts_on({machine.index})
+        self._host = self._hosts[0]  # It stands for the machine where only the address matters.
         self._run_dir = RunDir(out, offset_ns=time.time_ns() - time.monotonic_ns())
         for folder in (self._run_dir.history, self._run_dir.logs, machine.disk):
             folder.mkdir(parents=True, exist_ok=True)
         arenas = Path(tempfile.mkdtemp(prefix="shardkeep-lab-", dir="/dev/shm"))
         stack.callback(shutil.rmtree, arenas, ignore_errors=True)
-        self._network = network = _Addresses(machine.addresses)
+        self._network = network = Addresses(machine.addresses, len(self._hosts))
         self._processes = processes = Processes(self._run_dir.logs, [arenas])
         stack.callback(processes.close)
         self._cluster = cluster = Cluster(
-            self._scenario, network, processes, programs, machine.disk, arenas, machine.node_flags
+            self._scenario,
+            network,
+            processes,
+            programs,
+            machine.disk,
+            arenas,
+            machine.node_flags,
+            network.node_port,
         )
         stack.callback(cluster.close)
-        self._monitor = Monitor(cluster, lambda host: True, programs, self._run_dir)
+        self._clients = []
+        self._faults = faults.OwnFaults(
+            plan, machine.index, cluster, network.ip(self._host), self._clients, self._now_s
+        )
+        stack.callback(self._faults.plug_in)
+        self._injector = stack.enter_context(ThreadPoolExecutor(1))
+        stack.callback(self._faults.stop)
+        self._monitor = Monitor(cluster, self._faults.can_answer, programs, self._run_dir)
         stack.callback(self._monitor.close)
         self._recorders = Recorders(processes, programs, self._run_dir)
 
     def run(self):
         plan, duration_s = self._plan, self._scenario.workload.duration_s
-        facts = {"start_ns": plan.start_ns, "host": self._host.index}
+        machine = self._machine
+        facts = {"start_ns": plan.start_ns, "machine": machine.index, "injects": machine.injects}
         self._run_dir.note("run", **self._scenario.facts(), **facts)
         if self._now_s() < -self._machine.lead_s:
             self._try_bare_tcp()
         self._start_servers()
         self._start_recorders()
-        clients = [self._launch(part) for part in plan.parts if self._is_to_play(part)]
+        self._clients += [self._launch(part) for part in plan.parts if self._is_to_play(part)]
+        injecting = self._injector.submit(self._faults.play) if machine.injects else None
         if self._reach(-_LOOK_LEAD_S):
             self._inspect("before", surviving_sessions(self._run_dir), skip=())
         self._reach(-1)
         self._monitor.start()
         self._play(duration_s)
-        self._reach(duration_s + self._machine.settle_s)
-        wait_until(lambda: all(client.exit_code() is not None for client in clients), _LAST_CALLS_S)
-        for client in clients:
+        if injecting:
+            injecting.result()
+        self._reach(duration_s + machine.settle_s)
+        wait_until(lambda: _have_ended(self._clients), _LAST_CALLS_S)
+        for client in self._clients:
             client.kill()
-        if self._host not in plan.failed_for_good():
-            self._inspect_and_read_back()
+        self._inspect_and_read_back()
         self._monitor.stop()
         crashes = {process.name: process.log_tail() for process in self._processes.crashed()}
+        if self._faults.late:
+            crashes[f"the faults of machine {machine.index}"] = "; ".join(self._faults.late)
         self._run_dir.note("run", **self._monitor.facts(), crashes=crashes)
-        self._reach(duration_s + self._machine.settle_s + _CLOSING_S)  # Others read from us.
+        self._reach(duration_s + machine.settle_s + machine.closing_s)  # Others read from us.
         if crashes:
             raise LabError(f"{', '.join(crashes)} failed: see {self._run_dir.logs}")
 
@@ -125,23 +132,28 @@ class _Agent:
         """First all machines pull at once; then the first wave of resumes is rehearsed."""
         seed, began_s = self._scenario.seed, -self._machine.lead_s
         waves = [step for step in self._plan.steps if step.moves][:1]
-        with bare_tcp.serving(self._network.ip(self._host)), ThreadPoolExecutor(64) as pool:
+        with bare_tcp.serving(self._network.ip(self._host)), ThreadPoolExecutor(256) as pool:
             self._reach(began_s)
-            sources = bare_tcp.ring_sources(self._hosts, self._host, seed)
+            sources = bare_tcp.ring_sources(self._first_hosts(), self._host, seed)
             if ends_s := self._pull(sources, [_FLAT_OUT_BYTES]):
                 self._run_dir.note("bare", rate=_FLAT_OUT_BYTES / ends_s[0])
             self._reach(began_s + _BARE_TRIAL_S)
             for step in waves:
-                moves = [move for move in step.moves if move.host == self._host]
+                moves = [move for move in step.moves if move.host in self._hosts]
                 list(pool.map(lambda move: self._time_bare_resume(move, step.at_s), moves))
             self._reach(began_s + 2 * _BARE_TRIAL_S)
 
     def _time_bare_resume(self, move, at_s):
-        sources = bare_tcp.drawn_sources(self._hosts, self._host, self._scenario.seed, move.session)
+        sources = bare_tcp.drawn_sources(
+            self._first_hosts(), self._host, self._scenario.seed, move.session
+        )
         sizes = bare_tcp.resume_sizes(self._scenario.by_name[move.session], move, at_s)
         if ends_s := self._pull(sources, sizes):
             keys = {"session": move.session, "wave_s": move.wave_s}
             self._run_dir.note("bare", **keys, critical_s=ends_s[0], all_s=ends_s[1])
+
+    def _first_hosts(self):
+        return [rack[0] for rack in self._scenario.layout.racks]
 
     def _pull(self, sources, sizes):
         try:
@@ -153,50 +165,63 @@ class _Agent:
 
     def _start_servers(self):
         began_s = self._now_s()
-        for member in self._scenario.layout.members_on([self._host]):
+        for member in self._scenario.layout.members_on(self._hosts):
             self._cluster.start_member(member)
-        self._cluster.start_node(self._host)
-        node = self._cluster.nodes[self._host]
-        (self._run_dir.path / "node.pid").write_text(f"{node.popen.pid}\n")
-        if began_s < 0:
-            if not wait_until(lambda: self._cluster.is_ready(self._host), -began_s, gap_s=0.1):
-                raise LabError(f"the cluster was not whole at the start time:\n{node.log_tail()}")
-            self._run_dir.note("run", settled_s=self._now_s() - began_s)
+        for host in self._hosts:
+            self._cluster.start_node(host)
+            pid = self._cluster.nodes[host].popen.pid
+            (self._run_dir.path / f"{host.name}.pid").write_text(f"{pid}\n")
+        if began_s >= 0:
+            return
+        for host in self._hosts:
+            is_ready = functools.partial(self._cluster.is_ready, host)
+            if not wait_until(is_ready, -self._now_s(), gap_s=0.25):
+                log = self._cluster.nodes[host].log_tail()
+                raise LabError(f"the cluster was not whole at the start time:\n{log}")
+        self._run_dir.note("run", settled_s=self._now_s() - began_s)
 
     def _start_recorders(self):
         """The recorders use this machine's clock, which a reboot sets anew."""
         for kind in ("arenas", "catalog"):
             self._run_dir.note(kind, offset_ns=self._run_dir.offset_ns)
-        self._recorders.watch_arenas([self._cluster.arena(self._host)])
+        self._recorders.watch_arenas(list(map(self._cluster.arena, self._hosts)))
         addresses = self._cluster.member_addresses()
-        if members := self._scenario.layout.members_on([self._host]):
+        if members := self._scenario.layout.members_on(self._hosts):
             self._recorders.watch_catalog([addresses[member] for member in members])
 
     def _play(self, duration_s):
         self._reach(0)
         self._monitor.begin_footprints()
-        failure_s = self._plan.first_failure_s(self._host)
-        if failure_s is not None and self._now_s() < failure_s:
+        failures = ((self._plan.first_failure_s(host), host) for host in self._hosts)
+        for failure_s, host in sorted(f for f in failures if f[0] and self._now_s() < f[0]):
             self._reach(failure_s - _WEIGH_LEAD_S)
-            note_damage(self._cluster, self._programs, self._run_dir, self._host)
+            note_damage(self._cluster, self._programs, self._run_dir, host)
         self._reach(duration_s)
         self._monitor.note_footprints()
 
     def _inspect_and_read_back(self):
-        owners, plan_of = self._plan.last_owners, self._scenario.plan_of
-        names = surviving_sessions(self._run_dir)
-        names = [name for name in names if owners[plan_of(name).name].host == self._host]
-        self._inspect("end", names, skip=self._plan.failed_for_good())
-        writer = len(self._plan.parts) + self._host.index
-        command = commands.read_back(names, self._host, self._seeds(f"final-{writer}"))
-        reader = self._start_client(f"final-{writer}", writer, 0, [command])
-        wait_until(lambda: reader.exit_code() is not None, _CLOSING_S)
-        self._run_dir.note("run", read_back=reader.exit_code() == 0)
+        failed = self._plan.failed_for_good()
+        by_host = {host: [] for host in self._hosts if host not in failed}
+        if not by_host:
+            return
+        for name in surviving_sessions(self._run_dir):
+            host = self._plan.last_owners[self._scenario.plan_of(name).name].host
+            if host in by_host:
+                by_host[host].append(name)
+        self._inspect("end", [name for names in by_host.values() for name in names], skip=failed)
+        readers = [self._start_reader(host, names) for host, names in by_host.items()]
+        wait_until(lambda: _have_ended(readers), self._machine.closing_s)
+        self._run_dir.note("run", read_back=all(reader.exit_code() == 0 for reader in readers))
+
+    def _start_reader(self, host, names):
+        writer = len(self._plan.parts) + host.index
+        command = commands.read_back(names, host, self._seeds(f"final-{writer}"))
+        return self._start_client(f"final-{writer}", writer, 0, [command])
 
     def _inspect(self, when, names, skip):
         with self._programs.start_probe() as probe:
-            own_address = self._cluster.address(self._host)
-            inspector = Inspector(probe, [own_address], {host.name for host in skip})
+            own_addresses = list(map(self._cluster.address, self._hosts))
+            inspector = Inspector(probe, own_addresses, {host.name for host in skip})
             try:
                 inspector.find_nodes()
                 for observation in inspector.observe(names, linearizable=True):
@@ -209,7 +234,7 @@ class _Agent:
         self._run_dir.note("run", **{f"looked_{when}": True})
 
     def _is_to_play(self, part):
-        return part.host == self._host and self._now_s() < (part.begins_s or 0)
+        return part.host in self._hosts and self._now_s() < (part.begins_s or 0)
 
     def _launch(self, part):
         start_ns = self._plan.start_ns - self._run_dir.offset_ns
@@ -241,3 +266,7 @@ class _Agent:
         left_s = time_s - self._now_s()
         time.sleep(max(0, left_s))
         return left_s > 0
+
+
+def _have_ended(processes):
+    return all(process.exit_code() is not None for process in processes)

@@ -9,6 +9,7 @@ from lab.rundir import RunDir
 from lab.scenario.scenario import Scenario
 from lab.scenario.units import NS_PER_S
 
+from . import faults
 from .plan import Plan
 
 _SAMPLE_GAP_NS = 250_000_000
@@ -19,6 +20,8 @@ def merge(folders, merged, faults_early_s=0) -> Scenario:
     parts = [RunDir(folder) for folder in folders]
     facts = [part.facts() for part in parts]
     plan = _common_plan(parts, facts)
+    if any(own.get("injects") for own in facts):
+        faults_early_s = max(faults_early_s, faults.LEAD_S)
     merged.create()
     for part in parts:
         shutil.copytree(part.history, merged.history, dirs_exist_ok=True)
@@ -30,8 +33,8 @@ def merge(folders, merged, faults_early_s=0) -> Scenario:
     for fault in plan.faults():
         early_s = faults_early_s if "fault" in fault else 0
         merged.note("faults", t=plan.ns(fault["at_s"] - early_s), **fault)
-    failed = {host.index for host in plan.failed_for_good()}
-    survivors = [own for own in facts if own["host"] not in failed]
+    racks, failed = plan.scenario.layout.racks, plan.failed_for_good()
+    survivors = [own for own in facts if not failed.issuperset(racks[own["machine"]])]
     _merge_inspections(parts, survivors, merged, plan)
     _merge_samples(parts, merged)
     _merge_recordings(parts, merged)
@@ -41,14 +44,14 @@ def merge(folders, merged, faults_early_s=0) -> Scenario:
 
 def _common_plan(parts, facts):
     for part, own in zip(parts, facts):
-        if "host" not in own:
+        if "machine" not in own:
             raise LabError(f"{part.path} holds no records of a machine")
         if any(own[key] != facts[0][key] for key in ("document", "seed", "start_ns")):
             raise LabError(f"{part.path} and {parts[0].path} are not from the same run")
     plan = Plan(Scenario.from_facts(facts[0]), facts[0]["start_ns"] / NS_PER_S)
-    hosts = sorted(own["host"] for own in facts)
-    if hosts != [host.index for host in plan.scenario.layout.hosts]:
-        raise LabError(f"give the folder of every machine once, failed ones too, not of {hosts}")
+    machines = sorted(own["machine"] for own in facts)
+    if machines != list(range(len(plan.scenario.layout.racks))):
+        raise LabError(f"give the folder of every machine once, failed ones too, not of {machines}")
     return plan
 
 
@@ -111,7 +114,7 @@ def _merged_facts(plan, facts, survivors, bare):
     crashes = {name: words for own in facts for name, words in own.get("crashes", {}).items()}
     for own in survivors:
         if "crashes" not in own:
-            crashes[f"machine {own['host']}"] = "its records end early"
+            crashes[f"machine {own['machine']}"] = "its records end early"
     merged = plan.scenario.facts()
     if rates := [line["rate"] for line in bare if "rate" in line]:
         merged["document"]["cluster"]["link"] = f"{statistics.median(rates) * 8e-6:.0f}Mbit"

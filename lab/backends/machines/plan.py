@@ -15,11 +15,10 @@ from lab.scenario.workload import parse
 
 
 def scaled_to(document, machines) -> dict:
-    """The workload for one machine a rack, with sessions in proportion. Faults keep their size."""
-    cluster = parse(document).cluster
-    factor = machines / (cluster.racks * cluster.nodes_per_rack)
+    """The workload with a rack for each machine, and sessions in proportion. Faults keep their size."""
+    factor = machines / parse(document).cluster.racks
     scaled = copy.deepcopy(document)
-    scaled["cluster"] |= {"racks": machines, "nodes_per_rack": 1}
+    scaled["cluster"]["racks"] = machines
     for key in ("link", "rack_uplink"):
         scaled["cluster"].pop(key, None)  # Real links are measured, not set.
     for group in scaled["group"]:
@@ -49,9 +48,11 @@ class Plan:
         self.steps = scenario.timetable().forecast(Observed())
         self.parts, self.moves = [], []
         self.last_owners = owners = {}
-        for host in scenario.layout.hosts:
-            if plans := [plan for plan in scenario.sessions if plan.first_host == host]:
-                owners |= dict.fromkeys((plan.name for plan in plans), self._preloader(host, plans))
+        by_host = {}
+        for plan in scenario.sessions:
+            by_host.setdefault(plan.first_host, []).append(plan)
+        for host, plans in sorted(by_host.items()):
+            owners |= dict.fromkeys((plan.name for plan in plans), self._preloader(host, plans))
         for step in self.steps:
             for move in step.moves:
                 owners[move.session].later_commands.append(
@@ -61,14 +62,17 @@ class Plan:
                 self.moves.append(move.record(new_owner.name) | {"t": self.ns(step.at_s)})
 
     def faults(self) -> list[dict]:
-        """For someone else to inflict."""
+        """For the fault log, and for whoever injects them from outside."""
         return [
-            {"at_s": step.at_s, key: fault.kind, "hosts": [host.index for host in fault.hosts]}
+            {"at_s": step.at_s, key: fault.kind, "racks": sorted({h.rack for h in fault.hosts})}
             | {"nodes": [host.name for host in fault.node_hosts], "members": fault.members}
             for step in self.steps
             for key, faults in (("undone", step.undone), ("fault", step.begun))
             for fault in faults
         ]
+
+    def hosts_on(self, racks) -> list[Host]:
+        return [host for rack in sorted(racks) for host in self.scenario.layout.racks[rack]]
 
     def failed_for_good(self) -> set[Host]:
         faults = [fault for step in self.steps for fault in step.begun]
