@@ -113,3 +113,23 @@ The full fleet.toml then ended its repair at 41.5 s. A turn that grows with the 
 early ones would all get short turns.
 
 Not built: copies of the manifests on nodes chosen by the session's name, which would take etcd's queue out of a resume.
+
+## Turns by the size of the damage
+
+The turn of 7 ms for each member, plus 1 ms of head start, was the same for one node as for sixty. A steward now estimates the damage:
+the nodes that have failed or returned, times the open extents that it is in itself, times 1.35 ms. It adds each batch of news to a
+backlog, which answers the objection above: early news gets short turns, but only as many sessions as etcd can take in that time. The special
+rule for returns is gone. An owner cannot know the damage, so it still goes by the fleet, with the same time for a session: 16 s at the target.
+
+Simulated with 4,000 nodes and 60,000 light sessions (16 MiB, 0.2 MB/s of reads and 0.1 of appends), seed 1, one run each:
+
+| | repair ended, s | others' read p99 during it, ms | in the worst 5 s |
+|---|--:|--:|--:|
+| by the fleet | 38.0 | 9.1 | 10.4 |
+| by the damage, counted from when the news had been collected | 27.5 | 9.1 | 10.4 |
+| **by the damage, counted from when the failure was heard of** | 25.5 | 9.4 | 10.7 |
+
+**That misses the 25 s that fleet.toml asks for**, and its large sessions were not simulated; they took 3 s more before. Since
+[the new roll](rolls.md) a damaged session costs four writes, 50,000 in all, which are 15 s of the model's leader. It is now busy
+for about 85% of the turn, so a shorter one would only make creates and rolls queue. The next step is to have fewer writes, by naming the
+incoming holders in the swap that seals. That was not built: most seals are an owner's, and go through a gateway that knows nothing of repair's plan.

@@ -145,7 +145,7 @@ class Node {
   // A roll prepares and seals. Then another node swaps twice, with no time for copying in between.
   void mend(int session, Node& steward) {
     const Duration turn =
-        share_.spread ? catalog_stagger(share_.fleet_nodes, runtime_.random.next()) : 0s;
+        share_.spread ? owners_stagger(share_.fleet_nodes, runtime_.random.next()) : 0s;
     const Time hinted = runtime_.clock.now() + kDownHint + turn;
     const Try seal = updating(session, rolling(runtime_.random), Urgency::kForeground);
     run(kRoll, Duration(runtime_.random.below(kAppendGap.count())) + turn,

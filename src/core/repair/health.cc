@@ -115,6 +115,11 @@ bool Health::is_too_many(size_t nodes, size_t one_in) const {
   return nodes * one_in > membership_.member_list().by_name().size();
 }
 
+std::optional<Time> Health::down_since(NodeId node) const {
+  const auto outage = outages_.find(node);
+  return outage == outages_.end() ? std::nullopt : std::optional(outage->second.since);
+}
+
 std::optional<Time> Health::grace_ends(NodeId node, int margin) {
   if (membership_.is_up(node)) return std::nullopt;
   // A node that is not in the list at all has been replaced, or has only just joined.

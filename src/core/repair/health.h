@@ -22,6 +22,8 @@ class Health {
   // When to stop waiting for a silent node whose weakest block can lose `margin` more fragments.
   // Empty if the member list does not have it as down.
   std::optional<Time> grace_ends(NodeId node, int margin);
+  // When this node heard that it was down. Nothing if it is up.
+  std::optional<Time> down_since(NodeId node) const;
 
   // Whether the node has a change that has not been passed to `on_change` yet.
   bool has_unreported_change(NodeId node) const { return changed_.contains(node); }

@@ -58,6 +58,7 @@ Steward::Steward(RepairContext& ctx, std::function<void(const std::string&)> on_
       settings_subscription_(ctx.membership.on_settings_change([this] { on_settings(); })) {}
 
 void Steward::on_health(const std::set<NodeId>& nodes) {
+  estimate_backlog(nodes);
   for (const auto& [session, read] : ctx_.cache.by_session()) {
     if (!read.manifest) continue;
     if (!names_any(*read.manifest, [&](NodeId node) { return nodes.contains(node); })) continue;
@@ -66,13 +67,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     if (ours == managed_.end()) continue;
     SessionRepairState& repair_state = ours->second.repair_state;
     ++ours->second.changes;
-    Time staggered_start = staggered_start_of(*read.manifest);
-    const auto has_left = [&](NodeId node) {
-      return nodes.contains(node) && !ctx_.membership.is_up(node);
-    };
-    if (!names_any(*read.manifest, has_left)) {
-      staggered_start = ctx_.now() + (staggered_start - ctx_.now()) / kSoonerAfterReturn;
-    }
+    const Time staggered_start = staggered_start_of(*read.manifest);
     repair_state.staggered_start =
         std::min(repair_state.staggered_start.value_or(Time::max()), staggered_start);
     schedule_pass_now(ours->second);
@@ -142,15 +137,48 @@ bool Steward::alert(const wire::Alert& alert) {
   return true;
 }
 
-// When the session's repair may start. Lost racks touch a fifth of all sessions, and each must
-// change its manifest, so the starts are staggered. Those that have lost more than one slot of an
-// extent start at once.
-Time Steward::staggered_start_of(const wire::Manifest& manifest) const {
-  for (const wire::Extent& extent : manifest.extents()) {
-    if (holders_down(extent, ctx_.membership) > 1) return ctx_.now();
+// Every steward hears of the same nodes, and takes each to be in as many open extents as it is
+// itself. So all of them come to about the same estimate of the work that etcd has ahead.
+void Steward::estimate_backlog(const std::set<NodeId>& nodes) {
+  int64_t failed_or_returned = 0;
+  Time since = ctx_.now();
+  for (const NodeId node : nodes) {
+    if (ctx_.membership.is_up(node) ? down_.erase(node) == 0 : !down_.insert(node).second) continue;
+    ++failed_or_returned;
+    since = std::min(since, ctx_.health.down_since(node).value_or(since));
   }
+  std::erase_if(down_, [&](NodeId node) { return !ctx_.membership.find(node); });
+  int64_t sessions = 0;
+  int width = 1;
+  for (const auto& [session, read] : ctx_.cache.by_session()) {
+    if (!read.manifest) continue;
+    const auto& slots = open_extent(*read.manifest).slots();
+    sessions += std::ranges::count(slots, raw(ctx_.self()),
+                                   [](const wire::Slot& slot) { return slot.holder().node(); });
+    width = std::max(width, slots.size());
+  }
+  const Duration for_one_node = sessions * kCatalogTimePerSession;
+  // However many nodes fail, no more sessions are damaged than there are.
+  const auto members = static_cast<int64_t>(ctx_.membership.member_list().by_name().size());
+  backlog_ends_ = std::min(std::max(backlog_ends_, since) + failed_or_returned * for_one_node,
+                           ctx_.now() + members * for_one_node / width);
+}
+
+// Damaged sessions are spread over the time that etcd needs for all of them. Those that have lost
+// more than one slot of an extent go first. If a roll is needed, the owner gets to try first.
+Time Steward::staggered_start_of(const wire::Manifest& manifest) const {
+  const Time now = ctx_.now();
+  for (const wire::Extent& extent : manifest.extents()) {
+    if (holders_down(extent, ctx_.membership) > 1) return now;
+  }
+  Time start = now + place_within(std::max(backlog_ends_, now) - now, manifest.id());
   const size_t members = ctx_.membership.member_list().by_name().size();
-  return ctx_.now() + catalog_stagger(members, manifest.id()) + owners_head_start(members);
+  const Duration for_owner = owners_stagger(members, manifest.id()) + owners_head_start(members);
+  for (const wire::Slot& slot : open_extent(manifest).slots()) {
+    const auto since = ctx_.health.down_since(NodeId{slot.holder().node()});
+    if (since) start = std::max(start, *since + for_owner);
+  }
+  return start;
 }
 
 void Steward::schedule_pass_now(ManagedSession& managed) {

@@ -61,9 +61,6 @@ inline constexpr Duration kMembershipReadyPoll = 250ms;
 // A node that has just started sees every member as new. For this long after its start, it does not
 // take that to mean that memory was added.
 inline constexpr Duration kMemberListSettleTime = 10s;
-// Passes after a holder's return are staggered over this many times less than after its failure,
-// because a return costs etcd at most one write for a session, and a failure three.
-inline constexpr int kSoonerAfterReturn = 3;
 // The pause after a pass that made no progress. It starts short, since most causes are lost races.
 inline constexpr Backoff kPassBackoff{.first = 5ms, .longest = 30s};
 // The step of that backoff (640 ms) to which a pass skips if a quick retry cannot help, as when

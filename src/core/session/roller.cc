@@ -12,7 +12,7 @@ Roller::Roller(Context& context, const Log& log, Owner& owner, std::function<voi
       owner_(owner),
       on_full_(std::move(on_full)),
       bad_after_(context.runtime.random.around(kMeanSilenceBeforeRoll) +
-                 catalog_stagger(log.view().fleet_size(), log.manifest().id())) {
+                 owners_stagger(log.view().fleet_size(), log.manifest().id())) {
   on_open();
 }
 

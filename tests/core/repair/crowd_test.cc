@@ -42,7 +42,7 @@ class Crowd : public RepairTest {
     run_for(5min);
   }
 
-  // The sessions' starts are spread over half a minute.
+  // The sessions' starts are spread over a quarter of a minute.
   void expect_a_failure_to_be_met_in_turns(const std::function<void()>& each_second) {
     Node& victim = *holders("0")[0];
     const auto open_on_victim = [&] {
@@ -88,7 +88,7 @@ TEST_F(Crowd, AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst) {
   expect_owners_to_roll_first();
 }
 
-TEST_F(Crowd, WorkThatAHoldersReturnMakesPossibleDoesNotWaitForAWholeTurn) {
+TEST_F(Crowd, WorkThatAFewHoldersMakePossibleDoesNotWaitLongerInALargeFleet) {
   steer([](wire::Steer& s) { s.set_eager(true); });
   for (int session = 0; session < 4 * kSessions; ++session) leave(std::to_string(session), 0, 1);
   const std::vector<Node*> victims = holders("0");
@@ -97,7 +97,7 @@ TEST_F(Crowd, WorkThatAHoldersReturnMakesPossibleDoesNotWaitForAWholeTurn) {
   run_for(80s);
   ASSERT_FALSE(all_are_whole()) << "blocks that all three held cannot be rebuilt yet";
   for (const int slot : {1, 2}) victims[slot]->process().resume();
-  run_for(18s);
+  run_for(8s);
   EXPECT_TRUE(all_are_whole());
 }
 
