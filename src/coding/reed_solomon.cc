@@ -3,15 +3,17 @@
 #include <isa-l/erasure_code.h>
 
 #include <algorithm>
+#include <string>
 
 #include "base/check.h"
 #include "coding/checksum.h"
+#include "coding/kernel.h"
 
 namespace shardkeep {
 namespace {
 
-// Fragments are processed in ranges of this size, so that one range of each fits in a core's cache.
-constexpr size_t kStrideBytes = 16 * kKiB;
+// A client meets few combinations of slots at a time: about one for each extent that it is using.
+constexpr size_t kMaxCachedTables = 256;
 
 using Matrix = std::vector<unsigned char>;
 
@@ -50,46 +52,52 @@ Matrix rows_for(std::span<const KnownPiece> known, std::span<const WantedPiece> 
   return rows;
 }
 
-// ISA-L takes its inputs without const.
-unsigned char* pointer_to(ByteView bytes) {
-  return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+// Making the tables takes longer than coding a small block, so each thread keeps those that it has
+// used. The result is valid until the next call.
+const Kernel::Tables& tables_for(std::span<const KnownPiece> known,
+                                 std::span<const WantedPiece> wanted) {
+  thread_local std::map<std::string, Kernel::Tables> cache;
+  std::string key(1, static_cast<char>(known.size()));
+  for (const auto& piece : known) key.push_back(static_cast<char>(piece.slot));
+  for (const auto& piece : wanted) key.push_back(static_cast<char>(piece.slot));
+  if (const auto found = cache.find(key); found != cache.end()) return found->second;
+  if (cache.size() == kMaxCachedTables) cache.clear();
+  return cache[key] = fastest_kernel().tables_for(rows_for(known, wanted), known.size());
 }
 
-// Computes the wanted pieces from the known ones, a range at a time.
-class Coder {
- public:
-  Coder(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted)
-      : k_(static_cast<int>(known.size())), count_(static_cast<int>(wanted.size())) {
-    if (wanted.empty()) return;
-    const auto add = [&](ByteView bytes) {
-      check(bytes.size() == known.front().bytes.size(), "pieces are of one size");
-      pieces_.push_back(pointer_to(bytes));
-    };
-    for (const auto& piece : known) add(piece.bytes);
-    for (const auto& piece : wanted) add(piece.bytes);
-    Matrix rows = rows_for(known, wanted);
-    tables_.resize(rows.size() * 32);
-    ec_init_tables(k_, count_, rows.data(), tables_.data());
-  }
-
-  void do_next(size_t bytes) {
-    if (count_ == 0 || bytes == 0) return;
-    ec_encode_data(static_cast<int>(bytes), k_, count_, tables_.data(), pieces_.data(),
-                   pieces_.data() + k_);
-    for (auto& piece : pieces_) piece += bytes;
-  }
-
- private:
-  int k_;
-  int count_;
-  Matrix tables_;
-  std::vector<unsigned char*> pieces_;  // What is left of the known ones, then of the wanted.
-};
+// Returns the checksums of the wanted pieces. Those of the known ones go to `known_checksums`,
+// unless that is empty.
+std::vector<uint64_t> code(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted,
+                           std::span<uint64_t> known_checksums) {
+  const size_t size = known.front().bytes.size();
+  const auto starts_of = [size](auto pieces) {
+    std::vector<decltype(pieces.front().bytes.data())> starts;
+    starts.reserve(pieces.size());
+    for (const auto& piece : pieces) {
+      check(piece.bytes.size() == size, "pieces are of one size");
+      starts.push_back(piece.bytes.data());
+    }
+    return starts;
+  };
+  std::vector<uint64_t> checksums(wanted.size());
+  fastest_kernel().run({.tables = tables_for(known, wanted),
+                        .inputs = starts_of(known),
+                        .outputs = starts_of(wanted),
+                        .bytes = size,
+                        .input_checksums = known_checksums,
+                        .output_checksums = checksums});
+  return checksums;
+}
 
 }  // namespace
 
-void reconstruct(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted) {
-  Coder(known, wanted).do_next(known.front().bytes.size());
+std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
+                                  std::span<const WantedPiece> wanted) {
+  if (wanted.empty()) return {};
+  // In the order of their slots, the same pieces always find the same tables.
+  std::vector<KnownPiece> sorted(known.begin(), known.end());
+  std::ranges::sort(sorted, {}, &KnownPiece::slot);
+  return code(sorted, wanted, {});
 }
 
 Fragments::Fragments(ByteView block, int k, BufferPool& buffers)
@@ -108,24 +116,19 @@ Fragments::Fragments(ByteView block, int k, BufferPool& buffers)
   }
 }
 
+// The first pass checksums all data fragments, because the block's checksum needs them anyway.
 void Fragments::prepare(std::span<const int> slots) {
   std::vector<WantedPiece> wanted;
-  std::vector<KnownPiece> to_sum;
   for (const int slot : slots) {
     if (slot >= std::ssize(data_) && !parity_.contains(slot)) {
       wanted.push_back({slot, (parity_[slot] = buffers_.take(size_)).span});
     }
-    if (checksums_.emplace(slot, 0).second) to_sum.push_back({slot, of(slot)});
   }
-  Coder coder(data_, wanted);
-  for (size_t at = 0; at < size_; at += kStrideBytes) {
-    const size_t bytes = std::min(kStrideBytes, size_ - at);
-    coder.do_next(bytes);
-    for (const KnownPiece& piece : to_sum) {
-      uint64_t& sum = checksums_[piece.slot];
-      sum = checksum(piece.bytes.subspan(at, bytes), sum);
-    }
-  }
+  std::vector<uint64_t> of_data(checksums_.empty() ? data_.size() : 0);
+  if (wanted.empty() && of_data.empty()) return;
+  const std::vector<uint64_t> of_parity = code(data_, wanted, of_data);
+  for (size_t i = 0; i < of_data.size(); ++i) checksums_[data_[i].slot] = of_data[i];
+  for (size_t i = 0; i < wanted.size(); ++i) checksums_[wanted[i].slot] = of_parity[i];
 }
 
 ByteView Fragments::of(int slot) {

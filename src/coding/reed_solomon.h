@@ -27,7 +27,9 @@ struct WantedPiece {
 
 // Computes any slots from any k others, which covers both encoding and decoding. All pieces are the
 // same byte range of their fragments. There must be exactly k known pieces, of distinct slots.
-void reconstruct(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted);
+// Returns the checksum of each wanted piece, which the same pass computes.
+std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
+                                  std::span<const WantedPiece> wanted);
 
 // The fragments of one block. Data fragments point into the block, which must outlive this; parity
 // and checksums are computed when they are first asked for.

@@ -32,8 +32,11 @@ void expect_rebuilds(Fragments& fragments, int width, unsigned survivors) {
       wanted.push_back({slot, rebuilt.back().span});
     }
   }
-  reconstruct(known, wanted);
-  for (const auto& piece : wanted) {
+  std::ranges::reverse(known);  // Their order must not matter.
+  const std::vector<uint64_t> checksums = reconstruct(known, wanted);
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const WantedPiece& piece = wanted[i];
+    ASSERT_EQ(checksums.at(i), checksum(piece.bytes));
     ASSERT_TRUE(std::ranges::equal(piece.bytes, fragments.of(piece.slot)))
         << "slot " << piece.slot << " from " << survivors;
   }

@@ -33,8 +33,12 @@ uint64_t fragment_checksum(ExtentId /*extent*/, int /*slot*/, RecordId /*record*
   return bytes_checksum;
 }
 
-void reconstruct(std::span<const KnownPiece> known, std::span<const WantedPiece> wanted) {
+std::vector<uint64_t> reconstruct(std::span<const KnownPiece> known,
+                                  std::span<const WantedPiece> wanted) {
   charge_coding(known.size(), wanted.size(), known.front().bytes.size());
+  std::vector<uint64_t> checksums;
+  for (const WantedPiece& piece : wanted) checksums.push_back(checksum(piece.bytes));
+  return checksums;
 }
 
 Fragments::Fragments(ByteView block, int k, BufferPool& buffers)

@@ -40,16 +40,20 @@ Row::Piece& Row::add(Sources::Holder& holder, BufferPool& buffers) {
 
 void Row::on_arrived(Piece& piece) {
   piece.state = State::kArrived;
-  settle(piece.holder->slot, piece.bytes.span);
+  if (piece.holder->slot < k_)
+    settle(piece.holder->slot, piece.bytes.span, checksum(piece.bytes.span));
 }
 
-// Sums the bytes now, as they are in the cache only for a moment.
-void Row::settle(int slot, ByteView bytes) {
+// Puts a data piece's part of the block in its place, and adds it to the row's checksum.
+void Row::settle(int slot, ByteView bytes, uint64_t bytes_checksum) {
   const ByteSpan place = place_in_block(slot);
   if (place.empty()) return;
-  if (place.size() < size_) copy_bytes(bytes.first(place.size()), place);
-  checksum_share_ ^= share_of_whole(checksum(place),
-                                    block_.data() + block_.size() - (place.data() + place.size()));
+  if (place.size() < size_) {
+    copy_bytes(bytes.first(place.size()), place);
+    bytes_checksum = checksum(place);
+  }
+  checksum_share_ ^=
+      share_of_whole(bytes_checksum, block_.data() + block_.size() - (place.data() + place.size()));
 }
 
 uint64_t Row::decode(BufferPool& buffers) {
@@ -65,8 +69,8 @@ uint64_t Row::decode(BufferPool& buffers) {
     receive_buffers.push_back(receive_buffer_for(slot, buffers));
     wanted.push_back({slot, receive_buffers.back().span});
   }
-  reconstruct(known, wanted);
-  for (const auto& piece : wanted) settle(piece.slot, piece.bytes);
+  const std::vector<uint64_t> checksums = reconstruct(known, wanted);
+  for (size_t i = 0; i < wanted.size(); ++i) settle(wanted[i].slot, wanted[i].bytes, checksums[i]);
   return checksum_share_;
 }
 

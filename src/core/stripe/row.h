@@ -39,7 +39,7 @@ class Row {
  private:
   ByteSpan place_in_block(int slot) const;
   Bytes receive_buffer_for(int slot, BufferPool& buffers) const;
-  void settle(int slot, ByteView bytes);
+  void settle(int slot, ByteView bytes, uint64_t bytes_checksum);
 
   ByteSpan block_;
   int k_;

@@ -1,0 +1,203 @@
+// Codes with GFNI and checksums with VPCLMULQDQ, 64 bytes at a time and in one loop. ISA-L has
+// neither for these jobs before version 2.31, and no version does both in one loop.
+//
+// The CRC is computed by folding (Gopal et al., "Fast CRC Computation for Generic Polynomials Using
+// PCLMULQDQ Instruction", 2009). A remainder of 64 bytes always has the same CRC as all the bytes
+// so far, so ISA-L can finish the job from there.
+#include "coding/kernel.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#include <isa-l/erasure_code.h>
+
+#include <algorithm>
+#include <array>
+
+#include "coding/crc_polynomial.h"
+
+#define SHARDKEEP_AVX512 gnu::target("avx512f,avx512bw,gfni,vpclmulqdq")
+
+namespace shardkeep {
+namespace {
+
+constexpr size_t kVectorBytes = 64;
+// The processor's own prefetcher stops at the end of each page.
+constexpr size_t kPrefetchBytes = 1 * kKiB;
+// This covers the parity of the usual codes. Further outputs take another pass.
+constexpr size_t kOutputsPerPass = 4;
+constexpr int kXorOfThree = 0x96;
+
+struct alignas(kVectorBytes) Vector {
+  __m512i bits;
+};
+
+// The factors that move each 16-byte lane of a remainder forward by `kBytes`.
+template <size_t kBytes>
+[[SHARDKEEP_AVX512]] __m512i forward_by() {
+  constexpr auto kFirst = static_cast<int64_t>(crc::shift(crc::kOne, 8 * kBytes + 63));
+  constexpr auto kSecond = static_cast<int64_t>(crc::shift(crc::kOne, 8 * kBytes - 1));
+  return _mm512_set4_epi64(kSecond, kFirst, kSecond, kFirst);
+}
+
+// The factors for the first vector, which leave the result of `start_from` where it is.
+[[SHARDKEEP_AVX512]] __m512i in_place() { return _mm512_set4_epi64(0, 1, 0, 1); }
+
+[[SHARDKEEP_AVX512]] __m512i start_from(uint64_t seed) {
+  return _mm512_maskz_set1_epi64(1, static_cast<int64_t>(~seed));
+}
+
+[[SHARDKEEP_AVX512]] __m512i fold(__m512i remainder, __m512i factors, __m512i next) {
+  return _mm512_ternarylogic_epi64(_mm512_clmulepi64_epi128(remainder, factors, 0x00),
+                                   _mm512_clmulepi64_epi128(remainder, factors, 0x11), next,
+                                   kXorOfThree);
+}
+
+uint64_t finish_checksum(const Vector& remainder, ByteView rest) {
+  const Kernel& portable = portable_kernel();
+  return portable.checksum(rest,
+                           portable.checksum(std::as_bytes(std::span(&remainder, 1)), UINT64_MAX));
+}
+
+// Four remainders take turns, because each multiplication has to wait for the one before.
+[[SHARDKEEP_AVX512]] uint64_t checksum_of_many(ByteView bytes, uint64_t seed) {
+  constexpr size_t kStepBytes = 4 * kVectorBytes;
+  std::array<Vector, 4> remainders{{{start_from(seed)}}};
+  __m512i factors = in_place();
+  for (; bytes.size() >= kStepBytes; bytes = bytes.subspan(kStepBytes)) {
+#pragma GCC unroll 4
+    for (size_t i = 0; i < remainders.size(); ++i) {
+      const __m512i next = _mm512_loadu_si512(bytes.data() + i * kVectorBytes);
+      remainders[i].bits = fold(remainders[i].bits, factors, next);
+    }
+    factors = forward_by<kStepBytes>();
+  }
+  Vector all{_mm512_setzero_si512()};
+#pragma GCC unroll 4
+  for (const Vector& one : remainders) {
+    all.bits = fold(all.bits, forward_by<kVectorBytes>(), one.bits);
+  }
+  return finish_checksum(all, bytes);
+}
+
+// Computes the outputs' vectors at offset `at`, and gives each vector of input to `visit`. Only the
+// bytes in `mask` are loaded and stored.
+template <size_t kOutputs, typename Visit>
+[[SHARDKEEP_AVX512, gnu::always_inline]] inline std::array<Vector, kOutputs> code_vector(
+    const Kernel::Pass& pass, size_t at, __mmask64 mask, Visit visit) {
+  const size_t k = pass.inputs.size();
+  std::array<Vector, kOutputs> sums{};
+  for (size_t column = 0; column < k; ++column) {
+    __builtin_prefetch(pass.inputs[column] + at + kPrefetchBytes);
+    const __m512i input = _mm512_maskz_loadu_epi8(mask, pass.inputs[column] + at);
+    visit(column, input);
+#pragma GCC unroll 4
+    for (size_t row = 0; row != kOutputs; ++row) {
+      const __m512i factor = _mm512_set1_epi64(static_cast<int64_t>(pass.tables[row * k + column]));
+      sums[row].bits ^= _mm512_gf2p8affine_epi64_epi8(input, factor, 0);
+    }
+  }
+#pragma GCC unroll 4
+  for (size_t row = 0; row != kOutputs; ++row) {
+    __builtin_prefetch(pass.outputs[row] + at + kPrefetchBytes, 1);
+    _mm512_mask_storeu_epi8(pass.outputs[row] + at, mask, sums[row].bits);
+  }
+  return sums;
+}
+
+// Folds the vectors of input into their remainders, if there are any.
+struct FoldInputs {
+  [[SHARDKEEP_AVX512]] void operator()(size_t column, __m512i input) const {
+    if (remainders != nullptr)
+      remainders[column].bits = fold(remainders[column].bits, factors, input);
+  }
+  __m512i factors;
+  Vector* remainders = nullptr;
+};
+
+// `pass` is a copy, so that the compiler knows that no store changes it.
+template <size_t kOutputs>
+[[SHARDKEEP_AVX512]] void run_pass(const Kernel::Pass pass) {
+  const Vector start{start_from(0)};
+  std::vector<Vector> of_inputs(pass.input_checksums.size(), start);
+  std::array<Vector, kOutputs> of_outputs;
+  of_outputs.fill(start);
+  FoldInputs folding{in_place(), of_inputs.empty() ? nullptr : of_inputs.data()};
+  size_t at = 0;
+  for (; at + kVectorBytes <= pass.bytes; at += kVectorBytes) {
+    const auto outputs = code_vector<kOutputs>(pass, at, UINT64_MAX, folding);
+#pragma GCC unroll 4
+    for (size_t row = 0; row != kOutputs; ++row) {
+      of_outputs[row].bits = fold(of_outputs[row].bits, folding.factors, outputs[row].bits);
+    }
+    folding.factors = forward_by<kVectorBytes>();
+  }
+  const size_t rest = pass.bytes - at;
+  if (rest > 0) code_vector<kOutputs>(pass, at, (uint64_t{1} << rest) - 1, FoldInputs{});
+
+  const auto finish = [at, rest](const Vector& remainder, const std::byte* piece) {
+    return at == 0 ? portable_kernel().checksum({piece, rest}, 0)
+                   : finish_checksum(remainder, {piece + at, rest});
+  };
+  for (size_t i = 0; i != of_inputs.size(); ++i) {
+    pass.input_checksums[i] = finish(of_inputs[i], pass.inputs[i]);
+  }
+  for (size_t i = 0; i != kOutputs; ++i) {
+    pass.output_checksums[i] = finish(of_outputs[i], pass.outputs[i]);
+  }
+}
+
+// GFNI's own multiplication is in another field than ISA-L's. But multiplying by a constant is a
+// linear map of a byte's bits in any field, and GFNI can apply such a map.
+uint64_t bit_matrix_of(uint8_t factor) {
+  uint64_t matrix = 0;
+  for (int from = 0; from < 8; ++from) {
+    const uint64_t product = gf_mul(factor, 1 << from);
+    for (int to = 0; to < 8; ++to) matrix |= (product >> to & 1) << (8 * (7 - to) + from);
+  }
+  return matrix;
+}
+
+class Avx512Kernel final : public Kernel {
+ public:
+  std::string_view name() const override { return "avx512"; }
+
+  uint64_t checksum(ByteView bytes, uint64_t seed) const override {
+    return bytes.size() < 8 * kVectorBytes ? portable_kernel().checksum(bytes, seed)
+                                           : checksum_of_many(bytes, seed);
+  }
+
+  Tables tables_for(std::span<const uint8_t> matrix, size_t /*columns*/) const override {
+    Tables tables(matrix.size());
+    std::ranges::transform(matrix, tables.begin(), bit_matrix_of);
+    return tables;
+  }
+
+  void run(const Pass& pass) const override {
+    static constexpr std::array kByOutputs = {run_pass<0>, run_pass<1>, run_pass<2>, run_pass<3>,
+                                              run_pass<kOutputsPerPass>};
+    Pass rest = pass;
+    do {
+      const size_t outputs = std::min(rest.outputs.size(), kOutputsPerPass);
+      kByOutputs[outputs](rest);
+      rest.tables = rest.tables.subspan(outputs * rest.inputs.size());
+      rest.outputs = rest.outputs.subspan(outputs);
+      rest.output_checksums = rest.output_checksums.subspan(outputs);
+      rest.input_checksums = {};
+    } while (!rest.outputs.empty());
+  }
+};
+
+}  // namespace
+
+const Kernel* avx512_kernel() {
+  static constexpr Avx512Kernel kKernel;
+  const bool is_supported = __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("gfni") &&
+                            __builtin_cpu_supports("vpclmulqdq");
+  return is_supported ? &kKernel : nullptr;
+}
+
+}  // namespace shardkeep
+
+#else
+const shardkeep::Kernel* shardkeep::avx512_kernel() { return nullptr; }
+#endif
