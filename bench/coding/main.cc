@@ -1,5 +1,5 @@
-// Prints how many GB of a block each kernel checksums, encodes and decodes in a second of one core,
-// both for a block that is in the core's cache and for blocks that come from memory.
+// Prints how many GB of a block each kernel encodes and decodes, with checksums, in a second of one
+// core, both for a block that is in the core's cache and for blocks that come from memory.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -41,10 +41,8 @@ void measure(const Kernel& kernel, const char* place, ByteView memory, size_t bl
       kernel.run({tables, inputs, outputs, size, input_sums, output_sums});
     });
   };
-  const double checksum =
-      gb_per_s(memory, block_bytes, [&](ByteView block) { kernel.checksum(block, 0); });
-  fmt::print("{:9}{:7} checksum {:5.1f}  encode 8+2 {:5.1f}  8+4 {:5.1f}  decode 2 {:5.1f}\n",
-             kernel.name(), place, checksum, coding(2, true), coding(4, true), coding(2, false));
+  fmt::print("{:9}{:7} encode 8+2 {:5.1f}  8+4 {:5.1f}  decode 2 {:5.1f}\n", kernel.name(), place,
+             coding(2, true), coding(4, true), coding(2, false));
 }
 
 }  // namespace

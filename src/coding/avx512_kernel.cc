@@ -1,5 +1,5 @@
-// Codes with GFNI and checksums with VPCLMULQDQ, 64 bytes at a time and in one loop. ISA-L has
-// neither for these jobs before version 2.31, and no version does both in one loop.
+// Codes with GFNI and checksums with VPCLMULQDQ, 64 bytes at a time and in one loop. ISA-L 2.30 has
+// no GFNI, and runs the two in separate loops.
 //
 // The CRC is computed by folding (Gopal et al., "Fast CRC Computation for Generic Polynomials Using
 // PCLMULQDQ Instruction", 2009). A remainder of 64 bytes always has the same CRC as all the bytes
@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <array>
 
+#include "coding/checksum.h"
 #include "coding/crc_polynomial.h"
 
 #define SHARDKEEP_AVX512 gnu::target("avx512f,avx512bw,gfni,vpclmulqdq")
@@ -31,52 +32,17 @@ struct alignas(kVectorBytes) Vector {
   __m512i bits;
 };
 
-// The factors that move each 16-byte lane of a remainder forward by `kBytes`.
-template <size_t kBytes>
-[[SHARDKEEP_AVX512]] __m512i forward_by() {
-  constexpr auto kFirst = static_cast<int64_t>(crc::shift(crc::kOne, 8 * kBytes + 63));
-  constexpr auto kSecond = static_cast<int64_t>(crc::shift(crc::kOne, 8 * kBytes - 1));
+// The factors that move each 16-byte lane of a remainder forward by one vector.
+[[SHARDKEEP_AVX512]] __m512i fold_factors() {
+  constexpr auto kFirst = static_cast<int64_t>(crc::shift(crc::kOne, 8 * kVectorBytes + 63));
+  constexpr auto kSecond = static_cast<int64_t>(crc::shift(crc::kOne, 8 * kVectorBytes - 1));
   return _mm512_set4_epi64(kSecond, kFirst, kSecond, kFirst);
-}
-
-// The factors for the first vector, which leave the result of `start_from` where it is.
-[[SHARDKEEP_AVX512]] __m512i in_place() { return _mm512_set4_epi64(0, 1, 0, 1); }
-
-[[SHARDKEEP_AVX512]] __m512i start_from(uint64_t seed) {
-  return _mm512_maskz_set1_epi64(1, static_cast<int64_t>(~seed));
 }
 
 [[SHARDKEEP_AVX512]] __m512i fold(__m512i remainder, __m512i factors, __m512i next) {
   return _mm512_ternarylogic_epi64(_mm512_clmulepi64_epi128(remainder, factors, 0x00),
                                    _mm512_clmulepi64_epi128(remainder, factors, 0x11), next,
                                    kXorOfThree);
-}
-
-uint64_t finish_checksum(const Vector& remainder, ByteView rest) {
-  const Kernel& portable = portable_kernel();
-  return portable.checksum(rest,
-                           portable.checksum(std::as_bytes(std::span(&remainder, 1)), UINT64_MAX));
-}
-
-// Four remainders take turns, because each multiplication has to wait for the one before.
-[[SHARDKEEP_AVX512]] uint64_t checksum_of_many(ByteView bytes, uint64_t seed) {
-  constexpr size_t kStepBytes = 4 * kVectorBytes;
-  std::array<Vector, 4> remainders{{{start_from(seed)}}};
-  __m512i factors = in_place();
-  for (; bytes.size() >= kStepBytes; bytes = bytes.subspan(kStepBytes)) {
-#pragma GCC unroll 4
-    for (size_t i = 0; i < remainders.size(); ++i) {
-      const __m512i next = _mm512_loadu_si512(bytes.data() + i * kVectorBytes);
-      remainders[i].bits = fold(remainders[i].bits, factors, next);
-    }
-    factors = forward_by<kStepBytes>();
-  }
-  Vector all{_mm512_setzero_si512()};
-#pragma GCC unroll 4
-  for (const Vector& one : remainders) {
-    all.bits = fold(all.bits, forward_by<kVectorBytes>(), one.bits);
-  }
-  return finish_checksum(all, bytes);
 }
 
 // Computes the outputs' vectors at offset `at`, and gives each vector of input to `visit`. Only the
@@ -117,11 +83,12 @@ struct FoldInputs {
 // `pass` is a copy, so that the compiler knows that no store changes it.
 template <size_t kOutputs>
 [[SHARDKEEP_AVX512]] void run_pass(const Kernel::Pass pass) {
-  const Vector start{start_from(0)};
+  // The CRC begins by inverting the first 64 bits, which the first factors leave in their place.
+  const Vector start{_mm512_maskz_set1_epi64(1, -1)};
   std::vector<Vector> of_inputs(pass.input_checksums.size(), start);
   std::array<Vector, kOutputs> of_outputs;
   of_outputs.fill(start);
-  FoldInputs folding{in_place(), of_inputs.empty() ? nullptr : of_inputs.data()};
+  FoldInputs folding{_mm512_set4_epi64(0, 1, 0, 1), of_inputs.empty() ? nullptr : of_inputs.data()};
   size_t at = 0;
   for (; at + kVectorBytes <= pass.bytes; at += kVectorBytes) {
     const auto outputs = code_vector<kOutputs>(pass, at, UINT64_MAX, folding);
@@ -129,14 +96,14 @@ template <size_t kOutputs>
     for (size_t row = 0; row != kOutputs; ++row) {
       of_outputs[row].bits = fold(of_outputs[row].bits, folding.factors, outputs[row].bits);
     }
-    folding.factors = forward_by<kVectorBytes>();
+    folding.factors = fold_factors();
   }
   const size_t rest = pass.bytes - at;
   if (rest > 0) code_vector<kOutputs>(pass, at, (uint64_t{1} << rest) - 1, FoldInputs{});
 
   const auto finish = [at, rest](const Vector& remainder, const std::byte* piece) {
-    return at == 0 ? portable_kernel().checksum({piece, rest}, 0)
-                   : finish_checksum(remainder, {piece + at, rest});
+    const ByteView folded = std::as_bytes(std::span(&remainder, 1));
+    return checksum({piece + at, rest}, at == 0 ? 0 : checksum(folded, UINT64_MAX));
   };
   for (size_t i = 0; i != of_inputs.size(); ++i) {
     pass.input_checksums[i] = finish(of_inputs[i], pass.inputs[i]);
@@ -160,11 +127,6 @@ uint64_t bit_matrix_of(uint8_t factor) {
 class Avx512Kernel final : public Kernel {
  public:
   std::string_view name() const override { return "avx512"; }
-
-  uint64_t checksum(ByteView bytes, uint64_t seed) const override {
-    return bytes.size() < 8 * kVectorBytes ? portable_kernel().checksum(bytes, seed)
-                                           : checksum_of_many(bytes, seed);
-  }
 
   Tables tables_for(std::span<const uint8_t> matrix, size_t /*columns*/) const override {
     Tables tables(matrix.size());

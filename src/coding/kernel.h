@@ -1,4 +1,4 @@
-// The inner loops of erasure coding and of checksums, in one variant for each kind of processor.
+// The inner loop that codes and checksums, in one variant for each kind of processor.
 // All variants give the same bytes and the same checksums.
 #pragma once
 
@@ -27,7 +27,6 @@ class Kernel {
   };
 
   virtual std::string_view name() const = 0;
-  virtual uint64_t checksum(ByteView bytes, uint64_t seed) const = 0;
   // `matrix` is given row by row.
   virtual Tables tables_for(std::span<const uint8_t> matrix, size_t columns) const = 0;
   // Computes the outputs and the checksums while loading each byte from memory once.

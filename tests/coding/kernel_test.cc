@@ -6,14 +6,15 @@
 #include <algorithm>
 
 #include "base/runtime.h"
+#include "coding/checksum.h"
 
 namespace shardkeep {
 namespace {
 
 using Buffer = std::vector<std::byte>;
 
-uint64_t crc_by_definition(ByteView bytes, uint64_t seed = 0) {
-  uint64_t state = ~seed;
+uint64_t crc_by_definition(ByteView bytes) {
+  uint64_t state = UINT64_MAX;
   for (const std::byte byte : bytes) {
     state ^= static_cast<uint64_t>(byte);
     for (int bit = 0; bit < 8; ++bit) state = (state >> 1) ^ (state & 1 ? 0xC96C5795D7870F42 : 0);
@@ -80,17 +81,10 @@ class EveryKernel : public testing::TestWithParam<const Kernel*> {
   Random random{1};
 };
 
-TEST_P(EveryKernel, GivesThePublishedCheckValueOfCrc64Xz) {
-  EXPECT_EQ(GetParam()->checksum(std::as_bytes(std::span("123456789", 9)), 0), 0x995DC9BBDF1939FA);
-}
-
-TEST_P(EveryKernel, ChecksumsAnyLengthAtAnyAlignmentFromAnySeed) {
-  const Buffer bytes = random_bytes(100'000);
-  for (size_t size = 0; size < bytes.size() - 64; size += 1 + size / 1200 * 997) {
-    const ByteView part = ByteView(bytes).subspan(random.below(64), size);
-    const uint64_t seed = size % 3 == 0 ? 0 : random.next();
-    ASSERT_EQ(GetParam()->checksum(part, seed), crc_by_definition(part, seed)) << size;
-  }
+TEST(Checksum, IsCrc64Xz) {
+  const ByteView digits = std::as_bytes(std::span("123456789", 9));
+  EXPECT_EQ(checksum(digits), 0x995DC9BBDF1939FA);  // The published check value.
+  EXPECT_EQ(crc_by_definition(digits), checksum(digits));
 }
 
 TEST_P(EveryKernel, CodesAndChecksumsAnyLength) {
