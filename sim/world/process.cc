@@ -16,7 +16,7 @@ Process::Process(World& world, Host& host, int64_t skew_ppm)
     : world_(world),
       host_(host),
       random_(world.random().next()),
-      runtime_{*this, random_, world.counters(), world.buffers()},
+      runtime_{*this, random_, world.counters(), world.buffers(), *this},
       epoch_(1s * (1 + random_.below(kMillion))),
       ticks_per_million_(kMillion + skew_ppm) {}
 
@@ -65,6 +65,15 @@ Pending Process::after(Duration delay, std::function<void()> fire) {
   const Wide ticks = (now() - epoch_ + std::clamp(delay, Duration(0), kNever)).count();
   const Duration due((ticks * kMillion + ticks_per_million_ - 1) / ticks_per_million_);
   return world_.scheduler().at(due, std::move(fire), &timers_);
+}
+
+Pending Process::run(size_t bytes, std::function<void()> work, std::function<void()> done) {
+  const bool has_workers = epoch_.time_since_epoch() / 1s % 2 == 0;
+  if (!has_workers) return inline_executor().run(bytes, std::move(work), std::move(done));
+  return after(20us, [work = std::move(work), done = std::move(done)] {
+    work();
+    done();
+  });
 }
 
 Pending Process::call(const Address& to, const wire::Request& request, CallBuffers buffers,

@@ -15,7 +15,7 @@ namespace shardkeep::sim {
 class Call;
 class World;
 
-class Process final : public Clock, public Transport {
+class Process final : public Clock, public Transport, public Executor {
  public:
   // The process's clock starts at an arbitrary time, and runs fast by `skew_ppm` parts per million.
   Process(World& world, Host& host, int64_t skew_ppm);
@@ -48,6 +48,8 @@ class Process final : public Clock, public Transport {
   // The same in all processes at the world's start. It drifts apart by their skews.
   Duration wall_time() const override { return 1h + (now() - epoch_); }
   Pending after(Duration delay, std::function<void()> fire) override;
+  // Half of all processes do such work a little later, as those with worker threads do.
+  Pending run(size_t bytes, std::function<void()> work, std::function<void()> done) override;
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;
 

@@ -1,6 +1,6 @@
-// The Runtime gives the core its clock, random numbers, counters and buffers. Real processes and
-// the simulator each provide one, so the same code runs in both. Everything that shares a Runtime
-// runs on one thread.
+// The Runtime gives the core its clock, random numbers, counters, buffers and executor. Real
+// processes and the simulator each provide one, so the same code runs in both. Everything that
+// shares a Runtime runs on one thread, except for the work that it gives to the executor.
 //
 // The rules for whatever takes a callback, here and throughout the core:
 //  - It returns a Pending. Destroying that cancels the work, and the callback then never runs.
@@ -84,11 +84,27 @@ class Counters {
   std::map<std::string_view, uint64_t> values_;
 };
 
+// Does work on many bytes, such as copying or coding them, possibly on another thread.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  // Either runs `work` at once and returns null, or returns a Pending and calls `done` after `work`
+  // has run. Until then, nothing else may touch what `work` changes. Destroying the Pending drops
+  // work that has not begun and waits for work that has, so `work` must be short and never block.
+  [[nodiscard]] virtual Pending run(size_t bytes, std::function<void()> work,
+                                    std::function<void()> done) = 0;
+};
+
+// Runs everything at once.
+Executor& inline_executor();
+
 struct Runtime {
   Clock& clock;
   Random& random;
   Counters& counters;
   BufferPool& buffers;
+  Executor& executor = inline_executor();
 };
 
 }  // namespace shardkeep

@@ -25,6 +25,9 @@ struct CallBuffers {
   ByteView payload;  // Sent with the request.
   // Receives the reply's payload. An OK reply that does not fill it exactly becomes INVALID.
   ByteSpan receive_buffer;
+  // Optional. It is shown consecutive parts of `receive_buffer` from its start, each just after it
+  // has been filled and on the thread that has it in its cache. It may not be shown all of them.
+  std::function<void(ByteView)> on_received;
 };
 
 using ReplyHandler = std::function<void(wire::Reply&)>;

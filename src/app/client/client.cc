@@ -46,7 +46,8 @@ Result<Client> Client::connect(const ClientOptions& options) {
   if (!seeds) return seeds.error();
   Result<Credentials> credentials = find_credentials(options);
   if (!credentials) return credentials.error();
-  return Client(std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials));
+  const LoopOptions loop{.threads = {.most_threads = net::usable_cores()}};
+  return Client(std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials, loop));
 }
 
 void Client::create_async(const std::string& name, CreateOptions options, Callback<Session> done) {
@@ -132,7 +133,6 @@ std::map<std::string, uint64_t> Client::counters() const {
       values.emplace(name, value);
     }
     impl_->call_times().add_to(values);
-    impl_->worker_pool().add_counters_to(values);
     return values;
   });
 }

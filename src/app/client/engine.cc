@@ -22,10 +22,10 @@ void ignore_signals_on_this_thread() {
 }  // namespace
 
 Client::Impl::Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout,
-                   const Credentials& credentials)
+                   const Credentials& credentials, LoopOptions options)
     : timeout_(timeout),
       prefix_(claims_in(credentials.token).value_or(Claims{}).prefix()),
-      core_(std::make_shared<Core>(std::move(seeds), credentials)),
+      core_(std::make_shared<Core>(std::move(seeds), credentials, options)),
       thread_([core = core_] {
         pthread_setname_np(pthread_self(), "shardkeep");
         ignore_signals_on_this_thread();

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "app/client/call_times.h"
-#include "app/client/read_worker_pool.h"
 #include "core/session/context.h"
 #include "io/net/event_loop.h"
 #include "shardkeep/client.h"
@@ -17,14 +16,13 @@ namespace shardkeep {
 struct Client::Impl {
  public:
   Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout,
-       const Credentials& credentials);
+       const Credentials& credentials, LoopOptions options);
   ~Impl();
 
   // These are for the client's own thread.
   Context& context() { return core_->context; }
   CallTimes& call_times() { return core_->call_times; }
   Time now() { return context().runtime.clock.now(); }
-  ReadWorkerPool& worker_pool() { return core_->worker_pool; }
   // Keeps an operation alive until its callback runs.
   template <typename T, typename Start>
   void run(Callback<T> done, Start start) {
@@ -72,17 +70,11 @@ struct Client::Impl {
 
  private:
   struct Core {
-    Core(std::vector<Address> seeds, const Credentials& credentials)
-        : loop(credentials),
-          context(loop.runtime(), loop.transport(), std::move(seeds)),
-          worker_pool(loop, context,
-                      [credentials] { return std::make_unique<EventLoop>(credentials); }, {}) {
-      context.fetcher = &worker_pool;
-    }
+    Core(std::vector<Address> seeds, const Credentials& credentials, LoopOptions options)
+        : loop(credentials, options), context(loop.runtime(), loop.transport(), std::move(seeds)) {}
     EventLoop loop;
     Context context;
     CallTimes call_times;
-    ReadWorkerPool worker_pool;
     uint64_t next_call = 0;
     std::map<uint64_t, Pending> calls;
   };

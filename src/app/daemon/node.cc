@@ -31,7 +31,7 @@ class Node {
   Node(NodeConfig config, std::shared_ptr<Tls> tls)
       : config_(std::move(config)),
         tls_(std::move(tls)),
-        loop_({.tls = tls_}, net::limits_of_node()) {}
+        loop_({.tls = tls_}, {.connections = net::limits_of_node()}) {}
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 

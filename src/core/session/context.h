@@ -5,7 +5,6 @@
 
 #include "core/flow/flow.h"
 #include "core/session/catalog_client.h"
-#include "core/session/fetcher.h"
 #include "core/session/log_cache.h"
 #include "shardkeep/types.h"
 
@@ -63,7 +62,6 @@ struct Context {
   // the roll first, because a tenant can write any mark, and could point it at another tenant's
   // extent.
   bool trusts_marks = true;
-  Fetcher* fetcher = nullptr;  // Optional.
 };
 
 }  // namespace shardkeep

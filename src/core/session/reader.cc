@@ -103,7 +103,6 @@ class Reader::Read : public Operation {
                     .sources = sources_,
                     .likely = log_.likely_holders(version),
                     .priority = request_.priority,
-                    .backlog_bytes = request_.backlog_bytes,
                     .longest_wait = request_.longest_wait,
                     .waiting_since = waiting_since_,
                     .into = block_.data,
@@ -116,9 +115,7 @@ class Reader::Read : public Operation {
       if (!*fetched_) silent_at_failure_ = silent_holders();
       if (confirmed_) on_fetched();
     };
-    gather_ = context.fetcher
-                  ? context.fetcher->fetch(std::move(plan), on_gathered)
-                  : gather(context.flows.of(request_.priority), std::move(plan), on_gathered);
+    gather_ = gather(context.flows.of(request_.priority), std::move(plan), on_gathered);
   }
 
   // Pings the nodes that hold this slot in the other extents. They are in the same rack, and racks

@@ -16,8 +16,7 @@ struct ReadRequest {
   std::function<ByteSpan(const BlockInfo&)> place;
   // The log has been confirmed since the caller's own call began, so the read skips that round.
   bool confirmed = false;
-  // These three are passed on to GatherPlan.
-  size_t backlog_bytes = 0;
+  // These two are passed on to GatherPlan.
   std::optional<Duration> longest_wait;
   std::optional<Time> waiting_since;
 };

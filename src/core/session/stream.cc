@@ -65,8 +65,7 @@ void Stream::read_ahead() {
     read_bytes_ += info.size;
     Read& read = reads_.emplace_back(Read{info.index, info.size});
     const wire::Priority priority = info.critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK;
-    const size_t backlog_bytes = (chosen_->size() + 1) * info.size;
-    read.work = reader_.read({info.index, priority, options_.place, confirmed_, backlog_bytes},
+    read.work = reader_.read({info.index, priority, options_.place, confirmed_},
                              [this, &read](Result<Block> block) {
                                read.result = std::move(block);
                                deliver_soon();

@@ -103,7 +103,7 @@ class Gather : public Operation, Flow::Consumer {
       piece.flight.emplace(flow_, *holder->peer, plan_.priority, row.size(),
                            [this, &piece] { on_late(piece); });
     }
-    piece.call = sources_.get(*holder, row.offset(), piece.bytes.span,
+    piece.call = sources_.get(*holder, row.offset(), row.buffers_for(piece),
                               [this, &row, &piece](auto& reply) { on_piece(row, piece, reply); });
     return true;
   }
@@ -147,7 +147,11 @@ class Gather : public Operation, Flow::Consumer {
       if (piece.state == State::kLate) piece.flight->lose_to_hedge();
     }
     row.pieces().remove_if([](const Piece& piece) { return piece.state != State::kArrived; });
-    checksum_ ^= row.decode(runtime_.buffers);
+    if (row.decode(runtime_, [this, &row] { on_decoded(row); })) on_decoded(row);
+  }
+
+  void on_decoded(Row& row) {
+    checksum_ ^= row.checksum_share();
     rows_.remove_if([&](const Row& other) { return &other == &row; });
     if (rows_.empty() && next_offset_ == fragment_bytes_) verify();
   }

@@ -21,7 +21,6 @@ struct GatherPlan {
   std::vector<Source> sources;
   SlotMask likely;  // These are asked first, and the others only if they do not suffice.
   wire::Priority priority = wire::PACED;
-  size_t backlog_bytes = 0;  // About how much its stream has left to read, this block included.
   // Optional. If its turn has not come by then, it ends with kUnavailable. An overloaded reader
   // that began every block just before its deadline would finish none.
   std::optional<Duration> longest_wait;

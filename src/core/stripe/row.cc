@@ -38,10 +38,19 @@ Row::Piece& Row::add(Sources::Holder& holder, BufferPool& buffers) {
   return piece;
 }
 
+CallBuffers Row::buffers_for(Piece& piece) const {
+  if (piece.holder->slot >= k_) return {.receive_buffer = piece.bytes.span};
+  return {.receive_buffer = piece.bytes.span, .on_received = [&piece](ByteView part) {
+            piece.checksum = checksum(part, piece.checksum);
+            piece.summed_bytes += part.size();
+          }};
+}
+
 void Row::on_arrived(Piece& piece) {
   piece.state = State::kArrived;
-  if (piece.holder->slot < k_)
-    settle(piece.holder->slot, piece.bytes.span, checksum(piece.bytes.span));
+  if (piece.holder->slot >= k_) return;
+  const ByteView bytes = piece.bytes.span;
+  settle(piece.holder->slot, bytes, checksum(bytes.subspan(piece.summed_bytes), piece.checksum));
 }
 
 // Puts a data piece's part of the block in its place, and adds it to the row's checksum.
@@ -56,22 +65,27 @@ void Row::settle(int slot, ByteView bytes, uint64_t bytes_checksum) {
       share_of_whole(bytes_checksum, block_.data() + block_.size() - (place.data() + place.size()));
 }
 
-uint64_t Row::decode(BufferPool& buffers) {
+bool Row::decode(Runtime& runtime, std::function<void()> done) {
   const SlotMask arrived = slots_in(State::kArrived);
   check(std::ssize(pieces_) == k_ && arrived.count() == pieces_.size(), "k distinct pieces");
+  std::vector<WantedPiece> wanted;
+  std::vector<Bytes> buffers;
+  for (int slot = 0; slot < k_; ++slot) {
+    if (arrived[slot] || place_in_block(slot).empty()) continue;
+    buffers.push_back(receive_buffer_for(slot, runtime.buffers));
+    wanted.push_back({slot, buffers.back().span});
+  }
+  if (wanted.empty()) return true;
   std::vector<KnownPiece> known;
   for (const Piece& piece : pieces_) known.push_back({piece.holder->slot, piece.bytes.span});
 
-  std::vector<WantedPiece> wanted;
-  std::vector<Bytes> receive_buffers;
-  for (int slot = 0; slot < k_; ++slot) {
-    if (arrived[slot] || place_in_block(slot).empty()) continue;
-    receive_buffers.push_back(receive_buffer_for(slot, buffers));
-    wanted.push_back({slot, receive_buffers.back().span});
-  }
-  const std::vector<uint64_t> checksums = reconstruct(known, wanted);
-  for (size_t i = 0; i < wanted.size(); ++i) settle(wanted[i].slot, wanted[i].bytes, checksums[i]);
-  return checksum_share_;
+  auto work = [this, known = std::move(known), wanted = std::move(wanted),
+               buffers = std::move(buffers)] {
+    const std::vector<uint64_t> sums = reconstruct(known, wanted);
+    for (size_t i = 0; i < wanted.size(); ++i) settle(wanted[i].slot, wanted[i].bytes, sums[i]);
+  };
+  decoding_ = runtime.executor.run(k_ * size_, std::move(work), std::move(done));
+  return decoding_ == nullptr;
 }
 
 }  // namespace shardkeep

@@ -16,6 +16,9 @@ class Row {
     Sources::Holder* holder = nullptr;
     Bytes bytes;
     State state = State::kAsked;
+    // Of the first `summed_bytes`. Until the call has ended, another thread may be adding to both.
+    uint64_t checksum = 0;
+    size_t summed_bytes = 0;
     std::optional<Flow::Flight> flight;  // None for a piece that crosses no link.
     Pending call;
   };
@@ -30,11 +33,15 @@ class Row {
   // A data piece lands in the block itself; parity and padding go to a buffer.
   Piece& add(Sources::Holder& holder, BufferPool& buffers);
 
+  // Has a data piece checksummed as it lands, because it is in a cache only for a moment.
+  CallBuffers buffers_for(Piece& piece) const;
   void on_arrived(Piece& piece);
 
-  // Fills in the row's part of the block, and gives its share of the block's checksum. Needs k
-  // pieces that have arrived, and no others.
-  uint64_t decode(BufferPool& buffers);
+  // Fills in the row's part of the block. It needs k pieces that have arrived, and no others. It
+  // returns true if it has finished, and otherwise calls `done` later, which may destroy the row.
+  bool decode(Runtime& runtime, std::function<void()> done);
+  // The row's share of the block's checksum, once it is decoded.
+  uint64_t checksum_share() const { return checksum_share_; }
 
  private:
   ByteSpan place_in_block(int slot) const;
@@ -47,6 +54,7 @@ class Row {
   size_t size_;
   std::list<Piece> pieces_;
   uint64_t checksum_share_ = 0;
+  Pending decoding_;
 };
 
 }  // namespace shardkeep

@@ -24,6 +24,7 @@ class Scatter : public Operation, Flow::Consumer {
         runtime_(slots.peers().runtime()),
         spread_(spread),
         fragments_(block, static_cast<int>(slots.extent().code().k()), runtime_.buffers),
+        block_bytes_(block.size()),
         has_payload_(!block.empty()),
         puts_(slots.size()),
         done_(std::move(done)),
@@ -122,12 +123,7 @@ class Scatter : public Operation, Flow::Consumer {
     if (!timer_) set_timer();
     const Time now = runtime_.clock.now();
     std::vector<int> chosen = choose(now);
-    if (chosen.empty()) return false;
-    fragments_.prepare(chosen);
-    if (has_payload_ && !block_checksum_) {
-      block_checksum_ = fragments_.block_checksum();
-      request_.mutable_put()->mutable_header()->mutable_block()->set_checksum(*block_checksum_);
-    }
+    if (chosen.empty() || !encode(chosen)) return false;
     // A fragment for a dead node holds its part of the window until it is late. So one that owes us
     // an answer goes last, when we know more, and a doubtful one must answer first.
     std::erase_if(chosen, [&](int slot) { return is_doubtful(slots_.peer(slot), now); });
@@ -137,9 +133,28 @@ class Scatter : public Operation, Flow::Consumer {
     return true;
   }
 
+  // Returns whether the fragments are ready. If not, it asks the flow for a turn once they are.
+  bool encode(const std::vector<int>& slots) {
+    if (encoding_) return false;
+    if (std::ranges::all_of(slots, [&](int slot) { return encoded_[slot]; })) return true;
+    for (const int slot : slots) encoded_.set(slot);
+    const auto work = [this, slots] {
+      fragments_.prepare(slots);
+      if (!block_checksum_) block_checksum_ = fragments_.block_checksum();
+    };
+    encoding_ = runtime_.executor.run(block_bytes_, work, [this] {
+      encoding_ = nullptr;
+      flow_.want(ticket_, *this);
+    });
+    return encoding_ == nullptr;
+  }
+
   void send(int slot) {
     const ByteView fragment = fragments_.of(slot);
     auto& put = *request_.mutable_put();
+    if (has_payload_) {
+      put.mutable_header()->mutable_block()->set_checksum(block_checksum_.value_or(0));
+    }
     *put.mutable_slot() = slot_ref(slots_.extent(), slot);
     put.set_checksum(fragment_checksum(ExtentId{slots_.extent().id()}, slot, id_of(put.header()),
                                        fragments_.checksum_of(slot), fragment.size()));
@@ -200,16 +215,17 @@ class Scatter : public Operation, Flow::Consumer {
 
   void stop() {
     flow_.withdraw(ticket_);
+    encoding_ = nullptr;
     puts_.clear();
     timer_ = nullptr;
   }
 
   void end(Scattered result) {
-    result.block_checksum = block_checksum_.value_or(0);
     for (Put& put : puts_) {
       if (put.state == State::kLate) put.flight->lose_to_hedge();
     }
     stop();
+    result.block_checksum = block_checksum_.value_or(0);
     finish(done_, result);
   }
 
@@ -219,8 +235,11 @@ class Scatter : public Operation, Flow::Consumer {
   Runtime& runtime_;
   const Spread spread_;
   Fragments fragments_;
+  const size_t block_bytes_;
   const bool has_payload_;
   std::optional<uint64_t> block_checksum_;
+  SlotMask encoded_;
+  Pending encoding_;  // While this is set, `fragments_` and `block_checksum_` are the executor's.
   wire::Request request_;
   std::vector<Put> puts_;
   std::function<void(const Scattered&)> done_;

@@ -37,12 +37,12 @@ Sources::Sources(Peers& peers, const std::vector<Source>& sources, SlotMask like
   }
 }
 
-Pending Sources::get(Holder& holder, size_t offset, ByteSpan into, ReplyHandler on_reply) {
+Pending Sources::get(Holder& holder, size_t offset, CallBuffers buffers, ReplyHandler on_reply) {
   wire::Get& get = *get_.mutable_get();
   get.mutable_slot()->set_slot(first_slot_ + holder.slot);
   get.set_offset(offset);
-  get.set_length(into.size());
-  return holder.peer->call(get_, std::move(on_reply), {.receive_buffer = into});
+  get.set_length(buffers.receive_buffer.size());
+  return holder.peer->call(get_, std::move(on_reply), std::move(buffers));
 }
 
 void Sources::note(Holder& holder, const wire::Reply& reply) {

@@ -40,7 +40,7 @@ class Sources {
 
   std::vector<Holder>& holders() { return holders_; }
 
-  Pending get(Holder& holder, size_t offset, ByteSpan into, ReplyHandler on_reply);
+  Pending get(Holder& holder, size_t offset, CallBuffers buffers, ReplyHandler on_reply);
   void verify_from_now_on() { get_.mutable_get()->set_verify(true); }
   void note(Holder& holder, const wire::Reply& reply);
 

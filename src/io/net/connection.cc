@@ -18,6 +18,7 @@ void Connection::attach(std::unique_ptr<ByteStream> stream) {
 
 void Connection::close() {
   closed_ = true;
+  transfer_ = nullptr;
   stream_.reset();
   queue_ = {};
   reader_.skip_rest_of_payload();
@@ -34,6 +35,16 @@ SendQueue::Ticket Connection::send(wire::Priority priority, Frame frame) {
   const auto ticket = queue_.push(priority, std::move(frame));
   schedule_write();
   return ticket;
+}
+
+void Connection::withdraw(SendQueue::Ticket ticket) {
+  if (direction_ == Direction::kOut && queue_.is_batched(ticket)) take_back_transfer();
+  queue_.withdraw(ticket, runtime_.buffers);
+}
+
+void Connection::skip_rest_of_payload() {
+  if (direction_ == Direction::kIn) take_back_transfer();
+  reader_.skip_rest_of_payload();
 }
 
 // The kernel stamps packets by the wall clock, which may be set, so only their age is used.
@@ -64,29 +75,34 @@ std::function<void()> Connection::later(void (Connection::*step)()) {
 }
 
 void Connection::on_readable() {
+  read_deferred_ = transfer_ != nullptr;
+  if (read_deferred_) return;
   // What the hooks send meanwhile leaves at once afterwards, without another turn of the loop.
   const bool write_is_ours = !std::exchange(write_scheduled_, true);
   read_for_a_turn();
-  if (write_is_ours && !closed_) write_for_a_turn();
+  if (!write_is_ours || closed_) return;
+  write_scheduled_ = !queue_.empty();
+  if (write_scheduled_) write_for_a_turn();
 }
 
 void Connection::read_for_a_turn() {
   size_t frames_left = kTurnFrames;
   const Time turn_ends = runtime_.clock.now() + kTurnTime;
   size_t bytes = 0;
-  bool drained = false;
   while (deliver_buffered(frames_left, turn_ends)) {
-    if (drained || bytes >= kTurnBytes) {
+    if (error_ != 0) return fail(stream_->describe(error_));
+    if (std::exchange(is_drained_, false) || bytes >= kTurnBytes) {
       stream_->when_readable(later(&Connection::on_readable));
       return;
     }
-    auto room = reader_.room();
-    const Transfer transfer = stream_->read({room.data(), room.size()});
-    if (transfer.error != 0) return fail(stream_->describe(transfer.error));
-    runtime_.counters.add("net.bytes_received", transfer.bytes);
-    reader_.received(transfer.bytes);
-    bytes += transfer.bytes;
-    drained = transfer.bytes < size_of({room.data(), room.size()});
+    const auto room = reader_.room();
+    pieces_.assign(room.begin(), room.end());
+    bytes += size_of({room.data(), room.size()});
+    read_deferred_ = !transfer(Direction::kIn, reader_.awaited_bytes(), [this] {
+      outcome_ = stream_->read({pieces_.data(), pieces_.size()});
+      reader_.received(outcome_->bytes);
+    });
+    if (read_deferred_) return;
   }
 }
 
@@ -137,19 +153,65 @@ void Connection::schedule_write() {
 }
 
 void Connection::write_for_a_turn() {
-  size_t bytes = 0;
-  while (!queue_.empty() && bytes < kTurnBytes) {
-    auto batch = queue_.next_batch();
-    const Transfer transfer = stream_->write({batch.data(), batch.size()});
-    if (transfer.error != 0) return fail(stream_->describe(transfer.error));
-    runtime_.counters.add("net.bytes_sent", transfer.bytes);
-    queue_.advance(transfer.bytes);
-    bytes += transfer.bytes;
-    if (transfer.bytes < size_of({batch.data(), batch.size()})) break;
+  write_deferred_ = transfer_ != nullptr;
+  if (write_deferred_) return;
+  for (size_t bytes = 0; !queue_.empty() && !is_full_ && error_ == 0 && bytes < kTurnBytes;) {
+    pieces_ = queue_.next_batch();
+    const size_t batch_bytes = size_of({pieces_.data(), pieces_.size()});
+    bytes += batch_bytes;
+    write_deferred_ = !transfer(Direction::kOut, batch_bytes, [this] {
+      outcome_ = stream_->write({pieces_.data(), pieces_.size()});
+    });
+    if (write_deferred_) return;
   }
+  if (error_ != 0) return fail(stream_->describe(error_));
+  is_full_ = false;
   write_scheduled_ = !queue_.empty();
   if (write_scheduled_) stream_->when_writable(later(&Connection::write_for_a_turn));
   resume_reading();
+}
+
+// Returns whether the transfer has ended already.
+bool Connection::transfer(Direction direction, size_t bytes, std::function<void()> work) {
+  direction_ = direction;
+  transfer_ = runtime_.executor.run(bytes, std::move(work), [this] {
+    const auto keep = shared_from_this();
+    settle_transfer();
+    continue_after_transfer();
+  });
+  if (transfer_) return false;
+  settle_transfer();
+  return true;
+}
+
+// There is no outcome if the job was taken back before it began.
+void Connection::settle_transfer() {
+  transfer_ = nullptr;
+  const auto outcome = std::exchange(outcome_, std::nullopt);
+  if (!outcome) return;
+  if (error_ == 0) error_ = outcome->error;
+  const bool is_short = outcome->bytes < size_of({pieces_.data(), pieces_.size()});
+  if (direction_ == Direction::kIn) {
+    runtime_.counters.add("net.bytes_received", outcome->bytes);
+    is_drained_ = is_short;
+  } else {
+    runtime_.counters.add("net.bytes_sent", outcome->bytes);
+    queue_.advance(outcome->bytes);
+    is_full_ = is_short;
+  }
+}
+
+void Connection::take_back_transfer() {
+  if (!transfer_) return;
+  settle_transfer();
+  boost::asio::post(io_, later(&Connection::continue_after_transfer));
+}
+
+// The other direction goes first, so that neither starves.
+void Connection::continue_after_transfer() {
+  if (direction_ == Direction::kOut && read_deferred_) on_readable();
+  if (!closed_ && write_deferred_) write_for_a_turn();
+  if (!closed_ && read_deferred_) on_readable();
 }
 
 }  // namespace shardkeep::net

@@ -16,6 +16,10 @@ namespace shardkeep::net {
 // Reads and writes frames on a stream. It moves a bounded amount in each iteration of the event
 // loop, so that one connection cannot starve the others. Subclasses (rpc_client.cc and
 // rpc_server.cc) give the frames their meaning. It must be owned by a shared_ptr.
+//
+// Each read or write of the stream is a job for the Runtime's executor, so the copying and the
+// cipher may run on another thread. A connection has one such transfer at a time, and all else
+// happens on the loop's thread.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(boost::asio::io_context& io, Runtime& runtime, FrameKind incoming);
@@ -37,6 +41,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Queues a frame. Frames that are queued in one iteration of the loop are written together.
   SendQueue::Ticket send(wire::Priority priority, Frame frame);
+  // After these, the connection no longer touches that frame's payload, or the memory into which it
+  // was reading one.
+  void withdraw(SendQueue::Ticket ticket);
+  void skip_rest_of_payload();
   void resume_reading();
   // When the bytes that are being parsed reached this host.
   Time arrival() const;
@@ -46,12 +54,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Runtime& runtime() { return runtime_; }
   FrameReader& reader() { return reader_; }
-  SendQueue& queue() { return queue_; }
   const SendQueue& queue() const { return queue_; }
   bool closed() const { return closed_; }
   bool peer_is_node() const { return stream_ != nullptr && stream_->peer_is_node(); }
 
  private:
+  enum class Direction : uint8_t { kIn, kOut };
+
   std::function<void()> later(void (Connection::*step)());
   void on_readable();
   void read_for_a_turn();
@@ -59,6 +68,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void reject_frame();
   void write_for_a_turn();
   void schedule_write();
+
+  bool transfer(Direction direction, size_t bytes, std::function<void()> work);
+  void settle_transfer();
+  void take_back_transfer();
+  void continue_after_transfer();
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
@@ -69,6 +83,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed_ = false;
   bool read_paused_ = false;
   bool write_scheduled_ = false;
+
+  // What the last transfers found. The stream must be waited for before it is tried again.
+  bool is_drained_ = false;
+  bool is_full_ = false;
+  int error_ = 0;
+  // These steps wait for the end of the transfer.
+  bool read_deferred_ = false;
+  bool write_deferred_ = false;
+
+  // While `transfer_` is set, its job has the stream, the outcome, and the reader or the batch.
+  Direction direction_ = Direction::kIn;
+  SendQueue::Pieces pieces_;
+  std::optional<Transfer> outcome_;
+  Pending transfer_;
 };
 
 }  // namespace shardkeep::net

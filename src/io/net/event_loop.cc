@@ -9,6 +9,7 @@
 #include "io/net/rpc_server.h"
 #include "io/net/timers.h"
 #include "io/net/turn_meter.h"
+#include "io/net/worker_pool.h"
 
 namespace shardkeep {
 namespace {
@@ -21,24 +22,24 @@ uint64_t fresh_seed() {
 }  // namespace
 
 struct EventLoop::Impl {
-  Impl(Credentials given, net::ConnectionLimits given_limits)
-      : credentials(std::move(given)), limits(given_limits) {}
+  Impl(Credentials given, LoopOptions options) : credentials(std::move(given)), options(options) {}
 
   Credentials credentials;
-  net::ConnectionLimits limits;
+  const LoopOptions options;
   // No concurrency hint: with one, posts from the loop itself could be overtaken by later ones.
   boost::asio::io_context io;
   net::Timers timers{io};
   Random random{fresh_seed()};
   Counters counters;
   BufferPool buffers;
-  Runtime runtime{timers, random, counters, buffers};
-  net::RpcClient caller{io, runtime, credentials, limits.outgoing};
+  net::WorkerPool workers{io, timers, counters, options.threads};
+  Runtime runtime{timers, random, counters, buffers, workers};
+  net::RpcClient caller{io, runtime, credentials, options.connections.outgoing};
   net::TurnMeter turns;
 };
 
-EventLoop::EventLoop(Credentials credentials, net::ConnectionLimits limits)
-    : impl_(std::make_unique<Impl>(std::move(credentials), limits)) {}
+EventLoop::EventLoop(Credentials credentials, LoopOptions options)
+    : impl_(std::make_unique<Impl>(std::move(credentials), options)) {}
 EventLoop::~EventLoop() = default;
 
 Runtime& EventLoop::runtime() { return impl_->runtime; }
@@ -49,7 +50,7 @@ Duration EventLoop::longest_turn() const { return impl_->turns.longest(); }
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service,
                                                      net::MappedFile mapped) {
   return net::listen(impl_->io, impl_->runtime, address,
-                     {.service = &service, .mapped = mapped, .limits = impl_->limits});
+                     {.service = &service, .mapped = mapped, .limits = impl_->options.connections});
 }
 
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address,
@@ -58,7 +59,7 @@ Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address,
   return net::listen(impl_->io, impl_->runtime, address,
                      {.authenticator = &authenticator,
                       .tls = impl_->credentials.tls.get(),
-                      .limits = impl_->limits});
+                      .limits = impl_->options.connections});
 }
 
 void EventLoop::run() {

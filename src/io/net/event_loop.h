@@ -10,6 +10,7 @@
 #include "io/net/connection_limits.h"
 #include "io/net/credentials.h"
 #include "io/net/mapped_file.h"
+#include "io/net/thread_limits.h"
 #include "shardkeep/result.h"
 #include "wire/transport.h"
 
@@ -24,12 +25,16 @@ class Listening : public Operation {
   virtual uint16_t port() const = 0;
 };
 
+struct LoopOptions {
+  net::ConnectionLimits connections = net::limits_of_client();
+  net::ThreadLimits threads;
+};
+
 // Only `post` and `stop` may be called from another thread. Every Pending that came from the loop
 // must be destroyed before it.
 class EventLoop {
  public:
-  explicit EventLoop(Credentials credentials = {},
-                     net::ConnectionLimits limits = net::limits_of_client());
+  explicit EventLoop(Credentials credentials = {}, LoopOptions options = {});
   ~EventLoop();
 
   Runtime& runtime();

@@ -58,10 +58,19 @@ FrameReader::Event FrameReader::wait_for(size_t bytes) {
   return Event::kNeedsBytes;
 }
 
+void FrameReader::receive_into(ByteSpan memory, std::function<void(ByteView)> on_received) {
+  receive_buffer_ = memory;
+  on_received_ = std::move(on_received);
+  shown_until_ = memory.data();
+}
+
 FrameReader::Room FrameReader::room() {
   Room room;
   if (!receive_buffer_.empty()) room.push_back({receive_buffer_.data(), receive_buffer_.size()});
-  room.push_back({buffer_.get() + end_, capacity_ - end_});
+  const bool is_skipping = in_payload_ && receive_buffer_.empty();
+  const bool follows_large = prefix_.payload_bytes > kReadAheadBytes && end_ == 0 && !is_skipping;
+  room.push_back(
+      {buffer_.get() + end_, follows_large ? kReadAheadAfterLargeBytes : capacity_ - end_});
   return room;
 }
 
@@ -70,6 +79,9 @@ void FrameReader::received(size_t bytes) {
   receive_buffer_ = receive_buffer_.subspan(landed_bytes);
   payload_left_bytes_ -= landed_bytes;
   end_ += bytes - landed_bytes;
+  if (landed_bytes == 0 || !on_received_) return;
+  on_received_(ByteView(shown_until_, receive_buffer_.data() - shown_until_));
+  shown_until_ = receive_buffer_.data();
 }
 
 }  // namespace shardkeep::net

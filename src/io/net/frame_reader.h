@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <boost/container/static_vector.hpp>
+#include <functional>
 #include <memory>
 
 #include "io/net/frame.h"
@@ -38,10 +39,12 @@ class FrameReader {
   std::optional<uint8_t> malformed_version() const {
     return in_payload_ ? std::nullopt : other_version(unread());
   }
-  void receive_into(ByteSpan memory) {
-    receive_buffer_ = memory;
-  }  // It must have exactly the payload's size.
-  void skip_rest_of_payload() { receive_buffer_ = {}; }
+  // `memory` must have exactly the payload's size. `received` calls `on_received` as CallBuffers
+  // describes.
+  void receive_into(ByteSpan memory, std::function<void(ByteView)> on_received = {});
+  void skip_rest_of_payload() { receive_into({}); }
+  // How much of the payload has yet to be read into that memory.
+  size_t awaited_bytes() const { return receive_buffer_.size(); }
 
  private:
   Event next_header();
@@ -61,6 +64,8 @@ class FrameReader {
   bool in_payload_ = false;
   size_t payload_left_bytes_ = 0;
   ByteSpan receive_buffer_;  // For what is left of the payload.
+  std::function<void(ByteView)> on_received_;
+  const std::byte* shown_until_ = nullptr;
 };
 
 }  // namespace shardkeep::net

@@ -11,6 +11,9 @@ inline constexpr size_t kMaxPayloadBytes = 16 * kMiB;
 // The size of the read buffer, which lets one system call read many small frames. At most this much
 // of a payload is ever copied.
 inline constexpr size_t kReadAheadBytes = 16 * kKiB;
+// A large payload is usually followed by another, so only this much is read ahead of it. That is
+// enough for a header.
+inline constexpr size_t kReadAheadAfterLargeBytes = 512;
 // What one system call may send. An urgent frame waits behind at most one batch.
 inline constexpr size_t kBatchBytes = 128 * kKiB;
 inline constexpr size_t kBatchFrames = 64;
@@ -26,6 +29,14 @@ inline constexpr size_t kTurnBytes = 1 * kMiB;
 inline constexpr size_t kTurnFrames = 256;
 // A small request may take long to serve, as a listing does.
 inline constexpr Duration kTurnTime = 1ms;
+
+// A smaller job is done in less time than it takes to wake another thread for it.
+inline constexpr size_t kMinSharedJobBytes = 32 * kKiB;
+// The load that decides the number of threads is measured over this period. It is longer than the
+// work on one usual block, so that a single call starts no thread.
+inline constexpr Duration kLoadPeriod = 4ms;
+// Workers end after they have had no job for between one and two of these periods.
+inline constexpr Duration kWorkerIdlePeriod = 1s;
 
 // Calls beyond this many on one connection fail with UNREACHABLE.
 inline constexpr size_t kMaxOpenCalls = 65'536;

@@ -71,6 +71,7 @@ class RpcClient::ClientConnection final : public Connection {
     call->id = id;
     call->ticket = send(request.priority(), std::move(*frame));
     call->receive_buffer = buffers.receive_buffer;
+    call->on_received = std::move(buffers.on_received);
     call->on_reply = std::move(on_reply);
     calls_.emplace_hint(calls_.end(), id, call.get());
     move_to(client_.busy_);
@@ -89,6 +90,7 @@ class RpcClient::ClientConnection final : public Connection {
     uint64_t id = 0;
     SendQueue::Ticket ticket;
     ByteSpan receive_buffer;
+    std::function<void(ByteView)> on_received;
     ReplyHandler on_reply;
   };
 
@@ -127,7 +129,7 @@ class RpcClient::ClientConnection final : public Connection {
     reply_.set_arrived_ns(stamp_of(arrival()));
     if (reply_.status() != wire::Reply::OK) return true;
     if (prefix.payload_bytes == arriving_->receive_buffer.size()) {
-      reader().receive_into(arriving_->receive_buffer);
+      reader().receive_into(arriving_->receive_buffer, std::move(arriving_->on_received));
     } else {
       reply_ = reply_of(wire::Reply::INVALID,
                         fmt::format("{} sent {} bytes instead of {}", route_.first,
@@ -159,9 +161,9 @@ class RpcClient::ClientConnection final : public Connection {
 
   // After this, the transport no longer touches the caller's buffers.
   void detach(Call& call) {
-    queue().withdraw(call.ticket, runtime().buffers);
+    withdraw(call.ticket);
     if (arriving_ == &call) {
-      reader().skip_rest_of_payload();
+      skip_rest_of_payload();
       arriving_ = nullptr;
     }
     calls_.erase(call.id);
@@ -199,7 +201,7 @@ RpcClient::~RpcClient() { --clients_in_process; }
 Pending RpcClient::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                         ReplyHandler on_reply) {
   return connection_for({to, class_of(request.priority())})
-      .start(request, buffers, std::move(on_reply));
+      .start(request, std::move(buffers), std::move(on_reply));
 }
 
 RpcClient::ClientConnection& RpcClient::connection_for(const Route& route) {

@@ -35,6 +35,10 @@ void SendQueue::withdraw(Ticket ticket, BufferPool& buffers) {
   bytes_ -= gone_bytes;
 }
 
+bool SendQueue::is_batched(Ticket ticket) const {
+  return std::ranges::find(batch_, ticket.number, &Batch::value_type::first) != batch_.end();
+}
+
 SendQueue::Pieces SendQueue::next_batch() {
   size_t batch_bytes = 0;
   for (const auto& [number, frame] : batch_) batch_bytes += frame.size();

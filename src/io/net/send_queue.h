@@ -30,6 +30,9 @@ class SendQueue {
   // is copied. Any other frame is dropped.
   void withdraw(Ticket ticket, BufferPool& buffers);
 
+  // Whether the latest `next_batch` may refer to the frame.
+  bool is_batched(Ticket ticket) const;
+
   // `next_batch` returns what to write next, and `advance` reports how much of it was written.
   Pieces next_batch();
   void advance(size_t bytes);

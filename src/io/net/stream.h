@@ -19,7 +19,8 @@ struct Transfer {
 };
 
 // A stream never blocks, and keeps no reference to the memory that it is given (but see
-// MappedFile). Destroying it closes it.
+// MappedFile). Destroying it closes it. `read` and `write` may be called on any thread, but no two
+// calls overlap.
 class ByteStream {
  public:
   virtual ~ByteStream() = default;

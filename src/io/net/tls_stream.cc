@@ -1,6 +1,7 @@
 #include "io/net/tls_stream.h"
 
 #include <boost/asio/post.hpp>
+#include <mutex>
 
 #include "io/net/limits.h"
 
@@ -24,6 +25,7 @@ class TlsStream final : public ByteStream {
   }
 
   Transfer read(std::span<iovec> into) override {
+    const std::lock_guard lock(mutex_);
     size_t bytes = 0;
     starved_ = false;
     for (const iovec& piece : into) bytes += fill(piece);
@@ -32,6 +34,7 @@ class TlsStream final : public ByteStream {
   }
 
   Transfer write(std::span<iovec> from) override {
+    const std::lock_guard lock(mutex_);
     size_t bytes = 0;
     if (!takes_bytes()) return {.error = error_};
     std::string record;  // Small pieces share a record.
@@ -134,6 +137,7 @@ class TlsStream final : public ByteStream {
     blocked_ = true;
     inner_->when_writable([this, alive = std::weak_ptr(alive_)] {
       if (alive.expired()) return;
+      const std::lock_guard lock(mutex_);
       blocked_ = false;
       flush();
     });
@@ -173,6 +177,8 @@ class TlsStream final : public ByteStream {
   }
 
   boost::asio::io_context& io_;
+  // The loop may go on sending `sealed_` while another thread is in `read` or `write`.
+  std::mutex mutex_;
   std::unique_ptr<ByteStream> inner_;
   TlsSession session_;
   std::string sealed_;

@@ -87,6 +87,19 @@ TEST_F(TlsTest, CarriesPayloadsOfAnySizeBothWays) {
   }
 }
 
+class TlsOnWorkers : Authority, public Rig {
+ protected:
+  TlsOnWorkers() : Rig(kEagerThreads, {*Tls::for_node(path)}) { start_workers(loop); }
+};
+
+TEST_F(TlsOnWorkers, EachCallGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
+  EchoAuthenticator authenticator;
+  const auto secured = *loop.listen("127.0.0.1:0", authenticator);
+  const uint64_t shared_before = count("threads.shared_jobs");
+  expect_exact_echoes_amid_cancellations(at_port(secured->port()));
+  EXPECT_GT(count("threads.shared_jobs"), shared_before);
+}
+
 TEST_F(TlsTest, TakesOnlyANodesCertificateForANode) {
   EXPECT_EQ(ask_with(client_of(ours_)).status(), Reply::OK);
   EXPECT_EQ(ask_with({*Tls::for_node(ours_.path)}).status(), Reply::OK);

@@ -12,6 +12,7 @@
 
 #include "io/net/event_loop.h"
 #include "io/net/frame.h"
+#include "tests/io/net/eager_threads.h"
 
 namespace shardkeep::net {
 
@@ -104,6 +105,9 @@ inline std::string flatten(const Frame& frame) {
 
 class Rig : public testing::Test {
  protected:
+  explicit Rig(LoopOptions options = {}, Credentials credentials = {})
+      : loop(std::move(credentials), options) {}
+
   struct Call {
     Pending pending;
     std::optional<wire::Reply> reply;
@@ -121,6 +125,30 @@ class Rig : public testing::Test {
   }
   wire::Reply ask(const wire::Request& request, CallBuffers buffers = {}) {
     return await(start(address, request, buffers));
+  }
+  void expect_exact_echoes_amid_cancellations(const Address& to) {
+    Random random(5);
+    const auto source = pattern(2 * kMiB);
+    std::deque<std::vector<std::byte>> payloads;
+    std::deque<std::vector<std::byte>> receive_buffers;
+    for (uint32_t i = 0; i < 1500; ++i) {
+      const size_t size = random.below(size_t{2} << random.below(20));
+      payloads.emplace_back(source.begin() + i, source.begin() + i + static_cast<long>(size));
+      start(to, numbered(i, wire::Priority(random.below(9))),
+            {payloads.back(), receive_buffers.emplace_back(size)});
+      for (auto turns = random.below(3); turns > 0; --turns) run_one();
+      const size_t victim = i - random.below(std::min(i + 1, 20U));
+      if (random.below(2) == 0 && !calls[victim].reply) {
+        calls[victim].pending.reset();
+        payloads[victim] = std::vector<std::byte>();  // Freed, for the sanitizer to guard.
+        receive_buffers[victim] = std::vector<std::byte>();
+      }
+    }
+    for (uint32_t i = 0; i < calls.size(); ++i) {
+      if (calls[i].pending == nullptr) continue;
+      ASSERT_EQ(await(calls[i]).free_bytes(), i);
+      ASSERT_TRUE(receive_buffers[i] == payloads[i]);
+    }
   }
   void run_until(const std::function<bool()>& done) {
     for (const Time end = now() + 60s; !done(); run_one()) ASSERT_LT(now(), end);

@@ -31,28 +31,7 @@ TEST_F(Calls, AHeaderMayBeLongerThanTheReadAhead) {
 }
 
 TEST_F(Calls, EachGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
-  Random random(5);
-  const auto source = pattern(2 * kMiB);
-  std::deque<std::vector<std::byte>> payloads;
-  std::deque<std::vector<std::byte>> receive_buffers;
-  for (uint32_t i = 0; i < 1500; ++i) {
-    const size_t size = random.below(size_t{2} << random.below(20));
-    payloads.emplace_back(source.begin() + i, source.begin() + i + static_cast<long>(size));
-    start(address, numbered(i, wire::Priority(random.below(9))),
-          {payloads.back(), receive_buffers.emplace_back(size)});
-    for (auto turns = random.below(3); turns > 0; --turns) run_one();
-    const size_t victim = i - random.below(std::min(i + 1, 20U));
-    if (random.below(2) == 0 && !calls[victim].reply) {
-      calls[victim].pending.reset();
-      payloads[victim] = std::vector<std::byte>();  // Freed, for the sanitizer to guard.
-      receive_buffers[victim] = std::vector<std::byte>();
-    }
-  }
-  for (uint32_t i = 0; i < calls.size(); ++i) {
-    if (calls[i].pending == nullptr) continue;
-    ASSERT_EQ(await(calls[i]).free_bytes(), i);
-    ASSERT_TRUE(receive_buffers[i] == payloads[i]);
-  }
+  expect_exact_echoes_amid_cancellations(address);
   EXPECT_EQ(count("net.dials"), kTrafficClasses);
 }
 
