@@ -28,6 +28,9 @@ struct ClientOptions {
   // SHARDKEEP_TLS. The token names a tenant, and each tenant has its own namespace of sessions.
   std::string token = {};
   std::string tls = {};
+  // The DSCP marks on the client's packets: "off", or changes to the defaults such as
+  // "critical=26,bulk=10". If this is empty, the client uses the variable SHARDKEEP_DSCP.
+  std::string dscp = {};
 };
 
 // Copies of a Client refer to the same client. It stays alive until the last copy and the last of

@@ -80,9 +80,12 @@ void set_python_error(const std::exception_ptr& thrown, void*) {
 }
 
 BoundClient connect(const std::string& seeds, int64_t timeout_ms, const std::string& token,
-                    const std::string& tls) {
-  return BoundClient(must(Client::connect(
-      {.seeds = seeds, .timeout = milliseconds(timeout_ms), .token = token, .tls = tls})));
+                    const std::string& tls, const std::string& dscp) {
+  return BoundClient(must(Client::connect({.seeds = seeds,
+                                           .timeout = milliseconds(timeout_ms),
+                                           .token = token,
+                                           .tls = tls,
+                                           .dscp = dscp})));
 }
 
 Call create(BoundClient& client, const std::string& name, uint32_t critical_first,

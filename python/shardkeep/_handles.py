@@ -28,14 +28,22 @@ class BlockInfo(NamedTuple):
 
 
 def connect_native(
-    seeds: str | Sequence[str] | None, token: str | None, tls: Any, timeout: Seconds
+    seeds: str | Sequence[str] | None,
+    token: str | None,
+    tls: Any,
+    timeout: Seconds,
+    dscp: str | None,
 ) -> _native.Client:
     if token is not None and not (isinstance(token, str) and token.isascii()):
         raise Invalid("token is a string from `shardkeep token`")
     if tls is not None and not isinstance(tls, str | os.PathLike):
         raise Invalid("tls is the path of the cluster's ca.pem")
+    if dscp is not None and not (isinstance(dscp, str) and dscp.isascii()):
+        raise Invalid('dscp is "off", or a string such as "critical=26,bulk=10"')
     timeout_ms = check.milliseconds(timeout, "timeout")
-    return _native.connect(check.seeds(seeds), timeout_ms, token or "", os.fspath(tls or ""))
+    return _native.connect(
+        check.seeds(seeds), timeout_ms, token or "", os.fspath(tls or ""), dscp or ""
+    )
 
 
 class ClientBase:

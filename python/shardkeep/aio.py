@@ -31,6 +31,7 @@ def connect(
     token: str | None = None,
     tls: str | PathLike[str] | None = None,
     timeout: Seconds = 30,
+    dscp: str | None = None,
 ) -> Client:
     """Makes a client. Nodes are dialled when a call needs them.
 
@@ -39,8 +40,10 @@ def connect(
     `timeout`, in seconds, is for each call that is not given its own.
     A secure cluster takes `token`, from `shardkeep token`, and `tls`, the path of its ca.pem.
     Without them: the variables SHARDKEEP_TOKEN and SHARDKEEP_TLS.
+    `dscp` changes the marks on packets, as "off" or "critical=26,bulk=10". Without it: the
+    variable SHARDKEEP_DSCP.
     """
-    return Client(connect_native(seeds, token, tls, timeout))
+    return Client(connect_native(seeds, token, tls, timeout, dscp))
 
 
 class Client(ClientBase):

@@ -38,6 +38,8 @@ WRONG = {
     "client.create('')": Invalid,
     "client.create('x', ttl=-1)": Invalid,
     "shardkeep.connect('no port')": Invalid,
+    "shardkeep.connect('127.0.0.1:1', dscp='bulk=64')": Invalid,
+    "shardkeep.connect('127.0.0.1:1', dscp=8)": Invalid,
     "shardkeep.connect('127.0.0.1:1', timeout=0)": Invalid,
     "session.read(1)": NotFound,
     "session.write(1, b'')": NotFound,

@@ -4,7 +4,9 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 
+#include "shardkeep/result.h"
 #include "wire/message.pb.h"
 
 namespace shardkeep {
@@ -30,5 +32,12 @@ inline TrafficClass class_of(wire::Priority priority) {
 // By class. The defaults are AF41, AF41, AF21, none, and CS1, as RFC 4594 uses them.
 using DscpMarks = std::array<uint8_t, kTrafficClasses>;
 inline constexpr DscpMarks kDefaultDscp{34, 34, 18, 0, 8};
+
+inline uint8_t mark_of(TrafficClass traffic, const DscpMarks& marks) {
+  return marks[static_cast<size_t>(traffic)];
+}
+
+// Reads a setting: "off", or changes to the defaults such as "critical=26,bulk=10".
+Result<DscpMarks> parse_dscp(std::string_view text);
 
 }  // namespace shardkeep

@@ -157,6 +157,9 @@ void add_node(CLI::App& app, Invocation& in) {
                   "tokens. The files may be replaced at any time");
   node.add_flag("--allow-insecure", config.allow_insecure,
                 "Listen beyond loopback without --tls: whoever reaches the node may do anything");
+  node.add_option("--dscp", config.dscp,
+                  "The marks on packets: off, or changes to "
+                  "interactive=34,write=34,critical=18,bulk=0,background=8");
   node.add_option("--log-level", config.log_level)
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
       ->capture_default_str();

@@ -1,6 +1,7 @@
 #include "shardkeep/client.h"
 
 #include "app/client/credentials.h"
+#include "app/client/environment.h"
 #include "app/client/seeds.h"
 #include "app/client/session_impl.h"
 #include "core/session/recover.h"
@@ -46,7 +47,9 @@ Result<Client> Client::connect(const ClientOptions& options) {
   if (!seeds) return seeds.error();
   Result<Credentials> credentials = find_credentials(options);
   if (!credentials) return credentials.error();
-  const LoopOptions loop{.threads = {.most_threads = net::usable_cores()}};
+  const Result<DscpMarks> marks = parse_dscp(given_or_inherited(options.dscp, "SHARDKEEP_DSCP"));
+  if (!marks) return marks.error();
+  const LoopOptions loop{.threads = {.most_threads = net::usable_cores()}, .dscp = *marks};
   return Client(std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials, loop));
 }
 

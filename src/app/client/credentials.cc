@@ -1,19 +1,10 @@
 #include "app/client/credentials.h"
 
-#include <cstdlib>
-
+#include "app/client/environment.h"
 #include "io/crypto/tls.h"
 #include "io/crypto/token.h"
 
 namespace shardkeep {
-namespace {
-
-std::string given_or_inherited(const std::string& given, const char* variable) {
-  const char* inherited = std::getenv(variable);
-  return given.empty() && inherited != nullptr ? inherited : given;
-}
-
-}  // namespace
 
 Result<Credentials> find_credentials(const ClientOptions& options) {
   std::string token = given_or_inherited(options.token, "SHARDKEEP_TOKEN");

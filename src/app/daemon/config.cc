@@ -9,6 +9,7 @@
 
 #include "core/placement/code.h"
 #include "io/net/address.h"
+#include "wire/traffic_class.h"
 
 namespace shardkeep {
 namespace {
@@ -93,6 +94,7 @@ Result<NodeConfig> complete(NodeConfig config) {
        }) {
     if (!checked) return checked.error();
   }
+  if (const auto marks = parse_dscp(config.dscp); !marks) return bad("dscp", marks.error().message);
   if (config.dir.empty()) return bad("dir", "it is required");
   if (config.etcd.empty()) return bad("etcd", "it is required");
   if (config.memory_bytes < kMinMemoryBytes) return bad("memory", "give at least 1MiB");

@@ -34,6 +34,7 @@ struct NodeConfig {
   bool trust_catalog = false;
   std::string tls;  // The folder of credentials.
   bool allow_insecure = false;
+  std::string dscp;  // For parse_dscp.
   std::string log_level = "info";
 
   ServerSettings server_settings() const;

@@ -31,7 +31,8 @@ class Node {
   Node(NodeConfig config, std::shared_ptr<Tls> tls)
       : config_(std::move(config)),
         tls_(std::move(tls)),
-        loop_({.tls = tls_}, {.connections = net::limits_of_node()}) {}
+        loop_({.tls = tls_},
+              {.connections = net::limits_of_node(), .dscp = *parse_dscp(config_.dscp)}) {}
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 

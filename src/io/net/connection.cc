@@ -11,7 +11,6 @@ Connection::Connection(boost::asio::io_context& io, Runtime& runtime, FrameKind 
 
 void Connection::attach(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
-  if (class_) set_class(*std::exchange(class_, std::nullopt));
   stream_->when_readable(later(&Connection::on_readable));
   schedule_write();
 }
@@ -53,11 +52,6 @@ Time Connection::arrival() const {
   const auto stamp = stream_->last_arrival();
   return stamp ? now - std::clamp<Duration>(std::chrono::system_clock::now() - *stamp, 0s, 1s)
                : now;
-}
-
-void Connection::set_class(TrafficClass traffic) {
-  if (std::exchange(class_, traffic) != traffic && stream_)
-    stream_->set_dscp(kDefaultDscp[static_cast<size_t>(traffic)]);
 }
 
 void Connection::resume_reading() {

@@ -9,7 +9,6 @@
 #include "io/net/frame_reader.h"
 #include "io/net/send_queue.h"
 #include "io/net/stream.h"
-#include "wire/traffic_class.h"
 
 namespace shardkeep::net {
 
@@ -48,8 +47,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void resume_reading();
   // When the bytes that are being parsed reached this host.
   Time arrival() const;
-  // Marks what this connection sends as belonging to that class.
-  void set_class(TrafficClass traffic);
+  // Marks the packets that are sent from now on. The stream must be attached.
+  void set_dscp(uint8_t mark) { stream_->set_dscp(mark); }
   void fail(const std::string& why);
 
   Runtime& runtime() { return runtime_; }
@@ -79,7 +78,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<ByteStream> stream_;
   FrameReader reader_;
   SendQueue queue_;
-  std::optional<TrafficClass> class_;
   bool closed_ = false;
   bool read_paused_ = false;
   bool write_scheduled_ = false;

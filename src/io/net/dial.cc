@@ -15,9 +15,9 @@ using Resolver = boost::asio::ip::tcp::resolver;
 
 class Dial final : public Operation {
  public:
-  Dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketRole role,
+  Dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketOptions options,
        Callback<std::unique_ptr<ByteStream>> done)
-      : io_(io), runtime_(runtime), role_(role), done_(std::move(done)) {
+      : io_(io), runtime_(runtime), options_(options), done_(std::move(done)) {
     fail_after(kDialTimeout, "no answer");
     const auto address = parse_address(to);
     if (!address) {
@@ -51,7 +51,7 @@ class Dial final : public Operation {
     redial_ = runtime_.clock.after(redial_delay_, [this] { attempt(); });
     redial_delay_ = std::min(2 * redial_delay_, kMaxRedialDelay);
 
-    auto started = start_connecting(io_, endpoints_[attempts_++ % endpoints_.size()], role_);
+    auto started = start_connecting(io_, endpoints_[attempts_++ % endpoints_.size()], options_);
     if (!started) return on_failure(started.error().message);
     Socket& socket = sockets_.emplace_back(std::move(*started));
     socket.async_wait(Socket::wait_write, [this, &socket, alive = std::weak_ptr(alive_)](auto) {
@@ -83,7 +83,7 @@ class Dial final : public Operation {
 
   boost::asio::io_context& io_;
   Runtime& runtime_;
-  SocketRole role_;
+  SocketOptions options_;
   Callback<std::unique_ptr<ByteStream>> done_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
   std::optional<Resolver> resolver_;
@@ -98,10 +98,10 @@ class Dial final : public Operation {
 
 }  // namespace
 
-Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketRole role,
-             Callback<std::unique_ptr<ByteStream>> done) {
+Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
+             SocketOptions options, Callback<std::unique_ptr<ByteStream>> done) {
   runtime.counters.add("net.dials");
-  return std::make_unique<Dial>(io, runtime, to, role, std::move(done));
+  return std::make_unique<Dial>(io, runtime, to, options, std::move(done));
 }
 
 }  // namespace shardkeep::net

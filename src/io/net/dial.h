@@ -11,6 +11,6 @@ namespace shardkeep::net {
 // and uses whichever succeeds first, because the kernel takes a second to repeat a lost SYN. Names
 // are resolved on another thread.
 [[nodiscard]] Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
-                           SocketRole role, Callback<std::unique_ptr<ByteStream>> done);
+                           SocketOptions options, Callback<std::unique_ptr<ByteStream>> done);
 
 }  // namespace shardkeep::net

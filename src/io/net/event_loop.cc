@@ -34,7 +34,7 @@ struct EventLoop::Impl {
   BufferPool buffers;
   net::WorkerPool workers{io, timers, counters, options.threads};
   Runtime runtime{timers, random, counters, buffers, workers};
-  net::RpcClient caller{io, runtime, credentials, options.connections.outgoing};
+  net::RpcClient caller{io, runtime, credentials, options.connections.outgoing, options.dscp};
   net::TurnMeter turns;
 };
 
@@ -50,7 +50,10 @@ Duration EventLoop::longest_turn() const { return impl_->turns.longest(); }
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address, Service& service,
                                                      net::MappedFile mapped) {
   return net::listen(impl_->io, impl_->runtime, address,
-                     {.service = &service, .mapped = mapped, .limits = impl_->options.connections});
+                     {.service = &service,
+                      .mapped = mapped,
+                      .limits = impl_->options.connections,
+                      .dscp = impl_->options.dscp});
 }
 
 Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address,
@@ -59,7 +62,8 @@ Result<std::unique_ptr<Listening>> EventLoop::listen(const Address& address,
   return net::listen(impl_->io, impl_->runtime, address,
                      {.authenticator = &authenticator,
                       .tls = impl_->credentials.tls.get(),
-                      .limits = impl_->options.connections});
+                      .limits = impl_->options.connections,
+                      .dscp = impl_->options.dscp});
 }
 
 void EventLoop::run() {

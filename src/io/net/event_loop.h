@@ -28,6 +28,7 @@ class Listening : public Operation {
 struct LoopOptions {
   net::ConnectionLimits connections = net::limits_of_client();
   net::ThreadLimits threads;
+  DscpMarks dscp = kDefaultDscp;
 };
 
 // Only `post` and `stop` may be called from another thread. Every Pending that came from the loop

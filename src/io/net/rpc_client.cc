@@ -28,11 +28,11 @@ class RpcClient::ClientConnection final : public Connection {
         route_(std::move(route)) {
     const auto role = route_.second == TrafficClass::kBackground ? SocketRole::kBackground
                                                                  : SocketRole::kForeground;
-    dial_ = dial(caller.io_, runtime(), route_.first, role, [this](auto stream) {
+    const SocketOptions options{role, mark_of(route_.second, client_.dscp_)};
+    dial_ = dial(caller.io_, runtime(), route_.first, options, [this](auto stream) {
       dial_.reset();
       stream ? attach(secured(std::move(*stream))) : fail(stream.error().message);
     });
-    set_class(route_.second);
     if (caller.credentials_.tls) say_hello();
     ++connections_in_process;
   }
@@ -191,8 +191,12 @@ class RpcClient::ClientConnection final : public Connection {
 };
 
 RpcClient::RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials,
-                     size_t max_connections)
-    : io_(io), runtime_(runtime), credentials_(credentials), max_connections_(max_connections) {
+                     size_t max_connections, DscpMarks dscp)
+    : io_(io),
+      runtime_(runtime),
+      credentials_(credentials),
+      max_connections_(max_connections),
+      dscp_(dscp) {
   ++clients_in_process;
 }
 

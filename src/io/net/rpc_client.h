@@ -17,7 +17,7 @@ namespace shardkeep::net {
 class RpcClient final : public Transport {
  public:
   RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials,
-            size_t max_connections);
+            size_t max_connections, DscpMarks dscp = kDefaultDscp);
   ~RpcClient() override;
 
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
@@ -37,6 +37,7 @@ class RpcClient final : public Transport {
   Runtime& runtime_;
   const Credentials& credentials_;
   const size_t max_connections_;
+  const DscpMarks dscp_;
   Connections busy_;
   Connections idle_;                           // The one that has been idle longest comes first.
   std::map<Route, ClientConnection*> routes_;  // Without those whose server has sent kGoAwayId.

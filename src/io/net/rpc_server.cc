@@ -17,6 +17,12 @@
 namespace shardkeep::net {
 namespace {
 
+// A connection's class is not known until its first request, so the handshakes of TCP and TLS are
+// answered in the most urgent one.
+uint8_t first_mark(const ServerOptions& options) {
+  return mark_of(TrafficClass::kInteractive, options.dscp);
+}
+
 // The server's end of one connection. It stops reading requests while the client does not read its
 // replies.
 class ServerConnection final : public Connection, public boost::intrusive::list_base_hook<> {
@@ -30,6 +36,8 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
         service_(own_service_ ? *own_service_ : *options.service),
         on_used_(std::move(on_used)),
         on_gone_(std::move(on_gone)),
+        marks_(options.dscp),
+        mark_(first_mark(options)),
         welcome_(own_service_ == nullptr) {
     if (!welcome_) reader().allow_headers_of(kMaxAnonymousHeaderBytes);
     check_idle_later();
@@ -111,7 +119,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   void on_frame_end(const FramePrefix& prefix) override {
     auto pending_reply = std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(),
                                                         request_arrived_);
-    if (!request_.has_hello()) set_class(class_of(request_.priority()));
+    if (!request_.has_hello()) mark_replies(class_of(request_.priority()));
     service_.handle(
         request_, std::exchange(payload_, {}),
         [pending_reply = std::move(pending_reply)](const wire::Reply& reply, Bytes payload) {
@@ -120,6 +128,11 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     idle_checks_ = 0;
     welcome_if_known();
     if (welcome_ && !going_away_ && !closed()) on_used_(*this);
+  }
+
+  void mark_replies(TrafficClass traffic) {
+    const uint8_t mark = mark_of(traffic, marks_);
+    if (std::exchange(mark_, mark) != mark) set_dscp(mark);
   }
 
   void on_broken(const std::string& /*why*/) override { on_gone_(); }
@@ -148,6 +161,8 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   Service& service_;
   std::function<void(ServerConnection&)> on_used_;
   std::function<void()> on_gone_;
+  const DscpMarks marks_;
+  uint8_t mark_;
   bool welcome_;
   bool going_away_ = false;
   int idle_checks_ = 0;
@@ -259,7 +274,7 @@ Result<std::unique_ptr<Listening>> listen(boost::asio::io_context& io, Runtime& 
                                           Resolver::numeric_service, error);
   if (error || found.empty()) return cannot(ErrorCode::kInvalid, error.message());
 
-  auto socket = start_listening(io, *found.begin());
+  auto socket = start_listening(io, *found.begin(), first_mark(options));
   if (!socket) return cannot(socket.error().code, socket.error().message);
   return std::unique_ptr<Listening>(
       std::make_unique<RpcServer>(io, runtime, std::move(*socket), options));

@@ -16,6 +16,7 @@ struct ServerOptions {
   Authenticator* authenticator = nullptr;
   Tls* tls = nullptr;
   ConnectionLimits limits = limits_of_node();
+  DscpMarks dscp = kDefaultDscp;
 };
 
 // Serves at `address` until the result is destroyed.

@@ -19,9 +19,21 @@ namespace {
 constexpr int kTcpRtoMaxMs = 44;
 constexpr int kTcpRtoMinUs = 45;
 
+// Linux derives a priority in the host's own queue from the mark, by the old meaning of these bits.
+// That would put AF41 behind unmarked packets, so it is undone.
+void mark_packets(int socket, uint8_t dscp) {
+  const int field = dscp << 2;
+  const int usual_priority = 0;
+  setsockopt(socket, IPPROTO_IP, IP_TOS, &field, sizeof field);
+  setsockopt(socket, IPPROTO_IPV6, IPV6_TCLASS, &field, sizeof field);
+  setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &usual_priority, sizeof usual_priority);
+}
+
 // Sets all socket options, and ignores failures. They are set before the handshake, and an accepted
 // socket inherits them from the listening one.
-void tune(int socket, SocketRole role) {
+void tune(int socket, SocketOptions options) {
+  const SocketRole role = options.role;
+  if (options.dscp != 0) mark_packets(socket, options.dscp);
   const auto set = [socket](int level, int option, int value) {
     setsockopt(socket, level, option, &value, sizeof value);
   };
@@ -56,12 +68,12 @@ void tune(int socket, SocketRole role) {
 Error last_error() { return {ErrorCode::kUnavailable, describe_errno(errno)}; }
 
 // Opens a socket and runs `start` on it, which returns whether it succeeded.
-Result<Socket> open_socket(boost::asio::io_context& io, const Endpoint& endpoint, SocketRole role,
-                           const std::function<bool(int)>& start) {
+Result<Socket> open_socket(boost::asio::io_context& io, const Endpoint& endpoint,
+                           SocketOptions options, const std::function<bool(int)>& start) {
   const int descriptor =
       socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return last_error();
-  tune(descriptor, role);
+  tune(descriptor, options);
   if (start(descriptor)) return Socket(io, descriptor);
   Error error = last_error();
   close(descriptor);
@@ -114,11 +126,7 @@ class TcpStream final : public ByteStream {
     return last_arrival_;
   }
 
-  void set_dscp(uint8_t mark) override {
-    const int field = mark << 2;
-    setsockopt(socket_.native_handle(), IPPROTO_IP, IP_TOS, &field, sizeof field);
-    setsockopt(socket_.native_handle(), IPPROTO_IPV6, IPV6_TCLASS, &field, sizeof field);
-  }
+  void set_dscp(uint8_t mark) override { mark_packets(socket_.native_handle(), mark); }
 
   void when_readable(std::function<void()> ready) override {
     socket_.async_wait(Socket::wait_read, [ready = std::move(ready)](auto) { ready(); });
@@ -160,8 +168,9 @@ class TcpStream final : public ByteStream {
 
 }  // namespace
 
-Result<Socket> start_connecting(boost::asio::io_context& io, const Endpoint& to, SocketRole role) {
-  return open_socket(io, to, role, [&](int socket) {
+Result<Socket> start_connecting(boost::asio::io_context& io, const Endpoint& to,
+                                SocketOptions options) {
+  return open_socket(io, to, options, [&](int socket) {
     return connect(socket, to.data(), to.size()) == 0 || errno == EINPROGRESS;
   });
 }
@@ -173,8 +182,8 @@ int connect_error(Socket& socket) {
   return error;
 }
 
-Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at) {
-  return open_socket(io, at, SocketRole::kServing, [&](int socket) {
+Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at, uint8_t dscp) {
+  return open_socket(io, at, {SocketRole::kServing, dscp}, [&](int socket) {
     return bind(socket, at.data(), at.size()) == 0 && listen(socket, SOMAXCONN) == 0;
   });
 }

@@ -20,11 +20,17 @@ using Socket = boost::asio::posix::stream_descriptor;
 
 enum class SocketRole : uint8_t { kForeground, kBackground, kServing };
 
+struct SocketOptions {
+  SocketRole role = SocketRole::kForeground;
+  uint8_t dscp = 0;
+};
+
 // The socket becomes writable when the attempt has ended; `connect_error` then gives 0 or an errno.
-Result<Socket> start_connecting(boost::asio::io_context& io, const Endpoint& to, SocketRole role);
+Result<Socket> start_connecting(boost::asio::io_context& io, const Endpoint& to,
+                                SocketOptions options);
 int connect_error(Socket& socket);
 
-Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at);
+Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at, uint8_t dscp);
 uint16_t local_port(Socket& socket);
 
 // Takes over a connected, non-blocking descriptor.
