@@ -1,6 +1,7 @@
 #include "sim/campaign/ack_tracker.h"
 
 #include "coding/checksum.h"
+#include "sim/world/match.h"
 #include "wire/extent.h"
 
 namespace shardkeep::sim {
@@ -30,13 +31,14 @@ int AckTracker::margin_of(ByteView block) const {
 }
 
 void AckTracker::observe(const Packet& packet) {
-  if (packet.reply == nullptr || packet.reply->status() != wire::Reply::OK) return;
-  if (!packet.request->has_put()) return;
-  const wire::Put& put = packet.request->put();
-  Spread& spread = by_checksum_[put.header().block().checksum()]
-                               [{ExtentId{put.slot().extent()}, id_of(put.header())}];
-  spread.slots.insert(put.slot().slot());
-  spread.racks.insert(packet.from->rack);
+  for_each_answered_put(
+      packet, [&](const wire::SlotRef& slot, const wire::Put& put, const wire::Reply& reply) {
+        if (reply.status() != wire::Reply::OK) return;
+        Spread& spread = by_checksum_[put.header().block().checksum()]
+                                     [{ExtentId{slot.extent()}, id_of(put.header())}];
+        spread.slots.insert(slot.slot());
+        spread.racks.insert(packet.from->rack);
+      });
 }
 
 }  // namespace shardkeep::sim

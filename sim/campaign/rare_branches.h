@@ -20,6 +20,7 @@ inline constexpr std::array kRareBranches{
     "compaction.extents_dropped",
     "compaction.extents_emptied",
     "directory.hedges",
+    "flow.calls_batched",
     "gateway.agreement_failed",
     "holder.corrupt_puts",
     "holder.full",

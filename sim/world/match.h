@@ -9,16 +9,35 @@
 
 namespace shardkeep::sim {
 
+// A batch counts as being of the kind of its parts too.
+inline bool is_of_kind(const wire::Request& request, wire::Request::BodyCase kind) {
+  return request.body_case() == kind ||
+         (kind == wire::Request::kGet && !request.batch().gets().empty()) ||
+         (kind == wire::Request::kPut && !request.batch().puts().empty());
+}
+
+// Calls `see(slot, put, reply)` for each Put that the packet answers, alone or in a batch.
+template <typename See>
+void for_each_answered_put(const Packet& packet, See see) {
+  if (packet.reply == nullptr) return;
+  const wire::Request& request = *packet.request;
+  if (request.has_put()) see(request.put().slot(), request.put(), *packet.reply);
+  const wire::Batch& batch = request.batch();
+  for (int i = 0; i < std::min(batch.puts_size(), packet.reply->parts_size()); ++i) {
+    see(batch.slot(), batch.puts(i), packet.reply->parts(i));
+  }
+}
+
 inline Match requests(wire::Request::BodyCase kind) {
   return [kind](const Packet& packet) {
     return packet.request != nullptr && packet.reply == nullptr &&
-           packet.request->body_case() == kind;
+           is_of_kind(*packet.request, kind);
   };
 }
 
 inline Match replies(wire::Request::BodyCase kind) {
   return [kind](const Packet& packet) {
-    return packet.reply != nullptr && packet.request->body_case() == kind;
+    return packet.reply != nullptr && is_of_kind(*packet.request, kind);
   };
 }
 

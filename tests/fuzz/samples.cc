@@ -13,6 +13,10 @@ void repair_and_delete(sim::Cluster& cluster) {
 
   sim::Client& client = cluster.client("second");
   sim::ScriptedSession owner = *sim::ScriptedSession::resume(client, kSession);
+  // Calls that are made together share messages.
+  owner.append("a");
+  check(owner.append("b").ok(), "the session takes writes");
+  owner.read(0);
   check(owner.read(1).ok() && owner.truncate(0).ok(), "the session has survived");
   cluster.world().run_for(10s);
   check(sim::ScriptedSession::remove(client, kSession).ok(), "a session can be deleted");
@@ -34,6 +38,7 @@ std::vector<std::vector<Sample>> sample_requests() {
     repair_and_delete(cluster);
   }
   check(by_kind.contains(wire::Request::kRestore), "the samples include a repair");
+  check(by_kind.contains(wire::Request::kBatch), "the samples include a batch");
 
   std::vector<std::vector<Sample>> samples;
   const auto& kinds = *wire::Request::descriptor()->FindOneofByName("body");

@@ -11,6 +11,8 @@ plant(AWithdrawnNumberIsUsedAgain campaign core/session/writer.cc
   [[if (records_.size() < in_flight && owner_.is_open()) owner_.retake();]] [[]])
 
 # R2
+plant(EveryPartOfABatchCountsAsStored campaign core/flow/batcher.cc
+  [[own.set_sent_ns(whole.sent_ns());]] [[own.set_status(wire::Reply::OK);]])
 plant(CriticalBlocksAreSpreadLikeBulk campaign core/session/plan.cc
   [[plan.stored_as_critical = tier != kBulk ||]] [[plan.stored_as_critical =]])
 plant(AnOverwriteOfACriticalBlockIsSpreadLikeBulk AnAdoptedOverwriteOfACriticalBlockOutlivesThreeRacks

@@ -107,6 +107,31 @@ TEST(Cost, AReaderThatAsksForTwiceWhatItsLinkCarriesStillGetsMostOfThat) {
   EXPECT_GE(std::ranges::count_if(reads, is_done), kReads / 2 * 8 / 10);
 }
 
+TEST(Cost, SmallBlocksThatAreWrittenOrReadTogetherShareOneMessageForEachSlot) {
+  constexpr int kBlocks = 20;
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("first").ok());
+  const auto puts = count(s, requests(Request::kPut) & to(s.slots(0, 1)));
+  const auto gets = count(s, requests(Request::kGet) & to(s.slots(0, 1)));
+  for (int i = 1; i < kBlocks; ++i) a.append(std::to_string(i));
+  ASSERT_TRUE(a.append("last").ok());
+  std::vector<Future<std::string>> reads;
+  for (int i = 1; i < kBlocks; ++i) reads.push_back(a.read(i));
+  for (int i = 1; i < kBlocks; ++i) EXPECT_EQ(*reads[i - 1], std::to_string(i));
+  EXPECT_EQ(*puts, 1);
+  EXPECT_EQ(*gets, 1);
+}
+
+TEST(Cost, ACallThatIsAloneIsNotPutIntoABatch) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  const auto batches = count(s, requests(Request::kBatch));
+  ASSERT_TRUE(a.append("block").ok());
+  EXPECT_EQ(*a.read(0), "block");
+  EXPECT_EQ(*batches, 0);
+}
+
 TEST(Cost, QuickOverwritesShareReleasesAndEveryOneIsSent) {
   constexpr int kOverwrites = 20;
   Scenario s;

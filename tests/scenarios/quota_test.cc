@@ -21,9 +21,9 @@ class Shares {
  public:
   explicit Shares(Scenario& s) {
     s.network().tap([this](const Packet& packet) {
-      if (replies(Request::kPut)(packet) && packet.request->put().header().has_block()) {
-        answer(packet);
-      }
+      for_each_answered_put(packet, [&](auto& /*slot*/, const wire::Put& put, auto& reply) {
+        if (put.header().has_block()) answer(*packet.from, put, const_cast<wire::Reply&>(reply));
+      });
     });
   }
 
@@ -31,22 +31,24 @@ class Shares {
     used_up_ = std::move(nodes);
     why_ = why;
   }
+  // Those nodes still take blocks of up to this size.
+  void leave_room_for(size_t block_bytes) { fitting_bytes_ = block_bytes; }
   // By the size of its block, which outlasts rolls.
   size_t takers_of(size_t block_bytes) { return takers_[block_bytes].size(); }
 
  private:
-  void answer(const Packet& packet) {
-    auto& reply = const_cast<wire::Reply&>(*packet.reply);
-    if (std::ranges::count(used_up_, packet.from) != 0) {
+  void answer(const Host& node, const wire::Put& put, wire::Reply& reply) {
+    if (std::ranges::count(used_up_, &node) != 0 && put.header().block().size() > fitting_bytes_) {
       reply.set_status(wire::Reply::FULL);
       reply.set_detail(why_);
     } else if (reply.status() == wire::Reply::OK) {
-      takers_[packet.request->put().header().block().size()].insert(packet.from->name);
+      takers_[put.header().block().size()].insert(node.name);
     }
   }
 
   std::vector<Host*> used_up_;
   std::string why_;
+  size_t fitting_bytes_ = 0;
   std::map<size_t, std::set<std::string>> takers_;
 };
 
@@ -72,13 +74,9 @@ TEST(Quota, NoBlockOfAPipelineIsAcknowledgedShortWhereverTheShareEnds) {
     Scenario s(kNoSpareRack);
     ScriptedSession a = s.create("a");
     const std::vector<Host*> scarce = s.slots(0, 3);
-    std::optional<Shares> shares;
-    s.network().tap([&](const Packet& packet) {  // Block i has i + 1 bytes.
-      if (!replies(Request::kPut)(packet)) return;
-      const bool fits = packet.request->put().header().block().size() <= fitting;
-      shares->use_up(fits ? std::vector<Host*>{} : scarce);
-    });
-    shares.emplace(s);
+    Shares shares(s);
+    shares.use_up(scarce);
+    shares.leave_room_for(fitting);  // Block i has i + 1 bytes.
     std::vector<Future<uint32_t>> appends;
     for (size_t i = 0; i < kBlocks; ++i) {
       appends.push_back(a.append(std::string(i + 1, 'x'), kCritical));
@@ -86,7 +84,7 @@ TEST(Quota, NoBlockOfAPipelineIsAcknowledgedShortWhereverTheShareEnds) {
     for (size_t i = 0; i < kBlocks; ++i) {
       ASSERT_EQ(appends[i].outcome(), i < fitting ? "ok" : "full") << i << " of " << fitting;
     }
-    for (size_t i = 0; i < fitting; ++i) EXPECT_GE(shares->takers_of(i + 1), kAllFragments);
+    for (size_t i = 0; i < fitting; ++i) EXPECT_GE(shares.takers_of(i + 1), kAllFragments);
     EXPECT_EQ((*s.resume("b")).blocks().size(), fitting);
   }
 }

@@ -40,7 +40,9 @@ TEST(Regression, CompactionWaitsForAWriteToTheBlockThatItWants) {
 
   // The second extent is left with one live demotion, of a block whose overwrite is stuck.
   GatePtr fragments = s.hold(requests(Request::kPut) & [](const Packet& packet) {
-    return packet.request->put().header().has_block();
+    const auto has_block = [](const wire::Put& put) { return put.header().has_block(); };
+    return has_block(packet.request->put()) ||
+           std::ranges::any_of(packet.request->batch().puts(), has_block);
   });
   GatePtr sealed = s.hold(replies(Request::kSeal));
   for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.demote(0).ok());

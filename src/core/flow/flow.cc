@@ -112,11 +112,13 @@ void Flow::pump() {
       lagging_.push_back(&flight.peer_);
   }
   if (!is_draining(began)) {
+    peers_.batcher().begin_collecting();
     while (!wanting_.empty() && due_bytes_ < window_.bytes()) {
       if (wanting_.begin()->second->pull()) continue;
       auto idle = wanting_.extract(wanting_.begin());
       if (!late_.empty()) parked_.insert(std::move(idle));
     }
+    peers_.batcher().send_collected();
     if (due_bytes_ >= window_.bytes()) window_full_at_ = now();
   }
   pump_ = nullptr;

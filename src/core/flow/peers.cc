@@ -14,7 +14,7 @@ constexpr size_t kMaxUnattendedCalls = 64;
 // Whether a healthy node answers within a round trip, so that silence means something.
 bool is_prompt(const wire::Request& request) {
   return request.has_get() || request.has_accept() || request.has_promise() || request.has_peek() ||
-         request.has_list() || request.has_ping();
+         request.has_list() || request.has_ping() || !request.batch().gets().empty();
 }
 
 // Whether the answer is also small, so that it says how soon the node can be reached.
@@ -79,6 +79,9 @@ class Peer::Call : public Operation {
 };
 
 Pending Peer::call(const wire::Request& request, ReplyHandler on_reply, CallBuffers buffers) {
+  if (peers_.batcher_.takes(request, buffers)) {
+    return peers_.batcher_.add(*this, request, std::move(on_reply), buffers);
+  }
   last_wanted_ = peers_.runtime_.clock.now();
   if (waiting_since_) start_watching();
   if (!is_background(request.priority()) && !std::exchange(in_use_, true)) {

@@ -9,6 +9,7 @@
 
 #include "base/runtime.h"
 #include "core/flow/base_delay.h"
+#include "core/flow/batcher.h"
 #include "core/flow/rtt.h"
 #include "wire/transport.h"
 
@@ -89,6 +90,7 @@ class Peers {
   Peer& at(const Address& address);
 
   Runtime& runtime() { return runtime_; }
+  Batcher& batcher() { return batcher_; }
   // The silence after which a peer is passed over.
   Duration patience() const { return std::max(rtt_.timeout(), flow::kLeastSilence); }
   // The time after a probe from which a peer may be overdue.
@@ -104,6 +106,7 @@ class Peers {
 
   Runtime& runtime_;
   Transport& transport_;
+  Batcher batcher_{runtime_};
   RttEstimator rtt_;
   RttEstimator probe_rtt_;  // From a probe to the next sign of life.
   Time last_heard_any_{};

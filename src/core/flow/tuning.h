@@ -51,4 +51,8 @@ inline constexpr Duration kMostSilence = 1s;
 // critical, and a stream that is told so yields for as many of its own.
 inline constexpr int kContendedPieces = 32;
 
+// Pieces up to this size share a message with others for the same slot. That copies them once more
+// at each end, which costs less than a message of their own.
+inline constexpr size_t kLargestBatchedBytes = 8 * kKiB;
+
 }  // namespace shardkeep::flow

@@ -7,6 +7,7 @@
 #include "core/placement/code.h"
 #include "core/server/roles.h"
 #include "core/store/store.h"
+#include "wire/batch.h"
 
 namespace shardkeep {
 namespace {
@@ -72,6 +73,7 @@ class Server::Impl {
 
   Roles* roles() { return roles_ ? &*roles_ : nullptr; }
   const Storage& store() const { return *store_; }
+  BufferPool& buffers() { return runtime_.buffers; }
 
   // This must precede any vote, because a steward that has not noticed the restore may ask at any
   // moment.
@@ -194,10 +196,12 @@ wire::NodeReport Server::report() const { return impl_->report(); }
 const Storage& Server::store() const { return impl_->store(); }
 
 Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
+  if (request.has_batch()) return receive_buffer_for_batch(impl_->buffers(), size);
   return serving() ? impl_->roles()->receive_buffer_for(request, size) : Bytes{};
 }
 
 void Server::handle(const wire::Request& request, Bytes payload, Responder respond) {
+  if (request.has_batch()) return serve_batch(*this, impl_->buffers(), request, payload, respond);
   wire::Reply reply;
   if (request.has_node_status()) {
     *reply.mutable_report() = report();

@@ -4,6 +4,7 @@
 
 #include "io/access/rules.h"
 #include "io/access/vouchers.h"
+#include "wire/batch.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -33,7 +34,8 @@ class Guard::GuardedService final : public ConnectionService {
   bool is_anonymous() override { return role() == Role::kAnonymous; }
 
   Bytes receive_buffer_for(const Request& request, size_t size) override {
-    if (!request.has_put() || refusal_of(request)) return {};
+    if (!(request.has_put() || request.has_batch()) || refusal_of(request)) return {};
+    if (request.has_batch()) return receive_buffer_for_batch(guard_.runtime_.buffers, size);
     if (has_quota()) {
       reservation_ = guard_.quotas_.reserve(*claims_, size);
       // Without a receive buffer, the holder answers FULL.
@@ -48,6 +50,9 @@ class Guard::GuardedService final : public ConnectionService {
     if (std::exchange(over_quota_, false)) respond = blaming_the_quota(std::move(respond));
     if (request.has_hello()) return respond(greet(request.hello()), {});
     if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
+    if (request.has_batch()) {
+      return serve_batch(*this, guard_.runtime_.buffers, request, payload, respond);
+    }
     if (!claims_ || claims_->tenant.empty()) {
       if (request.has_slot_limit()) return place(request, std::move(respond));
       return guard_.node_.handle(request, std::move(payload), std::move(respond));

@@ -27,6 +27,8 @@ Requirement requirement_of(const wire::Request& request) {
       return owner_of(request.put().slot());
     case Request::kGet:
       return owner_of(request.get().slot());
+    case Request::kBatch:
+      return owner_of(request.batch().slot());
     // Only stewards may use stamps.
     case Request::kList:
       return request.list().stamp() == 0 ? owner_of(request.list().slot())

@@ -32,7 +32,7 @@ struct Inside : Service {
     seen.push_back(request);
     Answer answer = holder.answer(request, payload).value_or(Answer{});
     if (request.has_prepare()) answer.reply.mutable_prepared()->mutable_extent()->set_id(77);
-    respond(answer.reply, {});
+    respond(answer.reply, answer.payload);
   }
 
   Inside(Runtime runtime, Store& store) : holder(runtime, store, {}) {}
@@ -179,9 +179,56 @@ TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
   list.mutable_list()->set_stamp(1);
   EXPECT_EQ(ask(*as({"alice"}), list).status(), Reply::DENIED);
 
-  const int all_but_hello = Request::descriptor()->FindOneofByName("body")->field_count() - 1;
+  // The guard answers a Hello itself, and passes on only the parts of a batch.
+  const int all_but_hello_and_batch =
+      Request::descriptor()->FindOneofByName("body")->field_count() - 2;
   EXPECT_EQ(kinds_let_in(*guard_->admit([] { return true; }), "bob/s", kBobsExtent).size(),
-            all_but_hello);
+            all_but_hello_and_batch);
+}
+
+TEST_F(GuardTest, ServesABatchOnlyForTheTenantsOwnSlotWhateverItsPartsName) {
+  ASSERT_EQ(put(*as({"bob"}), kBobsExtent, 100), Reply::OK);
+  const auto alice = as({"alice"});
+  Request request;
+  wire::Get& get = *request.mutable_batch()->add_gets();
+  get.mutable_slot()->set_extent(kBobsExtent);
+  get.set_length(100);
+  request.mutable_batch()->mutable_slot()->set_extent(kBobsExtent);
+  EXPECT_EQ(ask(*alice, request).status(), Reply::DENIED);
+  EXPECT_EQ(ask(*with_token(""), request).status(), Reply::DENIED);
+  EXPECT_EQ(alice->receive_buffer_for(request, 100).size(), 0);
+  EXPECT_EQ(ask(*as({"bob"}), request).parts(0).status(), Reply::OK);
+  request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
+  EXPECT_EQ(ask(*alice, request).parts(0).status(), Reply::NO_FRAGMENT);
+}
+
+TEST_F(GuardTest, GivesZerosForAFailedGetOfABatchAndNotWhatItsBufferHeldBefore) {
+  constexpr size_t kBytes = 32 * kKiB;
+  std::ranges::fill(runtime_.buffers.take(kBytes).span, std::byte{'s'});
+  Request request;
+  request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
+  request.mutable_batch()->add_gets()->set_length(kBytes);
+  Bytes payload;
+  as({"alice"})->handle(request, {}, [&](const Reply&, Bytes bytes) { payload = bytes; });
+  EXPECT_EQ(std::ranges::count(payload.span, std::byte{0}), kBytes);
+}
+
+TEST_F(GuardTest, HoldsEachPutOfABatchToTheQuota) {
+  constexpr size_t kBytes = 4000;
+  constexpr int kPuts = 16;
+  const auto alice = as({"alice", kPuts / 2 * kBytes});
+  Request request;
+  request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
+  for (int number = 0; number < kPuts; ++number) {
+    *request.mutable_batch()->add_puts() = put_request(kAlicesExtent, number, kBytes).put();
+    request.mutable_batch()->add_put_bytes(kBytes);
+  }
+  const Bytes payload = alice->receive_buffer_for(request, kPuts * kBytes);
+  std::ranges::fill(payload.span, std::byte{});
+  const Reply reply = ask(*alice, request, payload);
+  ASSERT_EQ(reply.parts_size(), kPuts);
+  EXPECT_EQ(reply.parts(0).status(), Reply::OK);
+  for (int i = kPuts / 2; i < kPuts; ++i) EXPECT_EQ(reply.parts(i).status(), Reply::FULL);
 }
 
 TEST_F(GuardTest, LetsATenantPublishOnlyAnExtentThatWasMadeForThatSession) {
