@@ -1,5 +1,5 @@
 // The measured half of run.py. Each command is one process, which prints the seconds that the
-// measured part took, on the wall clock and on the CPU.
+// measured part took on the wall clock and on the CPU, and the replies that it received.
 //   shardkeep-smallbench write|read|turns BLOCKS BLOCK_BYTES SEEDS
 #include <fmt/core.h>
 
@@ -21,13 +21,15 @@ T must(Result<T> result) {
 }
 
 template <typename Work>
-void measure(Work work) {
+void measure(const Client& client, Work work) {
+  const uint64_t replies_before = client.counters()["net.frames_received"];
   const auto start = std::chrono::steady_clock::now();
   const std::clock_t cpu_start = std::clock();
   work();
   const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - start;
-  fmt::print("{} {}\n", taken.count(),
-             static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC);
+  fmt::print("{} {} {}\n", taken.count(),
+             static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC,
+             client.counters()["net.frames_received"] - replies_before);
 }
 
 void run(const std::vector<std::string>& words) {
@@ -39,17 +41,17 @@ void run(const std::vector<std::string>& words) {
   if (words[0] == "write") {
     const std::vector<std::byte> data(blocks * block_bytes, std::byte{1});
     Session session = must(client.create(name));
-    return measure([&] { must(session.extend(data, {}, block_bytes)); });
+    return measure(client, [&] { must(session.extend(data, {}, block_bytes)); });
   }
   if (words[0] == "read") {
     BlockStream stream = must(client.resume(name)).blocks();
-    measure([&] {
+    measure(client, [&] {
       while (must(stream.next())) continue;
     });
   } else {
     const std::vector<std::byte> data(block_bytes, std::byte{1});
     must(client.create(name));
-    measure([&] {
+    measure(client, [&] {
       for (size_t turn = 0; turn < blocks; ++turn) must(must(client.resume(name)).append(data));
     });
   }

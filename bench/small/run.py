@@ -29,9 +29,10 @@ def _measure(build, cluster, command, blocks, size):
     before = _cpu_seconds(cluster["nodes"])
     answer = _run(build / "shardkeep-smallbench", command, blocks, size, cluster["seeds"])
     nodes_s = _cpu_seconds(cluster["nodes"]) - before
-    wall_s, client_s = map(float, answer.split())
+    wall_s, client_s, replies = map(float, answer.split())
     print(
-        f"{command:6}{size:6} B {blocks / wall_s:8.0f} blocks/s, CPU for each: "
+        f"{command:6}{size:6} B {blocks / wall_s:8.0f} blocks/s, each with "
+        f"{replies / blocks:.1f} replies and CPU: "
         f"client {client_s / blocks * 1e6:.0f} us, nodes {nodes_s / blocks * 1e6:.0f} us",
         flush=True,
     )
