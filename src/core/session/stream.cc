@@ -25,10 +25,11 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
 // critical.
 void Stream::choose() {
   const Log& log = reader_.log();
+  const bool has_gap = log.last_gap().has_value();
   chosen_.emplace();
   for (uint32_t index = 0; index < log.table().size(); ++index) {
-    const bool critical =
-        !log.certain_version(index) || log.table().class_of(index) != wire::RecordHeader::BULK;
+    const bool is_certain = has_gap ? log.certain_version(index) : log.table().version(index);
+    const bool critical = !is_certain || log.table().class_of(index) != wire::RecordHeader::BULK;
     if (which_ == Blocks::kAll || critical == (which_ == Blocks::kCritical)) {
       chosen_->push_back(index);
     }
