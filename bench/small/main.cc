@@ -1,6 +1,6 @@
 // The measured half of run.py. Each command is one process, which prints the seconds that the
 // measured part took on the wall clock and on the CPU, and the replies that it received.
-//   shardkeep-smallbench write|read|turns BLOCKS BLOCK_BYTES SEEDS
+//   shardkeep-smallbench write|resume|read|turns BLOCKS BLOCK_BYTES SEEDS
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -43,6 +43,7 @@ void run(const std::vector<std::string>& words) {
     Session session = must(client.create(name));
     return measure(client, [&] { must(session.extend(data, {}, block_bytes)); });
   }
+  if (words[0] == "resume") return measure(client, [&] { must(client.resume(name)); });
   if (words[0] == "read") {
     BlockStream stream = must(client.resume(name)).blocks();
     measure(client, [&] {

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures what a small block costs one client and its nodes over loopback.
 
-For each size it writes a session as one pipeline and streams it back. Last, it resumes a session
-for each of many appends. The nodes' CPU covers the whole process of the client, resume included.
+For each size it writes a session as one pipeline, takes it over, and streams it back. Last, it
+resumes a session for each of many appends. The nodes' CPU includes their background work.
 """
 
 import argparse
@@ -31,7 +31,7 @@ def _measure(build, cluster, command, blocks, size):
     nodes_s = _cpu_seconds(cluster["nodes"]) - before
     wall_s, client_s, replies = map(float, answer.split())
     print(
-        f"{command:6}{size:6} B {blocks / wall_s:8.0f} blocks/s, each with "
+        f"{command:7}{size:6} B {blocks / wall_s:8.0f} blocks/s, each with "
         f"{replies / blocks:.1f} replies and CPU: "
         f"client {client_s / blocks * 1e6:.0f} us, nodes {nodes_s / blocks * 1e6:.0f} us",
         flush=True,
@@ -52,8 +52,8 @@ def main():
         try:
             cluster = json.loads(Path(folder, "cluster.json").read_text())
             for size, blocks in BLOCKS_BY_SIZE.items():
-                _measure(build, cluster, "write", blocks, size)
-                _measure(build, cluster, "read", blocks, size)
+                for command in ("write", "resume", "read"):
+                    _measure(build, cluster, command, blocks, size)
             if arguments.turns:
                 _measure(build, cluster, "turns", arguments.turns, 100)
         finally:
