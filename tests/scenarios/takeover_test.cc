@@ -68,7 +68,9 @@ TEST(Resume, TakesNoMoreRoundTripsWithThreeRacksSilentAndAFourthNodeFrozen) {
   Scenario s(roomy(64));
   fill(s, 200);
   const std::vector<Host*> failed = s.slots(0, 4);
-  const GatePtr silent = s.hold(to(failed) & ~requests(Request::kLookup));
+  // A dead seed is the next test's subject, so these nodes still reach etcd and serve a lookup.
+  const GatePtr silent =
+      s.hold(from(s.client("cold").host()) & to(failed) & ~requests(Request::kLookup));
   EXPECT_EQ(round_trips_until_the_first_get(s), 3);
 }
 
