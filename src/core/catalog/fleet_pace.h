@@ -16,9 +16,10 @@ inline Duration failure_batch_delay(size_t members) { return 400us * members; }
 // seal the old one, and to begin and end the moves of its slots.
 inline constexpr Duration kCatalogTimePerSession = 1350us;
 
-// A session's place within a period. Owners and stewards compute the same one.
+// A session's place within a period. Owners and stewards compute the same one. Dividing first keeps
+// a false number of members from overflowing it.
 inline Duration place_within(Duration period, uint64_t session_id) {
-  return period * static_cast<int64_t>(session_id % 1024) / 1024;
+  return period / 1024 * static_cast<int64_t>(session_id % 1024);
 }
 
 // How much longer an owner waits before it rolls away from a silent node. It cannot know how many
