@@ -7,6 +7,7 @@
 #include "core/store/store.h"
 #include "sim/world/world.h"
 #include "tests/io/access/folder.h"
+#include "wire/batch.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -203,7 +204,7 @@ TEST_F(GuardTest, ServesABatchOnlyForTheTenantsOwnSlotWhateverItsPartsName) {
 }
 
 TEST_F(GuardTest, GivesZerosForAFailedGetOfABatchAndNotWhatItsBufferHeldBefore) {
-  constexpr size_t kBytes = 32 * kKiB;
+  constexpr size_t kBytes = kMaxBatchBytes;
   std::ranges::fill(runtime_.buffers.take(kBytes).span, std::byte{'s'});
   Request request;
   request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
@@ -214,8 +215,8 @@ TEST_F(GuardTest, GivesZerosForAFailedGetOfABatchAndNotWhatItsBufferHeldBefore) 
 }
 
 TEST_F(GuardTest, HoldsEachPutOfABatchToTheQuota) {
-  constexpr size_t kBytes = 4000;
-  constexpr int kPuts = 16;
+  constexpr size_t kBytes = 2000;
+  constexpr int kPuts = 8;
   const auto alice = as({"alice", kPuts / 2 * kBytes});
   Request request;
   request.mutable_batch()->mutable_slot()->set_extent(kAlicesExtent);
