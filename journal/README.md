@@ -25,6 +25,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [windows](windows.md): priorities over links that have none.
 - [transport](transport.md): Asio for readiness, and our own reads and writes.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages saved.
+- [batches](batches.md): small blocks share messages, which speeds reads more than writes.
 - [zero-copy](zero-copy.md): copying, against `MSG_ZEROCOPY`, `splice` and `sendfile`.
 - [io-threads](io-threads.md): epoll against io_uring, and how many threads.
 - [stream-threads](stream-threads.md): a fast stream gets two more threads.

@@ -25,6 +25,20 @@ dead node, since only a slot that has answered is asked. A slot with at most eig
 keeps a read-only handle's refresh at one round trip. `Resume.*` in `tests/scenarios` counts the round trips for 1 to
 30,000 blocks, and with four slots silent.
 
+## Why the table is still complete when a resume returns
+
+The first Get could leave before most headers have arrived, if each mark summarised the indexes that its extent touches
+and those that are critical. This was designed but not built:
+
+- `info`, `list` and `find` answer without waiting and may be called from a callback, where nothing can wait. They would
+  have to block or fail while the table is incomplete.
+- A handle that lives for one turn would never learn enough to compact.
+- It saves no round trip, only the work for each header. That is 0.5 to 1.4 µs (`bench/small/run.py`): about 3 ms for
+  8 GiB in blocks of 2 MiB, whose critical blocks need 390 ms at 25 Gbit/s. For tiny blocks, of which 14% are critical,
+  it is about a quarter of the time that reading those takes.
+
+So the number of round trips does not depend on the session's size, but the time still does, by that much.
+
 ## The ballot
 
 | | |
@@ -36,8 +50,11 @@ keeps a read-only handle's refresh at one round trip. `Resume.*` in `tests/scena
 ## The seed
 
 Asking three gateways at once would triple etcd's reads in a storm. The client therefore pings three others, and the
-first answer gives it a round trip to measure the silence by. A gateway's own wait for a dead member of etcd already
+first answer gives it a round trip to measure the silence by. A silent seed costs three more round trips. A gateway's own wait for a dead member of etcd already
 went by measured reads, and is unchanged.
+
+In the simulated `storm-fast.toml` (seed 1), resumes return after 3.7 to 4.4 ms and one after 7.6 ms, at a round trip
+of 0.5 ms and with TCP's handshakes.
 
 ## A resume for every turn
 
