@@ -5,8 +5,8 @@
 
 namespace shardkeep {
 
-// A node serves a batch in one event, and holds its payload on the heap. Batches of 64 KiB made reads
-// slower (journal/batches.md).
+// A node serves a batch in one event, and holds its payload on the heap. Batches of 64 KiB made
+// reads slower (journal/batches.md).
 inline constexpr int kMaxBatchParts = 64;
 inline constexpr size_t kMaxBatchBytes = 16 * kKiB;
 
