@@ -112,3 +112,5 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The same campaign: a session's holders had read that it did not exist, and missed the hint of its creation. So no steward held up `/readyz`, and reboots in turn took its majority. Test: `Readiness.WaitsForASessionWhoseHoldersWereNotToldOfItsCreation`.
 - The same campaign: once the manifest had gained an extent, a salvaged handle's read of a block behind a gap asked etcd in a loop until its deadline, and never said *lost*. Test: `Recover.LeavesASalvagedHandleSayingWhichBlocksAreLost`.
 - The fuzzer of replies: a false number of members in a view overflowed the time that an owner waits before it rolls. Test: `Fuzz.replies`.
+- The same campaign's other failures were the check's mistake. A create that had ended in doubt committed late, while nodes were rebooted in turn, so an empty session began without a majority. The reboots now begin once etcd's late writes have landed.
+- Seed 723797, and 16 of 100,000 more: a create committed many seconds late, when nodes of its extent had rebooted and reported ready. The session began without their votes, or without a majority. A new extent now enters a manifest only if none of its nodes has registered since ([stale-extents](stale-extents.md)). Tests: `Readiness.ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect`, `Readiness.NorDoesALateReservation`.

@@ -59,14 +59,15 @@ struct Manifests::Attempt {
   std::set<NodeId> old_holders;
   std::optional<Error> error;
 
-  std::optional<Catalog::Change> change_to(const wire::Manifest& manifest) {
+  std::optional<Catalog::Change> change_to(const wire::Manifest& manifest,
+                                           const std::vector<KvCondition>& only_if) {
     if (!is_well_formed(manifest)) {
       error = {ErrorCode::kInvalid, "the change would leave the manifest malformed"};
     } else if (manifest.ByteSizeLong() > kMaxManifestBytes) {
       error = {ErrorCode::kInvalid,
                "the session has too many extents; truncate it or start another"};
     } else {
-      return Catalog::Change{manifest.SerializeAsString()};
+      return Catalog::Change{manifest.SerializeAsString(), only_if};
     }
     return std::nullopt;
   }
@@ -126,16 +127,13 @@ Error Manifests::lost_change(Revision changed_at) {
 }
 
 Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
-                          Callback<ManifestOutcome> done) {
+                          Callback<ManifestOutcome> done, std::vector<KvCondition> only_if) {
+  only_if.push_back({tombstone_of(manifest.name()), KvCondition::Is::kBelow, prepared_at + 1});
   const auto attempt = std::make_shared<Attempt>();
   auto edit = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     *attempt = {};
     if (item.value || prepared_at < 0 || prepared_at > item.as_of) return std::nullopt;
-    auto change = attempt->change_to(manifest);
-    if (change) {
-      change->also_if = {{tombstone_of(manifest.name()), KvCondition::Is::kBelow, prepared_at + 1}};
-    }
-    return change;
+    return attempt->change_to(manifest, only_if);
   };
   return swap(manifest.name(), attempt, std::move(edit), Urgency::kForeground, std::move(done));
 }
@@ -149,7 +147,7 @@ Pending Manifests::deleted_since(std::string_view name, Revision revision, Callb
 }
 
 Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
-                          Callback<ManifestOutcome> done) {
+                          Callback<ManifestOutcome> done, std::vector<KvCondition> only_if) {
   const auto attempt = std::make_shared<Attempt>();
   auto edit_item = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     *attempt = {};
@@ -159,8 +157,9 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
     attempt->old_holders = nodes_of(manifest);
     const EditAction verdict = edit(manifest);
     if (verdict == EditAction::kLeave) return std::nullopt;
-    if (verdict == EditAction::kSwap) return attempt->change_to(manifest);
-    return Catalog::Change{.also_write = {{tombstone_of(manifest.name()), tombstone_value()}}};
+    if (verdict == EditAction::kSwap) return attempt->change_to(manifest, only_if);
+    return Catalog::Change{.also_if = only_if,
+                           .also_write = {{tombstone_of(manifest.name()), tombstone_value()}}};
   };
   return swap(std::string(name), attempt, std::move(edit_item), urgency, std::move(done));
 }

@@ -51,7 +51,8 @@ class Manifests {
 
   // Not applied if the name is taken, or may have been deleted since `prepared_at`.
   [[nodiscard]] Pending create(wire::Manifest manifest, Revision prepared_at,
-                               Callback<ManifestOutcome> done);
+                               Callback<ManifestOutcome> done,
+                               std::vector<KvCondition> only_if = {});
 
   // Whether a session of this name may have been deleted after `revision`. Only false is certain.
   [[nodiscard]] Pending deleted_since(std::string_view name, Revision revision,
@@ -59,7 +60,8 @@ class Manifests {
 
   // The edit runs only while the name belongs to this very session.
   [[nodiscard]] Pending update(std::string_view name, SessionId id, Edit edit, Urgency urgency,
-                               Callback<ManifestOutcome> done);
+                               Callback<ManifestOutcome> done,
+                               std::vector<KvCondition> only_if = {});
 
   [[nodiscard]] Pending list(std::string_view prefix, std::string_view after,
                              Callback<wire::Names> done);

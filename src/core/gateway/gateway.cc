@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
 #include "core/gateway/new_extent.h"
 #include "core/gateway/slot_check.h"
@@ -62,6 +63,21 @@ bool lacks_successor(const wire::Manifest& manifest, const wire::Prepare& prepar
   const auto reserved = static_cast<uint32_t>(manifest.successors_size());
   return open_extent(manifest).position() + 1 == prepare.position() &&
          reserved <= prepare.known_successors() && reserved < kMaxSuccessors;
+}
+
+// The conditions under which a new extent enters a manifest: none of its nodes has registered
+// again, or been forgotten, since before they agreed (R3). A write can reach etcd very late. The
+// extent would then start without the votes of nodes that have rebooted and reported ready since.
+std::vector<KvCondition> registrations_unchanged(const Membership& membership,
+                                                 const wire::Extent& extent, Revision since) {
+  std::vector<KvCondition> conditions;
+  for (const wire::Slot& slot : extent.slots()) {
+    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    // It has been replaced, or is too new for our list. No key has a revision below 0.
+    if (!known) return {{member_key(""), KvCondition::Is::kBelow, 0}};
+    conditions.push_back({member_key(known->member().name()), KvCondition::Is::kBelow, since + 1});
+  }
+  return conditions;
 }
 
 EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
@@ -181,14 +197,14 @@ void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
                        recent_timeouts_, fitness_of_, topology_.get()};
   const auto on_placed = [this, &job, as_of](Reply reply) {
     if (!reply.has_prepared()) return answer(job, reply);
-    if (job.request.prepare().position() > 0) return reserve(job, reply.prepared().extent());
+    if (job.request.prepare().position() > 0) return reserve(job, reply.prepared().extent(), as_of);
     reply.mutable_prepared()->set_revision(as_of);
     answer(job, reply);
   };
   job.step = new_extent(std::move(ctx), job.request, std::move(manifest), on_placed);
 }
 
-void Gateway::reserve(Job& job, const wire::Extent& successor) {
+void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_after) {
   const wire::Prepare& prepare = job.request.prepare();
   const auto edit = [&prepare, successor](wire::Manifest& manifest) {
     if (!lacks_successor(manifest, prepare)) return EditAction::kLeave;
@@ -204,7 +220,8 @@ void Gateway::reserve(Job& job, const wire::Extent& successor) {
     answer(job, reply);
   };
   job.step = manifests_.update(prepare.session(), SessionId{prepare.session_id()}, edit,
-                               Urgency::kForeground, on_outcome);
+                               Urgency::kForeground, on_outcome,
+                               registrations_unchanged(membership_, successor, placed_after));
 }
 
 // Checks first that the nodes still have the slots, because a quota counts sessions by their slots,
@@ -236,7 +253,9 @@ void Gateway::create(Job& job) {
                                    answer(job, *deleted ? conflict : reply_of(Reply::EXISTS));
                                  });
   };
-  job.step = manifests_.create(create.manifest(), create.prepared_at(), on_outcome);
+  job.step = manifests_.create(
+      create.manifest(), create.prepared_at(), on_outcome,
+      registrations_unchanged(membership_, open_extent(create.manifest()), create.prepared_at()));
 }
 
 void Gateway::seal(Job& job) {

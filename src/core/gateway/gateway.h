@@ -33,7 +33,7 @@ class Gateway {
   void lookup(Job& job, Consistency consistency);
   void prepare(Job& job);
   void place(Job& job, wire::Manifest manifest, Revision as_of);
-  void reserve(Job& job, const wire::Extent& successor);
+  void reserve(Job& job, const wire::Extent& successor, Revision placed_after);
   void create_if_counted(Job& job);
   void create(Job& job);
   void seal(Job& job);

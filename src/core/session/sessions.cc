@@ -95,7 +95,7 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
       // A retry could create the session a second time.
       if (reply.was_resent() && raced) {
         return end(Error{ErrorCode::kInDoubt,
-                         "a session was deleted meanwhile, and may have been this one: resume it, "
+                         "the session may have been created and deleted meanwhile: resume it, "
                          "or create it again"});
       }
       if (raced) {

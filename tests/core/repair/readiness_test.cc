@@ -171,5 +171,49 @@ TEST_F(Readiness, ANodeThatIsCutOffFromTheOthersWaits) {
   EXPECT_FALSE(gets_ready(node));
 }
 
+TEST_F(Readiness, ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect) {
+  start({.racks = 14});
+  GatePtr late = cluster().network().hold(requests(wire::Request::kCreate));
+  const auto created = ScriptedSession::create(cluster().client("a"), "s");
+  ASSERT_TRUE(cluster().world().run_until([&] { return !late->held().empty(); }));
+  const Host* gateway = late->held().front()->to;
+  for (Node& node : cluster().nodes()) {
+    if (&node.host() == gateway) continue;
+    reboot(node);
+    ASSERT_TRUE(gets_ready(node));
+  }
+  late.reset();
+  EXPECT_EQ(created.outcome(), "in_doubt");
+  ASSERT_FALSE(cluster().manifest("s"));
+  leave("s", 1, 1);
+  expect_intact("s");
+}
+
+TEST_F(Readiness, NorDoesALateReservation) {
+  start({.racks = 14});
+  leave("s", 1, 1);
+  run_for(5s);
+  Node& gateway = cluster().nodes()[0];
+  GatePtr late = cluster().network().hold(replies(wire::Request::kAgree) & to(gateway.host()) &
+                                          from(cluster().nodes()[1].host()));
+  wire::Request request;
+  request.mutable_prepare()->set_session("s");
+  request.mutable_prepare()->set_session_id(manifest("s").id());
+  request.mutable_prepare()->set_position(1);
+  gateway.server().handle(request, {}, [](const wire::Reply&, const Bytes&) {});
+  ASSERT_TRUE(cluster().world().run_until([&] { return !late->held().empty(); }));
+  const GatePtr writes = cluster().network().hold(etcd_writes() & from(gateway.host()));
+  late.reset();
+  ASSERT_TRUE(cluster().world().run_until([&] { return !writes->held().empty(); }));
+
+  // With repair's own reservations held back, any successor is the late one.
+  const GatePtr others = cluster().network().hold(requests(wire::Request::kPrepare));
+  reboot(cluster().nodes()[2]);
+  run_for(1s);
+  writes->release();
+  run_for(500ms);
+  EXPECT_EQ(manifest("s").successors_size(), 0);
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
