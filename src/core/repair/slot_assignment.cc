@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/paxos/mark.h"
+
 namespace shardkeep::repair {
 namespace {
 
@@ -72,9 +74,10 @@ class SlotAssigner {
     const bool votes = holder.is_listed() &&
                        raw(holder.incarnation) == state_.extent.slots(slot).holder().incarnation();
     const bool must = !votes || health_.is_drained(holder.node);
-    if (!must && !(health_.is_flapping(holder.node) && has_replacement(slot, Fitness::kGood))) {
-      return false;
-    }
+    // Nodes may disagree about who is flapping, and a roll can change the steward. If an empty
+    // extent were left for that reason, two stewards could undo each other's rolls without end.
+    const bool should = length_of(state_.mark) > 0 && health_.is_flapping(holder.node);
+    if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
     if (!health_.has_racks_for_an_extent()) {
       plan_.blocked_reason = kNoRacksToRoll;
       return false;

@@ -90,6 +90,24 @@ TEST_F(Fleet, ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying) {
   expect_all_intact();
 }
 
+TEST_F(Fleet, StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver) {
+  start({.racks = 20});
+  leave_many(10);
+  std::deque<Node>& nodes = cluster().nodes();
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    for (size_t other = 0; other < 4; ++other) {
+      Request request;
+      request.mutable_penalty()->set_node(raw(nodes[(i + 5 * other) % nodes.size()].id()));
+      request.mutable_penalty()->set_points(8);
+      request.mutable_penalty()->set_flapping(true);
+      ask(nodes[i], request);
+    }
+  }
+  cluster().world().run_until([&] { return count("repair.rolls") > 10; }, 1min);
+  EXPECT_GT(count("repair.rolls"), 0);
+  EXPECT_LE(count("repair.rolls"), 10);
+}
+
 TEST_F(Fleet, ARackThatKeepsLosingPowerIsRebuiltOnce) {
   start();
   leave_many(10);
