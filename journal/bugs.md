@@ -117,3 +117,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seeds 10040538 and 10065324: the holders had missed the hint of a seal or a create, so nobody took itself for the steward, and rebooted nodes were ready while the open extent lacked their votes. A node that holds a slot ahead of its copy of the manifest now reads that again before it answers ([stale-extents](stale-extents.md)). Test: `Readiness.WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal`.
 - Seed 10090948 was the mistake of the check after healing. It overwrote a block whose header the handle had not seen, gave no name, and expected the old one. The workload has always named such a block, and now the check does too.
 - Seeds 10026129 and 10042774: a session was rolled 25 times a second for minutes. Its stewards disagreed about which nodes were flapping, and each roll handed it to another. Only an extent that has records is now left for that reason. Test: `Fleet.StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver`.
+- Seeds 10040538 and 10065324: the holders had missed the hint of a create or a seal, so nobody took itself for the steward, and rebooted nodes were ready while the open extent lacked their votes. A node that holds a slot ahead of its copy of the manifest now reads that again before it answers ([stale-extents](stale-extents.md)). Test: `Readiness.WaitsForASessionWhoseHoldersHaveNotHeardThatItExists`.

@@ -99,6 +99,7 @@ void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   }
   ++members_version_;
   peer.rumour = rumour;
+  peer.known_since = clock_.now();
   peer.replaced = rumour.member().forgotten();
   peer.up = false;
   if (peer.replaced) return;  // Its address may be another's by now.

@@ -73,6 +73,15 @@ bool ManifestCache::hear(const wire::ManifestChanged& hint) {
   return ours;
 }
 
+void ManifestCache::refresh(std::vector<std::string> sessions) {
+  if (refresh_ || sessions.empty()) return;
+  sessions.resize(std::min(sessions.size(), kManifestsPerRefresh));
+  refresh_ = manifests_.get_many(sessions, Consistency::kLinearizable, [=, this](auto reads) {
+    const Pending finished = std::move(refresh_);
+    for (size_t i = 0; reads && i < sessions.size(); ++i) learn(sessions[i], (*reads)[i]);
+  });
+}
+
 void ManifestCache::forget_unless_held(const std::string& session) {
   if (store_.sessions().contains(session)) return;
   latest_changes_.erase(session);

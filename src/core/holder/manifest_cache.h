@@ -35,6 +35,8 @@ class ManifestCache {
   // Accepts a hint only if it carries the manifest of a session held here, and returns whether it
   // did.
   bool hear(const wire::ManifestChanged& hint);
+  // Reads some of these sessions ahead of the sweep, unless such a read is in flight already.
+  void refresh(std::vector<std::string> sessions);
   void forget_unless_held(const std::string& session);
 
   size_t index_bytes() const;
@@ -60,6 +62,7 @@ class ManifestCache {
   uint64_t subscriptions_ = 0;
   std::string swept_up_to_;  // Empty between sweeps.
   Pending step_;
+  Pending refresh_;
 };
 
 }  // namespace shardkeep

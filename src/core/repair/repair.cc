@@ -50,22 +50,48 @@ void Repair::notify_its_rack(const KnownMember& returned) {
   }
 }
 
-bool Repair::has_repaired(const wire::CheckRepaired& check) const {
+bool Repair::has_repaired(const wire::CheckRepaired& check) {
   const NodeId node{check.node()};
   const KnownMember* known = ctx_.membership.find(node);
   const bool has_noticed = ctx_.membership.ready() && known && known->up &&
                            known->member().incarnation() == check.incarnation() &&
                            !health_.has_unreported_change(node);
-  return has_noticed && std::ranges::none_of(ctx_.store.sessions(), [&](const auto& held) {
-           const auto& [session, holdings] = held;
-           const ManifestRead* read = ctx_.cache.find(session);
-           // This node has restarted too, and has yet to read the session's manifest.
-           if (!read) return ctx_.store.find(*holdings.begin())->adopted_at <= started_;
-           // The session may have been created since the cache last read it, and the hint may have
-           // been lost.
-           if (!read->manifest) return read->as_of < known->rumour.registered_at();
-           return steward_.is_repairing(session, *read->manifest, node);
+  return has_noticed && has_no_extents_in_doubt(*known) &&
+         std::ranges::none_of(ctx_.store.sessions(), [&](const auto& held) {
+           const ManifestRead* read = ctx_.cache.find(held.first);
+           return read && read->manifest &&
+                  steward_.is_repairing(held.first, *read->manifest, node);
          });
+}
+
+// Hints can be lost, so this node may be the steward of an open extent without knowing it. It then
+// holds a slot that is ahead of its copy of the manifest. An extent in which `rebooted` has lost
+// its vote was published before that node registered, if at all (R3), so any later copy will show
+// it.
+bool Repair::has_no_extents_in_doubt(const KnownMember& rebooted) {
+  std::vector<std::string> in_doubt;
+  for (const auto& [session, holdings] : ctx_.store.sessions()) {
+    const ManifestRead* read = ctx_.cache.find(session);
+    const wire::Manifest* manifest = read ? read->manifest.get() : nullptr;
+    const auto is_ahead = [&](HoldingKey key) {
+      const HoldingView& holding = *ctx_.store.find(key);
+      return holding.adopted_at <= rebooted.known_since &&
+             (!manifest || manifest->id() != holding.state.session_id() ||
+              holding.state.position() > open_extent(*manifest).position());
+    };
+    if (std::ranges::none_of(holdings, is_ahead)) continue;
+    if (!read || read->as_of < rebooted.rumour.registered_at()) {
+      in_doubt.push_back(session);
+    } else if (manifest && !manifest->successors().empty() &&
+               has_a_majority(*manifest, ctx_.membership)) {
+      // The steward finishes the roll, but it may not have heard of the reservation.
+      in_doubt.push_back(session);
+      ctx_.peer(*steward_of(*manifest, ctx_.membership)).tell(hint_of(session, *read));
+    }
+  }
+  const bool is_sure = in_doubt.empty();
+  ctx_.cache.refresh(std::move(in_doubt));
+  return is_sure;
 }
 
 bool Repair::handle(const wire::Request& request, Responder& respond) {

@@ -29,11 +29,11 @@ class Repair {
 
  private:
   void on_health(const std::set<NodeId>& nodes);
-  bool has_repaired(const wire::CheckRepaired& check) const;
+  bool has_repaired(const wire::CheckRepaired& check);
+  bool has_no_extents_in_doubt(const KnownMember& rebooted);
   void notify_its_rack(const KnownMember& returned);
 
   Runtime runtime_;
-  const Time started_ = runtime_.clock.now();
   Context context_;
   Health health_;
   RepairContext ctx_;

@@ -21,6 +21,11 @@ bool names_any(const wire::Manifest& manifest, Predicate matches) {
   });
 }
 
+bool has_vote(const wire::Slot& slot, const Membership& membership) {
+  const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+  return known && known->member().incarnation() == slot.holder().incarnation();
+}
+
 ptrdiff_t holders_down(const wire::Extent& extent, const Membership& membership) {
   return std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
     return !membership.is_up(NodeId{slot.holder().node()});
@@ -45,6 +50,14 @@ std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membershi
 bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership) {
   return names_any(manifest,
                    [&](NodeId node) { return membership.find(node) && !membership.is_up(node); });
+}
+
+bool has_a_majority(const wire::Manifest& manifest, const Membership& membership) {
+  const auto votes = [&](const wire::Slot& slot) {
+    return has_vote(slot, membership) && membership.is_up(NodeId{slot.holder().node()});
+  };
+  const wire::Extent& open = open_extent(manifest);
+  return std::ranges::count_if(open.slots(), votes) >= majority_of(open);
 }
 
 Steward::Steward(RepairContext& ctx, std::function<void(const std::string&)> on_handover)
@@ -281,18 +294,12 @@ bool Steward::is_repairing(const std::string& session, const wire::Manifest& man
     });
   });
   if (!is_reserved && !names_any(manifest, is_concerned)) return false;
-  int voters = 0;
-  bool lacks_a_vote = false;
-  for (const wire::Slot& slot : open_extent(manifest).slots()) {
-    const NodeId holder{slot.holder().node()};
-    const KnownMember* known = membership.find(holder);
-    const bool has_vote = known && known->member().incarnation() == slot.holder().incarnation();
-    voters += has_vote && known->up ? 1 : 0;
-    lacks_a_vote |= !has_vote && is_concerned(holder);
-  }
   // Repair cannot help a session without a majority, and waiting for it could keep the nodes that
   // it needs from starting.
-  if (voters < majority_of(open_extent(manifest))) return false;
+  if (!has_a_majority(manifest, membership)) return false;
+  const bool lacks_a_vote = std::ranges::any_of(open_extent(manifest).slots(), [&](auto& slot) {
+    return !has_vote(slot, membership) && is_concerned(NodeId{slot.holder().node()});
+  });
   if (to_reconsider_.contains(session)) return true;
   const auto ours = managed_.find(session);
   if (ours == managed_.end()) return false;

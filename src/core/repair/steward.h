@@ -17,6 +17,9 @@ std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membershi
 // Whether the manifest names a member that is down. Forgotten and replaced nodes do not count.
 bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership);
 
+// Whether most of the open extent's holders are up, and still have their vote.
+bool has_a_majority(const wire::Manifest& manifest, const Membership& membership);
+
 class Steward {
  public:
   // `on_handover` runs for a session that has passed to another node.

@@ -215,5 +215,26 @@ TEST_F(Readiness, NorDoesALateReservation) {
   EXPECT_EQ(manifest("s").successors_size(), 0);
 }
 
+TEST_F(Readiness, WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal) {
+  start({.racks = 14, .nodes_per_rack = 2});
+  leave("s", 1, 1);
+  const GatePtr hints = cluster().network().hold(requests(wire::Request::kManifestChanged));
+  GatePtr sealing = cluster().network().hold(requests(wire::Request::kSeal));
+  wire::Request request;
+  request.mutable_prepare()->set_session("s");
+  request.mutable_prepare()->set_session_id(manifest("s").id());
+  request.mutable_prepare()->set_position(1);
+  for (Node* node : holders("s")) request.mutable_prepare()->add_avoid(raw(node->id()));
+  ASSERT_EQ(ask(*holders("s")[0], request).status(), wire::Reply::OK);
+  run_for(10s);  // The new holders have read that they are only reserved.
+  sealing.reset();
+  ASSERT_TRUE(within(1min, [&] { return open_extent(manifest("s")).position() == 1; }));
+
+  Node& node = *holders("s")[0];
+  reboot(node);
+  ASSERT_TRUE(gets_ready(node));
+  EXPECT_EQ(open_extent(manifest("s")).position(), 2);
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
