@@ -1,4 +1,5 @@
 // A roll needs etcd only before it closes the extent, so no state of etcd stops a read or a resume.
+#include "core/catalog/manifests.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -132,6 +133,31 @@ TEST(Roll, WhoeverMeetsADeletionThatEtcdHasNotRecordedFinishesIt) {
   s.client("d").crash();
   EXPECT_EQ(s.resume("b").outcome(), "not_found");
   EXPECT_EQ(ScriptedSession::create(s.client("b"), kName).outcome(), "ok");
+}
+
+TEST(Roll, CostsOneHintForEachHolderAndOneListingOfTheSession) {
+  Scenario s(Shape{.racks = 14, .limits = {.extent_records = 2}});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  s.wait(5s);
+  const uint64_t hints = s.world().count("catalog.hints");
+  const uint64_t listings = s.world().count("repair.full_visits");
+  GatePtr closing = s.hold(closed_marks());
+  ASSERT_TRUE(a.append("a1").ok() && s.until_held(closing));
+  // Any holder may come across the reservation in etcd.
+  const ManifestRead read{std::make_shared<wire::Manifest>(*s.manifest(kName)),
+                          s.etcd().keys().revision()};
+  for (Node* node : s.holders())
+    node->server().handle(hint_of(kName, read), {}, [](auto&, auto) {});
+  s.wait(200ms);
+  EXPECT_EQ(s.world().count("catalog.hints"), hints);
+  EXPECT_EQ(s.world().count("repair.full_visits"), listings);
+
+  closing.reset();
+  s.wait(5s);
+  EXPECT_EQ(s.position(), 1);
+  EXPECT_EQ(s.world().count("catalog.hints"), hints + 14);
+  EXPECT_EQ(s.world().count("repair.full_visits"), listings + 1);
 }
 
 }  // namespace

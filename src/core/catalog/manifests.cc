@@ -57,6 +57,7 @@ wire::Request hint_of(const std::string& name, const ManifestRead& read) {
 // What the latest run of an edit found out.
 struct Manifests::Attempt {
   std::set<NodeId> old_holders;
+  bool is_announced = true;
   std::optional<Error> error;
 
   std::optional<Catalog::Change> change_to(const wire::Manifest& manifest,
@@ -157,7 +158,8 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
     attempt->old_holders = nodes_of(manifest);
     const EditAction verdict = edit(manifest);
     if (verdict == EditAction::kLeave) return std::nullopt;
-    if (verdict == EditAction::kSwap) return attempt->change_to(manifest, only_if);
+    attempt->is_announced = verdict != EditAction::kSwapQuietly;
+    if (verdict != EditAction::kDelete) return attempt->change_to(manifest, only_if);
     return Catalog::Change{.also_if = only_if,
                            .also_write = {{tombstone_of(manifest.name()), tombstone_value()}}};
   };
@@ -171,7 +173,7 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
     if (attempt->error) return done(*attempt->error);
     auto now = parse(outcome->item);
     if (!now) return done(now.error());
-    if (outcome->applied) {
+    if (outcome->applied && attempt->is_announced) {
       std::set<NodeId>& nodes = attempt->old_holders;
       if (now->manifest) nodes.merge(nodes_of(*now->manifest));
       announcer_.announce(hint_of(name, *now), nodes);

@@ -26,7 +26,12 @@ struct ManifestOutcome {
 // Errors are as in Catalog, and kInvalid for a manifest that is malformed or too large.
 class Manifests {
  public:
-  enum class EditAction : uint8_t { kLeave, kSwap, kDelete };
+  enum class EditAction : uint8_t {
+    kLeave,
+    kSwap,
+    kSwapQuietly,  // The holders are not told. They learn of it with the next change, or by sweep.
+    kDelete,
+  };
 
   // Runs once for each attempt, the last time on the latest manifest. It may find its own change
   // already made, by another node or by an earlier call, and should then return kLeave.

@@ -209,7 +209,7 @@ void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_a
   const auto edit = [&prepare, successor](wire::Manifest& manifest) {
     if (!lacks_successor(manifest, prepare)) return EditAction::kLeave;
     *manifest.add_successors() = successor;
-    return EditAction::kSwap;
+    return EditAction::kSwapQuietly;  // The seal follows, and is announced.
   };
   const auto on_outcome = [this, &job, &prepare](const Result<ManifestOutcome>& outcome) {
     reservation_failed_ = !outcome;

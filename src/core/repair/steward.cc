@@ -230,9 +230,13 @@ void Steward::reconsider(const std::string& session) {
         ctx_.now() +
         (is_balancing() ? balancing_pause(ctx_) : ctx_.runtime.random.around(kRoutinePassPeriod));
   }
-  if (std::exchange(managed.revision, read->changed_at) != read->changed_at) {
-    managed.repair_state.schedule_full_pass(ctx_.now());
-  }
+  if (std::exchange(managed.revision, read->changed_at) == read->changed_at) return;
+  // A new reservation is normally followed by its seal at once, which brings a pass of its own.
+  SessionRepairState& repair_state = managed.repair_state;
+  const bool is_rolling = !read->manifest->successors().empty() && !repair_state.reserved_since &&
+                          repair_state.open == ExtentId{open_extent(*read->manifest).id()};
+  if (is_rolling) repair_state.reserved_since = ctx_.now();
+  repair_state.schedule_full_pass(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
 }
 
 void Steward::wake_by(Time time) {
