@@ -65,6 +65,8 @@ plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/owner.cc
   [[if (seen.closed()) return find_final_mark();]]
   [[if (seen.has_successor()) return follow(rolled(log_.view(), seen));
   if (seen.closed()) return find_final_mark();]])
+plant(AFullNodeKeepsEverySuccessor TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes
+  core/holder/garbage_collector.cc [[vote.mutable_mark()->clear_successor();]] [[]])
 plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
   core/gateway/gateway.cc
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])
@@ -138,6 +140,8 @@ plant(AStewardRepairsOnlyUpToThePromise campaign core/repair/extent_state.cc
   [[bulk_spread(code)).target]] [[bulk_spread(code)).least]])
 plant(AStewardLeavesARestartedSlotAlone campaign core/repair/slot_assignment.cc
   [[const bool must = !votes || ]] [[const bool must = holder.is_silent() || ]])
+plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver
+  core/repair/slot_assignment.cc [[length_of(state_.mark) > 0 && ]] [[]])
 plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment core/holder/holder.cc
   [[request.stamp() != store_.find(key)->stamp]] [[false]])
 plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment

@@ -424,6 +424,29 @@ void fill_up(ScriptedSession owner) {
   }
 }
 
+TEST(Regression, TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes) {
+  Scenario s(Shape{.racks = 9, .arena_bytes = 64 * kKiB});
+  constexpr int kSessions = 30;
+  std::vector<ScriptedSession> owners;
+  for (int i = 0; i < kSessions; ++i) {
+    owners.push_back(*ScriptedSession::create(s.client("a"), "s" + std::to_string(i)));
+    ASSERT_TRUE(owners.back().append("first").ok());
+  }
+  ScriptedSession filler = s.create("f", {.critical_first = 1000});
+  fill_up(filler);
+  while (filler.append(std::string(200, 'x')).ok()) continue;
+
+  // Every session has to roll.
+  s.nodes()[0].power_off();
+  s.nodes()[0].power_on();
+  s.wait(5min);
+  for (int i = 0; i < kSessions; ++i) {
+    const std::string name = "s" + std::to_string(i);
+    EXPECT_EQ(open_extent(*s.manifest(name)).position(), 1) << name;
+    EXPECT_EQ(ScriptedSession::resume(s.client("b"), name).outcome(), "ok") << name;
+  }
+}
+
 TEST(Regression, ARollThatWasLeftHalfDoneStopsNothingOnAFullCluster) {
   Scenario s(Shape{.racks = 9, .arena_bytes = 64 * kKiB});
   ScriptedSession a = s.create("a", {.critical_first = 1000});

@@ -38,7 +38,7 @@ GarbageCollector::GarbageCollector(Runtime runtime, NodeId self, Storage& store,
       manifests_(manifests),
       membership_(membership),
       subscription_(cache.on_change([this](const std::string& session) {
-        if (!seems_to_have_garbage(session)) return;
+        if (!seems_to_have_garbage(session) && votes_to_shrink(session).empty()) return;
         candidates_.insert(session);
         run_soon();
       })) {
@@ -69,6 +69,7 @@ Duration GarbageCollector::usual_pause() const {
 void GarbageCollector::run_round() {
   std::erase_if(suspects_, [&](const auto& name) { return !store_.sessions().contains(name); });
   sweep();
+  for (const std::string& session : candidates_) shrink_votes(session);
   std::erase_if(candidates_, [&](const auto& name) { return !seems_to_have_garbage(name); });
   std::vector<std::string> sessions;
   std::ranges::set_union(suspects_, candidates_, std::back_inserter(sessions));
@@ -91,6 +92,33 @@ void GarbageCollector::sweep() {
   for (size_t left = std::min(sessions.size(), kSessionsPerGcSweep); left > 0; --left, ++next) {
     if (next == sessions.end()) next = sessions.begin();
     candidates_.insert(swept_up_to_ = next->first);
+  }
+}
+
+// A closed mark names its successor, which makes it about a kilobyte. On a full node such marks
+// would use up the reserve for votes. Once the extent is sealed, the manifest has the same news.
+std::vector<HoldingKey> GarbageCollector::votes_to_shrink(const std::string& session) const {
+  std::vector<HoldingKey> keys;
+  const ManifestRead* known = cache_.find(session);
+  const auto held = store_.sessions().find(session);
+  if (store_.largest_free_bytes() > 0 || !known || !known->manifest ||
+      held == store_.sessions().end())
+    return keys;
+  for (const HoldingKey key : held->second) {
+    const wire::StoredHolding& state = store_.find(key)->state;
+    if (state.vote().mark().has_successor() && state.session_id() == known->manifest->id() &&
+        state.position() < open_extent(*known->manifest).position()) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+void GarbageCollector::shrink_votes(const std::string& session) {
+  for (const HoldingKey key : votes_to_shrink(session)) {
+    wire::Vote vote = store_.find(key)->state.vote();
+    vote.mutable_mark()->clear_successor();
+    if (store_.set_vote(key, vote)) runtime_.counters.add("collector.votes_shrunk");
   }
 }
 

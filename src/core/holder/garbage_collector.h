@@ -34,6 +34,8 @@ class GarbageCollector {
   Duration usual_pause() const;
   void run_round();
   void sweep();
+  std::vector<HoldingKey> votes_to_shrink(const std::string& session) const;
+  void shrink_votes(const std::string& session);
   bool seems_to_have_garbage(const std::string& session) const;
   void prove(const std::vector<std::string>& sessions);
   void collect(const std::string& session, const std::vector<HoldingSnapshot>& snapshots,

@@ -8,6 +8,13 @@
 namespace shardkeep {
 namespace {
 
+// A vote is replaced by writing the new one first. This holds one that names a successor of 15
+// slots, under the longest session name.
+constexpr uint64_t kRoomForOneVoteBytes = 1536;
+// These matter only in arenas of less than 2 MiB.
+constexpr uint64_t kMinVoteReserveBytes = 4 * kKiB;
+constexpr uint64_t kMinTableReserveBytes = kMinVoteReserveBytes + 3 * kKiB;
+
 uint64_t minus(uint64_t a, uint64_t b) { return a - std::min(a, b); }
 
 uint64_t cell_bytes(uint64_t fragment_size) { return round_up(fragment_size, kFragmentAlignment); }
@@ -52,7 +59,7 @@ Arena::Arena(ByteSpan memory, Witness& witness, double repair_reserve)
     : memory_(memory),
       witness_(witness),
       shared_bytes_(memory.size() / kFragmentAlignment * kFragmentAlignment - kTableStart),
-      table_reserve_bytes_(std::max(memory.size() / 128, 4 * kKiB)),
+      table_reserve_bytes_(std::max(memory.size() / 128, kMinTableReserveBytes)),
       repair_reserve_bytes_(
           static_cast<uint64_t>(static_cast<double>(memory.size()) * repair_reserve)),
       fragments_(std::make_shared<Fragments>()) {
@@ -167,7 +174,9 @@ uint64_t Arena::fragment_limit() const {
 uint64_t Arena::table_limit(Purpose purpose) const {
   const uint64_t below_fragments = shared_bytes_ - fragments_->space.end();
   if (purpose == Purpose::kVote) return below_fragments;
-  if (purpose == Purpose::kControl) return minus(below_fragments, table_reserve_bytes_ / 4);
+  if (purpose == Purpose::kClosing) return minus(below_fragments, kRoomForOneVoteBytes);
+  if (purpose == Purpose::kControl)
+    return minus(below_fragments, std::max(table_reserve_bytes_ / 4, kMinVoteReserveBytes));
   return minus(below_fragments, table_reserve_bytes_);
 }
 

@@ -16,6 +16,7 @@ enum class Purpose {
   kNewData,
   kRepair,
   kControl,  // Slots, and records without a payload: a full cluster can still roll and truncate.
+  kClosing,  // A vote that names a successor. It is large until the extent is sealed.
   kVote,     // A full cluster can still be resumed.
 };
 

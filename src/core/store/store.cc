@@ -96,8 +96,9 @@ bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
   if (holding.state.vote().SerializeAsString() == vote.SerializeAsString()) return true;
   wire::StoredEntry entry = holding_entry(key, holding.state);
   *entry.mutable_holding()->mutable_vote() = vote;
-  if (!replace_entry(std::move(entry), holding.entry, holding.version, Purpose::kVote))
-    return false;
+  const bool grows = vote.mark().has_successor() && !holding.state.vote().mark().has_successor();
+  const Purpose purpose = grows ? Purpose::kClosing : Purpose::kVote;
+  if (!replace_entry(std::move(entry), holding.entry, holding.version, purpose)) return false;
   *holding.state.mutable_vote() = vote;
   return true;
 }
