@@ -120,3 +120,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seeds 10040538 and 10065324: the holders had missed the hint of a create or a seal, so nobody took itself for the steward, and rebooted nodes were ready while the open extent lacked their votes. A node that holds a slot ahead of its copy of the manifest now reads that again before it answers ([stale-extents](stale-extents.md)). Test: `Readiness.WaitsForASessionWhoseHoldersHaveNotHeardThatItExists`.
 - Seed 10041180: on full nodes the closed marks of earlier rolls, each with its successor, had used up the reserve for votes. The next one fitted on a minority only, so no reader could write it back. A full node now drops the successor from its vote once the extent is sealed. Test: `Regression.TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes`.
 - Seeds 10041180 and 11151662: on full nodes the closed marks of earlier rolls, each with its successor, had used up the reserve for votes. The next one fitted on a minority only, so no reader could write it back. A full node now drops the successor from its vote once the extent is sealed, and the smallest arenas keep 4 KiB for votes, where they kept less than one such mark. Test: `Regression.TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes`.
+- Seed 10090948 was the mistake of the check after healing. It overwrote a block whose header the handle had not seen, gave no name, and expected the old one. The workload has always named such a block, and now the check does too.

@@ -67,7 +67,7 @@ struct WriteOptions {
   // an overwritten block keeps its class. A write inside the critical window is always critical.
   std::optional<bool> critical;
   // An optional name for the block, unique within the session. If it is empty, an overwritten block
-  // keeps its name.
+  // keeps its name, unless the block reads *lost* because its header is missing.
   std::string name;
   Timeout timeout;
   // Makes this write part of the pipeline that began with the last write without this flag. It

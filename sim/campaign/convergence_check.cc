@@ -90,7 +90,12 @@ void ConvergenceCheck::try_owner(Session& session, const TrackedHandlePtr& owner
   const auto write = [&](Edit::Kind kind) {
     return retry("an append", [&](Oracle::Then then) {
       Edit edit{.kind = kind, .size = 50, .critical = true};
-      if (config_.longest_names) edit.name = longest_name(fmt::format("audit-{}", ++names_given_));
+      // As in the workload: a block behind a gap has no name to keep.
+      if (config_.longest_names ||
+          (kind == Edit::Kind::kOverwrite && owner->handle.lock()->log().last_gap())) {
+        edit.name = fmt::format("audit-{}", ++names_given_);
+      }
+      if (config_.longest_names) edit.name = longest_name(edit.name);
       session.oracle.write(owner, edit, kCallTimeout, std::move(then));
     });
   };
