@@ -13,6 +13,9 @@ inline constexpr int kMaxSlots = 32;
 // The most successors that a manifest may reserve. A further one is reserved only if the nodes of
 // the one before it have failed.
 inline constexpr int kMaxSuccessors = 4;
+// The most records in one extent, which bounds what a steward must list at once. Owners roll far
+// sooner, so only an extent that cannot be rolled gets near it.
+inline constexpr uint32_t kMaxExtentRecords = 1 << 16;
 // Without its successor. Marks are bounded so that none has to be refused for a quota. This leaves
 // room for fields that a later version may add.
 inline constexpr size_t kMaxMarkBytes = 256;

@@ -160,5 +160,24 @@ TEST(Roll, CostsOneHintForEachHolderAndOneListingOfTheSession) {
   EXPECT_EQ(s.world().count("repair.full_visits"), listings + 1);
 }
 
+TEST(Roll, AnExtentThatCannotBeRolledStopsGrowingAndCanStillBeReadResumedAndTruncated) {
+  Scenario s(Shape{.limits = {.extent_records = 2, .unrolled_extent_records = 4}});
+  ScriptedSession a = s.create("a", {.critical_last = 1});
+  s.etcd().fill();
+  for (const char* text : {"a0", "a1", "a2", "a3"}) ASSERT_TRUE(a.append(text).ok());
+  const Result<uint32_t> refused = a.append("a4").wait();
+  ASSERT_TRUE(refused.is(ErrorCode::kUnavailable));
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("as many records as it may"));
+
+  ScriptedSession b = *s.resume("b");
+  ASSERT_TRUE(b.truncate(2).ok());
+  EXPECT_THAT(b.blocks(), ElementsAre("a0", "a1"));
+  const Future<uint32_t> waiting = b.append("b2");
+  s.wait(5s);
+  ASSERT_FALSE(waiting.is_ready());
+  s.etcd().make_room();
+  EXPECT_EQ(waiting.outcome(), "ok");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -150,6 +150,9 @@ Answer Holder::put(const wire::Put& request, const Bytes& payload) {
   if (!request.has_header() || !is_storable(header) || payload.size() > kMaxBlockBytes) {
     return plain(Reply::INVALID, "the record is malformed");
   }
+  if (header.number() >= kMaxExtentRecords) {
+    return plain(Reply::INVALID, "the extent has as many records as it may");
+  }
   if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
   const HoldingKey key = key_of(request.slot());
   const RecordId id = id_of(header);

@@ -7,6 +7,7 @@
 #include "core/session/catalog_client.h"
 #include "core/session/log_cache.h"
 #include "shardkeep/types.h"
+#include "wire/extent.h"
 
 namespace shardkeep {
 
@@ -15,6 +16,9 @@ struct Limits {
   // An extent is rolled once it reaches any of these.
   size_t extent_bytes = 512 * kMiB;
   uint32_t extent_records = 4096;
+  // If an extent cannot be rolled, writes wait once it has this many records. Truncations may go
+  // on to twice as many, which is all that nodes take.
+  uint32_t unrolled_extent_records = kMaxExtentRecords / 2;
 
   // A session whose manifest is this large takes no more data until some has been truncated or
   // compacted away. That is about 700 extents.

@@ -69,6 +69,10 @@ void Writer::arm(Write& write) {
 // The message for a write that timed out. Full slots alone do not show that the cluster is full:
 // only a roll can, and that needs etcd.
 std::string Writer::why_late() {
+  if (records_.empty() && !queue_.empty() && is_beyond_extent_limit(queue_.front())) {
+    return "the session's open extent has as many records as it may, and no new one could be "
+           "started in time: see whether etcd is down or full in `shardkeep status`";
+  }
   Slots& slots = owner_.slots();
   if (!slots.is_short_of_room()) return "too few of the session's nodes answered in time";
   return "no other nodes were found in time (is etcd down?), and " +
@@ -92,7 +96,7 @@ void Writer::pump() {
   while (!queue_.empty()) {
     arm(queue_.front());
     if (holds_callers_ && queue_.front().timeout) break;
-    if (!owner_.is_open() || roller_.holds_writes() || !has_room_for(queue_.front())) break;
+    if (!owner_.is_open() || waits_for_roll() || !has_room_for(queue_.front())) break;
     if (queue_.front().change.kind != Change::Kind::kTruncate || !promotes_first(queue_.front())) {
       start_next();
     } else {
@@ -101,10 +105,27 @@ void Writer::pump() {
   }
   if (!owner_.is_open()) return;
   const bool drained = records_.empty() || records_.back().proposed;
-  const bool idle = drained && (queue_.empty() || !roller_.holds_writes());
+  const bool idle = drained && (queue_.empty() || !waits_for_roll());
   watch_ =
       idle ? nullptr : context_.runtime.clock.after(context_.peers.patience(), [this] { pump(); });
   roller_.consider(is_stuck(), drained);
+}
+
+uint32_t Writer::next_number() const {
+  return records_.empty() ? length_of(owner_.proposed()) : records_.back().plan.header.number() + 1;
+}
+
+bool Writer::is_beyond_extent_limit(const Write& write) const {
+  const Change::Kind kind = write.change.kind;
+  const bool truncates = kind == Change::Kind::kTruncate || kind == Change::Kind::kPromote;
+  return next_number() >= context_.limits.unrolled_extent_records * (truncates ? 2 : 1);
+}
+
+// Compaction has no deadline, and would hold up a truncation. It fails instead, in plan_next().
+bool Writer::waits_for_roll() const {
+  const Write& next = queue_.front();
+  const bool may_wait = next.timeout || next.change.kind == Change::Kind::kPromote;
+  return roller_.holds_writes() || (may_wait && is_beyond_extent_limit(next));
 }
 
 bool Writer::has_room_for(const Write& write) const {
@@ -155,6 +176,10 @@ Result<std::optional<Plan>> Writer::plan_next() const {
     return Error{ErrorCode::kFull,
                  "the session has as many extents as it may: truncate it, or start another"};
   }
+  if (is_beyond_extent_limit(queue_.front())) {
+    return Error{ErrorCode::kUnavailable,
+                 "the session's open extent has as many records as it may"};
+  }
   return planner().plan(change);
 }
 
@@ -162,6 +187,7 @@ void Writer::start_next() {
   Result<std::optional<Plan>> plan = plan_next();
   Write write = std::move(queue_.front());
   queue_.pop_front();
+  if (!plan && !write.timeout) return outbox_.post(std::move(write.done), plan.error());
   if (!plan) {
     note_failure(plan.error());
     outbox_.post(std::move(write.done), plan.error());
@@ -176,8 +202,7 @@ void Writer::send(Write write, Plan plan) {
   if (records_.empty()) owner_.slots().forget_who_is_full();
   const wire::Extent& extent = owner_.slots().extent();
   plan.header.set_ballot(owner_.proposed().ballot());
-  plan.header.set_number(records_.empty() ? length_of(owner_.proposed())
-                                          : records_.back().plan.header.number() + 1);
+  plan.header.set_number(next_number());
   if (plan.header.number() == length_of(owner_.proposed()) &&
       next_record_starts_a_run(owner_.proposed())) {
     *plan.header.mutable_previous_run() = owner_.proposed().last_run();

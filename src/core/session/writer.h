@@ -63,6 +63,9 @@ class Writer : Owner::Listener {
   std::string why_late();
   void pump_soon();
   void pump();
+  uint32_t next_number() const;
+  bool is_beyond_extent_limit(const Write& write) const;
+  bool waits_for_roll() const;
   bool has_room_for(const Write& write) const;
   bool promotes_first(Write& truncation);
   Result<std::optional<Plan>> plan_next() const;
