@@ -108,7 +108,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By review: a session whose four reserved successors had each lost more votes than the tolerance could never roll again. Test: `Roll.GoesOnAfterEveryReservedSuccessorHasLostFourVotes`.
 - By review: when the silent nodes returned after a forced `recover`, old handles went on in the sealed extent for good, and the owner's writes were acknowledged. Test: `Recover.ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes`.
 - By review, in a campaign with etcd full in every seed: an idle owner whose empty extent had been rolled and freed asked for a successor, so its writes waited for etcd. Test: `Roll.AnIdleOwnerWhoseEmptyExtentWasRolledAndFreedWritesWithoutEtcdsMajority`.
-- The same campaign's other failures were the check's mistake. A create that had ended in doubt committed late, after the round's faults had been forgiven or while nodes were rebooted in turn, so an empty session began without a majority. The check now waits for such a create first.
+- The same campaign's other failures were first taken for the check's mistake. A create that had ended in doubt committed late, after the round's faults had been forgiven or while nodes were rebooted in turn, so an empty session began without a majority. The check waited for such a create for a while. It no longer does, because the system was at fault: see seed 723797 below.
 - The same campaign: a session's holders had read that it did not exist, and missed the hint of its creation. So no steward held up `/readyz`, and reboots in turn took its majority. Test: `Readiness.WaitsForASessionWhoseHoldersWereNotToldOfItsCreation`.
 - The same campaign: once the manifest had gained an extent, a salvaged handle's read of a block behind a gap asked etcd in a loop until its deadline, and never said *lost*. Test: `Recover.LeavesASalvagedHandleSayingWhichBlocksAreLost`.
 - The fuzzer of replies: a false number of members in a view overflowed the time that an owner waits before it rolls. Test: `Fuzz.replies`.

@@ -47,12 +47,6 @@ void ConvergenceCheck::after_round() {
 }
 
 void ConvergenceCheck::check_session(Session& session) {
-  // A create that ended in doubt may still commit, with slots that this round's faults have taken.
-  // The session must be judged while the ledger still has those faults.
-  if (config_.etcd.late_chance > 0 && session.oracle.model().unsettled() > 0) {
-    const auto exists = [&] { return cluster_.manifest(session.oracle.name()).has_value(); };
-    run_until(exists, config_.etcd.longest_lateness);
-  }
   // A read-only handle changes nothing, so that repair must manage without any client's help.
   Result<TrackedHandlePtr> observer = get_handle(session, false);
   if (observer.is(ErrorCode::kLost) && observer.error().may_return) {
