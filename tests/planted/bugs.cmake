@@ -67,6 +67,8 @@ plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/owner.cc
   if (seen.closed()) return find_final_mark();]])
 plant(AFullNodeKeepsEverySuccessor TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes
   core/holder/garbage_collector.cc [[vote.mutable_mark()->clear_successor();]] [[]])
+plant(ADroppedExtentProvesThatAWriteFailed AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt
+  core/session/writer.cc [[record.write.may_be_in_log |= ]] [[]])
 plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
   core/gateway/gateway.cc
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])

@@ -179,5 +179,28 @@ TEST(Roll, AnExtentThatCannotBeRolledStopsGrowingAndCanStillBeReadResumedAndTrun
   EXPECT_EQ(waiting.outcome(), "ok");
 }
 
+TEST(Roll, AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  // The mark reaches a majority, but the owner hears only from slots that get it much later.
+  const GatePtr unheard = s.hold(replies(Request::kAccept) & from(s.slots(0, 10)) & to(a.host()));
+  GatePtr late = s.hold(requests(Request::kAccept) & from(a.host()) & to(s.slots(10, 4)));
+  const GatePtr deaf = s.hold(replies(Request::kPeek) & to(a.host()));
+  const Future<uint32_t> appended = a.append("a0");
+  s.wait(100ms);
+  Node& wiped = *s.holders()[13];
+  wiped.power_off();
+  wiped.power_on();
+  ASSERT_TRUE(s.until_rolled_to(1));
+
+  ScriptedSession b = *s.resume("b");
+  ASSERT_THAT(b.blocks(), ElementsAre("a0"));
+  ASSERT_TRUE(b.write(0, "b0").ok());
+  ASSERT_TRUE(s.world().run_until([&] { return s.manifest(kName)->extents_size() == 1; }));
+  // It is refused, and finds the new extent, which began in its name, in the manifest.
+  late.reset();
+  EXPECT_EQ(appended.outcome(), "in_doubt");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
