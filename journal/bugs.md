@@ -122,3 +122,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seeds 10041180 and 11151662: on full nodes the closed marks of earlier rolls, each with its successor, had used up the reserve for votes. The next one fitted on a minority only, so no reader could write it back. A full node now drops the successor from its vote once the extent is sealed, and the smallest arenas keep 4 KiB for votes, where they kept less than one such mark. Test: `Regression.TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes`.
 - Seed 10090948 was the mistake of the check after healing. It overwrote a block whose header the handle had not seen, gave no name, and expected the old one. The workload has always named such a block, and now the check does too.
 - Seed 11055103: a write was answered *fenced*, which is definite, although the next owner had read it. That owner had dropped the write's extent, so the old one did not find its record in the manifest and queued it again. Such a write now fails only as *in doubt*. Test: `Roll.AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt`.
+- Seeds 11098200 and 11126586: on a slow link a write never ended. Its own bytes made a roll due, the roll gave up waiting for it after 200 ms, and it began again in the next extent. An extent is now rolled for its size only once it has a record. Test: `Roll.ASlowWriteThatFillsAnExtentIsNotSentAgainToOneAfterAnother`.

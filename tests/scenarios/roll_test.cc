@@ -202,5 +202,16 @@ TEST(Roll, AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt) {
   EXPECT_EQ(appended.outcome(), "in_doubt");
 }
 
+TEST(Roll, ASlowWriteThatFillsAnExtentIsNotSentAgainToOneAfterAnother) {
+  Scenario s(Shape{.limits = {.extent_bytes = 1000}});
+  ScriptedSession a = s.create("a");
+  GatePtr slow = s.hold(requests(Request::kPut));
+  const Future<uint32_t> appended = a.append(std::string(2000, 'x'));
+  s.wait(2s);
+  EXPECT_EQ(s.position(), 0);
+  slow.reset();
+  EXPECT_TRUE(appended.ok());
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

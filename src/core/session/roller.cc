@@ -36,9 +36,11 @@ bool Roller::is_due() const {
   const Time now = context_.runtime.clock.now();
   if (stuck_) return last_prepared_ < now - kStuckRollRetryDelay;
   if (last_prepared_ >= now - kRollRetryDelay) return false;
-  return extent_bytes_ >= limits.extent_bytes ||
-         length_of(owner_.proposed()) >= limits.extent_records ||
-         owner_.slots().unfit(bad_after_).any();
+  // The bytes include records in flight, which a roll sends again. So that it always makes
+  // progress, an extent is left for its size only once it has a record.
+  const uint32_t records = length_of(owner_.proposed());
+  return (records > 0 && extent_bytes_ >= limits.extent_bytes) ||
+         records >= limits.extent_records || owner_.slots().unfit(bad_after_).any();
 }
 
 void Roller::consider(bool stuck, bool drained) {
