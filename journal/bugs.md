@@ -123,3 +123,9 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 10090948 was the mistake of the check after healing. It overwrote a block whose header the handle had not seen, gave no name, and expected the old one. The workload has always named such a block, and now the check does too.
 - Seed 11055103: a write was answered *fenced*, which is definite, although the next owner had read it. That owner had dropped the write's extent, so the old one did not find its record in the manifest and queued it again. Such a write now fails only as *in doubt*. Test: `Roll.AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt`.
 - Seeds 11098200 and 11126586: on a slow link a write never ended. Its own bytes made a roll due, the roll gave up waiting for it after 200 ms, and it began again in the next extent. An extent is now rolled for its size only once it has a record. Test: `Roll.ASlowWriteThatFillsAnExtentIsNotSentAgainToOneAfterAnother`.
+- Seed 11037876: `recover` failed at once because its gateway had not yet heard of a node that was back. It now tries for 3 s, as a create does. Test: `Recover.WaitsAMomentForARackThatIsStillComingBack`.
+- Seed 11180832: a trim freed a demoted block's good spare fragments and kept one that was corrupt, which the scrubber had not reached yet. One reboot then lost the block. The slots now verify the fragments that a trim counts on. Test: `Freeing.ATrimDoesNotCountOnACorruptFragment`.
+- Seed 20060937, and four more in a million: a session expired too soon after a resume. An earlier resume that was still under way won it back, so the steward saw the same owner and length as before. It now goes by the mark's ballot. Test: `Freeing.AResumeExtendsTheTimeToLiveEvenIfAnEarlierOneThenWinsTheSessionBack`.
+- Seed 20972523: a rebooted node was ready before its fragment was rebuilt. The steward was waiting for a stopped holder, and counted on it for a fragment that it never had. A node now waits while a session of its own has degraded blocks and a holder in its grace. Test: `Readiness.DoesNotCountOnAStoppedHolderForFragmentsThatItNeverHad`.
+- Seeds 20122182 and 20633072: evening out moved a slot back and forth for ever. It weighed the slot's fragments, and not its headers, which made the new holder the fuller one. Test: `Fleet.ASessionThatIsMostlyHeadersIsNotMovedBackAndForth`.
+- Seed 11192557: a steward crashed in an incremental pass, because the owner had meanwhile dropped every extent of its last batch. Test: `LongSession.AnIncrementalScanOutlivesTheDropOfTheExtentsInItsLastBatch`.

@@ -120,8 +120,10 @@ void SessionScan::learn_batch() {
     step_ = learn_older(ctx_, summary_, inventory_, mark_, judge);
     return;
   }
+  // The batch is empty if the owner has dropped its extents since the scan began.
+  if (inventory_.extents.empty() || inventory_.extents.back().extent.mark().closed())
+    return judge();
   const ExtentInventory& newest = inventory_.extents.back();
-  if (newest.extent.mark().closed()) return judge();
   step_ = learn_newer(ctx_, summary_, newest, mark_, summary_.length, [this, judge](bool whole) {
     if (!whole) return conclude(outdated());
     summary_.set_end(view_, mark_);
