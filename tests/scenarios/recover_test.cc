@@ -187,5 +187,17 @@ TEST(Recover, ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes) {
   EXPECT_EQ(a.read(0).outcome(), "fenced");
 }
 
+TEST(Recover, WaitsAMomentForARackThatIsStillComingBack) {
+  Scenario s({.racks = 9});
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  for (Node& node : s.nodes()) node.power_off();
+  for (size_t i = 1; i < s.nodes().size(); ++i) s.nodes()[i].power_on();
+  s.wait(10s);
+  const Future<Recovery> recovered = recover(s);
+  s.wait(1s);
+  s.nodes()[0].power_on();
+  EXPECT_EQ(recovered.outcome(), "ok");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -4,6 +4,7 @@
 
 #include "core/paxos/roll.h"
 #include "core/session/log_end.h"
+#include "core/session/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -20,7 +21,11 @@ Error nodes_may_return() {
 class Recover : public Operation {
  public:
   Recover(Context& context, std::string name, bool force, Duration timeout, Callback<Recovery> done)
-      : context_(context), name_(std::move(name)), force_(force), done_(std::move(done)) {
+      : context_(context),
+        name_(std::move(name)),
+        force_(force),
+        give_up_on_racks_(context.runtime.clock.now() + std::min(timeout / 2, kTooFewRacksTimeout)),
+        done_(std::move(done)) {
     deadline_ = context.runtime.clock.after(timeout, [this] { end(on_timeout_); });
     if (name_.empty() || name_.size() > kMaxNameBytes) {
       step_ = context.runtime.clock.after({}, [this] {
@@ -70,7 +75,14 @@ class Recover : public Operation {
     wire::Roll roll;
     roll.set_extent(open_extent(view.manifest()).id());
     *roll.mutable_final_mark() = final_mark;
-    const auto on_reserved = [this, roll](Result<Preparation> next) mutable {
+    const auto on_reserved = [this, view, roll](Result<Preparation> next) mutable {
+      // A recovery often follows an outage, and the gateway may not have counted all racks again.
+      if (next.is(ErrorCode::kUnavailable) && context_.runtime.clock.now() < give_up_on_racks_) {
+        step_ = context_.runtime.clock.after(10 * kCreateRetryDelay, [this, view, roll] {
+          reserve_successor(view, roll.final_mark());
+        });
+        return;
+      }
       if (!next) return end(next.error());
       const wire::Manifest& now = next->view.manifest();
       if (now.extents().empty()) return end(Error{ErrorCode::kUnavailable, "a malformed answer"});
@@ -138,6 +150,7 @@ class Recover : public Operation {
   Context& context_;
   const std::string name_;
   const bool force_;
+  const Time give_up_on_racks_;
   uint32_t recoveries_before_ = 0;
   Callback<Recovery> done_;
   Error on_timeout_{ErrorCode::kUnavailable,
