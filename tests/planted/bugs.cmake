@@ -144,6 +144,7 @@ plant(AStewardLeavesARestartedSlotAlone campaign core/repair/slot_assignment.cc
   [[const bool must = !votes || ]] [[const bool must = holder.is_silent() || ]])
 plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver
   core/repair/slot_assignment.cc [[length_of(state_.mark) > 0 && ]] [[]])
+plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/trim.cc [[{.verify = true}]] [[{}]])
 plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment core/holder/holder.cc
   [[request.stamp() != store_.find(key)->stamp]] [[false]])
 plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment

@@ -44,18 +44,23 @@ std::optional<wire::Listing> outline_of(const HoldingView& holding, const RangeS
   return listing;
 }
 
-wire::Listing page_of(Storage& store, HoldingKey key, const RangeSet& numbers) {
+wire::Listing page_of(Storage& store, HoldingKey key, const RangeSet& numbers, bool verify) {
   wire::Listing listing;
   size_t bytes = 0;
+  size_t verified_bytes = 0;
   const auto next = walk(
       *store.find(key), numbers,
-      [&] { return bytes >= kListingPageBytes || listing.entries_size() >= kListingPageRecords; },
+      [&] {
+        return bytes >= kListingPageBytes || verified_bytes >= kListingPageVerifiedBytes ||
+               listing.entries_size() >= kListingPageRecords;
+      },
       [&](const RecordInfo& record) {
         auto header = store.header(key, record.id);
         if (!header) return;
         wire::Listing::Entry& entry = *listing.add_entries();
         *entry.mutable_header() = *std::move(header);
-        entry.set_held(record.has_fragment);
+        entry.set_held(record.has_fragment && (!verify || store.verify(key, record.id)));
+        if (verify) verified_bytes += record.fragment_bytes;
         bytes += entry.ByteSizeLong();
       });
   if (next) listing.set_next(*next);
@@ -71,7 +76,7 @@ wire::Listing listing_of(Storage& store, HoldingKey key, const wire::List& reque
     auto outline = outline_of(*store.find(key), numbers, request.outline_beyond());
     if (outline) return *std::move(outline);
   }
-  return page_of(store, key, numbers);
+  return page_of(store, key, numbers, request.verify());
 }
 
 }  // namespace shardkeep

@@ -12,6 +12,8 @@ namespace shardkeep {
 // sending one page takes a fraction of a millisecond.
 inline constexpr size_t kListingPageBytes = 128 * kKiB;
 inline constexpr int kListingPageRecords = 512;
+// A listing that verifies fragments also ends its page after this many of their bytes.
+inline constexpr size_t kListingPageVerifiedBytes = 2 * kMiB;
 // The same for an outline, which reads no header. This is twice the records of a full extent.
 inline constexpr size_t kOutlineRecords = 8192;
 

@@ -26,8 +26,13 @@ ListedRecord keep(wire::RecordHeader& header, google::protobuf::Arena& arena) {
 class TakeInventory : public Operation {
  public:
   TakeInventory(RepairContext& ctx, const wire::Manifest& manifest, const InventoryScope& scope,
-                uint64_t stamp, std::set<NodeId>& silent, std::function<void(Inventory)> done)
-      : ctx_(ctx), stamp_(stamp), silent_(silent), passed_over_(silent), done_(std::move(done)) {
+                ListingOptions listing, std::set<NodeId>& silent,
+                std::function<void(Inventory)> done)
+      : ctx_(ctx),
+        listing_(listing),
+        silent_(silent),
+        passed_over_(silent),
+        done_(std::move(done)) {
     google::protobuf::ArenaOptions options;
     options.max_block_size = 64 * kKiB;
     inventory_.headers = std::make_unique<google::protobuf::Arena>(options);
@@ -91,7 +96,8 @@ class TakeInventory : public Operation {
     list.mutable_slot()->set_extent(asked->extent.extent.id());
     list.mutable_slot()->set_slot(asked->contents.slot);
     list.set_from(from);
-    list.set_stamp(stamp_);
+    list.set_stamp(listing_.stamp);
+    list.set_verify(listing_.verify);
     call(asked, request, [=, this](wire::Reply& reply) {
       if (reply.status() == wire::Reply::NO_SLOT)
         return close(asked, NodeInventory::Answer::kEmpty);
@@ -134,7 +140,7 @@ class TakeInventory : public Operation {
   }
 
   RepairContext& ctx_;
-  const uint64_t stamp_;
+  const ListingOptions listing_;
   std::set<NodeId>& silent_;
   const std::set<NodeId> passed_over_;
   std::function<void(Inventory)> done_;
@@ -222,9 +228,9 @@ std::vector<size_t> Inventory::sizes() const {
 }
 
 Pending take_inventory(RepairContext& ctx, const wire::Manifest& manifest,
-                       const InventoryScope& scope, uint64_t stamp, std::set<NodeId>& silent,
-                       std::function<void(Inventory)> done) {
-  return std::make_unique<TakeInventory>(ctx, manifest, scope, stamp, silent, std::move(done));
+                       const InventoryScope& scope, ListingOptions options,
+                       std::set<NodeId>& silent, std::function<void(Inventory)> done) {
+  return std::make_unique<TakeInventory>(ctx, manifest, scope, options, silent, std::move(done));
 }
 
 wire::Slot unreversed(wire::Slot slot) {

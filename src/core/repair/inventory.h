@@ -101,11 +101,17 @@ struct Inventory {
 // The first record to ask about, in each extent that is to be asked about at all.
 using InventoryScope = std::map<ExtentId, uint32_t>;
 
-// The slots remember the stamp, unless it is 0 (see trim.h). Nodes in `silent` are not asked, and
+// What the slots do besides listing. Both are for trims (trim.h).
+struct ListingOptions {
+  uint64_t stamp = 0;   // They remember it, unless it is 0.
+  bool verify = false;  // They report a fragment only if it matches its checksum.
+};
+
+// Nodes in `silent` are not asked, and
 // those that do not answer are added to it, so that a series of inventories waits for each only
 // once. The manifest must outlive the inventory.
 [[nodiscard]] Pending take_inventory(RepairContext& ctx, const wire::Manifest& manifest,
-                                     const InventoryScope& scope, uint64_t stamp,
+                                     const InventoryScope& scope, ListingOptions options,
                                      std::set<NodeId>& silent, std::function<void(Inventory)> done);
 
 wire::Slot unreversed(wire::Slot slot);

@@ -42,7 +42,7 @@ class LearnUpToNow : public Operation {
       const uint32_t from = id == summary_.open ? summary_.length : 0;
       if (from >= length_of(mark_of(extent, end_.mark))) continue;
       step_ = take_inventory(
-          ctx_, manifest, {{id, from}}, 0, silent_,
+          ctx_, manifest, {{id, from}}, {}, silent_,
           [=, this](Inventory inventory) { on_inventory(index, std::move(inventory)); });
       return;
     }

@@ -96,11 +96,11 @@ void SessionScan::list_batch() {
     if (scope.size() == kExtentsPerBatch || (!scope.empty() && records > ctx_.batch_records)) break;
     scope[id] = from;
   }
-  step_ =
-      take_inventory(ctx_, view_.manifest(), scope, stamp_, silent_, [this](Inventory inventory) {
-        inventory_ = std::move(inventory);
-        learn_batch();
-      });
+  step_ = take_inventory(ctx_, view_.manifest(), scope, {.stamp = stamp_}, silent_,
+                         [this](Inventory inventory) {
+                           inventory_ = std::move(inventory);
+                           learn_batch();
+                         });
 }
 
 void SessionScan::learn_batch() {

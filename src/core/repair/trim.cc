@@ -23,10 +23,11 @@ class Trim : public Operation {
       uint32_t& from = scope.try_emplace(surplus.extent, UINT32_MAX).first->second;
       from = std::min(from, surplus.record.number);
     }
-    step_ = take_inventory(ctx, view_.manifest(), scope, 0, silent_, [this](Inventory inventory) {
-      inventory_ = std::move(inventory);
-      inventory_.extents.front().extent.mark().closed() ? ask_catalog() : ask_slots();
-    });
+    step_ = take_inventory(
+        ctx, view_.manifest(), scope, {.verify = true}, silent_, [this](Inventory inventory) {
+          inventory_ = std::move(inventory);
+          inventory_.extents.front().extent.mark().closed() ? ask_catalog() : ask_slots();
+        });
   }
 
  private:

@@ -2,7 +2,7 @@
 // that spec/freeing.pml shows to be needed, in this order:
 //  1. An inventory stamps the slot. If another steward lists it afterwards, and may be counting on
 //     it, the stamp changes and the slot refuses the trim.
-//  2. Only then do n lower slots confirm their fragments. Going by the slots' order, two stewards
+//  2. Only then do n lower slots verify their fragments. Going by the slots' order, two stewards
 //     never free each other's n.
 //  3. Those are shown to be the holders still, not retired ones that have yet to notice.
 #pragma once

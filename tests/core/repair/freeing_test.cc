@@ -63,6 +63,17 @@ TEST_F(Freeing, DemotingABlockThatHasNineFragmentsLeftFreesNone) {
   EXPECT_TRUE(owner.blocks() == Texts({text_of("first"), text_of("second")}));
 }
 
+TEST_F(Freeing, ATrimDoesNotCountOnACorruptFragment) {
+  start();
+  ScriptedSession owner = fill("s", 1, 0);
+  run_for(5s);
+  corrupt(*holders("s")[9]);
+  ASSERT_TRUE(owner.demote(0).ok());
+  ASSERT_TRUE(within(5s, [&] { return count("repair.trims") > 0; }));
+  run_for(100ms);
+  EXPECT_GE(copies("s")[0], kBulkCopies);
+}
+
 TEST_F(Freeing, ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment) {
   start();
   ScriptedSession owner = fill("s", 1, 0);
