@@ -145,6 +145,8 @@ plant(AStewardLeavesARestartedSlotAlone campaign core/repair/slot_assignment.cc
 plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver
   core/repair/slot_assignment.cc [[length_of(state_.mark) > 0 && ]] [[]])
 plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/trim.cc [[{.verify = true}]] [[{}]])
+plant(AnExpiryGoesByTheOwner AResumeExtendsTheTimeToLiveEvenIfAnEarlierOneThenWinsTheSessionBack
+  core/repair/repair_pass.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
 plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment core/holder/holder.cc
   [[request.stamp() != store_.find(key)->stamp]] [[false]])
 plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment

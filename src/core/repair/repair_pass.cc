@@ -25,7 +25,7 @@ constexpr const char* kNoProgress =
 }  // namespace
 
 bool SessionRepairState::knows(ExtentId extent, const wire::Mark& other) const {
-  return extent == open && other.owner() == mark.owner() && length_of(other) == length_of(mark);
+  return extent == open && other.ballot() == mark.ballot() && length_of(other) == length_of(mark);
 }
 
 RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,

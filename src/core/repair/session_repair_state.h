@@ -34,7 +34,7 @@ struct SessionRepairState {
   // Kept only while the session is being written.
   std::optional<ScanCursor> cursor;
 
-  // The latest chosen mark, and when it was first seen to have this owner and this length.
+  // The latest chosen mark, and when it was first seen to have this ballot and this length.
   ExtentId open{};
   wire::Mark mark;
   Time used_at{};

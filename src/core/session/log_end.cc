@@ -96,8 +96,8 @@ class FindLogEnd : public Operation {
     if (intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)) {
       return end(fenced_error());
     }
-    mark.set_ballot(raw(ballot));
     if (!mark.closed()) apply_intent(mark);
+    mark.set_ballot(raw(ballot));
     write(mark);
   }
 
@@ -108,9 +108,11 @@ class FindLogEnd : public Operation {
     mark.set_closed(mark.has_successor() || mark.deletion() || intent_.kind == Kind::kAbandon);
   }
 
+  // Every resume writes a new ballot. The owner would not do, because of two resumes that compete
+  // the one that had the session first may win it back.
   bool is_spared(const wire::Mark& mark) const {
     const std::optional<wire::Mark>& idle = intent_.only_if_still;
-    return idle && (mark.owner() != idle->owner() || length_of(mark) != length_of(*idle));
+    return idle && (mark.ballot() != idle->ballot() || length_of(mark) != length_of(*idle));
   }
 
   void write(const wire::Mark& mark) {

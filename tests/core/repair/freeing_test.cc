@@ -225,5 +225,22 @@ TEST_F(Freeing, ASessionExpiresAlthoughItsStewardDies) {
   EXPECT_TRUE(within(30s, [&] { return !cluster().manifest("s"); }));
 }
 
+TEST_F(Freeing, AResumeExtendsTheTimeToLiveEvenIfAnEarlierOneThenWinsTheSessionBack) {
+  start();
+  fill("s", 1, 0, {.ttl = 20s});
+  Client& slow = cluster().client("slow");
+  GatePtr unheard = cluster().network().hold(replies(Request::kAccept) & to(slow.host()));
+  const auto first = ScriptedSession::resume(slow, "s");
+  ASSERT_TRUE(within(1s, [&] { return !unheard->held().empty(); }));
+  GatePtr stalled = cluster().network().hold(requests(Request::kPromise) & from(slow.host()));
+  run_for(15s);
+  ASSERT_TRUE(ScriptedSession::resume(cluster().client("quick"), "s").ok());
+  unheard.reset();
+  stalled.reset();
+  ASSERT_TRUE(first.ok());
+  run_for(18s);
+  EXPECT_TRUE(cluster().manifest("s"));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
