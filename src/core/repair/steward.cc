@@ -308,7 +308,11 @@ bool Steward::is_repairing(const std::string& session, const wire::Manifest& man
   const auto ours = managed_.find(session);
   if (ours == managed_.end()) return false;
   const ManagedSession& managed = ours->second;
-  if (managed.repair_state.waiting && names_any(manifest, is_replaced)) return true;
+  // A holder in its grace is assumed to have its fragments, so fewer are rebuilt meanwhile than the
+  // node may have lost.
+  const bool may_lack =
+      managed.repair_state.blocks.degraded > 0 || names_any(manifest, is_replaced);
+  if (managed.repair_state.waiting && may_lack) return true;
   // With untraced blocks and no work, its end may be lost although it has a majority (R8).
   return managed.changes_repaired < managed.changes ||
          ((lacks_a_vote || is_reserved) && managed.repair_state.untraced_blocks == 0);

@@ -236,5 +236,16 @@ TEST_F(Readiness, WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal) {
   EXPECT_EQ(open_extent(manifest("s")).position(), 2);
 }
 
+TEST_F(Readiness, DoesNotCountOnAStoppedHolderForFragmentsThatItNeverHad) {
+  start();
+  leave("s", 1, 1);
+  const std::vector<Node*> old = holders("s");
+  old.back()->stop_cleanly();
+  run_for(10s);
+  reboot(*old.front());
+  ASSERT_TRUE(gets_ready(*old.front(), 5min));
+  EXPECT_THAT(copies("s"), testing::Pointwise(testing::Ge(), {kCriticalCopies, kBulkCopies}));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
