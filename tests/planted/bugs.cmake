@@ -149,6 +149,8 @@ plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoN
 plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/trim.cc [[{.verify = true}]] [[{}]])
 plant(AnExpiryGoesByTheOwner AResumeExtendsTheTimeToLiveEvenIfAnEarlierOneThenWinsTheSessionBack
   core/repair/repair_pass.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
+plant(AMoveWeighsOnlyFragments ASessionThatIsMostlyHeadersIsNotMovedBackAndForth
+  core/repair/balance.cc [[load.bytes + entry_bytes_]] [[load.bytes]])
 plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment core/holder/holder.cc
   [[request.stamp() != store_.find(key)->stamp]] [[false]])
 plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment

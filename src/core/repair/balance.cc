@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/paxos/mark.h"
 #include "core/repair/free_memory.h"
 #include "core/repair/manifest_changes.h"
 #include "core/repair/tuning.h"
@@ -12,6 +13,16 @@ namespace {
 // An upper bound on what a record's entries take in an arena, with the longest name and rounding.
 constexpr uint64_t kRecordOverheadBytes = 512;
 
+// The most that one slot of each extent takes besides its fragments. Every header moves with its
+// slot, and if that were left out, a move could leave the target fuller than the source was.
+uint64_t entry_bytes_of(const wire::Manifest& manifest, const Loads& loads) {
+  uint64_t entries = manifest.extents_size();
+  for (const wire::Extent& extent : manifest.extents()) entries += length_of(extent.mark());
+  // The manifest does not have the length of the open extent.
+  for (const auto& [node, load] : loads) entries = std::max<uint64_t>(entries, load.records);
+  return entries * kRecordOverheadBytes;
+}
+
 class Balance : public Operation {
  public:
   Balance(RepairContext& ctx, wire::SessionView view, const Loads& loads, std::set<NodeId> full,
@@ -20,6 +31,7 @@ class Balance : public Operation {
         topology_(ctx.health.topology()),
         view_(std::move(view)),
         full_(std::move(full)),
+        entry_bytes_(entry_bytes_of(view_.manifest(), loads)),
         done_(std::move(done)),
         loads_(loads) {
     if (!full_.empty()) std::erase_if(loads_, [&](auto& of) { return !full_.contains(of.first); });
@@ -72,10 +84,11 @@ class Balance : public Operation {
     if (on_target.largest_bytes < load.largest_missing) return 0;
     const uint64_t needed = load.bytes + load.missing_bytes + load.records * kRecordOverheadBytes;
     const bool ends_a_shortage = !full_.empty() && on_target.largest_bytes >= needed;
+    const uint64_t moved = load.bytes + entry_bytes_;
     const double left =
-        ends_a_shortage ? 1 : fill_of(source, static_cast<double>(on_source.bytes + load.bytes));
+        ends_a_shortage ? 1 : fill_of(source, static_cast<double>(on_source.bytes + moved));
     const double taken = fill_of(target, static_cast<double>(on_target.bytes) -
-                                             static_cast<double>(load.bytes + load.missing_bytes));
+                                             static_cast<double>(moved + load.missing_bytes));
     return left * (1 - kBalanceGapOfSource) - kBalanceGapOfCapacity - taken;
   }
 
@@ -150,6 +163,7 @@ class Balance : public Operation {
   const std::shared_ptr<const Topology> topology_;
   wire::SessionView view_;
   const std::set<NodeId> full_;  // If this is not empty, only these nodes are sources.
+  const uint64_t entry_bytes_;
   Callback<bool> done_;
   Loads loads_;
   std::set<NodeId> targets_;

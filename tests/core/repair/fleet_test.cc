@@ -263,5 +263,15 @@ TEST_F(Fleet, NewNodesAndNewRacksTakeTheirShareAndThenNothingMoves) {
   EXPECT_TRUE(all_are_whole());
 }
 
+TEST_F(Fleet, ASessionThatIsMostlyHeadersIsNotMovedBackAndForth) {
+  start();
+  ScriptedSession owner = fill("s", 0, 0);
+  for (int i = 0; i < 100; ++i) {
+    ASSERT_TRUE(owner.append("x", {.name = text_of(std::to_string(i) + "/", 200)}).ok());
+  }
+  run_for(1h);
+  EXPECT_EQ(count("repair.balancings"), 0);
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
