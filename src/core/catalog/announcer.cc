@@ -19,9 +19,9 @@ std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
   return nodes;
 }
 
-void Announcer::announce(const wire::Request& request, const std::set<NodeId>& nodes) {
-  const auto shared = std::make_shared<const wire::Request>(request);
-  const size_t bytes = request.ByteSizeLong();
+void Announcer::announce(wire::Request request, const std::set<NodeId>& nodes) {
+  const auto shared = std::make_shared<const wire::Request>(std::move(request));
+  const size_t bytes = shared->ByteSizeLong();
   int told = 0;
   for (const NodeId node : nodes) {
     const KnownMember* peer = membership_.find(node);

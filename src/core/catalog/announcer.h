@@ -17,7 +17,7 @@ class Announcer {
   Announcer(Runtime runtime, Transport& transport, const Membership& membership)
       : runtime_(runtime), transport_(transport), membership_(membership) {}
 
-  void announce(const wire::Request& request, const std::set<NodeId>& nodes);
+  void announce(wire::Request request, const std::set<NodeId>& nodes);
 
  private:
   struct Call {

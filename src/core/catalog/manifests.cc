@@ -1,6 +1,7 @@
 #include "core/catalog/manifests.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/arena.h>
 
 #include "base/hash.h"
 #include "core/catalog/share.h"
@@ -35,7 +36,8 @@ std::string tombstone_value() {
 Result<ManifestRead> parse(const Catalog::Item& item) {
   ManifestRead read{.changed_at = item.changed_at, .as_of = item.as_of};
   if (!item.value) return read;
-  wire::Manifest manifest;
+  google::protobuf::Arena arena;
+  auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
   if (!manifest.ParseFromString(*item.value) || !is_well_formed(manifest)) {
     return Error{ErrorCode::kUnavailable, fmt::format("{} is damaged in etcd", item.key)};
   }
@@ -152,9 +154,12 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
   const auto attempt = std::make_shared<Attempt>();
   auto edit_item = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     *attempt = {};
-    auto read = parse(item);
-    if (!read || !read->manifest || SessionId{read->manifest->id()} != id) return std::nullopt;
-    wire::Manifest manifest = *read->manifest;
+    google::protobuf::Arena arena;
+    auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
+    if (!item.value || !manifest.ParseFromString(*item.value) || !is_well_formed(manifest) ||
+        SessionId{manifest.id()} != id) {
+      return std::nullopt;
+    }
     attempt->old_holders = nodes_of(manifest);
     const EditAction verdict = edit(manifest);
     if (verdict == EditAction::kLeave) return std::nullopt;
