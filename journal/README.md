@@ -8,6 +8,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [confirming-reads](confirming-reads.md): an owner confirms a read by sending its mark again.
 - [length-in-the-mark](length-in-the-mark.md): the mark holds the session's length, so truncations need no replay.
 - [rolls](rolls.md): etcd reserves the next extent first, so that no state of etcd stops a read or a resume.
+- [stale-extents](stale-extents.md): no session starts to use an extent that has lost votes unnoticed.
 - [short-lived-handles](short-lived-handles.md): marks of constant size, and housekeeping by handles that live for one turn.
 - [takeover](takeover.md): three round trips until the first read, with each header fetched once.
 - [code-width](code-width.md): eight data fragments, and four parities for critical blocks.
@@ -60,6 +61,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
 - [campaigns](campaigns.md): what the long fault campaigns and the audits showed.
+- [million-seeds](million-seeds.md): the ranges of seeds that were run, what they found, and what is left.
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.
 - [fleet](fleet.md): simulating 4,000 nodes: how etcd collapsed in them, and what 25 Gbit/s broke.

@@ -54,12 +54,16 @@ records before an older batch shows a gap. That is safe, since an older record c
   now learns the new records and goes on. The first test of that could not fail, as its planted bug showed: the
   pipelined writes had outrun the rolls, and left too few extents.
 
+## An extent that cannot be rolled
+
+Without etcd an owner went on writing into one extent, and a steward's memory followed it. Writes now wait at 32,768
+records, so that a short outage fails none. Truncations may go on to 65,536, and holders refuse anything beyond that.
+The campaign does not reach this limit; one scenario does.
+
 ## What is still not bounded
 
 - Parsing, copying and comparing a manifest are single steps, whose cost grows with its extents. So the
   goal of a few milliseconds is met at 150 extents, and not at 500.
-- An owner that cannot roll goes on writing, so an extent has no hard limit. The steps stay short, but the steward's
-  memory follows the longest extent, and a holder's index of it is one array.
 - While a slot is being moved off a dead holder, the headers of bulk records count as scarce, so every spare slot
   is sent them too. In the larger run each such node's heap grew from 8 to 98 MiB.
 - Every roll brings a full visit, so a long session that is being written is listed again and again.
