@@ -54,6 +54,21 @@ records before an older batch shows a gap. That is safe, since an older record c
   now learns the new records and goes on. The first test of that could not fail, as its planted bug showed: the
   pipelined writes had outrun the rolls, and left too few extents.
 
+## Long manifests
+
+A profile in the simulator, of 20 rolls of a session with 541 extents (254 KB), showed that the time goes into copying,
+parsing and freeing the manifest: about 3 ms each time, and several times in one event. Shared copies are now kept on a
+protobuf arena, and two copies were removed. These are events of all 16 nodes and the client, on a busy machine:
+
+| | before | after |
+|---|--:|--:|
+| making and freeing a shared copy | 3.2 ms | 1.0 ms |
+| events over 5 ms | 527 | 161 |
+| the 100th longest event | 15 ms | 7.7 ms |
+| the 10th longest event | 41 ms | 36 ms |
+
+That is a smaller factor and no bound. A bound needs hints and views that carry only the extents that changed.
+
 ## An extent that cannot be rolled
 
 Without etcd an owner went on writing into one extent, and a steward's memory followed it. Writes now wait at 32,768
