@@ -20,7 +20,7 @@ plant(AnOverwriteOfACriticalBlockIsSpreadLikeBulk AnAdoptedOverwriteOfACriticalB
 plant(HalfIsAMajority campaign core/paxos/rounds.cc
   [[++granted_ == needed_]] [[++granted_ == needed_ - 1]])
 plant(AWriteWhoseMarkWasSentFailsForSure campaign core/session/writer.cc
-  [[record.proposed ? in_doubt(error) : error]] [[error]])
+  [[record.proposed || record.write.may_be_in_log ? in_doubt(error) : error]] [[error]])
 
 # Pipelines
 plant(OnlyAFailedAppendFailsItsPipeline campaign core/session/writer.cc
@@ -174,7 +174,7 @@ plant(OnlyTheLastBatchIsRepaired campaign core/repair/repair_pass.cc
 
 # Limits
 plant(AnExtentTakesAnyNumberOfRecords campaign core/session/roller.cc
-  [[length_of(owner_.proposed()) >= limits.extent_records]] [[false]])
+  [[records >= limits.extent_records]] [[false]])
 plant(AnExtentTakesAnyNumberOfBytes campaign core/session/roller.cc
   [[extent_bytes_ >= limits.extent_bytes]] [[false]])
 plant(ASessionTakesOneBlockTooMany campaign core/session/plan.cc
