@@ -128,4 +128,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 20060937, and four more in a million: a session expired too soon after a resume. An earlier resume that was still under way won it back, so the steward saw the same owner and length as before. It now goes by the mark's ballot. Test: `Freeing.AResumeExtendsTheTimeToLiveEvenIfAnEarlierOneThenWinsTheSessionBack`.
 - Seed 20972523: a rebooted node was ready before its fragment was rebuilt. The steward was waiting for a stopped holder, and counted on it for a fragment that it never had. A node now waits while a session of its own has degraded blocks and a holder in its grace. Test: `Readiness.DoesNotCountOnAStoppedHolderForFragmentsThatItNeverHad`.
 - Seeds 20122182 and 20633072: evening out moved a slot back and forth for ever. It weighed the slot's fragments, and not its headers, which made the new holder the fuller one. Test: `Fleet.ASessionThatIsMostlyHeadersIsNotMovedBackAndForth`.
-- Seed 11192557: a steward crashed in an incremental pass, because the owner had meanwhile dropped every extent of its last batch. Test: `LongSession.AnIncrementalScanOutlivesTheDropOfTheExtentsInItsLastBatch`.
+- Seed 11192557: a steward crashed in an incremental pass, because the owner had meanwhile dropped every extent of its last batch. Test: `Freeing.AnIncrementalScanOutlivesTheDropOfTheExtentsInItsLastBatch`.

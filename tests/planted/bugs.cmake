@@ -41,7 +41,7 @@ plant(ANodeIsReadyBeforeItsRepair campaign core/repair/readiness.cc [[if (member
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward.cc
   [[return managed.changes_repaired < managed.changes ||]] [[return]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
-  core/repair/steward.cc [[!is_reserved && ]] [[]])
+  core/repair/repair.cc [[!manifest->successors().empty()]] [[false]])
 plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal
   core/repair/repair.cc [[has_no_extents_in_doubt(*known) &&]] [[]])
 plant(AnExtentIsPublishedWithoutItsVotes ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect

@@ -161,31 +161,5 @@ TEST_F(LongSession, IsRepairedWhileItsOwnerKeepsChangingTheManifest) {
   EXPECT_EQ(status().lost_blocks(), 0);
 }
 
-TEST_F(LongSession, AnIncrementalScanOutlivesTheDropOfTheExtentsInItsLastBatch) {
-  Shape shape{.racks = 14, .limits = {.extent_records = 4}};
-  shape.server.repair_batch_records = 1;
-  start(shape);
-  ScriptedSession owner = fill("s", 1, 0);
-  for (int i = 0; i < 3; ++i) ASSERT_TRUE(owner.write(0, "old", {.critical = true}).ok());
-  run_for(5s);
-
-  // The pass that finds the demotion has the next one go back to the first extent.
-  const uint64_t passes = count("repair.short_visits");
-  ASSERT_TRUE(owner.demote(0).ok());
-  ASSERT_TRUE(within(5s, [&] { return count("repair.short_visits") > passes; }));
-  // A record that lacks a fragment makes that pass catch up with the log after its first batch.
-  const GatePtr lacking =
-      cluster().network().hold(requests(wire::Request::kPut) & to(hosts_of(holders("s"), 11, 3)));
-  ASSERT_TRUE(owner.append("short", {.critical = true}).ok());
-  GatePtr listing = cluster().network().hold(replies(wire::Request::kList));
-  ASSERT_TRUE(within(5s, [&] { return !listing->held().empty(); }));
-
-  for (int i = 0; i < 2; ++i) ASSERT_TRUE(owner.write(0, "new").ok());
-  ASSERT_TRUE(within(1s, [&] { return manifest("s").extents(0).position() > 0; }));
-  listing.reset();
-  run_for(5s);
-  EXPECT_THAT(owner.blocks(), testing::ElementsAre("new", "short"));
-}
-
 }  // namespace
 }  // namespace shardkeep::sim
