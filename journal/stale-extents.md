@@ -24,11 +24,11 @@ So any extent that names a node's old incarnation was published before that node
 slot ahead of its copy of the manifest now reads the manifest as of that registration, before it answers the node.
 Reading all its manifests would be simpler, but at 4,000 nodes a sweep takes a quarter of an hour.
 
-## Reservations are no longer announced
+## Reservations are announced only to the steward
 
 A roll changes the manifest twice, and each change was sent to every holder and made the steward list the session. Now
-only the seal does. A reservation that is abandoned is found by the sweep of manifests, by the next roll, or by a
-successor's holder when a rebooted node asks it. A steward that meets one gives the roll a second before it lists.
+only the seal does. The steward alone is told of a reservation, and gives the roll a second before it lists and finishes it.
+Telling nobody was tried first: an abandoned reservation then waited for the sweep of manifests.
 
 ## What remains
 

@@ -1,5 +1,4 @@
 // A roll needs etcd only before it closes the extent, so no state of etcd stops a read or a resume.
-#include "core/catalog/manifests.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -144,11 +143,6 @@ TEST(Roll, CostsOneHintForEachHolderAndOneListingOfTheSession) {
   const uint64_t listings = s.world().count("repair.full_visits");
   GatePtr closing = s.hold(closed_marks());
   ASSERT_TRUE(a.append("a1").ok() && s.until_held(closing));
-  // Any holder may come across the reservation in etcd.
-  const ManifestRead read{std::make_shared<wire::Manifest>(*s.manifest(kName)),
-                          s.etcd().keys().revision()};
-  for (Node* node : s.holders())
-    node->server().handle(hint_of(kName, read), {}, [](auto&, auto) {});
   s.wait(200ms);
   EXPECT_EQ(s.world().count("catalog.hints"), hints);
   EXPECT_EQ(s.world().count("repair.full_visits"), listings);

@@ -104,12 +104,13 @@ EditAction drop_from(wire::Manifest& manifest, const wire::Drop& drop) {
 }  // namespace
 
 Gateway::Gateway(Runtime runtime, Transport& transport, Manifests& manifests,
-                 const Membership& membership, FitnessOf fitness_of)
+                 const Membership& membership, FitnessOf fitness_of, OnReserved on_reserved)
     : runtime_(runtime),
       transport_(transport),
       manifests_(manifests),
       membership_(membership),
       fitness_of_(std::move(fitness_of)),
+      on_reserved_(std::move(on_reserved)),
       topology_(membership.member_list()),
       recent_timeouts_(runtime, transport) {}
 
@@ -213,6 +214,8 @@ void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_a
   };
   const auto on_outcome = [this, &job, &prepare](const Result<ManifestOutcome>& outcome) {
     reservation_failed_ = !outcome;
+    if (outcome && outcome->applied && outcome->now.manifest && on_reserved_)
+      on_reserved_(outcome->now);
     Reply reply = view_after(outcome, prepare.session_id());
     if (reply.has_view() && open_extent(reply.view().manifest()).position() >= prepare.position()) {
       reply.set_status(Reply::CONFLICT);

@@ -14,8 +14,11 @@ namespace shardkeep {
 class Gateway {
  public:
   // `fitness_of` adds to what the gateway knows of nodes by itself: drains and flap penalties.
+  // Runs when this gateway has reserved a successor, of which the holders are not told.
+  using OnReserved = std::function<void(const ManifestRead&)>;
+
   Gateway(Runtime runtime, Transport& transport, Manifests& manifests, const Membership& membership,
-          FitnessOf fitness_of = nullptr);
+          FitnessOf fitness_of = nullptr, OnReserved on_reserved = nullptr);
 
   static bool serves(const wire::Request& request);
   void handle(const wire::Request& request, Responder respond);
@@ -51,6 +54,7 @@ class Gateway {
   Manifests& manifests_;
   const Membership& membership_;
   FitnessOf fitness_of_;
+  OnReserved on_reserved_;
   TopologyCache topology_;
   RecentTimeouts recent_timeouts_;
   bool reservation_failed_ = false;

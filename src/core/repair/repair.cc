@@ -86,12 +86,17 @@ bool Repair::has_no_extents_in_doubt(const KnownMember& rebooted) {
                has_a_majority(*manifest, ctx_.membership)) {
       // The steward finishes the roll, but it may not have heard of the reservation.
       in_doubt.push_back(session);
-      ctx_.peer(*steward_of(*manifest, ctx_.membership)).tell(hint_of(session, *read));
+      tell_steward(*read);
     }
   }
   const bool is_sure = in_doubt.empty();
   ctx_.cache.refresh(std::move(in_doubt));
   return is_sure;
+}
+
+void Repair::tell_steward(const ManifestRead& read) {
+  const std::optional<NodeId> steward = steward_of(*read.manifest, ctx_.membership);
+  if (steward) ctx_.peer(*steward).tell(hint_of(read.manifest->name(), read));
 }
 
 bool Repair::handle(const wire::Request& request, Responder& respond) {

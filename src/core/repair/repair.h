@@ -25,6 +25,9 @@ class Repair {
   // Learns from a request that this node has answered as a holder.
   void observe(const wire::Request& request, const Answer& answer);
 
+  // Sends a manifest to the session's steward alone.
+  void tell_steward(const ManifestRead& read);
+
   wire::RepairReport report() const;
 
  private:

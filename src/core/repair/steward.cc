@@ -291,13 +291,7 @@ bool Steward::is_repairing(const std::string& session, const wire::Manifest& man
   const Membership& membership = ctx_.membership;
   const auto is_replaced = [&](NodeId named) { return !membership.find(named); };
   const auto is_concerned = [&](NodeId named) { return named == node || is_replaced(named); };
-  // The session is about to roll into a reserved extent, whose votes may be lost already.
-  const bool is_reserved = std::ranges::any_of(manifest.successors(), [&](const auto& extent) {
-    return std::ranges::any_of(extent.slots(), [&](const wire::Slot& slot) {
-      return is_concerned(NodeId{slot.holder().node()});
-    });
-  });
-  if (!is_reserved && !names_any(manifest, is_concerned)) return false;
+  if (!names_any(manifest, is_concerned)) return false;
   // Repair cannot help a session without a majority, and waiting for it could keep the nodes that
   // it needs from starting.
   if (!has_a_majority(manifest, membership)) return false;
@@ -315,7 +309,7 @@ bool Steward::is_repairing(const std::string& session, const wire::Manifest& man
   if (managed.repair_state.waiting && may_lack) return true;
   // With untraced blocks and no work, its end may be lost although it has a majority (R8).
   return managed.changes_repaired < managed.changes ||
-         ((lacks_a_vote || is_reserved) && managed.repair_state.untraced_blocks == 0);
+         (lacks_a_vote && managed.repair_state.untraced_blocks == 0);
 }
 
 void Steward::report(wire::RepairReport& report) const {

@@ -28,8 +28,10 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& s
     : store_(store),
       membership_(runtime, transport, catalog),
       manifests_(runtime, transport, catalog, membership_),
-      gateway_(runtime, transport, manifests_, membership_,
-               [this](const Rack&, NodeId node) { return repair_.fitness(node); }),
+      gateway_(
+          runtime, transport, manifests_, membership_,
+          [this](const Rack&, NodeId node) { return repair_.fitness(node); },
+          [this](const ManifestRead& read) { repair_.tell_steward(read); }),
       compactor_(runtime, catalog, membership_),
       write_probe_(runtime, catalog),
       holder_(runtime, store, as_holder(self)),
