@@ -246,28 +246,36 @@ TEST_F(Freeing, AnIncrementalScanOutlivesTheDropOfTheExtentsInItsLastBatch) {
   Shape shape{.racks = 14, .limits = {.extent_records = 4}};
   shape.server.repair_batch_records = 1;
   start(shape);
-  ScriptedSession owner = fill("s", 1, 0);
-  for (int i = 0; i < 3; ++i) ASSERT_TRUE(owner.write(0, "old", {.critical = true}).ok());
-  run_for(5s);
+  ScriptedSession owner = fill("s", 0, 0);
+  for (const uint32_t index : {0, 1}) {
+    ASSERT_TRUE(owner.append("old", {.critical = true}).ok());
+    for (int i = 0; i < 3; ++i) ASSERT_TRUE(owner.write(index, "old").ok());
+    run_for(5s);
+  }
 
-  // The pass that finds the demotion has the next one go back to the first extent.
+  // The pass that finds the demotions has the next one go back to both sealed extents.
   const uint64_t passes = count("repair.short_visits");
-  ASSERT_TRUE(owner.demote(0).ok());
+  ASSERT_TRUE(owner.demote(0).ok() && owner.demote(1).ok());
   ASSERT_TRUE(within(5s, [&] { return count("repair.short_visits") > passes; }));
-  // A record that lacks a fragment makes that pass catch up with the log after its first batch.
-  const GatePtr lacking =
-      cluster().network().hold(requests(wire::Request::kPut) & to(hosts_of(holders("s"), 11, 3)));
-  ASSERT_TRUE(owner.append("short", {.critical = true}).ok());
-  GatePtr listing = cluster().network().hold(replies(wire::Request::kList));
+  ASSERT_TRUE(owner.append("more").ok());
+  // A block that lacks fragments makes that pass catch up with the log before its last batch.
+  const wire::Extent second = manifest("s").extents(1);
+  for (int slot = 0; slot < 3; ++slot) {
+    Request release;
+    *release.mutable_release()->mutable_slot() = slot_ref(second, slot);
+    release.mutable_release()->add_superseded()->set_number(3);
+    ASSERT_EQ(ask(*holders_of(cluster(), second)[slot], release).status(), wire::Reply::OK);
+  }
+  GatePtr listing = cluster().network().hold(replies(Request::kList));
   ASSERT_TRUE(within(5s, [&] { return !listing->held().empty(); }));
 
-  for (int i = 0; i < 2; ++i) ASSERT_TRUE(owner.write(0, "new").ok());
-  ASSERT_TRUE(within(1s, [&] { return manifest("s").extents(0).position() > 0; }));
+  ASSERT_TRUE(owner.write(0, "new").ok());
+  run_for(100ms);
+  ASSERT_EQ(manifest("s").extents(0).position(), 1);
   listing.reset();
   run_for(5s);
-  EXPECT_THAT(owner.blocks(), testing::ElementsAre("new", "short"));
+  EXPECT_THAT(owner.blocks(), ElementsAre("new", "old", "more"));
 }
-
 
 }  // namespace
 }  // namespace shardkeep::sim
