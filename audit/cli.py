@@ -18,17 +18,17 @@ from .promises import PROMISES, Findings, judge
 from .record import load
 
 SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
-SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota"]
+SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota", "turns", "buffers"]
 UNDER_TLS = {"secure", "quota"}
 VIOLATIONS_SHOWN = 4
 
 
 def play(scene: str, folder: Path, seed: str) -> None:
     # Judging alone does without the package.
-    from . import limits, network, outage, restore, storm, tenants
+    from . import limits, network, outage, restore, storm, tenants, turns
     from .cluster import Cluster
 
-    modules = (storm, limits, network, restore, outage, tenants)
+    modules = (storm, limits, network, restore, outage, tenants, turns)
     module = next(each for each in modules if hasattr(each, scene))
     with Cluster(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
         asyncio.run(getattr(module, scene)(cluster))
@@ -68,7 +68,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="tools/audit", description=__doc__)
     parser.add_argument("--seed", type=int, default=secrets.randbits(31), help="default: a new one")
     parser.add_argument(
-        "--minutes", type=float, default=0, help="start new rounds, of about 10 each, for so long"
+        "--minutes", type=float, default=0, help="start new rounds, of about 12 each, for so long"
     )
     parser.add_argument("--scene", choices=SCENES, action="append", help="default: all")
     parser.add_argument("--out", type=Path, help="a new folder for the record")

@@ -61,6 +61,7 @@ class Cluster:
         self.tls = folder / "tls" if is_secure else None
         self.rng = random.Random(seed)
         self.workers: list[Process] = []
+        self.worker_prefix: list[str] = []  # A command under which workers run.
         self.nodes: list[Process] = []
         self.etcd: list[Process] = []
 
@@ -113,7 +114,7 @@ class Cluster:
     def start_worker(self, role: str) -> None:
         name = f"{role}-{self.rng.getrandbits(32):08x}"
         arguments = [self.seeds, str(self.folder), name, name]
-        command = [sys.executable, "-m", "audit.worker", *arguments]
+        command = [*self.worker_prefix, sys.executable, "-m", "audit.worker", *arguments]
         self.workers.append(Process(name, command, self.folder / "logs" / f"{name}.log"))
         self.workers[-1].start()
 

@@ -30,6 +30,9 @@ PROMISES = {
     "spare-slot": "On 19 racks, critical writes outlast 3 racks, a frozen node and etcd at once",
     "restore": "After etcd is restored, a session opens whole or says lost",
     "ttl": "A session never expires early",
+    "cached-log": "Resumes started from a cached log, in a scene that checks every answer",
+    "connections": "Connections were evicted, in a scene that checks every answer",
+    "buffers": "Once a call has returned, no thread of the client touches its buffer",
     "alive": "No node or client dies by itself",
 }
 
@@ -55,6 +58,11 @@ def judge(calls: list[dict], findings: Findings) -> None:
             judge_expectation(call, findings)
         if "left_bytes" in call:
             findings.check("lost", not call["left_bytes"], call, "a failed read left bytes behind")
+        if "touched_later" in call:
+            findings.check("buffers", not call["touched_later"], call, "its buffer changed later")
+        if call["op"] == "require":
+            is_reached = any(c.get("counters", {}).get(call["counter"]) for c in calls)
+            findings.check(call["promise"], is_reached, call, f"no client has {call['counter']}")
         if "listed" in call:
             is_whole = [index for index, _ in call["blocks"]] == call["listed"]
             findings.check("resume", is_whole, call, "the stream differs from the list of blocks")

@@ -1,5 +1,7 @@
 """Wraps the public client, so that every call and its answer are written to the record."""
 
+import asyncio
+import contextlib
 import hashlib
 import random
 
@@ -10,6 +12,7 @@ from .record import Recorder
 
 OUTCOMES = {shardkeep.InDoubt: "in_doubt", shardkeep.NotFound: "not_found"}
 LARGEST_BLOCK_BYTES = 2 << 20
+LATE_WRITES_AWAITED_S = 0.03
 
 
 def digest(data) -> str:
@@ -18,6 +21,17 @@ def digest(data) -> str:
 
 def outcome_of(error: shardkeep.Error) -> str:
     return OUTCOMES.get(type(error), type(error).__name__.lower())
+
+
+@contextlib.contextmanager
+def overwritten_afterwards(data: bytearray):
+    """A write that still used its buffer after it had returned would store the wrong bytes."""
+    try:
+        yield
+    except shardkeep.Error:
+        data[:] = bytes(len(data))
+        raise
+    data[:] = bytes(len(data))
 
 
 class RecordingClient:
@@ -32,6 +46,9 @@ class RecordingClient:
 
     def close(self) -> None:
         self._client.close()
+
+    def note_counters(self) -> None:
+        self.record.note("counters", counters=self._client.counters())
 
     async def call(self, op: str, session: str, action, **fields) -> dict:
         """`action` is given the call's id and a dictionary for its results."""
@@ -98,14 +115,16 @@ class Handle:
 
     def put(self, rng: random.Random, size: int, index=None, expect=None, batch=None, **options):
         """An append, or with an index an overwrite. The appends of one `batch` are a pipeline."""
-        data = rng.randbytes(size)
+        data = bytearray(rng.randbytes(size))
         fields = dict(options, digest=digest(data), size=size, expect=expect, batch=batch)
 
         async def append(call, result):
-            result["index"] = await self.session.append(data, **options)
+            with overwritten_afterwards(data):
+                result["index"] = await self.session.append(data, **options)
 
         async def write(call, result):
-            await self.session.write(index, data, **options)
+            with overwritten_afterwards(data):
+                await self.session.write(index, data, **options)
 
         if index is None:
             return self._call("append", append, **fields)
@@ -133,6 +152,24 @@ class Handle:
             result["digest"] = digest(buffer[:size])
 
         return self._call("read", read_into if into else read, index=index, expect=expect)
+
+    async def read_and_watch(self, index: int, buffer: bytearray, timeout: float | None) -> dict:
+        """Reads into `buffer`, and then notes whether anything still writes to it."""
+
+        async def action(call, result):
+            try:
+                size = await self.session.read_into(index, buffer, timeout=timeout)
+            except shardkeep.Error:
+                result["left_bytes"] = buffer.count(0) != len(buffer)
+                raise
+            block = buffer[:size]
+            buffer[:] = bytes(len(buffer))
+            result["digest"] = digest(block)
+
+        result = await self._call("read", action, index=index)
+        await asyncio.sleep(LATE_WRITES_AWAITED_S)
+        self.client.record.note("watch", touched_later=buffer.count(0) != len(buffer))
+        return result
 
     def scan(self, which="blocks", expect=None):
         """Streams. A lost block has None for its digest."""

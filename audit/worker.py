@@ -12,6 +12,9 @@ from .recording_client import LARGEST_BLOCK_BYTES, Handle, RecordingClient
 SESSIONS = [f"contested-{number:02}" for number in range(20)]
 MOST_BLOCKS = 24
 OLD_HANDLES_KEPT = 6
+TAKEN_SESSIONS = 6
+HAULED_BLOCKS = 6
+HAULED_BLOCK_BYTES = 6 << 20
 RUN_TIME_LIMIT_S = 600
 
 
@@ -117,6 +120,60 @@ class Worker:
             self.old_handles.pop(0).session.close()
 
 
+class Taker(Worker):
+    """Holds a session only for one turn. In between, others write to it, or replace it."""
+
+    async def run(self) -> None:
+        deadline = time.monotonic() + RUN_TIME_LIMIT_S
+        while time.monotonic() < deadline:
+            name = self.rng.choice(SESSIONS[:TAKEN_SESSIONS])
+            if self.rng.random() < 0.02:
+                await self.client.delete(name)
+            await self.take_turn(name)
+            self.client.note_counters()
+            await asyncio.sleep(self.rng.uniform(0, 0.1))
+
+    async def take_turn(self, name: str) -> None:
+        handle = await self.client.acquire("resume", name)
+        handle = handle or await self.client.acquire("create", name, **window_of(name))
+        if not handle:
+            return
+        await handle.scan()
+        for _ in range(self.rng.randrange(4)):
+            await self.step(handle)
+        last_step = asyncio.create_task(self.step(handle))
+        await asyncio.sleep(0)  # It reads the length, which needs an open handle.
+        await asyncio.wait([last_step], timeout=self.rng.choice([0.001, 0.003, 0.01, 1]))
+        handle.session.close()  # Often in the middle of a write.
+        await last_step
+
+
+class Hauler(Taker):
+    """Keeps the client busy with large blocks, and ends many calls halfway."""
+
+    async def take_turn(self, name: str) -> None:
+        handle = await self.client.acquire("resume", name)
+        handle = handle or await self.client.acquire("create", name, **window_of(name))
+        if not handle:
+            return
+        buffers = [bytearray(HAULED_BLOCK_BYTES) for _ in range(HAULED_BLOCKS)]
+        for is_last in [False] * self.rng.randrange(4) + [True]:
+            calls = [self.haul(handle, index, buffer) for index, buffer in enumerate(buffers)]
+            burst = asyncio.gather(*calls)
+            if is_last:
+                await asyncio.sleep(self.rng.uniform(0.002, 0.02))
+                handle.session.close()
+            await burst
+
+    def haul(self, handle: Handle, index: int, buffer: bytearray):
+        timeout = self.rng.choice([0.002, 0.005, 0.01, 0.02, None, None])
+        if index < len(handle) and self.rng.random() < 0.8:
+            return handle.read_and_watch(index, buffer, timeout)
+        size = self.rng.randint(HAULED_BLOCK_BYTES // 2, HAULED_BLOCK_BYTES)
+        index = index if index < len(handle) else None
+        return handle.put(self.rng, size, index=index, timeout=timeout)
+
+
 async def churn(client: RecordingClient, rng: random.Random, name: str) -> None:
     """Overwrites a few tiny blocks so often that extents fill up, and are compacted and dropped."""
     deadline = time.monotonic() + RUN_TIME_LIMIT_S
@@ -139,7 +196,8 @@ async def main(seeds: str, folder: str, name: str, seed: str) -> None:
     rng = random.Random(seed)
     if name.startswith("churner"):
         return await churn(client, rng, "churned")
-    await asyncio.gather(*(Worker(client, rng).run() for _ in range(2)))
+    role = {"worker": Worker, "taker": Taker, "hauler": Hauler}[name.split("-")[0]]
+    await asyncio.gather(*(role(client, rng).run() for _ in range(1 if role is Hauler else 2)))
 
 
 if __name__ == "__main__":

@@ -42,6 +42,9 @@ def honest() -> dict[str, dict]:
         "disaster": {"op": "damage", "racks": 3, "end": 100},
         "loss": read("b", 0, **LOST, left_bytes=False),
         "kill": {"op": "fault"},
+        "canary": {"op": "watch", "touched_later": False},
+        "tally": {"op": "counters", "counters": {"net.evictions": 1}},
+        "proof": {"op": "require", "promise": "connections", "counter": "net.evictions"},
         "delete": {"op": "delete"},
         "gone": {"op": "resume", "outcome": "not_found"},
         "mortal": {"op": "create", "session": "t", "ttl": 1},
@@ -56,7 +59,7 @@ def broken(script: dict[str, dict]) -> set[str]:
         for n, (name, call) in enumerate(script.items(), 1)
     ]
     for call in calls:
-        if call["op"] in ("damage", "fault", "death", "weigh"):
+        if call["op"] in ("damage", "fault", "death", "weigh", "watch", "counters", "require"):
             del call["session"]
     findings = Findings()
     judge(calls, findings)
@@ -89,6 +92,8 @@ DOCTORED = {
     "a quota is exceeded": ("scales", {"between": [0, 2]}, "quota"),
     "a quota bites early": ("scales", {"between": [4, 9]}, "quota"),
     "an early expiry": ("mortal", {"ttl": 5}, "ttl"),
+    "a late write to a buffer": ("canary", {"touched_later": True}, "buffers"),
+    "a path that nobody took": ("tally", {"counters": {}}, "connections"),
     "a crash": ("kill", {"op": "death"}, "alive"),
 }
 
