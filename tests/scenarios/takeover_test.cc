@@ -147,5 +147,22 @@ TEST(Resume, OnTheLastOwnersClientListsOnlyWhatOthersHaveWrittenSince) {
   EXPECT_EQ(*a.read(999), "appended");
 }
 
+TEST(Resume, OnTheLastOwnersClientShowsNothingOfADeletedSessionOfTheSameName) {
+  for (const bool looks_up_a_stale_manifest : {false, true}) {
+    Scenario s;
+    ScriptedSession a = s.create("a");
+    ASSERT_TRUE(a.append("old 0").ok() && a.append("old 1").ok());
+    a.close();
+    std::vector<Pending> frozen;
+    if (looks_up_a_stale_manifest) frozen = s.freeze_copies_of_the_manifest();
+    ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName).ok());
+    ScriptedSession b = s.create("b");
+    ASSERT_TRUE(b.append("new 0").ok() && b.append("new 1").ok());
+    const Future<ScriptedSession> again = s.resume("a");
+    ASSERT_EQ(again.outcome(), "ok");
+    EXPECT_THAT((*again).blocks(), ElementsAre("new 0", "new 1"));
+  }
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
