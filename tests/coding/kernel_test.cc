@@ -13,8 +13,8 @@ namespace {
 
 using Buffer = std::vector<std::byte>;
 
-uint64_t crc_by_definition(ByteView bytes) {
-  uint64_t state = UINT64_MAX;
+uint64_t crc_by_definition(ByteView bytes, uint64_t seed = 0) {
+  uint64_t state = ~seed;
   for (const std::byte byte : bytes) {
     state ^= static_cast<uint64_t>(byte);
     for (int bit = 0; bit < 8; ++bit) state = (state >> 1) ^ (state & 1 ? 0xC96C5795D7870F42 : 0);
@@ -85,6 +85,18 @@ TEST(Checksum, IsCrc64Xz) {
   const ByteView digits = std::as_bytes(std::span("123456789", 9));
   EXPECT_EQ(checksum(digits), 0x995DC9BBDF1939FA);  // The published check value.
   EXPECT_EQ(crc_by_definition(digits), checksum(digits));
+}
+
+// A reader sums a piece part by part as it arrives, with the sum so far as the seed.
+TEST(Checksum, TakesAnyLengthAtAnyAlignmentFromAnySeed) {
+  Random random(1);
+  Buffer bytes(100'000);
+  std::ranges::generate(bytes, [&] { return static_cast<std::byte>(random.next()); });
+  for (size_t size = 0; size < bytes.size() - 64; size += 1 + size / 1200 * 997) {
+    const ByteView part = ByteView(bytes).subspan(random.below(64), size);
+    const uint64_t seed = size % 3 == 0 ? 0 : random.next();
+    ASSERT_EQ(checksum(part, seed), crc_by_definition(part, seed)) << size;
+  }
 }
 
 TEST_P(EveryKernel, CodesAndChecksumsAnyLength) {
