@@ -174,11 +174,13 @@ void ConvergenceCheck::recover(Session& session, uint32_t salvaged_blocks) {
   const Future<ScriptedSession> resumed = ScriptedSession::resume(client, name);
   if (!resumed.ok()) return ctx_.verdict.violation("a recovered session is " + resumed.outcome());
   ScriptedSession owner = *resumed;
+  if (owner.handle().log().table().size() != salvaged_blocks) {
+    return ctx_.verdict.violation("a recovered session is not as long as the salvaged one");
+  }
   // A session that has all the blocks that it may have gives up its last one first.
   const bool is_full = salvaged_blocks == config_.shape.limits.session_blocks;
-  if (is_full && (owner.handle().log().table().size() != salvaged_blocks ||
-                  !owner.truncate(--salvaged_blocks).ok())) {
-    return ctx_.verdict.violation("a recovered session is not as long as the salvaged one");
+  if (is_full && !owner.truncate(--salvaged_blocks).ok()) {
+    return ctx_.verdict.violation("a recovered session cannot be truncated");
   }
   const Future<uint32_t> index = owner.append("recovered");
   const bool is_at_its_limit =
