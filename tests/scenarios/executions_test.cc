@@ -120,6 +120,8 @@ TEST(Execution, ALateMarkDoesNotReplaceALongerOne) {
   ScriptedSession a = s.create("a");
   GatePtr late = s.hold(marks_of_length(1) & to(s.slots(0, 6)));
   GatePtr lost = s.hold(marks_of_length(2) & from(a.host()) & to(s.slots(8, 6)));
+  // A steward that happens to look would write the longer mark back.
+  GatePtr stewards = s.hold(requests(Request::kAccept) & ~from({&a.host(), &s.client("b").host()}));
   ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok());
   late.reset();
   s.wait(10ms);
