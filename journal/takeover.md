@@ -20,6 +20,9 @@ causes:
 | All headers from two slots that are chosen in advance | 3, or a timeout | 2 | Reasoned. In a storm both may be dead, and a slot lacks the records that were hedged past it |
 | **Outlines from all slots, then each header from the first that has it** | 3 | 1 | 8.3 to 10.3 ms, measured on a busy machine |
 
+A later run, beside 45 runnable processes on 32 cores, gave 8.2 to 10.1 ms healthy and 13.6 to 24 ms with two racks dead.
+The client's own CPU is 5 to 6 ms of that, for 46 new connections, the first touch of its heap, and 4,096 headers.
+
 The outlines travel beside the Promise and the headers beside the Accept, so the second step is free. Nobody waits for a
 dead node, since only a slot that has answered is asked. A slot with at most eight records sends them at once, which
 keeps a read-only handle's refresh at one round trip. `Resume.*` in `tests/scenarios` counts the round trips for 1 to
@@ -59,5 +62,5 @@ of 0.5 ms and with TCP's handshakes.
 ## A resume for every turn
 
 A process keeps the logs of the handles that it has closed, up to 65,536 records. It uses one again only if the manifest
-has the same extents, which rules out a `recover` in between, so each roll costs one full listing. Over 3,000 turns, a
-resume and an append take 5.3 ms (`bench/small/run.py`, on a busy machine).
+has the same extents, which rules out a `recover` in between, so each roll costs one full listing. The 6,000 turns now take
+24 s (`bench/small/run.py --turns 6000`, on a busy machine).
