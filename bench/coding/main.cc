@@ -41,8 +41,10 @@ void measure(const Kernel& kernel, const char* place, ByteView memory, size_t bl
       kernel.run({tables, inputs, outputs, size, input_sums, output_sums});
     });
   };
-  fmt::print("{:9}{:7} encode 8+2 {:5.1f}  8+4 {:5.1f}  decode 2 {:5.1f}\n", kernel.name(), place,
-             coding(2, true), coding(4, true), coding(2, false));
+  const double checksum =
+      gb_per_s(memory, block_bytes, [&](ByteView block) { kernel.checksum(block, 0); });
+  fmt::print("{:9}{:7} checksum {:5.1f}  encode 8+2 {:5.1f}  8+4 {:5.1f}  decode 2 {:5.1f}\n",
+             kernel.name(), place, checksum, coding(2, true), coding(4, true), coding(2, false));
 }
 
 }  // namespace
@@ -51,7 +53,7 @@ void measure(const Kernel& kernel, const char* place, ByteView memory, size_t bl
 int main() {
   using namespace shardkeep;
   const std::vector memory(kMemoryBytes, std::byte{1});
-  for (const Kernel* kernel : {&portable_kernel(), avx512_kernel()}) {
+  for (const Kernel* kernel : {&portable_kernel(), avx2_kernel(), avx512_kernel()}) {
     if (kernel == nullptr) continue;
     measure(*kernel, "cache", ByteView(memory).first(256 * kKiB), 256 * kKiB);
     measure(*kernel, "memory", memory, 2 * kMiB);

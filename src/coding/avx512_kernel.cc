@@ -24,7 +24,7 @@ namespace {
 constexpr size_t kVectorBytes = 64;
 // The processor's own prefetcher stops at the end of each page.
 constexpr size_t kPrefetchBytes = 1 * kKiB;
-// This covers the parity of the usual codes. Further outputs take another pass.
+// This covers the parity of the usual codes.
 constexpr size_t kOutputsPerPass = 4;
 constexpr int kXorOfThree = 0x96;
 
@@ -128,6 +128,11 @@ class Avx512Kernel final : public Kernel {
  public:
   std::string_view name() const override { return "avx512"; }
 
+  // ISA-L uses the same instructions for this, and is as fast.
+  uint64_t checksum(ByteView bytes, uint64_t seed) const override {
+    return portable_kernel().checksum(bytes, seed);
+  }
+
   Tables tables_for(std::span<const uint8_t> matrix, size_t /*columns*/) const override {
     Tables tables(matrix.size());
     std::ranges::transform(matrix, tables.begin(), bit_matrix_of);
@@ -137,15 +142,7 @@ class Avx512Kernel final : public Kernel {
   void run(const Pass& pass) const override {
     static constexpr std::array kByOutputs = {run_pass<0>, run_pass<1>, run_pass<2>, run_pass<3>,
                                               run_pass<kOutputsPerPass>};
-    Pass rest = pass;
-    do {
-      const size_t outputs = std::min(rest.outputs.size(), kOutputsPerPass);
-      kByOutputs[outputs](rest);
-      rest.tables = rest.tables.subspan(outputs * rest.inputs.size());
-      rest.outputs = rest.outputs.subspan(outputs);
-      rest.output_checksums = rest.output_checksums.subspan(outputs);
-      rest.input_checksums = {};
-    } while (!rest.outputs.empty());
+    run_in_groups(pass, kByOutputs);
   }
 };
 

@@ -1,18 +1,14 @@
 #include "coding/checksum.h"
 
-#include <isa-l/crc64.h>
-
 #include <array>
 #include <bit>
 
 #include "coding/crc_polynomial.h"
+#include "coding/kernel.h"
 
 namespace shardkeep {
 
-uint64_t checksum(ByteView bytes, uint64_t seed) {
-  if (bytes.empty()) return seed;
-  return crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
-}
+uint64_t checksum(ByteView bytes, uint64_t seed) { return fastest_kernel().checksum(bytes, seed); }
 
 uint64_t share_of_whole(uint64_t part_checksum, size_t bytes_after) {
   return crc::shift(part_checksum, 8 * bytes_after);

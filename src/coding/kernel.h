@@ -27,12 +27,17 @@ class Kernel {
   };
 
   virtual std::string_view name() const = 0;
+  virtual uint64_t checksum(ByteView bytes, uint64_t seed) const = 0;
   // `matrix` is given row by row.
   virtual Tables tables_for(std::span<const uint8_t> matrix, size_t columns) const = 0;
   // Computes the outputs and the checksums while loading each byte from memory once.
   virtual void run(const Pass& pass) const = 0;
 
  protected:
+  // `by_outputs[n]` computes the first n outputs of a pass. Any further outputs take another pass.
+  using Loop = void (*)(Pass);
+  static void run_in_groups(Pass pass, std::span<const Loop> by_outputs);
+
   ~Kernel() = default;  // Kernels are constants, which threads may use while the process exits.
 };
 
@@ -40,10 +45,9 @@ class Kernel {
 const Kernel& portable_kernel();
 // Null unless the processor has AVX-512, GFNI and VPCLMULQDQ.
 const Kernel* avx512_kernel();
+// Null unless the processor has AVX2 and VPCLMULQDQ.
+const Kernel* avx2_kernel();
 
-inline const Kernel& fastest_kernel() {
-  const Kernel* wide = avx512_kernel();
-  return wide != nullptr ? *wide : portable_kernel();
-}
+const Kernel& fastest_kernel();
 
 }  // namespace shardkeep

@@ -22,6 +22,10 @@ class PortableKernel final : public Kernel {
  public:
   std::string_view name() const override { return "portable"; }
 
+  uint64_t checksum(ByteView bytes, uint64_t seed) const override {
+    return bytes.empty() ? seed : crc64_ecma_refl(seed, for_isal(bytes.data()), bytes.size());
+  }
+
   Tables tables_for(std::span<const uint8_t> matrix, size_t columns) const override {
     Tables tables(matrix.size() * kTableBytesPerEntry / sizeof(uint64_t));
     ec_init_tables(static_cast<int>(columns), static_cast<int>(matrix.size() / columns),

@@ -88,14 +88,12 @@ TEST(Checksum, IsCrc64Xz) {
 }
 
 // A reader sums a piece part by part as it arrives, with the sum so far as the seed.
-TEST(Checksum, TakesAnyLengthAtAnyAlignmentFromAnySeed) {
-  Random random(1);
-  Buffer bytes(100'000);
-  std::ranges::generate(bytes, [&] { return static_cast<std::byte>(random.next()); });
+TEST_P(EveryKernel, ChecksumsAnyLengthAtAnyAlignmentFromAnySeed) {
+  const Buffer bytes = random_bytes(100'000);
   for (size_t size = 0; size < bytes.size() - 64; size += 1 + size / 1200 * 997) {
     const ByteView part = ByteView(bytes).subspan(random.below(64), size);
     const uint64_t seed = size % 3 == 0 ? 0 : random.next();
-    ASSERT_EQ(checksum(part, seed), crc_by_definition(part, seed)) << size;
+    ASSERT_EQ(GetParam()->checksum(part, seed), crc_by_definition(part, seed)) << size;
   }
 }
 
@@ -112,8 +110,9 @@ TEST_P(EveryKernel, CodesAndChecksumsAnyShape) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, EveryKernel, testing::Values(&portable_kernel(), avx512_kernel()),
-                         [](const auto& info) { return info.index == 0 ? "Portable" : "Avx512"; });
+INSTANTIATE_TEST_SUITE_P(Portable, EveryKernel, testing::Values(&portable_kernel()));
+INSTANTIATE_TEST_SUITE_P(Avx2, EveryKernel, testing::Values(avx2_kernel()));
+INSTANTIATE_TEST_SUITE_P(Avx512, EveryKernel, testing::Values(avx512_kernel()));
 
 }  // namespace
 }  // namespace shardkeep
