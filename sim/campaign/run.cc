@@ -28,6 +28,7 @@ RunResult run_seed(uint64_t seed, std::ostream* trace) {
   const SeedConfig config = draw_config(seed);
   Cluster cluster(config.shape, seed);
   World& world = cluster.world();
+  world.defer_jobs();
   if (trace != nullptr) {
     world.trace().write_to(trace);
     world.trace().say("seed {}: {}", seed, describe(config));

@@ -68,7 +68,7 @@ Pending Process::after(Duration delay, std::function<void()> fire) {
 }
 
 Pending Process::run(size_t bytes, std::function<void()> work, std::function<void()> done) {
-  const bool has_workers = epoch_.time_since_epoch() / 1s % 2 == 0;
+  const bool has_workers = world_.defers_jobs() && epoch_.time_since_epoch() / 1s % 2 == 0;
   if (!has_workers) return inline_executor().run(bytes, std::move(work), std::move(done));
   return after(20us, [work = std::move(work), done = std::move(done)] {
     work();

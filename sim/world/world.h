@@ -30,6 +30,11 @@ class World {
     return scheduler_.run_until(done, limit);
   }
 
+  // From now on, half of the processes run their executor's jobs a little later, as if on a worker
+  // thread. That reorders messages, so scripts that rely on an order leave it off.
+  void defer_jobs() { defers_jobs_ = true; }
+  bool defers_jobs() const { return defers_jobs_; }
+
   Scheduler& scheduler() { return scheduler_; }
   Network& network() { return network_; }
   Trace& trace() { return trace_; }
@@ -46,6 +51,7 @@ class World {
   Scheduler scheduler_;
   Trace trace_{scheduler_};
   Network network_{scheduler_, trace_, random_.next()};
+  bool defers_jobs_ = false;
   std::deque<Process> processes_;
 };
 
