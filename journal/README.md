@@ -29,7 +29,9 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [batches](batches.md): small blocks share messages, which speeds reads more than writes.
 - [zero-copy](zero-copy.md): copying, against `MSG_ZEROCOPY`, `splice` and `sendfile`.
 - [io-threads](io-threads.md): epoll against io_uring, and how many threads.
-- [stream-threads](stream-threads.md): a fast stream gets two more threads.
+- [stream-threads](stream-threads.md): a fast stream gets two more threads (since replaced).
+- [worker-threads](worker-threads.md): threads share the work on bytes, and nothing else.
+- [coding-kernels](coding-kernels.md): one loop codes and checksums.
 
 ## Nodes and the catalog
 

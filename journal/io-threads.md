@@ -29,7 +29,7 @@ One run each, of three reads:
 
 One client's thread is the limit: zero-copy sends at the nodes changed nothing (19.8), and largest windows of 2, 4
 and 16 MiB gave 18.1, 18.7 to 20.0, and 18.3 on a 4 GiB session. Threads scale almost
-perfectly, so a fast stream now [gets two more](stream-threads.md).
+perfectly, so a fast stream now [gets two more](stream-threads.md). Later, [workers](worker-threads.md) took their place.
 
 A node has one. Two threads that share nothing would be much like two nodes in its place, so that is what was measured
 (Xeon, one run each, with `--set TEST:cluster.nodes_per_rack=2` and half the memory):

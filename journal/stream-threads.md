@@ -1,5 +1,7 @@
 # A fast stream gets two more threads
 
+The extra event loops have been replaced by [worker threads](worker-threads.md). The ready blocks remain.
+
 **Problem.** One client should read a session at 25 Gbit/s on at most 4 cores. With everything on the
 client's thread, `tools/lab compare` measured 20.6 Gbit/s with that thread saturated: the kernel's copy out of
 the sockets, then the checksum. The transport alone, with nothing left for checksums, reached 20 to 26.
