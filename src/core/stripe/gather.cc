@@ -1,6 +1,7 @@
 #include "core/stripe/gather.h"
 
 #include <algorithm>
+#include <bit>
 #include <list>
 #include <memory>
 
@@ -14,6 +15,8 @@ constexpr Duration kSlowestTick = 100ms;
 constexpr Duration kReportShortAfter = 100ms;
 constexpr Duration kFirstReaskAfter = 6s;
 constexpr int kMaxMismatches = 4;
+// One row of the usual code, so that all of its holders are asked at once.
+constexpr size_t kRepairPiecesPerWindow = 8;
 
 using Holder = Sources::Holder;
 using Piece = Row::Piece;
@@ -80,9 +83,17 @@ class Gather : public Operation, Flow::Consumer {
     return mask;
   }
 
+  // Repair waits for the nodes' spare time, so it can be slow on a fast link. Small pieces would
+  // then cost more of that time and make it slower still. Its window tells the two cases apart.
+  size_t next_piece_bytes() const {
+    const Window& window = flow_.window();
+    if (!is_background(plan_.priority)) return window.piece_bytes();
+    return std::max(window.piece_bytes(), std::bit_floor(window.bytes() / kRepairPiecesPerWindow));
+  }
+
   Row& add_row() {
     const size_t left = fragment_bytes_ - next_offset_;
-    const size_t piece_bytes = flow_.window().piece_bytes();
+    const size_t piece_bytes = next_piece_bytes();
     // A holder checks its whole fragment for every piece that is to be verified.
     const size_t size = mismatches_ > 0 || left < piece_bytes * 3 / 2 ? left : piece_bytes;
     next_offset_ += size;
