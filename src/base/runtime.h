@@ -53,6 +53,11 @@ class Clock {
   virtual Duration wall_time() const = 0;
   // Timers that are due at the same time fire in the order in which they were set.
   [[nodiscard]] virtual Pending after(Duration delay, std::function<void()> fire) = 0;
+  // Fires once nothing more urgent is ready, or has had its share of the thread. It is for work
+  // that must not delay requests, and each step of that work should be short.
+  [[nodiscard]] virtual Pending when_idle(std::function<void()> fire) {
+    return after({}, std::move(fire));
+  }
 };
 
 class Random {

@@ -83,7 +83,9 @@ void Rebuilder::enter(Job& job, Stage stage) {
 }
 
 void Rebuilder::pump_after(Duration delay) {
-  pump_ = ctx_.runtime.clock.after(delay, [this] { pump(); });
+  Clock& clock = ctx_.runtime.clock;
+  const auto pump = [this] { this->pump(); };
+  pump_ = delay > Duration{} ? clock.after(delay, pump) : clock.when_idle(pump);
 }
 
 // Copies never wait for jobs that decode, so two nodes that forward fragments to each other cannot

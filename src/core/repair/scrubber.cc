@@ -9,18 +9,24 @@ Scrubber::Scrubber(Runtime& runtime, Storage& store) : runtime_(runtime), store_
 }
 
 void Scrubber::step_after(Duration pause) {
-  timer_ = runtime_.clock.after(runtime_.random.around(pause), [this] { step(); });
+  bytes_since_pause_ = 0;
+  timer_ = runtime_.clock.after(runtime_.random.around(pause), [this] { step_when_idle(); });
+}
+
+void Scrubber::step_when_idle() {
+  timer_ = runtime_.clock.when_idle([this] { step(); });
 }
 
 void Scrubber::step() {
-  size_t bytes = 0;
+  const size_t step_ends_bytes = bytes_since_pause_ + kScrubBytesPerStep;
   for (auto key = store_.holding_from(key_); key; key = store_.holding_after(key_)) {
     if (std::exchange(key_, *key) != *key) record_ = {};
     const HoldingView& holding = *store_.find(key_);
     for (auto at = holding.record_from(record_); at; at = holding.record_after(record_)) {
       record_ = at->id;
-      if (bytes >= kScrubBytesPerStep) return step_after(kScrubStepPause);
-      bytes += scrub(key_, record_, at->fragment_bytes);
+      if (bytes_since_pause_ >= kScrubBytesBetweenPauses) return step_after(kScrubPause);
+      if (bytes_since_pause_ >= step_ends_bytes) return step_when_idle();
+      bytes_since_pause_ += scrub(key_, record_, at->fragment_bytes);
     }
   }
   runtime_.counters.add("scrub.rounds");

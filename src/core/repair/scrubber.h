@@ -12,6 +12,7 @@ class Scrubber {
 
  private:
   void step_after(Duration pause);
+  void step_when_idle();
   void step();
   size_t scrub(HoldingKey key, RecordId id, size_t size);
 
@@ -19,6 +20,7 @@ class Scrubber {
   Storage& store_;
   HoldingKey key_;  // Where the next step begins.
   RecordId record_;
+  size_t bytes_since_pause_ = 0;
   Pending timer_;
 };
 

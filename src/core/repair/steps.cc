@@ -17,7 +17,7 @@ class Steps : public Operation {
 
  private:
   void go_on_from(size_t list, size_t begin) {
-    timer_ = clock_.after({}, [=, this] {
+    timer_ = clock_.when_idle([=, this] {
       if (list == sizes_.size()) return finish(done_);
       const size_t end = std::min(begin + kRecordsPerStep, sizes_[list]);
       work_({list, begin, end, end == sizes_[list]});

@@ -161,9 +161,11 @@ inline constexpr int kMaxDamageReportDoublings = 6;
 inline constexpr Duration kMarkExpectedWithin = 5s;
 // The scrubber verifies 16 MiB a second. That takes a few thousandths of a core, and 90 minutes for
 // a node with 87 GB. The pause between rounds keeps a nearly empty node idle.
-inline constexpr size_t kScrubBytesPerStep = 2 * kMiB;
-inline constexpr Duration kScrubStepPause = 125ms;
+inline constexpr size_t kScrubBytesBetweenPauses = 2 * kMiB;
+inline constexpr Duration kScrubPause = 125ms;
 inline constexpr Duration kScrubRoundPause = 30s;
+// Requests are served between steps of this size, which take some tens of microseconds.
+inline constexpr size_t kScrubBytesPerStep = 512 * kKiB;
 // Each record counts as this much on top of its payload, because parsing it takes about as long.
 inline constexpr size_t kScrubBytesPerRecord = 8 * kKiB;
 // The sweep for sessions without a steward reads at most 200 manifests a second from etcd.

@@ -25,7 +25,8 @@ const wire::SlotRef* voter_in(const wire::Request& request) {
 
 Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
              const wire::Member& self, Witness& witness, uint32_t repair_batch_records)
-    : store_(store),
+    : clock_(runtime.clock),
+      store_(store),
       membership_(runtime, transport, catalog),
       manifests_(runtime, transport, catalog, membership_),
       gateway_(
@@ -69,7 +70,20 @@ bool Roles::was_sealed_without_us(const wire::SlotRef& slot) const {
   return extent && extent->mark().closed();
 }
 
+// After a failure, many stewards list a node at once. Their requests travel with the votes, since a
+// listing also shows that the node is up, but they are served like the rest of repair. The
+// transport bounds how many may wait.
+void Roles::list_when_idle(const wire::Request& request, Responder respond) {
+  const auto place = listings_.emplace(listings_.end());
+  *place = clock_.when_idle([this, place, request, respond = std::move(respond)] {
+    listings_.erase(place);
+    respond(holder_.answer(request, {})->reply, {});
+  });
+}
+
 void Roles::handle(const wire::Request& request, const Bytes& payload, Responder respond) {
+  const bool is_stewards_listing = request.list().stamp() != 0;
+  if (is_stewards_listing) return list_when_idle(request, std::move(respond));
   if (repair_.handle(request, respond)) return;
   if (const wire::SlotRef* slot = voter_in(request); slot && was_sealed_without_us(*slot)) {
     return respond(reply_of(wire::Reply::WRONG_INCARNATION), {});

@@ -1,6 +1,8 @@
 // What runs in a node while it serves: one incarnation's roles, and the routing between them.
 #pragma once
 
+#include <list>
+
 #include "core/catalog/history_compactor.h"
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
@@ -31,7 +33,9 @@ class Roles {
 
  private:
   bool was_sealed_without_us(const wire::SlotRef& slot) const;
+  void list_when_idle(const wire::Request& request, Responder respond);
 
+  Clock& clock_;
   Storage& store_;
   Membership membership_;
   Manifests manifests_;
@@ -43,6 +47,7 @@ class Roles {
   GarbageCollector collector_;
   repair::Repair repair_;
   repair::Readiness readiness_;
+  std::list<Pending> listings_;
 };
 
 }  // namespace shardkeep

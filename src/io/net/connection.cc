@@ -64,8 +64,18 @@ void Connection::resume_reading() {
 std::function<void()> Connection::later(void (Connection::*step)()) {
   return [weak = weak_from_this(), step] {
     const auto self = weak.lock();
-    if (self && !self->closed_) ((*self).*step)();
+    if (!self || self->closed_) return;
+    self->is_background_ ? self->run_when_idle(step) : ((*self).*step)();
   };
+}
+
+void Connection::run_when_idle(void (Connection::*step)()) {
+  const auto place = idle_steps_.emplace(idle_steps_.end());
+  *place = runtime_.clock.when_idle([this, place, step] {
+    const auto keep = shared_from_this();
+    idle_steps_.erase(place);
+    if (!closed_) (this->*step)();
+  });
 }
 
 void Connection::on_readable() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <list>
 #include <memory>
 #include <string>
 
@@ -49,6 +50,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Time arrival() const;
   // Marks the packets that are sent from now on. The stream must be attached.
   void set_dscp(uint8_t mark) { stream_->set_dscp(mark); }
+  // The turns of a background connection are idle tasks, so they give way to all other events.
+  void set_background(bool is_background) { is_background_ = is_background; }
   void fail(const std::string& why);
 
   Runtime& runtime() { return runtime_; }
@@ -61,6 +64,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   enum class Direction : uint8_t { kIn, kOut };
 
   std::function<void()> later(void (Connection::*step)());
+  void run_when_idle(void (Connection::*step)());
   void on_readable();
   void read_for_a_turn();
   bool deliver_buffered(size_t& frames_left, Time turn_ends);
@@ -78,6 +82,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<ByteStream> stream_;
   FrameReader reader_;
   SendQueue queue_;
+  std::list<Pending> idle_steps_;
+  bool is_background_ = false;
   bool closed_ = false;
   bool read_paused_ = false;
   bool write_scheduled_ = false;

@@ -70,9 +70,19 @@ void EventLoop::run() {
   {
     const auto even_when_idle = boost::asio::make_work_guard(impl_->io);
     impl_->turns.start();
-    while (impl_->io.run_one() > 0) impl_->turns.end_turn();
+    while (run_one()) impl_->turns.end_turn();
   }
   impl_->io.restart();
+}
+
+bool EventLoop::run_one() {
+  boost::asio::io_context& io = impl_->io;
+  net::IdleQueue& idle = impl_->timers.idle();
+  if (!idle.is_ready()) return io.run_one() > 0;
+  if (!idle.is_starved() && io.poll_one() > 0) return true;
+  if (io.stopped()) return false;
+  idle.run_one();
+  return true;
 }
 
 void EventLoop::stop() { impl_->io.stop(); }

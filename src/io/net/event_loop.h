@@ -53,6 +53,8 @@ class EventLoop {
 
   void run();  // Runs until `stop`, even if that was called first. It may be called again.
   void stop();
+  // Waits for one event or idle task, and runs it. Returns false once the loop has been stopped.
+  bool run_one();
   void post(std::function<void()> work);  // Runs on the loop's thread, in the order of posting.
 
  private:

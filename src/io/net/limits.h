@@ -38,6 +38,18 @@ inline constexpr Duration kLoadPeriod = 4ms;
 // Workers end after they have had no job for between one and two of these periods.
 inline constexpr Duration kWorkerIdlePeriod = 1s;
 
+// The shares of an event loop's time for idle tasks, which include the turns of background
+// connections. The least lets repair finish on a node that is saturated with reads. The most keeps
+// repair from using up the thread's share of a busy core, after which the scheduler would make
+// requests wait.
+inline constexpr int kIdleLeastOneIn = 8;
+inline constexpr int kIdleMostOneIn = 2;
+// How far idle tasks may get ahead of their share, or behind it. A shorter rest would cost more
+// than it saves.
+inline constexpr Duration kIdleBurst = 500us;
+// A task counts for no longer than this, so that a pause of the whole process is not multiplied.
+inline constexpr Duration kLongestIdleCharge = 10ms;
+
 // Calls beyond this many on one connection fail with UNREACHABLE.
 inline constexpr size_t kMaxOpenCalls = 65'536;
 // A server stops reading from a connection that is beyond either of these.

@@ -28,6 +28,7 @@ class RpcClient::ClientConnection final : public Connection {
         route_(std::move(route)) {
     const auto role = route_.second == TrafficClass::kBackground ? SocketRole::kBackground
                                                                  : SocketRole::kForeground;
+    set_background(route_.second == TrafficClass::kBackground);
     const SocketOptions options{role, mark_of(route_.second, client_.dscp_)};
     dial_ = dial(caller.io_, runtime(), route_.first, options, [this](auto stream) {
       dial_.reset();

@@ -120,6 +120,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     auto pending_reply = std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(),
                                                         request_arrived_);
     if (!request_.has_hello()) mark_replies(class_of(request_.priority()));
+    set_background(is_background(request_.priority()));
     service_.handle(
         request_, std::exchange(payload_, {}),
         [pending_reply = std::move(pending_reply)](const wire::Reply& reply, Bytes payload) {

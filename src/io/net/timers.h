@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/runtime.h"
+#include "io/net/idle_queue.h"
 
 namespace shardkeep::net {
 
@@ -21,6 +22,10 @@ class Timers final : public Clock {
     return std::chrono::system_clock::now().time_since_epoch();
   }
   Pending after(Duration delay, std::function<void()> fire) override;
+  Pending when_idle(std::function<void()> fire) override { return idle_.push(std::move(fire)); }
+
+  // The event loop runs these tasks.
+  IdleQueue& idle() { return idle_; }
 
  private:
   class Timer;
@@ -35,6 +40,7 @@ class Timers final : public Clock {
   Queue queue_;
   Time alarm_at_ = Time::max();
   bool waking_ = false;  // Timers are being fired, and the alarm will be set afterwards.
+  IdleQueue idle_{*this};
 };
 
 }  // namespace shardkeep::net

@@ -158,7 +158,8 @@ class Rig : public testing::Test {
   }
   void run_one() {
     loop.io().restart();
-    loop.io().run_one_for(1ms);
+    const Pending wake_up = loop.runtime().clock.after(1ms, [] {});
+    loop.run_one();
   }
   Time now() { return loop.runtime().clock.now(); }
   uint64_t count(std::string_view name) {

@@ -1,0 +1,48 @@
+#include "io/net/idle_queue.h"
+
+#include <algorithm>
+
+#include "io/net/limits.h"
+
+namespace shardkeep::net {
+
+class IdleQueue::Task final : public Operation {
+ public:
+  Task(std::list<Task*>& tasks, std::function<void()> work)
+      : tasks_(tasks), place_(tasks.insert(tasks.end(), this)), work_(std::move(work)) {}
+  ~Task() override { leave_queue(); }
+
+  void run() {
+    leave_queue();
+    finish(work_);
+  }
+
+ private:
+  void leave_queue() {
+    if (place_ != tasks_.end()) tasks_.erase(std::exchange(place_, tasks_.end()));
+  }
+
+  std::list<Task*>& tasks_;
+  std::list<Task*>::iterator place_;
+  std::function<void()> work_;
+};
+
+Pending IdleQueue::push(std::function<void()> work) {
+  if (tasks_.empty()) starved_at_ = std::max(starved_at_, clock_.now() + kIdleBurst);
+  return std::make_unique<Task>(tasks_, std::move(work));
+}
+
+// The time that a task waited for a core counts as its own, so a busy host does less of this work.
+void IdleQueue::run_one() {
+  const Time began = clock_.now();
+  tasks_.front()->run();
+  const Time ended = clock_.now();
+  const Duration took = std::min(ended - began, kLongestIdleCharge);
+  starved_at_ = ended + (kIdleLeastOneIn - 1) * took;
+  paid_until_ = std::max(paid_until_, began) + kIdleMostOneIn * took;
+  if (paid_until_ - ended > kIdleBurst) {
+    rest_ = clock_.after(paid_until_ - ended, [this] { rest_ = nullptr; });
+  }
+}
+
+}  // namespace shardkeep::net

@@ -1,0 +1,67 @@
+// The order in which an event loop runs urgent events and the work that gives way to them.
+#include <gmock/gmock.h>
+
+#include "tests/io/net/rig.h"
+
+namespace shardkeep::net {
+namespace {
+
+using IdleTasks = Rig;
+
+TEST_F(IdleTasks, RunInOrderAndNeverOnceCancelled) {
+  Clock& clock = loop.runtime().clock;
+  std::vector<int> ran;
+  Pending cancelled;
+  Pending first = clock.when_idle([&] {
+    ran.push_back(1);
+    cancelled.reset();
+    first.reset();
+  });
+  cancelled = clock.when_idle([&] { ran.push_back(-1); });
+  const Pending last = clock.when_idle([&] { ran.push_back(2); });
+  run_until([&] { return ran.size() >= 2; });
+  EXPECT_THAT(ran, testing::ElementsAre(1, 2));
+}
+
+TEST_F(IdleTasks, AreNotStarvedByMoreUrgentWork) {
+  Clock& clock = loop.runtime().clock;
+  Pending next;
+  const std::function<void()> keep_busy = [&] { next = clock.after({}, keep_busy); };
+  keep_busy();
+  int ran = 0;
+  std::vector<Pending> tasks(10);
+  for (Pending& task : tasks) task = clock.when_idle([&] { ++ran; });
+  run_until([&] { return ran == 10; });
+}
+
+TEST_F(IdleTasks, RestForAsLongAsTheyHaveWorked) {
+  Clock& clock = loop.runtime().clock;
+  const Pending first = clock.when_idle([&] {
+    for (const Time end = now() + 3ms; now() < end;) {
+    }
+  });
+  std::optional<Time> second_began;
+  const Pending second = clock.when_idle([&] { second_began = now(); });
+  const Time began = now();
+  run_until([&] { return second_began.has_value(); });
+  EXPECT_GE(*second_began - began, 6ms);
+}
+
+// A stall of this process makes any task overdue, and then one goes first. So most rounds must do.
+TEST_F(IdleTasks, AReadOvertakesRepairsRequestsThatCameBeforeIt) {
+  constexpr int kRounds = 50;
+  ask(numbered(0, wire::REPAIR_BULK));
+  ask(numbered(0, wire::PACED));
+  int overtaken = 0;
+  for (int round = 0; round < kRounds; ++round) {
+    echo.seen.clear();
+    Call& repair = start(address, numbered(1, wire::REPAIR_BULK));
+    ask(numbered(2, wire::PACED));
+    await(repair);
+    overtaken += echo.seen.front() == 2;
+  }
+  EXPECT_GT(overtaken, kRounds / 2);
+}
+
+}  // namespace
+}  // namespace shardkeep::net
