@@ -19,16 +19,17 @@ from .record import load
 
 SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
 SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota", "turns", "buffers"]
+SCENES += ["bystanders"]
 UNDER_TLS = {"secure", "quota"}
 VIOLATIONS_SHOWN = 4
 
 
 def play(scene: str, folder: Path, seed: str) -> None:
     # Judging alone does without the package.
-    from . import limits, network, outage, restore, storm, tenants, turns
+    from . import bystanders, limits, network, outage, restore, storm, tenants, turns
     from .cluster import Cluster
 
-    modules = (storm, limits, network, restore, outage, tenants, turns)
+    modules = (storm, limits, network, restore, outage, tenants, turns, bystanders)
     module = next(each for each in modules if hasattr(each, scene))
     with Cluster(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
         asyncio.run(getattr(module, scene)(cluster))
@@ -51,6 +52,8 @@ def report(out: Path, is_complete: bool) -> int:
         judge(calls, findings)
         outcomes = Counter(call["outcome"] for call in calls if "session" in call)
         print(f"{folder.name}:", ", ".join(f"{n} {name}" for name, n in outcomes.most_common()))
+    for measurement in findings.measurements:
+        print(measurement)
     for promise, text in PROMISES.items():
         checks, violations = findings.checks[promise], findings.violations[promise]
         verdict = f"BROKEN {len(violations)}x" if violations else "held" if checks else "UNTESTED"

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from .latency import judge_latency
 from .linearization import first_unexplained
 from .record import UNDECIDED, WRITES
 
@@ -22,6 +23,7 @@ PROMISES = {
     "access": "Under TLS, a session opens to no forged or other tenant's token",
     "quota": "A tenant is stopped at about its quota, keeps its data, and stops nobody else",
     "repair": "Repair finishes",
+    "latency": "Working sessions are not held up while 3 racks fail and are repaired",
     "clean-restart": "A clean restart of every node loses nothing",
     "crash": "A crash of every node, with its memory intact, loses nothing",
     "salvage": "With old memory on every node, only salvage opens a session",
@@ -41,6 +43,7 @@ class Findings:
     def __init__(self):
         self.checks = Counter()
         self.violations = defaultdict(list)
+        self.measurements = []
 
     def check(self, promise: str, holds: bool, call: dict, complaint: str) -> None:
         self.checks[promise] += 1
@@ -72,6 +75,7 @@ def judge(calls: list[dict], findings: Findings) -> None:
             during = [d for d in damage if d["start"] < call["end"] and call["start"] < d["end"]]
             racks = max((d["racks"] for d in during), default=0)
             sessions[call["session"]].append(dict(call, racks=racks))
+    judge_latency(calls, findings)
     for session in sessions.values():
         if any(call.get("ttl") for call in session):
             judge_expiry(session, findings)

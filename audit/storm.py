@@ -94,7 +94,7 @@ async def fail_clients_repeatedly(cluster: Cluster) -> None:
             cluster.send([worker], SIGCONT)
 
 
-async def is_repaired(cluster: Cluster) -> bool:
+async def is_repaired(cluster: Cluster, nodes_down: int = 0) -> bool:
     """Takes `shardkeep status` at its word: if that is wrong, the next faults lose blocks."""
     call = cluster.record.begin("await_repair", expect=["repair", ["ok"]])
     deadline = time.monotonic() + REPAIR_TIMEOUT_S
@@ -103,7 +103,8 @@ async def is_repaired(cluster: Cluster) -> bool:
     while idle_polls < 3 and time.monotonic() < deadline:
         await asyncio.sleep(1)
         status = await asyncio.to_thread(cluster.status)
-        is_whole = status and status["nodes_up"] == len(cluster.nodes) and status["repair"]["idle"]
+        nodes_up = len(cluster.nodes) - nodes_down
+        is_whole = status and status["nodes_up"] == nodes_up and status["repair"]["idle"]
         idle_polls = idle_polls + 1 if is_whole else 0
     cluster.record.end(
         call, "ok" if idle_polls == 3 else "never", repair=status and status["repair"]

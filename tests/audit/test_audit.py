@@ -8,6 +8,7 @@ import pytest
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 
 from audit.cli import report
+from audit.latency import judge_latency
 from audit.promises import PROMISES, Findings, judge
 from audit.record import Recorder
 
@@ -159,6 +160,28 @@ def test_an_error_that_does_not_give_the_expected_cause_is_caught(message, verdi
     script = honest()
     script["refused"] |= {"expect": ["quota", ["full"], "quota"], "message": message}
     assert broken(script) == verdict
+
+
+@pytest.mark.parametrize(
+    "from_s, until_s, taken_s, is_kept",
+    [
+        (12, 14, 0.003, True),
+        (12, 12.02, 0.1, True),
+        (17, 17.2, 0.01, False),
+        (12, 12.01, 0.5, False),
+        (10, 20, 100, False),
+    ],
+)
+def test_calls_that_a_failure_slows_too_much_are_caught(from_s, until_s, taken_s, is_kept):
+    calls = [{"op": op, "start": at, "end": at + 10} for op, at in [("calm", 0), ("failure", 10)]]
+    for n in range(2000):
+        start = n / 100
+        end = start + (taken_s if from_s <= start < until_s else 0.002)
+        calls += [{"op": op, "start": start, "end": end} for op in ("read", "write")]
+    findings = Findings()
+    judge_latency(calls, findings)
+    assert findings.checks["latency"] > 0
+    assert (not findings.violations["latency"]) == is_kept
 
 
 def test_a_record_that_tests_nothing_does_not_pass(tmp_path):
