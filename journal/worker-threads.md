@@ -40,6 +40,10 @@ another core than those that received it. The aims of 0.8 of bare TCP and of 30 
 expected to save a tenth of the processor time. It took write-cost from 4.36 to 4.26 CPU s/GiB and read-cost from 1.86 to
 1.84 (one run each, of 3 s with sessions of 64 MiB), which is within the noise. Spinning was within the noise too.
 
+**On a busy Xeon**, which decides nothing, `bench/resume/run.py --gib 4` gave 0.64 of bare TCP's 87 Gbit/s when healthy
+and 0.65 when degraded, and wrote at 25 Gbit/s. Writes of 2 GiB ranged from 23 to 49. A short `tools/lab compare`, of 3 s
+with sessions of 64 MiB, gave 0.45 of Redis's processor time for a byte written and 0.99 for a byte read.
+
 **What is left**, from `perf` on a busy Xeon. A healthy fast stream still decodes, for a tenth of the client's time,
 because it prefers parity to a holder that lags. With TLS, a client on four cores read at 16 to 20 Gbit/s when the
 machine was calm, and at 6 when it was not. OpenSSL's own copy of each record costs more than the kernel's. Handshakes
