@@ -77,11 +77,21 @@ void Generator::preload(const boost::json::object& command) {
   connect(command);
   for (const auto& json : command.at("sessions").as_array()) {
     const SessionPlan plan = parse_plan(json.as_object());
+    to_preload_.push_back(&drivers_.try_emplace(plan.name, backend_, plan).first->second);
     ++preloading_;
-    drivers_.try_emplace(plan.name, backend_, plan).first->second.preload([this] {
-      if (--preloading_ == 0) std::cout << "preloaded" << std::endl;
-    });
   }
+  const size_t at_once = command.contains("one_at_a_time") ? 1 : to_preload_.size();
+  for (size_t i = 0; i < at_once; ++i) preload_next();
+}
+
+void Generator::preload_next() {
+  if (to_preload_.empty()) return;
+  SessionDriver& driver = *to_preload_.front();
+  to_preload_.pop_front();
+  driver.preload([this] {
+    if (--preloading_ == 0) std::cout << "preloaded" << std::endl;
+    preload_next();
+  });
 }
 
 void Generator::start(const boost::json::object& command) {

@@ -25,12 +25,14 @@ class Generator {
   void preload(const boost::json::object& command);
   void start(const boost::json::object& command);
   void resume(const boost::json::object& command);
+  void preload_next();
   void read_back_next();
   void note_counters();
   void note_counters_periodically();  // Until every session is finished, which ends the process.
 
   RealBackend& backend_;
   std::map<std::string, SessionDriver> drivers_;
+  std::deque<SessionDriver*> to_preload_;
   std::deque<std::string> to_read_back_;
   size_t preloading_ = 0;
 };

@@ -88,9 +88,12 @@ class Plan:
 
     def _preloader(self, host, plans):
         buffer_bytes = sum(map(commands.load_buffer_bytes, plans))
-        return self._add(
-            "host", host, None, lambda s: commands.preload(plans, host, s), buffer_bytes
-        )
+
+        def command(seeds):
+            # A machine has few cores for its nodes, and hundreds of creates at once would time out.
+            return commands.preload(plans, host, seeds) | {"one_at_a_time": True}
+
+        return self._add("host", host, None, command, buffer_bytes)
 
     def _new_owner(self, move, at_s):
         plan = self.scenario.by_name[move.session]
