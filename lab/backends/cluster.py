@@ -46,6 +46,7 @@ class Cluster:
         self._network, self._processes, self._programs = network, processes, programs
         self._disk_dir, self._arena_dir, self._node_flags = disk_dir, arena_dir, node_flags
         self._node_port = node_port
+        self.member_prefix = ()  # Goes before the command of each etcd member.
         self.nodes = {}  # Host -> its latest process.
         self.members = {}  # Number -> its latest process.
         self._probe, self._probe_lock = programs.start_probe(), threading.Lock()
@@ -120,10 +121,11 @@ class Cluster:
             "initial-cluster": ",".join(f"m{other}={peer_urls[other]}" for other in everyone),
             "heartbeat-interval": 50,
             "election-timeout": 500,
+            "logger": "zap",  # With its default, etcd 3.4 can crash while it has no leader.
         }
         env = {key: value for key, value in os.environ.items() if not _meant_for_etcd(key)}
         with self._network.inside(self._layout.member_hosts[member]):
-            command = ["etcd", *_as_flags(flags)]
+            command = [*self.member_prefix, "etcd", *_as_flags(flags)]
             self.members[member] = self._processes.start(f"etcd-{member}", command, env=env)
 
     def operate(self, words) -> str:

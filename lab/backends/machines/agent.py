@@ -85,6 +85,8 @@ class _Agent:
             network.node_port,
         )
         stack.callback(cluster.close)
+        # As the etcd of a real cluster has cores of its own. Without root, nice only warns.
+        cluster.member_prefix = ("nice", "-n", "-15")
         self._clients = []
         self._faults = faults.OwnFaults(
             plan, machine.index, cluster, network.ip(self._host), self._clients, self._now_s
@@ -118,9 +120,14 @@ class _Agent:
         wait_until(lambda: _have_ended(self._clients), _LAST_CALLS_S)
         for client in self._clients:
             client.kill()
-        self._inspect_and_read_back()
+        failures = {}
+        try:
+            self._inspect_and_read_back()
+        except LabError as error:
+            failures[f"machine {machine.index}"] = str(error)  # A crash, noted below, may be why.
         self._monitor.stop()
         crashes = {process.name: process.log_tail() for process in self._processes.crashed()}
+        crashes |= failures
         if self._faults.late:
             crashes[f"the faults of machine {machine.index}"] = "; ".join(self._faults.late)
         self._run_dir.note("run", **self._monitor.facts(), crashes=crashes)
