@@ -23,6 +23,7 @@ inline constexpr std::array kRareBranches{
     "flow.calls_batched",
     "gateway.agreement_failed",
     "holder.corrupt_puts",
+    "holder.fragments_assembled",
     "holder.full",
     "holder.trims_refused",
     "holder.wrong_incarnation",

@@ -18,9 +18,11 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 
 }  // namespace
 
-size_t Window::piece_bytes() const {
-  const auto bytes = static_cast<size_t>(bytes_per_s_ * seconds(kPieceTime));
-  return std::bit_floor(std::clamp(bytes, kSmallestPieceBytes, kLargestPieceBytes));
+size_t Window::next_piece_bytes(size_t left_bytes, size_t at_least_bytes) const {
+  const auto bytes = static_cast<size_t>(peak_bytes_per_s_ * seconds(kPieceTime));
+  const size_t usual = std::bit_floor(
+      std::max(at_least_bytes, std::clamp(bytes, kSmallestPieceBytes, kLargestPieceBytes)));
+  return left_bytes < usual * 3 / 2 ? left_bytes : usual;
 }
 
 double Window::allowed_queue_bytes(bool yields) const {
@@ -35,6 +37,9 @@ void Window::adjust(const Sample& sample) {
   const double rate =
       static_cast<double>(sample.arrived_meanwhile_bytes) / seconds(sample.round_trip);
   bytes_per_s_ += kSmoothing * (rate - bytes_per_s_);
+  // Shapers and network cards let a small burst through at once, which says nothing of their rate.
+  const double beyond_burst = rate - 0.5 * kQueuedBytes / seconds(sample.round_trip);
+  peak_bytes_per_s_ = std::max(beyond_burst, peak_bytes_per_s_ * (1 - kSmoothing / 32));
   queued_bytes_ += kSmoothing * (rate * seconds(sample.queueing) - queued_bytes_);
   // The long waits are the ones that matter, so this rises quickly and falls slowly.
   const double own_wait_s = seconds(sample.own_wait);

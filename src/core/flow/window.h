@@ -26,8 +26,9 @@ class Window {
   explicit Window(size_t first_bytes) : bytes_(static_cast<double>(first_bytes)) {}
 
   size_t bytes() const { return static_cast<size_t>(bytes_); }
-  // Small on slow links, so that queues stay short, and large on fast ones, to save CPU.
-  size_t piece_bytes() const;
+  // How much of what is left of a fragment should go as one piece. That is little on slow links, so
+  // that queues stay short, and much on fast ones, to save CPU.
+  size_t next_piece_bytes(size_t left_bytes, size_t at_least_bytes = 0) const;
   double bytes_per_s() const { return bytes_per_s_; }
 
   void adjust(const Sample& sample);
@@ -36,6 +37,8 @@ class Window {
   double allowed_queue_bytes(bool yields) const;
 
   double bytes_;
+  double peak_bytes_per_s_ =
+      0;  // It fades, and tells how fast the link is even while it is shared.
   // These three are smoothed.
   double bytes_per_s_ = 0;
   double queued_bytes_ = 0;

@@ -56,10 +56,11 @@ Answer piece_of(const Bytes& fragment, const wire::Get& request) {
 }
 
 Holder::Holder(Runtime runtime, Storage& store, wire::Holder self)
-    : runtime_(runtime), store_(store), self_(std::move(self)) {}
+    : runtime_(runtime), store_(store), self_(std::move(self)), partials_(runtime.clock) {}
 
 Bytes Holder::receive_buffer_for(const wire::Request& request, size_t size) {
   if (!request.has_put() || !store_.find(key_of(request.put().slot()))) return {};
+  if (request.put().fragment_bytes() > 0) return runtime_.buffers.take(size);
   Bytes receive_buffer = store_.receive_buffer(size, Purpose::kNewData);
   if (receive_buffer.size() < size) runtime_.counters.add("holder.full");
   return receive_buffer;
@@ -165,6 +166,33 @@ Answer Holder::put(const wire::Put& request, const Bytes& payload) {
     }
     if (store_.verify(key, id)) return plain(Reply::OK);
   }
+  return request.fragment_bytes() > 0 ? put_piece(request, payload) : store(request, payload);
+}
+
+Answer Holder::put_piece(const wire::Put& request, const Bytes& piece) {
+  const size_t size = request.fragment_bytes();
+  if (size > kMaxBlockBytes || request.offset() + piece.size() > size) {
+    return plain(Reply::INVALID, "the piece lies beyond its fragment");
+  }
+  if (piece.size() == 0) return plain(Reply::FULL);  // A quota has denied it a receive buffer.
+  const PartialFragments::Name name{key_of(request.slot()), id_of(request.header())};
+  const auto pieces = partials_.add(name, size, request.offset(), piece);
+  if (!pieces) {
+    Answer answer;
+    answer.reply.set_partial(true);
+    return answer;
+  }
+  const Bytes fragment = store_.receive_buffer(size, Purpose::kNewData);
+  if (fragment.size() < size) return full();
+  for (const auto& [offset, bytes] : *pieces) copy_bytes(bytes.span, fragment.span.subspan(offset));
+  runtime_.counters.add("holder.fragments_assembled");
+  return store(request, fragment);
+}
+
+Answer Holder::store(const wire::Put& request, const Bytes& payload) {
+  const auto& header = request.header();
+  const HoldingKey key = key_of(request.slot());
+  const RecordId id = id_of(header);
   const int slot = static_cast<int>(key.slot);
   if (request.checksum() != fragment_checksum(key.extent, slot, id, payload.span)) {
     // The transport skips a payload that got no receive buffer. That may be for a tenant's quota,

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/runtime.h"
+#include "core/holder/partial_fragments.h"
 #include "core/store/storage.h"
 #include "wire/message.pb.h"
 
@@ -36,6 +37,8 @@ class Holder {
   Answer accept(const wire::Accept& request);
   Answer peek(const wire::Peek& request);
   Answer put(const wire::Put& request, const Bytes& payload);
+  Answer put_piece(const wire::Put& request, const Bytes& piece);
+  Answer store(const wire::Put& request, const Bytes& payload);
   Answer get(const wire::Get& request, wire::Priority priority);
   Answer list(const wire::List& request);
   Answer release(const wire::Release& request);
@@ -49,6 +52,7 @@ class Holder {
   Runtime runtime_;
   Storage& store_;
   wire::Holder self_;
+  PartialFragments partials_;
   int contended_for_pieces_ = 0;
 };
 

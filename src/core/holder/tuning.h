@@ -49,4 +49,12 @@ inline constexpr Duration kCreationGrace = 10min;
 // cluster do not poll etcd constantly.
 inline constexpr int64_t kMinMembersForPacing = 20;
 
+// The most that the pieces of unfinished fragments may take on the heap. It is enough for two
+// hundred writers of 2 MiB blocks at once, and for two fragments of the largest size.
+inline constexpr size_t kMaxPartialBytes = 48 * kMiB;
+// A piece counts as at least this much, which bounds the number of tiny ones.
+inline constexpr size_t kLeastPieceCharge = 16 * kKiB;
+// A fragment that gets no piece for this long is dropped. By then its writer has started it again.
+inline constexpr Duration kPartialLifetime = 5s;
+
 }  // namespace shardkeep

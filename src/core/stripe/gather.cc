@@ -1,7 +1,6 @@
 #include "core/stripe/gather.h"
 
 #include <algorithm>
-#include <bit>
 #include <list>
 #include <memory>
 
@@ -85,17 +84,16 @@ class Gather : public Operation, Flow::Consumer {
 
   // Repair waits for the nodes' spare time, so it can be slow on a fast link. Small pieces would
   // then cost more of that time and make it slower still. Its window tells the two cases apart.
-  size_t next_piece_bytes() const {
+  size_t next_piece_bytes(size_t left) const {
     const Window& window = flow_.window();
-    if (!is_background(plan_.priority)) return window.piece_bytes();
-    return std::max(window.piece_bytes(), std::bit_floor(window.bytes() / kRepairPiecesPerWindow));
+    if (!is_background(plan_.priority)) return window.next_piece_bytes(left);
+    return window.next_piece_bytes(left, window.bytes() / kRepairPiecesPerWindow);
   }
 
   Row& add_row() {
     const size_t left = fragment_bytes_ - next_offset_;
-    const size_t piece_bytes = next_piece_bytes();
     // A holder checks its whole fragment for every piece that is to be verified.
-    const size_t size = mismatches_ > 0 || left < piece_bytes * 3 / 2 ? left : piece_bytes;
+    const size_t size = mismatches_ > 0 ? left : next_piece_bytes(left);
     next_offset_ += size;
     return rows_.emplace_back(plan_.into, plan_.k, next_offset_ - size, size);
   }

@@ -6,6 +6,7 @@
 
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
+#include "core/stripe/upload.h"
 
 namespace shardkeep {
 namespace {
@@ -28,7 +29,7 @@ class Scatter : public Operation, Flow::Consumer {
         has_payload_(!block.empty()),
         puts_(slots.size()),
         done_(std::move(done)),
-        started_(runtime_.clock.now()) {
+        started_(ticket_.waiting_since) {
     request_.set_priority(wire::WRITE);
     *request_.mutable_put()->mutable_header() = header;
     // Fragments leave a few at a time, so ask everybody now rather than meet the dead one by one.
@@ -43,9 +44,8 @@ class Scatter : public Operation, Flow::Consumer {
 
   struct Put {
     State state = State::kUnsent;
-    std::unique_ptr<Flow::Flight> flight;
+    std::unique_ptr<Upload> upload;
     Time not_before = Time::min();
-    Pending call;
   };
 
   void ping_slots_unheard_since(Time since) {
@@ -159,11 +159,10 @@ class Scatter : public Operation, Flow::Consumer {
     put.set_checksum(fragment_checksum(ExtentId{slots_.extent().id()}, slot, id_of(put.header()),
                                        fragments_.checksum_of(slot), fragment.size()));
     auto on_reply = [this, slot](const wire::Reply& reply) { on_put(slot, reply); };
-    puts_[slot] = {
-        .state = State::kSent,
-        .flight = std::make_unique<Flow::Flight>(flow_, slots_.peer(slot), wire::WRITE,
-                                                 fragment.size(), [this, slot] { on_late(slot); }),
-        .call = slots_.peer(slot).call(request_, on_reply, {.payload = fragment})};
+    puts_[slot] = {.state = State::kSent,
+                   .upload = std::make_unique<Upload>(
+                       flow_, slots_.peer(slot), request_, fragment, started_,
+                       [this, slot] { on_pace(slot); }, on_reply)};
   }
 
   void on_put(int slot, const wire::Reply& reply) {
@@ -172,7 +171,6 @@ class Scatter : public Operation, Flow::Consumer {
     if (reply.status() == wire::Reply::REFUSED) return end({.refusal = reply.vote()});
     Put& put = puts_[slot];
     const bool stored = reply.status() == wire::Reply::OK;
-    if (stored) put.flight->arrive(reply);
     put = {.state = stored ? State::kStored : State::kUnsent, .not_before = now + kRetryAfter};
     advance(now);
   }
@@ -188,11 +186,27 @@ class Scatter : public Operation, Flow::Consumer {
     }
   }
 
-  void on_late(int slot) {
-    runtime_.counters.add("write.hedges");
-    puts_[slot].state = State::kLate;
-    ping_slots_unheard_since(puts_[slot].flight->asked());
+  void on_pace(int slot) {
+    Put& put = puts_[slot];
+    const State state = put.upload->late_since() ? State::kLate : State::kSent;
+    if (std::exchange(put.state, state) == state) return;
+    if (state == State::kLate) {
+      runtime_.counters.add("write.hedges");
+      ping_slots_unheard_since(*put.upload->late_since());
+    }
     timer_ = runtime_.clock.after({}, [this] { on_timer(); });
+  }
+
+  // A slot that was late has caught up, so the upload that has got least far is not needed.
+  void drop_surplus_uploads(Time now) {
+    for (int surplus = static_cast<int>(held(now).count()) + count(State::kSent) - spread_.target;
+         surplus > 0; --surplus) {
+      const auto progress = [](const Put& put) {
+        return put.state == State::kSent ? put.upload->sent_bytes() : SIZE_MAX;
+      };
+      Put& last = *std::ranges::min_element(puts_.rbegin(), puts_.rend(), {}, progress);
+      if (last.state == State::kSent) last = {};
+    }
   }
 
   // A request may have been lost with a connection.
@@ -200,9 +214,10 @@ class Scatter : public Operation, Flow::Consumer {
     const Time now = runtime_.clock.now();
     for (Put& put : puts_) {
       if (put.state != State::kLate) continue;
-      const Duration waited = now - put.flight->asked();
+      const Duration waited = now - put.upload->late_since().value_or(now);
       if (waited > kResendAfter && waited > (now - started_) / 2) put = {};
     }
+    drop_surplus_uploads(now);
     set_timer();
     advance(now);
   }
@@ -222,7 +237,7 @@ class Scatter : public Operation, Flow::Consumer {
 
   void end(Scattered result) {
     for (Put& put : puts_) {
-      if (put.state == State::kLate) put.flight->lose_to_hedge();
+      if (put.state == State::kLate) put.upload->lose_to_hedge();
     }
     stop();
     result.block_checksum = block_checksum_.value_or(0);

@@ -37,7 +37,8 @@ class Guard::GuardedService final : public ConnectionService {
     if (!(request.has_put() || request.has_batch()) || refusal_of(request)) return {};
     if (request.has_batch()) return receive_buffer_for_batch(guard_.runtime_.buffers, size);
     if (has_quota()) {
-      reservation_ = guard_.quotas_.reserve(*claims_, size);
+      reservation_ =
+          guard_.quotas_.reserve(*claims_, std::max<size_t>(size, request.put().fragment_bytes()));
       // Without a receive buffer, the holder answers FULL.
       over_quota_ = !reservation_;
       if (over_quota_) return {};

@@ -83,7 +83,7 @@ class Download : Flow::Consumer {
     if (flow.pace_of(peer) == Flow::Pace::kLate) return true;
     wire::Request request;
     request.set_priority(priority_);
-    const size_t bytes = flow.window().piece_bytes();
+    const size_t bytes = flow.window().next_piece_bytes(kMiB);
     request.mutable_get()->set_length(bytes);
     const auto piece = pieces_.emplace(pieces_.end());
     piece->flight.emplace(flow, peer, priority_, bytes, [this] { ++late_pieces; });

@@ -1,0 +1,51 @@
+// Sends one fragment to one holder, in pieces of the size that the flow asks for.
+//
+// The uploads of a record take turns, so the window is spread over all its holders' connections.
+// None of them then waits for TCP's slow start, and together they never burst by more than the
+// window.
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "core/flow/flow.h"
+
+namespace shardkeep {
+
+class Upload : Flow::Consumer {
+ public:
+  // `request` is the Put of the whole fragment, whose bytes must outlive this. Uploads that have
+  // been waiting since earlier go first. `on_pace` runs when late_since() has changed, and must not
+  // end anything. `done` gets the holder's verdict on the whole fragment.
+  Upload(Flow& flow, Peer& peer, wire::Request request, ByteView fragment, Time waiting_since,
+         std::function<void()> on_pace, ReplyHandler done);
+  ~Upload() override { flow_.withdraw(ticket_); }
+
+  size_t sent_bytes() const { return sent_bytes_; }
+  // When the oldest piece that is late was sent, if any is.
+  std::optional<Time> late_since() const;
+  // The fragment is no longer needed, because a spare slot has taken its place.
+  void lose_to_hedge();
+
+ private:
+  struct Piece {
+    std::optional<Flow::Flight> flight;
+    Pending call;
+  };
+
+  bool pull() override;
+  void on_reply(std::list<Piece>::iterator piece, wire::Reply& reply);
+
+  Flow& flow_;
+  Peer& peer_;
+  wire::Request request_;
+  const ByteView fragment_;
+  Flow::Ticket ticket_;
+  std::function<void()> on_pace_;
+  ReplyHandler done_;
+  size_t sent_bytes_ = 0;
+  bool is_all_sent_ = false;
+  std::list<Piece> pieces_;
+};
+
+}  // namespace shardkeep
