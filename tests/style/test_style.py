@@ -104,6 +104,5 @@ def test_no_two_tuning_constants_share_a_name():
 
 def test_every_header_opens_with_what_it_is_for():
     files = sources("bench", "include", "lab", "python/binding", "sim", "src", "tests")
-    not_yet = {ROOT / "src/core/flow/slots.h", ROOT / "src/core/stripe/row.h"}
-    headers = [path for path in files if path.suffix == ".h" and path not in not_yet]
+    headers = [path for path in files if path.suffix == ".h"]
     assert [path for path in headers if not path.read_text().startswith("// ")] == []

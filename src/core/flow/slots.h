@@ -1,3 +1,4 @@
+// What a writer knows of the holders of an open extent: which are gone, full or silent.
 #pragma once
 
 #include <bitset>

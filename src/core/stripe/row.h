@@ -1,3 +1,5 @@
+// A row is the same range of every fragment of a block. It is whole once k pieces of it have
+// arrived.
 #pragma once
 
 #include <list>
@@ -7,7 +9,6 @@
 
 namespace shardkeep {
 
-// The same range of every fragment of a block. It is whole once k pieces of it have arrived.
 class Row {
  public:
   enum class State : uint8_t { kAsked, kLate, kArrived };

@@ -1,5 +1,6 @@
 #include "core/holder/holder.h"
 
+#include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
 #include "core/store/inspect.h"
 #include "tests/core/store/rig.h"
@@ -19,6 +20,7 @@ class HolderTest : public testing::Test {
   }
 
   void restart_as(uint64_t incarnation) {
+    holder_.reset();
     rig_.restart();
     wire::Holder self;
     self.set_node(7);
@@ -94,6 +96,24 @@ class HolderTest : public testing::Test {
   }
   Reply::Status put(uint32_t number, size_t size) { return put(header_of(number, size), size); }
 
+  // A range of the fragment of record 0, which has `size` bytes.
+  Reply put_piece(size_t size, size_t offset, size_t length, uint32_t contents = 0) {
+    std::vector<std::byte> bytes(size);
+    fill(bytes, 0);
+    Request request;
+    wire::Put& put = *request.mutable_put();
+    *put.mutable_slot() = slot_;
+    *put.mutable_header() = header_of(0, size);
+    put.set_checksum(fragment_checksum(kKey.extent, 3, id_of(put.header()), bytes));
+    put.set_fragment_bytes(size);
+    put.set_offset(offset);
+    bytes.resize(std::max(size, offset + length));
+    fill(bytes, contents);
+    const Bytes receive_buffer = holder_->receive_buffer_for(request, length);
+    std::ranges::copy(std::span(bytes).subspan(offset, length), receive_buffer.span.begin());
+    return holder_->answer(request, receive_buffer)->reply;
+  }
+
   static wire::SlotRef our_slot() {
     wire::SlotRef slot;
     slot.set_extent(raw(kKey.extent));
@@ -117,6 +137,36 @@ TEST_F(HolderTest, ServesARangeStraightFromTheArena) {
   EXPECT_EQ(status(get(0, 991, 10)), Reply::INVALID);
   EXPECT_EQ(status(get(0, 0xffffffff, 2)), Reply::INVALID);
   EXPECT_EQ(status(get(1, 0, 0)), Reply::NO_FRAGMENT);
+}
+
+TEST_F(HolderTest, StoresAFragmentOnlyOnceItsPiecesCoverIt) {
+  EXPECT_TRUE(put_piece(3000, 2000, 1000).partial());
+  EXPECT_TRUE(put_piece(3000, 0, 1000).partial());
+  EXPECT_TRUE(put_piece(3000, 0, 1000).partial());
+  EXPECT_EQ(status(get(0, 0, 1000)), Reply::NO_FRAGMENT);
+  EXPECT_EQ(put_piece(3000, 2500, 1000).status(), Reply::INVALID);
+  const Reply last = put_piece(3000, 500, 2000);
+  EXPECT_EQ(last.status(), Reply::OK);
+  EXPECT_FALSE(last.partial());
+  EXPECT_TRUE(is_filled(ask(get(0, 0, 3000)).payload.span, 0));
+}
+
+TEST_F(HolderTest, NeverCallsAFragmentStoredWhoseEarlierPiecesItHasLost) {
+  EXPECT_TRUE(put_piece(2000, 0, 1000).partial());
+  restart_as(1);
+  EXPECT_TRUE(put_piece(2000, 1000, 1000).partial());
+  rig_.world.run_for(2 * kPartialLifetime);
+  EXPECT_TRUE(put_piece(2000, 0, 1000).partial());
+  EXPECT_EQ(status(get(0, 0, 1000)), Reply::NO_FRAGMENT);
+}
+
+TEST_F(HolderTest, RefusesAFragmentWithADamagedPieceOrWhoseWriterWasFencedHalfWay) {
+  EXPECT_TRUE(put_piece(2000, 0, 1000, 9).partial());
+  EXPECT_NE(put_piece(2000, 1000, 1000).status(), Reply::OK);
+  EXPECT_TRUE(put_piece(2000, 0, 1000).partial());
+  ASSERT_EQ(status(promise(raw(record(0).ballot) + 1)), Reply::OK);
+  EXPECT_EQ(put_piece(2000, 1000, 1000).status(), Reply::REFUSED);
+  EXPECT_EQ(status(get(0, 0, 1000)), Reply::NO_FRAGMENT);
 }
 
 TEST_F(HolderTest, RefusesLowerBallotsAndKeepsTheHighestMark) {
