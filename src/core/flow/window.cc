@@ -46,12 +46,6 @@ void Window::adjust(const Sample& sample) {
   own_wait_s_ +=
       (own_wait_s > own_wait_s_ ? kSmoothing : kSmoothing / 8) * (own_wait_s - own_wait_s_);
 
-  // Every flow but repair has a fixed credit, and the kernel's congestion control does the rest.
-  if (bytes_ > kQueuedBytesWhenYielding * 4) {
-    bytes_ = 4 * kMiB;
-    return;
-  }
-
   // In each round trip, half of the error is corrected. Far below the target that would be too slow
   // for a long or fast path, so there the window grows by up to a half instead.
   const double allowed = allowed_queue_bytes(sample.yields);

@@ -45,7 +45,7 @@ void tune(int socket, SocketOptions options) {
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, role == SocketRole::kBackground ? 64 << 10 : 256 << 10);
   // Our own windows bound what is in flight. CUBIC leaves slow start as soon as it sees a queue,
   // and BBR paces by the share that it last had, so either would be a second and lower bound.
-  constexpr std::string_view kCongestionControl = "bbr";
+  constexpr std::string_view kCongestionControl = "reno";
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
   set(IPPROTO_TCP, kTcpRtoMinUs, 20'000);
