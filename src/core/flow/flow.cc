@@ -49,8 +49,8 @@ void Flow::Flight::leave() {
   flow_.pump_soon();
 }
 
-Flow::Flow(Peers& peers, Direction direction, size_t first_window_bytes)
-    : peers_(peers), direction_(direction), window_(first_window_bytes) {}
+Flow::Flow(Peers& peers, Direction direction, size_t queued_bytes)
+    : peers_(peers), direction_(direction), window_(queued_bytes) {}
 
 Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_since) {
   return {priority, waiting_since.value_or(now()), next_ticket_++};
@@ -107,7 +107,7 @@ void Flow::pump() {
   const Time began = now();
   lagging_.clear();
   for (const Flight& flight : due_) {
-    if (!rtt_.has_samples() || began - flight.asked_ <= rtt_.mean() + rtt_.deviation()) break;
+    if (!rtt_.has_samples() || began - flight.asked_ <= rtt_.mean()) break;
     if (std::ranges::find(lagging_, &flight.peer_) == lagging_.end())
       lagging_.push_back(&flight.peer_);
   }

@@ -69,7 +69,7 @@ class Flow {
   };
 
   enum class Direction : uint8_t { kIn, kOut };
-  Flow(Peers& peers, Direction direction, size_t first_window_bytes);
+  Flow(Peers& peers, Direction direction, size_t queued_bytes);
 
   Peers& peers() { return peers_; }
   const Window& window() const { return window_; }
@@ -123,7 +123,7 @@ class Flows {
  public:
   explicit Flows(Peers& peers)
       : paced_(peers, Flow::Direction::kIn, flow::kQueuedBytes),
-        writes_(peers, Flow::Direction::kOut, flow::kQueuedBytes),
+        writes_(peers, Flow::Direction::kOut, flow::kQueuedWriteBytes),
         streams_(peers, Flow::Direction::kIn, flow::kQueuedBytes),
         background_(peers, Flow::Direction::kIn, flow::kQueuedBytesWhenYielding) {}
 

@@ -8,12 +8,15 @@
 namespace shardkeep::flow {
 
 // How many of its own bytes a flow keeps waiting in the network's queues. Flows that meet on a link
-// share it in proportion to this. It is small enough for a shallow switch buffer, and large enough
-// that a link does not run dry when several holders answer late.
-inline constexpr size_t kQueuedBytes = 128 * kKiB;
+// share it in proportion to this. It is large enough that a link does not run dry when several
+// holders answer late.
+inline constexpr size_t kQueuedBytes = 256 * kKiB;
+// The same for writes. They have one sender, which keeps its link busy with little, and a write
+// that overflows a shallow buffer waits for TCP's retransmission timer.
+inline constexpr size_t kQueuedWriteBytes = 64 * kKiB;
 // The same for a flow that yields: repair always, and a bulk stream while critical ones are under
 // way.
-inline constexpr size_t kQueuedBytesWhenYielding = 16 * kKiB;
+inline constexpr size_t kQueuedBytesWhenYielding = 8 * kKiB;
 
 // A piece is what arrives in this time, so that messages cost a host the same share of a core on
 // any link. Below the smallest size, headers would cost more than 1% of the link.
@@ -21,7 +24,7 @@ inline constexpr Duration kPieceTime = 250us;
 inline constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
 // Pieces arrive in bursts, so a flow that does not yield may always have this many queued.
-inline constexpr double kQueuedPieces = 2.5;
+inline constexpr double kQueuedPieces = 4;
 
 // What a flow may ask for in advance because its own thread is often late in reading.
 inline constexpr size_t kMaxBytesForOwnWait = 8 * kMiB;
@@ -49,7 +52,7 @@ inline constexpr Duration kMostSilence = 1s;
 
 // A holder tells bulk streams to yield if one of the last so many pieces that it served was
 // critical, and a stream that is told so yields for as many of its own.
-inline constexpr int kContendedPieces = 32;
+inline constexpr int kContendedPieces = 128;
 
 // Pieces up to this size share a message with others for the same slot. That copies them once more
 // at each end, which costs less than a message of their own.

@@ -13,6 +13,7 @@ using namespace flow;
 // Averages are over about one row of pieces, which has one from each of a block's holders.
 constexpr double kSmoothing = 1.0 / 8;
 constexpr double kFastestGrowth = 0.5;
+constexpr double kBurstBytes = 64 * kKiB;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -29,8 +30,9 @@ double Window::allowed_queue_bytes(bool yields) const {
   if (yields) return kQueuedBytesWhenYielding;
   const double for_pieces = kQueuedPieces * bytes_per_s_ * seconds(kPieceTime);
   // The link stays busy while our thread is away only if that much has been asked for beforehand.
-  const double for_own_wait = std::min<double>(bytes_per_s_ * own_wait_s_, kMaxBytesForOwnWait);
-  return std::max({static_cast<double>(kQueuedBytes), for_pieces, for_own_wait});
+  // The longest waits are about twice the smoothed one.
+  const double for_own_wait = std::min<double>(2 * bytes_per_s_ * own_wait_s_, kMaxBytesForOwnWait);
+  return std::max({target_bytes_, for_pieces, for_own_wait});
 }
 
 void Window::adjust(const Sample& sample) {
@@ -38,7 +40,7 @@ void Window::adjust(const Sample& sample) {
       static_cast<double>(sample.arrived_meanwhile_bytes) / seconds(sample.round_trip);
   bytes_per_s_ += kSmoothing * (rate - bytes_per_s_);
   // Shapers and network cards let a small burst through at once, which says nothing of their rate.
-  const double beyond_burst = rate - 0.5 * kQueuedBytes / seconds(sample.round_trip);
+  const double beyond_burst = rate - kBurstBytes / seconds(sample.round_trip);
   peak_bytes_per_s_ = std::max(beyond_burst, peak_bytes_per_s_ * (1 - kSmoothing / 32));
   queued_bytes_ += kSmoothing * (rate * seconds(sample.queueing) - queued_bytes_);
   // The long waits are the ones that matter, so this rises quickly and falls slowly.

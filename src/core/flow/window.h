@@ -23,7 +23,9 @@ class Window {
     bool yields = false;
   };
 
-  explicit Window(size_t first_bytes) : bytes_(static_cast<double>(first_bytes)) {}
+  // It begins with as many bytes as it aims to keep queued.
+  explicit Window(size_t queued_bytes)
+      : target_bytes_(static_cast<double>(queued_bytes)), bytes_(target_bytes_) {}
 
   size_t bytes() const { return static_cast<size_t>(bytes_); }
   // How much of what is left of a fragment should go as one piece. That is little on slow links, so
@@ -36,9 +38,10 @@ class Window {
  private:
   double allowed_queue_bytes(bool yields) const;
 
+  const double target_bytes_;
   double bytes_;
-  double peak_bytes_per_s_ =
-      0;  // It fades, and tells how fast the link is even while it is shared.
+  // This fades, and tells how fast the link is even while it is shared.
+  double peak_bytes_per_s_ = 0;
   // These three are smoothed.
   double bytes_per_s_ = 0;
   double queued_bytes_ = 0;
