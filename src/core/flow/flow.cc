@@ -76,6 +76,7 @@ Flow::Pace Flow::pace_of(const Peer& peer) const {
 void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   const Time arrived = now();
   const Duration round_trip = std::max(arrived - flight.asked_, Duration(1));
+  arrived_at_ = arrived;
   arrived_bytes_ += flight.bytes_;
   hedge_budget_bytes_ =
       std::min(kHedgeBurstBytes, hedge_budget_bytes_ + flight.bytes_ / kBytesPerHedgedByte);
@@ -110,6 +111,9 @@ void Flow::pump() {
     if (!rtt_.has_samples() || began - flight.asked_ <= rtt_.mean()) break;
     if (std::ranges::find(lagging_, &flight.peer_) == lagging_.end())
       lagging_.push_back(&flight.peer_);
+  }
+  if (due_.empty() && began - arrived_at_ > kBaseDelayPeriod) {
+    window_.restart(peers_.probe_rtt().mean());
   }
   if (!is_draining(began)) {
     peers_.batcher().begin_collecting();

@@ -108,6 +108,7 @@ class Flow {
   int yields_for_pieces_ = 0;
   Time window_full_at_ = Time::min();
   Time empty_at_{};
+  Time arrived_at_{};  // Of the latest piece.
   std::vector<const Peer*> lagging_;
   std::vector<Peer*> used_;  // Since the flow was last empty.
 

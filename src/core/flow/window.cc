@@ -35,6 +35,11 @@ double Window::allowed_queue_bytes(bool yields) const {
   return std::max({target_bytes_, for_pieces, for_own_wait});
 }
 
+void Window::restart(Duration idle_round_trip) {
+  bytes_ = std::min(bytes_, target_bytes_ + bytes_per_s_ * seconds(idle_round_trip));
+  peak_bytes_per_s_ = std::min(peak_bytes_per_s_, bytes_ / kQueuedPieces / seconds(kPieceTime));
+}
+
 void Window::adjust(const Sample& sample) {
   const double rate =
       static_cast<double>(sample.arrived_meanwhile_bytes) / seconds(sample.round_trip);

@@ -34,6 +34,9 @@ class Window {
   double bytes_per_s() const { return bytes_per_s_; }
 
   void adjust(const Sample& sample);
+  // After a pause the path may have become slower, so the first burst is no larger than what the
+  // path held without a queue, and the target (compare RFC 7661).
+  void restart(Duration idle_round_trip);
 
  private:
   double allowed_queue_bytes(bool yields) const;
