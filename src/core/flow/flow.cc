@@ -112,9 +112,7 @@ void Flow::pump() {
     if (std::ranges::find(lagging_, &flight.peer_) == lagging_.end())
       lagging_.push_back(&flight.peer_);
   }
-  if (due_.empty() && began - arrived_at_ > kBaseDelayPeriod) {
-    window_.restart(peers_.probe_rtt().mean());
-  }
+  if (due_.empty() && began - arrived_at_ > kBaseDelayPeriod) window_.restart();
   if (!is_draining(began)) {
     peers_.batcher().begin_collecting();
     while (!wanting_.empty() && due_bytes_ < window_.bytes()) {

@@ -98,7 +98,6 @@ class Peers {
     return probe_rtt_.has_samples() ? probe_rtt_.timeout() : patience();
   }
   const RttEstimator& rtt() const { return rtt_; }
-  const RttEstimator& probe_rtt() const { return probe_rtt_; }
 
  private:
   friend class Peer;

@@ -35,14 +35,19 @@ double Window::allowed_queue_bytes(bool yields) const {
   return std::max({target_bytes_, for_pieces, for_own_wait});
 }
 
-void Window::restart(Duration idle_round_trip) {
-  bytes_ = std::min(bytes_, target_bytes_ + bytes_per_s_ * seconds(idle_round_trip));
+void Window::restart() {
+  if (least_round_trip_ == Duration{}) return;
+  const double path_bytes = bytes_per_s_ * seconds(std::exchange(least_round_trip_, {}));
+  bytes_ = std::min(bytes_, target_bytes_ + path_bytes);
   peak_bytes_per_s_ = std::min(peak_bytes_per_s_, bytes_ / kQueuedPieces / seconds(kPieceTime));
 }
 
 void Window::adjust(const Sample& sample) {
   const double rate =
       static_cast<double>(sample.arrived_meanwhile_bytes) / seconds(sample.round_trip);
+  if (least_round_trip_ == Duration{} || sample.round_trip < least_round_trip_) {
+    least_round_trip_ = sample.round_trip;
+  }
   bytes_per_s_ += kSmoothing * (rate - bytes_per_s_);
   // Shapers and network cards let a small burst through at once, which says nothing of their rate.
   const double beyond_burst = rate - kBurstBytes / seconds(sample.round_trip);

@@ -36,7 +36,7 @@ class Window {
   void adjust(const Sample& sample);
   // After a pause the path may have become slower, so the first burst is no larger than what the
   // path held without a queue, and the target (compare RFC 7661).
-  void restart(Duration idle_round_trip);
+  void restart();
 
  private:
   double allowed_queue_bytes(bool yields) const;
@@ -45,6 +45,7 @@ class Window {
   double bytes_;
   // This fades, and tells how fast the link is even while it is shared.
   double peak_bytes_per_s_ = 0;
+  Duration least_round_trip_{};  // Since the last restart, and zero before the first piece.
   // These three are smoothed.
   double bytes_per_s_ = 0;
   double queued_bytes_ = 0;

@@ -127,7 +127,6 @@ class RpcClient::ClientConnection final : public Connection {
     const auto found = calls_.find(prefix.call_id);
     if (found == calls_.end()) return true;
     arriving_ = found->second;
-    reply_.set_arrived_ns(stamp_of(arrival()));
     if (reply_.status() != wire::Reply::OK) return true;
     if (prefix.payload_bytes == arriving_->receive_buffer.size()) {
       reader().receive_into(arriving_->receive_buffer, std::move(arriving_->on_received));
@@ -140,6 +139,8 @@ class RpcClient::ClientConnection final : public Connection {
   }
 
   void on_frame_end(const FramePrefix& prefix) override {
+    // A payload's first bytes get ahead of a queue that its last bytes wait in.
+    reply_.set_arrived_ns(stamp_of(arrival()));
     if (arriving_ != nullptr) return complete(*arriving_, reply_);
     if (prefix.call_id != kGoAwayId) return;
     stop_taking_calls();

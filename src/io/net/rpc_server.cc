@@ -106,7 +106,6 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
 
   bool on_header(const FramePrefix& prefix, ByteView header) override {
     if (!request_.ParseFromArray(header.data(), static_cast<int>(header.size()))) return false;
-    request_arrived_ = arrival();
     if (prefix.payload_bytes == 0) return true;
     payload_ = service_.receive_buffer_for(request_, prefix.payload_bytes);
     check(payload_.size() == 0 || payload_.size() == prefix.payload_bytes,
@@ -117,8 +116,8 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   }
 
   void on_frame_end(const FramePrefix& prefix) override {
-    auto pending_reply = std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(),
-                                                        request_arrived_);
+    auto pending_reply =
+        std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(), arrival());
     if (!request_.has_hello()) mark_replies(class_of(request_.priority()));
     set_background(is_background(request_.priority()));
     service_.handle(
@@ -169,7 +168,6 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   int idle_checks_ = 0;
   Pending idle_check_;
   wire::Request request_;
-  Time request_arrived_{};
   Bytes payload_;
   size_t pending_replies_ = 0;
 };
