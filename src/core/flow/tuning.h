@@ -17,6 +17,9 @@ inline constexpr size_t kQueuedWriteBytes = 64 * kKiB;
 // The same for a flow that yields: repair always, and a bulk stream while critical ones are under
 // way.
 inline constexpr size_t kQueuedBytesWhenYielding = 8 * kKiB;
+// On a very slow link a flow queues no more than this long, so that its own queue does not make
+// holders seem silent.
+inline constexpr Duration kLongestQueueing = 100ms;
 
 // A piece is what arrives in this time, so that messages cost a host the same share of a core on
 // any link. Below the smallest size, headers would cost more than 1% of the link.

@@ -60,7 +60,8 @@ void Window::adjust(const Sample& sample) {
 
   // In each round trip, half of the error is corrected. Far below the target that would be too slow
   // for a long or fast path, so there the window grows by up to a half instead.
-  const double allowed = allowed_queue_bytes(sample.yields);
+  const double allowed =
+      std::min(allowed_queue_bytes(sample.yields), rate * seconds(kLongestQueueing));
   const double change = std::max({(allowed - queued_bytes_) / 2, -bytes_ / 2,
                                   queued_bytes_ < allowed / 2
                                       ? kFastestGrowth * bytes_ * (1 - 2 * queued_bytes_ / allowed)
