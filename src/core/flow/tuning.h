@@ -29,6 +29,11 @@ inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
 // Pieces arrive in bursts, so a flow that does not yield may always have this many queued.
 inline constexpr double kQueuedPieces = 4;
 
+// Jitter looks like a queue, and grows with the length of a path. So a flow that does not yield may
+// queue for twice its least round trip, within these bounds.
+inline constexpr Duration kMostJitter = 3ms;
+inline constexpr size_t kMaxBytesForJitter = 1 * kMiB;
+
 // What a flow may ask for in advance because its own thread is often late in reading.
 inline constexpr size_t kMaxBytesForOwnWait = 8 * kMiB;
 inline constexpr size_t kMaxWindowBytes = 64 * kMiB;

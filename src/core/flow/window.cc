@@ -32,7 +32,9 @@ double Window::allowed_queue_bytes(bool yields) const {
   // The link stays busy while our thread is away only if that much has been asked for beforehand.
   // The longest waits are about twice the smoothed one.
   const double for_own_wait = std::min<double>(2 * bytes_per_s_ * own_wait_s_, kMaxBytesForOwnWait);
-  return std::max({target_bytes_, for_pieces, for_own_wait});
+  const Duration jitter = std::min(2 * least_round_trip_, kMostJitter);
+  const double for_jitter = std::min<double>(bytes_per_s_ * seconds(jitter), kMaxBytesForJitter);
+  return std::max({target_bytes_, for_jitter, for_pieces, for_own_wait});
 }
 
 void Window::restart() {
