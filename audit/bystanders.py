@@ -55,13 +55,15 @@ async def stay_calm(cluster: Cluster) -> None:
 
 
 async def work(handle: Handle, rng: random.Random, until: asyncio.Event) -> None:
-    """Makes one call at a time, at random moments."""
+    """Notes when each call was due, so that a stall also counts for the calls that it delays."""
     due = time.monotonic()
     while not until.is_set():
         due += rng.expovariate(CALLS_PER_S)
         await asyncio.sleep(due - time.monotonic())
         index = rng.randrange(BLOCKS)
-        if rng.random() < 0.25:
+        kind = "write" if rng.random() < 0.25 else "read"
+        if kind == "write":
             await handle.put(rng, BLOCK_BYTES, index, KEPT, critical=True)
         else:
             await handle.read(index, KEPT)
+        handle.client.record.note("paced", kind=kind, due=due)

@@ -19,7 +19,7 @@ def judge_latency(calls: list[dict], findings) -> None:
     calm = [call for call in calls if call["op"] == "calm"]
     for failure in (call for call in calls if call["op"] == "failure" and call["end"] < math.inf):
         for op in ("read", "write"):
-            timed = [call for call in calls if call["op"] == op]
+            timed = [call for call in calls if call["op"] == "paced" and call["kind"] == op]
             usual = [times_of(timed, period["start"], period["end"]) for period in calm]
             windows = [
                 times_of(timed, failure["start"] + n, failure["start"] + n + WINDOW_S)
@@ -41,4 +41,4 @@ def judge_latency(calls: list[dict], findings) -> None:
 
 def times_of(calls: list[dict], start: float, end: float) -> list[float]:
     """Of the calls that end in the span, so one that a failure catches under way is its own."""
-    return [call["end"] - call["start"] for call in calls if start <= call["end"] < end]
+    return [call["end"] - call["due"] for call in calls if start <= call["end"] < end]

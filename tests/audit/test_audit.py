@@ -177,7 +177,7 @@ def test_calls_that_a_failure_slows_too_much_are_caught(from_s, until_s, taken_s
     for n in range(2000):
         start = n / 100
         end = start + (taken_s if from_s <= start < until_s else 0.002)
-        calls += [{"op": op, "start": start, "end": end} for op in ("read", "write")]
+        calls += [{"op": "paced", "kind": op, "due": start, "end": end} for op in ("read", "write")]
     findings = Findings()
     judge_latency(calls, findings)
     assert findings.checks["latency"] > 0
