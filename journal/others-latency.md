@@ -33,3 +33,43 @@ half is sending the record again. We considered confirming reads by those same r
 while a steward is stalled. That would add a rule to the protocol to save at most 20 ms in a rare case, so we did not.
 
 A lost block, an etcd without a majority, and restarts in turn held up no other call. `tests/scenarios/latency_test.cc` keeps it so.
+
+## Repair's work on a node
+
+With real processes, the median read took 13 to 16 ms during repair, against 2.3 before it. We had expected decoding and
+fresh pages to be the cause. A profile showed otherwise. Each node's thread was about 60% busy, mostly in the kernel's TCP, and
+coding and copying together took about a tenth of that. The arena's pages are mapped when the node starts. So we left
+rebuilding as it was, and did not move it to the executor. Reads were waiting behind the turns of some forty background connections.
+
+Those turns are now idle work, as are listings for stewards and scrubbing. The table has one shortened run of
+`power-fast.toml` for each line, **on a machine that was busy with other work**, so only large differences mean anything.
+
+| | median read in the first 0.5 s of repair, ms | median append | repair / wire | frames that nodes received |
+|---|--:|--:|--:|--:|
+| first come, first served | 12.9 | 52 | 8.4 | 1.11 million |
+| idle work, at most half of the thread | 5.2 | 9.7 | 10.4 | 1.26 million |
+| the same, with pieces of an eighth of the window (chosen) | 5.4 | 9.6 | 8.4 | 0.76 million |
+| the same, at most a third | 5.1 | 11.8 | 12.4 | 0.65 million |
+| the same, with no upper limit, on a quieter machine | 4.2 | 9.1 | 5.6 | 0.77 million |
+
+On the quieter machine, the chosen design repaired in 6.6 to 7.2 times the wire time, where 0.1.0 took 7.1 on an idle one. That the
+limit of a half helps on busy hosts is reasoned, and these runs cannot show it. In a smaller `storm-busy.toml`, repair took
+5.6 times the wire time with idle work and 5.8 without.
+
+We also tried making resumes' streams give way to other requests on a node. In two pairs of runs, others' median read in a
+small storm fell by about 12%, and the resumes took 5 to 12% longer. That was within the noise and costs the main job, so we removed it.
+
+## What is still missed
+
+`power-fast.toml` still misses its bounds. With real processes, reads' p99 during the event is 5 times the usual and appends'
+7 to 10 times, on a partly busy machine. The 0.15 s in which the dead hosts' sessions resume decide both figures: 5% of
+the period's reads begin then, and their median is 12 to 15 ms on all hosts. During repair itself, reads' p99 is about twice the usual, and up
+to four times in its first half second.
+
+0.1.0 stalled for 2 s at the start of repair on 28 real machines with TLS. We could not reproduce that stall with the
+present code on one machine, where the slowest read of that moment took 52 ms, and we have not run those machines again.
+
+The audit's scene `bystanders` has run only on a busy machine. Timed from each call's start, reads' p99 in the worst 5 s was 1.1 and 1.3
+times the usual. Timed from when calls were due, as it is now, one run gave 2.9 for reads and 3.7 for writes, **which breaks its bound
+of 2**. Other work on the machine grew during that run, but its worst second was the first of repair. 0.1.0 passed both forms, so the scene
+guards against stalls and does not show this change's gain.
