@@ -13,6 +13,8 @@ plant(AWithdrawnNumberIsUsedAgain campaign core/session/writer.cc
 # R2
 plant(EveryPartOfABatchCountsAsStored campaign core/flow/batcher.cc
   [[own.set_sent_ns(whole.sent_ns());]] [[own.set_status(wire::Reply::OK);]])
+plant(AFragmentWithLostPiecesCountsAsStored IsNotNeededAfterHoldersRestartBetweenThePiecesOfAWrite
+  core/stripe/upload.cc [[reply.set_status(wire::Reply::UNAVAILABLE);]] [[]])
 plant(CriticalBlocksAreSpreadLikeBulk campaign core/session/plan.cc
   [[plan.stored_as_critical = tier != kBulk ||]] [[plan.stored_as_critical =]])
 plant(AnOverwriteOfACriticalBlockIsSpreadLikeBulk AnAdoptedOverwriteOfACriticalBlockOutlivesThreeRacks

@@ -369,6 +369,25 @@ TEST_F(Rebuild, ACorruptSourceIsNeitherDecodedFromNorCopied) {
   expect_intact("s");
 }
 
+TEST_F(Rebuild, IsNotNeededAfterHoldersRestartBetweenThePiecesOfAWrite) {
+  start({.racks = 14, .arena_bytes = 4 * kMiB});
+  ScriptedSession owner = fill("s", 0, 0);
+  steer([](wire::Steer& steer) { steer.set_paused(true); });
+  GatePtr later_pieces = cluster().network().hold(
+      requests(Request::kPut) & [](const Packet& p) { return p.request->put().offset() > 0; });
+  const auto appended = owner.append(text_of("block", 8 * 32 * kKiB));
+  ASSERT_TRUE(cluster().world().run_until([&] { return !later_pieces->held().empty(); }));
+  run_for(1ms);
+  for (Node* holder : holders("s")) {
+    holder->crash();
+    holder->start();
+  }
+  run_for(500ms);
+  later_pieces.reset();
+  ASSERT_TRUE(appended.ok());
+  EXPECT_THAT(copies("s"), testing::ElementsAre(testing::Ge(kBulkCopies)));
+}
+
 TEST_F(Rebuild, MalformedOrdersAreInvalid) {
   start();
   Request request;
