@@ -164,5 +164,28 @@ TEST(Resume, OnTheLastOwnersClientShowsNothingOfADeletedSessionOfTheSameName) {
   }
 }
 
+TEST(Resume, ThatHasBackedOffIsNotStarvedByLaterOnesWhoseClockIsAhead) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("kept").ok());
+  s.client("ahead").restart(200'000);
+  s.wait(10s);
+  const auto compete = [&](int times, Duration gap) {
+    for (int i = 0; i < times; ++i) {
+      (*s.resume("ahead")).close();
+      s.wait(gap);
+    }
+  };
+
+  // While its link is slow it loses every race, and its backoff grows.
+  s.client("b").host().extra_delay = 20ms;
+  const Future<ScriptedSession> resumed = s.resume("b");
+  compete(200, 10ms);
+  ASSERT_FALSE(resumed.is_ready());
+  s.client("b").host().extra_delay = 0s;
+  compete(80, 100ms);
+  EXPECT_TRUE(resumed.is_ready());
+  EXPECT_EQ(resumed.outcome(), "ok");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

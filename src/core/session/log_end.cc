@@ -138,8 +138,9 @@ class FindLogEnd : public Operation {
     });
   }
 
-  // The first refusal usually just reveals the current ballot. Further ones mean a competing
-  // proposer, so those back off.
+  // The first refusal usually just reveals the current ballot. A second one means a competing
+  // proposer, so it backs off. The ballot that it saw may be out of date after that pause, so a
+  // resume then counts from the start. Otherwise later resumes could starve it.
   void on_refused(const Tally& tally) {
     count("mark.refusals");
     last_answered_ = now();
@@ -147,7 +148,10 @@ class FindLogEnd : public Operation {
       return end(fenced_error());
     }
     promised_ = std::max(promised_, tally.promised);
-    if (refusals_++ > 0) return after_backoff([this] { take_ballot(); });
+    if (refusals_++ > 0) {
+      if (intent_.kind == Kind::kClaim) refusals_ = 0;
+      return after_backoff([this] { take_ballot(); });
+    }
     if (only_reads()) return after_backoff([this] { begin(); });
     take_ballot();
   }
