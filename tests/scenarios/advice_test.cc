@@ -37,5 +37,22 @@ TEST(Advice, OnceMostNodesHaveLostTheirMemoryItIsToSalvage) {
   EXPECT_THAT(error.message, AllOf(HasSubstr("salvage"), Not(HasSubstr("wait"))));
 }
 
+TEST(Advice, AWriteThatCannotLeaveFullNodesForLackOfRacksDoesNotBlameEtcd) {
+  Shape shape{.racks = 5, .nodes_per_rack = 2, .arena_bytes = 64 * kKiB};
+  shape.server.founding.set_tolerance(2);
+  Scenario s(shape);
+  ScriptedSession a = s.create("a");
+  const std::string rack = s.holders().back()->rack();
+  for (Node& node : s.nodes()) {
+    if (node.rack() == rack) node.crash();
+  }
+  s.wait(5s);
+  Result<uint32_t> index = 0U;
+  while (index) index = a.append(std::string(4 * kKiB, 'x'), kCritical).wait();
+  EXPECT_EQ(index.error().code, ErrorCode::kUnavailable);
+  EXPECT_THAT(index.error().message,
+              AllOf(HasSubstr("full"), HasSubstr("needs 5 racks"), Not(HasSubstr("etcd"))));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

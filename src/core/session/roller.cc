@@ -16,6 +16,11 @@ Roller::Roller(Context& context, const Log& log, Owner& owner, std::function<voi
   on_open();
 }
 
+void Roller::on_acknowledged() {
+  found_full_.clear();
+  why_no_successor_.clear();
+}
+
 void Roller::on_interrupted() {
   step_ = nullptr;
   next_.reset();
@@ -97,6 +102,7 @@ void Roller::on_prepared(Result<SuccessorSearch> result) {
   // Only a roll that was forced by failures, or that failed, makes the next one wait.
   if (!result || owner_.slots().unfit().any()) last_prepared_ = context_.runtime.clock.now();
   if (!result) found_full_.clear();
+  why_no_successor_ = result ? "" : result.error().message;
   if (result.is(ErrorCode::kNotFound)) return owner_.fence(fenced_error());
   if (result.is(ErrorCode::kDenied)) return owner_.fence(result.error());
   if (result.is(ErrorCode::kFull) && stuck_) {

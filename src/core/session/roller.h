@@ -17,7 +17,7 @@ class Roller {
   Roller(Context& context, const Log& log, Owner& owner, std::function<void(Error)> on_full);
 
   void on_record(size_t bytes) { extent_bytes_ += bytes; }
-  void on_acknowledged() { found_full_.clear(); }
+  void on_acknowledged();
   void on_interrupted();
   void on_open();
 
@@ -29,6 +29,10 @@ class Roller {
   // True once the roll needs nothing more from etcd. Writes then wait for its last round trips,
   // because a handle that lives for a single write could otherwise never finish a roll.
   bool holds_writes() const { return next_ || is_checking_; }
+
+  // Why the latest search for a successor failed. It is empty if that search succeeded, or if a
+  // write has been acknowledged since.
+  const std::string& why_no_successor() const { return why_no_successor_; }
 
  private:
   bool is_due() const;
@@ -51,6 +55,7 @@ class Roller {
   std::set<NodeId> found_full_;  // Since the last acknowledged write.
   bool is_checking_ = false;  // The manifest had a successor already, whose slots are being asked.
   std::optional<wire::Successor> next_;
+  std::string why_no_successor_;
   Pending step_;
 };
 

@@ -75,7 +75,8 @@ std::string Writer::why_late() {
   }
   Slots& slots = owner_.slots();
   if (!slots.is_short_of_room()) return "too few of the session's nodes answered in time";
-  return "no other nodes were found in time (is etcd down?), and " +
+  const std::string& why = roller_.why_no_successor();
+  return "no other nodes were found in time (" + (why.empty() ? "is etcd down?" : why) + "), and " +
          (slots.why_full().empty() ? "the session's own are full" : slots.why_full());
 }
 
