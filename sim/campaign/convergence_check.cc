@@ -84,9 +84,9 @@ void ConvergenceCheck::try_owner(Session& session, const TrackedHandlePtr& owner
   const auto write = [&](Edit::Kind kind) {
     return retry("an append", [&](Oracle::Then then) {
       Edit edit{.kind = kind, .size = 50, .critical = true};
-      // As in the workload: a block behind a gap has no name to keep.
-      if (config_.longest_names ||
-          (kind == Edit::Kind::kOverwrite && owner->handle.lock()->log().last_gap())) {
+      // A block behind a gap has no name to keep. Any other block must keep its own.
+      if (config_.longest_names || (kind == Edit::Kind::kOverwrite &&
+                                    !owner->handle.lock()->log().certain_version(edit.index))) {
         edit.name = fmt::format("audit-{}", ++names_given_);
       }
       if (config_.longest_names) edit.name = longest_name(edit.name);
