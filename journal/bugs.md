@@ -129,3 +129,5 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 20972523: a rebooted node was ready before its fragment was rebuilt. The steward was waiting for a stopped holder, and counted on it for a fragment that it never had. A node now waits while a session of its own has degraded blocks and a holder in its grace. Test: `Readiness.DoesNotCountOnAStoppedHolderForFragmentsThatItNeverHad`.
 - Seeds 20122182 and 20633072: evening out moved a slot back and forth for ever. It weighed the slot's fragments, and not its headers, which made the new holder the fuller one. Test: `Fleet.ASessionThatIsMostlyHeadersIsNotMovedBackAndForth`.
 - Seed 11192557: a steward crashed in an incremental pass, because the owner had meanwhile dropped every extent of its last batch. Test: `Freeing.AnIncrementalScanOutlivesTheDropOfTheExtentsInItsLastBatch`.
+- Seed 20645740: a resume that had backed off tried only once after each pause, with a ballot that was out of date by then, so later resumes starved it. It now tries twice, as a new one does. Test: `Resume.ThatHasBackedOffIsNotStarvedByLaterOnesWhoseClockIsAhead`.
+- Seed 20034280: a write that could not leave its full nodes, because too few racks were up for a new extent, blamed etcd. It now gives the reason for which the roll failed. Test: `Advice.AWriteThatCannotLeaveFullNodesForLackOfRacksDoesNotBlameEtcd`.
