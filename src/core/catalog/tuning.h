@@ -117,6 +117,9 @@ inline constexpr Backoff kRegistrarBackoff{.first = 1s, .longest = 8s};
 
 // The requests that a gateway handles at once. It refuses more, and the client asks another.
 inline constexpr size_t kMaxGatewayRequests = 4096;
+// The extents that it places at once. Each takes some fifty calls and starts over if one is late,
+// so without a limit they make each other late, and a busy cluster never recovers.
+inline constexpr size_t kMaxPlacementsAtOnce = 2;
 // The most nodes or extents that one request may name, which bounds the work that it causes.
 inline constexpr int kMaxIdsInRequest = 4096;
 // Placement probes this many racks beyond the code's width, so that a failed one costs no time.

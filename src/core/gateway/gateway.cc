@@ -194,15 +194,31 @@ void Gateway::prepare(Job& job) {
 }
 
 void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
+  if (!placing_.contains(job.number) && placing_.size() >= kMaxPlacementsAtOnce) {
+    runtime_.counters.add("gateway.placements_queued");
+    return waiting_to_place_.push_back(job.number);
+  }
+  placing_.insert(job.number);
   PlacementContext ctx{runtime_,         transport_,  membership_,
                        recent_timeouts_, fitness_of_, topology_.get()};
   const auto on_placed = [this, &job, as_of](Reply reply) {
+    end_placing(job);
     if (!reply.has_prepared()) return answer(job, reply);
     if (job.request.prepare().position() > 0) return reserve(job, reply.prepared().extent(), as_of);
     reply.mutable_prepared()->set_revision(as_of);
     answer(job, reply);
   };
   job.step = new_extent(std::move(ctx), job.request, std::move(manifest), on_placed);
+}
+
+// The next request starts from the beginning, because its caller may have asked other gateways too,
+// and one of them may have done the work meanwhile.
+void Gateway::end_placing(const Job& job) {
+  if (placing_.erase(job.number) == 0 || waiting_to_place_.empty()) return;
+  Job& next = jobs_.at(waiting_to_place_.front());
+  waiting_to_place_.pop_front();
+  placing_.insert(next.number);
+  prepare(next);
 }
 
 void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_after) {
@@ -328,6 +344,7 @@ void Gateway::list_members(Job& job) {
 }
 
 void Gateway::answer(Job& job, const Reply& reply) {
+  end_placing(job);
   const auto ended = jobs_.extract(job.number);
   ended.mapped().respond(reply, {});
 }

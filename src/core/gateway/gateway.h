@@ -1,7 +1,9 @@
 // Serves wire/gateway.proto and ListMembers: the clients' way to the catalog.
 #pragma once
 
+#include <deque>
 #include <map>
+#include <set>
 
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
@@ -36,6 +38,7 @@ class Gateway {
   void lookup(Job& job, Consistency consistency);
   void prepare(Job& job);
   void place(Job& job, wire::Manifest manifest, Revision as_of);
+  void end_placing(const Job& job);
   void reserve(Job& job, const wire::Extent& successor, Revision placed_after);
   void create_if_counted(Job& job);
   void create(Job& job);
@@ -60,6 +63,8 @@ class Gateway {
   bool reservation_failed_ = false;
   uint64_t jobs_started_ = 0;
   std::map<uint64_t, Job> jobs_;
+  std::set<uint64_t> placing_;  // The numbers of jobs.
+  std::deque<uint64_t> waiting_to_place_;
 };
 
 }  // namespace shardkeep

@@ -32,6 +32,7 @@ class NewExtent : public Operation {
  private:
   void start_round() {
     calls_.clear();
+    round_began_ = ctx_.runtime.clock.now();
     if (++rounds_ > 1) ctx_.runtime.counters.add("gateway.agreement_failed");
     if (rounds_ > kMaxPlacementRounds) {
       return end(reply_of(wire::Reply::UNAVAILABLE,
@@ -61,8 +62,10 @@ class NewExtent : public Operation {
     }
     all_agreed_ = true;
     asked_ = ctx_.runtime.clock.now();
-    const Duration wait =
-        std::max(kFirstAgreementTimeout * (1 << (rounds_ - 1)), found.probe_timeout);
+    // The search ended with its slowest probe, which shows how long the slowest answer may take
+    // now.
+    const Duration wait = std::max({kFirstAgreementTimeout * (1 << (rounds_ - 1)),
+                                    found.probe_timeout, 3 * (asked_ - round_began_)});
     step_ = ctx_.runtime.clock.after(wait, [this] { on_silence(); });
   }
 
@@ -104,6 +107,7 @@ class NewExtent : public Operation {
   NodeSearch::Constraints constraints_;
   int rounds_ = 0;
   wire::Extent extent_;
+  Time round_began_;
   Time asked_;
   bool all_agreed_ = false;
   std::map<int, Pending> calls_;  // By slot.

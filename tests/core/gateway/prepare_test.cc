@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/catalog/tuning.h"
 #include "tests/core/gateway/rig.h"
 
 namespace shardkeep {
@@ -55,6 +56,25 @@ TEST_F(Prepare, AtTheInstantOfAStormItReplacesTheSilentRacksAndOnlyThose) {
               silent.size() - std::ranges::count(silent, nodes[20]->self.node()));
   }
   EXPECT_EQ(world.count("membership.down"), 0);
+}
+
+TEST_F(Prepare, ACrowdIsPlacedAFewAtATimeAndEverybodyIsAnswered) {
+  start(20);
+  for (size_t i = 1; i < nodes.size(); ++i) nodes[i]->process.pause();
+  std::vector<Pending> calls;
+  int prepared = 0;
+  for (int session = 1; session <= 20; ++session) {
+    wire::Request request;
+    request.mutable_prepare()->set_session(std::to_string(session));
+    request.mutable_prepare()->set_session_id(session);
+    calls.push_back(client.call(nodes[0]->self.address(), request, {},
+                                [&](const Reply& reply) { prepared += reply.has_prepared(); }));
+  }
+  world.run_for(80ms);
+  EXPECT_EQ(world.count("gateway.placements"), kMaxPlacementsAtOnce);
+  for (size_t i = 1; i < nodes.size(); ++i) nodes[i]->process.resume();
+  world.run_for(1s);
+  EXPECT_EQ(prepared, 20);
 }
 
 TEST_F(Prepare, ASilentNodeDelaysOnlyTheFirstPlacement) {
