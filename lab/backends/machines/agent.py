@@ -131,7 +131,7 @@ class _Agent:
         if self._faults.late:
             crashes[f"the faults of machine {machine.index}"] = "; ".join(self._faults.late)
         self._run_dir.note("run", **self._monitor.facts(), crashes=crashes)
-        self._reach(duration_s + machine.settle_s + machine.closing_s)  # Others read from us.
+        self._reach(self._end_s())  # Others read from us.
         if crashes:
             raise LabError(f"{', '.join(crashes)} failed: see {self._run_dir.logs}")
 
@@ -216,8 +216,13 @@ class _Agent:
             if host in by_host:
                 by_host[host].append(name)
         self._inspect("end", [name for names in by_host.values() for name in names], skip=failed)
+        # The other machines stop on time, and after that every block would seem lost.
+        if self._now_s() >= self._end_s():
+            raise LabError("no time is left for the read-back: raise --closing")
         readers = [self._start_reader(host, names) for host, names in by_host.items()]
-        wait_until(lambda: _have_ended(readers), self._machine.closing_s)
+        wait_until(lambda: _have_ended(readers), self._end_s() - self._now_s())
+        for reader in readers:
+            reader.kill()
         self._run_dir.note("run", read_back=all(reader.exit_code() == 0 for reader in readers))
 
     def _start_reader(self, host, names):
@@ -264,6 +269,9 @@ class _Agent:
 
     def _seeds(self, process_name):
         return commands.seeds_for(self._cluster.addresses(), self._scenario.seed, process_name)
+
+    def _end_s(self):
+        return self._scenario.workload.duration_s + self._machine.settle_s + self._machine.closing_s
 
     def _now_s(self):
         return (time.monotonic_ns() + self._run_dir.offset_ns - self._plan.start_ns) / NS_PER_S
