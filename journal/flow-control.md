@@ -68,6 +68,11 @@ samples might need no allowance, and has not been tried.
 
 - When 10 ms of delay appeared under running clients on real machines, reads took 570 ms at the median for 2.5 s, and were
   back at a new client's 35 ms within 6 s. The longer path passes for a queue until the least delay has been forgotten.
+- **One client on loopback has become slower.** It read 2 GiB at 45 to 52 Gbit/s before the last changes above, and reads at 17 to 21 after
+  them, with its cores far from full (idle machine, bare TCP 93 to 98). Two of the changes contribute. Passing over a holder only after
+  the mean round trip plus four deviations, and not after the mean, gave 29 to 33. Stamping replies' headers again gave 27 to 40. A
+  target of 8 MiB gave nothing, so the window's size is not the cause. Each figure is from one or two runs, and no combination
+  restored the rate, so the rest is not traced. Neither change was undone, because the storms were measured with both.
 - Seven constants decide how much a flow may queue, which is more than we wanted.
 
 [The benchmarks](../docs/benchmarks.md) have the result on all workloads.
