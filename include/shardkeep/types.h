@@ -32,6 +32,9 @@ struct CreateOptions {
   // The session is deleted once nobody has written to it or resumed it for this long. The deletion
   // may be late, but is never early. Zero keeps the session for ever.
   std::chrono::milliseconds ttl{0};
+  // The cluster may delete the whole session when memory runs short, the longest idle first. It
+  // never does so soon after a write or a resume: by default, within a minute.
+  bool evictable = false;
   Timeout timeout;
 };
 

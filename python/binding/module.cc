@@ -89,12 +89,13 @@ BoundClient connect(const std::string& seeds, int64_t timeout_ms, const std::str
 }
 
 Call create(BoundClient& client, const std::string& name, uint32_t critical_first,
-            uint32_t critical_last, int64_t ttl_ms, TimeoutMs timeout) {
+            uint32_t critical_last, int64_t ttl_ms, bool evictable, TimeoutMs timeout) {
   Call call;
   client->create_async(name,
                        {.critical_first = critical_first,
                         .critical_last = critical_last,
                         .ttl = milliseconds(ttl_ms),
+                        .evictable = evictable,
                         .timeout = timeout_of(timeout)},
                        call.ending<Session>(to_session));
   return call;

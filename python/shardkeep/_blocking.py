@@ -49,14 +49,16 @@ class Client(ClientBase):
         critical_first: int = 0,
         critical_last: int = 0,
         ttl: Seconds | None = None,
+        evictable: bool = False,
         timeout: Seconds | None = None,
     ) -> Session:
         """Makes an empty session and owns it. Raises Exists if the name is taken.
 
         The first `critical_first` and the newest `critical_last` blocks are critical automatically.
         With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
+        If it is `evictable`, it may be deleted whole when it is idle and memory runs short.
         """
-        call = self._create(name, critical_first, critical_last, ttl, timeout)
+        call = self._create(name, critical_first, critical_last, ttl, evictable, timeout)
         return self._adopt(Session(wait(call)))
 
     def resume(self, name: str, *, timeout: Seconds | None = None) -> Session:

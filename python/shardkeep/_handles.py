@@ -72,13 +72,20 @@ class ClientBase:
         return session
 
     def _create(
-        self, name: str, first: int, last: int, ttl: Seconds | None, timeout: Seconds | None
+        self,
+        name: str,
+        first: int,
+        last: int,
+        ttl: Seconds | None,
+        evictable: bool,
+        timeout: Seconds | None,
     ) -> Call[Any]:
         return self._native.create(
             check.text(name, "name"),
             check.count(first, "critical_first"),
             check.count(last, "critical_last"),
             0 if ttl is None else check.milliseconds(ttl, "ttl"),
+            check.flag(evictable, "evictable"),
             check.timeout(timeout),
         )
 

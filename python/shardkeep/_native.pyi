@@ -65,7 +65,14 @@ class Session:
 
 class Client:
     def create(
-        self, name: str, critical_first: int, critical_last: int, ttl: int, timeout: _Ms, /
+        self,
+        name: str,
+        critical_first: int,
+        critical_last: int,
+        ttl: int,
+        evictable: bool,
+        timeout: _Ms,
+        /,
     ) -> Call[Session]: ...
     def resume(self, name: str, timeout: _Ms, /) -> Call[Session]: ...
     def open(self, name: str, salvage: bool, timeout: _Ms, /) -> Call[Session]: ...

@@ -71,15 +71,19 @@ class Client(ClientBase):
         critical_first: int = 0,
         critical_last: int = 0,
         ttl: Seconds | None = None,
+        evictable: bool = False,
         timeout: Seconds | None = None,
     ) -> Opening:
         """Makes an empty session and owns it. Raises Exists if the name is taken.
 
         The first `critical_first` and the newest `critical_last` blocks are critical automatically.
         With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
+        If it is `evictable`, it may be deleted whole when it is idle and memory runs short.
         """
         return Opening(
-            self._session(self._create, name, critical_first, critical_last, ttl, timeout)
+            self._session(
+                self._create, name, critical_first, critical_last, ttl, evictable, timeout
+            )
         )
 
     def resume(self, name: str, *, timeout: Seconds | None = None) -> Opening:

@@ -37,6 +37,7 @@ WRONG = {
     "session.truncate(2)": Invalid,
     "client.create('')": Invalid,
     "client.create('x', ttl=-1)": Invalid,
+    "client.create('x', evictable='yes')": TypeError,
     "shardkeep.connect('no port')": Invalid,
     "shardkeep.connect('127.0.0.1:1', dscp='bulk=64')": Invalid,
     "shardkeep.connect('127.0.0.1:1', dscp=8)": Invalid,

@@ -198,6 +198,8 @@ void add_put_and_get(CLI::App& app, Invocation& in) {
   put.add_option("--name", in.put.name, "A name for its first block");
   add_size(put, "--block-size", in.put.block_bytes, "At most 16MiB (default: 2MiB)");
   add_seconds(put, "--ttl", in.put.ttl, "Delete a new session once it has been idle this long");
+  put.add_flag("--evictable", in.put.evictable,
+               "Let a new session be deleted when it is idle and memory runs short");
   put.callback([&in] { in.outcome = run_put(in.client, in.session, in.put); });
 
   CLI::App& get =

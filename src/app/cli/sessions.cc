@@ -28,7 +28,7 @@ Stream borrow(FILE* stream) {
 Result<Session> create_or_resume(Client& client, const std::string& name,
                                  const PutOptions& options) {
   for (int round = 0; round < 2; ++round) {
-    auto created = client.create(name, {.ttl = options.ttl});
+    auto created = client.create(name, {.ttl = options.ttl, .evictable = options.evictable});
     if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
     auto resumed = client.resume(name);
     if (!resumed.is(ErrorCode::kNotFound)) return resumed;

@@ -14,6 +14,7 @@ struct PutOptions {
   std::string name;
   size_t block_bytes = kUsualBlockBytes;
   std::chrono::milliseconds ttl{0};
+  bool evictable = false;
 };
 
 struct GetOptions {
