@@ -64,7 +64,9 @@ def wipe(own_cluster):
         exits = [os.pidfd_open(pid) for pid in pids]
         own_cluster.kill_racks(own_cluster.racks)
         for descriptor in exits:  # Only then are its port and its locks free.
-            select.select([descriptor], [], [])
+            exit_watch = select.poll()  # select() refuses descriptors from 1024 on.
+            exit_watch.register(descriptor)
+            exit_watch.poll()
             os.close(descriptor)
         for node, command in zip(own_cluster.nodes, commands):
             Path(node["arena"]).unlink()
