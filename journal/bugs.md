@@ -132,3 +132,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 20645740: a resume that had backed off tried only once after each pause, with a ballot that was out of date by then, so later resumes starved it. It now tries twice, as a new one does. Test: `Resume.ThatHasBackedOffIsNotStarvedByLaterOnesWhoseClockIsAhead`.
 - Seed 20034280: a write that could not leave its full nodes, because too few racks were up for a new extent, blamed etcd. It now gives the reason for which the roll failed. Test: `Advice.AWriteThatCannotLeaveFullNodesForLackOfRacksDoesNotBlameEtcd`.
 - On 400 busy nodes, late placements started over and made each other later, and the cores stayed full after the load had ended ([real racks](real-racks.md)). A gateway now places two extents at once. Test: `Prepare.ACrowdIsPlacedAFewAtATimeAndEverybodyIsAnswered`.
+- Under overload a read was answered *lost* although its last holder had just answered, or was only starved ([lost-verdicts](lost-verdicts.md)). Tests: the `Verdict` suite.

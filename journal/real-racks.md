@@ -70,8 +70,7 @@ first and the last manifest. In the four cases that were traced, the ledger had 
 
 ## What is left
 
-- **An overloaded cluster can answer *lost* within the tolerance.** The likely cause is that a live holder passes for silent, beside two that are dead; gossip
-  had live nodes as down in these runs. It was not traced.
+- The wrong *lost* answers have since been traced and mended ([lost-verdicts](lost-verdicts.md)).
 - Repair and its manifests take all the processor that there is, and others' reads pay for it. The windows see queues, and not busy cores.
 - Processes keep dialling dead nodes, with up to eight sockets for each attempt: 1,400 new sockets a second on each machine.
 - The scene on 200 machines, and the simulator's calibration on these runs. Simulated at `43f5819` (seed 2, links of 1 Gbit/s and uplinks of 2),

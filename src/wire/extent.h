@@ -44,8 +44,8 @@ const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id);
 // with UNREACHABLE.
 const Address& address_of(const wire::SessionView& view, NodeId node);
 
-// Whether the member list showed the node at that address as up when the view was made.
-bool is_said_to_be_up(const wire::SessionView& view, const Address& address);
+// Whether the node at that address was a member, and not presumed dead, when the view was made.
+bool may_be_alive(const wire::SessionView& view, const Address& address);
 
 wire::SlotRef slot_ref(const wire::Extent& extent, int slot);
 wire::RecordRef record_ref(RecordId id);

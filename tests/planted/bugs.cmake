@@ -122,6 +122,10 @@ plant(ReadersDoNotWriteTheMarkBack campaign core/session/log_end.cc
   [[tally.holding_highest >= majority_of(slots_->extent())]] [[true]])
 
 # R11
+plant(AHolderStaysGivenUpUntilTheNextTick AHolderThatHasJustAnsweredIsNotCountedAsSilent
+  core/stripe/sources.cc [[ && holder.peer->last_heard() <= last_search_]] [[]])
+plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
+  core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AFreedVersionReadsLost campaign core/session/reader.cc
   [[is_still_wanted() ? make_sure_it_is_lost() : try_again();]] [[end(lost(false));]])
 

@@ -59,6 +59,8 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   if (changed) {
     take_over(peer, rumour);
   } else {
+    const bool is_refutation = rumour.epoch() > peer.rumour.epoch();
+    if (is_refutation && !peer.presumed_dead) last_false_alarm_ = clock_.now();
     peer.rumour.set_epoch(rumour.epoch());
     peer.rumour.set_accused(rumour.accused());
   }
@@ -67,6 +69,7 @@ bool MemberList::merge(const wire::Rumour& rumour) {
     suspect(peer);
   } else {
     suspicion_timers_.erase(&peer);
+    peer.presumed_dead = false;
     changed |= !std::exchange(peer.up, true);
   }
   if (changed) on_change_(peer);
@@ -102,6 +105,7 @@ void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   peer.known_since = clock_.now();
   peer.replaced = rumour.member().forgotten();
   peer.up = false;
+  peer.presumed_dead = false;
   if (peer.replaced) return;  // Its address may be another's by now.
 
   const auto contest = [&](auto& index, const auto& key) {
@@ -140,7 +144,17 @@ void MemberList::suspect(KnownMember& peer) {
   if (!peer.up) return;
   suspicion_timers_[&peer] = clock_.after(kSuspicionTimeout, [this, &peer] {
     peer.up = false;
+    presume_dead_when_calm(peer, kCalmBeforePresumedDead);
     on_change_(peer);
+  });
+}
+
+// While suspicions keep proving wrong, the cluster is overloaded and silence proves nothing.
+void MemberList::presume_dead_when_calm(KnownMember& peer, Duration wait) {
+  suspicion_timers_[&peer] = clock_.after(wait, [this, &peer] {
+    const Time calm_at = last_false_alarm_ + kCalmBeforePresumedDead;
+    if (calm_at > clock_.now()) return presume_dead_when_calm(peer, calm_at - clock_.now());
+    peer.presumed_dead = true;
   });
 }
 

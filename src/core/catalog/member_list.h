@@ -15,10 +15,11 @@ namespace shardkeep {
 
 struct KnownMember {
   wire::Rumour rumour;
-  bool up = true;         // A hint. Confirm it with a probe before acting on it.
-  bool replaced = false;  // It is forgotten, or a later member has its address, id or name.
-  uint64_t sequence = 0;  // When this copy last changed it.
-  Time known_since{};     // When this copy learned of its latest registration.
+  bool up = true;              // A hint. Confirm it with a probe before acting on it.
+  bool presumed_dead = false;  // It is down, and no refutation can be expected any more.
+  bool replaced = false;       // It is forgotten, or a later member has its address, id or name.
+  uint64_t sequence = 0;       // When this copy last changed it.
+  Time known_since{};          // When this copy learned of its latest registration.
 
   const wire::Member& member() const { return rumour.member(); }
   NodeId id() const { return NodeId{member().node()}; }
@@ -53,6 +54,7 @@ class MemberList {
   void retire(KnownMember& peer);
   void unindex(const KnownMember& peer);
   void suspect(KnownMember& peer);
+  void presume_dead_when_calm(KnownMember& peer, Duration wait);
 
   Clock& clock_;
   std::function<void(const KnownMember&)> on_change_;
@@ -61,6 +63,7 @@ class MemberList {
   std::unordered_map<std::string_view, KnownMember*> by_address_;
   std::map<uint64_t, const KnownMember*> by_sequence_;
   std::unordered_map<const KnownMember*, Pending> suspicion_timers_;
+  Time last_false_alarm_ = Time::min();  // When a suspicion of any member proved wrong.
   uint64_t sequence_ = 0;
   uint64_t digest_ = 0;
   uint64_t members_version_ = 0;

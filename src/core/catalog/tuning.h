@@ -104,6 +104,9 @@ inline constexpr int kTicksCutOff = 6;
 inline constexpr uint64_t kTicksPerDownProbe = 8;
 // How long a suspected member has to hear of the suspicion and refute it, before it counts as down.
 inline constexpr Duration kSuspicionTimeout = 1250ms;
+// A member that is down is presumed dead after this much longer, in which no suspicion of any
+// member has been refuted. Only then may a block be called lost for want of it (R11).
+inline constexpr Duration kCalmBeforePresumedDead = 2s;
 // The member list takes no more names than this, which bounds what bad gossip can cost.
 inline constexpr size_t kMaxMembers = 65536;
 // Nodes also read the member records from etcd, about this many at a time, to find members that

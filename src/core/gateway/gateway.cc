@@ -361,7 +361,7 @@ Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
     wire::Contact& contact = *view.add_contacts();
     contact.set_node(raw(node));
     contact.set_address(peer->member().address());
-    contact.set_up(membership_.is_up(node));
+    contact.set_presumed_dead(peer->presumed_dead);
   }
   return reply;
 }

@@ -70,7 +70,7 @@ class FillGaps : public Operation {
   bool awaits_live_holder(const wire::SessionView& view) const {
     const Time now = context_.runtime.clock.now();
     return std::ranges::any_of(view.contacts(), [&](const wire::Contact& contact) {
-      return contact.up() &&
+      return !contact.presumed_dead() &&
              context_.peers.at(contact.address()).silence(now) > kSilenceBeforeLost / 2;
     });
   }

@@ -176,8 +176,7 @@ class FindLogEnd : public Operation {
     int present = 0;
     for (const Source& source : sources_of(view_, slots_->extent())) {
       const bool answers = slots_->peer(source.slot).standing(now()) != Standing::kSilent;
-      present +=
-          !slots_->is_gone(source.slot) && (answers || is_said_to_be_up(view_, source.address));
+      present += !slots_->is_gone(source.slot) && (answers || may_be_alive(view_, source.address));
     }
     return present < majority_of(slots_->extent());
   }

@@ -170,7 +170,7 @@ class Reader::Read : public Operation {
   bool has_doubts() const {
     const std::set<Address> still_silent = silent_holders();
     return std::ranges::any_of(silent_at_failure_, [&](const Address& address) {
-      return is_said_to_be_up(log_.view(), address) || !still_silent.contains(address);
+      return may_be_alive(log_.view(), address) || !still_silent.contains(address);
     });
   }
 

@@ -106,7 +106,10 @@ void Sources::stop_searching() {
 SlotMask Sources::possible() const {
   SlotMask mask;
   for (const Holder& holder : holders_) {
-    if (holder.has != Has::kNo && holder.unheard < kSilenceBeforeLost) mask.set(holder.slot);
+    // `unheard` is as of the last tick, and the holder may have answered since.
+    const bool is_given_up =
+        holder.unheard >= kSilenceBeforeLost && holder.peer->last_heard() <= last_search_;
+    if (holder.has != Has::kNo && !is_given_up) mask.set(holder.slot);
   }
   return mask;
 }

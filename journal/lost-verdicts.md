@@ -1,0 +1,35 @@
+# When a silent holder may be given up for dead
+
+## The problem
+
+On 20 racks of 20 real nodes with saturated cores, reads were answered *lost* within the tolerance: one on machines of eight cores, and up to 64 on
+four (real-racks.md). Every such block had lost two holders, and so needed all eight of the others.
+
+The one on eight cores was traced in its history. It began 2.7 s after the fault and ended *lost* 8.4 s later. A second read of the same block, by the
+same handle, **succeeded 10 ms after that**, and repair had named two new holders 2 s before. So the missing holder was alive, and had answered at
+about the moment of the verdict. Reading the code with that in mind showed two ways to get there. The history cannot tell them apart, and a scenario now
+reproduces each (`tests/scenarios/verdict_test.cc`).
+
+1. **A stale count.** A read counts each holder's silence on a tick, but judged on every reply. A holder that had been silent for 3 s and then answered
+   stayed given up until the next tick. If repair's new holders said "no fragment" in between, the block was lost. The second opinion did not help,
+   because it was asked only about holders that were still silent. This was a plain bug, and my first guess had missed it.
+2. **A wrong second opinion.** A silent holder was waited for if gossip had it as up. But a member is down 1.25 s after one node suspects it, and
+   under overload a refutation takes longer than that to spread. One machine had counted 105 such mistakes.
+
+## The options for the second
+
+| option | why not, or why |
+|---|---|
+| A longer fixed silence | It moves the limit and does not remove it, and power.toml allows a verdict 8 s. |
+| Ask the holder's kernel: a node that still acknowledges TCP is alive | So does a paused process, and a block that needs one would never be reported. |
+| Make *down* itself slower under load, as Lifeguard does | Placement and repair act on *down*, where a mistake costs only work, and delay costs safety. |
+| **A second state, *presumed dead*, that only verdicts use** | Chosen. |
+
+A member is presumed dead once it is down and, for 2 s, no suspicion of *any* member has been refuted. An overloaded cluster refutes suspicions all the time,
+so it presumes nobody dead, and a read that lacks holders ends as *unavailable*. The evidence is the detector's own mistakes, so no figure for
+"overloaded" is needed. A member that was presumed dead and returns is no such mistake, or a flapping rack would put off every verdict.
+
+## What it costs, and what remains
+
+A verdict right after a failure takes 2 s longer. One node that is starved for 5 s in an otherwise calm cluster still counts as failed, since
+nothing can tell it from a paused one.

@@ -1,0 +1,75 @@
+// When a silent holder may be given up for dead (R11; journal/lost-verdicts.md). Each test reads a
+// bulk block that has lost two holders, so that it needs all eight of the others.
+#include <deque>
+
+#include "core/catalog/announcer.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+class Verdict : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(a.append("a0").ok());
+    holders = s.holders();
+    no_repair = s.hold(requests(Request::kGet) & ~from(a.host()));
+    holders[0]->power_off();
+    holders[1]->power_off();
+  }
+
+  // Nodes that hold nothing of the block stall one after another, as on overloaded machines.
+  void stall_others_for(Duration span) {
+    std::deque<GatePtr> stalled;
+    for (const Duration end = s.world().now() + span; s.world().now() < end;) {
+      for (Node& node : s.nodes()) {
+        if (s.world().now() >= end) return;
+        if (std::ranges::count(nodes_of(s.manifest(kName).value()), node.id()) > 0) continue;
+        if (stalled.size() == 3) stalled.pop_front();
+        stalled.push_back(s.network().isolate({&node.host()}));
+        s.wait(1s);
+      }
+    }
+  }
+
+  Scenario s{{.racks = 40}};
+  ScriptedSession a = s.create("a");
+  std::vector<Node*> holders;
+  GatePtr no_repair;
+};
+
+TEST_F(Verdict, AHolderThatHasJustAnsweredIsNotCountedAsSilent) {
+  const Match from_slow_holder = from(holders[2]->host());
+  const Match from_new_holders = replies(Request::kGet) & ~from(hosts_of(holders));
+  GatePtr slow = s.hold(from_slow_holder & to(a.host()));
+  GatePtr incoming = s.hold(from_new_holders & to(a.host()));
+  const Future<std::string> read = a.read(0);
+
+  // The read goes on only for the holders that repair has named, which have no fragment yet.
+  ASSERT_TRUE(s.until_held(incoming));
+  s.wait(2500ms);  // The dead are presumed dead by then, and the new holders not yet given up.
+  slow->release();
+  s.wait(1ms);
+  incoming.reset();
+  s.wait(1s);
+  slow.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST_F(Verdict, NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong) {
+  GatePtr starved = s.network().isolate({&holders[2]->host()});
+  const Future<std::string> read = a.read(0);
+  stall_others_for(15s);
+  starved.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
+TEST_F(Verdict, ADeadHolderIsGivenUpOnceTheOthersAreCalmAgain) {
+  holders[2]->power_off();
+  const Future<std::string> read = a.read(0);
+  stall_others_for(10s);
+  EXPECT_EQ(read.outcome(), "lost");
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
