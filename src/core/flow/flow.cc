@@ -142,7 +142,7 @@ bool Flow::is_draining(Time now) {
 }
 
 Duration Flow::timeout_of(const Flight& flight) const {
-  if (!rtt_.has_samples()) return peers_.patience();
+  if (!rtt_.has_samples()) return peers_.silence_timeout();
   const double larger = std::max(1.0, static_cast<double>(flight.bytes_) / usual_bytes_);
   return std::min(duration_cast<Duration>(rtt_.timeout() * larger), kMostSilence);
 }
@@ -150,7 +150,7 @@ Duration Flow::timeout_of(const Flight& flight) const {
 // A piece that nothing has overtaken is held up by our own link, and a hedge would only add to
 // that.
 bool Flow::deserves_hedge(const Flight& flight, Time now) {
-  if (flight.peer_.standing(now) == Standing::kSilent) return true;
+  if (flight.peer_.health(now) == PeerHealth::kSilent) return true;
   if (now - flight.asked_ <= time_to_probe(flight)) return false;
   const bool is_overdue = flight.peer_.is_overdue(now);
   const bool has_timed_out = now - flight.asked_ > timeout_of(flight);
@@ -183,7 +183,7 @@ void Flow::watch(Time now) {
   if (watch_ || due_.empty()) return;
   const Flight& oldest = due_.front();
   const Duration waited = now - oldest.asked_;
-  const Duration left = std::min(time_to_probe(oldest), peers_.patience()) - waited;
+  const Duration left = std::min(time_to_probe(oldest), peers_.silence_timeout()) - waited;
   watch_ = peers_.runtime().clock.after(std::max(left, waited / 4) + Duration(1),
                                         [this] { find_late_flights(); });
 }

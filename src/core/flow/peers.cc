@@ -5,11 +5,7 @@
 namespace shardkeep {
 namespace {
 
-constexpr Duration kWatchInterval = 250ms;
-constexpr Duration kPingInterval = 500ms;
-constexpr Duration kWatchedAfterLastUse = 10s;
-constexpr Duration kLongestWitnessedGap = 1s;
-constexpr size_t kMaxUnattendedCalls = 64;
+using namespace flow;
 
 // Whether a healthy node answers within a round trip, so that silence means something.
 bool is_prompt(const wire::Request& request) {
@@ -106,7 +102,8 @@ void Peer::ping() {
 
 void Peer::send_ping() {
   const Time now = peers_.runtime_.clock.now();
-  if (!pinged_since_ || now - last_pinged_ > 2 * kPingInterval) pinged_since_ = peers_.witnessed_;
+  if (!pinged_since_ || now - last_pinged_ > 2 * kSilentPeerPingPeriod)
+    pinged_since_ = peers_.witnessed_;
   last_pinged_ = now;
   waiting_since_ = waiting_since_.value_or(now);
   probed_at_ = probed_at_.value_or(now);
@@ -152,7 +149,7 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
 }
 
 Duration Peer::witnessed_silence(Time now) const {
-  if (!pinged_since_ || now - last_pinged_ > 2 * kPingInterval) return {};
+  if (!pinged_since_ || now - last_pinged_ > 2 * kSilentPeerPingPeriod) return {};
   return std::min(silence(now), peers_.witnessed_ - *pinged_since_);
 }
 
@@ -161,21 +158,21 @@ bool Peer::is_overdue(Time now) const {
          now - *probed_at_ > peers_.probe_timeout();
 }
 
-Standing Peer::standing(Time now) {
-  if (unreachable_ || silence(now) > peers_.patience()) {
+PeerHealth Peer::health(Time now) {
+  if (unreachable_ || silence(now) > peers_.silence_timeout()) {
     last_wanted_ = now;
     start_watching();
-    return Standing::kSilent;
+    return PeerHealth::kSilent;
   }
-  if (now < slow_until_) return Standing::kSlow;
-  return last_heard_ == Time::min() ? Standing::kUntried : Standing::kGood;
+  if (now < slow_until_) return PeerHealth::kSlow;
+  return last_heard_ == Time::min() ? PeerHealth::kUntried : PeerHealth::kGood;
 }
 
 void Peer::suspect_slow(wire::Priority priority, Time since) {
   const Time now = peers_.runtime_.clock.now();
   if (slow_probe_ && now < slow_until_) return;
   peers_.runtime_.counters.add("peer.found_slow");
-  slow_until_ = now + flow::kLongestSlow;
+  slow_until_ = now + kLongestSlow;
   wire::Request request;
   request.set_priority(priority);
   request.mutable_ping();
@@ -183,8 +180,7 @@ void Peer::suspect_slow(wire::Priority priority, Time since) {
       peers_.transport_.call(address_, request, {}, [this, since, now](wire::Reply& reply) {
         on_reply(reply, now);
         const Time answered = peers_.runtime_.clock.now();
-        slow_until_ =
-            answered + std::min(flow::kSlowFactor * (answered - since), flow::kLongestSlow);
+        slow_until_ = answered + std::min(kSlowFactor * (answered - since), kLongestSlow);
         slow_probe_ = nullptr;
       });
   ping();
@@ -199,7 +195,8 @@ void Peer::start_watching() {
 // Keeps asking a silent peer for as long as anybody cares. Says whether that is so.
 bool Peer::watch(Time now) {
   if (!waiting_since_ || now - last_wanted_ > kWatchedAfterLastUse) return false;
-  const bool due = now - last_pinged_ >= kPingInterval && silence(now) > peers_.patience();
+  const bool due =
+      now - last_pinged_ >= kSilentPeerPingPeriod && silence(now) > peers_.silence_timeout();
   if (due) send_ping();
   return true;
 }
@@ -222,7 +219,7 @@ void Peers::ping_peers_in_use(Time unless_heard_since) {
 
 void Peers::watch_silent_peers() {
   if (watch_) return;
-  watch_ = runtime_.clock.after(kWatchInterval, [this] {
+  watch_ = runtime_.clock.after(kSilentPeerCheckPeriod, [this] {
     watch_ = nullptr;
     const Time now = runtime_.clock.now();
     for (Peer* peer : std::exchange(watched_, {})) {

@@ -16,7 +16,7 @@
 namespace shardkeep {
 
 // From best to worst.
-enum class Standing : uint8_t { kGood, kUntried, kSlow, kSilent };
+enum class PeerHealth : uint8_t { kGood, kUntried, kSlow, kSilent };
 
 class Peers;
 
@@ -31,7 +31,7 @@ class Peer {
   // Makes sure that a probe is out, so that silence will show.
   void ping();
 
-  Standing standing(Time now);
+  PeerHealth health(Time now);
   // Whether a probe, such as a ping or a vote, has drawn no sign of life for longer than usual,
   // while another peer has answered a later request. This shows a failure within a few round trips,
   // but is often wrong on busy hosts, so only cheap decisions may rest on it.
@@ -92,10 +92,10 @@ class Peers {
   Runtime& runtime() { return runtime_; }
   Batcher& batcher() { return batcher_; }
   // The silence after which a peer is passed over.
-  Duration patience() const { return std::max(rtt_.timeout(), flow::kLeastSilence); }
+  Duration silence_timeout() const { return std::max(rtt_.timeout(), flow::kLeastSilence); }
   // The time after a probe from which a peer may be overdue.
   Duration probe_timeout() const {
-    return probe_rtt_.has_samples() ? probe_rtt_.timeout() : patience();
+    return probe_rtt_.has_samples() ? probe_rtt_.timeout() : silence_timeout();
   }
   const RttEstimator& rtt() const { return rtt_; }
 

@@ -3,13 +3,8 @@
 #include <algorithm>
 
 namespace shardkeep {
-namespace {
 
-constexpr Duration kFullFor = 500ms;
-// Long enough for a waiting record to be refused again several times.
-constexpr Duration kAtQuotaFor = 4 * kFullFor;
-
-}  // namespace
+using namespace flow;
 
 Slots::Slots(Peers& peers, const wire::SessionView& view)
     : peers_(peers), extent_(open_extent(view.manifest())), full_until_(size(), Time::min()) {
@@ -54,7 +49,7 @@ SlotMask Slots::failed(Duration silence) {
   SlotMask mask = gone_ | denied_;
   for (int slot = 0; slot < size(); ++slot) {
     const bool silent =
-        peer(slot).standing(now) == Standing::kSilent && peer(slot).silence(now) >= silence;
+        peer(slot).health(now) == PeerHealth::kSilent && peer(slot).silence(now) >= silence;
     if (silent) mask.set(slot);
   }
   return mask;
@@ -72,7 +67,7 @@ std::vector<NodeId> Slots::to_avoid() {
   const Time now = peers_.runtime().clock.now();
   std::vector<NodeId> nodes;
   for (int slot = 0; slot < size(); ++slot) {
-    if (is_full(slot, now) || denied_[slot] || peer(slot).standing(now) == Standing::kSilent) {
+    if (is_full(slot, now) || denied_[slot] || peer(slot).health(now) == PeerHealth::kSilent) {
       nodes.push_back(NodeId{extent_.slots(slot).holder().node()});
     }
   }

@@ -58,6 +58,22 @@ inline constexpr Duration kLongestSlow = 10s;
 inline constexpr Duration kLeastSilence = 20ms;
 inline constexpr Duration kMostSilence = 1s;
 
+// A silent node is pinged this often, so that its return is noticed, until nobody has wanted it for
+// the last of these times. One timer looks at all such nodes, twice in each period.
+inline constexpr Duration kSilentPeerPingPeriod = 500ms;
+inline constexpr Duration kSilentPeerCheckPeriod = kSilentPeerPingPeriod / 2;
+inline constexpr Duration kWatchedAfterLastUse = 10s;
+// If no node at all answers for longer than this, the fault may be ours, so the rest of that time
+// does not count towards giving a holder up.
+inline constexpr Duration kLongestWitnessedGap = 1s;
+// The calls to one node that stay open after their callers have lost interest.
+inline constexpr size_t kMaxUnattendedCalls = 64;
+
+// A slot that refuses a fragment as full is not offered another for this long.
+inline constexpr Duration kFullFor = 500ms;
+// A refusal by a quota is remembered long enough for a waiting record to be refused several times.
+inline constexpr Duration kAtQuotaFor = 4 * kFullFor;
+
 // A holder tells bulk streams to yield if one of the last so many pieces that it served was
 // critical, and a stream that is told so yields for as many of its own.
 inline constexpr int kContendedPieces = 128;

@@ -48,7 +48,7 @@ class Round : public Operation {
     const size_t majority = majority_of(slots_.extent());
     for (int slot = 0; slot < slots_.size() && asked_.count() < majority; ++slot) {
       Peer& peer = slots_.peer(slot);
-      if (!slots_.is_gone(slot) && peer.standing(now) == Standing::kGood && !peer.is_overdue(now)) {
+      if (!slots_.is_gone(slot) && peer.health(now) == PeerHealth::kGood && !peer.is_overdue(now)) {
         ask(slot);
       }
     }

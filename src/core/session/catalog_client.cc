@@ -41,7 +41,7 @@ class CatalogClient::HedgedRequest : public Operation {
     const Time now = clock_.now();
     const size_t first = next_gateway(now);
     ask(first, now);
-    if (is_cheap() && peer(first).last_heard() < now - catalog_client.peers_.patience()) {
+    if (is_cheap() && peer(first).last_heard() < now - catalog_client.peers_.silence_timeout()) {
       send_scouts(now);
     }
     set_timer();
@@ -62,7 +62,7 @@ class CatalogClient::HedgedRequest : public Operation {
   size_t next_gateway(Time now) {
     const size_t count = catalog_client_.gateways_.size();
     for (size_t skipped = 0; skipped + 1 < count; ++skipped, ++next_) {
-      if (peer(next_ % count).standing(now) != Standing::kSilent) break;
+      if (peer(next_ % count).health(now) != PeerHealth::kSilent) break;
     }
     return next_++ % count;
   }
@@ -101,7 +101,7 @@ class CatalogClient::HedgedRequest : public Operation {
     for (size_t i = 0; i < most; ++i) {
       const size_t gateway = next_gateway(now);
       ask(gateway, now);
-      if (peer(gateway).standing(now) == Standing::kGood) break;
+      if (peer(gateway).health(now) == PeerHealth::kGood) break;
     }
   }
 
@@ -140,8 +140,8 @@ class CatalogClient::HedgedRequest : public Operation {
   bool needs_another(Time now) {
     bool any_alive = false;
     for (const Attempt& attempt : attempts_) {
-      const Standing standing = peer(attempt.gateway).standing(now);
-      if (standing == Standing::kSilent || (is_cheap() && standing == Standing::kUntried)) continue;
+      const PeerHealth health = peer(attempt.gateway).health(now);
+      if (health == PeerHealth::kSilent || (is_cheap() && health == PeerHealth::kUntried)) continue;
       if (now - attempt.sent < kGatewaySlowAfter * std::ssize(attempts_)) return false;
       any_alive = true;
     }

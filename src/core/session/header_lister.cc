@@ -62,7 +62,7 @@ void HeaderLister::ask_for_gaps() {
     if (log_.unseen(id).empty()) continue;
     ExtentState& state = extents_[id];
     const Duration waited = now() - std::max(last_progress_, state.last_asked);
-    if (state.pages_awaited > 0 && waited <= context_.peers.patience()) continue;
+    if (state.pages_awaited > 0 && waited <= context_.peers.silence_timeout()) continue;
     if (state.pages_awaited > 0) context_.runtime.counters.add("table.pages_hedged");
     forget_old_pages(state);
     const size_t awaited_before = state.pages_awaited;

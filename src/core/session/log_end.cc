@@ -175,7 +175,7 @@ class FindLogEnd : public Operation {
   bool most_are_silent_or_gone() {
     int present = 0;
     for (const Source& source : sources_of(view_, slots_->extent())) {
-      const bool answers = slots_->peer(source.slot).standing(now()) != Standing::kSilent;
+      const bool answers = slots_->peer(source.slot).health(now()) != PeerHealth::kSilent;
       present += !slots_->is_gone(source.slot) && (answers || may_be_alive(view_, source.address));
     }
     return present < majority_of(slots_->extent());

@@ -111,7 +111,7 @@ void Owner::watch_rival(Time since) {
     }
     if (deposes(mark, handle_, Ballot{proposed_.ballot()})) return fence(fenced_error());
     const Duration waited = context_.runtime.clock.now() - since;
-    if (waited >= context_.peers.patience()) return retake();
+    if (waited >= context_.peers.silence_timeout()) return retake();
     step_ = context_.runtime.clock.after(waited / 4, [this, since] { watch_rival(since); });
   });
 }

@@ -126,7 +126,7 @@ class Reader::Read : public Operation {
     for (const wire::Extent& extent : log_.manifest().extents()) {
       if (slot >= extent.slots_size()) continue;
       Peer& peer = peers.at(address_of(log_.view(), NodeId{extent.slots(slot).holder().node()}));
-      if (peer.last_heard() < now - peers.patience()) peer.ping();
+      if (peer.last_heard() < now - peers.silence_timeout()) peer.ping();
     }
   }
 

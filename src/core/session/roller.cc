@@ -64,7 +64,7 @@ void Roller::consider(bool stuck, bool drained) {
 std::vector<NodeId> Roller::nodes_to_avoid() {
   const Time now = context_.runtime.clock.now();
   std::erase_if(left_behind_, [&](const auto& entry) {
-    return entry.second->standing(now) != Standing::kSilent;
+    return entry.second->health(now) != PeerHealth::kSilent;
   });
   for (const NodeId node : owner_.slots().to_avoid()) {
     left_behind_[node] = &context_.peers.at(address_of(log_.view(), node));

@@ -107,8 +107,9 @@ void Writer::pump() {
   if (!owner_.is_open()) return;
   const bool drained = records_.empty() || records_.back().proposed;
   const bool idle = drained && (queue_.empty() || !waits_for_roll());
-  watch_ =
-      idle ? nullptr : context_.runtime.clock.after(context_.peers.patience(), [this] { pump(); });
+  watch_ = idle
+               ? nullptr
+               : context_.runtime.clock.after(context_.peers.silence_timeout(), [this] { pump(); });
   roller_.consider(is_stuck(), drained);
 }
 
@@ -241,7 +242,7 @@ bool Writer::is_stuck() {
   if (oldest == records_.end()) return false;
   Slots& slots = owner_.slots();
   // Even a full node takes a record without a payload, so that a full cluster can be emptied.
-  const Duration silence = std::max(kSilenceBeforeStuck, 2 * context_.peers.patience());
+  const Duration silence = std::max(kSilenceBeforeStuck, 2 * context_.peers.silence_timeout());
   const bool is_empty = oldest->write.change.data.empty();
   const SlotMask unfit = is_empty ? slots.failed(silence) : slots.unfit(silence);
   const int fit = slots.size() - static_cast<int>(unfit.count());

@@ -10,10 +10,6 @@
 namespace shardkeep {
 namespace {
 
-constexpr Duration kSlowestTick = 100ms;
-constexpr Duration kReportShortAfter = 100ms;
-constexpr Duration kFirstReaskAfter = 6s;
-constexpr int kMaxMismatches = 4;
 // One row of the usual code, so that all of its holders are asked at once.
 constexpr size_t kRepairPiecesPerWindow = 8;
 
@@ -120,14 +116,14 @@ class Gather : public Operation, Flow::Consumer {
   // Among equals the lowest slot wins, so a healthy block is read without decoding.
   Holder* best_holder(Row& row, SlotMask covered, Time now) {
     Holder* best = nullptr;
-    std::tuple<bool, Standing, Flow::Pace> best_rank;
+    std::tuple<bool, PeerHealth, Flow::Pace> best_rank;
     for (Holder& holder : sources_.holders()) {
       if (covered[holder.slot] || !Sources::is_usable(holder, now)) continue;
       if (std::ranges::count(row.pieces(), &holder, &Piece::holder) > 0) continue;
       if (holder.slot == plan_.own_slot) return &holder;
       const Flow::Pace pace = flow_.pace_of(*holder.peer);
       if (pace == Flow::Pace::kLate) continue;
-      const std::tuple rank(holder.peer->is_overdue(now), holder.peer->standing(now), pace);
+      const std::tuple rank(holder.peer->is_overdue(now), holder.peer->health(now), pace);
       if (!best || rank < best_rank) std::tie(best, best_rank) = std::pair(&holder, rank);
     }
     return best;
@@ -191,7 +187,7 @@ class Gather : public Operation, Flow::Consumer {
   bool is_short(Time now) {
     SlotMask answering;
     for (Holder& holder : sources_.holders()) {
-      if (Sources::is_usable(holder, now) && holder.peer->standing(now) != Standing::kSilent) {
+      if (Sources::is_usable(holder, now) && holder.peer->health(now) != PeerHealth::kSilent) {
         answering.set(holder.slot);
       }
     }
@@ -227,8 +223,8 @@ class Gather : public Operation, Flow::Consumer {
 
   void set_timer(Time now) {
     const Duration stalled = now - short_since_.value_or(now);
-    const Duration interval = flow_.peers().patience() + stalled / 8;
-    timer_ = runtime_.clock.after(std::min(interval, kSlowestTick), [this] { on_timer(); });
+    const Duration interval = flow_.peers().silence_timeout() + stalled / 8;
+    timer_ = runtime_.clock.after(std::min(interval, kRetryHolderAfter), [this] { on_timer(); });
   }
 
   void stop() {

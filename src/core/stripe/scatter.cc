@@ -6,14 +6,11 @@
 
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
+#include "core/stripe/tuning.h"
 #include "core/stripe/upload.h"
 
 namespace shardkeep {
 namespace {
-
-constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kResendAfter = 3s;
-constexpr Duration kDistrustSilenceOf = 1s;
 
 class Scatter : public Operation, Flow::Consumer {
  public:
@@ -33,7 +30,7 @@ class Scatter : public Operation, Flow::Consumer {
     request_.set_priority(wire::WRITE);
     *request_.mutable_put()->mutable_header() = header;
     // Fragments leave a few at a time, so ask everybody now rather than meet the dead one by one.
-    ping_slots_unheard_since(started_ - slots.peers().patience());
+    ping_slots_unheard_since(started_ - slots.peers().silence_timeout());
     flow_.want(ticket_, *this);
   }
 
@@ -76,7 +73,7 @@ class Scatter : public Operation, Flow::Consumer {
     for (int slot = 0; slot < slots_.size(); ++slot) {
       const bool open = puts_[slot].state == State::kUnsent && now >= puts_[slot].not_before;
       const bool fit = !slots_.is_gone(slot) && !(has_payload_ && slots_.is_full(slot, now));
-      if (open && fit && slots_.peer(slot).standing(now) != Standing::kSilent) {
+      if (open && fit && slots_.peer(slot).health(now) != PeerHealth::kSilent) {
         result.push_back(slot);
       }
     }
@@ -88,15 +85,15 @@ class Scatter : public Operation, Flow::Consumer {
   bool is_doubtful(Peer& peer, Time now) const {
     if (peer.is_overdue(now)) return true;
     const RttEstimator& rtt = slots_.peers().rtt();
-    return peer.standing(now) == Standing::kUntried && rtt.has_samples() &&
+    return peer.health(now) == PeerHealth::kUntried && rtt.has_samples() &&
            peer.silence(now) > rtt.timeout();
   }
 
   // Spares are for slots that have failed us, not for those that we have only just asked: the more
   // slots a session's blocks are on, the more ways there are for three racks to hurt it.
-  Standing rank(Peer& peer, Time now) const {
-    return is_doubtful(peer, now) ? Standing::kSlow
-                                  : std::max(peer.standing(now), Standing::kUntried);
+  PeerHealth rank(Peer& peer, Time now) const {
+    return is_doubtful(peer, now) ? PeerHealth::kSlow
+                                  : std::max(peer.health(now), PeerHealth::kUntried);
   }
 
   // The slots that are still to get a fragment, best first.
@@ -116,7 +113,7 @@ class Scatter : public Operation, Flow::Consumer {
   // a node that is merely slow is waited for, except in the midst of failures.
   bool is_worth_waiting_for(Peer& peer, Time now) {
     if (peer.is_overdue(now)) return false;
-    return peer.standing(now) < Standing::kSlow || slots_.unfit(kDistrustSilenceOf).none();
+    return peer.health(now) < PeerHealth::kSlow || slots_.unfit(kDistrustSilenceOf).none();
   }
 
   bool pull() override {
@@ -171,7 +168,8 @@ class Scatter : public Operation, Flow::Consumer {
     if (reply.status() == wire::Reply::REFUSED) return end({.refusal = reply.vote()});
     Put& put = puts_[slot];
     const bool stored = reply.status() == wire::Reply::OK;
-    put = {.state = stored ? State::kStored : State::kUnsent, .not_before = now + kRetryAfter};
+    put = {.state = stored ? State::kStored : State::kUnsent,
+           .not_before = now + kRetryHolderAfter};
     advance(now);
   }
 
@@ -215,7 +213,7 @@ class Scatter : public Operation, Flow::Consumer {
     for (Put& put : puts_) {
       if (put.state != State::kLate) continue;
       const Duration waited = now - put.upload->late_since().value_or(now);
-      if (waited > kResendAfter && waited > (now - started_) / 2) put = {};
+      if (waited > kResendFragmentAfter && waited > (now - started_) / 2) put = {};
     }
     drop_surplus_uploads(now);
     set_timer();
@@ -224,7 +222,8 @@ class Scatter : public Operation, Flow::Consumer {
 
   void set_timer() {
     const Duration waited = runtime_.clock.now() - started_;
-    const Duration interval = std::min(kRetryAfter, slots_.peers().patience() / 4 + waited / 16);
+    const Duration interval =
+        std::min(kRetryHolderAfter, slots_.peers().silence_timeout() / 4 + waited / 16);
     timer_ = runtime_.clock.after(interval, [this] { on_timer(); });
   }
 

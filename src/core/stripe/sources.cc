@@ -1,16 +1,6 @@
 #include "core/stripe/sources.h"
 
 namespace shardkeep {
-namespace {
-
-constexpr Duration kRetryAfter = 100ms;
-constexpr Duration kLastChance = 200ms;
-constexpr Duration kProbeInterval = 400ms;
-// If more passes between two ticks, it was we who stood still, and that is not the holders'
-// silence.
-constexpr Duration kLongestTick = 200ms;
-
-}  // namespace
 
 std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent& extent) {
   std::vector<Source> sources;
@@ -57,7 +47,7 @@ void Sources::note(Holder& holder, const wire::Reply& reply) {
       break;
     default:
       if (holder.has == Has::kYes) holder.has = Has::kProbably;
-      holder.not_before = clock_.now() + kRetryAfter;
+      holder.not_before = clock_.now() + kRetryHolderAfter;
       break;
   }
 }
@@ -65,7 +55,7 @@ void Sources::note(Holder& holder, const wire::Reply& reply) {
 bool Sources::is_usable(Holder& holder, Time now) {
   if (now < holder.not_before) return false;
   if (holder.has == Has::kYes) return holder.peer->silence(now) < kSilenceBeforeLost;
-  return holder.has == Has::kProbably && holder.peer->standing(now) != Standing::kSilent;
+  return holder.has == Has::kProbably && holder.peer->health(now) != PeerHealth::kSilent;
 }
 
 void Sources::search(Time now) {
@@ -74,7 +64,8 @@ void Sources::search(Time now) {
   last_search_ = now;
   for (Holder& holder : holders_) {
     const bool heard = holder.peer->last_heard() > previous;
-    holder.unheard = heard ? Duration{} : holder.unheard + std::min(now - previous, kLongestTick);
+    holder.unheard =
+        heard ? Duration{} : holder.unheard + std::min(now - previous, kLongestCountedGap);
     if (now >= holder.next_probe) probe(holder, now);
   }
 }
@@ -91,7 +82,7 @@ void Sources::count_earlier_silence(Time now) {
 void Sources::probe(Holder& holder, Time now) {
   holder.next_probe = now + kSilenceBeforeLost;
   holder.probe = get(holder, 0, {}, [this, &holder](const wire::Reply& reply) {
-    holder.next_probe = clock_.now() + kProbeInterval;
+    holder.next_probe = clock_.now() + kSearchPeriod;
     note(holder, reply);
     const auto on_news = on_news_;
     on_news();

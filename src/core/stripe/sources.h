@@ -5,11 +5,9 @@
 #include <vector>
 
 #include "core/flow/slots.h"
+#include "core/stripe/tuning.h"
 
 namespace shardkeep {
-
-// How long a holder may stay silent before a read does without it for good (R11).
-inline constexpr Duration kSilenceBeforeLost = 3s;
 
 struct Source {
   int slot = 0;

@@ -191,9 +191,9 @@ TEST_F(FlowTest, APeerThatLostToAHedgeIsSlowForAMultipleOfWhatItTook) {
   link.stalls["0"] = 10ms;
   peer.suspect_slow(wire::PACED, process_.now());
   world_.run_for(flow::kSlowFactor * 10ms);
-  EXPECT_EQ(peer.standing(process_.now()), Standing::kSlow);
+  EXPECT_EQ(peer.health(process_.now()), PeerHealth::kSlow);
   world_.run_for(20ms);
-  EXPECT_EQ(peer.standing(process_.now()), Standing::kGood);
+  EXPECT_EQ(peer.health(process_.now()), PeerHealth::kGood);
 }
 
 }  // namespace
