@@ -68,4 +68,11 @@ using Status = Result<Ok>;
 template <typename T>
 using Callback = std::function<void(Result<T>)>;
 
+// The outcome of a batch: one result for each of its blocks, in the order in which they were given.
+template <typename T>
+using Results = std::vector<Result<T>>;
+
+template <typename T>
+using BatchCallback = std::function<void(Results<T>)>;
+
 }  // namespace shardkeep

@@ -9,10 +9,10 @@
 // The library uses the caller's buffers in place. A buffer must stay valid and untouched until the
 // call has ended. After a failed read, it holds no data.
 //
-// The writes are `append`, `extend`, `write`, `truncate` and `demote`. To pipeline them, make the
-// next without waiting. If one fails, for any reason, so do those made before its callback runs,
-// with the same error code. As that can be at any moment, set `options.pipelined` on all but the
-// first: then the pipeline cannot leave a hole.
+// The writes are `append`, `append_batch`, `extend`, `write`, `truncate` and `demote`. To pipeline
+// them, make the next without waiting. If one fails, for any reason, so do those made before its
+// callback runs, with the same error code. As that can be at any moment, set `options.pipelined` on
+// all but the first: then the pipeline cannot leave a hole.
 #pragma once
 
 #include <memory>
@@ -62,6 +62,13 @@ class Session {
   Result<uint32_t> append(std::span<const std::byte> data, WriteOptions options = {});
   void append_async(std::span<const std::byte> data, WriteOptions options, Callback<uint32_t> done);
 
+  // Appends the blocks as a pipeline, and returns the index or the error of each. If one fails, so
+  // do all behind it.
+  Results<uint32_t> append_batch(std::vector<BlockToAppend> blocks,
+                                 AppendBatchOptions options = {});
+  void append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
+                          BatchCallback<uint32_t> done);
+
   // Splits `data` into blocks of `block_bytes`, appends them as a pipeline, and returns the index
   // of the first. `options.name` names the first block, and the timeout applies to each block.
   // After a failure, the session may hold a prefix of the blocks.
@@ -93,6 +100,14 @@ class Session {
   Result<Block> read_into(uint32_t index, std::span<std::byte> into, Timeout timeout = {});
   void read_into_async(uint32_t index, std::span<std::byte> into, Timeout timeout,
                        Callback<Block> done);
+
+  // Reads many blocks into the caller's buffers, which must not overlap, and describes what each
+  // buffer now holds. A block that fails does not affect the others. Each is at least as new as it
+  // was when the call began. The timeout is for the whole batch, whose blocks are started in order,
+  // so a batch that runs out of time still delivers its first blocks.
+  Results<BlockInfo> read_batch(std::vector<BlockToRead> blocks, Timeout timeout = {});
+  void read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
+                        BatchCallback<BlockInfo> done);
 
   // These create a stream over the chosen blocks, over the critical ones, and over all of them.
   BlockStream stream(Blocks which, StreamOptions options = {});

@@ -84,6 +84,24 @@ struct EditOptions {
   bool pipelined = false;  // As in WriteOptions.
 };
 
+// One block of `append_batch`. `name` and `critical` are as in WriteOptions.
+struct BlockToAppend {
+  std::span<const std::byte> data;
+  std::string name = {};
+  std::optional<bool> critical = {};
+};
+
+struct AppendBatchOptions {
+  Timeout timeout;         // For the whole batch.
+  bool pipelined = false;  // As in WriteOptions.
+};
+
+// One block of `read_batch`. It is read into the start of `into`.
+struct BlockToRead {
+  uint32_t index = 0;
+  std::span<std::byte> into;
+};
+
 struct BlockInfo {
   uint32_t index = 0;
   uint32_t size = 0;

@@ -38,7 +38,7 @@ PinnedBuffer::PinnedBuffer(nb::handle buffer, bool writable) {
 Call::Call() : state_(std::make_shared<State>()) {}
 
 Call::~Call() {
-  if (!pinned_ || state_.is_inherited() || has_ended()) return;
+  if (pinned_.empty() || state_.is_inherited() || has_ended()) return;
   (*borrower_)->close();
   State& state = **state_;
   std::unique_lock lock(state.mutex);
@@ -46,9 +46,20 @@ Call::~Call() {
 }
 
 std::span<std::byte> Call::borrow(nb::handle buffer, bool writable, const Session& session) {
+  return borrow_all({buffer}, writable, session).front();
+}
+
+std::vector<std::span<std::byte>> Call::borrow_all(const std::vector<nb::handle>& buffers,
+                                                   bool writable, const Session& session) {
+  std::vector<std::unique_ptr<PinnedBuffer>> pinned;
+  std::vector<std::span<std::byte>> memory;
+  for (const nb::handle buffer : buffers) {
+    memory.push_back(
+        pinned.emplace_back(std::make_unique<PinnedBuffer>(buffer, writable))->bytes());
+  }
   borrower_.emplace(session);
-  pinned_ = std::make_unique<PinnedBuffer>(buffer, writable);
-  return pinned_->bytes();
+  pinned_ = std::move(pinned);
+  return memory;
 }
 
 void Call::State::end(Outcome result) {
@@ -78,8 +89,7 @@ void Call::notify_at_end(std::shared_ptr<Notifier> notifier, uint64_t key) {
 nb::object Call::finish() {
   const Outcome outcome = has_ended() ? std::exchange((*state_)->outcome, nullptr) : nullptr;
   if (!outcome) throw Error{ErrorCode::kInvalid, "wait for one block before asking for the next"};
-  const std::unique_ptr<PinnedBuffer> pinned =
-      std::move(pinned_);  // The outcome may be that very buffer.
+  const auto pinned = std::exchange(pinned_, {});  // The outcome may be one of those buffers.
   borrower_.reset();
   return outcome();
 }

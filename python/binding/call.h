@@ -62,6 +62,9 @@ class Call {
   // The buffer's memory, which is kept until the call has ended. If the call is dropped before
   // that, `session` is closed, which is the only way to end it early.
   std::span<std::byte> borrow(nb::handle buffer, bool writable, const Session& session);
+  // The same for the buffers of a batch. It borrows all of them, or throws and borrows none.
+  std::vector<std::span<std::byte>> borrow_all(const std::vector<nb::handle>& buffers,
+                                               bool writable, const Session& session);
 
   // The callback that ends this call. `convert` runs later, with the GIL.
   template <typename T, typename Convert>
@@ -76,7 +79,7 @@ class Call {
 
   bool has_ended() const;
   void notify_at_end(std::shared_ptr<Notifier> notifier, uint64_t key);
-  // Once, after the end: gives the buffer back, and returns the value or throws the Error.
+  // Once, after the end: gives the buffers back, and returns the value or throws the Error.
   nb::object finish();
 
  private:
@@ -93,7 +96,7 @@ class Call {
   };
 
   ProcessBound<std::shared_ptr<State>> state_;
-  std::unique_ptr<PinnedBuffer> pinned_;
+  std::vector<std::unique_ptr<PinnedBuffer>> pinned_;
   std::optional<ProcessBound<Session>> borrower_;
 };
 

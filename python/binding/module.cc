@@ -67,14 +67,28 @@ nb::object to_item(const std::optional<Block>& block) {
   return nb::make_tuple(block->info.index, to_view(*block));
 }
 
+nb::object to_exception(const Error& error) {
+  return nb::module_::import_("shardkeep._errors")
+      .attr("from_native")(name_of(error.code), to_text(error.message), error.lost_blocks,
+                           error.may_return);
+}
+
+// The callback that ends a batch, whose errors are returned among its values and not raised.
+template <typename T, typename Convert>
+BatchCallback<T> ending_batch(Call& call, Convert convert) {
+  return call.ending<Results<T>>([convert](const Results<T>& results) {
+    nb::list list;
+    for (const Result<T>& one : results)
+      list.append(one ? convert(*one) : to_exception(one.error()));
+    return list;
+  });
+}
+
 void set_python_error(const std::exception_ptr& thrown, void*) {
   try {
     std::rethrow_exception(thrown);
   } catch (const Error& error) {
-    const nb::object exception =
-        nb::module_::import_("shardkeep._errors")
-            .attr("from_native")(name_of(error.code), to_text(error.message), error.lost_blocks,
-                                 error.may_return);
+    const nb::object exception = to_exception(error);
     PyErr_SetObject(exception.type().ptr(), exception.ptr());
   }
 }
@@ -134,6 +148,21 @@ Call append(BoundSession& session, nb::handle data, std::optional<bool> critical
   session->append_async(call.borrow(data, false, *session),
                         {critical, name, timeout_of(timeout), pipelined},
                         call.ending<uint32_t>(to_index));
+  return call;
+}
+
+Call append_batch(BoundSession& session, const std::vector<nb::handle>& buffers,
+                  const std::vector<std::string>& names, std::optional<bool> critical,
+                  TimeoutMs timeout, bool pipelined) {
+  if (names.size() != buffers.size())
+    throw Error{ErrorCode::kInvalid, "give one name for each buffer"};
+  Call call;
+  std::vector<BlockToAppend> blocks;
+  for (const auto data : call.borrow_all(buffers, false, *session)) {
+    blocks.push_back({data, names[blocks.size()], critical});
+  }
+  session->append_batch_async(std::move(blocks), {timeout_of(timeout), pipelined},
+                              ending_batch<uint32_t>(call, to_index));
   return call;
 }
 
@@ -200,6 +229,20 @@ Call read_into(BoundSession& session, uint32_t index, nb::handle buffer, Timeout
   return call;
 }
 
+Call read_batch(BoundSession& session, const std::vector<uint32_t>& indexes,
+                const std::vector<nb::handle>& buffers, TimeoutMs timeout) {
+  if (indexes.size() != buffers.size())
+    throw Error{ErrorCode::kInvalid, "give one buffer for each index"};
+  Call call;
+  std::vector<BlockToRead> blocks;
+  for (const auto into : call.borrow_all(buffers, true, *session)) {
+    blocks.push_back({indexes[blocks.size()], into});
+  }
+  session->read_batch_async(std::move(blocks), timeout_of(timeout),
+                            ending_batch<BlockInfo>(call, to_info));
+  return call;
+}
+
 Call refresh(BoundSession& session, TimeoutMs timeout) {
   Call call;
   session->refresh_async(timeout_of(timeout), call.ending<Ok>(to_none));
@@ -242,6 +285,7 @@ void bind_session(nb::module_& module) {
   nb::class_<BoundStream>(module, "Stream").def("next", next);
   nb::class_<BoundSession>(module, "Session")
       .def("append", append)
+      .def("append_batch", append_batch)
       .def("extend", extend)
       .def("write", write)
       .def("truncate", truncate)
@@ -249,6 +293,7 @@ void bind_session(nb::module_& module) {
       .def("read", read)
       .def("view", view)
       .def("read_into", read_into)
+      .def("read_batch", read_batch)
       .def("refresh", refresh)
       .def("stream", stream)
       .def("list", list)

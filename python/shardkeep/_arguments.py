@@ -4,7 +4,7 @@ import math
 import numbers
 import operator
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from typing import Any, TypeAlias
 
@@ -33,6 +33,12 @@ def text(value: str, what: str) -> str:
 
 def block_name(value: str | None) -> str:
     return "" if value is None else text(value, "name")
+
+
+def block_names(values: Iterable[str | None]) -> list[str]:
+    if isinstance(values, str):
+        raise _wrong_type("names", "a list with one name for each buffer", values)
+    return [block_name(value) for value in values]
 
 
 def flag(value: bool, what: str) -> bool:

@@ -2,13 +2,21 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from os import PathLike
 from typing import Any, Self
 
 from . import _native
 from ._arguments import Buffer, Seconds
-from ._handles import BlocksBase, ClientBase, SessionBase, connect_native
+from ._handles import (
+    Appended,
+    BlocksBase,
+    ClientBase,
+    Described,
+    SessionBase,
+    connect_native,
+    described,
+)
 from ._waiting import wait
 
 
@@ -108,6 +116,21 @@ class Session(SessionBase):
         with self._lending(data, self._append(data, critical, name, timeout)) as call:
             return wait(call)
 
+    def append_batch(
+        self,
+        buffers: Iterable[Buffer],
+        *,
+        names: Iterable[str | None] | None = None,
+        critical: bool | None = None,
+        timeout: Seconds | None = None,
+    ) -> Appended:
+        """Appends a block from each buffer, and returns for each its index or its Error.
+
+        If one fails, so do all behind it. `timeout` is for the whole batch.
+        """
+        with self._lending(buffers, self._append_batch(buffers, names, critical, timeout)) as call:
+            return wait(call)
+
     def extend(
         self,
         data: Buffer,
@@ -159,6 +182,16 @@ class Session(SessionBase):
         """Reads a block into the start of `buffer` and returns its size. A failure zeroes it."""
         with self._lending(buffer, self._read_into(index, buffer, timeout)) as call:
             return wait(call)
+
+    def read_batch(
+        self, indexes: Iterable[int], buffers: Iterable[Buffer], *, timeout: Seconds | None = None
+    ) -> Described:
+        """Reads each block into the start of its buffer, and returns its BlockInfo or its Error.
+
+        A block that fails does not affect the others. `timeout` is for the whole batch.
+        """
+        with self._lending(buffers, self._read_batch(indexes, buffers, timeout)) as call:
+            return described(wait(call))
 
     def refresh(self, *, timeout: Seconds | None = None) -> None:
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import os
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 from . import _arguments as check
 from . import _native
@@ -25,6 +25,15 @@ class BlockInfo(NamedTuple):
     size: int
     critical: bool
     name: str
+
+
+# The outcome of a batch has one entry for each block: its value, or the error that it met.
+Appended: TypeAlias = list[int | Error]
+Described: TypeAlias = list[BlockInfo | Error]
+
+
+def described(results: Iterable[Any]) -> Described:
+    return [result if isinstance(result, Error) else BlockInfo(*result) for result in results]
 
 
 def connect_native(
@@ -183,6 +192,22 @@ class SessionBase:
             bool(self._pipeline),
         )
 
+    def _append_batch(
+        self,
+        buffers: Iterable[Buffer],
+        names: Iterable[str | None] | None,
+        critical: bool | None,
+        timeout: Seconds | None,
+    ) -> Call[Appended]:
+        views = [check.readable(buffer) for buffer in buffers]
+        return self._native.append_batch(
+            views,
+            [""] * len(views) if names is None else check.block_names(names),
+            check.critical(critical),
+            check.timeout(timeout),
+            bool(self._pipeline),
+        )
+
     def _extend(
         self,
         data: Buffer,
@@ -236,6 +261,15 @@ class SessionBase:
     def _read_into(self, index: int, buffer: Buffer, timeout: Seconds | None) -> Call[int]:
         return self._native.read_into(
             check.count(index, "index"), check.writable(buffer), check.timeout(timeout)
+        )
+
+    def _read_batch(
+        self, indexes: Iterable[int], buffers: Iterable[Buffer], timeout: Seconds | None
+    ) -> Call[Any]:
+        return self._native.read_batch(
+            [check.count(index, "an index") for index in indexes],
+            [check.writable(buffer) for buffer in buffers],
+            check.timeout(timeout),
         )
 
     def _refresh(self, timeout: Seconds | None) -> Call[None]:

@@ -1,5 +1,9 @@
+import builtins
 import enum
+from collections.abc import Sequence
 from typing import Generic, TypeAlias, TypeVar
+
+from ._errors import Error
 
 USUAL_BLOCK_BYTES: int
 MAX_BLOCK_BYTES: int
@@ -29,6 +33,15 @@ class Session:
     def append(
         self, data: memoryview, critical: bool | None, name: str, timeout: _Ms, pipelined: bool, /
     ) -> Call[int]: ...
+    def append_batch(
+        self,
+        buffers: Sequence[memoryview],
+        names: Sequence[str],
+        critical: bool | None,
+        timeout: _Ms,
+        pipelined: bool,
+        /,
+    ) -> Call[builtins.list[int | Error]]: ...
     def extend(
         self,
         data: memoryview,
@@ -54,6 +67,9 @@ class Session:
     def read(self, index: int, timeout: _Ms, /) -> Call[bytes]: ...
     def view(self, index: int, timeout: _Ms, /) -> Call[memoryview]: ...
     def read_into(self, index: int, buffer: memoryview, timeout: _Ms, /) -> Call[int]: ...
+    def read_batch(
+        self, indexes: Sequence[int], buffers: Sequence[memoryview], timeout: _Ms, /
+    ) -> Call[builtins.list[_Info | Error]]: ...
     def refresh(self, timeout: _Ms, /) -> Call[None]: ...
     def stream(self, which: Blocks, skip_lost: bool, timeout: _Ms, /) -> Stream: ...
     def name(self) -> str: ...

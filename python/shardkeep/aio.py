@@ -12,14 +12,23 @@ one of them fails, for any reason, so do those behind it.
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Callable, Coroutine, Generator, Sequence
+from collections.abc import Callable, Coroutine, Generator, Iterable, Sequence
 from os import PathLike
 from typing import Any, Self
 
 from . import _native
 from ._arguments import Buffer, Seconds
-from ._errors import Invalid
-from ._handles import BlocksBase, ClientBase, SessionBase, T, connect_native
+from ._errors import Error, Invalid
+from ._handles import (
+    Appended,
+    BlocksBase,
+    ClientBase,
+    Described,
+    SessionBase,
+    T,
+    connect_native,
+    described,
+)
 from ._waiting import Waiter
 
 __all__ = ["Blocks", "Client", "Opening", "Session", "connect"]
@@ -168,6 +177,22 @@ class Session(SessionBase):
         """
         return await self._in_pipeline(data, lambda: self._append(data, critical, name, timeout))
 
+    async def append_batch(
+        self,
+        buffers: Iterable[Buffer],
+        *,
+        names: Iterable[str | None] | None = None,
+        critical: bool | None = None,
+        timeout: Seconds | None = None,
+    ) -> Appended:
+        """Appends a block from each buffer, and returns for each its index or its Error.
+
+        If one fails, so do all behind it. `timeout` is for the whole batch.
+        """
+        return await self._in_pipeline(
+            buffers, lambda: self._append_batch(buffers, names, critical, timeout)
+        )
+
     async def extend(
         self,
         data: Buffer,
@@ -222,6 +247,16 @@ class Session(SessionBase):
         with self._lending(buffer, self._read_into(index, buffer, timeout)) as call:
             return await self._waiter.wait(call)
 
+    async def read_batch(
+        self, indexes: Iterable[int], buffers: Iterable[Buffer], *, timeout: Seconds | None = None
+    ) -> Described:
+        """Reads each block into the start of its buffer, and returns its BlockInfo or its Error.
+
+        A block that fails does not affect the others. `timeout` is for the whole batch.
+        """
+        with self._lending(buffers, self._read_batch(indexes, buffers, timeout)) as call:
+            return described(await self._waiter.wait(call))
+
     async def refresh(self, *, timeout: Seconds | None = None) -> None:
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
         return await self._waiter.wait(self._refresh(timeout))
@@ -258,14 +293,18 @@ class Session(SessionBase):
             await self._refuse_the_rest(error)
             raise
         self._pipeline.add(call)
+        failed = False  # A cancellation does not count: the write stays in the pipeline.
         try:
             with self._lending(buffer, call):
-                return await self._waiter.wait(call)
-        except Exception:  # A cancellation does not count: the write stays in the pipeline.
-            if call in self._pipeline:
-                self._pipeline.clear()
+                outcome = await self._waiter.wait(call)
+            failed = isinstance(outcome, list) and any(isinstance(one, Error) for one in outcome)
+            return outcome
+        except Exception:
+            failed = True
             raise
         finally:
+            if failed and call in self._pipeline:
+                self._pipeline.clear()
             self._pipeline.discard(call)
 
     async def _refuse_the_rest(self, error: Exception) -> None:

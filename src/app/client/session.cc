@@ -83,6 +83,57 @@ void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, s
   }
 }
 
+// Like `launch`, for a batch. The counters take it as one call, which fails if any block does.
+template <typename T, typename Start>
+void launch_batch(const Shared& session, const char* kind, Timeout timeout, BatchCallback<T> done,
+                  Start start) {
+  const auto kept = std::make_shared<Results<T>>();
+  launch<Ok>(
+      session, kind, timeout,
+      [kept, done = std::move(done)](const Status&) { done(std::move(*kept)); },
+      [kept, start = std::move(start)](Handle& handle, Duration limit, Callback<Ok> end) {
+        start(handle, limit, [kept, end = std::move(end)](Results<T> results) {
+          *kept = std::move(results);
+          const auto failed = std::ranges::find(*kept, false, &Result<T>::ok);
+          end(failed == kept->end() ? Status(Ok{}) : failed->error());
+        });
+      });
+}
+
+template <typename T, typename Start>
+Results<T> wait_for_batch(const Shared& session, size_t blocks, Start start) {
+  Result<Results<T>> results = session->client->wait<Results<T>>(start);
+  return results ? *std::move(results) : Results<T>(blocks, results.error());
+}
+
+// Ends only when all its blocks have, because the caller's buffers are in use until then.
+struct AppendBatchCall {
+  void on_block(size_t number, Result<uint32_t> index) {
+    results[number] = std::move(index);
+    if (--blocks_left == 0) done(std::move(results));
+  }
+
+  size_t blocks_left = 0;
+  Results<uint32_t> results;
+  BatchCallback<uint32_t> done;
+};
+
+void submit_batch(Handle& handle, const std::vector<BlockToAppend>& blocks, uint64_t failures_known,
+                  Duration timeout, BatchCallback<uint32_t> done) {
+  if (blocks.empty()) return done({});
+  const auto call = std::make_shared<AppendBatchCall>(
+      AppendBatchCall{blocks.size(), Results<uint32_t>(blocks.size(), Error{}), std::move(done)});
+  for (size_t number = 0; number < blocks.size(); ++number) {
+    const BlockToAppend& block = blocks[number];
+    handle.change({.data = block.data,
+                   .critical = block.critical,
+                   .name = block.name,
+                   .failures_known = failures_known},
+                  timeout,
+                  [call, number](auto index) { call->on_block(number, std::move(index)); });
+  }
+}
+
 }  // namespace
 
 struct BlockStream::Impl {
@@ -125,6 +176,16 @@ void Session::append_async(ByteView data, WriteOptions options, Callback<uint32_
   submit(impl_, std::move(change), options, std::move(done));
 }
 
+void Session::append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
+                                 BatchCallback<uint32_t> done) {
+  const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
+  launch_batch(
+      impl_, "append_batch", options.timeout, std::move(done),
+      [blocks = std::move(blocks), failures_known](Handle& handle, Duration limit, auto end) {
+        submit_batch(handle, blocks, failures_known, limit, std::move(end));
+      });
+}
+
 void Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
                            Callback<uint32_t> done) {
   const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
@@ -162,6 +223,14 @@ void Session::read_into_async(uint32_t index, ByteSpan into, Timeout timeout,
          });
 }
 
+void Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
+                               BatchCallback<BlockInfo> done) {
+  launch_batch(impl_, "read_batch", timeout, std::move(done),
+               [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
+                 handle.read_batch(blocks, limit, std::move(end));
+               });
+}
+
 void Session::refresh_async(Timeout timeout, Callback<Ok> done) {
   launch(impl_, "refresh", timeout, std::move(done),
          [](Handle& handle, Duration limit, auto end) { handle.refresh(limit, std::move(end)); });
@@ -169,6 +238,13 @@ void Session::refresh_async(Timeout timeout, Callback<Ok> done) {
 
 Result<uint32_t> Session::append(ByteView data, WriteOptions options) {
   return impl_->client->wait<uint32_t>([&](auto done) { append_async(data, options, done); });
+}
+
+Results<uint32_t> Session::append_batch(std::vector<BlockToAppend> blocks,
+                                        AppendBatchOptions options) {
+  return wait_for_batch<uint32_t>(impl_, blocks.size(), [&](auto done) {
+    append_batch_async(std::move(blocks), options, done);
+  });
 }
 
 Result<uint32_t> Session::extend(ByteView data, WriteOptions options, size_t block_bytes) {
@@ -195,6 +271,11 @@ Result<Block> Session::read(uint32_t index, Timeout timeout) {
 Result<Block> Session::read_into(uint32_t index, ByteSpan into, Timeout timeout) {
   return impl_->client->wait<Block>(
       [&](auto done) { read_into_async(index, into, timeout, done); });
+}
+
+Results<BlockInfo> Session::read_batch(std::vector<BlockToRead> blocks, Timeout timeout) {
+  return wait_for_batch<BlockInfo>(
+      impl_, blocks.size(), [&](auto done) { read_batch_async(std::move(blocks), timeout, done); });
 }
 
 Status Session::refresh(Timeout timeout) {

@@ -1,5 +1,6 @@
 #include "core/session/handle.h"
 
+#include "core/session/batch_read.h"
 #include "core/session/compactor.h"
 #include "core/session/stream.h"
 #include "core/session/writer.h"
@@ -106,6 +107,14 @@ void Handle::read(uint32_t index, std::optional<ByteSpan> into, Duration timeout
     };
   }
   run(timeout, std::move(done), [&](auto end) { return reader_.read(std::move(request), end); });
+}
+
+void Handle::read_batch(std::vector<BlockToRead> blocks, Duration timeout,
+                        BatchCallback<BlockInfo> done) {
+  const auto batch = std::make_shared<ReadBatch>(std::move(blocks));
+  run<Ok>(
+      timeout, [batch, done = std::move(done)](const Status& end) { done(batch->conclude(end)); },
+      [&](auto end) { return read_all(context_, reader_, batch, end); });
 }
 
 void Handle::refresh(Duration timeout, Callback<Ok> done) {

@@ -31,6 +31,7 @@ class Handle {
   void change(Change change, Duration timeout, Callback<uint32_t> done);
   // Reads into `into` if it is given, and otherwise into a buffer from the pool.
   void read(uint32_t index, std::optional<ByteSpan> into, Duration timeout, Callback<Block> done);
+  void read_batch(std::vector<BlockToRead> blocks, Duration timeout, BatchCallback<BlockInfo> done);
   void refresh(Duration timeout, Callback<Ok> done);
 
   StreamId open_stream(Blocks which, StreamOptions options);

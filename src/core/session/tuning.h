@@ -122,4 +122,10 @@ inline constexpr Duration kStreamConfirmPeriod = 1s;
 // read-ahead window until it is consumed, and the other reads keep the link busy meanwhile.
 inline constexpr size_t kReadsPerReadyBlock = 4;
 
+// Batches of reads (batch_read.cc).
+
+// How much of a batch is being read at once, which is what a stream reads ahead by default. Flow
+// control decides what is on the wire, so this only has to keep it supplied.
+inline constexpr size_t kBatchReadBytes = size_t{64} << 20;
+
 }  // namespace shardkeep

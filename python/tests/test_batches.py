@@ -1,0 +1,64 @@
+import asyncio
+
+import numpy
+import pytest
+import shardkeep
+from shardkeep import aio
+
+
+def kinds(results):
+    return [type(result) for result in results]
+
+
+def test_the_rows_of_an_array_are_appended_and_read_in_place(client, session):
+    rows = numpy.random.default_rng(1).random((5, 1000))
+    names = ["a", None, "c", "d", "e"]
+    assert session.append_batch(rows, names=names, critical=True) == [0, 1, 2, 3, 4]
+    copy = numpy.zeros((2, 1000))
+    read = client.resume(session.name).read_batch([4, 1], copy)
+    assert read == [(4, 8000, True, "e"), (1, 8000, True, "")]
+    assert (copy == rows[[4, 1]]).all()
+
+
+def test_errors_are_returned_block_by_block(session):
+    appended = session.append_batch([b"1", b"2", b"3"], names=["a", "a", "b"])
+    assert kinds(appended) == [int, shardkeep.Exists, shardkeep.Exists]
+    buffers = [bytearray(b"?"), bytearray(b"?")]
+    assert kinds(session.read_batch([1, 0], buffers)) == [shardkeep.NotFound, shardkeep.BlockInfo]
+    assert buffers == [b"\0", b"1"]
+    buffers[1] += b"it can be resized, so it was given back"
+
+
+@pytest.mark.parametrize(
+    ("call", "error"),
+    [
+        (lambda session: session.append_batch([b"1", b"2"], names=["a"]), shardkeep.Invalid),
+        (lambda session: session.append_batch([b"1", b"2"], names="ab"), TypeError),
+        (lambda session: session.append_batch([b"1", "text"]), TypeError),
+        (lambda session: session.append_batch(b"one block"), TypeError),
+        (lambda session: session.read_batch([0, 1], [bytearray(1)]), shardkeep.Invalid),
+        (lambda session: session.read_batch([0], [b"read-only"]), shardkeep.Invalid),
+        (lambda session: session.read_batch([-1], [bytearray(1)]), shardkeep.Invalid),
+    ],
+)
+def test_a_malformed_batch_raises_and_does_nothing(session, call, error):
+    with pytest.raises(error):
+        call(session)
+    assert session.append(b"first") == 0
+
+
+def test_a_failed_batch_takes_the_rest_of_its_gather_with_it(cluster, name):
+    async def main():
+        async with aio.connect(cluster.seeds) as client, client.create(name) as session:
+            batch, behind = await asyncio.gather(
+                session.append_batch([b"1", b"2"], names=["a", "a"]),
+                session.append(b"3"),
+                return_exceptions=True,
+            )
+            assert kinds([*batch, behind]) == [int, shardkeep.Exists, shardkeep.Exists]
+            assert await session.append_batch([b"4"]) == [1]
+            buffer = bytearray(1)
+            assert await session.read_batch([1], [buffer]) == [(1, 1, False, "")]
+            assert buffer == b"4"
+
+    asyncio.run(main())
