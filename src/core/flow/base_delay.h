@@ -26,6 +26,8 @@ class BaseDelay {
   // How much longer than the least the latest sample was.
   Duration latest_queueing() const { return latest_ - std::min({latest_, current_, previous_}); }
 
+  Duration least() const { return std::min({latest_, current_, previous_}); }
+
  private:
   Duration current_ = Duration::max();
   Duration previous_ = Duration::max();

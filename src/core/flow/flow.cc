@@ -1,6 +1,7 @@
 #include "core/flow/flow.h"
 
 #include <algorithm>
+#include "base/knob.h"
 
 namespace shardkeep {
 namespace {
@@ -20,6 +21,7 @@ Flow::Flight::Flight(Flow& flow, Peer& peer, wire::Priority priority, size_t byt
       bytes_(bytes + kMessageBytes),
       asked_(flow.now()),
       arrived_before_bytes_(flow.arrived_bytes_),
+      window_bytes_(flow.window_.bytes()),
       on_late_(std::move(on_late)) {
   flow.due_.push_back(*this);
   flow.due_bytes_ += bytes_;
@@ -52,6 +54,12 @@ void Flow::Flight::leave() {
 Flow::Flow(Peers& peers, Direction direction, size_t queued_bytes)
     : peers_(peers), direction_(direction), window_(queued_bytes) {}
 
+Flows::Flows(Peers& peers)
+    : paced_(peers, Flow::Direction::kIn, KNOB(QP, 256) * kKiB),
+      writes_(peers, Flow::Direction::kOut, KNOB(QW, 64) * kKiB),
+      streams_(peers, Flow::Direction::kIn, KNOB(QS, 64) * kKiB),
+      background_(peers, Flow::Direction::kIn, flow::kQueuedBytesWhenYielding) {}
+
 Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_since) {
   return {priority, waiting_since.value_or(now()), next_ticket_++};
 }
@@ -83,21 +91,59 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   const auto bytes = static_cast<double>(flight.bytes_);
   usual_bytes_ = rtt_.has_samples() ? usual_bytes_ + (bytes - usual_bytes_) / 8 : bytes;
   rtt_.add(round_trip);
-  yields_for_pieces_ = reply.contended() ? kContendedPieces : std::max(0, yields_for_pieces_ - 1);
+  if (flight.priority_ == wire::RESUME_CRITICAL) critical_at_ = arrived;
+  if (reply.critical_age_us() > 0) {
+    const Time served = arrived - std::chrono::microseconds(reply.critical_age_us());
+    if (served - round_trip > critical_at_)
+      yields_until_ =
+          std::max(yields_until_, served + (int)KNOB(YR, 16) * rtt_.mean() + 4 * rested_);
+  }
   // A late piece has left the window already, and tells only of its own holder.
   if (flight.is_late_) return;
   const BaseDelay& path =
       direction_ == Direction::kIn ? flight.peer_.inbound() : flight.peer_.outbound();
   const Duration own_wait =
       reply.arrived_ns() == 0 ? Duration{} : arrived - time_of(reply.arrived_ns());
-  window_.adjust({.bytes = flight.bytes_,
-                  .round_trip = round_trip,
-                  .queueing = std::min(path.latest_queueing(), round_trip),
-                  .own_wait = std::clamp(own_wait, Duration{}, round_trip),
-                  .arrived_meanwhile_bytes = arrived_bytes_ - flight.arrived_before_bytes_,
-                  .was_window_full = window_full_at_ >= flight.asked_,
-                  .yields = is_background(flight.priority_) ||
-                            (flight.priority_ == wire::RESUME_BULK && yields_for_pieces_ > 0)});
+  Duration queueing = std::min(path.latest_queueing(), round_trip);
+  if (KNOB(FILT, 0) > 0) {
+    Recent& r = recent_[&flight.peer_];
+    const auto period = duration_cast<Duration>(rtt_.mean() * KNOB(FILT, 0));
+    if (arrived >= r.ends) {
+      r.previous = arrived < r.ends + 4 * period ? r.current : Duration::max();
+      r.current = Duration::max();
+      r.ends = arrived + period;
+    }
+    r.current = std::min(r.current, queueing);
+    queueing = std::min(r.current, r.previous);
+  }
+  if (KNOB(DBG, 0) && (int)flight.priority_ == KNOB(DBG, 0))
+    fprintf(
+        stderr,
+        "%.3f f%p p%p b%zu rtt%.0f q%.0f own%.0f win%zu due%zu rate%.0f want%zu late%zu lag%zu\n",
+        arrived.time_since_epoch().count() / 1e6, (void*)this, (void*)&flight.peer_,
+        flight.bytes_ >> 10, round_trip.count() / 1e3, path.latest_queueing().count() / 1e3,
+        own_wait.count() / 1e3, window_.bytes() >> 10, due_bytes_ >> 10,
+        window_.bytes_per_s() / 1e6, wanting_.size(), late_.size(), lagging_.size());
+  window_.adjust(
+      {.bytes = flight.bytes_,
+       .round_trip = round_trip,
+       .queueing = queueing,
+       .own_wait = std::clamp(own_wait, Duration{}, round_trip),
+       .path_round_trip = flight.peer_.inbound().least() + flight.peer_.outbound().least(),
+       .rested = std::exchange(rested_, {}),
+       .backlog = KNOB(HI, 0) > 0 && flight.priority_ == wire::RESUME_CRITICAL
+                      ? (wanting_.size() + 1) / 32.0
+                      : 0,
+       .window_then = static_cast<double>(flight.window_bytes_),
+       .arrived_meanwhile_bytes = arrived_bytes_ - flight.arrived_before_bytes_,
+       .was_window_full = window_full_at_ >= flight.asked_,
+       .yields = flight.priority_ >= wire::RESUME_BULK && arrived < yields_until_});
+  if (window_.may_rest_ && due_bytes_ == flight.bytes_ && window_.bytes() < flight.bytes_) {
+    rested_ =
+        std::min<Duration>(round_trip * (flight.bytes_ - window_.bytes()) / window_.bytes(), 100ms);
+    rests_until_ = arrived + rested_;
+    rest_ = peers_.runtime().clock.after(rested_, [this] { pump_soon(); });
+  }
 }
 
 void Flow::pump_soon() {
@@ -108,12 +154,16 @@ void Flow::pump() {
   const Time began = now();
   lagging_.clear();
   for (const Flight& flight : due_) {
-    if (!rtt_.has_samples() || began - flight.asked_ <= rtt_.mean()) break;
+    if (!rtt_.has_samples() ||
+        began - flight.asked_ <= rtt_.mean() + KNOB(LAG, 0) * rtt_.deviation())
+      break;
     if (std::ranges::find(lagging_, &flight.peer_) == lagging_.end())
       lagging_.push_back(&flight.peer_);
   }
   if (due_.empty() && began - arrived_at_ > kBaseDelayPeriod) window_.restart();
-  if (!is_draining(began)) {
+  if (!is_draining(began) &&
+      (began >= rests_until_ ||
+       (!wanting_.empty() && wanting_.begin()->first.priority == wire::RESUME_CRITICAL))) {
     peers_.batcher().begin_collecting();
     while (!wanting_.empty() && due_bytes_ < window_.bytes()) {
       if (wanting_.begin()->second->pull()) continue;

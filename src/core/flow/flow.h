@@ -9,6 +9,8 @@
 #include <optional>
 #include <vector>
 
+#include <unordered_map>
+
 #include "core/flow/peers.h"
 #include "core/flow/window.h"
 
@@ -57,6 +59,7 @@ class Flow {
     const size_t bytes_;
     const Time asked_;
     const uint64_t arrived_before_bytes_;
+    const size_t window_bytes_;
     std::function<void()> on_late_;  // It must not end anything.
     bool is_late_ = false;
   };
@@ -105,7 +108,12 @@ class Flow {
   size_t due_bytes_ = 0;
   uint64_t arrived_bytes_ = 0;
   size_t hedge_budget_bytes_ = flow::kHedgeBurstBytes;
-  int yields_for_pieces_ = 0;
+  Time yields_until_ = Time::min();
+  struct Recent {
+    Duration current = Duration::max(), previous = Duration::max();
+    Time ends = Time::min();
+  };
+  std::unordered_map<const Peer*, Recent> recent_;
   Time window_full_at_ = Time::min();
   Time empty_at_{};
   Time arrived_at_{};  // Of the latest piece.
@@ -115,6 +123,10 @@ class Flow {
   uint64_t next_ticket_ = 0;
   std::map<Ticket, Consumer*> wanting_;
   std::map<Ticket, Consumer*> parked_;
+  Duration rested_{};
+  Time critical_at_ = Time::min();
+  Time rests_until_ = Time::min();
+  Pending rest_;
   Pending pump_;
   Pending watch_;
 };
@@ -122,11 +134,7 @@ class Flow {
 // The flows of one process. Critical and bulk streams share one, in which the critical go first.
 class Flows {
  public:
-  explicit Flows(Peers& peers)
-      : paced_(peers, Flow::Direction::kIn, flow::kQueuedBytes),
-        writes_(peers, Flow::Direction::kOut, flow::kQueuedWriteBytes),
-        streams_(peers, Flow::Direction::kIn, flow::kQueuedBytes),
-        background_(peers, Flow::Direction::kIn, flow::kQueuedBytesWhenYielding) {}
+  explicit Flows(Peers& peers);
 
   Flow& of(wire::Priority priority) {
     if (is_background(priority)) return background_;

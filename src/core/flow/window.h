@@ -6,6 +6,7 @@
 // window larger.
 #pragma once
 
+#include "base/knob.h"
 #include "base/runtime.h"
 
 namespace shardkeep {
@@ -18,6 +19,10 @@ class Window {
     Duration round_trip{};
     Duration queueing{};  // The part of it that the data spent in the network's queues.
     Duration own_wait{};  // The part of it that the reply spent waiting for our thread.
+    Duration path_round_trip{};
+    Duration rested{};
+    double backlog = 0;
+    double window_then = 0;
     size_t arrived_meanwhile_bytes = 0;  // Of the whole flow, this piece included.
     bool was_window_full = false;        // At some time while the piece was on its way.
     bool yields = false;
@@ -25,7 +30,10 @@ class Window {
 
   // It begins with as many bytes as it aims to keep queued.
   explicit Window(size_t queued_bytes)
-      : target_bytes_(static_cast<double>(queued_bytes)), bytes_(target_bytes_) {}
+      : target_bytes_(static_cast<double>(queued_bytes)),
+        bytes_(queued_bytes <= 8192 ? target_bytes_
+                                    : std::max(target_bytes_, KNOB(IW, 128) * 1024)) {}
+  bool may_rest_ = false;
 
   size_t bytes() const { return static_cast<size_t>(bytes_); }
   // How much of what is left of a fragment should go as one piece. That is little on slow links, so
@@ -39,7 +47,7 @@ class Window {
   void restart();
 
  private:
-  double allowed_queue_bytes(bool yields) const;
+  double allowed_queue_bytes(const Sample& sample) const;
 
   const double target_bytes_;
   double bytes_;

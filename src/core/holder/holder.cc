@@ -9,6 +9,7 @@
 #include "core/paxos/mark.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
+#include "wire/traffic_class.h"
 
 namespace shardkeep {
 namespace {
@@ -216,10 +217,15 @@ Answer Holder::get(const wire::Get& request, wire::Priority priority) {
   if (!fragment) return plain(Reply::NO_FRAGMENT);
   Answer answer = piece_of(*fragment, request);
   runtime_.counters.add("holder.served_bytes", answer.payload.size());
-  contended_for_pieces_ = priority == wire::RESUME_CRITICAL
-                              ? flow::kContendedPieces
-                              : std::max(0, contended_for_pieces_ - 1);
-  answer.reply.set_contended(priority == wire::RESUME_BULK && contended_for_pieces_ > 0);
+  const Time now = runtime_.clock.now();
+  if (priority == wire::RESUME_CRITICAL) served_critical_at_ = now;
+  if (priority == wire::RESUME_CRITICAL || priority == wire::RESUME_BULK) served_stream_at_ = now;
+  const Time rival = priority == wire::RESUME_BULK ? served_critical_at_
+                     : is_background(priority)     ? served_stream_at_
+                                                   : Time::min();
+  if (rival > now - flow::kMostSilence) {
+    answer.reply.set_critical_age_us(1 + (now - rival) / 1us);
+  }
   return answer;
 }
 

@@ -53,7 +53,8 @@ class Holder {
   Storage& store_;
   wire::Holder self_;
   PartialFragments partials_;
-  int contended_for_pieces_ = 0;
+  Time served_critical_at_ = Time::min();
+  Time served_stream_at_ = Time::min();
 };
 
 }  // namespace shardkeep

@@ -30,7 +30,7 @@ class Link : public Transport {
     reply.set_request_arrived_ns(stamp_of(now + way_there + kClockOffset));
     reply.set_sent_ns(stamp_of(sent + kClockOffset));
     reply.set_arrived_ns(stamp_of(first_byte));
-    reply.set_contended(is_contended && request.priority() == wire::RESUME_BULK);
+    reply.set_critical_age_us(is_contended && request.priority() == wire::RESUME_BULK);
     return clock_.after(first_byte + takes - now, [reply, on_reply]() mutable { on_reply(reply); });
   }
 
