@@ -23,6 +23,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [crawling](crawling.md): a slow node learns that from its callers, and tells the others.
 - [others-latency](others-latency.md): what a failure, a roll and repair cost working sessions, traced call by call.
 - [flow-control](flow-control.md): a fixed number of bytes in the queues, measured one way. It replaces the next two.
+- [window-law](window-law.md): the window is steered by each sample, and flows have weights.
 - [windows](windows.md): priorities over links that have none.
 - [transport](transport.md): Asio for readiness, and our own reads and writes.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages saved.

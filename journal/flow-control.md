@@ -64,7 +64,7 @@ samples might need no allowance, and has not been tried.
   median and tail went from 143 and 241 ms to 42 and 61 with the restart, and to 26 and 50 with the stamp on the last byte.
 - **256 KiB is a whole second of a 2 Mbit link**, which a scenario with such a link caught. The queue is now bounded in time too.
 
-## What is still wrong
+## What was still wrong
 
 - When 10 ms of delay appeared under running clients on real machines, reads took 570 ms at the median for 2.5 s, and were
   back at a new client's 35 ms within 6 s. The longer path passes for a queue until the least delay has been forgotten.
@@ -75,4 +75,4 @@ samples might need no allowance, and has not been tried.
   restored the rate, so the rest is not traced. Neither change was undone, because the storms were measured with both.
 - Seven constants decide how much a flow may queue, which is more than we wanted.
 
-[The benchmarks](../docs/benchmarks.md) have the result on all workloads.
+The last two led to [a simpler law for the window](window-law.md). [The benchmarks](../docs/benchmarks.md) have the result on all workloads.

@@ -65,8 +65,8 @@ class Packet : public Event {
   // Before it is sent: it will arrive this much later.
   void hold_up(Duration delay) { held_up_ = delay; }
 
-  // Once it has arrived: when its first byte did.
-  Time head() const { return head_ + held_up_; }
+  // Once it has arrived: when its last byte did.
+  Time tail() const { return tail_; }
 
   Queue queue = Queue::kUnmarked;
 

@@ -184,7 +184,8 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   request.SerializeToString(&message.header);
   message.payload_bytes = buffers.payload.size();
   const size_t connection = kConnectionsPerPeer * callee->index + connection_for(request);
-  message.queue = queue_for(request);
+  const TrafficClass traffic = class_of(request.priority());
+  message.queue = queue_for(outbound_class(traffic));
   message.dialled = dials(connection);
   const size_t bytes = std::max(buffers.payload.size(), buffers.receive_buffer.size());
   if (bytes == 0 || callee == &host_) {
@@ -192,7 +193,8 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
     return call;
   }
   call->unsent = std::move(owned);
-  const SlowStart::Route route{callee, connection, buffers.payload.empty(), message.queue};
+  const SlowStart::Route route{callee, connection, buffers.payload.empty(), message.queue,
+                               queue_for(traffic)};
   call->transfer =
       slow_start_.transfer(route, bytes, [this, &call = *call, began = now()](size_t ahead_bytes) {
         if (ahead_bytes > 0) call.unsent->ahead_time = now() - began;
@@ -256,8 +258,9 @@ void Process::on_request(Message& message) {
   Bytes payload;
   if (message.payload_bytes > 0)
     payload = service_->receive_buffer_for(request, message.payload_bytes);
-  auto respond = [this, &caller = message.caller, id = message.id, queue = message.queue,
-                  ahead_bytes = message.ahead_bytes, arrived = message.head(),
+  auto respond = [this, &caller = message.caller, id = message.id,
+                  queue = queue_for(class_of(request.priority())),
+                  ahead_bytes = message.ahead_bytes, arrived = message.tail(),
                   ahead_time = message.ahead_time](const wire::Reply& reply, const Bytes& bytes) {
     auto owned = std::make_unique<Message>(caller, &host_, id);
     Message& answer = *owned;
@@ -286,7 +289,7 @@ void Process::on_reply(Message& message) {
     reply.ParseFromString(message.header);
     reply.set_request_arrived_ns(stamp_of(message.request_arrived));
     reply.set_sent_ns(stamp_of(message.sent));
-    reply.set_arrived_ns(stamp_of(message.head()));
+    reply.set_arrived_ns(stamp_of(message.tail()));
   }
   if (reply.status() == wire::Reply::OK &&
       message.payload_bytes != place.call->receive_buffer_bytes) {

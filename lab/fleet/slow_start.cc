@@ -53,6 +53,7 @@ class SlowStart::Burst final : public Packet {
 
   void arrive(std::unique_ptr<Packet> self) override {
     if (std::exchange(has_turned_, true)) return owner_.on_acknowledged(window_, bytes_, sent_);
+    queue = route_.queue_back;
     send(std::move(self), *route_.peer, owner_.host_, route_.is_inbound ? bytes_ : 0,
          route_.peer->shard().now());
   }

@@ -20,6 +20,7 @@ class SlowStart {
     size_t connection = 0;  // Its number, among all of this process.
     bool is_inbound = false;
     Queue queue = Queue::kUnmarked;
+    Queue queue_back = Queue::kUnmarked;
   };
 
   SlowStart(Network& network, Host& host) : network_(network), host_(host) {}

@@ -1,5 +1,4 @@
-// Which connection a request takes, and which queue of a link with priorities. Its reply takes the
-// same.
+// Which connection a request takes, and which queue of a link with priorities.
 #pragma once
 
 #include "lab/fleet/network.h"
@@ -13,8 +12,8 @@ inline size_t connection_for(const wire::Request& request) {
   return static_cast<size_t>(class_of(request.priority()));
 }
 
-inline Queue queue_for(const wire::Request& request) {
-  const uint8_t mark = kDefaultDscp[connection_for(request)];
+inline Queue queue_for(TrafficClass traffic) {
+  const uint8_t mark = mark_of(traffic, kDefaultDscp);
   if (mark >= 32) return Queue::kCs4AndAbove;
   if (mark >= 16) return Queue::kCs2AndCs3;
   return mark == 0 ? Queue::kUnmarked : Queue::kCs1AndLe;

@@ -37,6 +37,14 @@ inline uint8_t mark_of(TrafficClass traffic, const DscpMarks& marks) {
   return marks[static_cast<size_t>(traffic)];
 }
 
+// The class by which a caller marks its packets. A stream sends only requests and acknowledgements,
+// and if those waited behind other data on the way out, its link would idle on the way in.
+inline TrafficClass outbound_class(TrafficClass traffic) {
+  const bool is_stream =
+      traffic == TrafficClass::kCriticalStream || traffic == TrafficClass::kBulkStream;
+  return is_stream ? TrafficClass::kInteractive : traffic;
+}
+
 // Reads a setting: "off", or changes to the defaults such as "critical=26,bulk=10".
 Result<DscpMarks> parse_dscp(std::string_view text);
 

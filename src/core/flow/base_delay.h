@@ -23,10 +23,9 @@ class BaseDelay {
     latest_ = sample;
   }
 
-  // How much longer than the least the latest sample was.
-  Duration latest_queueing() const { return latest_ - std::min({latest_, current_, previous_}); }
-
   Duration least() const { return std::min({latest_, current_, previous_}); }
+  // How much longer than the least the latest sample was.
+  Duration latest_queueing() const { return latest_ - least(); }
 
  private:
   Duration current_ = Duration::max();

@@ -1,7 +1,6 @@
 #include "core/flow/flow.h"
 
 #include <algorithm>
-#include "base/knob.h"
 
 namespace shardkeep {
 namespace {
@@ -51,20 +50,21 @@ void Flow::Flight::leave() {
   flow_.pump_soon();
 }
 
-Flow::Flow(Peers& peers, Direction direction, size_t queued_bytes)
-    : peers_(peers), direction_(direction), window_(queued_bytes) {}
+Flow::Flow(Peers& peers, Direction direction, double weight)
+    : peers_(peers), direction_(direction), window_(weight) {}
 
 Flows::Flows(Peers& peers)
-    : paced_(peers, Flow::Direction::kIn, KNOB(QP, 256) * kKiB),
-      writes_(peers, Flow::Direction::kOut, KNOB(QW, 64) * kKiB),
-      streams_(peers, Flow::Direction::kIn, KNOB(QS, 64) * kKiB),
-      background_(peers, Flow::Direction::kIn, flow::kQueuedBytesWhenYielding) {}
+    : paced_(peers, Flow::Direction::kIn, kInteractiveWeight),
+      writes_(peers, Flow::Direction::kOut, 1),
+      streams_(peers, Flow::Direction::kIn, 1),
+      background_(peers, Flow::Direction::kIn, kRepairWeight) {}
 
 Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_since) {
   return {priority, waiting_since.value_or(now()), next_ticket_++};
 }
 
 void Flow::want(Ticket ticket, Consumer& consumer) {
+  if (ticket.priority == wire::RESUME_CRITICAL) pause_ = nullptr;
   wanting_.emplace(ticket, &consumer);
   pump_soon();
 }
@@ -91,59 +91,46 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   const auto bytes = static_cast<double>(flight.bytes_);
   usual_bytes_ = rtt_.has_samples() ? usual_bytes_ + (bytes - usual_bytes_) / 8 : bytes;
   rtt_.add(round_trip);
-  if (flight.priority_ == wire::RESUME_CRITICAL) critical_at_ = arrived;
-  if (reply.critical_age_us() > 0) {
-    const Time served = arrived - std::chrono::microseconds(reply.critical_age_us());
-    if (served - round_trip > critical_at_)
-      yields_until_ =
-          std::max(yields_until_, served + (int)KNOB(YR, 16) * rtt_.mean() + 4 * rested_);
-  }
+  note_rivals(flight, reply, arrived);
   // A late piece has left the window already, and tells only of its own holder.
-  if (flight.is_late_) return;
-  const BaseDelay& path =
-      direction_ == Direction::kIn ? flight.peer_.inbound() : flight.peer_.outbound();
-  const Duration own_wait =
-      reply.arrived_ns() == 0 ? Duration{} : arrived - time_of(reply.arrived_ns());
-  Duration queueing = std::min(path.latest_queueing(), round_trip);
-  if (KNOB(FILT, 0) > 0) {
-    Recent& r = recent_[&flight.peer_];
-    const auto period = duration_cast<Duration>(rtt_.mean() * KNOB(FILT, 0));
-    if (arrived >= r.ends) {
-      r.previous = arrived < r.ends + 4 * period ? r.current : Duration::max();
-      r.current = Duration::max();
-      r.ends = arrived + period;
-    }
-    r.current = std::min(r.current, queueing);
-    queueing = std::min(r.current, r.previous);
-  }
-  if (KNOB(DBG, 0) && (int)flight.priority_ == KNOB(DBG, 0))
-    fprintf(
-        stderr,
-        "%.3f f%p p%p b%zu rtt%.0f q%.0f own%.0f win%zu due%zu rate%.0f want%zu late%zu lag%zu\n",
-        arrived.time_since_epoch().count() / 1e6, (void*)this, (void*)&flight.peer_,
-        flight.bytes_ >> 10, round_trip.count() / 1e3, path.latest_queueing().count() / 1e3,
-        own_wait.count() / 1e3, window_.bytes() >> 10, due_bytes_ >> 10,
-        window_.bytes_per_s() / 1e6, wanting_.size(), late_.size(), lagging_.size());
-  window_.adjust(
-      {.bytes = flight.bytes_,
-       .round_trip = round_trip,
-       .queueing = queueing,
-       .own_wait = std::clamp(own_wait, Duration{}, round_trip),
-       .path_round_trip = flight.peer_.inbound().least() + flight.peer_.outbound().least(),
-       .rested = std::exchange(rested_, {}),
-       .backlog = KNOB(HI, 0) > 0 && flight.priority_ == wire::RESUME_CRITICAL
-                      ? (wanting_.size() + 1) / 32.0
-                      : 0,
-       .window_then = static_cast<double>(flight.window_bytes_),
-       .arrived_meanwhile_bytes = arrived_bytes_ - flight.arrived_before_bytes_,
-       .was_window_full = window_full_at_ >= flight.asked_,
-       .yields = flight.priority_ >= wire::RESUME_BULK && arrived < yields_until_});
-  if (window_.may_rest_ && due_bytes_ == flight.bytes_ && window_.bytes() < flight.bytes_) {
-    rested_ =
-        std::min<Duration>(round_trip * (flight.bytes_ - window_.bytes()) / window_.bytes(), 100ms);
-    rests_until_ = arrived + rested_;
-    rest_ = peers_.runtime().clock.after(rested_, [this] { pump_soon(); });
-  }
+  if (!flight.is_late_) adjust_window(flight, arrived);
+}
+
+void Flow::note_rivals(const Flight& flight, const wire::Reply& reply, Time now) {
+  if (flight.priority_ == wire::RESUME_CRITICAL) own_critical_at_ = now;
+  if (!reply.has_rival_served_us_ago()) return;
+  const std::chrono::microseconds ago(reply.rival_served_us_ago());
+  if (flight.asked_ - ago <= own_critical_at_) return;  // It may have been this very flow.
+  rival_at_ = std::max(rival_at_, now - ago);
+}
+
+bool Flow::yields(const Flight& flight, Time now) const {
+  return flight.priority_ >= wire::RESUME_BULK &&
+         rival_at_ > now - kRoundTripsOfYielding * (rtt_.mean() + paused_);
+}
+
+void Flow::adjust_window(const Flight& flight, Time now) {
+  const Peer& peer = flight.peer_;
+  const BaseDelay& path = direction_ == Direction::kIn ? peer.inbound() : peer.outbound();
+  const Duration round_trip = std::max(now - flight.asked_, Duration(1));
+  const auto within_it = [&](Duration part) { return std::clamp(part, Duration{}, round_trip); };
+  const Window::Sample sample{
+      .bytes = flight.bytes_,
+      .round_trip = round_trip,
+      .queueing = within_it(path.latest_queueing()),
+      // The offset between the two hosts' clocks cancels in this sum.
+      .path_round_trip = within_it(peer.inbound().least() + peer.outbound().least()),
+      .window_bytes = flight.window_bytes_,
+      .arrived_meanwhile_bytes = arrived_bytes_ - flight.arrived_before_bytes_,
+      .was_window_full = window_full_at_ >= flight.asked_,
+      .yields = yields(flight, now)};
+  window_.adjust(sample);
+  paused_ = sample.yields ? window_.pause_after(sample) : 0s;
+  if (paused_ == 0s) return;
+  pause_ = peers_.runtime().clock.after(paused_, [this] {
+    pause_ = nullptr;
+    pump_soon();
+  });
 }
 
 void Flow::pump_soon() {
@@ -154,16 +141,12 @@ void Flow::pump() {
   const Time began = now();
   lagging_.clear();
   for (const Flight& flight : due_) {
-    if (!rtt_.has_samples() ||
-        began - flight.asked_ <= rtt_.mean() + KNOB(LAG, 0) * rtt_.deviation())
-      break;
+    if (!rtt_.has_samples() || began - flight.asked_ <= rtt_.mean()) break;
     if (std::ranges::find(lagging_, &flight.peer_) == lagging_.end())
       lagging_.push_back(&flight.peer_);
   }
   if (due_.empty() && began - arrived_at_ > kBaseDelayPeriod) window_.restart();
-  if (!is_draining(began) &&
-      (began >= rests_until_ ||
-       (!wanting_.empty() && wanting_.begin()->first.priority == wire::RESUME_CRITICAL))) {
+  if (!is_draining(began) && !pause_) {
     peers_.batcher().begin_collecting();
     while (!wanting_.empty() && due_bytes_ < window_.bytes()) {
       if (wanting_.begin()->second->pull()) continue;

@@ -9,8 +9,6 @@
 #include <optional>
 #include <vector>
 
-#include <unordered_map>
-
 #include "core/flow/peers.h"
 #include "core/flow/window.h"
 
@@ -72,7 +70,7 @@ class Flow {
   };
 
   enum class Direction : uint8_t { kIn, kOut };
-  Flow(Peers& peers, Direction direction, size_t queued_bytes);
+  Flow(Peers& peers, Direction direction, double weight);
 
   Peers& peers() { return peers_; }
   const Window& window() const { return window_; }
@@ -87,6 +85,9 @@ class Flow {
  private:
   Time now() const { return peers_.runtime().clock.now(); }
   void on_arrived(const Flight& flight, const wire::Reply& reply);
+  void note_rivals(const Flight& flight, const wire::Reply& reply, Time now);
+  bool yields(const Flight& flight, Time now) const;
+  void adjust_window(const Flight& flight, Time now);
   void pump_soon();
   void pump();
   bool is_draining(Time now);
@@ -108,12 +109,8 @@ class Flow {
   size_t due_bytes_ = 0;
   uint64_t arrived_bytes_ = 0;
   size_t hedge_budget_bytes_ = flow::kHedgeBurstBytes;
-  Time yields_until_ = Time::min();
-  struct Recent {
-    Duration current = Duration::max(), previous = Duration::max();
-    Time ends = Time::min();
-  };
-  std::unordered_map<const Peer*, Recent> recent_;
+  Time rival_at_ = Time::min();         // When one of its holders last served a more urgent class.
+  Time own_critical_at_ = Time::min();  // When its latest critical piece arrived.
   Time window_full_at_ = Time::min();
   Time empty_at_{};
   Time arrived_at_{};  // Of the latest piece.
@@ -123,10 +120,8 @@ class Flow {
   uint64_t next_ticket_ = 0;
   std::map<Ticket, Consumer*> wanting_;
   std::map<Ticket, Consumer*> parked_;
-  Duration rested_{};
-  Time critical_at_ = Time::min();
-  Time rests_until_ = Time::min();
-  Pending rest_;
+  Duration paused_{};
+  Pending pause_;
   Pending pump_;
   Pending watch_;
 };

@@ -7,36 +7,34 @@
 
 namespace shardkeep::flow {
 
-// How many of its own bytes a flow keeps waiting in the network's queues. Flows that meet on a link
-// share it in proportion to this. It is large enough that a link does not run dry when several
-// holders answer late.
-inline constexpr size_t kQueuedBytes = 256 * kKiB;
-// The same for writes. They have one sender, which keeps its link busy with little, and a write
-// that overflows a shallow buffer waits for TCP's retransmission timer.
-inline constexpr size_t kQueuedWriteBytes = 64 * kKiB;
-// The same for a flow that yields: repair always, and a bulk stream while critical ones are under
-// way.
-inline constexpr size_t kQueuedBytesWhenYielding = 8 * kKiB;
+// A flow of weight 1 keeps this many of its own bytes waiting in the network's queues, which is
+// half a row of the smallest pieces. Flows that meet on a link share it in proportion to this.
+inline constexpr size_t kQueuedBytes = 64 * kKiB;
+// It also keeps queued what it moves in one round trip of its empty path, within these times, so
+// that the link does not run dry. The least is for the bursts in which hosts send and receive.
+inline constexpr Duration kLeastQueueing = 1ms;
+inline constexpr Duration kMostJitter = 4ms;
 // On a very slow link a flow queues no more than this long, so that its own queue does not make
 // holders seem silent.
 inline constexpr Duration kLongestQueueing = 100ms;
 
-// A piece is what arrives in this time, so that messages cost a host the same share of a core on
-// any link. Below the smallest size, headers would cost more than 1% of the link.
-inline constexpr Duration kPieceTime = 250us;
+// The weights of the flows other than streams and writes, which have 1. A bulk stream yields while
+// its holders serve critical ones, and repair while they serve any stream.
+inline constexpr double kInteractiveWeight = 4;
+inline constexpr double kRepairWeight = 1.0 / 8;
+inline constexpr double kYieldingWeight = 1.0 / 16;
+// A flow yields for this many of its round trips after such a holder's reply. That is long enough
+// to come round to the same holder with one piece in flight.
+inline constexpr int kRoundTripsOfYielding = 16;
+
+inline constexpr size_t kSmallestWindowBytes = 1 * kKiB;
+inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
+
+// A window holds two rows of the usual code, so that one slow holder does not idle the others.
+// Below the smallest size of a piece, headers would cost more than 1% of the link.
+inline constexpr size_t kPiecesPerWindow = 16;
 inline constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
-// Pieces arrive in bursts, so a flow that does not yield may always have this many queued.
-inline constexpr double kQueuedPieces = 4;
-
-// Jitter looks like a queue, and grows with the length of a path. So a flow that does not yield may
-// queue for twice its least round trip, within these bounds.
-inline constexpr Duration kMostJitter = 3ms;
-inline constexpr size_t kMaxBytesForJitter = 1 * kMiB;
-
-// What a flow may ask for in advance because its own thread is often late in reading.
-inline constexpr size_t kMaxBytesForOwnWait = 8 * kMiB;
-inline constexpr size_t kMaxWindowBytes = 64 * kMiB;
 
 // A path's delay is the least that was seen in the last one or two of these periods. A path that
 // has become longer is therefore taken for a queue for at most two. A flow that has been busy for a
@@ -73,10 +71,6 @@ inline constexpr size_t kMaxUnattendedCalls = 64;
 inline constexpr Duration kFullFor = 500ms;
 // A refusal by a quota is remembered long enough for a waiting record to be refused several times.
 inline constexpr Duration kAtQuotaFor = 4 * kFullFor;
-
-// A holder tells bulk streams to yield if one of the last so many pieces that it served was
-// critical, and a stream that is told so yields for as many of its own.
-inline constexpr int kContendedPieces = 128;
 
 // Pieces up to this size share a message with others for the same slot. That copies them once more
 // at each end, which costs less than a message of their own.

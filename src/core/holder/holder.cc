@@ -217,16 +217,20 @@ Answer Holder::get(const wire::Get& request, wire::Priority priority) {
   if (!fragment) return plain(Reply::NO_FRAGMENT);
   Answer answer = piece_of(*fragment, request);
   runtime_.counters.add("holder.served_bytes", answer.payload.size());
-  const Time now = runtime_.clock.now();
-  if (priority == wire::RESUME_CRITICAL) served_critical_at_ = now;
-  if (priority == wire::RESUME_CRITICAL || priority == wire::RESUME_BULK) served_stream_at_ = now;
-  const Time rival = priority == wire::RESUME_BULK ? served_critical_at_
-                     : is_background(priority)     ? served_stream_at_
-                                                   : Time::min();
-  if (rival > now - flow::kMostSilence) {
-    answer.reply.set_critical_age_us(1 + (now - rival) / 1us);
-  }
+  tell_of_rivals(priority, answer.reply);
   return answer;
+}
+
+void Holder::tell_of_rivals(wire::Priority priority, Reply& reply) {
+  if (priority < wire::RESUME_CRITICAL) return;
+  const Time now = runtime_.clock.now();
+  if (!is_background(priority)) served_stream_at_ = now;
+  if (priority == wire::RESUME_CRITICAL) {
+    served_critical_at_ = now;
+    return;
+  }
+  const Time rival_at = is_background(priority) ? served_stream_at_ : served_critical_at_;
+  if (rival_at > now - flow::kMostSilence) reply.set_rival_served_us_ago((now - rival_at) / 1us);
 }
 
 Answer Holder::list(const wire::List& request) {

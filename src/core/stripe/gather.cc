@@ -10,9 +10,6 @@
 namespace shardkeep {
 namespace {
 
-// One row of the usual code, so that all of its holders are asked at once.
-constexpr size_t kRepairPiecesPerWindow = 8;
-
 using Holder = Sources::Holder;
 using Piece = Row::Piece;
 using State = Row::State;
@@ -78,18 +75,10 @@ class Gather : public Operation, Flow::Consumer {
     return mask;
   }
 
-  // Repair waits for the nodes' spare time, so it can be slow on a fast link. Small pieces would
-  // then cost more of that time and make it slower still. Its window tells the two cases apart.
-  size_t next_piece_bytes(size_t left) const {
-    const Window& window = flow_.window();
-    if (!is_background(plan_.priority)) return window.next_piece_bytes(left);
-    return window.next_piece_bytes(left, window.bytes() / kRepairPiecesPerWindow);
-  }
-
   Row& add_row() {
     const size_t left = fragment_bytes_ - next_offset_;
     // A holder checks its whole fragment for every piece that is to be verified.
-    const size_t size = mismatches_ > 0 ? left : next_piece_bytes(left);
+    const size_t size = mismatches_ > 0 ? left : flow_.window().next_piece_bytes(left);
     next_offset_ += size;
     return rows_.emplace_back(plan_.into, plan_.k, next_offset_ - size, size);
   }

@@ -29,7 +29,7 @@ class RpcClient::ClientConnection final : public Connection {
     const auto role = route_.second == TrafficClass::kBackground ? SocketRole::kBackground
                                                                  : SocketRole::kForeground;
     set_background(route_.second == TrafficClass::kBackground);
-    const SocketOptions options{role, mark_of(route_.second, client_.dscp_)};
+    const SocketOptions options{role, mark_of(outbound_class(route_.second), client_.dscp_)};
     dial_ = dial(caller.io_, runtime(), route_.first, options, [this](auto stream) {
       dial_.reset();
       stream ? attach(secured(std::move(*stream))) : fail(stream.error().message);

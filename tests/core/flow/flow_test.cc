@@ -29,8 +29,11 @@ class Link : public Transport {
     wire::Reply reply;
     reply.set_request_arrived_ns(stamp_of(now + way_there + kClockOffset));
     reply.set_sent_ns(stamp_of(sent + kClockOffset));
-    reply.set_arrived_ns(stamp_of(first_byte));
-    reply.set_critical_age_us(is_contended && request.priority() == wire::RESUME_BULK);
+    reply.set_arrived_ns(stamp_of(first_byte + takes));
+    if (request.priority() == wire::RESUME_CRITICAL) served_critical_at_ = sent;
+    if (request.priority() == wire::RESUME_BULK && served_critical_at_) {
+      reply.set_rival_served_us_ago((sent - *served_critical_at_) / 1us);
+    }
     return clock_.after(first_byte + takes - now, [reply, on_reply]() mutable { on_reply(reply); });
   }
 
@@ -41,7 +44,6 @@ class Link : public Transport {
   Duration way_there = 50us;
   Duration way_back = 50us;
   std::map<Address, Duration> stalls;
-  bool is_contended = false;
 
  private:
   static constexpr Duration kClockOffset = 17h;
@@ -49,26 +51,24 @@ class Link : public Transport {
   Clock& clock_;
   double bytes_per_s_;
   Time free_at_{};
+  std::optional<Time> served_critical_at_;
 };
 
 // One process that reads from all holders in turn, for ever.
 class Download : Flow::Consumer {
  public:
-  Download(Runtime given, Link& link, wire::Priority priority)
-      : runtime(given),
-        peers(runtime, link),
-        flows(peers),
-        flow(flows.of(priority)),
-        priority_(priority) {
+  Download(Runtime given, Link& link, wire::Priority first)
+      : runtime(given), peers(runtime, link), flows(peers), flow(flows.of(first)), priority(first) {
     // As a resume does, it hears from the holders before it asks for any bytes.
     for (int holder = 0; holder < kHolders; ++holder) peers.at(std::to_string(holder)).ping();
-    start_ = runtime.clock.after(20ms, [this] { flow.want(flow.ticket(priority_), *this); });
+    start_ = runtime.clock.after(20ms, [this] { flow.want(flow.ticket(priority), *this); });
   }
 
   Runtime runtime;
   Peers peers;
   Flows flows;
   Flow& flow;
+  wire::Priority priority;
   double arrived_bytes = 0;
   int late_pieces = 0;
 
@@ -82,11 +82,11 @@ class Download : Flow::Consumer {
     Peer& peer = peers.at(std::to_string(asked_++ % kHolders));
     if (flow.pace_of(peer) == Flow::Pace::kLate) return true;
     wire::Request request;
-    request.set_priority(priority_);
+    request.set_priority(priority);
     const size_t bytes = flow.window().next_piece_bytes(kMiB);
     request.mutable_get()->set_length(bytes);
     const auto piece = pieces_.emplace(pieces_.end());
-    piece->flight.emplace(flow, peer, priority_, bytes, [this] { ++late_pieces; });
+    piece->flight.emplace(flow, peer, priority, bytes, [this] { ++late_pieces; });
     piece->call = peer.call(request, [this, piece, bytes](const wire::Reply& reply) {
       piece->flight->arrive(reply);
       arrived_bytes += static_cast<double>(bytes);
@@ -95,7 +95,6 @@ class Download : Flow::Consumer {
     return true;
   }
 
-  wire::Priority priority_;
   int asked_ = 0;
   std::list<Piece> pieces_;
   Pending start_;
@@ -133,7 +132,10 @@ TEST_F(FlowTest, FillsSlowAndFastAndFarLinksAndKeepsTheirQueuesShort) {
         world_.run_for(7ms);
         mean_queue_bytes += link.queue_bytes() / 100;
       }
-      EXPECT_LT(mean_queue_bytes, std::max(2.0 * flow::kQueuedBytes, rate / 500));
+      // A long path may have half its round trip queued, against jitter. A short one may have 2 ms.
+      const double allowed_s =
+          std::chrono::duration<double>(std::max<Duration>(2ms, one_way)).count();
+      EXPECT_LT(mean_queue_bytes, std::max(2.0 * flow::kQueuedBytes, rate * allowed_s));
     }
   }
 }
@@ -156,19 +158,33 @@ TEST_F(FlowTest, ADelayOnTheWayOfItsRequestsDoesNotSlowItDown) {
   EXPECT_GT(rates({&download}, 200ms)[0], 950 * kMbit);
 }
 
-TEST_F(FlowTest, EqualsShareALinkEvenlyAndRepairAndContendedBulkYield) {
+TEST_F(FlowTest, EqualsShareALinkEvenlyAndRepairGetsLess) {
   Link link(process_, 500 * kMbit);
-  Download critical(process_.runtime(), link, wire::RESUME_CRITICAL);
-  Download bulk(process_.runtime(), link, wire::RESUME_BULK);
+  Download one(process_.runtime(), link, wire::RESUME_BULK);
+  Download other(process_.runtime(), link, wire::RESUME_BULK);
   Download repair(process_.runtime(), link, wire::REPAIR_BULK);
   world_.run_for(200ms);
-  std::vector<double> got = rates({&critical, &bulk, &repair}, 1s);
+  const std::vector<double> got = rates({&one, &other, &repair}, 1s);
   EXPECT_NEAR(got[1] / got[0], 1, 0.3);
   EXPECT_LT(got[2], got[0] / 3);
-  link.is_contended = true;
+}
+
+TEST_F(FlowTest, BulkYieldsToAnotherProcessesCriticalStream) {
+  Link link(process_, 500 * kMbit);
+  Download bulk(process_.runtime(), link, wire::RESUME_BULK);
+  world_.run_for(200ms);
+  Download critical(process_.runtime(), link, wire::RESUME_CRITICAL);
   world_.run_for(100ms);
-  got = rates({&critical, &bulk, &repair}, 100ms);
+  const std::vector<double> got = rates({&critical, &bulk}, 100ms);
   EXPECT_LT(got[1], got[0] / 3);
+}
+
+TEST_F(FlowTest, BulkDoesNotYieldToItsOwnCriticalBlocks) {
+  Link link(process_, 25'000 * kMbit);
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  world_.run_for(50ms);
+  download.priority = wire::RESUME_BULK;
+  EXPECT_GT(rates({&download}, 10ms)[0], 0.95 * 25'000 * kMbit);
 }
 
 TEST_F(FlowTest, OnlyThePiecesOfAHolderThatStallsAreLate) {
