@@ -10,7 +10,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [rolls](rolls.md): etcd reserves the next extent first, so that no state of etcd stops a read or a resume.
 - [stale-extents](stale-extents.md): no session starts to use an extent that has lost votes unnoticed.
 - [short-lived-handles](short-lived-handles.md): marks of constant size, and housekeeping by handles that live for one turn.
-- [takeover](takeover.md): three round trips until the first read, with each header fetched once.
+- [takeover](takeover.md): three round trips until the first read, which waits for the headers of two extents.
 - [code-width](code-width.md): eight data fragments, and four parities for critical blocks.
 - [first-write](first-write.md): a fifteenth slot, so that a storm on fast links waits for no roll.
 - [placement](placement.md): a session keeps to one set of racks, so that losses fall together.

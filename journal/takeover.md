@@ -28,19 +28,28 @@ dead node, since only a slot that has answered is asked. A slot with at most eig
 keeps a read-only handle's refresh at one round trip. `Resume.*` in `tests/scenarios` counts the round trips for 1 to
 30,000 blocks, and with four slots silent.
 
-## Why the table is still complete when a resume returns
+## Reading before the table is complete
 
-The first Get could leave before most headers have arrived, if each mark summarised the indexes that its extent touches
-and those that are critical. This was designed but not built:
+With outlines, the number of round trips no longer depended on the session's size, but the time did: by 0.5 to 1.4 µs for
+each header (`bench/small/run.py`), which is 3 ms for 8 GiB in blocks of 2 MiB and seconds for millions of blocks. A block
+cannot be read before its latest record is known, and any header that is still missing might be that record.
 
-- `info`, `list` and `find` answer without waiting and may be called from a callback, where nothing can wait. They would
-  have to block or fail while the table is incomplete.
-- A handle that lives for one turn would never learn enough to compact.
-- It saves no round trip, only the work for each header. That is 0.5 to 1.4 µs (`bench/small/run.py`): about 3 ms for
-  8 GiB in blocks of 2 MiB, whose critical blocks need 390 ms at 25 Gbit/s. For tiny blocks, of which 14% are critical,
-  it is about a quarter of the time that reading those takes.
+| | |
+|---|---|
+| Read the oldest version at once, and deliver it when the listing has confirmed it | Reasoned. It changes no format, but no byte reaches the caller before the listing ends |
+| Ask each slot which of its records touch the critical blocks | Reasoned. Nodes still walk every extent, and a slot's word that it has none would have to count as proof |
+| Keep ranges of the changed and of the critical blocks in the mark | Reasoned. It copes with a few scattered overwrites, but the mark travels with every read and is stored for every extent |
+| **Keep the lowest changed block in the mark** | One number, which Paxos agrees with the rest. For a log that is mostly appended, it is exact |
 
-So the number of round trips does not depend on the session's size, but the time still does, by that much.
+The mark also says whether the extent pins a block. So the manifest shows one sealed extent that has a critical block,
+whether those are the first, the last or pinned, and a resume lists only that and the open one. `ListingSteps.*` in
+`tests/scenarios` counts three round trips and at most 7,000 bytes of listings before the first Get, for 150 and for
+1,200 blocks. The manifest is still read whole, at about 550 bytes for an extent.
+
+The price is in the API. `info`, `list` and `find` may have to wait, so `list` can now fail, and nothing can wait in a
+callback. `resume_async` and asyncio's resume therefore still list everything, and the early form has a name of its own.
+Writes wait for the whole listing, because names must be unique. That also keeps compaction going for handles that live
+for one turn.
 
 ## The ballot
 

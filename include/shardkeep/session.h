@@ -119,12 +119,19 @@ class Session {
   Status refresh(Timeout timeout = {});
   void refresh_async(Timeout timeout, Callback<Ok> done);
 
-  // These do not contact the cluster. They answer from the handle's own view of the session, as of
-  // its last acknowledged write, read or refresh, so they may be called from a callback.
+  // Waits until the handle has the header of every block. Only a handle from `resume` or
+  // `take_over_async` can lack some, for about a microsecond for each block of the session. Reads,
+  // streams and writes wait by themselves for the headers that they need.
+  Status await_listing(Timeout timeout = {}) const;
+  void await_listing_async(Timeout timeout, Callback<Ok> done) const;
+
+  // These answer from the handle's own view of the session, as of its last acknowledged write, read
+  // or refresh. The last three first call `await_listing` if the handle still lacks headers. Unless
+  // that is so, all may be called from a callback.
   const std::string& name() const;
   uint32_t size() const;
   Result<BlockInfo> info(uint32_t index) const;
-  std::vector<BlockInfo> list() const;
+  Result<std::vector<BlockInfo>> list() const;
   Result<uint32_t> find(const std::string& block_name) const;
 
   // Closes the handle and fails the calls in progress, writes with kInDoubt or kUnavailable. Later

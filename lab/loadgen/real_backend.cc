@@ -68,7 +68,7 @@ void RealBackend::hand_over(const Result<Session>& session, CallId call, const S
 
 boost::json::object describe(const Session& session) {
   uint64_t bytes = 0, critical_bytes = 0;
-  const std::vector<BlockInfo> blocks = session.list();
+  const std::vector<BlockInfo> blocks = *session.list();
   for (const BlockInfo& block : blocks) {
     bytes += block.size;
     if (block.critical) critical_bytes += block.size;

@@ -77,7 +77,8 @@ OwnedSession::StreamRunner RealSession::open_stream(Blocks which) {
 
 std::vector<uint32_t> RealSession::block_sizes() const {
   std::vector<uint32_t> sizes;
-  for (const BlockInfo& block : handle_.session.list()) sizes.push_back(block.size);
+  const std::vector<BlockInfo> blocks = *handle_.session.list();
+  for (const BlockInfo& block : blocks) sizes.push_back(block.size);
   return sizes;
 }
 

@@ -121,6 +121,12 @@ Call resume(BoundClient& client, const std::string& name, TimeoutMs timeout) {
   return call;
 }
 
+Call take_over(BoundClient& client, const std::string& name, TimeoutMs timeout) {
+  Call call;
+  client->take_over_async(name, timeout_of(timeout), call.ending<Session>(to_session));
+  return call;
+}
+
 Call open(BoundClient& client, const std::string& name, bool salvage, TimeoutMs timeout) {
   Call call;
   client->open_async(name, {.salvage = salvage, .timeout = timeout_of(timeout)},
@@ -249,6 +255,12 @@ Call refresh(BoundSession& session, TimeoutMs timeout) {
   return call;
 }
 
+Call await_listing(BoundSession& session, TimeoutMs timeout) {
+  Call call;
+  session->await_listing_async(timeout_of(timeout), call.ending<Ok>(to_none));
+  return call;
+}
+
 BoundStream stream(BoundSession& session, Blocks which, bool skip_lost, TimeoutMs timeout) {
   return BoundStream(
       session->stream(which, {.skip_lost = skip_lost, .timeout = timeout_of(timeout)}));
@@ -262,7 +274,7 @@ Call next(BoundStream& stream) {
 
 nb::list list(BoundSession& session) {
   nb::list infos;
-  for (const BlockInfo& info : session->list()) infos.append(to_info(info));
+  for (const BlockInfo& info : must(session->list())) infos.append(to_info(info));
   return infos;
 }
 
@@ -271,6 +283,7 @@ void bind_client(nb::module_& module) {
   nb::class_<BoundClient>(module, "Client")
       .def("create", create)
       .def("resume", resume)
+      .def("take_over", take_over)
       .def("open", open)
       .def("sessions", sessions)
       .def("remove", remove)
@@ -296,6 +309,7 @@ void bind_session(nb::module_& module) {
       .def("read_batch", read_batch)
       .def("refresh", refresh)
       .def("stream", stream)
+      .def("await_listing", await_listing)
       .def("list", list)
       .def("name", [](BoundSession& session) { return to_text(session->name()); })
       .def("size", [](BoundSession& session) { return session->size(); })

@@ -71,7 +71,7 @@ class Client(ClientBase):
 
     def resume(self, name: str, *, timeout: Seconds | None = None) -> Session:
         """Becomes the session's owner. From then on the old owner can neither write nor read."""
-        return self._adopt(Session(wait(self._resume(name, timeout))))
+        return self._adopt(Session(wait(self._take_over(name, timeout))))
 
     def open(self, name: str, *, salvage: bool = False, timeout: Seconds | None = None) -> Session:
         """A read-only handle, which fences nobody.
@@ -94,6 +94,15 @@ class Session(SessionBase):
 
     Buffers are used in place, and must not change until the call has returned.
     """
+
+    _is_listed = False
+
+    def _listed(self, timeout: Seconds | None = None) -> _native.Session:
+        # The native calls would wait too, but without letting other threads or Ctrl-C in.
+        if not self._is_listed:
+            wait(self._await_listing(timeout))
+            self._is_listed = True
+        return self._native
 
     def __enter__(self) -> Self:
         return self

@@ -168,3 +168,21 @@ def test_lost_blocks_are_named_or_skipped_and_critical_ones_survive(own_cluster)
     with pytest.raises(shardkeep.Lost) as lost:
         next(blocks)
     assert lost.value.blocks == pickle.loads(pickle.dumps(lost.value)).blocks == [1]
+
+
+def test_a_long_session_is_whole_whatever_is_called_first_after_its_resume(cluster, client, name):
+    blocks = 10_000  # More than two extents, so that a resume returns before it has listed them.
+    with client.create(name, critical_first=1, critical_last=1) as old:
+        old.extend(bytes(blocks // 2), block_bytes=1)
+        middle = old.append(b"middle", name="middle", critical=True)
+        old.extend(bytes(blocks // 2 - 1), block_bytes=1)
+
+    def resumed():
+        return cluster.connect().resume(name)  # A new client has not cached the headers.
+
+    assert [index for index, _ in resumed().critical_blocks()] == [0, middle, blocks - 1]
+    assert resumed().read(middle) == b"middle"
+    assert resumed().find("middle") == middle
+    assert sum(info.size for info in resumed().list()) == blocks + 5
+    with pytest.raises(shardkeep.Exists):
+        resumed().append(b"", name="middle")

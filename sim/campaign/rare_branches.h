@@ -67,6 +67,7 @@ inline constexpr std::array kRareBranches{
     "store.corrupt_fragments",
     "store.corrupt_headers",
     "table.gaps_left",
+    "table.later_steps",
     "table.pages_hedged",
     "table.stale_manifests",
     "table.taken_from_cache",

@@ -143,6 +143,7 @@ SeedConfig draw_config(uint64_t seed) {
   SeedConfig config;
   draw_cluster(random, config.shape);
   draw_limits(random, config.shape.limits);
+  if (seed % 2 == 0) config.shape.limits.records_listed_at_once = 0;
   draw_surroundings(random, config);
   draw_faults(random, config);
   draw_workload(random, config);

@@ -38,7 +38,7 @@ void Client::create(const std::string& name, const CreateOptions& options, Durat
 
 void Client::resume(const std::string& name, Duration timeout, Callback<HandlePtr> done) {
   run(keeping(std::move(done)),
-      [&](auto end) { return resume_session(*context_, name, timeout, end); });
+      [&](auto end) { return resume_session(*context_, name, timeout, end, Headers::kFirstStep); });
 }
 
 void Client::open(const std::string& name, const OpenOptions& options, Duration timeout,

@@ -115,7 +115,8 @@ TEST_F(Memory, ComesBackAfterAWriterDiedInMidWrite) {
 
   Session resumed = resume();
   uint64_t needed = 0;
-  for (const BlockInfo& block : resumed.list()) {
+  const std::vector<BlockInfo> listed = *resumed.list();
+  for (const BlockInfo& block : listed) {
     needed += block.critical ? kCriticalFragments : kBulkFragments;
   }
   EXPECT_GE(resumed.size(), writer.acknowledged.size());

@@ -105,7 +105,9 @@ plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/
 
 # R9
 plant(GapsAreIgnored campaign core/session/log.cc
-  [[version && last_gap() < version->place ? version : nullptr]] [[version]])
+  [[if (last_gap_in(extent) >= version->place) return nullptr;]] [[]])
+plant(AMarkForgetsWhatEarlierRecordsChanged ReadsWhatAnExtentThatIsNotListedYetHasChanged
+  core/paxos/mark.cc [[length_of(mark) == 0 ? UINT32_MAX : mark.unchanged_below()]] [[UINT32_MAX]])
 plant(AnOutlineCountsAsItsHeaders campaign core/session/log.cc
   [[seen.listed.set(slot);]] [[seen.numbers.add(numbers_in(listing.outline().headers()));]])
 plant(OnlyTheFirstSlotIsAskedForAHeader TurnsToAnotherSlotIfOneFallsSilentAfterItsOutline

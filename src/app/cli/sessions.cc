@@ -55,8 +55,10 @@ Result<uint64_t> upload(FILE* input, uint64_t total_bytes, Session& session,
 }
 
 Status download(Session& session, FILE* output, const GetOptions& options) {
+  const auto listed = session.list();
+  if (!listed) return listed.error();
   uint64_t total_bytes = 0;
-  for (const BlockInfo& block : session.list()) {
+  for (const BlockInfo& block : *listed) {
     if (block.critical || !options.critical) total_bytes += block.size;
   }
   Progress progress(total_bytes);
@@ -151,8 +153,10 @@ Status run_ls(const ClientOptions& cluster, const std::string& name, const ListO
   }
   const auto session = client->open(name);
   if (!session) return session.error();
+  const auto blocks = session->list();
+  if (!blocks) return blocks.error();
   fmt::print("{:>7} {:>9}  {:<8}  {}\n", "BLOCK", "BYTES", "CLASS", "NAME");
-  for (const BlockInfo& block : session->list()) {
+  for (const BlockInfo& block : *blocks) {
     fmt::print("{:>7} {:>9}  {:<8}  {}\n", block.index, block.size,
                block.critical ? "critical" : "bulk", block.name);
   }

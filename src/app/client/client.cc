@@ -35,6 +35,14 @@ HandleCallback as_session(const Engine& client, Callback<Session> done) {
   };
 }
 
+void launch_resume(const Engine& client, const std::string& name, Headers headers, Timeout timeout,
+                   Callback<Session> done) {
+  launch(client, "resume", timeout, as_session(client, std::move(done)),
+         [name = client->full_name(name), headers](Context& context, Duration limit, auto end) {
+           return resume_session(context, name, limit, std::move(end), headers);
+         });
+}
+
 }  // namespace
 
 Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -60,11 +68,12 @@ void Client::create_async(const std::string& name, CreateOptions options, Callba
          });
 }
 
+void Client::take_over_async(const std::string& name, Timeout timeout, Callback<Session> done) {
+  launch_resume(impl_, name, Headers::kFirstStep, timeout, std::move(done));
+}
+
 void Client::resume_async(const std::string& name, Timeout timeout, Callback<Session> done) {
-  launch(impl_, "resume", timeout, as_session(impl_, std::move(done)),
-         [name = impl_->full_name(name)](Context& context, Duration limit, auto end) {
-           return resume_session(context, name, limit, std::move(end));
-         });
+  launch_resume(impl_, name, Headers::kAll, timeout, std::move(done));
 }
 
 void Client::open_async(const std::string& name, OpenOptions options, Callback<Session> done) {
@@ -109,7 +118,7 @@ Result<Session> Client::create(const std::string& name, CreateOptions options) {
 }
 
 Result<Session> Client::resume(const std::string& name, Timeout timeout) {
-  return impl_->wait<Session>([&](auto done) { resume_async(name, timeout, done); });
+  return impl_->wait<Session>([&](auto done) { take_over_async(name, timeout, done); });
 }
 
 Result<Session> Client::open(const std::string& name, OpenOptions options) {

@@ -236,6 +236,27 @@ void Session::refresh_async(Timeout timeout, Callback<Ok> done) {
          [](Handle& handle, Duration limit, auto end) { handle.refresh(limit, std::move(end)); });
 }
 
+void Session::await_listing_async(Timeout timeout, Callback<Ok> done) const {
+  impl_->client->post([session = impl_, timeout, done = std::move(done)] {
+    session->handle->await_listing(session->client->timeout_or_default(timeout),
+                                   [session, done](const Status& outcome) { done(outcome); });
+  });
+}
+
+Status Session::await_listing(Timeout timeout) const {
+  Client::Impl& client = *impl_->client;
+  if (client.is_own_thread() && impl_->handle->is_listed()) return Ok{};
+  if (client.is_own_thread()) {
+    return Error{ErrorCode::kInvalid,
+                 "the session is still being listed, and a callback cannot wait for that: use "
+                 "`resume_async`, or call `await_listing` first"};
+  }
+  if (impl_->is_known_listed) return Ok{};
+  Status outcome = client.wait<Ok>([&](auto done) { await_listing_async(timeout, done); });
+  if (outcome) impl_->is_known_listed = true;
+  return outcome;
+}
+
 Result<uint32_t> Session::append(ByteView data, WriteOptions options) {
   return impl_->client->wait<uint32_t>([&](auto done) { append_async(data, options, done); });
 }
@@ -304,6 +325,7 @@ uint32_t Session::size() const {
 }
 
 Result<BlockInfo> Session::info(uint32_t index) const {
+  if (const Status listed = await_listing(); !listed) return listed.error();
   return impl_->client->call([&]() -> Result<BlockInfo> {
     const Table& table = impl_->handle->log().table();
     if (index >= table.size()) return no_such_block(index, table.size());
@@ -311,7 +333,8 @@ Result<BlockInfo> Session::info(uint32_t index) const {
   });
 }
 
-std::vector<BlockInfo> Session::list() const {
+Result<std::vector<BlockInfo>> Session::list() const {
+  if (const Status listed = await_listing(); !listed) return listed.error();
   return impl_->client->call([this] {
     const Table& table = impl_->handle->log().table();
     std::vector<BlockInfo> blocks;
@@ -322,6 +345,7 @@ std::vector<BlockInfo> Session::list() const {
 }
 
 Result<uint32_t> Session::find(const std::string& block_name) const {
+  if (const Status listed = await_listing(); !listed) return listed.error();
   return impl_->client->call([&]() -> Result<uint32_t> {
     const Log& log = impl_->handle->log();
     if (const auto index = log.table().find(block_name)) return *index;

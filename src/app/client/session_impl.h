@@ -16,6 +16,7 @@ struct Session::Impl {
   Impl(std::shared_ptr<Client::Impl> client, std::unique_ptr<Handle> handle)
       : client(std::move(client)),
         name(this->client->short_name(handle->log().manifest().name())),
+        is_known_listed(handle->is_listed()),
         handle(std::move(handle)) {}
   ~Impl() {
     client->post([handle = std::move(handle)] { handle->close(); });
@@ -26,6 +27,7 @@ struct Session::Impl {
   std::atomic<uint64_t> failures_reported = 0;  // The handle's, for callers on other threads.
   std::atomic<uint64_t> failures_before_pipeline = 0;
   std::atomic<bool> closed = false;
+  std::atomic<bool> is_known_listed;
   std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.
 };
 

@@ -1,5 +1,6 @@
 #include "core/paxos/mark.h"
 
+#include <algorithm>
 #include <tuple>
 
 namespace shardkeep {
@@ -30,6 +31,15 @@ void add_record(wire::Mark& mark) {
   if (next_record_starts_a_run(mark)) mark.mutable_last_run()->set_start(length);
   mark.mutable_last_run()->set_ballot(mark.ballot());
   mark.mutable_last_run()->set_end(length + 1);
+}
+
+void add_record(wire::Mark& mark, const wire::RecordHeader& record) {
+  uint32_t lowest = length_of(mark) == 0 ? UINT32_MAX : mark.unchanged_below();
+  if (record.has_block()) lowest = std::min(lowest, record.block().index());
+  if (record.has_demotes()) lowest = std::min(lowest, record.demotes());
+  mark.set_unchanged_below(lowest);
+  if (record.block().tier() == wire::RecordHeader::PINNED) mark.set_pins(true);
+  add_record(mark);
 }
 
 Ballot ballot_above(Ballot seen, Random& random) {

@@ -25,6 +25,8 @@ bool next_record_starts_a_run(const wire::Mark& mark);
 
 // Adds the next record, written under the mark's own ballot.
 void add_record(wire::Mark& mark);
+// Does the same, and notes in the mark which blocks the record changes.
+void add_record(wire::Mark& mark, const wire::RecordHeader& record);
 
 Ballot ballot_above(Ballot seen, Random& random);
 

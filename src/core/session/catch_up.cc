@@ -1,7 +1,9 @@
 #include "core/session/catch_up.h"
 
+#include <algorithm>
 #include <memory>
 
+#include "core/session/listing_steps.h"
 #include "core/session/tuning.h"
 
 namespace shardkeep {
@@ -9,11 +11,12 @@ namespace {
 
 class FillGaps : public Operation {
  public:
-  FillGaps(Context& context, Log& log, HeaderLister& lister, std::optional<LogPlace> tolerated,
-           Callback<GapsFilled> done)
+  FillGaps(Context& context, Log& log, HeaderLister& lister, ListingScope scope,
+           std::optional<LogPlace> tolerated, Callback<GapsFilled> done)
       : context_(context),
         log_(log),
         lister_(lister),
+        scope_(std::move(scope)),
         tolerated_(tolerated),
         done_(std::move(done)) {
     if (is_complete()) {
@@ -27,11 +30,14 @@ class FillGaps : public Operation {
   }
 
  private:
-  bool is_complete() const { return log_.last_gap() <= tolerated_; }
+  bool is_complete() const {
+    if (!scope_) return log_.last_gap() <= tolerated_;
+    return std::ranges::all_of(*scope_, [&](ExtentId id) { return log_.unseen(id).empty(); });
+  }
 
   // Time is counted in ticks, so that a pause of this process is not taken for the slots' silence.
   void ask() {
-    lister_.ask_for_gaps();
+    lister_.ask_for_gaps(scope_);
     const Duration tick = std::min(kFirstGapPoll + waited_, kSlowestGapPoll);
     timer_ = context_.runtime.clock.after(tick, [this, tick] {
       // Time does not count while the catalog is silent too, because this process may be cut off.
@@ -44,6 +50,7 @@ class FillGaps : public Operation {
 
   void reload() {
     looked_up_ = true;
+    scope_.reset();
     const bool last_lookup = waited_ >= kSilenceBeforeLost;
     reload_ = context_.catalog_client.refresh(
         log_.manifest(), log_.newest_revision(), [this, last_lookup](auto refreshed) {
@@ -85,6 +92,7 @@ class FillGaps : public Operation {
   Context& context_;
   Log& log_;
   HeaderLister& lister_;
+  ListingScope scope_;
   const std::optional<LogPlace> tolerated_;
   Callback<GapsFilled> done_;
   Duration waited_{};
@@ -98,20 +106,26 @@ class FillGaps : public Operation {
 class CatchUp : public Operation {
  public:
   CatchUp(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view,
-          Intent intent, Callback<Ok> done)
+          Intent intent, Headers headers, Callback<Ok> done)
       : context_(context),
         log_(log),
         lister_(lister),
         intent_(intent),
+        headers_(headers),
         tolerated_(log.last_gap()),
         done_(std::move(done)) {
     find_end(view);
     if (!log.manifest().extents().empty()) return;
     if (intent.kind == Intent::Kind::kClaim) start_from_cache(view);
-    lister.ask_ahead(view);
+    lister.ask_ahead(view, scope_in(view));
   }
 
  private:
+  ListingScope scope_in(const wire::SessionView& view) const {
+    if (headers_ == Headers::kAll) return std::nullopt;
+    return first_listing_step(log_, view.manifest(), context_.limits);
+  }
+
   void start_from_cache(const wire::SessionView& view) {
     const std::shared_ptr<const Log> cached = context_.closed_logs.take(view.manifest());
     if (!cached) return;
@@ -136,12 +150,13 @@ class CatchUp : public Operation {
       }
       log_.advance(*end);
       lister_.release();
-      step_ = fill_gaps(context_, log_, lister_, tolerated_, [this](Result<GapsFilled> filled) {
+      auto on_filled = [this](Result<GapsFilled> filled) {
         if (!filled) return finish(done_, filled.error());
         if (!filled->newer_view) return finish(done_, Ok{});
         context_.runtime.counters.add("table.stale_manifests");
         find_end(*std::move(filled->newer_view));
-      });
+      };
+      step_ = fill_gaps(context_, log_, lister_, scope_in(log_.view()), tolerated_, on_filled);
     });
   }
 
@@ -149,6 +164,7 @@ class CatchUp : public Operation {
   Log& log_;
   HeaderLister& lister_;
   const Intent intent_;
+  const Headers headers_;
   const std::optional<LogPlace> tolerated_;
   Callback<Ok> done_;
   bool is_from_cache_ = false;
@@ -157,14 +173,15 @@ class CatchUp : public Operation {
 
 }  // namespace
 
-Pending fill_gaps(Context& context, Log& log, HeaderLister& lister,
+Pending fill_gaps(Context& context, Log& log, HeaderLister& lister, ListingScope scope,
                   std::optional<LogPlace> tolerated, Callback<GapsFilled> done) {
-  return std::make_unique<FillGaps>(context, log, lister, tolerated, std::move(done));
+  return std::make_unique<FillGaps>(context, log, lister, std::move(scope), tolerated,
+                                    std::move(done));
 }
 
 Pending catch_up(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view,
-                 Intent intent, Callback<Ok> done) {
-  return std::make_unique<CatchUp>(context, log, lister, view, intent, std::move(done));
+                 Intent intent, Headers headers, Callback<Ok> done) {
+  return std::make_unique<CatchUp>(context, log, lister, view, intent, headers, std::move(done));
 }
 
 }  // namespace shardkeep

@@ -1,4 +1,4 @@
-// Brings a Log up to date, by finding the mark and then the headers of all the records in it.
+// Brings a Log up to date, by finding the mark and then the headers of the records in it.
 #pragma once
 
 #include "core/session/header_lister.h"
@@ -6,19 +6,28 @@
 
 namespace shardkeep {
 
-// Lists headers until the log has no gap after `tolerated`, and reports whether it got there. It
-// gives up when the slots have been silent for long enough (R11), or at once if the manifest has
-// changed, in which case it returns the new view.
+// Lists headers until the log has no gap after `tolerated`, or none in the extents of `scope`, and
+// reports whether it got there. It gives up when the slots have been silent for long enough (R11),
+// or at once if the manifest has changed, in which case it returns the new view. A listing that
+// stalls takes on all extents, so that the waits for silent slots do not follow one another.
 struct GapsFilled {
   bool complete = false;
   std::optional<wire::SessionView> newer_view;
 };
 [[nodiscard]] Pending fill_gaps(Context& context, Log& log, HeaderLister& lister,
-                                std::optional<LogPlace> tolerated, Callback<GapsFilled> done);
+                                ListingScope scope, std::optional<LogPlace> tolerated,
+                                Callback<GapsFilled> done);
+
+// The headers that a handle waits for before it can be used.
+enum class Headers : uint8_t {
+  kAll,
+  kFirstStep,  // See listing_steps.h.
+};
 
 // Finds the end of the log, starting from `view`, and fills the gaps that are new. It succeeds even
 // if some remain. The blocks that those could have replaced then read as lost.
 [[nodiscard]] Pending catch_up(Context& context, Log& log, HeaderLister& lister,
-                               const wire::SessionView& view, Intent intent, Callback<Ok> done);
+                               const wire::SessionView& view, Intent intent, Headers headers,
+                               Callback<Ok> done);
 
 }  // namespace shardkeep

@@ -36,6 +36,8 @@ struct Limits {
 
   // A slot with no more headers to list than this sends them at once, which saves a round trip.
   uint32_t headers_without_outline = 8;
+  // A resume that may leave headers for later still lists a session of this many records at once.
+  size_t records_listed_at_once = 1024;
   // The size of the LogCache. A record takes 100 to 200 bytes, and twice its name.
   size_t cached_records = size_t{1} << 16;
 

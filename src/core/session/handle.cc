@@ -2,6 +2,7 @@
 
 #include "core/session/batch_read.h"
 #include "core/session/compactor.h"
+#include "core/session/listing_steps.h"
 #include "core/session/stream.h"
 #include "core/session/writer.h"
 
@@ -37,25 +38,56 @@ void Handle::start_as_creator(const wire::SessionView& view, const wire::Extent&
   if (open.id() != first.id() && writer_->owner().is_open()) writer_->owner().retake();
 }
 
-Pending Handle::start(const wire::SessionView& view, Intent intent, Callback<Ok> done) {
+Pending Handle::start(const wire::SessionView& view, Intent intent, Headers headers,
+                      Callback<Ok> done) {
   auto on_caught_up = [this, intent, done = std::move(done)](const Status& status) {
     if (status && intent.kind == Intent::Kind::kClaim) become_owner(intent.handle);
     if (status && intent.kind == Intent::Kind::kSalvage) log_.freeze();
     if (status && intent.kind == Intent::Kind::kObserve) {
       observer_.emplace(context_.runtime.clock, [this, intent](Callback<Ok> observed) {
-        return catch_up(context_, log_, lister_, log_.view(), intent, std::move(observed));
+        return catch_up(context_, log_, lister_, log_.view(), intent, Headers::kAll,
+                        std::move(observed));
       });
     }
     done(status);
   };
-  Pending started = catch_up(context_, log_, lister_, view, intent, std::move(on_caught_up));
+  Pending started =
+      catch_up(context_, log_, lister_, view, intent, headers, std::move(on_caught_up));
   if (intent.kind == Intent::Kind::kClaim) connect_for_writes(context_.peers, view);
   return started;
 }
 
 void Handle::become_owner(HandleId id) {
-  writer_ = std::make_unique<Writer>(context_, log_, reader_, outbox_, id,
-                                     [this] { compactor_->on_progress(); });
+  writer_ = std::make_unique<Writer>(context_, log_, reader_, outbox_, id, [this] {
+    if (compactor_) compactor_->on_progress();
+  });
+  if (!has_listing_steps_left(log_, lister_)) return on_listing_ended(Ok{});
+  // A write is planned from the whole table, for the names that are taken and the blocks' classes.
+  writer_->hold_callers(true);
+  listing_outcome_.reset();
+  listing_watch_ = lister_.watch([this] {
+    for (const auto& [id, stream] : streams_) stream->on_headers();
+  });
+  listing_.emplace(context_.runtime.clock, [this](auto done) { return finish_listing(done); });
+  listing_->kick();
+}
+
+Pending Handle::finish_listing(Callback<Ok> done) {
+  if (listing_outcome_) {
+    return context_.runtime.clock.after({}, [this, done] { done(*listing_outcome_); });
+  }
+  return list_the_rest(context_, log_, lister_, reader_, [this, done](const Status& outcome) {
+    writer_->hold_callers(false);
+    on_listing_ended(outcome.is(ErrorCode::kNotFound) ? fenced_error() : outcome);
+    done(*listing_outcome_);
+  });
+}
+
+void Handle::on_listing_ended(const Status& outcome) {
+  listing_outcome_ = outcome;
+  listing_watch_ = nullptr;
+  for (const auto& [id, stream] : streams_) stream->on_listing_ended(outcome);
+  if (!outcome) return writer_->owner().fence(outcome.error());
   compactor_ = std::make_unique<Compactor>(context_, log_, reader_, *writer_);
 }
 
@@ -121,11 +153,17 @@ void Handle::refresh(Duration timeout, Callback<Ok> done) {
   run(timeout, std::move(done), [&](auto end) { return confirm(end); });
 }
 
+void Handle::await_listing(Duration timeout, Callback<Ok> done) {
+  if (listing_outcome_) return outbox_.post(std::move(done), *listing_outcome_);
+  run(timeout, std::move(done), [&](auto end) { return listing_->join(end); });
+}
+
 StreamId Handle::open_stream(Blocks which, StreamOptions options) {
   const StreamId id{next_id_++};
   if (!closed_) {
-    streams_[id] =
-        std::make_unique<Stream>(context_, reader_, which, std::move(options), !!writer_);
+    using Table = Stream::TableState;
+    const Table table = !writer_ ? Table::kStale : is_listed() ? Table::kCurrent : Table::kListing;
+    streams_[id] = std::make_unique<Stream>(context_, reader_, which, std::move(options), table);
   }
   return id;
 }
@@ -165,6 +203,8 @@ void Handle::close() {
   while (!calls_.empty()) finish(calls_.begin()->second.fail, closed);
   streams_.clear();
   observer_.reset();
+  listing_.reset();
+  listing_watch_ = nullptr;
   if (writer_) writer_->owner().fence(closed);
   compactor_ = nullptr;
   outbox_.flush();

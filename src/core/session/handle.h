@@ -25,7 +25,8 @@ class Handle {
 
   // Call one of these before anything else. The functions in sessions.h do so.
   void start_as_creator(const wire::SessionView& view, const wire::Extent& first);
-  [[nodiscard]] Pending start(const wire::SessionView& view, Intent intent, Callback<Ok> done);
+  [[nodiscard]] Pending start(const wire::SessionView& view, Intent intent, Headers headers,
+                              Callback<Ok> done);
 
   // The result is the index of the block that was changed.
   void change(Change change, Duration timeout, Callback<uint32_t> done);
@@ -44,7 +45,11 @@ class Handle {
   // a write's callback.
   uint64_t failures_reported() const;
 
+  // After a start with Headers::kFirstStep, the table lacks blocks until the listing has ended.
+  // Reads, streams and writes wait by themselves for as much of it as they need.
   const Log& log() const { return log_; }
+  bool is_listed() const { return listing_outcome_ && listing_outcome_->ok(); }
+  void await_listing(Duration timeout, Callback<Ok> done);
 
   // Ends every call in progress, and runs their callbacks before it returns.
   void close();
@@ -59,6 +64,8 @@ class Handle {
   template <typename T, typename Start>
   void run(Duration timeout, Callback<T> done, Start start);
   void become_owner(HandleId id);
+  Pending finish_listing(Callback<Ok> done);
+  void on_listing_ended(const Status& outcome);
   Pending confirm(Callback<Ok> done);
 
   Context& context_;
@@ -70,6 +77,9 @@ class Handle {
   std::unique_ptr<Writer> writer_;
   std::unique_ptr<Compactor> compactor_;
   std::optional<Coalescer<Ok>> observer_;  // Refreshes the log of a read-only handle.
+  std::optional<Status> listing_outcome_ = Ok{};
+  std::optional<Coalescer<Ok>> listing_;
+  Pending listing_watch_;
   std::map<StreamId, std::unique_ptr<Stream>> streams_;
   std::map<StreamId, uint64_t> awaiting_;  // The latest call on each stream.
   std::map<uint64_t, Call> calls_;

@@ -39,9 +39,10 @@ Pending HeaderLister::watch(std::function<void()> on_listing) {
 }
 
 // The priority is that of the reads that will follow, so this opens the connections that they use.
-void HeaderLister::ask_ahead(const wire::SessionView& view) {
+void HeaderLister::ask_ahead(const wire::SessionView& view, const ListingScope& scope) {
   held_back_.emplace();
   for (const wire::Extent& extent : view.manifest().extents()) {
+    if (scope && !scope->contains(ExtentId{extent.id()})) continue;
     const bool is_known = extent.mark().closed() &&
                           log_.first_unseen(ExtentId{extent.id()}) >= length_of(extent.mark());
     if (!is_known) ask_for_outlines(view, extent, wire::RESUME_CRITICAL);
@@ -54,12 +55,16 @@ void HeaderLister::release() {
   held_back_.reset();
 }
 
-void HeaderLister::ask_for_gaps() {
+void HeaderLister::ask_for_gaps(const ListingScope& scope) {
   std::erase_if(extents_,
                 [&](const auto& entry) { return !find_extent(log_.manifest(), entry.first); });
   for (const wire::Extent& extent : log_.manifest().extents()) {
     const ExtentId id{extent.id()};
-    if (log_.unseen(id).empty()) continue;
+    if ((scope && !scope->contains(id)) || log_.unseen(id).empty()) continue;
+    if (scope && !has_asked_about(id)) {
+      ask_for_outlines(log_.view(), extent, wire::RESUME_CRITICAL);
+      continue;
+    }
     ExtentState& state = extents_[id];
     const Duration waited = now() - std::max(last_progress_, state.last_asked);
     if (state.pages_awaited > 0 && waited <= context_.peers.silence_timeout()) continue;

@@ -9,6 +9,8 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "core/session/context.h"
@@ -16,6 +18,9 @@
 #include "core/stripe/sources.h"
 
 namespace shardkeep {
+
+// The extents that a listing is about. Nothing stands for all of them.
+using ListingScope = std::optional<std::set<ExtentId>>;
 
 // It lives as long as its Log, because an outline that comes after the table is complete still says
 // where fragments are.
@@ -25,11 +30,12 @@ class HeaderLister {
 
   // Lists while the end of the log is still being found, which takes two round trips as well. The
   // answers are kept from the log until `release`.
-  void ask_ahead(const wire::SessionView& view);
+  void ask_ahead(const wire::SessionView& view, const ListingScope& scope);
   void release();
 
   // Asks about the records that the log has not seen, except where answers are on their way.
-  void ask_for_gaps();
+  void ask_for_gaps(const ListingScope& scope);
+  bool has_asked_about(ExtentId extent) const { return extents_.contains(extent); }
 
   // Calls `on_news` after each listing that the log has learned, until the Pending is destroyed.
   // The callback may destroy it.

@@ -146,19 +146,36 @@ uint32_t Log::first_unseen(ExtentId extent) const {
   return has_first ? seen->second.numbers.ranges().front().end : 0;
 }
 
+std::optional<LogPlace> Log::last_gap_in(const wire::Extent& extent) const {
+  const ExtentId id{extent.id()};
+  if (first_unseen(id) >= length_of(mark_of(extent))) return std::nullopt;
+  return LogPlace{extent.position(), unseen(id).ranges().back().end - 1};
+}
+
 std::optional<LogPlace> Log::last_gap() const {
   for (int i = manifest().extents_size() - 1; i >= 0; --i) {
-    const wire::Extent& extent = manifest().extents(i);
-    const ExtentId id{extent.id()};
-    if (first_unseen(id) >= length_of(mark_of(extent))) continue;
-    return LogPlace{extent.position(), unseen(id).ranges().back().end - 1};
+    if (const auto gap = last_gap_in(manifest().extents(i))) return gap;
   }
   return std::nullopt;
 }
 
 const Version* Log::certain_version(uint32_t index) const {
   const Version* version = table_.version(index);
-  return version && last_gap() < version->place ? version : nullptr;
+  for (int i = manifest().extents_size() - 1; version && i >= 0; --i) {
+    const wire::Extent& extent = manifest().extents(i);
+    if (extent.position() < version->place.position) break;
+    if (index < mark_of(extent).unchanged_below()) continue;
+    if (last_gap_in(extent) >= version->place) return nullptr;
+  }
+  return version;
+}
+
+uint32_t Log::certain_below() const {
+  uint32_t lowest = table_.size();
+  for (const wire::Extent& extent : manifest().extents()) {
+    if (last_gap_in(extent)) lowest = std::min(lowest, mark_of(extent).unchanged_below());
+  }
+  return lowest;
 }
 
 SlotMask Log::known_holders(const Version& version) const {

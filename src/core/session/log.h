@@ -54,8 +54,10 @@ class Log {
   uint32_t first_unseen(ExtentId extent) const;
   // The last record of the log whose header is missing.
   std::optional<LogPlace> last_gap() const;
-  // The block's version, unless a gap could have overwritten it.
+  // The block's version, unless a gap could have overwritten or demoted it.
   const Version* certain_version(uint32_t index) const;
+  // No gap can have changed a block below this index.
+  uint32_t certain_below() const;
 
   // The slots that were seen to hold it.
   SlotMask known_holders(const Version& version) const;
@@ -74,6 +76,7 @@ class Log {
   };
 
   const wire::Mark& mark_of(const wire::Extent& extent) const;
+  std::optional<LogPlace> last_gap_in(const wire::Extent& extent) const;
   std::optional<Version> learn(const wire::Extent& extent, const wire::RecordHeader& header,
                                SlotMask held);
   std::optional<Version> take(const wire::Extent& extent, Seen& seen,

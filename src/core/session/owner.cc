@@ -22,8 +22,8 @@ Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
   }
 }
 
-void Owner::propose(uint32_t blocks_after) {
-  add_record(proposed_);
+void Owner::propose(const wire::RecordHeader& record, uint32_t blocks_after) {
+  add_record(proposed_, record);
   proposed_.set_blocks(blocks_after);
   rounds_.kick();
 }

@@ -39,7 +39,7 @@ class Owner {
   Slots& slots() { return *slots_; }
   const wire::Mark& proposed() const { return proposed_; }
   // Puts the next record into the mark. It must be on its n slots.
-  void propose(uint32_t blocks_after);
+  void propose(const wire::RecordHeader& record, uint32_t blocks_after);
   void roll(const wire::Successor& successor);
   void on_refused(const wire::Mark& seen);
   void retake();

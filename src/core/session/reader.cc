@@ -257,7 +257,7 @@ Reader::Reader(Context& context, Log& log, HeaderLister& lister, Confirm confirm
       confirm_(std::move(confirm)),
       holders_(context.runtime.clock, [this](auto done) { return reload_holders(done); }),
       gaps_(context.runtime.clock, [&](Callback<GapsFilled> done) {
-        return fill_gaps(context, log, lister, std::nullopt, std::move(done));
+        return fill_gaps(context, log, lister, std::nullopt, std::nullopt, std::move(done));
       }) {}
 
 Pending Reader::read(ReadRequest request, Callback<Block> done) {

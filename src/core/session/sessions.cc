@@ -120,9 +120,12 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
 
 class Open : public MultiStepCall<std::unique_ptr<Handle>> {
  public:
-  Open(Context& context, const std::string& name, Intent intent, Duration timeout,
+  Open(Context& context, const std::string& name, Intent intent, Headers headers, Duration timeout,
        HandleCallback done)
-      : MultiStepCall(context, timeout, std::move(done)), name_(name), intent_(intent) {
+      : MultiStepCall(context, timeout, std::move(done)),
+        name_(name),
+        intent_(intent),
+        headers_(headers) {
     if (accepts_name(name)) look_up(Freshness::kMaybeStale);
   }
 
@@ -134,7 +137,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
           blame_timeout_on(
               "too few of the session's nodes answered in time: see `shardkeep status`");
           handle_ = std::make_unique<Handle>(context_);
-          step_ = handle_->start(*view, intent_, [this](const Status& status) {
+          step_ = handle_->start(*view, intent_, headers_, [this](const Status& status) {
             if (status) return end(std::move(handle_));
             // The manifest was that of a deleted session, and there may be a new one of that name.
             if (status.is(ErrorCode::kNotFound)) return look_up(Freshness::kLinearizable);
@@ -145,6 +148,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
 
   const std::string name_;
   const Intent intent_;
+  const Headers headers_;
 };
 
 // The closed mark decides the deletion and fences the owner, and etcd is told afterwards (R6).
@@ -213,15 +217,15 @@ Pending create_session(Context& context, const std::string& name, const CreateOp
 }
 
 Pending resume_session(Context& context, const std::string& name, Duration timeout,
-                       HandleCallback done) {
+                       HandleCallback done, Headers headers) {
   const Intent intent{Intent::Kind::kClaim, context.runtime.random.id<HandleId>()};
-  return std::make_unique<Open>(context, name, intent, timeout, std::move(done));
+  return std::make_unique<Open>(context, name, intent, headers, timeout, std::move(done));
 }
 
 Pending open_session(Context& context, const std::string& name, bool salvage, Duration timeout,
                      HandleCallback done) {
   const Intent intent{salvage ? Intent::Kind::kSalvage : Intent::Kind::kObserve};
-  return std::make_unique<Open>(context, name, intent, timeout, std::move(done));
+  return std::make_unique<Open>(context, name, intent, Headers::kAll, timeout, std::move(done));
 }
 
 Pending delete_session(Context& context, const std::string& name, bool force, Duration timeout,

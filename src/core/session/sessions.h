@@ -15,7 +15,7 @@ using HandleCallback = Callback<std::unique_ptr<Handle>>;
                                      const CreateOptions& options, Duration timeout,
                                      HandleCallback done);
 [[nodiscard]] Pending resume_session(Context& context, const std::string& name, Duration timeout,
-                                     HandleCallback done);
+                                     HandleCallback done, Headers headers = Headers::kAll);
 [[nodiscard]] Pending open_session(Context& context, const std::string& name, bool salvage,
                                    Duration timeout, HandleCallback done);
 [[nodiscard]] Pending delete_session(Context& context, const std::string& name, bool force,

@@ -16,40 +16,67 @@ class Stream::Next : public Operation {
 };
 
 Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions options,
-               bool choose_now)
-    : context_(context), reader_(reader), which_(which), options_(std::move(options)) {
-  if (choose_now) choose();
+               TableState table)
+    : context_(context),
+      reader_(reader),
+      which_(which),
+      options_(std::move(options)),
+      table_(table) {
+  if (table != TableState::kStale) choose();
 }
 
-// Selects the stream's blocks. One that a gap may have overwritten may be critical, so it counts as
-// critical.
+// Selects the stream's blocks, or during a listing those up to the first that it has yet to settle.
+// One that a lasting gap may have overwritten may be critical, so it counts as critical.
 void Stream::choose() {
   const Log& log = reader_.log();
-  const bool has_gap = log.last_gap().has_value();
-  chosen_.emplace();
-  for (uint32_t index = 0; index < log.table().size(); ++index) {
-    const bool is_certain = has_gap ? log.certain_version(index) : log.table().version(index);
+  const uint32_t certain_below = log.certain_below();
+  for (; chosen_below_ < log.table().size(); ++chosen_below_) {
+    const uint32_t index = chosen_below_;
+    const bool is_certain =
+        index < certain_below ? log.table().version(index) : log.certain_version(index);
+    if (!is_certain && table_ == TableState::kListing) return;
     const bool critical = !is_certain || log.table().class_of(index) != wire::RecordHeader::BULK;
     if (which_ == Blocks::kAll || critical == (which_ == Blocks::kCritical)) {
-      chosen_->push_back(index);
+      chosen_.push_back(index);
     }
   }
+}
+
+void Stream::on_headers() {
+  choose();
+  if (!confirm_) return;
+  read_ahead();
+  deliver_soon();
+}
+
+void Stream::on_listing_ended(const Status& outcome) {
+  if (!outcome) return fail(outcome.error());
+  table_ = TableState::kCurrent;
+  on_headers();
 }
 
 Pending Stream::next(Callback<std::optional<Block>> done) {
   waiter_ = std::move(done);
   const Time now = context_.runtime.clock.now();
   if (!error_ && (!confirm_ || (confirmed_ && now - confirmed_at_ > kStreamConfirmPeriod))) {
+    const bool is_first = !confirm_;
     confirmed_ = false;
     confirm_ = reader_.confirm([this](const Status& status) {
       if (!status) return fail(status.error());
       confirmed_ = true;
       confirmed_at_ = context_.runtime.clock.now();
-      if (!chosen_) choose();
+      if (table_ == TableState::kStale) {
+        table_ = TableState::kCurrent;
+        choose();
+      }
       read_ahead();
       deliver_soon();
     });
     read_ahead();
+    if (is_first && reads_.empty() && table_ == TableState::kListing &&
+        which_ == Blocks::kCritical) {
+      read_out_of_turn();
+    }
   }
   deliver_soon();
   return std::make_unique<Next>(*this);
@@ -57,21 +84,42 @@ Pending Stream::next(Callback<std::optional<Block>> done) {
 
 void Stream::read_ahead() {
   const Table& table = reader_.log().table();
-  while (!error_ && chosen_ && !chosen_->empty()) {
-    const BlockInfo info = table.info(chosen_->front());
+  for (; !error_ && !chosen_.empty(); chosen_.pop_front()) {
+    if (!out_of_turn_.empty() && out_of_turn_.front().index == chosen_.front()) {
+      reads_.splice(reads_.end(), out_of_turn_, out_of_turn_.begin());
+      continue;
+    }
+    const BlockInfo info = table.info(chosen_.front());
     const bool full = reads_.size() >= context_.limits.read_ahead_blocks ||
                       read_bytes_ + info.size > options_.read_ahead_bytes;
     if (full && !reads_.empty()) return;
-    chosen_->pop_front();
-    read_bytes_ += info.size;
-    Read& read = reads_.emplace_back(Read{info.index, info.size});
-    const wire::Priority priority = info.critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK;
-    read.work = reader_.read({info.index, priority, options_.place, confirmed_},
-                             [this, &read](Result<Block> block) {
-                               read.result = std::move(block);
-                               deliver_soon();
-                             });
+    start_read(reads_, info);
   }
+}
+
+// The first critical blocks that are known may lie beyond blocks that are not, as the last ones of
+// a long session do. They are read meanwhile, into at most half of the room for reading ahead.
+void Stream::read_out_of_turn() {
+  const Log& log = reader_.log();
+  log.table().for_each_version([&](const Version& version) {
+    const bool fits = 2 * (out_of_turn_.size() + 1) <= context_.limits.read_ahead_blocks &&
+                      2 * (read_bytes_ + version.size) <= options_.read_ahead_bytes;
+    if (!fits || log.table().class_of(version.index) == wire::RecordHeader::BULK) return;
+    if (log.certain_version(version.index)) {
+      start_read(out_of_turn_, log.table().info(version.index));
+    }
+  });
+}
+
+void Stream::start_read(std::list<Read>& reads, const BlockInfo& info) {
+  read_bytes_ += info.size;
+  Read& read = reads.emplace_back(Read{info.index, info.size});
+  const wire::Priority priority = info.critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK;
+  read.work = reader_.read({info.index, priority, options_.place, confirmed_},
+                           [this, &read](Result<Block> block) {
+                             read.result = std::move(block);
+                             deliver_soon();
+                           });
 }
 
 std::vector<Block> Stream::ready_blocks() const {
@@ -99,6 +147,7 @@ void Stream::drop_first() {
 void Stream::fail(Error error) {
   error_ = std::move(error);
   reads_.clear();
+  out_of_turn_.clear();
   deliver_soon();
 }
 
@@ -110,6 +159,7 @@ void Stream::deliver() {
   if (!waiter_) return;
   if (error_) return finish(waiter_, *error_);
   if (!confirmed_) return;
+  if (reads_.empty() && table_ == TableState::kListing) return;
   if (reads_.empty()) return finish(waiter_, std::optional<Block>());
   std::optional<Result<Block>>& result = reads_.front().result;
   if (!result) return;

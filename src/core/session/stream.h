@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <vector>
 
 #include "core/session/reader.h"
@@ -10,8 +11,17 @@ namespace shardkeep {
 
 class Stream {
  public:
-  // An owner's table is current, so its stream can choose its blocks at once.
-  Stream(Context& context, Reader& reader, Blocks which, StreamOptions options, bool choose_now);
+  // This decides when the stream chooses its blocks.
+  enum class TableState : uint8_t {
+    kCurrent,  // An owner's: at once.
+    kListing,  // An owner's that still lacks headers, and takes no writes meanwhile: as they come.
+    kStale,    // A read-only handle's: after the first confirmation.
+  };
+  Stream(Context& context, Reader& reader, Blocks which, StreamOptions options, TableState table);
+
+  // With TableState::kListing, these report the listing's progress.
+  void on_headers();
+  void on_listing_ended(const Status& outcome);
 
   // Only one call may be in progress at a time.
   [[nodiscard]] Pending next(Callback<std::optional<Block>> done);
@@ -35,6 +45,8 @@ class Stream {
 
   void choose();
   void read_ahead();
+  void read_out_of_turn();
+  void start_read(std::list<Read>& reads, const BlockInfo& info);
   void drop_first();
   void deliver_soon();
   void deliver();
@@ -43,11 +55,14 @@ class Stream {
   Reader& reader_;
   const Blocks which_;
   const StreamOptions options_;
-  std::optional<std::deque<uint32_t>> chosen_;
+  TableState table_;
+  uint32_t chosen_below_ = 0;
+  std::deque<uint32_t> chosen_;  // Those that have not had their turn.
   bool confirmed_ = false;
   Time confirmed_at_{};
   std::optional<Error> error_;
-  std::deque<Read> reads_;
+  std::list<Read> reads_;
+  std::list<Read> out_of_turn_;
   size_t read_bytes_ = 0;
   Callback<std::optional<Block>> waiter_;
   Pending confirm_;

@@ -62,6 +62,9 @@ inline constexpr Duration kResendListingAfter = 2s;
 inline constexpr uint32_t kHeadersPerPage = 512;
 // Enough for twice the records of a full extent. It bounds what a false outline can cause.
 inline constexpr size_t kMaxPagesFromOneSlot = 16;
+// The first step after a resume has this many times `Limits::records_listed_at_once`. That is
+// enough for 16 GiB in blocks of the usual size.
+inline constexpr size_t kSecondListingStepFactor = 8;
 // In the cache of logs, an extent's slots and contacts take about as much memory as this many
 // records.
 inline constexpr size_t kCachedRecordsPerExtent = 64;

@@ -233,7 +233,8 @@ void Writer::send(Write write, Plan plan) {
 void Writer::propose_stored() {
   for (Record& record : records_) {
     if (!record.held) return;
-    if (!std::exchange(record.proposed, true)) owner_.propose(record.plan.blocks_after);
+    if (std::exchange(record.proposed, true)) continue;
+    owner_.propose(record.plan.header, record.plan.blocks_after);
   }
 }
 
