@@ -124,6 +124,7 @@ class SessionBase:
         self._name = native.name()
         self._unwatched: list[Call[Any]] = []
         self._pipeline: set[Call[Any]] = set()  # The writes that asyncio is waiting for.
+        self._iterators: weakref.WeakSet[BlocksBase] = weakref.WeakSet()
 
     @property
     def name(self) -> str:
@@ -162,6 +163,9 @@ class SessionBase:
         if native is not None:
             native.close()
         self._unwatched = []
+        # A stream keeps the client's thread and connections alive, and the caller may keep it.
+        for iterator in list(self._iterators):
+            iterator._stream = None
 
     @property
     def _native(self) -> _native.Session:
@@ -297,15 +301,21 @@ class BlocksBase:
     ):
         self._copy = check.flag(copy, "copy")
         self._session = session  # A handle that is collected may close itself.
-        self._stream = session._native.stream(
+        self._stream: _native.Stream | None = session._native.stream(
             which, check.flag(skip_lost, "skip_lost"), check.timeout(timeout)
         )
         self._call: Call[Any] | None = None
+        session._iterators.add(self)
+
+    def _ask(self) -> Call[Any]:
+        if (stream := self._stream) is None:
+            raise Invalid("the handle is closed")
+        return stream.next()
 
     @contextmanager
     def _next(self) -> Iterator[Call[Any]]:
         """An interrupted wait leaves its call for the next one, so that no block is skipped."""
-        call, self._call = self._call or self._stream.next(), None
+        call, self._call = self._call or self._ask(), None
         try:
             yield call
         except Error:

@@ -17,13 +17,19 @@ _CHECK_SIGNALS_MS = 100
 
 def wait(call: Call[T]) -> T:
     if not call.has_ended():
-        notifier = Notifier()
-        poll = select.poll()
-        poll.register(notifier, select.POLLIN)
-        call.notify_at_end(notifier, 0)
-        while not call.has_ended():
-            poll.poll(_CHECK_SIGNALS_MS)
+        _wait_for_end(call)
     return call.finish()
+
+
+# An error keeps the variables of the functions that raised it, and a notifier has a descriptor. So
+# the wait has a function of its own, which has returned before the call's error is raised.
+def _wait_for_end(call: Call[T]) -> None:
+    notifier = Notifier()
+    poll = select.poll()
+    poll.register(notifier, select.POLLIN)
+    call.notify_at_end(notifier, 0)
+    while not call.has_ended():
+        poll.poll(_CHECK_SIGNALS_MS)
 
 
 class _Listener:
@@ -49,6 +55,10 @@ class Waiter:
         self._listeners: dict[asyncio.AbstractEventLoop, _Listener] = {}
 
     async def wait(self, call: Call[T]) -> T:
+        await self._wait_for_end(call)
+        return call.finish()
+
+    async def _wait_for_end(self, call: Call[T]) -> None:
         loop = asyncio.get_running_loop()
         if loop not in self._listeners:
             self._listeners[loop] = _Listener(loop)
@@ -62,4 +72,3 @@ class Waiter:
             del listener.waiting[key]
             if not listener.waiting:
                 loop.remove_reader(self._listeners.pop(loop).notifier.fileno())
-        return call.finish()

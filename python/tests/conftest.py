@@ -8,7 +8,7 @@ import sys
 import textwrap
 import time
 import uuid
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -86,6 +86,13 @@ def wipe(own_cluster):
 def client(cluster):
     with cluster.connect() as client:
         yield client
+
+
+@pytest.fixture
+def new_client(cluster):
+    """Makes clients, and closes them after the test. Each has some dozens of connections."""
+    with ExitStack() as clients:
+        yield lambda: clients.enter_context(cluster.connect())
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""The GIL, signals, fork and the exit."""
+"""The GIL, signals, fork, descriptors and the exit."""
 
 import os
 import signal
@@ -87,6 +87,44 @@ def test_the_interpreter_exits_cleanly_under_busy_daemon_threads(script, cluster
     """
     for attempt in range(5):
         script(source, cluster.seeds, f"{name}{attempt}")
+
+
+def test_a_closed_client_leaves_no_descriptor_in_the_iterators_and_errors_that_are_kept(
+    script, cluster, name
+):
+    source = """
+        import asyncio, gc, os, sys, time, shardkeep
+        seeds, name = sys.argv[1:]
+        gc.disable()
+        kept = []
+
+        def blocking():
+            with shardkeep.connect(seeds) as client:
+                session = client.create(name)
+                session.extend(b"ab", block_bytes=1)
+                kept.extend([client, session, session.view(0), session.blocks()])
+                next(kept[-1])
+                try:
+                    session.read(2)
+                except shardkeep.NotFound as error:
+                    kept.append(error)
+
+        async def asynchronous():
+            async with shardkeep.aio.connect(seeds) as client:
+                session = await client.resume(name)
+                kept.extend([client, session, session.blocks()])
+                await anext(kept[-1])
+                kept.extend(await asyncio.gather(session.read(2), return_exceptions=True))
+
+        before = len(os.listdir("/proc/self/fd"))
+        blocking()
+        asyncio.run(asynchronous())
+        deadline = time.monotonic() + 60  # A client's own thread may be the last to let go of it.
+        while len(os.listdir("/proc/self/fd")) > before and time.monotonic() < deadline:
+            time.sleep(0.01)
+        print(len(kept), len(os.listdir("/proc/self/fd")) - before)
+    """
+    assert script(source, cluster.seeds, name).split() == ["9", "0"]
 
 
 def test_a_local_cluster_goes_when_its_process_is_killed(script):

@@ -49,8 +49,8 @@ def writer(saver, state_type=State, on_step=lambda step: None):
 
 
 @pytest.fixture
-def worker(cluster, name):
-    return lambda **options: ShardkeepSaver(cluster.connect(), prefix=name, **options)
+def worker(name, new_client):
+    return lambda **options: ShardkeepSaver(new_client(), prefix=name, **options)
 
 
 def stored_bytes(client, name, critical):

@@ -68,8 +68,8 @@ def asynchronous(compiled, *arguments, **options):
 
 
 @pytest.fixture
-def worker(cluster, name):
-    return lambda **options: ShardkeepSaver(cluster.connect(), prefix=name, **options)
+def worker(name, new_client):
+    return lambda **options: ShardkeepSaver(new_client(), prefix=name, **options)
 
 
 @pytest.fixture
