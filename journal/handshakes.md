@@ -51,6 +51,23 @@ takes 50 µs for that much (`openssl speed`), so there is little to win.
 
 **Left alone.** Loading the authority costs a process 2.4 to 6 ms, once. A token is one HMAC for each connection.
 
+## Between nodes: a pre-shared key
+
+Among thousands of nodes, most calls between two of them need a new connection: placement probes, hints, and the sources of a rebuild.
+On [400 real nodes](real-racks.md), OpenSSL and its allocations took a third of all processor time during repair. The same loop, on
+another day:
+
+| µs | caller | server |
+|---|--:|--:|
+| between nodes, with certificates | 617 | 580 |
+| **between nodes, with a pre-shared key and X25519** | 173 | 181 |
+| a client, which is unchanged | 545 | 223 |
+
+The objections to tickets do not apply. The key is derived from `node.key`, so there is no new secret to rotate. Whoever has it could have passed
+the check of certificates too, since a node offers and accepts it only while its own certificate passes that check. Nodes with different keys, as
+during a rotation, fall back on certificates within the same round trip. Keeping more connections open was the other option, but no bound short of the cluster's
+size would have helped, because peers are drawn at random.
+
 ## The storm, before and after
 
 ```sh

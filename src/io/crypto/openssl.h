@@ -1,7 +1,9 @@
-// Smart pointers for OpenSSL's objects, and access to its error messages.
+// Smart pointers for OpenSSL's objects, the rule for peers' names, and access to its error
+// messages.
 #pragma once
 
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include <memory>
 #include <string>
@@ -15,6 +17,10 @@ struct FreeWith {
 };
 template <typename T, auto Free>
 using Owned = std::unique_ptr<T, FreeWith<T, Free>>;
+
+// How a certificate's names are matched.
+inline constexpr unsigned kStrictNames =
+    X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT;
 
 // Returns the oldest error in this thread's OpenSSL error queue, and clears the queue.
 inline std::string take_openssl_error() {

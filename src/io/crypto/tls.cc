@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "io/crypto/shared_key.h"
 
 namespace shardkeep {
 namespace {
@@ -15,7 +16,6 @@ constexpr long kMaxPeerCertificatesBytes = 16 * kKiB;
 // of the cipher and the certificates. The first list needs OpenSSL 3.5. A library that accepts
 // neither list, as under FIPS, keeps its default.
 void prefer_a_quick_key_exchange(SSL_CTX* context) {
-  // The first list needs OpenSSL 3.5. One that takes neither, as under FIPS, keeps its default.
   for (const char* groups :
        {"X25519MLKEM768:X25519:P-256:P-384:P-521", "X25519:P-256:P-384:P-521"}) {
     if (SSL_CTX_set1_groups_list(context, groups) == 1) break;
@@ -33,6 +33,7 @@ void set_policy(SSL_CTX* context) {
   // Session resumption is off, because it would skip the check of a certificate that is no longer
   // trusted.
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // Most of a node's connections are idle. The peer has the authority's certificate already.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
@@ -75,6 +76,7 @@ Status Tls::load() {
         SSL_CTX_check_private_key(context.get()) != 1) {
       return bad(files_[2]);
     }
+    use_a_shared_key(context.get(), kNodeName);
   }
   context_ = std::move(context);
   return Ok{};
@@ -89,14 +91,14 @@ TlsSession Tls::start(const std::string& peer_name) {
   }
   TlsSession session(SSL_new(context_.get()));
   check(session != nullptr, "OpenSSL has memory for a session");
-  SSL_set_hostflags(session.get(),
-                    X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+  SSL_set_hostflags(session.get(), kStrictNames);
   check(SSL_set1_host(session.get(), peer_name.c_str()) == 1, "a peer's name can be checked");
   return session;
 }
 
 TlsSession Tls::start_calling(const std::string& name) {
   TlsSession session = start(name);
+  if (name == kNodeName) offer_the_shared_key(session.get());
   SSL_set_connect_state(session.get());
   return session;
 }
@@ -105,6 +107,12 @@ TlsSession Tls::start_serving() {
   TlsSession session = start(kNodeName);
   SSL_set_accept_state(session.get());
   return session;
+}
+
+// Resumption is off, so a session counts as reused only if it began with the shared key.
+bool has_authenticated_peer(const TlsSession& session) {
+  return SSL_get0_peer_certificate(session.get()) != nullptr ||
+         SSL_session_reused(session.get()) == 1;
 }
 
 }  // namespace shardkeep

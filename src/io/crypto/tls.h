@@ -23,6 +23,9 @@ inline constexpr const char* kNodeName = "node.shardkeep.internal";
 
 using TlsSession = Owned<SSL, SSL_free>;
 
+// After the handshake: whether the peer has shown a certificate, or the key that nodes share.
+bool has_authenticated_peer(const TlsSession& session);
+
 // Reloads the files when they change, so new connections use the current certificates. If the new
 // files do not load, the last good ones stay in use. This class is thread-safe.
 class Tls {

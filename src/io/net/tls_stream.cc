@@ -71,9 +71,7 @@ class TlsStream final : public ByteStream {
   }
   void set_dscp(uint8_t mark) override { inner_->set_dscp(mark); }
 
-  bool peer_is_node() const override {
-    return handshake_done_ && SSL_get0_peer_certificate(session_.get()) != nullptr;
-  }
+  bool peer_is_node() const override { return handshake_done_ && has_authenticated_peer(session_); }
 
   std::string describe(int error) const override {
     return complaint_.empty() ? inner_->describe(error) : "TLS: " + complaint_;

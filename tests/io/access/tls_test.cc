@@ -151,6 +151,35 @@ TEST_F(TlsTest, ExchangesKeysByX25519WhateverTheHostPrefers) {
               testing::ContainsRegex("^[xX]25519"));
 }
 
+// How the server came to trust the caller.
+std::string proof_between(const Authority& calling, const Authority& serving) {
+  const TlsSession caller = (*Tls::for_node(calling.path))->start_calling(kNodeName);
+  const TlsSession server = (*Tls::for_node(serving.path))->start_serving();
+  if (handshake(caller, server).empty() || !has_authenticated_peer(server)) return "none";
+  return SSL_get0_peer_certificate(server.get()) == nullptr ? "shared key" : "certificate";
+}
+
+TEST_F(TlsTest, NodesNeedCertificatesOnlyIfTheirKeysDiffer) {
+  EXPECT_EQ(proof_between(ours_, ours_), "shared key");
+  for (const char* file : {"ca.pem", "ca.key"}) theirs_.take(file, ours_.path / file);
+  ASSERT_TRUE(make_certificates(theirs_.path, {}));
+  EXPECT_EQ(proof_between(theirs_, ours_), "certificate");
+}
+
+TEST_F(TlsTest, TheSharedKeyStandsInOnlyForACertificateThatWouldPass) {
+  const Authority distrustful;
+  for (const char* file : {"node.pem", "node.key"}) distrustful.take(file, ours_.path / file);
+  EXPECT_EQ(proof_between(ours_, distrustful), "none");
+  EXPECT_EQ(proof_between(distrustful, ours_), "none");
+
+  theirs_.take("node.pem", theirs_.path / "etcd.pem");
+  theirs_.take("node.key", theirs_.path / "etcd.key");
+  EXPECT_EQ(proof_between(theirs_, theirs_), "none");
+
+  ASSERT_TRUE(make_certificates(ours_.path, {.days = -1}));
+  EXPECT_EQ(proof_between(ours_, ours_), "none");
+}
+
 TEST_F(TlsTest, ServesACallerThatHasOnlyNistCurves) {
   for (const char* curve : {"secp256r1", "secp384r1", "secp521r1"}) {
     const TlsSession caller = client_of(ours_).tls->start_calling(kNodeName);
