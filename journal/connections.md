@@ -26,6 +26,13 @@ They were compared by reasoning, and only the chosen ones were built.
 A node keeps 512 outgoing connections. That covers the open extents of the 15 sessions that it is steward of at the target,
 twice over. On average it then has as many from other nodes, whatever the size of the cluster.
 
+## Dialling a dead host
+
+A dial opened eight sockets in its 2 s, in case a SYN was lost, and every process kept dialling each dead peer. That was 1,000 to 1,600 sockets a second on each of
+[20 real machines](real-racks.md). The kernel repeats a SYN after a second, so sockets after that added nothing, and a dial now opens five. After one has timed out,
+the next to that peer opens two. A returning host then gets a SYN within 0.5 s, where it was 0.4 s. Failing calls at once for a while would cost less still, but would
+hide the return for that long.
+
 ## What is not bounded
 
 A process that has calls open to more peers at once than it has descriptors still fails those calls. A client that is paused

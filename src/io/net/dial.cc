@@ -16,8 +16,12 @@ using Resolver = boost::asio::ip::tcp::resolver;
 class Dial final : public Operation {
  public:
   Dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketOptions options,
-       Callback<std::unique_ptr<ByteStream>> done)
-      : io_(io), runtime_(runtime), options_(options), done_(std::move(done)) {
+       Duration first_redial, Callback<std::unique_ptr<ByteStream>> done)
+      : io_(io),
+        runtime_(runtime),
+        options_(options),
+        done_(std::move(done)),
+        redial_delay_(first_redial) {
     fail_after(kDialTimeout, "no answer");
     const auto address = parse_address(to);
     if (!address) {
@@ -48,8 +52,11 @@ class Dial final : public Operation {
 
   void attempt() {
     if (attempts_ > 0) runtime_.counters.add("net.redials");
-    redial_ = runtime_.clock.after(redial_delay_, [this] { attempt(); });
-    redial_delay_ = std::min(2 * redial_delay_, kMaxRedialDelay);
+    next_attempt_at_ += redial_delay_;
+    if (next_attempt_at_ < kKernelRepeatsSynAfter || attempts_ + 1 < endpoints_.size()) {
+      redial_ = runtime_.clock.after(redial_delay_, [this] { attempt(); });
+    }
+    redial_delay_ = std::min(2 * redial_delay_, kRedialDelayToSilentHost);
 
     auto started = start_connecting(io_, endpoints_[attempts_++ % endpoints_.size()], options_);
     if (!started) return on_failure(started.error().message);
@@ -91,7 +98,8 @@ class Dial final : public Operation {
   std::list<Socket> sockets_;
   size_t attempts_ = 0;
   size_t failures_ = 0;
-  Duration redial_delay_ = kFirstRedialDelay;
+  Duration redial_delay_;
+  Duration next_attempt_at_{};  // Since the first.
   Pending redial_;
   Pending deadline_;
 };
@@ -99,9 +107,10 @@ class Dial final : public Operation {
 }  // namespace
 
 Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
-             SocketOptions options, Callback<std::unique_ptr<ByteStream>> done) {
+             SocketOptions options, Callback<std::unique_ptr<ByteStream>> done,
+             Duration first_redial) {
   runtime.counters.add("net.dials");
-  return std::make_unique<Dial>(io, runtime, to, options, std::move(done));
+  return std::make_unique<Dial>(io, runtime, to, options, first_redial, std::move(done));
 }
 
 }  // namespace shardkeep::net

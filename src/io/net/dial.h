@@ -3,6 +3,7 @@
 
 #include "base/ids.h"
 #include "base/runtime.h"
+#include "io/net/limits.h"
 #include "io/net/tcp.h"
 
 namespace shardkeep::net {
@@ -11,6 +12,7 @@ namespace shardkeep::net {
 // and uses whichever succeeds first, because the kernel takes a second to repeat a lost SYN. Names
 // are resolved on another thread.
 [[nodiscard]] Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
-                           SocketOptions options, Callback<std::unique_ptr<ByteStream>> done);
+                           SocketOptions options, Callback<std::unique_ptr<ByteStream>> done,
+                           Duration first_redial = kFirstRedialDelay);
 
 }  // namespace shardkeep::net

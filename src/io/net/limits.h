@@ -64,8 +64,13 @@ inline constexpr size_t kMaxAcceptedConnections = 16'384;
 inline constexpr size_t kMaxConnectionsOfClient = 4096;
 inline constexpr size_t kMaxConnectionsOfNode = 512;
 
+// While a dial is pending, further sockets follow at doubling delays. They stop when the kernel
+// begins to repeat their SYNs.
 inline constexpr Duration kFirstRedialDelay = 50ms;
-inline constexpr Duration kMaxRedialDelay = 400ms;
+inline constexpr Duration kKernelRepeatsSynAfter = 1s;
+// A host that did not answer the last dial has probably lost power, and all its callers keep
+// trying. With one more socket and the kernel's repeats, it still gets a SYN at this interval.
+inline constexpr Duration kRedialDelayToSilentHost = 500ms;
 inline constexpr Duration kDialTimeout = 2s;
 // A client closes a connection that has been idle for between one and two of these periods.
 inline constexpr Duration kIdlePeriod = 3min;

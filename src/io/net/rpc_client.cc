@@ -30,10 +30,18 @@ class RpcClient::ClientConnection final : public Connection {
                                                                  : SocketRole::kForeground;
     set_background(route_.second == TrafficClass::kBackground);
     const SocketOptions options{role, mark_of(outbound_class(route_.second), client_.dscp_)};
-    dial_ = dial(caller.io_, runtime(), route_.first, options, [this](auto stream) {
+    const auto on_dialled = [this, began = runtime().clock.now()](auto stream) {
       dial_.reset();
+      if (!stream && runtime().clock.now() - began >= kDialTimeout) {
+        client_.silent_.insert(route_.first);
+      } else {
+        client_.silent_.erase(route_.first);
+      }
       stream ? attach(secured(std::move(*stream))) : fail(stream.error().message);
-    });
+    };
+    dial_ =
+        dial(caller.io_, runtime(), route_.first, options, on_dialled,
+             caller.silent_.contains(route_.first) ? kRedialDelayToSilentHost : kFirstRedialDelay);
     if (caller.credentials_.tls) say_hello();
     ++connections_in_process;
   }
@@ -243,6 +251,7 @@ RpcClient::ClientConnection* RpcClient::connection_to_share(const Route& route) 
 }
 
 void RpcClient::close_idle_connections() {
+  silent_.clear();
   for (auto next = idle_.begin(); next != idle_.end();) {
     ClientConnection& connection = **next++;
     if (connection.idle_since_last_asked()) connection.remove();

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "io/net/credentials.h"
 #include "wire/transport.h"
@@ -41,6 +42,7 @@ class RpcClient final : public Transport {
   Connections busy_;
   Connections idle_;                           // The one that has been idle longest comes first.
   std::map<Route, ClientConnection*> routes_;  // Without those whose server has sent kGoAwayId.
+  std::set<Address> silent_;  // Their last dial timed out. Each idle check forgets them.
   Pending idle_check_;
 };
 

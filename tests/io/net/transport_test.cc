@@ -124,6 +124,18 @@ TEST_F(Calls, ALostSynIsFollowedByFreshAttemptsAndThenGivenUp) {
   run_until([&] { return count("net.bytes_sent") > 0; });
 }
 
+TEST_F(Calls, AHostThatStaysSilentCostsTwoSocketsForEachDial) {
+  PlainSocket server;
+  PlainSocket filler;
+  const uint16_t port = server.listen_anywhere(0);
+  filler.connect_to(port);
+  await(start(at_port(port), numbered(1)));
+  const uint64_t redials = count("net.redials");
+  EXPECT_LE(redials, 4);
+  await(start(at_port(port), numbered(2)));
+  EXPECT_LE(count("net.redials") - redials, 1);
+}
+
 TEST_F(Calls, APortInUseIsReported) {
   EXPECT_THAT(loop.listen(address, echo).error().message, HasSubstr("in use"));
 }
