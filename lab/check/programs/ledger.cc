@@ -6,9 +6,7 @@
 #include <chrono>
 #include <filesystem>
 #include <fstream>
-#include <map>
 #include <thread>
-#include <tuple>
 
 #include "core/store/inspect.h"
 #include "mapped_file.h"
@@ -18,23 +16,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kPauseBetweenRounds{100};
 
-// With its offset, a fragment that was dropped and rebuilt between two rounds is seen to be new.
-using Contents = std::map<std::tuple<ExtentId, RecordId, uint32_t, uint64_t>, FragmentLocation>;
-
 int64_t now_ns() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
-}
-
-// Mapped anew each time, because faults remove and replace the file.
-Contents contents_of(const std::string& arena) {
-  Contents contents;
-  const auto fragments = list_fragments(MappedFile(arena).bytes());
-  if (!fragments) return contents;
-  for (const FragmentLocation& found : *fragments) {
-    if (found.block_size == 0) continue;  // Its header was written behind the scan's back.
-    contents[{found.extent, found.record, found.slot, found.offset}] = found;
-  }
-  return contents;
 }
 
 std::string name_of(const FragmentLocation& fragment) {
@@ -48,14 +31,13 @@ class Watcher {
 
   void note_changes(std::ostream& ledger) {
     const int64_t since_ns = std::exchange(scan_began_ns_, now_ns());
-    const Contents before = std::exchange(contents_, contents_of(arena_));
+    // It is mapped anew each time, because faults remove and replace the file.
+    const FragmentWatcher::Changes changes = fragments_.look(MappedFile(arena_).bytes());
     boost::json::array gone;
     boost::json::object came;
-    for (const auto& [key, fragment] : before) {
-      if (!contents_.contains(key)) gone.emplace_back(name_of(fragment));
-    }
-    for (const auto& [key, fragment] : contents_) {
-      if (!before.contains(key)) came[name_of(fragment)] = {fragment.block_checksum, fragment.tier};
+    for (const FragmentLocation& fragment : changes.gone) gone.emplace_back(name_of(fragment));
+    for (const FragmentLocation& fragment : changes.came) {
+      came[name_of(fragment)] = {fragment.block_checksum, fragment.tier};
     }
     if (since_ns != 0 && gone.empty() && came.empty()) return;  // The first line voids older ones.
     const std::string node = std::filesystem::path(arena_).filename();
@@ -69,7 +51,7 @@ class Watcher {
 
  private:
   std::string arena_;
-  Contents contents_;
+  FragmentWatcher fragments_;
   int64_t scan_began_ns_ = 0;
 };
 

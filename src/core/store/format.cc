@@ -192,7 +192,8 @@ std::optional<wire::StoredEntry> read_entry(ByteView arena, Place place) {
   return entry;
 }
 
-void scan_entries(ByteView arena, const std::function<void(Place, wire::StoredEntry&)>& visit) {
+void scan_entries(ByteView arena, const std::function<void(Place, wire::StoredEntry&)>& visit,
+                  const std::function<bool(Place)>& is_known) {
   const uint64_t end = kTableStart + table_bytes_of(load<Label>(arena, 0));
   uint64_t offset = kTableStart;
   while (offset + sizeof(EntryHead) <= end) {
@@ -200,9 +201,10 @@ void scan_entries(ByteView arena, const std::function<void(Place, wire::StoredEn
     const uint64_t size = sizeof(EntryHead) + head.body_bytes;
     const bool plausible =
         head.marker == kEntryMarker && size <= kMaxEntryBytes && offset + size <= end;
-    auto entry = plausible ? read_entry(arena, {offset, size}) : std::nullopt;
+    const bool known = plausible && is_known && is_known({offset, size});
+    auto entry = plausible && !known ? read_entry(arena, {offset, size}) : std::nullopt;
     if (entry) visit({offset, size}, *entry);
-    offset += entry ? round_up(size, kEntryAlignment) : kEntryAlignment;
+    offset += entry || known ? round_up(size, kEntryAlignment) : kEntryAlignment;
   }
 }
 

@@ -71,7 +71,9 @@ uint64_t entry_digest(ByteView arena, Place place);
 // Nothing if the entry is damaged.
 std::optional<wire::StoredEntry> read_entry(ByteView arena, Place place);
 
-// Visits every intact entry, by rising offset. Another process may be writing meanwhile.
-void scan_entries(ByteView arena, const std::function<void(Place, wire::StoredEntry&)>& visit);
+// Visits every intact entry, by rising offset. Another process may be writing meanwhile. An entry
+// for which `is_known` returns true is passed over without being read.
+void scan_entries(ByteView arena, const std::function<void(Place, wire::StoredEntry&)>& visit,
+                  const std::function<bool(Place)>& is_known = {});
 
 }  // namespace shardkeep

@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
+#include <random>
+#include <set>
+
 #include "core/store/inspect.h"
 #include "tests/core/store/rig.h"
 
@@ -272,6 +275,36 @@ TEST(Store, KeepsTheAnchor) {
   }
   rig.restart();
   EXPECT_EQ(rig.store->anchor().revision(), 6);
+}
+
+TEST(Store, AWatcherThatReadsOnlyChangesKnowsWhatAWholeListingShows) {
+  using Seen = std::set<std::tuple<RecordId, uint64_t, uint32_t, uint32_t>>;
+  const auto key_of = [](const FragmentLocation& at) {
+    return std::tuple(at.record, at.offset, at.size, at.block_size);
+  };
+  Rig rig;
+  FragmentWatcher watcher;
+  Seen watched;
+  std::minstd_rand random;
+  for (int round = 0; round < 300; ++round) {
+    for (auto changes = random() % 6; changes > 0; --changes) {
+      const auto number = static_cast<uint32_t>(random() % 12);
+      if (random() % 2 == 0) {
+        ASSERT_TRUE(put(*rig.store, kKey, number, 100 * (number + 1)));
+      } else if (rig.store->find(kKey)) {
+        rig.store->drop_fragment(kKey, record(number));
+      }
+    }
+    const auto [gone, came] = watcher.look(rig.memory);
+    for (const auto& fragment : gone) ASSERT_EQ(watched.erase(key_of(fragment)), 1);
+    for (const auto& fragment : came) ASSERT_TRUE(watched.insert(key_of(fragment)).second);
+    Seen listed;
+    const auto all = list_fragments(rig.memory);
+    for (const auto& fragment : *all) listed.insert(key_of(fragment));
+    ASSERT_EQ(watched, listed) << round;
+  }
+  EXPECT_FALSE(watched.empty());
+  EXPECT_EQ(watcher.look({}).gone.size(), watched.size());
 }
 
 TEST(Store, AFragmentFoundAndFlippedFromOutsideIsDroppedAndItsHeaderKept) {
