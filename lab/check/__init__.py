@@ -1,7 +1,7 @@
 """Tests the record of a run against each promise. docs/testing/history.md describes the record."""
 
 from collections import Counter
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 
 from . import history, linearizable
@@ -30,17 +30,22 @@ def check(run_dir: str | Path, porcupine: bool = True) -> dict:
     faults = Faults(run)
     observed, last_looks = load_observations(run)
     violations: list[Violation] = []
-    reads, ends = {}, []
+    reads, ends, misplaced = {}, [], []
     for name, calls in sorted(sessions.items()):
         log = Log(name, calls)
         violations += log.violations
         for check_log in LOG_CHECKS:
             violations += check_log(log)
-        violations += check_placement(name, observed[name], faults)
+        if any(check_placement(name, observed[name], faults)):
+            misplaced.append(name)
         ends += lost_ends(log, faults)
         reads |= lost_reads(log, observed[name], faults)
     observations = (observation for seen in observed.values() for observation in seen.observations)
-    catalog = load_catalog(run, observations) if reads or ends else Catalog()
+    catalog = load_catalog(run, observations) if reads or ends or misplaced else Catalog()
+    # The inspector may have missed a holder that failed. The catalog has all, but is slow to load.
+    for name in misplaced:
+        seen = replace(observed[name], named=catalog.holders)
+        violations += check_placement(name, seen, faults)
     violations += check_lost_ends(run, ends, catalog, faults)
     checksums = {version.checksum for versions in reads.values() for version in versions}
     blocks = check_lost_blocks(reads, load_records(run, checksums, catalog), observed, faults)

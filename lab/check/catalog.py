@@ -38,6 +38,8 @@ class Catalog:
     listings: dict[str, list[tuple]] = field(default_factory=lambda: defaultdict(list))
     # By (extent, slot, node): each [from, until] in which it was the holder or the incoming one.
     terms: dict[tuple, list[list]] = field(default_factory=lambda: defaultdict(list))
+    # By extent: each (slot, node) that was ever its holder.
+    holders: dict[str, set[tuple[int, str]]] = field(default_factory=lambda: defaultdict(set))
 
     def sealed_at(self, session: str, extent: Extent) -> float:
         """When etcd was first seen to list a later extent, or to have deleted the session."""
@@ -58,8 +60,9 @@ def load_catalog(run: Path, observations: Iterable[dict] = ()) -> Catalog:
         manifest, now = _value_of(line), set()
         for name, position, code, slots in map(read_extent, manifest[3] + manifest[10]):
             now |= {(name, j, names[node]) for j, nodes in enumerate(slots) for node in nodes}
+            holders = [names[nodes[0]] for nodes in slots]
+            catalog.holders[name].update(enumerate(holders))
             if name not in catalog.extents:
-                holders = [names[nodes[0]] for nodes in slots]
                 catalog.extents[name] = Extent(name, (deletions[session], position), code, holders)
                 catalog.of_session[session].append(catalog.extents[name])
         log = [catalog.extents[read_extent(message)[0]] for message in manifest[3]]

@@ -36,16 +36,16 @@ class SessionObservations:
 
     layouts: list[dict] = field(default_factory=list)  # Every line: each has the manifest.
     observations: list[dict] = field(default_factory=list)  # Those that have the blocks too.
+    # By extent: each (slot, node) that etcd named as holder, which may be between two layouts.
+    named: dict[str, set[tuple[int, str]]] = field(default_factory=dict)
 
     def excused_slots(self, extent: str, faults: Faults, until: float) -> set[int]:
         """The slots to which a fault has happened, on any node that was seen to hold them."""
-        return {
-            slot
-            for line in self.layouts
-            if extent in line["extents"]
-            for slot, node in enumerate(line["extents"][extent]["nodes"])
-            if faults.excuses(node, -NEVER, until, since=-NEVER)
-        }
+        holders = set(self.named.get(extent, ()))
+        for line in self.layouts:
+            if extent in line["extents"]:
+                holders.update(enumerate(line["extents"][extent]["nodes"]))
+        return {slot for slot, node in holders if faults.excuses(node, -NEVER, until, since=-NEVER)}
 
 
 def load_observations(run: Path) -> tuple[dict[str, SessionObservations], list[dict] | None]:

@@ -1,6 +1,7 @@
 """Doctored observations: blocks in too few racks."""
 
 import pytest
+from arenas import Arenas
 
 BULK = range(10)
 
@@ -22,6 +23,18 @@ def test_a_fault_explains_only_its_own_missing_fragment(run):
     assert run.broken() == []
     run.observe(range(8))
     assert run.broken() == ["placement"]
+
+
+@pytest.mark.parametrize("named, broken", [((20,), []), ((9, 20), ["placement"])])
+def test_a_failed_holder_that_only_etcd_saw_explains_its_fragment(run, named, broken):
+    """A node that was only incoming explains nothing: the holder should still have it."""
+    run.create(1)
+    arenas = Arenas(run)
+    arenas.name(9, *named)
+    run.fault("power_off", 20)
+    arenas.name(9, 9)
+    run.observe(range(9))
+    assert run.broken() == broken
 
 
 def test_two_slots_in_one_rack_are_caught(run):
