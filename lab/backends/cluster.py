@@ -18,15 +18,15 @@ _MEMBER_PORTS = 7410  # Two for each member, from here on.
 _START_TIMEOUT_S = 300
 
 
-def check_room(workload, arena_dir):
+def check_room(workload, arena_dir, racks=None):
     cluster = workload.cluster
-    needed = cluster.racks * cluster.nodes_per_rack * cluster.node_memory
+    needed = (racks or cluster.racks) * cluster.nodes_per_rack * cluster.node_memory
     meminfo = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
     room = min(shutil.disk_usage(arena_dir).free, int(meminfo["MemAvailable:"]) << 10)
     if needed > room:
         raise LabError(
             f"the nodes need {needed >> 20} MiB of shared memory, and {room >> 20} MiB are free: "
-            "scale the workload down with --set"
+            f"enlarge {arena_dir.parent}, or scale the workload down with --set"
         )
 
 

@@ -1,5 +1,6 @@
 """Asks live nodes where every block's fragments are. It changes nothing, and trusts no client."""
 
+import random
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Iterator
@@ -8,6 +9,7 @@ from .probe import Probe
 from .table import blocks_of, mark_rank
 
 SESSIONS_AT_ONCE = 64
+PINGS_AT_ONCE = 256  # Each may need a handshake, and a node that answers late counts as empty.
 
 
 class Unreachable(Exception):
@@ -35,9 +37,12 @@ class Inspector:
         else:
             raise Unreachable(f"none of the seeds {','.join(self._seeds)} lists the members")
         wanted = [m for m in self._members.values() if m["name"] not in self.skip]
-        pings = [(member["address"], {"ping": {}}) for member in wanted]
-        self._probe.ask_all(pings, timeout_s=0.1)  # Finds connections that broke while idle.
-        replies = self._probe.ask_all(pings)
+        random.shuffle(wanted)  # Hundreds of inspectors may be asking at once.
+        replies = []
+        for first in range(0, len(wanted), PINGS_AT_ONCE):
+            pings = [(m["address"], {"ping": {}}) for m in wanted[first : first + PINGS_AT_ONCE]]
+            self._probe.ask_all(pings, timeout_s=0.1)  # Finds connections that broke while idle.
+            replies += self._probe.ask_all(pings)
         self._answering = {
             m["node"]: m["address"] for m, r in zip(wanted, replies) if r["status"] == "OK"
         }

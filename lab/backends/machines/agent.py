@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lab.backends import commands
-from lab.backends.cluster import Cluster
+from lab.backends.cluster import Cluster, check_room
 from lab.backends.local.faults import note_damage
 from lab.backends.monitor import Monitor
 from lab.backends.processes import Processes, wait_until
@@ -32,7 +32,8 @@ from .addresses import Addresses
 
 _FLAT_OUT_BYTES = 128 * MiB
 _BARE_TRIAL_S = 4
-_LOOK_LEAD_S = 4  # The preload must be over this long before the timed part.
+# The preload must be over when this share of the lead is left, for the first look.
+_LOOK_SHARE_OF_LEAD = 1 / 8
 _WEIGH_LEAD_S = 3
 _LAST_CALLS_S = 8
 
@@ -71,6 +72,7 @@ class _Agent:
             folder.mkdir(parents=True, exist_ok=True)
         arenas = Path(tempfile.mkdtemp(prefix="shardkeep-lab-", dir="/dev/shm"))
         stack.callback(shutil.rmtree, arenas, ignore_errors=True)
+        check_room(self._scenario.workload, arenas, racks=1)
         self._network = network = Addresses(machine.addresses, len(self._hosts))
         self._processes = processes = Processes(self._run_dir.logs, [arenas])
         stack.callback(processes.close)
@@ -109,7 +111,7 @@ class _Agent:
         self._start_recorders()
         self._clients += [self._launch(part) for part in plan.parts if self._is_to_play(part)]
         injecting = self._injector.submit(self._faults.play) if machine.injects else None
-        if self._reach(-_LOOK_LEAD_S):
+        if self._reach(-machine.lead_s * _LOOK_SHARE_OF_LEAD):
             self._inspect("before", surviving_sessions(self._run_dir), skip=())
         self._reach(-1)
         self._monitor.start()
