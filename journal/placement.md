@@ -57,3 +57,20 @@ for racks that are full, down, avoided by the caller, or silent for 500 ms.
 The two candidates' free shares are each blurred by up to a tenth. Free memory does not show what
 open extents are about to take, so without the blur all the sessions that start together would pick
 the same node. (Reasoned; the balance of memory in a large fleet has not been measured.)
+
+## After a failure, the survivors stay
+
+Every roll used to draw new nodes in the session's racks. That spreads a large session, but a failure rolls a fifth of all sessions at once, and each then
+needed new connections: from its gateway to 36 candidates, from its owner to 15 holders, and from a new steward to 29. On [real machines](real-racks.md)
+those handshakes were a large part of what filled the cores. So a roll that a failure causes now asks the surviving holders first, and draws only for the slots
+that failed. A survivor that is full or late gives way to a neighbour. A roll of a full extent still draws all its nodes.
+
+Simulated, with one rack of 20 lost, 20 nodes in each and 6,000 sessions (scale/fleet.toml, seed 1):
+
+| | clients' dials | nodes' dials | probes | hints |
+|---|--:|--:|--:|--:|
+| new nodes for every extent | 49,583 | 196,759 | 161,752 | 388,624 |
+| **survivors stay** | 22,363 | 156,766 | 98,982 | 210,440 |
+
+Among 400 nodes most pairs have a connection already, so a larger cluster saves more dials. The price is that a node can hold two successive extents of a session
+more often, which rebalancing evens out like any other difference.

@@ -31,7 +31,31 @@ NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manife
     const auto rack = peer ? ctx_.topology->index_of(peer->member().rack()) : std::nullopt;
     if (rack) probes_[*rack].suspect = true;
   }
+  keep_surviving_holders();
   step_after(0s);
+}
+
+// A failure rolls thousands of sessions at once. If each moved to all new nodes, its owner, steward
+// and gateway would need new connections to all of them, just when the cluster is busiest. A roll
+// of a full extent does draw new nodes, which spreads a large session over its racks.
+void NodeSearch::keep_surviving_holders() {
+  if (manifest_.extents().empty()) return;
+  std::vector<const KnownMember*> survivors;
+  for (const wire::Slot& slot : open_extent(manifest_).slots()) {
+    const NodeId node{slot.holder().node()};
+    const KnownMember* peer = ctx_.membership.find(node);
+    if (peer && peer->up && peer->member().incarnation() == slot.holder().incarnation() &&
+        !constraints_.avoid.contains(node)) {
+      survivors.push_back(peer);
+    }
+  }
+  if (std::ssize(survivors) == open_extent(manifest_).slots_size()) return;
+  for (const KnownMember* peer : survivors) {
+    const auto rack = ctx_.topology->index_of(peer->member().rack());
+    if (rack && fitness_of(racks()[*rack], peer->id()) == Fitness::kGood) {
+      probes_[*rack].survivor = peer->id();
+    }
+  }
 }
 
 void NodeSearch::step_after(Duration delay) {
@@ -118,9 +142,14 @@ bool NodeSearch::is_late(const Probe& probe) const {
   return probe.state == Probe::State::kWaiting && now() - probe.asked >= probe_timeout();
 }
 
-// Keeps two probes in flight until one has found free memory.
+// Keeps two probes in flight until one has found free memory. A survivor gets the first chance.
 void NodeSearch::probe_rack(size_t rack) {
   auto& probes = probes_[rack].nodes;
+  if (const auto survivor = probes_[rack].survivor) {
+    if (!probes.contains(*survivor)) probe(rack, *survivor);
+    const Probe& first = probes.at(*survivor);
+    if (first.state == Probe::State::kWaiting && !is_late(first)) return;
+  }
   int in_flight = 0;
   for (const auto& [node, probe] : probes) {
     if (probe.state == Probe::State::kHasRoom && fitness_of(racks()[rack], node) != Fitness::kOut) {

@@ -1,6 +1,7 @@
 // Finds a live node with free memory for each slot of a session's next extent. It pings two nodes
 // in each of the racks that it wants, and in a few more. It does not wait for the member list to
-// notice a failure: a rack that is late is replaced by one that has answered.
+// notice a failure: a rack that is late is replaced by one that has answered. After a failure it
+// asks the session's surviving holders first.
 #pragma once
 
 #include <map>
@@ -55,9 +56,11 @@ class NodeSearch : public Operation {
   };
   struct RackProbes {
     std::map<NodeId, Probe> nodes;
-    bool suspect = false;  // It has a node that the caller avoids.
+    bool suspect = false;            // It has a node that the caller avoids.
+    std::optional<NodeId> survivor;  // It holds a slot of the extent that a failure has damaged.
   };
 
+  void keep_surviving_holders();
   void step();
   void fall_back_to_full_nodes();
   void step_after(Duration delay);

@@ -27,6 +27,13 @@ struct Prepare : GatewayTest {
     }
     return changed;
   }
+  static int nodes_changed(const wire::Extent& a, const wire::Extent& b) {
+    int changed = 0;
+    for (int i = 0; i < a.slots_size(); ++i) {
+      changed += a.slots(i).holder().node() != b.slots(i).holder().node();
+    }
+    return changed;
+  }
 };
 
 TEST_F(Prepare, AtTheInstantOfAStormItReplacesTheSilentRacksAndOnlyThose) {
@@ -56,6 +63,27 @@ TEST_F(Prepare, AtTheInstantOfAStormItReplacesTheSilentRacksAndOnlyThose) {
               silent.size() - std::ranges::count(silent, nodes[20]->self.node()));
   }
   EXPECT_EQ(world.count("membership.down"), 0);
+}
+
+TEST_F(Prepare, AfterAFailureTheSurvivingHoldersStayAndOtherwiseNewNodesAreDrawn) {
+  start(20, 4);
+  const wire::Extent first = create();
+  EXPECT_GT(nodes_changed(first, successor(1)), 5);
+  const auto probes = world.count("gateway.probes");
+  EXPECT_EQ(nodes_changed(first, successor(1, {first.slots(3).holder().node()})), 1);
+  EXPECT_EQ(world.count("gateway.probes") - probes, 14 + (1 + kSpareRacks) * kPlacementChoices);
+}
+
+TEST_F(Prepare, ASurvivorThatIsFullOrSilentGivesWayToANeighbour) {
+  start(20, 4);
+  const wire::Extent first = create();
+  node(first.slots(4).holder().node()).free_bytes = 0;
+  node(first.slots(5).holder().node()).process.pause();
+  const wire::Extent next = successor(1, {first.slots(3).holder().node()});
+  EXPECT_LT(took, 60ms);
+  EXPECT_TRUE(all_running(next));
+  EXPECT_EQ(nodes_changed(first, next), 3);
+  EXPECT_EQ(racks_changed(first, next), 0);
 }
 
 TEST_F(Prepare, ACrowdIsPlacedAFewAtATimeAndEverybodyIsAnswered) {
