@@ -48,7 +48,7 @@ plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOf
   core/repair/repair.cc [[has_no_extents_in_doubt(*known) &&]] [[]])
 plant(AnExtentIsPublishedWithoutItsVotes ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect
   core/gateway/gateway.cc [[KvCondition::Is::kBelow, since + 1]] [[KvCondition::Is::kBelow, since + 1'000'000]])
-plant(ReadinessCountsOnAStoppedHolder DoesNotCountOnAStoppedHolderForFragmentsThatItNeverHad
+plant(ReadinessCountsOnAStoppedHolder DoesNotCountOnAStoppedHolderForFragmentsThatWereWrittenWithoutIt
   core/repair/steward.cc [[managed.repair_state.blocks.degraded > 0 ||]] [[]])
 plant(TheWitnessMissesARemoval campaign core/store/format.cc
   [[witness.prepare(entry_digest(arena, place));]] [[]])

@@ -60,8 +60,10 @@ class RestorePlanner {
     plan_copies(record, index);
     if (record.margin < 0 || missing <= 0) return;
     plan_.bytes_left += missing * size_of(record);
-    plan_rebuild(record, index,
-                 missing - static_cast<int>((assignment_.awaited & ~record.held).count()));
+    // A spare slot seldom has a fragment, so only the others are worth waiting for.
+    const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
+    const SlotMask awaited = assignment_.awaited & usual_slots & ~record.held;
+    plan_rebuild(record, index, missing - static_cast<int>(awaited.count()));
   }
 
   // A slot that changes holder gets every header, superseded or not (R9). The others get the

@@ -247,5 +247,18 @@ TEST_F(Readiness, DoesNotCountOnAStoppedHolderForFragmentsThatItNeverHad) {
   EXPECT_THAT(copies("s"), testing::Pointwise(testing::Ge(), {kCriticalCopies, kBulkCopies}));
 }
 
+TEST_F(Readiness, DoesNotCountOnAStoppedHolderForFragmentsThatWereWrittenWithoutIt) {
+  start();
+  ScriptedSession owner = fill("s", 0, 0);
+  const std::vector<Node*> old = holders("s");
+  old[1]->stop_cleanly();
+  ASSERT_TRUE(owner.append(text_of("x"), {.critical = true}).ok());
+  owner.client().crash();
+  run_for(10s);
+  reboot(*old.front());
+  ASSERT_TRUE(gets_ready(*old.front(), 5min));
+  EXPECT_THAT(copies("s"), testing::ElementsAre(testing::Ge(kCriticalCopies)));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

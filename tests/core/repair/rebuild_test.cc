@@ -31,6 +31,18 @@ TEST_F(Rebuild, ASessionWithNoClientGetsItsRedundancyBackFromOneReadOfEachBlock)
   expect_intact("s");
 }
 
+TEST_F(Rebuild, ALostFragmentIsNotLeftMissingForTheGraceOfASpareSlot) {
+  start();
+  leave("s", 2, 2);
+  const auto old = holders("s");
+  old.back()->crash();
+  old[0]->power_off();
+  old[0]->power_on();
+  run_for(15s);
+  EXPECT_THAT(copies("s"), ElementsAre(kCriticalCopies, kCriticalCopies, kBulkCopies, kBulkCopies));
+  EXPECT_TRUE(names("s", *old.back()));
+}
+
 TEST_F(Rebuild, AnOwnerWritesOnThroughARepairAndReadsFromTheNewHolders) {
   start();
   ScriptedSession owner = fill("s", 2, 2);
