@@ -34,11 +34,15 @@ void Health::on_member(const KnownMember& member) {
   settle_soon();
 }
 
+// Only a failure sends every node to etcd, so other news does not wait longer in a larger fleet.
 void Health::settle_soon() {
   if (step_) return;
-  const Duration pause =
-      runtime_.random.around(failure_batch_delay(membership_.member_list().by_name().size()));
-  step_ = runtime_.clock.after(kHealthBatchDelay + pause, [this] { find_causes(); });
+  step_ = runtime_.clock.after(kHealthBatchDelay, [this] {
+    const auto is_new = [](const auto& entry) { return entry.second.cause == Cause::kNotKnownYet; };
+    if (std::ranges::none_of(outages_, is_new)) return settle();
+    const Duration pause = failure_batch_delay(membership_.member_list().by_name().size());
+    step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { find_causes(); });
+  });
 }
 
 void Health::find_causes() {

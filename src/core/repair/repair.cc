@@ -19,7 +19,9 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
     : runtime_(runtime),
       context_(runtime_, transport, {own_address}),
       health_(runtime, catalog, membership, [this](const auto& nodes) { on_health(nodes); }),
-      ctx_{runtime_, context_, membership, manifests, cache, store, health_, batch_records},
+      backlog_(runtime.clock, membership, cache, health_),
+      ctx_{runtime_, context_, membership, manifests,    cache,
+           store,    health_,  backlog_,   batch_records},
       damage_reporter_(ctx_),
       steward_(ctx_, [this](const std::string& session) { damage_reporter_.hand_over(session); }),
       orphans_(ctx_, catalog),
@@ -30,6 +32,7 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
 }
 
 void Repair::on_health(const std::set<NodeId>& nodes) {
+  backlog_.on_health(nodes);
   steward_.on_health(nodes);
   for (const NodeId node : nodes) {
     if (ctx_.membership.is_up(node)) notify_its_rack(*ctx_.membership.find(node));

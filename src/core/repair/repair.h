@@ -39,6 +39,7 @@ class Repair {
   Runtime runtime_;
   Context context_;
   Health health_;
+  CatalogBacklog backlog_;
   RepairContext ctx_;
   DamageReporter damage_reporter_;
   Steward steward_;

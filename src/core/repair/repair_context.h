@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/holder/manifest_cache.h"
+#include "core/repair/catalog_backlog.h"
 #include "core/repair/health.h"
 #include "core/session/context.h"
 
@@ -16,6 +17,7 @@ struct RepairContext {
   ManifestCache& cache;
   Storage& store;
   Health& health;
+  const CatalogBacklog& backlog;
   uint32_t batch_records;  // See ServerSettings.
 
   Time now() const { return runtime.clock.now(); }

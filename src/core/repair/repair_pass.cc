@@ -63,6 +63,7 @@ void RepairPass::on_planned() {
     std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
     task_list_.restores.clear();
   }
+  postpone_retirements();
   had_tasks_ |= task_list_.has_tasks();
   if (without_catalog_) plan_.blocked_reason = repair_state_.blocked_reason;
   if (!scan_->has_more()) return without_catalog_ ? send_tasks() : on_scanned();
@@ -76,6 +77,18 @@ void RepairPass::on_planned() {
                          repair_state_.staggered_start > ctx_.now();
   if (!task_list_.has_tasks()) return trim_batch(go_on);
   must_wait ? go_on() : run_batch(go_on);
+}
+
+// Unless the manifest has to change anyway, finished moves wait for their turn at etcd.
+void RepairPass::postpone_retirements() {
+  const auto retires = [](auto& change) { return change.kind == SlotChange::Kind::kRetire; };
+  if (plan_.changes.empty() || !std::ranges::all_of(plan_.changes, retires)) return;
+  std::optional<Time>& retire_at = repair_state_.retire_at;
+  if (!retire_at) retire_at = ctx_.backlog.turn_to_retire(repair_state_.session);
+  if (*retire_at <= ctx_.now()) return;
+  ctx_.runtime.counters.add("repair.retirements_postponed");
+  repair_state_.schedule_full_pass(*retire_at);
+  plan_.changes.clear();
 }
 
 void RepairPass::trim_batch(std::function<void()> then) {
@@ -195,6 +208,7 @@ void RepairPass::act() {
     return change_manifest(roll(ctx_, scan_->view(), {}, on_changed));
   }
   if (plan_.changes.empty()) return send_tasks();
+  repair_state_.retire_at.reset();
   change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.changes, on_changed));
 }
 

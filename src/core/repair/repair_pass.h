@@ -20,6 +20,7 @@ class RepairPass : public Operation {
  private:
   void on_batch(const Status& status);
   void on_planned();
+  void postpone_retirements();
   void trim_batch(std::function<void()> then);
   void run_batch(std::function<void()> then);
   void on_scanned();

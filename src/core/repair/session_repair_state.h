@@ -29,6 +29,9 @@ struct SessionRepairState {
   // After a failure, work starts at this staggered time, to spread the load on etcd
   // (core/catalog/fleet_pace.h). It is kept until nothing is left to do.
   std::optional<Time> staggered_start;
+  // When its finished moves may be ended. It is fixed once one is finished, so that further
+  // failures cannot put it off for ever.
+  std::optional<Time> retire_at;
   int passes_without_progress = 0;
 
   // Kept only while the session is being written.

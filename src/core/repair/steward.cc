@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/hash.h"
-#include "core/catalog/fleet_pace.h"
 #include "core/repair/balance.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
@@ -71,7 +70,6 @@ Steward::Steward(RepairContext& ctx, std::function<void(const std::string&)> on_
       settings_subscription_(ctx.membership.on_settings_change([this] { on_settings(); })) {}
 
 void Steward::on_health(const std::set<NodeId>& nodes) {
-  estimate_backlog(nodes);
   for (const auto& [session, read] : ctx_.cache.by_session()) {
     if (!read.manifest) continue;
     if (!names_any(*read.manifest, [&](NodeId node) { return nodes.contains(node); })) continue;
@@ -150,48 +148,13 @@ bool Steward::alert(const wire::Alert& alert) {
   return true;
 }
 
-// Every steward hears of the same nodes, and takes each to be in as many open extents as it is
-// itself. So all of them come to about the same estimate of the work that etcd has ahead.
-void Steward::estimate_backlog(const std::set<NodeId>& nodes) {
-  int64_t failed_or_returned = 0;
-  Time since = ctx_.now();
-  for (const NodeId node : nodes) {
-    if (ctx_.membership.is_up(node) ? down_.erase(node) == 0 : !down_.insert(node).second) continue;
-    ++failed_or_returned;
-    since = std::min(since, ctx_.health.down_since(node).value_or(since));
-  }
-  std::erase_if(down_, [&](NodeId node) { return !ctx_.membership.find(node); });
-  int64_t sessions = 0;
-  int width = 1;
-  for (const auto& [session, read] : ctx_.cache.by_session()) {
-    if (!read.manifest) continue;
-    const auto& slots = open_extent(*read.manifest).slots();
-    sessions += std::ranges::count(slots, raw(ctx_.self()),
-                                   [](const wire::Slot& slot) { return slot.holder().node(); });
-    width = std::max(width, slots.size());
-  }
-  const Duration for_one_node = sessions * kCatalogTimePerSession;
-  // However many nodes fail, no more sessions are damaged than there are.
-  const auto members = static_cast<int64_t>(ctx_.membership.member_list().by_name().size());
-  backlog_ends_ = std::min(std::max(backlog_ends_, since) + failed_or_returned * for_one_node,
-                           ctx_.now() + members * for_one_node / width);
-}
-
 // Damaged sessions are spread over the time that etcd needs for all of them. Those that have lost
-// more than one slot of an extent go first. If a roll is needed, the owner gets to try first.
+// more than one slot of an extent go first.
 Time Steward::staggered_start_of(const wire::Manifest& manifest) const {
-  const Time now = ctx_.now();
   for (const wire::Extent& extent : manifest.extents()) {
-    if (holders_down(extent, ctx_.membership) > 1) return now;
+    if (holders_down(extent, ctx_.membership) > 1) return ctx_.now();
   }
-  Time start = now + place_within(std::max(backlog_ends_, now) - now, manifest.id());
-  const size_t members = ctx_.membership.member_list().by_name().size();
-  const Duration for_owner = owners_stagger(members, manifest.id()) + owners_head_start(members);
-  for (const wire::Slot& slot : open_extent(manifest).slots()) {
-    const auto since = ctx_.health.down_since(NodeId{slot.holder().node()});
-    if (since) start = std::max(start, *since + for_owner);
-  }
-  return start;
+  return ctx_.backlog.turn_to_rebuild(SessionId{manifest.id()});
 }
 
 void Steward::schedule_pass_now(ManagedSession& managed) {

@@ -53,7 +53,6 @@ class Steward {
   bool is_balancing() const { return ctx_.now() < balancing_until_; }
   void on_settings();
   void reconsider(const std::string& session);
-  void estimate_backlog(const std::set<NodeId>& nodes);
   Time staggered_start_of(const wire::Manifest& manifest) const;
   void schedule_pass_now(ManagedSession& managed);
   void wake_by(Time time);
@@ -66,8 +65,6 @@ class Steward {
   size_t members_ = 0;
   int drained_ = 0;
   Time balancing_until_ = Time::min();
-  std::set<NodeId> down_;            // As of the last call of `on_health`.
-  Time backlog_ends_ = Time::min();  // When etcd should have dealt with all known damage.
   std::map<std::string, ManagedSession> managed_;
   std::set<std::string> to_reconsider_;
   Time wake_at_ = Time::max();

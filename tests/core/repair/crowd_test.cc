@@ -2,6 +2,7 @@
 // (core/catalog/fleet_pace.h).
 #include <fmt/core.h>
 
+#include "core/catalog/fleet_pace.h"
 #include "core/catalog/registrar.h"
 #include "tests/core/repair/rig.h"
 
@@ -42,50 +43,71 @@ class Crowd : public RepairTest {
     run_for(5min);
   }
 
-  // The sessions' starts are spread over a quarter of a minute.
-  void expect_a_failure_to_be_met_in_turns(const std::function<void()>& each_second) {
-    Node& victim = *holders("0")[0];
-    const auto open_on_victim = [&] {
-      int sessions = 0;
-      for (int session = 0; session < kSessions; ++session) {
-        sessions += static_cast<int>(std::ranges::count(holders(std::to_string(session)), &victim));
-      }
-      return sessions;
-    };
-    const auto pass = [&](int seconds) {
-      for (; seconds > 0; --seconds, run_for(1s)) each_second();
-    };
-    const int hit = open_on_victim();
-    victim.power_off();
-    pass(10);
-    EXPECT_GT(open_on_victim(), hit / 2);
-    pass(30);
-    EXPECT_EQ(open_on_victim(), 0);
-  }
-
-  void expect_owners_to_roll_first() {
+  std::vector<ScriptedSession> fill_all() {
     std::vector<ScriptedSession> owners;
     for (int session = 0; session < kSessions; ++session) {
       owners.push_back(fill(std::to_string(session), 1, 0));
     }
-    expect_a_failure_to_be_met_in_turns([&] {
+    return owners;
+  }
+
+  void write_for(int seconds, std::vector<ScriptedSession>& owners) {
+    for (; seconds > 0; --seconds, run_for(1s)) {
       for (ScriptedSession& owner : owners) owner.append("more");
-    });
-    EXPECT_EQ(count("repair.rolls"), 0);
+    }
+  }
+
+  int sessions_open_on(Node& node) {
+    int sessions = 0;
+    for (int session = 0; session < kSessions; ++session) {
+      sessions += static_cast<int>(std::ranges::count(holders(std::to_string(session)), &node));
+    }
+    return sessions;
   }
 };
 
-TEST_F(Crowd, StewardsSpreadTheRollsThatOneFailureCallsFor) {
-  steer([](wire::Steer& s) { s.set_eager(true); });
-  for (int session = 0; session < kSessions; ++session) leave(std::to_string(session), 1, 0);
-  expect_a_failure_to_be_met_in_turns([] {});
+// Their rolls are spread over a quarter of a minute.
+TEST_F(Crowd, OwnersSpreadTheRollsThatOneFailureCallsFor) {
+  std::vector<ScriptedSession> owners = fill_all();
+  Node& victim = *holders("0")[0];
+  const int hit = sessions_open_on(victim);
+  victim.power_off();
+  write_for(10, owners);
+  EXPECT_GT(sessions_open_on(victim), hit / 2);
+  write_for(30, owners);
+  EXPECT_EQ(sessions_open_on(victim), 0);
+  EXPECT_EQ(count("repair.rolls"), 0);
 }
 
-TEST_F(Crowd, OwnersSpreadTheRollsThatOneFailureCallsFor) { expect_owners_to_roll_first(); }
-
-TEST_F(Crowd, AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst) {
+TEST_F(Crowd, LittleDamageIsRepairedAtOnceHoweverLargeTheFleet) {
   steer([](wire::Steer& s) { s.set_eager(true); });
-  expect_owners_to_roll_first();
+  for (int session = 0; session < kSessions; ++session) leave(std::to_string(session), 1, 0);
+  holders("0")[0]->power_off();
+  run_for(10s);
+  EXPECT_TRUE(all_are_whole());
+}
+
+TEST_F(Crowd, NewsOfAReturnIsNotHeldBackForTheSakeOfEtcd) {
+  for (int session = 0; session < kSessions; ++session) leave(std::to_string(session), 1, 0);
+  Node& victim = *holders("0")[0];
+  victim.process().pause();
+  run_for(10s);
+  const uint64_t passes = count("repair.full_visits");
+  victim.process().resume();
+  run_for(failure_batch_delay(kMembers) / 2);
+  EXPECT_GT(count("repair.full_visits") - passes, sessions_open_on(victim) / 2);
+}
+
+TEST_F(Crowd, AStewardDoesNotWaitForTheTurnOfAnOwnerThatWritesAndEachSessionRollsOnce) {
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  std::vector<ScriptedSession> owners = fill_all();
+  Node& victim = *holders("0")[0];
+  const int hit = sessions_open_on(victim);
+  victim.power_off();
+  write_for(10, owners);
+  EXPECT_EQ(sessions_open_on(victim), 0);
+  write_for(30, owners);
+  EXPECT_EQ(count("repair.rolls") + count("owner.rolls"), hit);
 }
 
 TEST_F(Crowd, WorkThatAFewHoldersMakePossibleDoesNotWaitLongerInALargeFleet) {
@@ -99,6 +121,36 @@ TEST_F(Crowd, WorkThatAFewHoldersMakePossibleDoesNotWaitLongerInALargeFleet) {
   for (const int slot : {1, 2}) victims[slot]->process().resume();
   run_for(8s);
   EXPECT_TRUE(all_are_whole());
+}
+
+using LongBacklog = RepairTest;
+
+TEST_F(LongBacklog, SessionsTakeTurnsAndAllBeginTheirMovesBeforeMostEndThem) {
+  constexpr int kSessions = 1400;
+  start({.racks = 20, .arena_bytes = 8 * kMiB});
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  for (int session = 0; session < kSessions; ++session) leave(std::to_string(session), 1, 0);
+  Node& victim = *holders("0")[0];
+  const auto sessions_on_victim = [&] {
+    int sessions = 0;
+    for (int session = 0; session < kSessions; ++session) {
+      sessions += names(std::to_string(session), victim);
+    }
+    return sessions;
+  };
+  const int hit = sessions_on_victim();
+  victim.power_off();
+  const auto run_until = [&](std::string_view counter, double at_least) {
+    Duration taken{};
+    for (; count(counter) < at_least && taken < 20s; taken += 5ms) run_for(5ms);
+    return taken;
+  };
+  run_until("repair.rolls", 1);
+  EXPECT_GT(run_until("repair.rolls", hit), hit * kWritesBeforeRebuild * kCatalogTimePerWrite / 2);
+  EXPECT_LT(count("repair.swaps"), 1.5 * hit);
+  EXPECT_LT(run_until("repair.swaps", 2 * hit), 2s);
+  EXPECT_EQ(sessions_on_victim(), 0);
+  EXPECT_TRUE(is_whole("0"));
 }
 
 class CrowdInLargerRacks : public Crowd {
