@@ -45,6 +45,7 @@ nav:
       - operating/sizing.md
       - operating/security.md
       - operating/monitoring.md
+      - operating/benchmarking.md
       - operating/maintenance.md
       - operating/incidents.md
   - Reference:

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "app/cli/admin.h"
+#include "app/cli/bench.h"
 #include "app/cli/config_file.h"
 #include "app/cli/recover.h"
 #include "app/cli/secrets.h"
@@ -61,6 +62,7 @@ struct Invocation {
   ListOptions list;
   RemoveOptions remove;
   RecoverOptions recover;
+  BenchOptions bench;
   wire::Steer steer;
   std::string forgotten;
   Status outcome = Ok{};
@@ -234,6 +236,25 @@ void add_recover(CLI::App& app, Invocation& in) {
   recover.callback([&in] { in.outcome = run_recover(in.client, in.session, in.recover); });
 }
 
+void add_bench(CLI::App& app, Invocation& in) {
+  CLI::App& bench = add_client_command(
+      app, in, "bench", "Measure a cluster with sessions of its own, check them and delete them");
+  BenchOptions& options = in.bench;
+  bench.add_option("--sessions", options.sessions, "All at once, each with one call at a time")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  add_size(bench, "--session-size", options.session_bytes, "Of each session (default: 64MiB)");
+  add_size(bench, "--block-size", options.block_bytes, "At most 16MiB (default: 2MiB)");
+  bench.add_option("--critical", options.critical_share, "The share of blocks that a resume reads")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
+  bench.add_option("--rounds", options.rounds, "How often each session is resumed and read")
+      ->check(CLI::Range(1, 10'000))
+      ->capture_default_str();
+  bench.add_flag("--json", options.json, "The figures as one line of JSON");
+  bench.callback([&in] { in.outcome = run_bench(in.client, in.bench); });
+}
+
 void add_drain_and_undrain(CLI::App& app, Invocation& in) {
   const auto steer = [&in] { in.outcome = run_admin(in.client, in.steer); };
   CLI::App& drain = add_client_command(
@@ -313,6 +334,7 @@ int run(int argc, char** argv) {
   add_put_and_get(app, in);
   add_ls_and_rm(app, in);
   add_recover(app, in);
+  add_bench(app, in);
   add_drain_and_undrain(app, in);
   add_forget(app, in);
   add_repair(app, in);

@@ -1,0 +1,176 @@
+#include "app/cli/bench.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <csignal>
+#include <future>
+#include <random>
+
+#include "app/cli/bench_report.h"
+#include "app/cli/bench_session.h"
+#include "app/cli/progress.h"
+#include "base/hash.h"
+
+namespace shardkeep::cli {
+namespace {
+
+constexpr Duration kBenchPollPeriod = 50ms;
+
+std::atomic<int> caught_signal = 0;
+
+// A second signal of the same kind ends the process at once, for when the cluster does not answer.
+void catch_signals() {
+  struct sigaction action {};
+  action.sa_handler = [](int number) { caught_signal = number; };
+  action.sa_flags = SA_RESTART | SA_RESETHAND;
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction before {};
+    sigaction(number, nullptr, &before);
+    if (before.sa_handler != SIG_IGN) sigaction(number, &action, nullptr);  // As under nohup.
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+// Unlike fmt::print, this does not throw if the terminal has gone away.
+void say(const std::string& line) { std::fputs((line + "\n").c_str(), stderr); }
+
+class Bench {
+ public:
+  Bench(ClientOptions cluster, const BenchOptions& options, Client client)
+      : cluster_(std::move(cluster)), rounds_(options.rounds), client_(std::move(client)) {
+    run_.block_bytes = options.block_bytes;
+    run_.blocks = options.session_bytes / options.block_bytes;
+    run_.critical_blocks = static_cast<uint32_t>(std::ceil(options.critical_share * run_.blocks));
+    std::random_device random;
+    const uint64_t id = uint64_t{random()} << 32 | random();
+    prefix_ = fmt::format("bench-{:016x}-", id);
+    for (uint32_t i = 0; i < options.sessions; ++i) {
+      sessions_.emplace_back(run_, prefix_ + std::to_string(i), mix(id, i));
+    }
+  }
+
+  Status measure() {
+    say(fmt::format("{} sessions, {}*, each of {} blocks of {}, the last {} critical",
+                    sessions_.size(), prefix_, run_.blocks, format_bytes(run_.block_bytes),
+                    run_.critical_blocks));
+    for (const Phase& phase :
+         {Phase{"write", &BenchSession::write, 1, run_.blocks},
+          Phase{"resume", &BenchSession::resume, rounds_, run_.critical_blocks},
+          Phase{"stream", &BenchSession::stream, rounds_, run_.blocks},
+          Phase{"read", &BenchSession::read, rounds_, run_.blocks}}) {
+      if (Status done = run_phase(phase); !done || run_.stopping) return done;
+    }
+    return Ok{};
+  }
+
+  Status clean_up() {
+    Status removed = on_all_sessions(&BenchSession::remove, nullptr);
+    say(removed ? "The sessions have been deleted."
+                : fmt::format("Not all of {}* could be deleted. They expire in an hour.", prefix_));
+    return removed;
+  }
+
+  const std::vector<PhaseResult>& results() const { return results_; }
+  bool met_wrong_data() const { return run_.met_wrong_data; }
+
+ private:
+  using Step = Status (BenchSession::*)(Client&);
+  struct Phase {
+    const char* name;
+    Step step;
+    uint32_t rounds;
+    uint64_t blocks;  // For each session and round.
+  };
+
+  Status run_phase(const Phase& phase) {
+    PhaseResult result{phase.name};
+    result.bytes = phase.blocks * run_.block_bytes * sessions_.size() * phase.rounds;
+    say(fmt::format("{}: {}", phase.name, format_bytes(result.bytes)));
+    Progress progress(result.bytes);
+    run_.done_bytes = 0;
+    for (uint32_t round = 0; round < phase.rounds; ++round) {
+      // A real resume happens in a process that has no connections yet.
+      if (phase.step == &BenchSession::resume) {
+        auto fresh = Client::connect(cluster_);
+        if (!fresh) return fresh.error();
+        client_ = *std::move(fresh);
+      }
+      const Time began = Time::clock::now();
+      if (Status done = on_all_sessions(phase.step, &progress); !done || run_.stopping) return done;
+      result.elapsed += Time::clock::now() - began;
+    }
+    for (BenchSession& session : sessions_) {
+      std::ranges::copy(session.take_latencies(), std::back_inserter(result.latencies));
+    }
+    std::ranges::sort(result.latencies);
+    results_.push_back(std::move(result));
+    return Ok{};
+  }
+
+  // The first failure stops the other sessions too.
+  Status on_all_sessions(Step step, Progress* progress) {
+    std::vector<std::future<Status>> threads;
+    threads.reserve(sessions_.size());
+    for (BenchSession& session : sessions_) {
+      threads.push_back(std::async(std::launch::async, [&] {
+        Status status = (session.*step)(client_);
+        if (!status) run_.stopping = true;
+        return status;
+      }));
+    }
+    Status outcome = Ok{};
+    for (auto& thread : threads) {
+      for (bool has_ended = false; !has_ended;) {
+        has_ended = thread.wait_for(kBenchPollPeriod) == std::future_status::ready;
+        if (progress != nullptr) progress->add(run_.done_bytes - progress->done_bytes());
+        if (caught_signal != 0 && !run_.stopping.exchange(true)) {
+          say("\nStopping. Another Ctrl-C ends this at once, and the sessions expire in an hour.");
+        }
+      }
+      if (Status status = thread.get(); outcome) outcome = std::move(status);
+    }
+    return outcome;
+  }
+
+  ClientOptions cluster_;
+  uint32_t rounds_;
+  Client client_;
+  BenchRun run_;
+  std::string prefix_;
+  std::vector<BenchSession> sessions_;
+  std::vector<PhaseResult> results_;  // Of the phases that ran to their end.
+};
+
+}  // namespace
+
+Status run_bench(const ClientOptions& cluster, const BenchOptions& options) {
+  if (options.block_bytes > kMaxBlockBytes) {
+    return Error{ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB"};
+  }
+  if (const uint64_t blocks = options.session_bytes / options.block_bytes;
+      blocks == 0 || blocks > kMaxBlocks) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("--session-size: give between 1 and {} blocks", kMaxBlocks)};
+  }
+  auto client = Client::connect(cluster);
+  if (!client) return client.error();
+  // A wrong address or token shows here, while there is nothing to clean up.
+  if (const auto listed = client->sessions("bench-"); !listed) return listed.error();
+
+  catch_signals();
+  Bench bench(cluster, options, *std::move(client));
+  const Status measured = bench.measure();
+  const Status cleaned = bench.clean_up();
+  const auto render = options.json ? bench_json : bench_table;
+  std::fputs(render(bench.results()).c_str(), stdout);
+  std::fflush(stdout);
+  if (bench.met_wrong_data()) {
+    throw std::runtime_error("the cluster returned WRONG DATA: " + measured.error().message);
+  }
+  if (caught_signal != 0) std::raise(caught_signal);
+  return measured ? cleaned : measured;
+}
+
+}  // namespace shardkeep::cli

@@ -1,0 +1,45 @@
+"""`shardkeep bench`."""
+
+import json
+import signal
+
+import pytest
+
+SMALL = ("--racks", 3, "--tolerance", 1)
+ENDLESS = ("--sessions", 2, "--session-size", "1MiB", "--block-size", "1KiB", "--rounds", 10_000)
+
+
+def test_it_reports_every_phase_and_leaves_only_the_sessions_of_others(shell):
+    shell.up(*SMALL)
+    shell.run("put", "bench-mine", "-", stdin=b"kept")
+    flags = ("--sessions", 3, "--session-size", 80_030, "--block-size", 10_003, "--rounds", 2)
+    phases = json.loads(shell.run("bench", *flags, "--critical", 0.25, "--json"))
+    done = {name: (each["operations"], each["bytes"] / 10_003) for name, each in phases.items()}
+    assert done == {"write": (24, 24), "resume": (6, 12), "stream": (6, 48), "read": (48, 48)}
+    for each in phases.values():
+        assert 0 < each["p50_ms"] <= each["p90_ms"] <= each["p99_ms"] <= each["max_ms"]
+    table = shell.run("bench", *flags, "--critical", 0).decode()
+    assert [line.split()[0] for line in table.splitlines()] == ["PHASE", *phases]
+    assert (shell.run("ls"), shell.run("get", "bench-mine")) == (b"bench-mine\n", b"kept")
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM])
+def test_it_deletes_its_sessions_when_it_is_interrupted(shell, how):
+    shell.up(*SMALL)
+    # A shell starts a background job with SIGINT ignored, and this test may be in one.
+    bench = shell.start("bench", *ENDLESS, preexec_fn=lambda: signal.signal(how, signal.SIG_DFL))
+    shell.until(lambda: len(shell.run("ls").split()) == 2)
+    bench.send_signal(how)
+    assert bench.wait(200) == -how
+    assert shell.run("ls") == b""
+
+
+def test_it_deletes_its_sessions_when_they_do_not_fit(shell):
+    shell.up(*SMALL)
+    assert "[full]" in shell.run("bench", "--sessions", 2, "--block-size", "256KiB", code=9)
+    assert shell.run("ls") == b""
+
+
+def test_it_refuses_sizes_that_make_no_sense(shell):
+    assert "--session-size" in shell.run("bench", "--session-size", "1MiB", code=2)
+    assert "--block-size" in shell.run("bench", "--block-size", "17MiB", code=2)
