@@ -5,7 +5,8 @@ set(service COMPONENT service EXCLUDE_FROM_ALL)
 install(FILES ${packaging}/node.toml DESTINATION /etc/shardkeep ${service})
 install(FILES ${packaging}/shardkeep.service DESTINATION /lib/systemd/system ${service})
 install(FILES ${packaging}/sysusers.conf DESTINATION lib/sysusers.d RENAME shardkeep.conf ${service})
-install(FILES ${packaging}/alerts.yml DESTINATION share/shardkeep ${service})
+install(FILES ${packaging}/alerts.yml ${packaging}/dashboard.json
+  DESTINATION share/shardkeep ${service})
 install(DIRECTORY docs/ DESTINATION share/doc/shardkeep ${service} PATTERN _tools EXCLUDE)
 install(FILES LICENSE DESTINATION share/doc/shardkeep RENAME copyright ${service})
 

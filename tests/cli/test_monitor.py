@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 from pathlib import Path
+from urllib.parse import quote
 
 SMALL = ("--racks", 3, "--tolerance", 1)
 
@@ -19,6 +20,28 @@ def log_of(node):
     return [json.loads(line) for line in Path(node["log"]).read_text().splitlines()]
 
 
+def start_prometheus(shell, nodes, *rules):
+    """Returns a function that gives the series of a query."""
+    job = {"job_name": "shardkeep", "static_configs": [{"targets": [n["http"] for n in nodes]}]}
+    often = {"scrape_interval": "1s", "evaluation_interval": "1s"}
+    config = {"global": often, "rule_files": list(map(str, rules)), "scrape_configs": [job]}
+    (shell.home / "prometheus.yml").write_text(json.dumps(config))
+    address = shell.free_address()
+    shell.start_other(
+        "prometheus",
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=tsdb",
+        f"--web.listen-address={address}",
+    )
+
+    def query(expression):
+        code, body = shell.fetch(address, f"/api/v1/query?query={quote(expression)}")
+        assert code not in (400, 422), f"{expression}: {body}"
+        return json.loads(body)["data"]["result"] if code == 200 else []
+
+    return query
+
+
 def test_the_alert_rules_fire_when_they_should_and_each_has_its_advice(shell):
     promtool("test", "rules", shell.root / "tests/cli/alerts_test.yml")
     alerts = re.findall(r"alert: Shardkeep(\w+)", (shell.root / "packaging/alerts.yml").read_text())
@@ -30,21 +53,7 @@ def test_prometheus_scrapes_the_nodes_and_notices_the_loss_of_a_rack(shell):
     nodes = shell.up(*SMALL)["nodes"]
     shell.run("put", "secret-name", "-", stdin=b"x" * 100_000)
     rules = shell.root / "packaging/alerts.yml"
-    job = {"job_name": "shardkeep", "static_configs": [{"targets": [n["http"] for n in nodes]}]}
-    often = {"scrape_interval": "1s", "evaluation_interval": "1s"}
-    config = {"global": often, "rule_files": [str(rules)], "scrape_configs": [job]}
-    (shell.home / "prometheus.yml").write_text(json.dumps(config))
-    address = shell.free_address()
-    shell.start_other(
-        "prometheus",
-        "--config.file=prometheus.yml",
-        "--storage.tsdb.path=tsdb",
-        f"--web.listen-address={address}",
-    )
-
-    def query(expression):
-        code, body = shell.fetch(address, f"/api/v1/query?query={expression}")
-        return json.loads(body)["data"]["result"] if code == 200 else []
+    query = start_prometheus(shell, nodes, rules)
 
     def alerts():
         return {each["metric"]["alertname"] for each in query("ALERTS")}
@@ -66,6 +75,30 @@ def test_prometheus_scrapes_the_nodes_and_notices_the_loss_of_a_rack(shell):
     shell.stop(nodes[0], signal.SIGKILL)
     shell.until(lambda: {"ShardkeepTooFewRacks", "ShardkeepNodesDown"} <= alerts())
     shell.until(lambda: query("sum(shardkeep_blocks)==1"))
+
+
+def test_every_query_of_the_dashboard_finds_series_with_the_labels_of_its_legend(shell):
+    nodes = shell.up(*SMALL, "--nodes-per-rack", 2)["nodes"]
+    query = start_prometheus(shell, nodes)
+    # A counter appears only once it has counted something.
+    shell.run("put", "s", "-", "--critical", stdin=b"x" * 100_000)
+    shell.run("get", "s")
+    shell.run("drain", max(shell.status()["nodes"], key=lambda n: n["memory"]["fragments"])["name"])
+    shell.until(lambda: query("shardkeep_repair_bytes_rebuilt_total"))
+    shell.run("put", "too-much", "-", "--block-size", "256KiB", stdin=b"x" * 100_000_000, code=9)
+
+    def labels_of(expression):
+        expression = expression.replace("$job", "shardkeep").replace("$__rate_interval", "5m")
+        return [series["metric"].keys() for series in query(expression)]
+
+    panels = json.loads((shell.root / "packaging/dashboard.json").read_text())["panels"]
+    targets = [target for panel in panels for target in panel["targets"]]
+    assert len(targets) > len(panels)
+    for target in targets:
+        print(target)  # The last one that is printed has failed.
+        shell.until(lambda: labels_of(target["expr"]))
+        in_legend = set(re.findall(r"\{\{(\w+)\}\}", target.get("legendFormat", "")))
+        assert all(labels == in_legend for labels in labels_of(target["expr"]))
 
 
 def test_a_node_without_etcd_is_healthy_but_not_ready_and_says_why(shell):

@@ -24,6 +24,7 @@ def test_the_package_installs_a_node_that_serves_and_keeps_its_data_over_an_upgr
     assert "shardkeep:" in (root / "etc/passwd").read_text()
     assert (root / "usr/include/shardkeep/client.h").exists()
     assert (root / "usr/share/shardkeep/alerts.yml").exists()
+    assert (root / "usr/share/shardkeep/dashboard.json").exists()
 
     unit = shell.home / "shardkeep.service"
     text = (root / "lib/systemd/system/shardkeep.service").read_text()
