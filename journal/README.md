@@ -56,6 +56,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [python-binding](python-binding.md): waiting on a file descriptor, for Ctrl-C, asyncio and fork.
 - [checkpointer](checkpointer.md): LangGraph's index lives in block names.
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread.
+- [steady-status](steady-status.md): an estimate of repair's time that does not jump, and a count of losses that does not dip.
 - [security](security.md): a guard in front of the node, and what TLS costs.
 - [handshakes](handshakes.md): most of that cost was the host's choice of key exchange.
 - [connections](connections.md): idle ones make room, and a server asks its clients to close theirs.

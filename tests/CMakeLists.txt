@@ -15,7 +15,7 @@ shardkeep_test(core/catalog sk_gateway sim_etcd)
 shardkeep_test(core/placement sk_placement)
 shardkeep_test(core/gateway sk_gateway sk_session sim_etcd)
 shardkeep_test(io/etcd rig_etcd sk_catalog sim_etcd)
-shardkeep_test(core/repair sim_cluster)
+shardkeep_test(core/repair sim_cluster sk_monitor)
 shardkeep_test(loadgen sk_load_content)
 shardkeep_test(fleet fleet_world)
 

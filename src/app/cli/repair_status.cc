@@ -20,8 +20,10 @@ std::string progress_of(const RepairTotals& totals, const wire::RepairSettings& 
   if (totals.degraded_blocks > 0)
     parts.push_back(fmt::format("{} blocks degraded", totals.degraded_blocks));
   if (totals.busy_sessions > 0) {
-    parts.push_back(fmt::format("{} sessions in hand, {} to write at {}/s", totals.busy_sessions,
-                                format_bytes(totals.bytes_left), format_bytes(totals.bytes_per_s)));
+    parts.push_back(fmt::format("{} sessions in hand, {} to write", totals.busy_sessions,
+                                format_bytes(totals.bytes_left)));
+    if (totals.bytes_per_s > 0)
+      parts.back() += fmt::format(" at {}/s", format_bytes(totals.bytes_per_s));
   }
   if (totals.seconds_left() > 0U)
     parts.push_back(fmt::format("about {} s left", *totals.seconds_left()));

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "core/repair/loss_notes.h"
 #include "core/repair/steward.h"
 #include "core/repair/time_to_live.h"
 #include "core/repair/tuning.h"
@@ -120,6 +121,7 @@ void OrphanSweeper::examine_next() {
       continue;
     }
     Suspect& known = suspects_[manifest().name()];
+    known.id = SessionId{manifest().id()};
     if (std::exchange(known.changed_at, read_.changed_at) != read_.changed_at) {
       known.idle_since.reset();
     }
@@ -184,6 +186,7 @@ void OrphanSweeper::expire() {
 void OrphanSweeper::report(wire::RepairReport& report) const {
   for (const auto& [session, known] : suspects_) {
     if (known.lost_blocks == 0) continue;
+    add_loss(report, known.id, known.lost_blocks);
     report.set_sessions(report.sessions() + 1);
     report.set_troubled_sessions(report.troubled_sessions() + 1);
     report.set_lost_blocks(report.lost_blocks() + known.lost_blocks);

@@ -22,6 +22,7 @@ class OrphanSweeper {
  private:
   // A session whose open extent seems to have lost its majority, or has no voter that is up.
   struct Suspect {
+    SessionId id{};
     Revision changed_at = 0;   // Of the manifest that the rest is about.
     uint32_t lost_blocks = 0;  // 0 if it has a steward, which reports it.
     bool may_return = false;

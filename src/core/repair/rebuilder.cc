@@ -1,7 +1,6 @@
 #include "core/repair/rebuilder.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
@@ -46,6 +45,7 @@ Rebuilder::Rebuilder(RepairContext& ctx)
 
 void Rebuilder::on_settings() {
   next_start_ = Time::min();
+  forget_rate();
   while (ctx_.settings().paused() && !jobs_.empty()) {
     end(jobs_.begin()->second, Reply::UNAVAILABLE);
   }
@@ -213,9 +213,7 @@ Reply::Status Rebuilder::keep(Job& job) {
   if (!ctx_.store.put(key, job.restore.header(), fragment, sum, Purpose::kRepair))
     return Reply::FULL;
   ctx_.runtime.counters.add("repair.bytes_rebuilt", fragment.size());
-  recent_bytes_ = static_cast<double>(bytes_per_s()) * kRebuildRatePeriod.count() +
-                  static_cast<double>(fragment.size());
-  recent_as_of_ = ctx_.now();
+  recent_.add(ctx_.now(), fragment.size());
   return Reply::OK;
 }
 
@@ -258,12 +256,6 @@ void Rebuilder::end(Job& job, Reply::Status status) {
   *reply.mutable_restored() = job.result;
   job.respond(reply, {});
   pump_after({});
-}
-
-uint64_t Rebuilder::bytes_per_s() const {
-  const double faded =
-      recent_bytes_ * std::exp(-Seconds(ctx_.now() - recent_as_of_) / kRebuildRatePeriod);
-  return static_cast<uint64_t>(faded / kRebuildRatePeriod.count());
 }
 
 }  // namespace shardkeep::repair

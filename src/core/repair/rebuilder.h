@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "core/holder/holder.h"
+#include "core/repair/recent_bytes.h"
 #include "core/repair/repair_context.h"
 #include "core/stripe/gather.h"
 
@@ -21,7 +22,9 @@ class Rebuilder {
   // Serves a fragment that was rebuilt here and waits to be fetched by its holder.
   std::optional<Answer> answer(const wire::Get& get) const;
 
-  uint64_t bytes_per_s() const;
+  // A node that fails or returns starts another repair, of which the earlier rate says nothing.
+  void forget_rate() { recent_ = {}; }
+  void report(wire::RepairReport& report) const { recent_.report(ctx_.now(), report); }
 
  private:
   using FragmentName = std::pair<HoldingKey, RecordId>;
@@ -68,8 +71,7 @@ class Rebuilder {
   std::map<FragmentName, Job*> by_name_;
   uint64_t jobs_taken_ = 0;
   Time next_start_ = Time::min();  // Enforces the operator's cap on the rate.
-  double recent_bytes_ = 0;
-  Time recent_as_of_{};
+  RecentBytes recent_;
   Pending pump_;
   Pending subscription_;
 };

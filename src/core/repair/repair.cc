@@ -23,7 +23,9 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
       ctx_{runtime_, context_, membership, manifests,    cache,
            store,    health_,  backlog_,   batch_records},
       damage_reporter_(ctx_),
-      steward_(ctx_, [this](const std::string& session) { damage_reporter_.hand_over(session); }),
+      loss_notes_(ctx_),
+      steward_(ctx_, loss_notes_,
+               [this](const std::string& session) { damage_reporter_.hand_over(session); }),
       orphans_(ctx_, catalog),
       rebuilder_(ctx_),
       scrubber_(runtime_, store),
@@ -34,6 +36,7 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
 void Repair::on_health(const std::set<NodeId>& nodes) {
   backlog_.on_health(nodes);
   steward_.on_health(nodes);
+  rebuilder_.forget_rate();
   for (const NodeId node : nodes) {
     if (ctx_.membership.is_up(node)) notify_its_rack(*ctx_.membership.find(node));
   }
@@ -115,9 +118,10 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
     if (!has_repaired(request.check_repaired())) reply.set_status(wire::Reply::UNAVAILABLE);
     respond(reply, {});
   } else if (request.has_alert()) {
-    wire::Reply reply;
-    if (!steward_.alert(request.alert())) reply.set_status(wire::Reply::NOT_FOUND);
-    respond(reply, {});
+    respond(steward_.alert(request.alert()), {});
+  } else if (request.has_loss()) {
+    loss_notes_.hear(request.loss());
+    respond({}, {});
   } else if (request.has_get() && is_background(request.priority())) {
     std::optional<Answer> answer = rebuilder_.answer(request.get());
     if (!answer) return false;
@@ -144,8 +148,9 @@ wire::RepairReport Repair::report() const {
   wire::RepairReport report;
   steward_.report(report);
   orphans_.report(report);
+  loss_notes_.report(report);
   for (const std::string& rack : health_.flapping_racks()) report.add_flapping_racks(rack);
-  report.set_bytes_per_s(rebuilder_.bytes_per_s());
+  rebuilder_.report(report);
   return report;
 }
 

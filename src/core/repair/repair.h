@@ -3,6 +3,7 @@
 
 #include "core/repair/admin_service.h"
 #include "core/repair/damage_reporter.h"
+#include "core/repair/loss_notes.h"
 #include "core/repair/orphan_sweeper.h"
 #include "core/repair/rebuilder.h"
 #include "core/repair/scrubber.h"
@@ -42,6 +43,7 @@ class Repair {
   CatalogBacklog backlog_;
   RepairContext ctx_;
   DamageReporter damage_reporter_;
+  LossNotes loss_notes_;
   Steward steward_;
   OrphanSweeper orphans_;
   Rebuilder rebuilder_;

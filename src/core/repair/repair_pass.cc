@@ -114,9 +114,13 @@ void RepairPass::run_batch(std::function<void()> then) {
     if (scan_->has_more()) runs_tasks_ = false;
     then();
   };
-  step_ = run_tasks(ctx_, adoptions_of(task_list_, scan_->view().manifest()),
-                    [this, after_restores](RepairTaskResults) {
-                      step_ = run_tasks(ctx_, restores_of(task_list_), after_restores);
+  const auto on_written = [this](uint64_t bytes) {
+    for (uint64_t* left : {&plan_.bytes_left, &repair_state_.bytes_left})
+      *left -= std::min(*left, bytes);
+  };
+  step_ = run_tasks(ctx_, adoptions_of(task_list_, scan_->view().manifest()), on_written,
+                    [this, on_written, after_restores](RepairTaskResults) {
+                      step_ = run_tasks(ctx_, restores_of(task_list_), on_written, after_restores);
                     });
 }
 
@@ -174,11 +178,15 @@ void RepairPass::note_plan() {
     // The length may never have been known here. Report at least one block, so that the alarm
     // fires.
     const uint32_t blocks = std::max({table.size(), repair_state_.mark.blocks(), 1U});
-    if (lost) repair_state_.untraced_blocks = blocks;
+    if (lost) {
+      repair_state_.untraced_blocks = blocks;
+      repair_state_.lost_blocks = std::max(blocks, repair_state_.lost_blocks.value_or(0));
+    }
     return;
   }
   repair_state_.blocks = table.counts();
   repair_state_.untraced_blocks = table.untraced_blocks();
+  repair_state_.lost_blocks = table.untraced_blocks() + table.counts().lost;
 }
 
 std::optional<Time> RepairPass::expiry() const {

@@ -1,5 +1,6 @@
 #include "core/repair/repair_tasks.h"
 
+#include "coding/reed_solomon.h"
 #include "core/repair/rebuilder.h"
 #include "core/repair/tuning.h"
 #include "wire/reply.h"
@@ -11,6 +12,13 @@ using Site = wire::Restore::Site;
 
 size_t bytes_to_read(const RepairTask& task) {
   return task.request.restore().header().block().size();
+}
+
+uint64_t bytes_to_write(const RepairTask& task) {
+  if (!task.request.has_restore()) return 0;
+  const wire::Restore& restore = task.request.restore();
+  return fragment_size(bytes_to_read(task), static_cast<int>(restore.k())) *
+         (1 + restore.others_size());
 }
 
 // The node that had the task still lacks its fragment, and will fetch it from `reader`.
@@ -27,9 +35,11 @@ void pass_on(RepairTask& task, Site reader) {
 
 class RunTasks : public Operation {
  public:
-  RunTasks(RepairContext& ctx, TaskSource tasks, std::function<void(RepairTaskResults)> done)
+  RunTasks(RepairContext& ctx, TaskSource tasks, std::function<void(uint64_t)> on_written,
+           std::function<void(RepairTaskResults)> done)
       : ctx_(ctx),
         tasks_(std::move(tasks)),
+        on_written_(std::move(on_written)),
         done_(std::move(done)),
         last_start_(ctx.now() + kStartTasksFor) {
     start_more();
@@ -39,6 +49,7 @@ class RunTasks : public Operation {
   struct Call {
     NodeId node;
     size_t bytes_to_read;
+    uint64_t bytes_to_write;
     Pending call;
     Pending deadline;
   };
@@ -49,12 +60,13 @@ class RunTasks : public Operation {
       if (!next) break;
       const size_t number = next_++;
       RepairTask& task = *next;
+      const uint64_t bytes = bytes_to_write(task);  // A helper that takes it over writes nothing.
       if (const Site* reader = idler_reader(task)) pass_on(task, *reader);
       const auto& [node, request, helpers] = task;
       unread_bytes_[node] += bytes_to_read(task);
       const Duration timeout = request.has_restore() ? kRestoreTimeout : kAdoptTimeout;
       calls_[number] = {
-          node, bytes_to_read(task),
+          node, bytes_to_read(task), bytes,
           ctx_.peer(node).call(request, [=, this](auto& reply) { on_reply(number, reply); }),
           ctx_.runtime.clock.after(
               timeout, [=, this] { on_reply(number, reply_of(wire::Reply::UNREACHABLE)); })};
@@ -86,6 +98,7 @@ class RunTasks : public Operation {
     const NodeId node = finished.mapped().node;
     unread_bytes_[node] -= finished.mapped().bytes_to_read;
     ++(reply.status() == wire::Reply::OK ? results_.done : results_.failed);
+    if (reply.status() == wire::Reply::OK) on_written_(finished.mapped().bytes_to_write);
     // Any failure but a lack of sources is likely to hit the node's other tasks too.
     if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_FRAGMENT) {
       failing_.insert(node);
@@ -103,6 +116,7 @@ class RunTasks : public Operation {
 
   RepairContext& ctx_;
   TaskSource tasks_;
+  std::function<void(uint64_t)> on_written_;
   std::function<void(RepairTaskResults)> done_;
   const Time last_start_;
   size_t next_ = 0;
@@ -115,9 +129,9 @@ class RunTasks : public Operation {
 
 }  // namespace
 
-Pending run_tasks(RepairContext& ctx, TaskSource tasks,
+Pending run_tasks(RepairContext& ctx, TaskSource tasks, std::function<void(uint64_t)> on_written,
                   std::function<void(RepairTaskResults)> done) {
-  return std::make_unique<RunTasks>(ctx, std::move(tasks), std::move(done));
+  return std::make_unique<RunTasks>(ctx, std::move(tasks), std::move(on_written), std::move(done));
 }
 
 }  // namespace shardkeep::repair

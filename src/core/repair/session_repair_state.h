@@ -48,6 +48,8 @@ struct SessionRepairState {
 
   BlockCounts blocks;
   uint32_t untraced_blocks = 0;  // These count as lost too, because their records are unknown.
+  // For reports. A scan that cannot find the end of the log counts nothing, and does not lower it.
+  std::optional<uint32_t> lost_blocks;
   uint64_t bytes_left = 0;
   bool busy = true;
   bool waiting = false;

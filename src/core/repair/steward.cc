@@ -6,6 +6,7 @@
 #include "core/repair/balance.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
+#include "wire/reply.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -59,8 +60,10 @@ bool has_a_majority(const wire::Manifest& manifest, const Membership& membership
   return std::ranges::count_if(open.slots(), votes) >= majority_of(open);
 }
 
-Steward::Steward(RepairContext& ctx, std::function<void(const std::string&)> on_handover)
+Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes,
+                 std::function<void(const std::string&)> on_handover)
     : ctx_(ctx),
+      loss_notes_(loss_notes),
       on_handover_(std::move(on_handover)),
       started_(ctx.now()),
       manifest_subscription_(ctx.cache.on_change([this](const std::string& session) {
@@ -138,14 +141,27 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
   wake_by(repair_state.incremental_pass_at);
 }
 
-bool Steward::alert(const wire::Alert& alert) {
+wire::Reply Steward::alert(const wire::Alert& alert) {
   const auto ours = managed_.find(alert.session());
-  if (ours == managed_.end() || ours->second.released) return false;
+  if (ours == managed_.end() || ours->second.released) return reply_of(wire::Reply::NOT_FOUND);
   if (alert.look()) {
     ours->second.repair_state.schedule_full_pass(ctx_.now());
     wake_by(ctx_.now());
   }
-  return true;
+  wire::Reply reply;
+  if (const auto lost = ours->second.repair_state.lost_blocks) reply.set_lost_blocks(*lost);
+  return reply;
+}
+
+// The holders are told again when they may have changed, or have restarted and forgotten.
+void Steward::tell_of_loss(const std::string& session, ManagedSession& managed) {
+  const uint32_t lost = managed.repair_state.lost_blocks.value_or(0);
+  const std::tuple news(lost, managed.revision, managed.changes);
+  if (std::exchange(managed.told, news) == news || lost == 0) return;
+  const ManifestRead* read = ctx_.cache.find(session);
+  if (read && read->manifest && read->manifest->id() == raw(managed.repair_state.session)) {
+    tell_holders_of_loss(ctx_, *read->manifest, lost);
+  }
 }
 
 // Damaged sessions are spread over the time that etcd needs for all of them. Those that have lost
@@ -184,6 +200,7 @@ void Steward::reconsider(const std::string& session) {
   ManagedSession& managed = entry->second;
   if (is_new) {
     managed.repair_state.session = SessionId{read->manifest->id()};
+    managed.repair_state.lost_blocks = loss_notes_.lost_blocks(*read->manifest);
     // The last steward may have failed along with many others, so the start is staggered. A session
     // that has been rolled since has waited already.
     if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
@@ -233,6 +250,7 @@ void Steward::start_passes() {
   for (const auto& [at, session] : due) {
     ManagedSession& managed = managed_.at(*session);
     const auto on_step = [this, &managed, session = *session] {
+      tell_of_loss(session, managed);
       if (managed.released) to_reconsider_.insert(session);
       wake_by(ctx_.now());
     };
@@ -280,7 +298,8 @@ void Steward::report(wire::RepairReport& report) const {
   for (const auto& [session, managed] : managed_) {
     if (managed.released) continue;
     const SessionRepairState& repair_state = managed.repair_state;
-    const uint64_t lost = uint64_t{repair_state.untraced_blocks} + repair_state.blocks.lost;
+    const uint32_t lost = repair_state.lost_blocks.value_or(0);
+    add_loss(report, repair_state.session, lost);
     for (int margin = 0; margin < kMaxSlots; ++margin) {
       if (const uint32_t blocks = repair_state.blocks.by_margin[margin])
         by_margin[margin] += blocks;

@@ -5,7 +5,9 @@
 #include <map>
 #include <set>
 #include <string>
+#include <tuple>
 
+#include "core/repair/loss_notes.h"
 #include "core/repair/repair_pass.h"
 
 namespace shardkeep::repair {
@@ -23,13 +25,13 @@ bool has_a_majority(const wire::Manifest& manifest, const Membership& membership
 class Steward {
  public:
   // `on_handover` runs for a session that has passed to another node.
-  Steward(RepairContext& ctx, std::function<void(const std::string& session)> on_handover);
+  Steward(RepairContext& ctx, const LossNotes& loss_notes,
+          std::function<void(const std::string& session)> on_handover);
 
   void on_health(const std::set<NodeId>& nodes);
   // Takes note of a Promise, an Accept or a Put for one of the session's slots on this node.
   void observe(const std::string& session, const wire::Request& request);
-  // Returns whether this node is the session's steward.
-  bool alert(const wire::Alert& alert);
+  wire::Reply alert(const wire::Alert& alert);
 
   // Whether this node is the session's steward, or about to be, and has not yet repaired what
   // `node`, or a node that has been replaced, has lost of it.
@@ -46,6 +48,8 @@ class Steward {
     // pass that found nothing to do.
     uint64_t changes = 1;
     uint64_t changes_repaired = 0;
+    // The lost blocks, `revision` and `changes` when the holders were last told of a loss.
+    std::tuple<uint32_t, Revision, uint64_t> told;
     bool released = false;  // Another node is its steward now. It is dropped when the pass ends.
   };
 
@@ -56,10 +60,12 @@ class Steward {
   Time staggered_start_of(const wire::Manifest& manifest) const;
   void schedule_pass_now(ManagedSession& managed);
   void wake_by(Time time);
+  void tell_of_loss(const std::string& session, ManagedSession& managed);
   void wake();
   void start_passes();
 
   RepairContext& ctx_;
+  const LossNotes& loss_notes_;
   std::function<void(const std::string&)> on_handover_;
   const Time started_;
   size_t members_ = 0;

@@ -135,8 +135,10 @@ inline constexpr Duration kRestoreTimeout = kRebuildWaitTimeout + 5s;
 // Long enough to fetch the largest block at the smallest flow-control window. The steward gives up
 // sooner, and then asks again.
 inline constexpr Duration kRebuildFetchTimeout = 5min;
-// The rebuild rate that a node reports is averaged over about this long.
-inline constexpr std::chrono::duration<double> kRebuildRatePeriod = 2s;
+// The rebuild rate is averaged over this long, which covers several passes of a steward. Bytes are
+// remembered in buckets, to bound memory.
+inline constexpr Duration kRebuildRatePeriod = 20s;
+inline constexpr Duration kRebuildRateBucket = 100ms;
 
 // Evening out memory (balance.cc).
 
@@ -200,5 +202,10 @@ inline constexpr int kMaxDrained = 4096;
 // The most sessions in trouble, and the most flapping racks, that one node's report names.
 inline constexpr int kMaxTroubles = 100;
 inline constexpr size_t kMaxRacksReported = 32;
+// The most sessions with lost blocks in one node's report, at 16 bytes each.
+inline constexpr int kMaxLossesReported = 1024;
+// How often a holder asks for the count of a session that has lost blocks. `status` shows a loss
+// for about this long after it has ended.
+inline constexpr Duration kLossNoteCheckPeriod = 2s;
 
 }  // namespace shardkeep::repair

@@ -64,6 +64,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kAdopt:
     case Request::kRestore:
     case Request::kAlert:
+    case Request::kLoss:
     case Request::kPenalty:
     case Request::BODY_NOT_SET:
       break;

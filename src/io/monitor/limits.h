@@ -27,6 +27,11 @@ inline constexpr Duration kReportBatchPause = 10ms;
 inline constexpr Duration kReportTimeout = 2s;
 // Several nodes are asked whether etcd answers, because one may be cut off from it.
 inline constexpr size_t kNodesAskedAboutTheCatalog = 3;
+// Repair starts slowly, with a few fragments. So its rate is shown only once it has run for the
+// first time and written this share of what is left, or else has run for the second time.
+inline constexpr std::chrono::duration<double> kMinRepairRateSample = 3s;
+inline constexpr double kRepairRateSampleShare = 0.05;
+inline constexpr std::chrono::duration<double> kAmpleRepairRateSample = 15s;
 
 // How often a node checks its own state for alarms to log.
 inline constexpr Duration kAlarmCheckPeriod = 5s;

@@ -1,11 +1,31 @@
 #include "io/monitor/repair_totals.h"
 
+#include <algorithm>
 #include <set>
 
+#include "io/monitor/limits.h"
+
 namespace shardkeep {
+namespace {
+
+// Bytes that were written at an even rate are on average half as old as the oldest. That gives the
+// time for which repair has been running, in which a slow start hardly counts.
+uint64_t rate_of(double recent_bytes, double byte_seconds, uint64_t bytes_left) {
+  if (recent_bytes == 0) return 0;
+  const std::chrono::duration<double> running(2 * byte_seconds / recent_bytes);
+  const bool has_done_much =
+      recent_bytes >= kRepairRateSampleShare * static_cast<double>(bytes_left);
+  if (running < (has_done_much ? kMinRepairRateSample : kAmpleRepairRateSample)) return 0;
+  return static_cast<uint64_t>(recent_bytes / running.count());
+}
+
+}  // namespace
 
 RepairTotals::RepairTotals(const ClusterReport& cluster) {
   for (const auto& name : cluster.settings.repair().drained()) holdings_by_drained_name[name] = 0;
+  std::map<uint64_t, uint32_t> lost_by_session;
+  double recent_bytes = 0;
+  double recent_byte_seconds = 0;
   for (const auto& node : cluster.nodes) {
     const wire::RepairReport& report = node.report.repair();
     sessions += report.sessions();
@@ -15,8 +35,13 @@ RepairTotals::RepairTotals(const ClusterReport& cluster) {
     degraded_blocks += report.degraded_blocks();
     lost_blocks += report.lost_blocks();
     bytes_left += report.bytes_left();
-    bytes_per_s += report.bytes_per_s();
+    recent_bytes += static_cast<double>(report.recent_bytes());
+    recent_byte_seconds += report.recent_byte_seconds();
     for (const auto& entry : report.margins()) blocks_by_margin[entry.margin()] += entry.blocks();
+    for (const auto& loss : report.losses()) {
+      uint32_t& most = lost_by_session[loss.session_id()];
+      most = std::max(most, loss.blocks());
+    }
     for (const auto& trouble : report.troubles()) troubles[trouble.session()] = trouble;
     for (const std::string& name : std::set{node.member.name(), node.member.rack()}) {
       const auto drained = holdings_by_drained_name.find(name);
@@ -24,11 +49,19 @@ RepairTotals::RepairTotals(const ClusterReport& cluster) {
         drained->second += node.report.memory().holdings();
     }
   }
+  // The stewards' own sum lacks the sessions that are changing stewards. The list of losses has
+  // those, but is cut short if there are very many.
+  uint64_t listed = 0;
+  for (const auto& [session, blocks] : lost_by_session) listed += blocks;
+  lost_blocks = std::max(lost_blocks, listed);
+
+  bytes_per_s = rate_of(recent_bytes, recent_byte_seconds, bytes_left);
 }
 
 std::optional<uint64_t> RepairTotals::seconds_left() const {
   if (bytes_left == 0) return 0;
-  if (bytes_per_s == 0 || busy_sessions == 0) return std::nullopt;
+  // If most sessions wait for a node, the rate is not that of the work that is left.
+  if (bytes_per_s == 0 || busy_sessions <= waiting_sessions) return std::nullopt;
   return (bytes_left + bytes_per_s - 1) / bytes_per_s;
 }
 

@@ -22,7 +22,7 @@ struct RepairTotals {
   uint64_t degraded_blocks = 0;
   uint64_t lost_blocks = 0;
   uint64_t bytes_left = 0;
-  uint64_t bytes_per_s = 0;
+  uint64_t bytes_per_s = 0;  // 0 while repair is paused, or has only just begun.
   std::map<uint32_t, uint64_t> blocks_by_margin;
   std::map<std::string, wire::RepairReport::Trouble> troubles;  // By session.
   std::map<std::string, uint64_t> holdings_by_drained_name;
