@@ -21,8 +21,8 @@ void Slots::note(int slot, const wire::Reply& reply) {
       break;
     case wire::Reply::FULL:
       full_until_[slot] = peers_.runtime().clock.now() + kFullFor;
-      why_full_ = reply.detail();
-      if (!why_full_.empty()) quota_refused_at_ = peers_.runtime().clock.now();
+      if (!reply.detail().empty()) quota_refused_at_ = peers_.runtime().clock.now();
+      if (!reply.detail().empty() || !is_at_quota()) why_full_ = reply.detail();
       break;
     case wire::Reply::DENIED:
       denied_[slot] = true;

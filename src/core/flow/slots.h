@@ -30,7 +30,7 @@ class Slots {
     return size() - static_cast<int>(gone_.count()) < majority_of(extent_);
   }
   bool is_full(int slot, Time now) const { return now < full_until_[slot]; }
-  // What the last slot that was full said about it. Mostly nothing.
+  // What the slots that were full have lately said about it. Only a quota gives a reason.
   const std::string& why_full() const { return why_full_; }
   bool has_met_quota() const { return quota_refused_at_ != Time::min(); }
   // Lately, that is. The slot that refused may have got room since, or failed.
