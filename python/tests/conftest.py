@@ -2,15 +2,15 @@
 
 import os
 import select
-import signal
 import subprocess
 import sys
 import textwrap
 import time
 import uuid
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
+import faults
 import pytest
 import shardkeep
 
@@ -30,17 +30,7 @@ def own_cluster():
 
 @pytest.fixture
 def paused(own_cluster):
-    @contextmanager
-    def pause():
-        for node in own_cluster.nodes:
-            os.kill(node["pid"], signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            for node in own_cluster.nodes:
-                os.kill(node["pid"], signal.SIGCONT)
-
-    return pause
+    return lambda: faults.frozen(own_cluster)
 
 
 @pytest.fixture
