@@ -1,0 +1,207 @@
+"""What an engine's scheduler calls. The calls only queue work for a thread of the store's own."""
+
+from __future__ import annotations
+
+import asyncio
+import enum
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from concurrent import futures
+from typing import Any, NamedTuple, TypeVar
+
+from .. import _arguments as check
+from .. import aio
+from .._arguments import Buffer, Seconds
+from .._errors import Invalid
+from ._chunk_log import Chunk, Rows, seconds_until
+from ._conversation import Shared
+from ._outcomes import Outcomes
+from ._worker import Request, Worker
+
+T = TypeVar("T")
+
+
+class Lookup(enum.Enum):
+    HIT = enum.auto()
+    MISS = enum.auto()
+    RETRY = enum.auto()  # The session is being opened, so ask again later.
+
+
+class Finished(NamedTuple):
+    """The end of a load or a store. Its rows are the engine's again."""
+
+    job: int
+    ok: bool
+    keys: list[bytes]  # Those that are now in their rows, or in the session.
+    seconds: float
+
+
+class KvStore:
+    """Moves chunks between the rows of an engine's buffer and its conversations' sessions.
+
+    Call it from one thread at a time. Only `drain` and `close` wait, and only the constructor
+    raises: every failure becomes a miss or an unfinished transfer, and is counted.
+
+    `model` is a `fingerprint`. `timeout` bounds how long a request waits for its prefix, and how
+    long a store holds its rows. The store takes `client` over, and closes it.
+    """
+
+    def __init__(
+        self,
+        client: aio.Client,
+        buffer: Buffer,
+        row_bytes: int,
+        *,
+        model: str,
+        prefix: str = "",
+        timeout: Seconds = 10,
+        evictable: bool = True,
+        ttl: Seconds | None = None,
+    ):
+        self._model, self._prefix = check.text(model, "model"), check.text(prefix, "prefix")
+        self._timeout_s = check.milliseconds(timeout, "timeout") / 1000
+        if not self._timeout_s:
+            raise Invalid("timeout must be positive")
+        check.milliseconds(ttl or 0, "ttl")
+        self._outcomes = Outcomes()
+        rows = Rows(buffer, row_bytes)
+        self._shared = Shared(client, rows, self._outcomes, check.flag(evictable, "evictable"), ttl)
+        self._requests: dict[str, Request] = {}
+        self._jobs: dict[int, futures.Future[Finished]] = {}
+        self._running: set[futures.Future[Any]] = set()
+        self._worker = Worker(self._shared)
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="kvstore", daemon=True)
+        self._thread.start()
+
+    def begin(self, request_id: str, session_id: object, parent_id: object = None) -> bool:
+        """Starts to take the conversation over, and returns whether the request will be stored.
+
+        The request may also load from the conversation `parent_id`, whose owner keeps it. Either
+        id may be None.
+        """
+        name, parent = self._session_name(session_id), self._session_name(parent_id)
+        if name or parent:
+            request = self._requests[request_id] = Request()
+            request.opening = self._start(
+                self._worker.open(request, name, parent, self._deadline())
+            )
+        return name is not None
+
+    def lookup(self, request_id: str, key: bytes) -> Lookup:
+        """Says whether `load` could fetch this chunk for the request.
+
+        A request is offered each chunk once, and none after its deadline. So an engine that asks
+        again after a failed load, or after dropping a chunk to make room, cannot go on for ever.
+        """
+        request = self._requests.get(request_id)
+        if request is None or key in request.tried:
+            return Lookup.MISS
+        request.load_deadline = request.load_deadline or self._deadline()
+        is_open = request.opening.done()
+        if is_open and not request.log_with(key):
+            return Lookup.MISS
+        if seconds_until(request.load_deadline) and (is_open or not self._worker.is_unreachable):
+            return Lookup.HIT if is_open else Lookup.RETRY
+        if not request.has_given_up:
+            request.has_given_up = True
+            self._outcomes.add("lookup", "unavailable")
+        return Lookup.MISS
+
+    def load(self, job: int, request_id: str, chunks: Sequence[Chunk]) -> None:
+        """Starts to read chunks into their rows. `finished` reports the job."""
+        request = self._requests.get(request_id)
+        if request is None:
+            return self.skip(job, ok=not chunks)
+        request.tried.update(chunk.key for chunk in chunks)
+        deadline = request.load_deadline or self._deadline()
+        self._submit(job, "load", request, chunks, self._worker.load(request, chunks, deadline))
+
+    def store(
+        self,
+        job: int,
+        request_id: str,
+        chunks: Sequence[Chunk],
+        prompt: Callable[[], Iterable[bytes]],
+    ) -> None:
+        """Starts to write the chunks that the session lacks. `finished` reports the job.
+
+        Give the chunks in the order of their tokens. `prompt` is called once for each request, and
+        yields the keys of all its tokens so far, whether they will be stored or not.
+        """
+        request = self._requests.get(request_id)
+        if request is None:
+            return self.skip(job, ok=True)
+        keys = [chunk.key for chunk in chunks] + ([] if request.has_stored else list(prompt()))
+        request.has_stored = True
+        work = self._worker.store(request, chunks, keys, self._deadline())
+        self._submit(job, "store", request, chunks, work)
+
+    def skip(self, job: int, *, ok: bool) -> None:
+        """Reports a job that has nothing to move."""
+        self._jobs[job] = futures.Future()
+        self._jobs[job].set_result(Finished(job, ok, [], 0))
+
+    def end(self, request_id: str) -> None:
+        """Forgets the request. Its jobs go on."""
+        if request := self._requests.pop(request_id, None):
+            self._start(self._worker.release(request))
+
+    def finished(self) -> list[Finished]:
+        """The jobs that have ended since the last call."""
+        ended = [job for job, future in self._jobs.items() if future.done()]
+        return [self._jobs.pop(job).result() for job in ended]
+
+    def outcomes(self) -> Counter[tuple[str, str]]:
+        """What has happened since the last call, by call and outcome, such as ("load", "lost")."""
+        return self._outcomes.take()
+
+    def drain(self) -> None:
+        """Waits until every job has ended, which their deadlines ensure."""
+        futures.wait(self._jobs.values())
+
+    def close(self) -> None:
+        """Lets the jobs end, and releases the sessions and the buffer."""
+        if self._loop.is_closed():
+            return
+        futures.wait(self._running.copy())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+        self._shared.client.close()
+        self._shared.rows.release()
+
+    def _deadline(self) -> float:
+        return time.monotonic() + self._timeout_s
+
+    def _session_name(self, conversation: object) -> str | None:
+        if isinstance(conversation, str) and conversation:
+            return f"{self._prefix}{conversation}/{self._model}"
+        if conversation is not None:
+            self._outcomes.add_failure("resume", Invalid("a session's id is a non-empty string"))
+        return None
+
+    def _start(self, work: Coroutine[Any, Any, T]) -> futures.Future[T]:
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        self._running.add(future)
+        future.add_done_callback(self._running.discard)
+        return future
+
+    def _submit(
+        self,
+        job: int,
+        call: str,
+        request: Request,
+        chunks: Sequence[Chunk],
+        work: Coroutine[Any, Any, list[bytes]],
+    ) -> None:
+        async def run(began: float) -> Finished:
+            keys = []
+            with self._outcomes.counting_failure(call, len(chunks)):
+                keys = await work
+            return Finished(job, len(keys) == len(chunks), keys, time.monotonic() - began)
+
+        self._jobs[job] = self._start(run(time.monotonic()))
+        request.jobs.append(self._jobs[job])
