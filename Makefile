@@ -2,6 +2,7 @@
 #
 #   make             build/shardkeep and the client library, optimised
 #   make demo        a local cluster loses three racks, and its sessions go on
+#   make demo-vllm   a vLLM server dies with three racks, and another goes on (installs 6 GB)
 #   make check       after an edit: the quick tests that it can affect, the style and the lint
 #   make test        everything below
 #   make test-unit   the C++ tests, the simulator, the model, and real clusters
@@ -12,6 +13,7 @@
 #   make test-fuzz   each fuzzer, briefly; `make fuzz RUNS=N` gives each N inputs
 #   make lint        clang-format, clang-tidy and ruff; `make format` mends the formatting
 #   make audit       not in `make test`: checks docs/concepts/guarantees.md on a failing cluster
+#   make test-vllm   not in `make test`: real vLLM servers on a real cluster (installs 6 GB)
 #   make docs        the documentation site, in build/site; a dead link or anchor fails it
 #   make install     into PREFIX
 #   make deb         build/shardkeep_*.deb
@@ -27,9 +29,16 @@ SINCE ?= HEAD
 # Debian 12 has no ruff. The version is fixed, because its default rules change.
 RUFF_VERSION = 0.17.8
 RUFF = build/ruff-$(RUFF_VERSION)/bin/ruff
+# uv installs vLLM's 170 packages in parallel.
+UV_VERSION = 0.14.0
+VLLM = build/vllm-venv
+VLLM_INSTALL = UV_HTTP_TIMEOUT=300 $(VLLM)/bin/uv pip install --quiet --no-cache --no-deps \
+  --compile-bytecode --python $(VLLM)/bin/python
+# The tests of one model need about four cores and 8 GB. With twice that, both models run at once.
+VLLM_JOBS ?= $(shell echo $$(($$(tools/jobs 2000) / 4)))
 
 .NOTPARALLEL:
-.PHONY: audit check docs wheel
+.PHONY: audit check docs wheel demo-vllm test-vllm bench-vllm vllm-wheel vllm-packages
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
 .PHONY: test-fuzz fuzz deb configured everything packages test-packages
 
@@ -51,7 +60,7 @@ test-python: everything
 	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests
 
 # pip keeps its objects in build/wheel, so only the first run compiles them all.
-wheel: build/venv/requirements.txt
+wheel: test-packages build/venv/requirements.txt
 	SKBUILD_BUILD_DIR=build/wheel CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) \
 	  build/venv/bin/pip install --quiet --no-build-isolation .
 
@@ -61,9 +70,40 @@ test-pip: wheel
 audit: wheel
 	build/venv/bin/python tools/audit $(AUDIT_FLAGS)
 
-build/venv/requirements.txt: python/tests/requirements.txt | test-packages
+build/venv/requirements.txt: python/tests/requirements.txt | packages
 	$(PYTHON) -m venv --clear build/venv
 	build/venv/bin/pip install --quiet -r $<
+	cp $< $@
+
+demo-vllm: vllm-wheel
+	$(VLLM)/bin/python examples/vllm_on_cpu/demo.py
+
+test-vllm: vllm-wheel build/vllm-0.36/requirements.txt
+	$(VLLM)/bin/pytest -n $(VLLM_JOBS) --maxprocesses 2 --dist loadgroup python/vllm_tests
+	PYTHONPATH=build/vllm-0.36 $(VLLM)/bin/pytest python/vllm_tests/test_manager.py
+
+bench-vllm: vllm-wheel test-packages
+	cmake --preset release --log-level=WARNING
+	cmake --build --preset release -j $(JOBS) --target shardkeep-batches
+	$(VLLM)/bin/python bench/python/vllm_tier.py build/shardkeep-batches
+
+vllm-wheel: build/venv/requirements.txt $(VLLM)/requirements.txt
+	rm -rf build/vllm-wheel
+	SKBUILD_BUILD_DIR=build/wheel CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) \
+	  build/venv/bin/pip wheel --quiet --no-build-isolation --no-deps -w build/vllm-wheel .
+	$(VLLM_INSTALL) --reinstall build/vllm-wheel/*.whl
+
+$(VLLM)/requirements.txt: examples/vllm_on_cpu/requirements.txt | vllm-packages
+	$(PYTHON) -m venv --clear $(VLLM)
+	$(VLLM)/bin/pip install --quiet uv==$(UV_VERSION)
+	$(VLLM_INSTALL) -r $<
+	cp $< $@
+
+# Only this release's own Python. Its dependencies are those of the other.
+build/vllm-0.36/requirements.txt: python/vllm_tests/requirements-0.36.txt $(VLLM)/requirements.txt
+	rm -rf build/vllm-0.36
+	$(VLLM_INSTALL) --target build/vllm-0.36 -r $<
+	find build/vllm-0.36 '(' -name '*.so' -o -name vllm-rs ')' -delete
 	cp $< $@
 
 test-asan test-tsan test-fuzz: test-%: test-packages
@@ -124,3 +164,6 @@ packages:
 
 test-packages:
 	@tools/setup --all
+
+vllm-packages:
+	@tools/setup --vllm

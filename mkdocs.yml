@@ -38,6 +38,7 @@ nav:
       - concepts/glossary.md
   - Guides:
       - guides/python.md
+      - guides/vllm.md
       - guides/langgraph.md
       - guides/cpp.md
   - Operating:

@@ -1,7 +1,7 @@
 """Session state in the memory of a cluster, which survives the loss of whole racks.
 
 Start with `connect`, or with `LocalCluster` to try it out. `shardkeep.aio` is the same for asyncio,
-and `shardkeep.langgraph` is a checkpointer.
+`shardkeep.vllm` keeps vLLM's KV cache, and `shardkeep.langgraph` is a checkpointer.
 """
 
 from . import aio

@@ -1,0 +1,21 @@
+# mypy: disable-error-code="import-not-found"
+"""The adapter for vLLM 0.32."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from vllm.v1.kv_offload.base import OffloadPolicy, RequestOffloadingContext
+
+from ._tier import TierBase
+
+
+class ShardkeepTier(TierBase):
+    def on_new_request(self, req_context: Any) -> Any:
+        if not self._begin(req_context):
+            return RequestOffloadingContext()
+        # By default vLLM would not offer the chunks that it found in its own caches, and the
+        # session would have holes.
+        return RequestOffloadingContext(policy=OffloadPolicy.REQUEST_LEVEL)
+
+    def _keys_of(self, req_context: Any) -> Iterable[bytes]:
+        return list(req_context._offload_key_positions)  # This release has no accessor for them.

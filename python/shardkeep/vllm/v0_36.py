@@ -1,0 +1,30 @@
+# mypy: disable-error-code="import-not-found"
+"""The adapter for vLLM 0.36."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from vllm.v1.kv_offload.base import OffloadPolicy
+from vllm.v1.kv_offload.tiering.base import SecondaryTierRequestContext
+
+from ._tier import TierBase
+
+
+class ShardkeepTier(TierBase):
+    def on_new_request(self, req_context: Any) -> Any:
+        if not self._begin(req_context, req_context.session_id):
+            return SecondaryTierRequestContext(receives_stores=False)
+        # By default vLLM would not offer the chunks that it found in its own caches, and the
+        # session would have holes.
+        return SecondaryTierRequestContext(policy=OffloadPolicy.REQUEST_LEVEL)
+
+    def submit_load(self, job_metadata: Any) -> None:
+        # This allocates the job's rows, and needs the manager's lock, which our caller holds. If
+        # there is no room, vLLM expects a success with nothing moved.
+        if job_metadata.materialize():
+            super().submit_load(job_metadata)
+        else:
+            self._store.skip(job_metadata.job_id, ok=True)
+
+    def _keys_of(self, req_context: Any) -> Iterable[bytes]:
+        return list(req_context.get_prefix_keys(None))

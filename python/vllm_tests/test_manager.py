@@ -1,0 +1,205 @@
+"""The adapter under vLLM's own manager of tiers, with no engine. This runs on each release.
+
+It covers what a server cannot show here: vLLM 0.36, which needs a GPU to run an engine, and a host
+buffer that is smaller than a conversation.
+"""
+
+import hashlib
+import inspect
+import json
+import random
+import re
+import time
+import uuid
+from pathlib import Path
+
+import faults
+import pytest
+import shardkeep
+import vllm
+from vllm.v1.kv_offload import base, config
+from vllm.v1.kv_offload.base import LookupResult
+from vllm.v1.kv_offload.factory import OffloadingSpecFactory
+
+IS_0_32 = vllm.__version__.startswith("0.32")
+ROW_BYTES = 64 << 10
+TRIGGER = {} if IS_0_32 else {"trigger": base.StoreTrigger.ON_COMPUTE}
+
+
+def make(kind, **fields):
+    """Leaves out the fields that this release does not have."""
+    known = inspect.signature(kind).parameters
+    return kind(**{name: value for name, value in fields.items() if name in known})
+
+
+def keys_of(text):
+    hashes = (hashlib.sha256(text[: end + 1].encode()).digest() for end in range(len(text)))
+    return [base.make_offload_key(digest, 0) for digest in hashes]
+
+
+def content(key):
+    return random.Random(key).randbytes(ROW_BYTES)
+
+
+class Scheduler:
+    """Makes the calls that vLLM's scheduler makes, with one chunk for each letter of a text.
+
+    The manager is configured as the guide says.
+    """
+
+    def __init__(self, cluster, rows, settings):
+        guide = (Path(__file__).parents[2] / "docs/guides/vllm.md").read_text()
+        connector = json.loads(re.search(r"```json\n(.*?)```", guide, re.DOTALL)[1])
+        extra = connector["kv_connector_extra_config"] | {"cpu_bytes_to_use": rows * ROW_BYTES}
+        extra["secondary_tiers"][0] |= {"seeds": cluster.seeds, "timeout": 100} | settings
+        sizes = "world_size local_world_size tp_size pp_size pcp_size dcp_size data_parallel_size"
+        parallel = dict.fromkeys(sizes.split(), 1) | {"rank": 0, "data_parallel_index": 0}
+        parallel |= {"data_parallel_rank_local": None, "is_parallelism_agnostic": False}
+        self.manager = OffloadingSpecFactory.create_spec(
+            config.OffloadingConfig(
+                groups=(config.OffloadingGroupConfig(16, ("layer",), 0),),
+                worker_kv_bytes_per_block=ROW_BYTES,
+                enable_kv_cache_events=False,
+                extra_config=extra,
+                engine_id=uuid.uuid4().hex,
+                model=config.OffloadingModelConfig("a/model", "float32"),
+                cache=config.OffloadingCacheConfig(16, 1),
+                parallel=make(config.OffloadingParallelConfig, **parallel),
+            )
+        ).get_manager()
+
+    def row(self, number):
+        buffer = self.manager.primary_tier.get_kv_memoryview().cast("B")
+        return buffer[number * ROW_BYTES :][:ROW_BYTES]
+
+    def step_until(self, condition):
+        deadline = time.monotonic() + 200
+        while (value := condition()) is None:
+            assert time.monotonic() < deadline
+            nobody = dict.fromkeys(["new_req_ids", "preempted_req_ids", "live_plan_req_ids"], ())
+            self.manager.on_schedule_end(make(base.ScheduleEndContext, **nobody))
+            self.between_steps()
+        return value
+
+    def between_steps(self):
+        time.sleep(0.001)
+
+    def turn(self, text, session="chat", parent=None, own_field=None):
+        """A whole request. Returns how many chunks it reused, having checked their bytes."""
+        keys = keys_of(text)
+        request = make(
+            base.ReqContext,
+            req_id=uuid.uuid4().hex,
+            kv_transfer_params=session and {"session_id": session, "parent_session_id": parent},
+            session_id=own_field,
+        )
+        request._offload_key_positions.update({key: 16 * (i + 1) for i, key in enumerate(keys)})
+        self.manager.on_new_request(request)
+        found = self.step_until(lambda: self.prefix(keys, request))
+        rows = self.manager.prepare_load(found, request).chunk_ids
+        assert [self.row(row) for row in rows] == [content(key) for key in found]
+        self.manager.complete_load(found, request)
+        self.store(keys[::-1], request)
+        self.manager.on_request_finished(request)
+        self.step_until(lambda: None if self.manager.has_pending_work() else True)
+        return len(found)
+
+    def prefix(self, keys, request):
+        """The chunks that are ready in the host buffer, or None while more may come."""
+        answers = []
+        for key in keys:
+            if (answer := self.manager.lookup(key, request)) is LookupResult.MISS:
+                break
+            answers.append(answer)
+        found = keys[: len(answers)]
+        if not IS_0_32 and LookupResult.RETRY not in answers:
+            self.manager.commit_hits(found, request)
+        return found if set(answers) <= {LookupResult.HIT} else None
+
+    def store(self, keys, request):
+        plan = self.manager.prepare_store(keys, request, **TRIGGER)
+        if plan and plan.keys_to_store:
+            for key, row in zip(plan.keys_to_store, plan.store_spec.chunk_ids):
+                self.row(row)[:] = content(key)
+            self.manager.complete_store(plan.keys_to_store, request, **TRIGGER)
+
+    def outcomes(self):
+        return self.manager.get_stats().data["data"]["vllm:shardkeep_outcomes"]
+
+
+@pytest.fixture
+def cluster():
+    with shardkeep.LocalCluster(racks=14, memory="16MiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def scheduler(cluster):
+    made = []
+
+    def start(rows=16, **settings):
+        made.append(Scheduler(cluster, rows, settings))
+        return made[-1]
+
+    yield start
+    for each in made:
+        each.manager.shutdown()
+
+
+def stored(cluster, session="chat"):
+    with cluster.connect() as client:
+        (name,) = client.sessions(f"vllm/{session}/")
+        return [bytes.fromhex(block.name) for block in client.open(name).list()]
+
+
+def test_a_conversation_moves_between_servers_diverges_and_has_a_child(scheduler, cluster):
+    a, b = scheduler(), scheduler()
+    assert [a.turn("abc"), b.turn("abcde"), a.turn("abcdef"), b.turn("abX")] == [0, 3, 5, 2]
+    assert stored(cluster) == keys_of("abX")
+    assert scheduler().turn("abXY", session="child", parent="chat") == 3
+    assert stored(cluster, "child") == keys_of("abXY")
+
+
+def test_a_request_without_an_id_is_not_stored(scheduler, cluster):
+    assert scheduler().turn("abc", session=None) == 0
+    assert cluster.connect().sessions() == []
+
+
+@pytest.mark.skipif(IS_0_32, reason="this release does not pass the field on to its tiers")
+def test_the_id_may_be_in_the_requests_own_field(scheduler):
+    assert [scheduler().turn("abc", session=None, own_field="chat") for _ in "12"] == [0, 3]
+
+
+def test_another_revision_of_the_model_misses(scheduler):
+    assert [scheduler(revision=revision).turn("abc") for revision in "121"] == [0, 0, 3]
+
+
+def test_a_load_that_fails_in_part_keeps_the_chunks_before_the_hole(scheduler, cluster):
+    scheduler().turn("abcd")
+    faults.lose(cluster, content(keys_of("abc")[-1]))
+    b = scheduler()
+    assert b.turn("abcd") == 2
+    assert b.outcomes()["load", "lost"] == 1
+
+
+def test_a_conversation_larger_than_the_host_buffer_does_not_spin(scheduler):
+    scheduler().turn("abcdefgh")
+    small = scheduler(rows=4)
+    # If each load ends within a step, vLLM 0.32 drops the first chunks for the last, and vice versa.
+    small.between_steps = small.manager.secondary_tiers[0].drain_jobs
+    assert small.turn("abcdefgh") <= 4
+    assert 0 < small.outcomes()["load", "ok"] <= 8
+
+
+def test_a_dead_cluster_is_a_miss(scheduler, cluster):
+    scheduler().turn("abc")
+    cluster.kill_racks(cluster.racks)
+    b = scheduler(timeout=1)
+    assert b.turn("abc") == 0
+    assert b.outcomes()["resume", "unavailable"] == 1
+    b.manager.reset_cache()
+
+
+def test_a_misspelt_setting_stops_the_start(scheduler):
+    with pytest.raises(TypeError, match="evictible"):
+        scheduler(evictible=False)
