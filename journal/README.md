@@ -47,6 +47,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 
 - [repair](repair.md): stewards that look afresh, and nodes that pull.
 - [orphans](orphans.md): reporting and expiring sessions that have no holder left.
+- [eviction](eviction.md): nodes that lack memory choose, stewards delete, and writers wait.
 - [long-sessions](long-sessions.md): millions of blocks, without holding up a node.
 - [repair-grace](repair-grace.md): how long to wait for a silent node.
 - [repair-pacing](repair-pacing.md): a window, a fixed rate, or nothing.

@@ -153,6 +153,33 @@ def test_a_tenant_at_its_quota_is_told_full_while_others_go_on(secure):
     secure.run("put", "s", "-", stdin=DATA)
 
 
+def test_a_tenant_at_its_quota_evicts_its_own_sessions_and_nobody_elses(secure):
+    secure.run("eviction", "--min-idle", 1)
+    become(secure, "--tenant", "bob")
+    secure.run("put", "oldest", "-", "--evictable", stdin=b"bob's")
+    alice = ("--tenant", "alice", "--quota", "12MiB")
+    become(secure, *alice)
+    secure.run("put", "kept", "-", stdin=b"alice's")
+
+    def all_are_idle():
+        eviction = secure.status()["eviction"]
+        return eviction["idle_sessions"] == eviction["evictable_sessions"] > 1
+
+    for number in range(15):
+        words = ("put", f"s{number}", "-", "--evictable", "--block-size", "128KiB")
+        secure.run(*words, stdin=DATA[: 1 << 20])
+        if number % 3 == 2:
+            become(secure, "--admin")
+            secure.until(all_are_idle)
+            become(secure, *alice)
+    secure.run("get", "s0", code=NOT_FOUND)
+    assert secure.run("get", "kept") == b"alice's"
+    assert "quota" in secure.run("put", "kept", "-", stdin=DATA * 4, code=FULL)
+    become(secure, "--admin")
+    assert secure.run("get", "bob/oldest") == b"bob's"
+    assert b"of them idle for 1 s or more" in secure.run("status")
+
+
 def test_empty_sessions_end_at_the_quota_and_those_that_exist_go_on(secure):
     become(secure, "--tenant", "alice", "--quota", "4MiB")  # 64 slots on each of the four nodes.
     for made in range(100):

@@ -64,6 +64,7 @@ struct Invocation {
   RecoverOptions recover;
   BenchOptions bench;
   wire::Steer steer;
+  std::chrono::milliseconds min_idle{0};
   std::string forgotten;
   Status outcome = Ok{};
 };
@@ -313,6 +314,18 @@ void add_repair(CLI::App& app, Invocation& in) {
   repair.callback([&in] { in.outcome = run_admin(in.client, in.steer); });
 }
 
+void add_eviction(CLI::App& app, Invocation& in) {
+  CLI::App& eviction =
+      add_client_command(app, in, "eviction", "Set how soon evictable sessions may be evicted");
+  add_seconds(eviction, "--min-idle", in.min_idle,
+              "How long a session is safe after a write or a resume (at first: 60)");
+  eviction.get_option("--min-idle")->required();
+  eviction.callback([&in] {
+    in.steer.set_min_idle_ms(in.min_idle.count());
+    in.outcome = run_admin(in.client, in.steer);
+  });
+}
+
 // The transport stays within any limit, but a higher one saves handshakes.
 void allow_many_connections() {
   rlimit files{};
@@ -338,6 +351,7 @@ int run(int argc, char** argv) {
   add_drain_and_undrain(app, in);
   add_forget(app, in);
   add_repair(app, in);
+  add_eviction(app, in);
   add_secret_commands(app, in.outcome);
 
   allow_many_connections();

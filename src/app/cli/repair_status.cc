@@ -6,6 +6,7 @@
 
 #include "app/cli/progress.h"
 #include "base/printable.h"
+#include "core/repair/time_to_live.h"
 #include "io/monitor/repair_totals.h"
 
 namespace shardkeep::cli {
@@ -37,6 +38,14 @@ std::string progress_of(const RepairTotals& totals, const wire::RepairSettings& 
   if (settings.unpaced()) parts.emplace_back("PACING OFF");
   if (settings.eager()) parts.emplace_back("GRACE OFF");
   return fmt::format("repair  {}\n", fmt::join(parts, "; "));
+}
+
+std::string eviction_of(const RepairTotals& totals, const wire::RepairSettings& settings) {
+  if (totals.evictable_sessions == 0 && totals.evicted_sessions == 0) return "";
+  return fmt::format(
+      "evict   {} evictable sessions, {} of them idle for {} s or more; {} evicted\n",
+      totals.evictable_sessions, totals.idle_sessions,
+      static_cast<double>(repair::min_idle_ms(settings)) / 1000, totals.evicted_sessions);
 }
 
 std::string margins_of(const RepairTotals& totals) {
@@ -76,6 +85,7 @@ std::string troubles_of(const RepairTotals& totals) {
 std::string repair_as_text(const ClusterReport& cluster) {
   const RepairTotals totals(cluster);
   std::string text = margins_of(totals) + progress_of(totals, cluster.settings.repair());
+  text += eviction_of(totals, cluster.settings.repair());
   for (const auto& [name, holdings] : totals.holdings_by_drained_name) {
     text += fmt::format("drain   {}: {}\n", name,
                         holdings == 0 ? "empty" : fmt::format("{} slots left", holdings));

@@ -104,13 +104,15 @@ EditAction drop_from(wire::Manifest& manifest, const wire::Drop& drop) {
 }  // namespace
 
 Gateway::Gateway(Runtime runtime, Transport& transport, Manifests& manifests,
-                 const Membership& membership, FitnessOf fitness_of, OnReserved on_reserved)
+                 const Membership& membership, FitnessOf fitness_of, OnReserved on_reserved,
+                 MakeRoom make_room)
     : runtime_(runtime),
       transport_(transport),
       manifests_(manifests),
       membership_(membership),
       fitness_of_(std::move(fitness_of)),
       on_reserved_(std::move(on_reserved)),
+      make_room_(std::move(make_room)),
       topology_(membership.member_list()),
       recent_timeouts_(runtime, transport) {}
 
@@ -203,12 +205,20 @@ void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
                        recent_timeouts_, fitness_of_, topology_.get()};
   const auto on_placed = [this, &job, as_of](Reply reply) {
     end_placing(job);
+    if (reply.status() == Reply::FULL) reply.set_making_room(makes_room_for(job.request, reply));
     if (!reply.has_prepared()) return answer(job, reply);
     if (job.request.prepare().position() > 0) return reserve(job, reply.prepared().extent(), as_of);
     reply.mutable_prepared()->set_revision(as_of);
     answer(job, reply);
   };
   job.step = new_extent(std::move(ctx), job.request, std::move(manifest), on_placed);
+}
+
+// In a secure cluster, the guard has named the tenant in the request's slot limit.
+bool Gateway::makes_room_for(const Request& request, const Reply& refusal) {
+  const std::string& tenant = request.slot_limit().tenant();
+  return make_room_ && make_room_(tenant.empty() ? "" : tenant + "/",
+                                  request.prepare().at_quota() || refusal.at_quota());
 }
 
 // The next request starts from the beginning, because its caller may have asked other gateways too,

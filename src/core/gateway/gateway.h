@@ -18,9 +18,13 @@ class Gateway {
   // `fitness_of` adds to what the gateway knows of nodes by itself: drains and flap penalties.
   // Runs when this gateway has reserved a successor, of which the holders are not told.
   using OnReserved = std::function<void(const ManifestRead&)>;
+  // Runs when an extent has found no room, with the prefix of its tenant's sessions. Returns
+  // whether sessions are being evicted.
+  using MakeRoom = std::function<bool(const std::string& prefix, bool at_quota)>;
 
   Gateway(Runtime runtime, Transport& transport, Manifests& manifests, const Membership& membership,
-          FitnessOf fitness_of = nullptr, OnReserved on_reserved = nullptr);
+          FitnessOf fitness_of = nullptr, OnReserved on_reserved = nullptr,
+          MakeRoom make_room = nullptr);
 
   static bool serves(const wire::Request& request);
   void handle(const wire::Request& request, Responder respond);
@@ -38,6 +42,7 @@ class Gateway {
   void lookup(Job& job, Consistency consistency);
   void prepare(Job& job);
   void place(Job& job, wire::Manifest manifest, Revision as_of);
+  bool makes_room_for(const wire::Request& request, const wire::Reply& refusal);
   void end_placing(const Job& job);
   void reserve(Job& job, const wire::Extent& successor, Revision placed_after);
   void create_if_counted(Job& job);
@@ -58,6 +63,7 @@ class Gateway {
   const Membership& membership_;
   FitnessOf fitness_of_;
   OnReserved on_reserved_;
+  MakeRoom make_room_;
   TopologyCache topology_;
   RecentTimeouts recent_timeouts_;
   bool reservation_failed_ = false;

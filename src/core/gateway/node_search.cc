@@ -236,6 +236,7 @@ wire::Reply NodeSearch::refusal(int usable_racks) const {
         "truncate sessions, or add nodes",
         needed, full_racks));
     if (!why_full_.empty()) reply.set_detail(why_full_);
+    reply.set_at_quota(!why_full_.empty());
   } else {
     reply.set_status(wire::Reply::TOO_FEW_RACKS);
     reply.set_detail(fmt::format(

@@ -18,6 +18,7 @@ void apply(const wire::Steer& steer, wire::RepairSettings& settings) {
   if (steer.has_cap_bytes_per_s()) settings.set_cap_bytes_per_s(steer.cap_bytes_per_s());
   if (steer.has_unpaced()) settings.set_unpaced(steer.unpaced());
   if (steer.has_eager()) settings.set_eager(steer.eager());
+  if (steer.has_min_idle_ms()) settings.set_min_idle_ms(steer.min_idle_ms());
 }
 
 }  // namespace

@@ -158,9 +158,9 @@ class Roll : public Operation {
 
 // Checks first that etcd takes writes, because the session is unusable from the moment that its
 // extent is closed until its manifest is deleted.
-class Expire : public Operation {
+class DeleteIfIdle : public Operation {
  public:
-  Expire(RepairContext& ctx, wire::SessionView view, wire::Mark idle, Callback<Ok> done)
+  DeleteIfIdle(RepairContext& ctx, wire::SessionView view, wire::Mark idle, Callback<Ok> done)
       : ctx_(ctx), view_(std::move(view)), idle_(std::move(idle)), done_(std::move(done)) {
     step_ = ctx.client.catalog_client.reload(
         view_.manifest(), Freshness::kWritable,
@@ -171,9 +171,7 @@ class Expire : public Operation {
   void close() {
     const Intent intent{.kind = Intent::Kind::kDelete, .only_if_still = idle_};
     step_ = find_log_end(ctx_.client, view_, intent, [this](const Result<LogEnd>& spared) {
-      if (spared.is(ErrorCode::kNotFound)) ctx_.runtime.counters.add("repair.expiries");
       if (!spared) return finish(done_, spared.error());
-      ctx_.runtime.counters.add("repair.expiries_called_off");
       learn(ctx_, spared->view);
       finish(done_, Ok{});
     });
@@ -233,8 +231,9 @@ Pending roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeI
   return std::make_unique<Roll>(ctx, std::move(view), avoid, std::move(done));
 }
 
-Pending expire(RepairContext& ctx, wire::SessionView view, wire::Mark idle, Callback<Ok> done) {
-  return std::make_unique<Expire>(ctx, std::move(view), std::move(idle), std::move(done));
+Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
+                       Callback<Ok> done) {
+  return std::make_unique<DeleteIfIdle>(ctx, std::move(view), std::move(idle), std::move(done));
 }
 
 wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read) {

@@ -21,9 +21,10 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
 [[nodiscard]] Pending roll(RepairContext& ctx, wire::SessionView view,
                            const std::vector<NodeId>& avoid, Callback<Ok> done);
 
-// Deletes the session unless it has been used since the mark `idle`.
-[[nodiscard]] Pending expire(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
-                             Callback<Ok> done);
+// Deletes the session and ends with kNotFound, or succeeds if it has been used since the mark
+// `idle` of the view's open extent. Both expiry and eviction end this way.
+[[nodiscard]] Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
+                                     Callback<Ok> done);
 
 // These convert the cache's form of a manifest to a client's, and back.
 wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read);

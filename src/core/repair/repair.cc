@@ -27,6 +27,7 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
       steward_(ctx_, loss_notes_,
                [this](const std::string& session) { damage_reporter_.hand_over(session); }),
       orphans_(ctx_, catalog),
+      evictor_(ctx_),
       rebuilder_(ctx_),
       scrubber_(runtime_, store),
       admin_(membership) {
@@ -122,6 +123,8 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
   } else if (request.has_loss()) {
     loss_notes_.hear(request.loss());
     respond({}, {});
+  } else if (request.has_evict()) {
+    respond(evictor_.answer(request.evict()), {});
   } else if (request.has_get() && is_background(request.priority())) {
     std::optional<Answer> answer = rebuilder_.answer(request.get());
     if (!answer) return false;
@@ -141,7 +144,9 @@ void Repair::observe(const wire::Request& request, const Answer& answer) {
   if (!slot || answer.reply.status() != wire::Reply::OK) return;
   const HoldingKey key{ExtentId{slot->extent()}, slot->slot()};
   if (request.has_put()) damage_reporter_.on_put(key);
-  steward_.observe(ctx_.store.find(key)->state.session(), request);
+  const std::string& session = ctx_.store.find(key)->state.session();
+  if (request.has_accept()) evictor_.on_accept(session);
+  steward_.observe(session, request);
 }
 
 wire::RepairReport Repair::report() const {
@@ -149,6 +154,7 @@ wire::RepairReport Repair::report() const {
   steward_.report(report);
   orphans_.report(report);
   loss_notes_.report(report);
+  evictor_.report(report);
   for (const std::string& rack : health_.flapping_racks()) report.add_flapping_racks(rack);
   rebuilder_.report(report);
   return report;

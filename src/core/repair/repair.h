@@ -3,6 +3,7 @@
 
 #include "core/repair/admin_service.h"
 #include "core/repair/damage_reporter.h"
+#include "core/repair/evictor.h"
 #include "core/repair/loss_notes.h"
 #include "core/repair/orphan_sweeper.h"
 #include "core/repair/rebuilder.h"
@@ -29,6 +30,11 @@ class Repair {
   // Sends a manifest to the session's steward alone.
   void tell_steward(const ManifestRead& read);
 
+  // See Evictor::make_room.
+  bool make_room(const std::string& prefix, bool at_quota) {
+    return evictor_.make_room(prefix, at_quota);
+  }
+
   wire::RepairReport report() const;
 
  private:
@@ -46,6 +52,7 @@ class Repair {
   LossNotes loss_notes_;
   Steward steward_;
   OrphanSweeper orphans_;
+  Evictor evictor_;
   Rebuilder rebuilder_;
   Scrubber scrubber_;
   AdminService admin_;

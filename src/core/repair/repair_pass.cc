@@ -128,11 +128,16 @@ void RepairPass::on_scanned() {
   ctx_.runtime.counters.add(scan_->is_full() ? "repair.full_visits" : "repair.short_visits");
   note_mark();
   note_plan();
-  if (expiry() && *expiry() <= ctx_.now()) {
-    return change_manifest(expire(ctx_, scan_->view(), scan_->mark(),
-                                  [this](const Status& status) { on_changed(status); }));
-  }
+  if (expiry() && *expiry() <= ctx_.now()) return expire();
   trim_batch([this] { act(); });
+}
+
+void RepairPass::expire() {
+  change_manifest(delete_if_idle(ctx_, scan_->view(), scan_->mark(), [this](const Status& spared) {
+    if (spared) ctx_.runtime.counters.add("repair.expiries_called_off");
+    if (spared.is(ErrorCode::kNotFound)) ctx_.runtime.counters.add("repair.expiries");
+    on_changed(spared);
+  }));
 }
 
 void RepairPass::note_mark() {

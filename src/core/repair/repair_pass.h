@@ -24,6 +24,7 @@ class RepairPass : public Operation {
   void trim_batch(std::function<void()> then);
   void run_batch(std::function<void()> then);
   void on_scanned();
+  void expire();
   void note_mark();
   void note_plan();
   std::optional<Time> expiry() const;

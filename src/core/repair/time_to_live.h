@@ -1,21 +1,31 @@
-// How long a node must have seen a session unused before it may expire it.
+// How long a node must have seen a session unused before it may expire or evict it.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 
 #include "base/runtime.h"
-#include "wire/log.pb.h"
+#include "wire/cluster.pb.h"
 
 namespace shardkeep::repair {
 
-// Empty if the session never expires. The result has some slack, for clocks that run at different
-// rates.
-inline std::optional<Duration> time_to_live(const wire::Manifest& manifest) {
+// A promised time, with some slack for clocks that run at different rates.
+inline Duration with_clock_slack(uint64_t ms) {
   constexpr uint64_t kLongestMs = uint64_t{1} << 41;  // 70 years. A Time holds no more than 290.
-  const uint64_t ms = std::min(manifest.ttl_ms(), kLongestMs);
-  if (ms == 0) return std::nullopt;
+  ms = std::min(ms, kLongestMs);
   return std::chrono::milliseconds(ms + ms / 64 + 100);
+}
+
+// Empty if the session never expires.
+inline std::optional<Duration> time_to_live(const wire::Manifest& manifest) {
+  if (manifest.ttl_ms() == 0) return std::nullopt;
+  return with_clock_slack(manifest.ttl_ms());
+}
+
+// How long an evictable session is safe after a write or a resume.
+inline uint64_t min_idle_ms(const wire::RepairSettings& settings) {
+  constexpr uint64_t kDefaultMs = 60'000;
+  return settings.min_idle_ms() == 0 ? kDefaultMs : settings.min_idle_ms();
 }
 
 }  // namespace shardkeep::repair

@@ -153,6 +153,36 @@ inline constexpr int kBalanceCandidates = 32;
 inline constexpr double kBalanceGapOfCapacity = 0.01;
 inline constexpr double kBalanceGapOfSource = 0.1;
 
+// Eviction (evictor.cc, shortage.cc).
+
+// The share of its arena that a node tries to keep free for new data, beyond the reserves. It has
+// to cover the imbalance between nodes, and the writes that arrive until an evicted session is
+// freed.
+inline constexpr double kEvictionHeadroom = 0.1;
+// The pause between a node's rounds grows with the cluster, so that all nodes together take at most
+// about a hundred samples a second. It is longer than a holder takes to free a deleted session.
+inline constexpr Duration kEvictionPausePerMember = 10ms;
+// The size of a sample. It is about what the placement of an extent asks.
+inline constexpr size_t kShortageRacks = 16;
+inline constexpr size_t kShortageNodesPerRack = 2;
+// The sessions that one round picks, and those that one steward deletes at once. Each deletion
+// takes two writes to etcd.
+inline constexpr size_t kEvictionsPerRound = 64;
+inline constexpr size_t kEvictionsAtOnce = 16;
+// A tenant that finds no room loses one in this many of its evictable sessions, so that its next
+// writes need not wait too.
+inline constexpr size_t kEvictOneInWhenRefused = 10;
+// A writer keeps away from a full node for a while, and so may be refused a new extent for this
+// long after memory was freed. Such a refusal must not evict more.
+inline constexpr Duration kRefusalsOutlastEviction = 1s;
+// A steward corrects a node that overrates a session's idle time by more than one part in this
+// many. Smaller differences may come from clocks and delays, and correcting them might never end.
+inline constexpr uint64_t kIdleTimesAgreeToOneIn = 8;
+// A steward answers at once, before it has deleted anything.
+inline constexpr Duration kEvictReplyTimeout = 2s;
+// How long a session that could not be evicted is passed over, so that it does not shield the rest.
+inline constexpr Duration kRetryEvictAfter = 10s;
+
 // Finding damage (damage_reporter.cc, scrubber.cc, orphan_sweeper.cc).
 
 // How often a holder reports damage to stewards. The pause between reports about one session

@@ -32,7 +32,10 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& s
       gateway_(
           runtime, transport, manifests_, membership_,
           [this](const Rack&, NodeId node) { return repair_.fitness(node); },
-          [this](const ManifestRead& read) { repair_.tell_steward(read); }),
+          [this](const ManifestRead& read) { repair_.tell_steward(read); },
+          [this](const auto& prefix, bool at_quota) {
+            return repair_.make_room(prefix, at_quota);
+          }),
       compactor_(runtime, catalog, membership_),
       write_probe_(runtime, catalog),
       holder_(runtime, store, as_holder(self)),

@@ -290,6 +290,7 @@ Pending CatalogClient::prepare(const wire::Manifest& manifest, const BannedNodes
   prepare.set_session_id(manifest.id());
   prepare.set_position(manifest.extents().empty() ? 0 : open_extent(manifest).position() + 1);
   prepare.set_even_if_full(banned.even_if_full);
+  prepare.set_at_quota(banned.at_quota);
   prepare.set_known_successors(manifest.successors_size());
   for (const NodeId node : banned.avoid) prepare.add_avoid(raw(node));
   for (const NodeId node : banned.full) prepare.add_full(raw(node));
@@ -298,6 +299,7 @@ Pending CatalogClient::prepare(const wire::Manifest& manifest, const BannedNodes
       return done(Preparation{.prepared = reply.prepared()});
     }
     if (reply.has_view()) return done(Preparation{.view = reply.view()});
+    if (reply.making_room()) return done(Preparation{.awaits_room = true});
     done(error_of(reply));
   });
 }
@@ -326,6 +328,10 @@ Pending CatalogClient::erase(const wire::Manifest& manifest, ExtentId closed,
     if (reply.status() != wire::Reply::OK) return done(error_of(reply));
     done(Error{ErrorCode::kNotFound, "the session was deleted"});
   });
+}
+
+Error no_room_yet() {
+  return {ErrorCode::kUnavailable, "there is no room until idle sessions have been evicted"};
 }
 
 Error forgotten_end() {

@@ -27,6 +27,7 @@ struct Refreshed {
 struct Preparation {
   std::optional<wire::Prepared> prepared;
   wire::SessionView view;
+  bool awaits_room = false;  // It has neither, but sessions are being evicted, so ask again.
 };
 
 // Nodes to keep out of a new extent. Those in `avoid` are used only if no others will do, and those
@@ -34,7 +35,9 @@ struct Preparation {
 struct BannedNodes {
   std::vector<NodeId> avoid;
   std::set<NodeId> full;
-  bool even_if_full = false;  // See wire::Prepare.
+  // See wire::Prepare for these two.
+  bool even_if_full = false;
+  bool at_quota = false;
 };
 
 class CatalogClient {
@@ -99,5 +102,7 @@ Error error_of(const wire::Reply& reply);
 
 // The error for a session whose log continues in an extent that etcd has forgotten.
 Error forgotten_end();
+// For a Preparation that awaits room.
+Error no_room_yet();
 
 }  // namespace shardkeep

@@ -76,6 +76,7 @@ class Recover : public Operation {
     roll.set_extent(open_extent(view.manifest()).id());
     *roll.mutable_final_mark() = final_mark;
     const auto on_reserved = [this, view, roll](Result<Preparation> next) mutable {
+      if (next && next->awaits_room) next = no_room_yet();
       // A recovery often follows an outage, and the gateway may not have counted all racks again.
       if (next.is(ErrorCode::kUnavailable) && context_.runtime.clock.now() < give_up_on_racks_) {
         step_ = context_.runtime.clock.after(10 * kCreateRetryDelay, [this, view, roll] {

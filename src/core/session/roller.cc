@@ -91,9 +91,11 @@ void Roller::prepare() {
     note_full_slots();
   }
   is_checking_ = true;
+  const BannedNodes banned{
+      .avoid = nodes_to_avoid(), .full = found_full_, .at_quota = owner_.slots().is_at_quota()};
   step_ = find_successor(
-      context_, log_.view(), {nodes_to_avoid(), found_full_},
-      [this](auto result) { on_prepared(std::move(result)); }, [this] { is_checking_ = false; });
+      context_, log_.view(), banned, [this](auto result) { on_prepared(std::move(result)); },
+      [this] { is_checking_ = false; });
 }
 
 void Roller::on_prepared(Result<SuccessorSearch> result) {

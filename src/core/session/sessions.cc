@@ -78,6 +78,10 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
         return retry(10 * kCreateRetryDelay);
       }
       if (!result) return end(result.error());
+      if (result->awaits_room) {
+        blame_timeout_on(no_room_yet().message);
+        return retry(kStuckRollRetryDelay);
+      }
       if (result->prepared) return publish(*result->prepared);
       end(Error{ErrorCode::kExists,
                 fmt::format("session '{}' exists: resume it or delete it", manifest_.name())});

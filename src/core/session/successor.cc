@@ -53,6 +53,7 @@ class FindSuccessor : public Operation {
     step_ =
         context_.catalog_client.prepare(view_.manifest(), banned_, [this](Result<Preparation> got) {
           if (!got) return end(got.error());
+          if (got->awaits_room) return end(no_room_yet());
           const wire::Manifest& manifest = got->view.manifest();
           if (got->prepared || manifest.id() != view_.manifest().id()) {
             return end(Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"});

@@ -65,6 +65,7 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kRestore:
     case Request::kAlert:
     case Request::kLoss:
+    case Request::kEvict:
     case Request::kPenalty:
     case Request::BODY_NOT_SET:
       break;

@@ -67,6 +67,10 @@ void add_repair(MetricsBuilder& metrics, const wire::RepairReport& repair) {
                 repair.waiting_sessions());
   metrics.gauge("sessions_in_trouble", "Of those, beyond what repair can do.",
                 repair.troubled_sessions());
+  metrics.gauge("sessions_evictable", "Of those, created as evictable.",
+                repair.evictable_sessions());
+  metrics.gauge("sessions_idle", "Of the evictable ones, idle for long enough to be evicted.",
+                repair.idle_sessions());
   for (const auto& entry : repair.margins()) {
     metrics.gauge("blocks", "Their blocks, by how many more racks they can lose.", entry.blocks(),
                   {{"margin", std::to_string(entry.margin())}});

@@ -32,6 +32,11 @@ RepairTotals::RepairTotals(const ClusterReport& cluster) {
     busy_sessions += report.busy_sessions();
     waiting_sessions += report.waiting_sessions();
     troubled_sessions += report.troubled_sessions();
+    evictable_sessions += report.evictable_sessions();
+    idle_sessions += report.idle_sessions();
+    for (const auto& counter : node.report.counters()) {
+      if (counter.name() == "eviction.sessions") evicted_sessions += counter.value();
+    }
     degraded_blocks += report.degraded_blocks();
     lost_blocks += report.lost_blocks();
     bytes_left += report.bytes_left();

@@ -19,6 +19,9 @@ struct RepairTotals {
   uint64_t busy_sessions = 0;
   uint64_t waiting_sessions = 0;
   uint64_t troubled_sessions = 0;
+  uint64_t evictable_sessions = 0;
+  uint64_t idle_sessions = 0;
+  uint64_t evicted_sessions = 0;  // Each node counts from its start.
   uint64_t degraded_blocks = 0;
   uint64_t lost_blocks = 0;
   uint64_t bytes_left = 0;

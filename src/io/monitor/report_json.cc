@@ -6,6 +6,7 @@
 
 #include "base/printable.h"
 #include "core/placement/code.h"
+#include "core/repair/time_to_live.h"
 #include "io/monitor/repair_totals.h"
 
 namespace shardkeep {
@@ -58,7 +59,15 @@ json::object to_json(const RepairTotals& totals, const wire::RepairSettings& set
           {"drained", draining}};
 }
 
+json::object eviction_json(const RepairTotals& totals, const wire::RepairSettings& settings) {
+  return {{"min_idle_ms", repair::min_idle_ms(settings)},
+          {"evictable_sessions", totals.evictable_sessions},
+          {"idle_sessions", totals.idle_sessions},
+          {"evicted_sessions", totals.evicted_sessions}};
+}
+
 json::object summary_of(const ClusterReport& cluster) {
+  const RepairTotals totals(cluster);
   return {{"cluster", hex(cluster.cluster_id)},
           {"tolerance", tolerance_of(cluster.settings)},
           {"catalog", cluster.catalog_answers ? "available" : "unavailable"},
@@ -67,7 +76,8 @@ json::object summary_of(const ClusterReport& cluster) {
           {"racks_up", cluster.racks_up},
           {"flapping_racks", json::value_from(cluster.flapping_racks)},
           {"memory", to_json(cluster.memory)},
-          {"repair", to_json(RepairTotals(cluster), cluster.settings.repair())},
+          {"repair", to_json(totals, cluster.settings.repair())},
+          {"eviction", eviction_json(totals, cluster.settings.repair())},
           {"alarms", json::value_from(cluster.alarms)}};
 }
 
@@ -133,7 +143,9 @@ json::object session_json(const wire::SessionView& view, const wire::Members& me
                        {"bulk_parity", extent.code().bulk_parity()},
                        {"slots", slots}});
   }
-  return {{"session", printable(view.manifest().name())}, {"extents", extents}};
+  return {{"session", printable(view.manifest().name())},
+          {"evictable", view.manifest().evictable()},
+          {"extents", extents}};
 }
 
 }  // namespace shardkeep
