@@ -19,17 +19,17 @@ from .record import load
 
 SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
 SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota", "turns", "buffers"]
-SCENES += ["bystanders"]
+SCENES += ["eviction", "bystanders"]
 UNDER_TLS = {"secure", "quota"}
 VIOLATIONS_SHOWN = 4
 
 
 def play(scene: str, folder: Path, seed: str) -> None:
     # Judging alone does without the package.
-    from . import bystanders, limits, network, outage, restore, storm, tenants, turns
+    from . import bystanders, eviction, limits, network, outage, restore, storm, tenants, turns
     from .cluster import Cluster
 
-    modules = (storm, limits, network, restore, outage, tenants, turns, bystanders)
+    modules = (storm, limits, network, restore, outage, tenants, turns, eviction, bystanders)
     module = next(each for each in modules if hasattr(each, scene))
     with Cluster(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
         asyncio.run(getattr(module, scene)(cluster))

@@ -32,6 +32,7 @@ PROMISES = {
     "spare-slot": "On 19 racks, critical writes outlast 3 racks, a frozen node and etcd at once",
     "restore": "After etcd is restored, a session opens whole or says lost",
     "ttl": "A session never expires early",
+    "evict": "Idle evictable sessions make room, and go whole. No other session goes",
     "cached-log": "Resumes started from a cached log, in a scene that checks every answer",
     "connections": "Connections were evicted, in a scene that checks every answer",
     "buffers": "Once a call has returned, no thread of the client touches its buffer",
@@ -76,7 +77,10 @@ def judge(calls: list[dict], findings: Findings) -> None:
             racks = max((d["racks"] for d in during), default=0)
             sessions[call["session"]].append(dict(call, racks=racks))
     judge_latency(calls, findings)
+    min_idle_s = next((call["min_idle_s"] for call in calls if "min_idle_s" in call), 60)
     for session in sessions.values():
+        if session[0].get("evictable"):
+            judge_eviction(session, min_idle_s, findings)
         if any(call.get("ttl") for call in session):
             judge_expiry(session, findings)
         else:
@@ -107,14 +111,29 @@ def judge_stored_bytes(weighing: dict, calls: list[dict], findings: Findings) ->
     findings.check("quota", least <= weight <= most, weighing, f"they hold {weight} bytes")
 
 
+def last_use(calls: list[dict]) -> float:
+    uses = (c for c in calls if c["op"] in WRITES | {"create", "resume"} and c["outcome"] == "ok")
+    return max((use["start"] for use in uses), default=calls[0]["start"])
+
+
+def judge_eviction(calls: list[dict], min_idle_s: float, findings: Findings) -> None:
+    """Adds the eviction as a deletion in doubt, so that the search holds it to be all or nothing.
+
+    The name must be created only once, and never deleted.
+    """
+    due = last_use(calls) + min_idle_s
+    for call in calls:
+        if call["outcome"] == "not_found" or call.get("found") is False:
+            findings.check("evict", call["end"] >= due, call, "evicted before its time")
+    eviction = {"op": "delete", "id": "eviction", "outcome": "in_doubt", "racks": 0}
+    calls.append(eviction | {"session": calls[0]["session"], "start": due, "end": math.inf})
+    calls.sort(key=lambda call: call["start"])
+
+
 def judge_expiry(calls: list[dict], findings: Findings) -> None:
-    ttl_s = calls[0]["ttl"]
-    touches = [
-        c for c in calls if c["op"] in WRITES | {"create", "resume"} and c["outcome"] == "ok"
-    ]
     for call in calls:
         if call["outcome"] in ("not_found", "fenced") or call.get("found") is False:
-            is_due = call["end"] >= max(touch["start"] for touch in touches) + ttl_s
+            is_due = call["end"] >= last_use(calls) + calls[0]["ttl"]
             findings.check("ttl", is_due, call, "gone before its time")
 
 

@@ -10,7 +10,7 @@ byte seen_log;   /* The longest log that was acknowledged, read, resumed or seal
 byte forbidden;  /* Writes that failed definitely, or were called on a deposed handle. */
 byte owners;     /* Handles whose create or resume has returned. */
 byte deposed;    /* Handles that a later resume has replaced. */
-byte rivals;     /* Handles that have called resume; bit 0 for a call to delete. */
+byte rivals;     /* Handles that have called resume; bit 0 for a deletion or an eviction. */
 
 #define bit_of(x)      (1 << (x))
 #define is_deposed(me) (deleted || (deposed & bit_of(me)))
@@ -44,4 +44,19 @@ inline fail_definitely(writes) {
 /* Nobody is fenced without a reason. */
 inline answer_fenced(me) {
   assert(rivals & ~bit_of(me))
+}
+
+/* A session is not evicted if a write or a resume has succeeded that was called after the evictor's
+   clock started. Time is left out: the evictor may act at any later moment. A search with an evictor
+   has no other deleter. */
+bool idle_clock_runs, used_since;
+byte called_since;  /* Writes, and resumes by their handles. */
+#define RESUME_BY(me) bit_of(4 + (me))
+inline begin_use(use) {
+  called_since = called_since | (idle_clock_runs -> (use) : 0)
+}
+
+inline answer_uses(uses) {
+  used_since = used_since || (called_since & (uses)) != 0;
+  assert(!(used_since && deleted))
 }

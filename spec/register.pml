@@ -191,6 +191,7 @@ proctype Sealer() {
 /* A chosen mark that is closed with no successor has decided the deletion. Anyone may finish it. */
 inline finish_deletion() {
   assert(extent + 1 == EXTENTS || !start[extent + 1]);
+  assert(!used_since);
   deleted = true
 }
 

@@ -26,6 +26,7 @@ def reader(reads: int) -> str:
 
 STEWARD = "Closer(false)"
 DELETER = "Closer(true)"
+EVICTOR = "Evictor()"
 
 
 def session(name: str, *cast: str, **bounds: int) -> Search:
@@ -59,6 +60,19 @@ READERS = session("a read-only handle and an owner read", owner(1, (1,), 1), rea
 READER_ROLL = session("a read-only handle follows a roll", owner(1, (1,), rolls=True), reader(1))
 DELETE = session("a session is deleted", owner(1, (1,), 1, rolls=True), DELETER)
 SWEEP = session("a deleted extent is freed", owner(1, (1,)), owner(2), DELETER, SWEEPS=1)
+EVICT = session(
+    "an eviction meets a write and a resume", owner(1, (1,)), owner(2), EVICTOR, EXTENTS=1
+)
+EVICT_ROLL = session("an eviction meets a roll", owner(1, (1,), rolls=True), EVICTOR)
+EVICT_READ = session(
+    "an eviction meets a reader",
+    owner(1, (1,)),
+    reader(1),
+    EVICTOR,
+    EXTENTS=1,
+    TAKEOVERS=1,
+    SWEEPS=1,
+)
 DROP = session("an empty extent is dropped", owner(1, (1,)), owner(2), STEWARD, SWEEPS=1)
 RESTART = session("a node restarts", owner(1, (1,), 1), owner(2, (2,)), EXTENTS=1, RESTARTS=1)
 EVEN = session("an even number of slots", owner(1, (1,)), owner(2, (2,)), STEWARD, W=4)
@@ -94,6 +108,9 @@ QUICK = [
     READER_ROLL,
     DELETE,
     SWEEP,
+    EVICT,
+    EVICT_ROLL,
+    EVICT_READ,
     DROP,
     RESTART,
     EVEN,
@@ -131,6 +148,9 @@ PLANTED = [
     DELETE.planted("BUG_DELETE_IGNORES_ROLL", "a deletion ignores a roll since it closed"),
     DELETE.planted("BUG_CLOSER_REPLACES_ENDING", "a deletion overrules a roll's closed mark"),
     DELETE.planted("BUG_CLOSED_FOR_DELETION_IS_NOT_FOUND", "a deletion shows before etcd has it"),
+    EVICT.planted("BUG_EVICTION_DOES_NOT_COMPARE", "an eviction does not compare the mark"),
+    EVICT.planted("BUG_EVICTION_COMPARES_BALLOT_ONLY", "an eviction overlooks a write"),
+    EVICT.planted("BUG_EVICTION_COMPARES_LENGTH_ONLY", "an eviction overlooks a resume"),
     ROLL.planted("BUG_CLOSES_WITHOUT_RESERVING", "a closed mark names an extent that etcd lacks"),
     FOLLOW.planted("BUG_FOLLOWS_ONE_SLOTS_MARK", "an owner follows a closed mark on one slot"),
     TRIM.planted("BUG_TRIM_LISTS_AT_ONCE", "a trim lists its own slot after the lower ones"),

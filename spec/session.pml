@@ -1,4 +1,4 @@
-/* One session: the mark, the takeover, the roll and deletion. README.md says what is left out.
+/* One session: the mark, the takeover, the roll, deletion and eviction. README.md says what is left out.
    check.py sets the cast and the bounds below, and plants the bugs. */
 
 #ifndef W
@@ -57,7 +57,7 @@ proctype Owner(byte me; byte writes; byte reads; bool rolls) {
     :: me == 1 -> mark = start[0]; goto working
     :: else ->
          resuming = true; replaces = owners; rivals = rivals | bit_of(me);
-         begin_call(deleted);
+         begin_call(deleted); begin_use(RESUME_BY(me));
          read_stale_manifest()
     fi
   }
@@ -89,7 +89,7 @@ send:
     :: !ok && !resuming && owner_of(mark) == me && !closed(mark) -> goto working  /* Pipelining. */
     fi;
 chosen:  /* A majority hold `mark`. The writes in it are acknowledged (R2). */
-    observe(log_of(mark));
+    observe(log_of(mark)); answer_uses(writes_in(log_of(mark)));
     if
     :: !resuming && owner_of(mark) != me ->
          fail_definitely(called & ~writes_in(log_of(mark)));
@@ -108,7 +108,7 @@ chosen:  /* A majority hold `mark`. The writes in it are acknowledged (R2). */
     fi;
     if
     :: resuming ->
-         answer_call(log_of(mark));
+         answer_call(log_of(mark)); answer_uses(RESUME_BY(me));
          deposed = deposed | replaces; owners = owners | bit_of(me); replaces = 0; resuming = false
 #ifdef BUG_READ_PICKS_FIRST
     :: reading -> answer_call(acknowledged); reading = false
@@ -132,6 +132,7 @@ working:  /* `mark` is open, and the latest that this owner has sent. */
               fail_definitely(bit_of(first_of(unsent)))
          :: else
          fi;
+         begin_use(bit_of(first_of(unsent)) & ~called);
          called = called | bit_of(first_of(unsent));
          mark = make_mark(ballot, plus(log_of(mark), first_of(unsent)), OPEN, me)
     :: reads && !reading -> reads--; reading = true; begin_call(is_deposed(me))
@@ -267,6 +268,42 @@ commit:
     fi;
 done:
     leave_first_extent(); extent = 0; ballot = 0; mark = 0
+  }
+}
+
+/* R12. A node notes the mark in its own slot, which need not be the chosen one, and starts a clock.
+   At any later time it deletes the session if R5 finds the same ballot and length. Otherwise it
+   writes the mark back as it is. Expiry is the same, but starts from a chosen mark. */
+#if defined(BUG_EVICTION_DOES_NOT_COMPARE)
+#define is_idle true
+#elif defined(BUG_EVICTION_COMPARES_LENGTH_ONLY)
+#define is_idle (length(log_of(mark)) == length(log_of(idle)))
+#elif defined(BUG_EVICTION_COMPARES_BALLOT_ONLY)
+#define is_idle (ballot_of(mark) == ballot_of(idle))
+#else
+#define is_idle (ballot_of(mark) == ballot_of(idle) && length(log_of(mark)) == length(log_of(idle)))
+#endif
+#define note_slot(s) idle = higher(start[extent], held[here(s)])
+proctype Evictor() {
+  ROUND_STATE;
+  short idle;
+  atomic {
+    read_stale_manifest(); rivals = rivals | 1;
+    if ANY_SLOT(note_slot) fi;
+    idle_clock_runs = true
+  }
+again:
+  promise_round();
+  mark = with_ballot(mark, (!closed(mark) && is_idle -> DELETES : ending_of(mark)), owner_of(mark));
+  accept_round();
+  atomic {
+    if
+    :: !ok -> mark = 0; goto again
+    :: ok && ending_of(mark) == DELETES -> finish_deletion()
+    :: ok && ending_of(mark) == ROLLS -> take_for_final()
+    :: else
+    fi;
+    leave_first_extent(); extent = 0; ballot = 0; mark = 0; idle = 0; ok = false
   }
 }
 

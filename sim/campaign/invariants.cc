@@ -91,6 +91,10 @@ void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
   require(model_.acknowledged(call.number, is_append ? std::optional(*index + 1) : std::nullopt),
           call, fmt::format("it was acknowledged, with index {}", *index));
   tracked.last_acknowledged = call.number;
+  // A truncation or a demotion that changes nothing writes no record.
+  if (is_append || change.kind == Edit::Kind::kOverwrite) {
+    ctx_.evictions.note_use(*tracked.handle.lock(), call.since);
+  }
   if (bytes.size() >= kMinDistinctBytes) check_placement(call, *index, bytes);
   check_view(call, *tracked.handle.lock());
 }

@@ -58,7 +58,18 @@ void Oracle::Call::say(std::string_view event) {
 }
 
 Oracle::Oracle(OracleContext& ctx, std::string name)
-    : ctx_(ctx), name_(std::move(name)), contents_seed_(ctx.cluster.world().random().next()) {}
+    : ctx_(ctx), name_(std::move(name)), contents_seed_(ctx.cluster.world().random().next()) {
+  ctx.evictions.on_eviction(name_, [this] { expect_eviction(); });
+}
+
+// An eviction is a removal whose answer nobody hears. So every call must see the whole session
+// before it, or nothing after it.
+void Oracle::expect_eviction() {
+  ctx_.cluster.world().trace().say("CALL {} is being evicted", name_);
+  latest_call_ = model_.begin({.kind = Kind::kRemove});
+  rivals_[latest_call_] = UINT32_MAX;
+  model_.end(latest_call_);
+}
 
 Oracle::CallPtr Oracle::begin(Client& client, TrackedHandlePtr tracked, CallNumber number,
                               std::string what) {
@@ -66,10 +77,12 @@ Oracle::CallPtr Oracle::begin(Client& client, TrackedHandlePtr tracked, CallNumb
   return std::make_shared<Call>(*this, client, std::move(tracked), number, std::move(what));
 }
 
-void Oracle::create(Client& client, CriticalWindow window, Duration timeout, ThenWithHandle then) {
+void Oracle::create(Client& client, CriticalWindow window, bool evictable, Duration timeout,
+                    ThenWithHandle then) {
   const CallPtr call =
       begin(client, nullptr, model_.begin({.kind = Kind::kCreate, .window = window}), "create");
-  const CreateOptions options{.critical_first = window.first, .critical_last = window.last};
+  const CreateOptions options{
+      .critical_first = window.first, .critical_last = window.last, .evictable = evictable};
   client.create(name_, options, timeout, [=, this](Result<HandlePtr> handle) {
     call->note_answer(handle);
     if (handle) {
@@ -114,6 +127,7 @@ void Oracle::adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenWi
     call.end();
     return then(handle.error());
   }
+  if (owns) ctx_.evictions.note_use(**handle, call.since);
   auto tracked =
       std::make_shared<TrackedHandle>(TrackedHandle{&call.client, *handle, call.number, owns});
   model_.could_see(call.number, [&](const State& state) {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "sim/campaign/ack_tracker.h"
+#include "sim/campaign/eviction_watch.h"
 #include "sim/campaign/fault_ledger.h"
 #include "sim/campaign/pipeline_check.h"
 #include "sim/campaign/verdict.h"
@@ -16,7 +17,11 @@ namespace shardkeep::sim {
 // What all oracles of a run share.
 struct OracleContext {
   explicit OracleContext(Cluster& cluster)
-      : cluster(cluster), verdict(cluster.world().trace()), ledger(cluster), acks(cluster) {}
+      : cluster(cluster),
+        verdict(cluster.world().trace()),
+        ledger(cluster),
+        acks(cluster),
+        evictions(cluster, verdict) {}
 
   // How many racks a block must outlive.
   int tolerance(bool critical) const;
@@ -25,6 +30,7 @@ struct OracleContext {
   Verdict verdict;
   FaultLedger ledger;
   AckTracker acks;
+  EvictionWatch evictions;
 };
 
 // A handle, for as long as its client keeps it.
@@ -49,7 +55,8 @@ class Oracle {
 
   Oracle(OracleContext& ctx, std::string name);
 
-  void create(Client& client, CriticalWindow window, Duration timeout, ThenWithHandle then);
+  void create(Client& client, CriticalWindow window, bool evictable, Duration timeout,
+              ThenWithHandle then);
   void resume(Client& client, Duration timeout, ThenWithHandle then);
   void open(Client& client, Duration timeout, ThenWithHandle then);
   void remove(Client& client, bool force, Duration timeout, Then then);
@@ -76,6 +83,7 @@ class Oracle {
   using CallPtr = std::shared_ptr<Call>;
 
   CallPtr begin(Client& client, TrackedHandlePtr tracked, CallNumber number, std::string what);
+  void expect_eviction();
   void adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenWithHandle& then);
   void pull(const CallPtr& call, const std::shared_ptr<Streaming>& streaming);
 

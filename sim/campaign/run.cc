@@ -37,6 +37,7 @@ RunResult run_seed(uint64_t seed, std::ostream* trace) {
   furnish(cluster, config);
 
   OracleContext ctx(cluster);
+  ctx.evictions.allow_skew(config.max_skew_ppm);
   cluster.tap_manifests([&](const wire::Manifest& manifest) {
     if (shares_a_rack(cluster, manifest))
       ctx.verdict.violation("two slots of an extent are in one rack");

@@ -136,6 +136,18 @@ void draw_extremes(Random& random, SeedConfig& config) {
   if (chance(random, 0.1)) shape.limits.session_blocks = config.max_blocks;
 }
 
+// Sessions are evicted only if they fill most nodes, and if some are idle while others are in use.
+void draw_eviction(Random& random, SeedConfig& config) {
+  if (!chance(random, 0.1)) return;
+  config.evictable_share = one_of(random, {0.7, 1.0});
+  config.sessions = between(random, 2, 4);
+  config.max_blocks = 24;
+  config.max_block_bytes = 40'000;
+  config.shape.arena_bytes = 64 * kKiB;
+  const Duration min_idle = spread(random, 1ms, config.round_length / 4);
+  config.shape.server.founding.mutable_repair()->set_min_idle_ms(min_idle / 1ms);
+}
+
 }  // namespace
 
 SeedConfig draw_config(uint64_t seed) {
@@ -156,6 +168,7 @@ SeedConfig draw_config(uint64_t seed) {
   draw_long_full_etcd(random, config);
   draw_extremes(random, config);
   config.shape.limits.headers_without_outline = one_of(random, {0, 0, 2, 8});
+  draw_eviction(random, config);
   return config;
 }
 

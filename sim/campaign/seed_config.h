@@ -81,6 +81,7 @@ struct SeedConfig {
   uint32_t max_blocks = 0;
   uint32_t max_block_bytes = 0;
   Duration longest_ttl{};       // Of the sessions that have one. Zero if there are none.
+  double evictable_share = 0;   // Of the workload's sessions.
   bool longest_names = false;   // Of sessions and of blocks.
   bool largest_blocks = false;  // A few have the greatest size that is allowed, or one byte more.
   double short_deadline_share = 0;  // The share of calls with a deadline that is too short.

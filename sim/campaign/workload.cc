@@ -69,7 +69,8 @@ void Workload::act(Session& session, Action action) {
   const bool may_add_doubt = oracle.model().unsettled() < kMaxUnsettledForNames;
   if (may_add_doubt && (!session.thought_to_exist || chance(random_, 0.02))) {
     const CriticalWindow window{one_of(random_, {0U, 0U, 1U, 100U}), one_of(random_, {0U, 1U, 3U})};
-    oracle.create(client, window, draw_timeout(), keep(session));
+    const bool evictable = config_.evictable_share > 0 && chance(random_, config_.evictable_share);
+    oracle.create(client, window, evictable, draw_timeout(), keep(session));
   } else if (action == Action::kOpen) {
     oracle.open(client, draw_timeout(), keep(session));
   } else if (action == Action::kRemove && may_add_doubt) {

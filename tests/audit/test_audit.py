@@ -50,6 +50,12 @@ def honest() -> dict[str, dict]:
         "gone": {"op": "resume", "outcome": "not_found"},
         "mortal": {"op": "create", "session": "t", "ttl": 1},
         "expired": {"op": "list", "session": "t", "found": False},
+        "setting": {"op": "setting", "min_idle_s": 1},
+        "cached": {"op": "create", "session": "e", "evictable": True},
+        "entry": put("append", "cached", "x", index=0, session="e"),
+        "hit": {"op": "open", "session": "e", "table": [[1, False]]},
+        "miss": read("hit", 0, session="e", outcome="not_found"),
+        "too late": put("append", "cached", "y", session="e", outcome="fenced"),
     }
 
 
@@ -60,7 +66,16 @@ def broken(script: dict[str, dict]) -> set[str]:
         for n, (name, call) in enumerate(script.items(), 1)
     ]
     for call in calls:
-        if call["op"] in ("damage", "fault", "death", "weigh", "watch", "counters", "require"):
+        if call["op"] in (
+            "damage",
+            "fault",
+            "death",
+            "weigh",
+            "watch",
+            "counters",
+            "require",
+            "setting",
+        ):
             del call["session"]
     findings = Findings()
     judge(calls, findings)
@@ -93,6 +108,15 @@ DOCTORED = {
     "a quota is exceeded": ("scales", {"between": [0, 2]}, "quota"),
     "a quota bites early": ("scales", {"between": [4, 9]}, "quota"),
     "an early expiry": ("mortal", {"ttl": 5}, "ttl"),
+    "an early eviction": ("setting", {"min_idle_s": 3}, "evict"),
+    "an eviction unasked": ("cached", {"evictable": False}, "exact"),
+    "an eviction in part": ("hit", {"table": []}, "resume"),
+    "an eviction shows as a loss": ("miss", LOST | {"start": 200, "end": 201}, "tolerance"),
+    "an evicted session returns": (
+        "too late",
+        {"op": "open", "outcome": "ok", "table": [[1, False]]},
+        "resume",
+    ),
     "a late write to a buffer": ("canary", {"touched_later": True}, "buffers"),
     "a path that nobody took": ("tally", {"counters": {}}, "connections"),
     "a crash": ("kill", {"op": "death"}, "alive"),

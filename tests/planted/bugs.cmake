@@ -131,6 +131,19 @@ plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeep
 plant(AFreedVersionReadsLost campaign core/session/reader.cc
   [[is_still_wanted() ? make_sure_it_is_lost() : try_again();]] [[end(lost(false));]])
 
+# R12
+plant(EverySessionIsEvictable campaign core/repair/idle_sessions.cc
+  [[read && read->manifest->evictable()]] [[read]])
+plant(AnEvictionDoesNotWait campaign core/repair/idle_sessions.cc
+  [[ctx_.now() - idle.since >= with_clock_slack(min_idle_ms(ctx_.settings()))]] [[true]])
+plant(AnEvictionDoesNotLookAgain AWriteJustBeforeTheStewardClosesSavesTheSession
+  core/repair/manifest_changes.cc [[, .only_if_still = idle_]] [[]])
+plant(AFullNodeEvictsWithoutAskingOthers FullNodesAmongEmptyOnesEvictNothing core/repair/evictor.cc
+  [[std::min(in_cluster, bytes_lacking(ctx_))]] [[bytes_lacking(ctx_)]])
+plant(AStewardDoesNotCorrectIdleTimes
+  ANodeThatHoldsOnlySealedExtentsLearnsFromTheStewardWhichSessionsAreBusy core/repair/evictor.cc
+  [[|| idle_ms < expected_ms]] [[]])
+
 # R13
 plant(AnUnpublishedExtentIsFreedEarly campaign core/holder/garbage_collector.cc
   [[return state.position() <= open_extent(*read.manifest).position();]] [[return true;]])

@@ -1,0 +1,77 @@
+#include "sim/campaign/eviction_watch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace shardkeep::sim {
+
+EvictionWatch::EvictionWatch(Cluster& cluster, Verdict& verdict)
+    : cluster_(cluster), verdict_(verdict) {
+  cluster.tap_manifests([this](const wire::Manifest& manifest) { on_manifest(manifest); });
+  cluster.etcd().tap([this](const KvTxn& txn) { on_commit(txn); });
+  cluster.network().tap([this](const Packet& packet) {
+    if (packet.request != nullptr && packet.reply == nullptr) on_request(packet);
+  });
+}
+
+void EvictionWatch::on_eviction(const std::string& name, std::function<void()> begun) {
+  listeners_[name] = std::move(begun);
+}
+
+void EvictionWatch::note_use(const Handle& handle, Duration began) {
+  const auto found = sessions_.find(SessionId{handle.log().manifest().id()});
+  if (found == sessions_.end()) return;
+  Session& session = found->second;
+  session.used_at = std::max(session.used_at.value_or(began), began);
+  check(session);
+}
+
+void EvictionWatch::on_manifest(const wire::Manifest& manifest) {
+  if (!manifest.evictable()) return;
+  const SessionId id{manifest.id()};
+  sessions_[id].name = manifest.name();
+  live_[manifest.name()] = id;
+  session_of_[ExtentId{open_extent(manifest).id()}] = id;
+}
+
+void EvictionWatch::on_request(const Packet& packet) {
+  const wire::Request& request = *packet.request;
+  if (request.has_remove() && request.remove().closed_extent() == 0) {
+    const auto forced = sessions_.find(SessionId{request.remove().session_id()});
+    if (forced != sessions_.end()) forced->second.is_being_removed = true;
+  }
+  if (!request.accept().mark().deletion()) return;
+  const auto found = session_of_.find(ExtentId{request.accept().slot().extent()});
+  if (found == session_of_.end()) return;
+  Session& session = sessions_.at(found->second);
+  // A client may also be completing an eviction, which costs only the check of that one's time.
+  const auto sent_it = [&](const Node& node) { return &node.host() == packet.from; };
+  session.is_being_removed |= std::ranges::none_of(cluster_.nodes(), sent_it);
+  if (session.is_being_removed || std::exchange(session.is_being_evicted, true)) return;
+  listeners_.at(session.name)();
+}
+
+void EvictionWatch::on_commit(const KvTxn& txn) {
+  std::erase_if(live_, [&](const auto& entry) {
+    const auto deletes_it = [&](const KvWrite& write) {
+      return !write.value && write.key.ends_with("/sessions/" + entry.first);
+    };
+    if (std::ranges::none_of(txn.writes, deletes_it)) return false;
+    Session& session = sessions_.at(entry.second);
+    if (!session.is_being_removed) session.evicted_at = cluster_.world().now();
+    check(session);
+    return true;
+  });
+}
+
+void EvictionWatch::check(const Session& session) {
+  if (!session.used_at || !session.evicted_at) return;
+  const Duration idle = *session.evicted_at - *session.used_at;
+  const std::chrono::milliseconds least(cluster_.shape().server.founding.repair().min_idle_ms());
+  if (idle + idle / 1000 * max_skew_ppm_ / 1000 >= least) return;
+  verdict_.violation(fmt::format("{} was evicted {} ms after it was used, and the least is {} ms",
+                                 session.name, idle / 1ms, least / 1ms));
+}
+
+}  // namespace shardkeep::sim
