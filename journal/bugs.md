@@ -133,3 +133,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 20034280: a write that could not leave its full nodes, because too few racks were up for a new extent, blamed etcd. It now gives the reason for which the roll failed. Test: `Advice.AWriteThatCannotLeaveFullNodesForLackOfRacksDoesNotBlameEtcd`.
 - On 400 busy nodes, late placements started over and made each other later, and the cores stayed full after the load had ended ([real racks](real-racks.md)). A gateway now places two extents at once. Test: `Prepare.ACrowdIsPlacedAFewAtATimeAndEverybodyIsAnswered`.
 - Under overload a read was answered *lost* although its last holder had just answered, or was only starved ([lost-verdicts](lost-verdicts.md)). Tests: the `Verdict` suite.
+- By the model of recovery: `recover` closed only the successors that were reserved when it began, so an owner in a later one had writes acknowledged after a resume ([model](model.md)). Test: `Recover.FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecoveryBegan`.

@@ -100,6 +100,9 @@ plant(ADeposedOwnerTakesItsBallotBack campaign core/session/log_end.cc
 # R8
 plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite core/session/recover.cc
   [[mark.set_owner(raw(context_.runtime.random.id<HandleId>()));]] [[]])
+plant(ARecoveryMissesALateSuccessor
+  FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecoveryBegan core/session/recover.cc
+  [[close_successors(*now, roll);]] [[seal(*now, roll);]])
 plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/gateway/gateway.cc
   [[if (seal.recovers())]] [[if (false)]])
 

@@ -1,4 +1,5 @@
 // Recovering a session whose end is lost.
+#include "core/repair/steward.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -116,6 +117,64 @@ TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers) {
 
   GatePtr unaware = s.hold(requests(Request::kManifestChanged));
   ASSERT_TRUE((*recover(s)).was_lost);
+  ASSERT_TRUE(s.resume("b").ok());
+  EXPECT_EQ(a.append("a2").outcome(), "fenced");
+}
+
+TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecoveryBegan) {
+  Scenario s({.nodes_per_rack = 2});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const wire::Mark before_the_roll = a.handle().log().mark();
+  const std::vector<Node*> first = s.holders();
+  Host& operators = s.client("operator").host();
+  GatePtr looking = s.hold(requests(Request::kPeek) & from(operators));
+  const Future<Recovery> recovery = recover(s);
+  ASSERT_TRUE(s.until_held(looking));
+
+  // Two successors are reserved. The steward rolls to the first, unheard by slot 0.
+  Host& by_hand = s.client("by-hand").host();
+  GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(operators));
+  GatePtr unheard = s.hold(requests(Request::kAccept) & to(s.slots(0, 1)) & ~from(by_hand));
+  GatePtr unasked = s.hold(requests(Request::kPromise) & to(s.slots(0, 1)));
+  const auto send = [&](const Request& request) {
+    Future<Ok> sent(s.world());
+    const Pending call = s.client("by-hand").process().call(
+        first[0]->host().address, request, {}, [done = sent.callback()](auto&) { done(Ok{}); });
+    ASSERT_TRUE(sent.ok());
+  };
+  Request prepare;
+  prepare.mutable_prepare()->set_session(kName);
+  prepare.mutable_prepare()->set_session_id(s.manifest(kName)->id());
+  prepare.mutable_prepare()->set_position(1);
+  for (Node* node : first) prepare.mutable_prepare()->add_avoid(raw(node->id()));
+  send(prepare);
+  prepare.mutable_prepare()->set_known_successors(1);
+  send(prepare);
+  ASSERT_TRUE(s.until_held(unsealed));
+  ASSERT_TRUE(a.append("a1").ok());
+
+  // That slot has a closed mark that names the second, and only it keeps its memory.
+  const wire::Manifest manifest = *s.manifest(kName);
+  Request accept;
+  wire::SlotRef& slot = *accept.mutable_accept()->mutable_slot();
+  slot.set_extent(open_extent(manifest).id());
+  slot.set_incarnation(open_extent(manifest).slots(0).holder().incarnation());
+  wire::Mark& mark = *accept.mutable_accept()->mutable_mark() = before_the_roll;
+  mark.set_closed(true);
+  *mark.mutable_successor()->mutable_extent() = manifest.successors(1);
+  send(accept);
+  for (Node* node : first) {
+    if (node != first[0]) node->power_off();
+  }
+  for (Node* node : first) {
+    if (node != first[0]) node->power_on();
+  }
+  s.wait(1s);
+
+  GatePtr unaware = s.hold(requests(Request::kManifestChanged));
+  looking.reset();
+  ASSERT_TRUE((*recovery).was_lost);
   ASSERT_TRUE(s.resume("b").ok());
   EXPECT_EQ(a.append("a2").outcome(), "fenced");
 }

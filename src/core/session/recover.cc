@@ -58,15 +58,25 @@ class Recover : public Operation {
   void salvage(const wire::SessionView& view) {
     step_ = find_log_end(context_, view, {Intent::Kind::kSalvage}, [this, view](auto found) {
       if (!found) return end(found.error());
-      const uint64_t lost = open_extent(view.manifest()).id();
-      // The remembered mark names a successor, in which the log may have gone on.
-      if (found->view.unsealed().extent() == lost)
-        return close_successors(view, found->view.unsealed());
-      if (found->view.has_unsealed()) return seal(found->view, found->view.unsealed());
-      if (open_extent(found->view.manifest()).id() != lost)
+      if (found->view.has_unsealed()) return follow(view, found->view.unsealed());
+      if (open_extent(found->view.manifest()).id() != open_extent(view.manifest()).id())
         return make_sure_it_is_lost(found->view);
       reserve_successor(view, found->mark);
     });
+  }
+
+  // The remembered mark names a successor, in which the log may have gone on. But that mark may not
+  // be the chosen one, and other successors may have been reserved since `view` was read. Only a
+  // manifest that is read after the loss of the majority names all in which an owner can be.
+  void follow(const wire::SessionView& view, const wire::Roll& roll) {
+    const auto on_reloaded = [this, lost = open_extent(view.manifest()).id(), roll](auto now) {
+      if (!now) return end(now.error());
+      if (roll.extent() != lost || open_extent(now->manifest()).id() != lost) {
+        return make_sure_it_is_lost(*std::move(now));
+      }
+      close_successors(*now, roll);
+    };
+    step_ = context_.catalog_client.reload(view.manifest(), Freshness::kLinearizable, on_reloaded);
   }
 
   // Reserves a new successor. Those already reserved may have failed too, or may hold records that
