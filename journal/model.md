@@ -62,3 +62,15 @@ rolls (1,311,002), and with a reader and a late mark (6,081,089, `--large`). Bot
 Spin catches an owner that follows into another's extent, and one that starts again in its own.
 A fourth search, of two stewards' rolls and a resumer at once, was stopped after 17 minutes, at 6 GB, with
 no verdict.
+
+## Recovery and publishing
+
+Two more rules had been added to the code without a model: `recover`, and the comparison of registrations when an extent
+is published ([stale-extents](stale-extents.md)). Each got a small model of its own, because `session.pml` has one successor
+for each extent and no revisions, and is already near the limit of a quick search.
+
+The condition for publishing holds (230,361 states). `recover` did not. If a slot remembered a closed mark, it closed the
+other successors of the manifest that it had read *at its start*. Meanwhile a steward could reserve another and roll into
+it, and the old extent could lose its majority, with only a mark that was never chosen left on it. The old owner then went
+on writing after a resume. The code now reads the manifest again after the loss, and that holds (602,297 states). A
+recovery with force is not modelled, since it promises nothing about an owner that still runs.

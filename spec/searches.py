@@ -93,9 +93,13 @@ AS_BUILT = [
 ]
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
+RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {})
+PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
 
 QUICK = [
     EXPIRY,
+    RECOVERY,
+    PUBLISH,
     ROLL,
     STEWARDED,
     FOLLOW,
@@ -126,6 +130,13 @@ PLANTED = [
     EXPIRY.planted("BUG_CLOCK_BEFORE_PROOF", "an expiry counts time from before the loss"),
     EXPIRY.planted("BUG_PROOF_SKIPS_NEXT_EXTENT", "an expiry overlooks the next extent"),
     EXPIRY.planted("BUG_EXPIRY_IGNORES_ROLL", "an expiry ignores a roll since its proof"),
+    RECOVERY.planted("BUG_RECOVERS_WITH_A_MAJORITY_LEFT", "a recovery does not wait for the loss"),
+    RECOVERY.planted("BUG_LEAVES_OTHER_SUCCESSORS_OPEN", "a recovery closes no other successor"),
+    RECOVERY.planted("BUG_SUCCESSORS_READ_BEFORE_THE_LOSS", "a recovery misses a late successor"),
+    RECOVERY.planted("BUG_RECOVERY_KEEPS_THE_OWNER", "a recovery names the old owner"),
+    PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
+    PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
+    PUBLISH.planted("BUG_LOOKS_BEFORE_REGISTERING", "publishing follows a node's last look"),
     CLOSED_ONCE.planted("BUG_SEALS_CLOSED_MINORITY", "a closed mark on one slot is sealed"),
     ROLL.planted("BUG_RESUMER_REOPENS", "a resumer makes itself owner of a closed extent"),
     STEWARDED.planted("BUG_OWNER_IGNORES_NAME", "a refused owner ignores whom the mark names"),
