@@ -17,6 +17,8 @@
 #   make docs        the documentation site, in build/site; a dead link or anchor fails it
 #   make install     into PREFIX
 #   make deb         build/shardkeep_*.deb
+#   make dist        in dist/: a wheel for most Linux systems, and the source distribution
+#   make test-dist   not in `make test`: tries both in bare systems, which it downloads; needs root
 
 PREFIX ?= /usr/local
 JOBS ?= $(shell tools/jobs)
@@ -39,6 +41,7 @@ VLLM_JOBS ?= $(shell echo $$(($$(tools/jobs 2000) / 4)))
 
 .NOTPARALLEL:
 .PHONY: audit check docs wheel demo-vllm test-vllm bench-vllm vllm-wheel vllm-packages
+.PHONY: dist test-dist
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
 .PHONY: test-fuzz fuzz deb configured everything packages test-packages
 
@@ -148,8 +151,20 @@ install: all
 deb: all
 	cd build && cpack
 
+dist: build/dist/venv/requirements.txt
+	@tools/setup --dist
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tools/dist
+
+test-dist: dist
+	JOBS=$(JOBS) tests/dist/run
+
+build/dist/venv/requirements.txt: packaging/requirements.txt | packages
+	$(PYTHON) -m venv --clear build/dist/venv
+	build/dist/venv/bin/pip install --quiet -r $<
+	cp $< $@
+
 clean:
-	rm -rf build build-asan build-tsan build-fuzz
+	rm -rf dist build build-asan build-tsan build-fuzz
 
 # A build without the tests needs none of their packages. One that has them keeps them.
 configured: packages

@@ -23,3 +23,7 @@ if(SHARDKEEP_FUZZ)
   add_compile_options(-O2 -fsanitize=fuzzer-no-link
     -fno-sanitize-coverage=trace-cmp,stack-depth,indirect-calls)
 endif()
+
+if(SHARDKEEP_PORTABLE)
+  add_compile_options(-include ${CMAKE_CURRENT_LIST_DIR}/old_libstdcxx.h)
+endif()

@@ -59,6 +59,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [checkpointer](checkpointer.md): LangGraph's index lives in block names.
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread.
 - [steady-status](steady-status.md): an estimate of repair's time that does not jump, and a count of losses that does not dip.
+- [packaging](packaging.md): one wheel for most systems, and a chart that updates rack by rack.
 - [security](security.md): a guard in front of the node, and what TLS costs.
 - [handshakes](handshakes.md): most of that cost was the host's choice of key exchange.
 - [connections](connections.md): idle ones make room, and a server asks its clients to close theirs.

@@ -1,6 +1,6 @@
 # From the bottom up. A folder includes only folders that come before it.
 
-shardkeep_layer(base fmt::fmt spdlog::spdlog Boost::headers)
+shardkeep_layer(base fmt::fmt ${SPDLOG_TARGET} Boost::headers)
 
 shardkeep_layer(coding sk_base ${ISAL_LIBRARY})
 

@@ -18,7 +18,7 @@ import benchmarks
 import reference
 
 PAGES = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *sorted(DOCS.rglob("*.md"))]
-NOT_SOURCE = re.compile(r"build(-.*)?|out|tls|\..*")
+NOT_SOURCE = re.compile(r"build(-.*)?|dist|out|tls|\..*")
 SOURCE_PATH = re.compile(r"[\w./-]*\w\.(h|cc|py|proto|pml|cmake|yml|md)|\w[\w/-]*/")
 IDENTIFIER = re.compile(r"[A-Za-z_]\w*((\.|::)\w+)*(\(\))?")
 
