@@ -8,6 +8,7 @@
 #   make test-unit   the C++ tests, the simulator, the model, and real clusters
 #   make test-python the program, the tools, the installed library and the style
 #   make test-pip    the Python package, installed by pip into build/venv
+#   make test-racks  the script that updates Kubernetes's pods rack by rack
 #   make test-asan   the C++ tests again, under AddressSanitizer and UBSan
 #   make test-tsan   those with threads again, under ThreadSanitizer
 #   make test-fuzz   each fuzzer, briefly; `make fuzz RUNS=N` gives each N inputs
@@ -19,6 +20,7 @@
 #   make deb         build/shardkeep_*.deb
 #   make dist        in dist/: a wheel for most Linux systems, and the source distribution
 #   make test-dist   not in `make test`: tries both in bare systems, which it downloads; needs root
+#   make test-image  not in `make test`: builds the image, and runs the chart's pods; needs root
 
 PREFIX ?= /usr/local
 JOBS ?= $(shell tools/jobs)
@@ -41,7 +43,7 @@ VLLM_JOBS ?= $(shell echo $$(($$(tools/jobs 2000) / 4)))
 
 .NOTPARALLEL:
 .PHONY: audit check docs wheel demo-vllm test-vllm bench-vllm vllm-wheel vllm-packages
-.PHONY: dist test-dist
+.PHONY: dist test-dist test-racks test-image
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
 .PHONY: test-fuzz fuzz deb configured everything packages test-packages
 
@@ -54,7 +56,7 @@ demo: configured
 
 # With CI set, a check that lacks its tool fails where it would otherwise be skipped.
 test: export CI = true
-test: docs test-unit test-python test-pip test-asan test-tsan test-fuzz lint
+test: docs test-unit test-python test-pip test-racks test-asan test-tsan test-fuzz lint
 
 test-unit: everything
 	ctest --preset release -j $(TEST_JOBS)
@@ -161,6 +163,18 @@ test-dist: dist
 build/dist/venv/requirements.txt: packaging/requirements.txt | packages
 	$(PYTHON) -m venv --clear build/dist/venv
 	build/dist/venv/bin/pip install --quiet -r $<
+	cp $< $@
+
+test-racks: build/image/venv/requirements.txt
+	build/image/venv/bin/pytest packaging/tests/test_update_racks.py
+
+test-image: build/image/venv/requirements.txt
+	@tools/setup --image
+	JOBS=$(JOBS) packaging/tests/run
+
+build/image/venv/requirements.txt: packaging/tests/requirements.txt | test-packages
+	$(PYTHON) -m venv --clear build/image/venv
+	build/image/venv/bin/pip install --quiet -r $<
 	cp $< $@
 
 clean:

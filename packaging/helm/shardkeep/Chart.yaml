@@ -1,0 +1,7 @@
+apiVersion: v2
+name: shardkeep
+description: One shardkeep node on each machine. docs/operating/containers.md is the guide.
+type: application
+version: 0.1.0
+appVersion: 0.1.0
+kubeVersion: ">=1.25.0-0"

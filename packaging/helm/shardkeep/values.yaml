@@ -1,0 +1,55 @@
+image:
+  # Required. No image is published: build packaging/Containerfile, and push it.
+  repository: ""
+  # The default is the chart's appVersion.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# Required. All of etcd's members, as "https://host:port". Do not use Kubernetes's own etcd.
+etcd: []
+
+# The label of each machine that names its rack. Machines without it get no pod.
+rackLabel: topology.kubernetes.io/zone
+# A label that names a group of racks that may fail together, such as a row on one power feed.
+zoneLabel: ""
+
+# How many racks a critical block outlives. 3 needs nine racks, 2 needs five, and 1 needs three. It
+# is fixed when the cluster first starts.
+tolerance: 3
+
+# The arena of each node, which is taken from the machine's /dev/shm. To change it later, drain the
+# node and delete its arena.
+memoryMiB: 1024
+# A pod requests this much on top of the arena. It has no limit, because killing the node would not
+# free the arena.
+overheadMiB: 512
+# A node has one thread. It has no limit, because a throttled node delays every read that needs it.
+cpu: "1"
+
+tls:
+  # Required, unless allowInsecure is set. A secret with ca.pem, node.pem, node.key and token.keys.
+  secretName: ""
+# Run without TLS. Whoever reaches a node may then read and delete every session.
+allowInsecure: false
+
+# On the machine's own address. A second release on the same machines needs other ports.
+port: 7700
+httpPort: 7701
+
+# The node's id is kept on each machine, in a subfolder named after the namespace and the release.
+hostDir: /var/lib/shardkeep-pods
+
+# Further flags of `shardkeep node`, such as --log-level=debug.
+extraArgs: []
+
+nodeSelector: {}
+tolerations: []
+# Give nodes a priority above that of their clients, so that they are not preempted.
+priorityClassName: ""
+podAnnotations: {}
+
+# For the Prometheus Operator. It scrapes every node as the job "shardkeep".
+podMonitor:
+  enabled: false
+  labels: {}
