@@ -43,7 +43,9 @@ nav:
       - guides/cpp.md
   - Operating:
       - operating/index.md
+      - operating/containers.md
       - operating/sizing.md
+      - operating/tuning.md
       - operating/security.md
       - operating/monitoring.md
       - operating/benchmarking.md
