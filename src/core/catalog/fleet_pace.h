@@ -27,10 +27,13 @@ inline Duration place_within(Duration period, uint64_t session_id) {
 
 // How much longer an owner waits before it rolls away from a silent node. It cannot know how many
 // others have lost a node too, so it allows for the design's case, in which three racks of 200
-// fail, which damages three sessions for each member. Repair does not wait for the owner.
+// fail, which damages three sessions for each member. The first quarter is for stewards to hear of
+// the failure and get ahead, because an owner and a steward that roll at the same time make etcd do
+// the work twice.
 inline Duration owners_stagger(size_t members, uint64_t session_id) {
   const auto sessions = 3 * static_cast<int64_t>(members);
-  return place_within(sessions * (kWritesBeforeRebuild + 1) * kCatalogTimePerWrite, session_id);
+  const Duration period = sessions * (kWritesBeforeRebuild + 1) * kCatalogTimePerWrite;
+  return period / 4 + place_within(period, session_id);
 }
 
 }  // namespace shardkeep

@@ -79,6 +79,14 @@ TEST_F(Crowd, OwnersSpreadTheRollsThatOneFailureCallsFor) {
   EXPECT_EQ(count("repair.rolls"), 0);
 }
 
+// Stewards begin within 5 s of a failure at this size.
+TEST_F(Crowd, NoOwnerRollsBeforeStewardsCanHaveBegun) {
+  std::vector<ScriptedSession> owners = fill_all();
+  holders("0")[0]->power_off();
+  write_for(5, owners);
+  EXPECT_EQ(count("owner.rolls"), 0);
+}
+
 TEST_F(Crowd, LittleDamageIsRepairedAtOnceHoweverLargeTheFleet) {
   steer([](wire::Steer& s) { s.set_eager(true); });
   for (int session = 0; session < kSessions; ++session) leave(std::to_string(session), 1, 0);
