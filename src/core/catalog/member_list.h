@@ -2,6 +2,7 @@
 // order.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <string>
@@ -59,7 +60,7 @@ class MemberList {
   Clock& clock_;
   std::function<void(const KnownMember&)> on_change_;
   std::map<std::string, KnownMember> peers_;
-  std::unordered_map<NodeId, KnownMember*> by_id_;
+  boost::unordered_flat_map<NodeId, KnownMember*> by_id_;
   std::unordered_map<std::string_view, KnownMember*> by_address_;
   std::map<uint64_t, const KnownMember*> by_sequence_;
   std::unordered_map<const KnownMember*, Pending> suspicion_timers_;

@@ -37,7 +37,7 @@ size_t fragment_bytes(const wire::Restore& restore) {
 }  // namespace
 
 Rebuilder::FragmentName Rebuilder::Job::name() const {
-  return {{ExtentId{restore.extent()}, restore.slot()}, id_of(restore.header())};
+  return {id_of(restore.header()), {ExtentId{restore.extent()}, restore.slot()}};
 }
 
 Rebuilder::Rebuilder(RepairContext& ctx)
@@ -108,7 +108,7 @@ void Rebuilder::pump() {
 }
 
 void Rebuilder::start(Job& job) {
-  const auto [key, id] = job.name();
+  const auto [id, key] = job.name();
   if (!ctx_.store.find(key)) return end(job, Reply::NO_SLOT);
   job.lacks_own = !ctx_.store.verify(key, id);
   if (!job.lacks_own && job.restore.others().empty()) return end(job, Reply::OK);
@@ -206,7 +206,7 @@ void Rebuilder::encode(Job& job) {
 }
 
 Reply::Status Rebuilder::keep(Job& job) {
-  const auto [key, id] = job.name();
+  const auto [id, key] = job.name();
   const Bytes fragment = std::move(job.fragment);
   if (!ctx_.store.find(key)) return Reply::NO_SLOT;
   const uint64_t sum = fragment_checksum(key.extent, static_cast<int>(key.slot), id, fragment.span);
@@ -239,12 +239,10 @@ void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
 std::optional<Answer> Rebuilder::answer(const wire::Get& get) const {
   const ExtentId extent{get.slot().extent()};
   const RecordId id{get.number(), Ballot{get.ballot()}};
-  for (auto at = by_name_.lower_bound({{extent, 0}, {}});
-       at != by_name_.end() && at->first.first.extent == extent; ++at) {
+  for (auto at = by_name_.lower_bound({id, {extent, 0}});
+       at != by_name_.end() && at->first.first == id && at->first.second.extent == extent; ++at) {
     const auto offer = at->second->offers.find(get.slot().slot());
-    if (at->first.second == id && offer != at->second->offers.end()) {
-      return piece_of(offer->second, get);
-    }
+    if (offer != at->second->offers.end()) return piece_of(offer->second, get);
   }
   return std::nullopt;
 }

@@ -27,7 +27,7 @@ class Rebuilder {
   void report(wire::RepairReport& report) const { recent_.report(ctx_.now(), report); }
 
  private:
-  using FragmentName = std::pair<HoldingKey, RecordId>;
+  using FragmentName = std::pair<RecordId, HoldingKey>;
   // The order of jobs. Copies go before rebuilds, because a node that has rebuilt the fragment may
   // be waiting.
   using QueueKey = std::tuple<wire::Priority, bool, uint64_t>;

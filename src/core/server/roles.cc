@@ -64,6 +64,7 @@ Bytes Roles::receive_buffer_for(const wire::Request& request, size_t size) {
 // A forced `recover` seals an extent without its silent slots (R8). If they voted again when they
 // return, old handles would go on in that extent, and never ask etcd.
 bool Roles::was_sealed_without_us(const wire::SlotRef& slot) const {
+  if (!cache_.has_seen_a_recovery()) return false;
   const ExtentId id{slot.extent()};
   const HoldingView* holding = store_.find({id, slot.slot()});
   if (!holding || holding->state.vote().mark().closed()) return false;
