@@ -8,21 +8,29 @@ namespace {
 constexpr Duration kNear = 2ms;
 constexpr Time kStartTime = Time(1h);  // Far from zero, as a real clock is.
 
-// Most windows are too short to sleep through. But a longer wait may be for a thread that needs
-// this very core.
+// Most windows are too short to sleep through. A waiting thread yields, because on a busy machine
+// it should lose its core now, and not in the middle of a shard, where all others would wait for
+// it.
 uint32_t await_change(const std::atomic<uint32_t>& value, uint32_t from) {
   constexpr Duration kLongestSpin = 400us;
   const Time limit = std::chrono::steady_clock::now() + kLongestSpin;
   while (value == from) {
-    if (std::chrono::steady_clock::now() > limit) value.wait(from);
+    std::chrono::steady_clock::now() > limit ? value.wait(from) : std::this_thread::yield();
   }
   return value;
+}
+
+// An event was last touched long ago or by another core, and takes several cache lines.
+void prefetch(const Event* event) {
+  for (size_t line = 0; line < 4; ++line) {
+    __builtin_prefetch(reinterpret_cast<const char*>(event) + 64 * line, 1);
+  }
 }
 
 }  // namespace
 
 Shard::~Shard() {
-  for (auto& inbox : inboxes_) drain_inbox(inbox);
+  for (auto& inboxes : inboxes_) drain(inboxes);
   for (const Heap* heap : {&near_, &far_}) {
     for (const Entry& entry : *heap) delete entry.event;
   }
@@ -37,19 +45,18 @@ void Shard::at(Time due, std::unique_ptr<Event> event) {
 void Shard::post(Shard& to, Time due, std::unique_ptr<Event> event) {
   if (&to == this) return at(due, std::move(event));
   next_due_ = std::min(next_due_, due);
-  Event* posted = event.release();
-  posted->due_ = due;
-  posted->order_ = posted_++;
-  std::atomic<Event*>& inbox = to.inboxes_[(window_ + 1) % 2];
-  posted->next_ = inbox.exchange(posted, std::memory_order_relaxed);  // Unread in this window.
+  to.inboxes_[(window_ + 1) % 2][thread_].entries.push_back({due, posted_++, event.release()});
 }
 
-void Shard::drain_inbox(std::atomic<Event*>& inbox) {
-  for (Event* posted = inbox.exchange(nullptr); posted; posted = posted->next_) {
-    incoming_.push_back(posted);
+void Shard::drain(std::vector<Inbox>& inboxes) {
+  for (const Inbox& inbox : inboxes) __builtin_prefetch(inbox.entries.data());
+  for (Inbox& inbox : inboxes) {
+    if (inbox.entries.empty()) continue;
+    incoming_.insert(incoming_.end(), inbox.entries.begin(), inbox.entries.end());
+    inbox.entries.clear();
   }
-  std::ranges::sort(incoming_, {}, &Event::order_);
-  for (Event* posted : incoming_) at(posted->due_, std::unique_ptr<Event>(posted));
+  std::ranges::sort(incoming_, {}, &Entry::order);
+  for (const Entry& entry : incoming_) at(entry.due, std::unique_ptr<Event>(entry.event));
   incoming_.clear();
 }
 
@@ -58,15 +65,18 @@ Shard::Heap* Shard::earliest() {
   return near_.empty() || near_.front() < far_.front() ? &far_ : &near_;
 }
 
-void Shard::run(uint32_t window, Time until) {
+void Shard::run(size_t thread, uint32_t window, Time until) {
+  thread_ = thread;
   window_ = window;
   next_due_ = Time::max();
-  drain_inbox(inboxes_[window % 2]);
+  drain(inboxes_[window % 2]);
   Heap* heap = earliest();
   for (; heap && heap->front().due < until; heap = earliest()) {
     std::pop_heap(heap->begin(), heap->end());
     const Entry entry = heap->back();
     heap->pop_back();
+    // The next event is the first of either heap, and the one after it is likely a child of that.
+    for (size_t i = 0; i < std::min<size_t>(3, heap->size()); ++i) prefetch((*heap)[i].event);
     now_ = entry.due;
     entry.event->fire(std::unique_ptr<Event>(entry.event));
   }
@@ -76,35 +86,50 @@ void Shard::run(uint32_t window, Time until) {
 
 Engine::Engine(size_t shards, size_t threads, Duration latency)
     : threads_(std::clamp<size_t>(threads, 1, shards)), latency_(latency), now_(kStartTime) {
-  for (size_t number = 0; number < shards; ++number) shards_.emplace_back(number, now_, latency_);
+  for (size_t number = 0; number < shards; ++number)
+    shards_.emplace_back(number, threads_, now_, latency_);
   for (size_t thread = 1; thread < threads_; ++thread) {
-    workers_.emplace_back([this, thread] { run_worker(thread); });
+    workers_.emplace_back([this, thread] { work_until(thread, ending_); });
   }
 }
 
 Engine::~Engine() {
   ending_ = true;
-  ++window_;
-  window_.notify_all();
+  signal();
 }
 
 void Engine::run_until(Time end) {
-  for (Time next = now_; now_ < end; now_ = window_end_) {
-    window_end_ = std::min(end, std::min(end, next) + latency_);
-    shards_left_ = shards_.size();
-    const uint32_t window = ++window_;
-    window_.notify_all();
-    work(0, window);
-    await_change(finished_, window - 1);
-    next = std::ranges::min_element(shards_, {}, &Shard::next_due_)->next_due_;
-  }
+  if (end <= now_) return;
+  end_ = end;
+  has_reached_end_ = false;
+  open_window(now_);
+  work_until(0, has_reached_end_);
 }
 
-void Engine::run_worker(size_t thread) {
-  for (uint32_t window = await_change(window_, 0); !ending_;
-       window = await_change(window_, window)) {
-    work(thread, window);
+void Engine::open_window(Time first_due) {
+  window_end_ = std::min(end_, std::min(end_, first_due) + latency_);
+  shards_left_ = shards_.size();
+  ++window_;
+  signal();
+}
+
+// Whichever thread finishes a window opens the next, so the run waits for no particular one.
+void Engine::close_window() {
+  now_ = window_end_;
+  if (now_ < end_) {
+    return open_window(std::ranges::min_element(shards_, {}, &Shard::next_due_)->next_due_);
   }
+  has_reached_end_ = true;
+  signal();
+}
+
+void Engine::signal() {
+  ++signals_;
+  signals_.notify_all();
+}
+
+void Engine::work_until(size_t thread, const std::atomic<bool>& done) {
+  for (uint32_t seen = signals_; !done; seen = await_change(signals_, seen)) work(thread, window_);
 }
 
 // Each thread begins with its own shards, which are in its cache, and then takes what is left. So
@@ -117,10 +142,8 @@ void Engine::work(size_t thread, uint32_t window) {
     Shard& shard = shards_[(i < own ? first + i : first + count + own - 1 - i) % count];
     uint32_t last = window - 1;
     if (shard.claimed_ != last || !shard.claimed_.compare_exchange_strong(last, window)) continue;
-    shard.run(window, window_end_);
-    if (--shards_left_ > 0) continue;
-    finished_ = window;
-    finished_.notify_one();
+    shard.run(thread, window, window_end_);
+    if (--shards_left_ == 0) return close_window();
   }
 }
 

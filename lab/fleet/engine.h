@@ -17,19 +17,14 @@ class Event {
  public:
   virtual ~Event() = default;
   virtual void fire(std::unique_ptr<Event> self) = 0;
-
- private:
-  friend class Shard;
-  // On its way to another shard:
-  Event* next_ = nullptr;
-  Time due_{};
-  uint64_t order_ = 0;
 };
 
 class alignas(64) Shard {
  public:
-  Shard(uint64_t number, Time now, const Duration& latency)
-      : latency_(latency), now_(now), posted_(number << 48) {}
+  Shard(uint64_t number, size_t threads, Time now, const Duration& latency)
+      : latency_(latency), now_(now), posted_(number << 48) {
+    inboxes_.fill(std::vector<Inbox>(threads));
+  }
   ~Shard();
 
   Time now() const { return now_; }
@@ -50,21 +45,26 @@ class alignas(64) Shard {
     }
   };
   using Heap = std::vector<Entry>;
+  // What one thread has posted to this shard.
+  struct alignas(64) Inbox {
+    std::vector<Entry> entries;
+  };
 
-  void run(uint32_t window, Time until);
-  void drain_inbox(std::atomic<Event*>& inbox);
+  void run(size_t thread, uint32_t window, Time until);
+  void drain(std::vector<Inbox>& inboxes);
   Heap* earliest();
 
   const Duration& latency_;
   Time now_;
   Time next_due_ = Time::min();  // Of its own events, and of those that it has just posted.
+  size_t thread_ = 0;            // The one that runs it, or ran it last.
   uint32_t window_ = 0;
   uint64_t scheduled_ = 0;
   uint64_t posted_;
   // Most far events are deadlines that were cancelled. Apart, they do not slow down the near ones.
   Heap near_, far_;
-  std::vector<Event*> incoming_;
-  alignas(64) std::array<std::atomic<Event*>, 2> inboxes_{};  // For odd and for even windows.
+  std::vector<Entry> incoming_;
+  alignas(64) std::array<std::vector<Inbox>, 2> inboxes_;  // For odd and for even windows.
   alignas(64) std::atomic<uint32_t> claimed_ = 0;
 };
 
@@ -82,17 +82,22 @@ class Engine {
   void for_each(size_t count, const std::function<void(size_t)>& job) const;
 
  private:
-  void run_worker(size_t thread);
+  void open_window(Time first_due);
+  void close_window();
+  void signal();
+  void work_until(size_t thread, const std::atomic<bool>& done);
   void work(size_t thread, uint32_t window);
 
   const size_t threads_;
   Duration latency_;
   Time now_;
+  Time end_{};
   Time window_end_{};
   std::deque<Shard> shards_;
   alignas(64) std::atomic<uint32_t> window_ = 0;
   alignas(64) std::atomic<size_t> shards_left_ = 0;
-  alignas(64) std::atomic<uint32_t> finished_ = 0;  // The last window that is.
+  alignas(64) std::atomic<uint32_t> signals_ = 0;  // Rises when `window_` or a flag has changed.
+  std::atomic<bool> has_reached_end_ = false;
   std::atomic<bool> ending_ = false;
   std::vector<std::jthread> workers_;
 };
