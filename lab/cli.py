@@ -17,7 +17,7 @@ from lab.backends.machines import plan as machines
 from lab.backends.machines.agent import Machine, follow
 from lab.backends.machines.merge import merge
 from lab.backends.processes import run_tool
-from lab.backends.simulated.run import simulate_workload
+from lab.backends.simulated.run import read_costs, simulate_workload
 from lab.compare import cli as comparison
 from lab.report import figures
 from lab.report.plot_machines import plot_machines
@@ -126,6 +126,8 @@ def _sim_options(add):
     add("--sim", action="store_true", help="in virtual time: see docs/testing/lab.md")
     help = "with --sim; the outcome is the same (default: three quarters of the cores)"
     add("--threads", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4), help=help)
+    help = "with --sim: replaces any of the costs in lab/fleet/costs.h"
+    add("--costs", metavar="FILE", type=Path, help=help)
 
 
 def _program_options(add):
@@ -197,6 +199,8 @@ def _run_and_report(scenario, arguments, overrides):
     if arguments.json and not os.access(arguments.json.resolve().parent, os.W_OK):
         raise LabError(f"cannot write {arguments.json}: make its folder first")
     overrides = [*overrides, *arguments.node_flag, *arguments.before, *["--tls"] * arguments.tls]
+    costs_file = getattr(arguments, "costs", None)
+    overrides += [f"--costs={costs_file.name}"] if costs_file else []
     with contextlib.ExitStack() as stack:
         folder = arguments.keep or stack.enter_context(
             tempfile.TemporaryDirectory(prefix="shardkeep-lab-")
@@ -206,6 +210,8 @@ def _run_and_report(scenario, arguments, overrides):
         simulated = getattr(arguments, "sim", False)
         if simulated and (arguments.node_flag or arguments.tls):
             raise LabError("simulated nodes take neither --node-flag nor --tls")
+        if not simulated and costs_file:
+            raise LabError("--costs describes simulated machines, so it needs --sim")
         programs = (find_simulator if simulated else find_programs)(arguments.build)
         if not simulated:
             checker.linearizable.prepare()
@@ -217,7 +223,8 @@ def _run_and_report(scenario, arguments, overrides):
         commands = tuple(map(shlex.split, arguments.before))
         options = Options(node_flags, commands, arguments.quick, seconds(arguments.repair_timeout))
         if simulated:
-            simulate_workload(scenario, programs, run_dir, options, arguments.threads)
+            costs = read_costs(costs_file) if costs_file else {}
+            simulate_workload(scenario, programs, run_dir, options, arguments.threads, costs)
         else:
             run_workload(scenario, programs, run_dir, options)
         return _publish(scenario, run_dir, arguments.json)

@@ -2,9 +2,9 @@
 
 #include <boost/json/value.hpp>
 #include <stdexcept>
+#include <variant>
 
 #include "base/hash.h"
-#include "lab/fleet/costs.h"
 
 namespace shardkeep::fleet {
 namespace {
@@ -32,6 +32,46 @@ ServerSettings settings_of(const boost::json::object& command) {
 }
 
 }  // namespace
+
+Costs parse_costs(const boost::json::object& given) {
+  Costs parsed;
+  using Field = std::variant<Duration*, double*, uint32_t*>;
+  const std::map<std::string_view, Field> fields{
+      {"latency", &parsed.latency},
+      {"cores_per_rack", &parsed.cores_per_rack},
+      {"client_threads", &parsed.client_threads},
+      {"per_wake_up", &parsed.per_wake_up},
+      {"per_message", &parsed.per_message},
+      {"per_connection", &parsed.per_connection},
+      {"handshake_round_trips", &parsed.handshake_round_trips},
+      {"ns_per_sent_byte", &parsed.ns_per_sent_byte},
+      {"ns_per_received_byte", &parsed.ns_per_received_byte},
+      {"ns_per_header_byte", &parsed.ns_per_header_byte},
+      {"ns_per_checksum_byte", &parsed.ns_per_checksum_byte},
+      {"ns_per_coded_byte", &parsed.ns_per_coded_byte},
+      {"etcd_per_transaction", &parsed.etcd_per_transaction},
+      {"etcd_leader_per_write", &parsed.etcd_leader_per_write},
+      {"etcd_consensus", &parsed.etcd_consensus},
+  };
+  for (const auto& entry : given) {
+    const auto field = fields.find(entry.key());
+    if (field == fields.end()) {
+      throw std::runtime_error("lab/fleet/costs.h has no cost named " + std::string(entry.key()));
+    }
+    const auto set = [&]<typename T>(T* place) {
+      if constexpr (std::is_same_v<T, Duration>) {
+        *place = from_seconds(entry.value().to_number<double>());
+      } else {
+        *place = entry.value().to_number<T>();
+      }
+    };
+    std::visit(set, field->second);
+  }
+  if (parsed.latency <= 0s || parsed.latency > kLatencyInPreload || parsed.client_threads == 0) {
+    throw std::runtime_error("the costs need a latency of up to 3 ms, and a client thread");
+  }
+  return parsed;
+}
 
 Cluster::Cluster(const boost::json::object& command)
     : seed(number<uint64_t>(command, "seed")),

@@ -4,6 +4,7 @@
 #include <boost/json/object.hpp>
 #include <unordered_map>
 
+#include "lab/fleet/costs.h"
 #include "lab/fleet/node.h"
 
 namespace shardkeep::fleet {
@@ -31,6 +32,9 @@ class Cluster {
  private:
   std::unordered_map<uint64_t, const Node*> by_id_;
 };
+
+// The default costs, with those that are given in their place. Durations are in seconds.
+Costs parse_costs(const boost::json::object& given);
 
 template <typename T>
 T number(const boost::json::object& object, const char* key) {

@@ -69,7 +69,7 @@ Json Controller::preload(const Json& command) {
   cluster_.await("the preload",
                  [this] { return std::ranges::none_of(clients_, &Client::is_opening); });
   cluster_.engine.run_until(cluster_.engine.now() + kSettleTime);
-  cluster_.engine.set_latency(kLatency);
+  cluster_.engine.set_latency(costs.latency);
   cluster_.engine.run_until(cluster_.engine.now() + 1s);
   return {};
 }
@@ -147,7 +147,7 @@ Json Controller::corrupt(const Json& command) {
     records.set(id, record);
     add_damage(key, id, record, damage);
   }
-  node.has_failed = true;
+  node.note_failure();
   return damage;
 }
 
@@ -179,7 +179,7 @@ void Controller::set_host(const Json& state) {
   host.loss = number<double>(state, "loss");
   Network::set_rate(host, number<double>(state, "link"));
   node.is_failed = state.at("failed").as_bool();
-  node.has_failed |= node.is_failed;
+  if (node.is_failed) node.note_failure();
   if (!host.powered) {
     for (Client& client : clients_) {
       if (&client.process.host() == &host) client.kill();
@@ -203,20 +203,34 @@ Json Controller::move(const Json& command) {
   return {};
 }
 
-// What each host has done so far. Connections are those that it has dialled.
+// What each host has done so far, and the connections that it has now.
 Json Controller::footprints() {
   std::vector<Json> hosts(cluster_.nodes.size());
   const auto add = [&](const Host& host, const std::string& part, auto counters) {
-    for (const char* name :
-         {"net.dials", "net.accepted", "net.messages_sent", "cpu.microseconds"}) {
+    for (const char* name : {"net.messages_sent", "cpu.microseconds"}) {
       add_to(hosts[host.index], part + name, counters[name]);
     }
   };
-  for (const Node& node : cluster_.nodes) add(node.host(), "node.", node.counters());
-  for (const Client& one : clients_) add(one.process.host(), "clients.", one.process.counters());
+  std::vector<size_t> of_nodes(hosts.size());
+  std::vector<size_t> of_largest_clients(hosts.size());
+  const auto count_accepted = [&](const std::vector<size_t>& peers) {
+    for (const size_t peer : peers) ++of_nodes[peer];
+    return peers.size();
+  };
+  for (const Node& node : cluster_.nodes) {
+    add(node.host(), "node.", node.counters());
+    of_nodes[node.host().index] += count_accepted(node.connected_hosts());
+  }
+  for (const Client& one : clients_) {
+    add(one.process.host(), "clients.", one.process.counters());
+    size_t& most = of_largest_clients[one.process.host().index];
+    most = std::max(most, count_accepted(one.process.connected_hosts()));
+  }
   cluster_.engine.for_each(hosts.size(), [&](size_t i) {
     const Server* server = cluster_.nodes[i].server();
     const wire::NodeReport report = server ? server->report() : wire::NodeReport();
+    hosts[i]["connections"] = of_nodes[i];
+    hosts[i]["client_connections"] = of_largest_clients[i];
     hosts[i]["index_bytes"] = report.memory().index_bytes();
     hosts[i]["alarms"] = boost::json::array(report.alarms().begin(), report.alarms().end());
   });

@@ -6,9 +6,37 @@
 
 namespace shardkeep::fleet {
 
-// From one process to another over idle links. That is slow for a data centre, but it is also the
-// engine's window, and with shorter ones the threads mostly wait for each other.
-inline constexpr Duration kLatency = 250us;
+// What depends on the machines. `--costs` replaces any of these from a TOML file.
+struct Costs {
+  // From one process to another over idle links. That is slow for a data centre, but it is also the
+  // engine's window, and with shorter ones the threads mostly wait for each other.
+  Duration latency = 250us;
+  // If not 0, each rack is one machine, whose processes share this many cores.
+  uint32_t cores_per_rack = 0;
+  // The threads over which a client may spread its work on bytes.
+  uint32_t client_threads = 4;
+
+  // CPU time, including the kernel's. Each end of a message or of a new connection pays its own.
+  Duration per_wake_up = 0us;  // For a thread that was idle: the switch, and its cold caches.
+  Duration per_message = 2500ns;
+  Duration per_connection = 40us;
+  uint32_t handshake_round_trips = 1;
+  double ns_per_sent_byte = 0.31;
+  double ns_per_received_byte = 0.31;
+  double ns_per_header_byte = 5;
+  double ns_per_checksum_byte = 0.03;
+  double ns_per_coded_byte = 0.025;  // For each byte read, and each one made of it.
+
+  // A member of etcd serves one thing at a time, and so does its leader for those that write.
+  Duration etcd_per_transaction = 130us;
+  Duration etcd_leader_per_write = 300us;
+  Duration etcd_consensus = 2ms;
+};
+
+// It is set once, before the world is built. It is global because the fakes of the coding functions
+// have no arguments through which to get it.
+inline Costs costs;
+
 // Until the last second of the preload. Longer windows share the work out better.
 inline constexpr Duration kLatencyInPreload = 3ms;
 inline constexpr double kWireBytesPerByte = 1514.0 / 1448;
@@ -16,31 +44,19 @@ inline constexpr size_t kMessageOverheadBytes = 86;
 inline constexpr Duration kRetransmission = 20ms;
 inline constexpr Duration kGiveUpOnSilentHost = 3s;
 
-// Of a process's one thread. A message costs this at each end.
-inline constexpr Duration kCpuPerMessage = 2500ns;
-inline constexpr Duration kCpuPerDial = 40us;
-inline constexpr double kCpuNsPerPayloadByte = 0.31;
-inline constexpr double kCpuNsPerHeaderByte = 5;
-inline constexpr double kCpuNsPerChecksumByte = 0.03;
-inline constexpr double kCpuNsPerCodedByte = 0.025;  // For each byte read, and each one made of it.
-
 // A thread that shares its core runs for this long in all, and then each of the others does.
 inline constexpr Duration kSchedulerSlice = 2ms;
 
-// A member of etcd serves one thing at a time, and so does its leader for those that write.
-inline constexpr Duration kEtcdPerTransaction = 130us;
 inline constexpr Duration kEtcdPerKey = 10us;
 inline constexpr double kEtcdNsPerByte = 15;
-inline constexpr Duration kEtcdLeaderPerWrite = 300us;
-inline constexpr Duration kEtcdConsensus = 2ms;
 inline constexpr Duration kEtcdElection = 900ms;
 
 inline Duration nanoseconds_for(size_t bytes, double ns_per_byte) {
   return Duration(static_cast<int64_t>(static_cast<double>(bytes) * ns_per_byte));
 }
 
-// The CPU that the running process has used and not yet been charged for. The fakes of the
-// coding functions have no other way to tell it.
+// The work on bytes that the running process has done and not yet been charged for. The fakes of
+// the coding functions have no other way to tell it.
 inline thread_local Duration uncharged_cpu{};
 
 }  // namespace shardkeep::fleet

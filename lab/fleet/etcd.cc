@@ -77,7 +77,7 @@ class Etcd::Connection final : public Kv {
   }
 
   Pending compact(Revision /*before*/, Callback<Ok> done) override {
-    return client_.after(kEtcdConsensus, [done = std::move(done)] { done(Ok{}); });
+    return client_.after(costs.etcd_consensus, [done = std::move(done)] { done(Ok{}); });
   }
 
  private:
@@ -137,14 +137,15 @@ void Etcd::admit(std::unique_ptr<Exchange> exchange) {
     exchange->next = Exchange::Next::kDecide;
     exchange->term = now() < elected_at_ ? term_ - 1 : term_;
     ready = queue(member.free_at, *member.host,
-                  kEtcdPerTransaction + txn.reads.size() * kEtcdPerKey +
+                  costs.etcd_per_transaction + txn.reads.size() * kEtcdPerKey +
                       nanoseconds_for(bytes_of(txn), kEtcdNsPerByte));
     if (!txn.serializable && charging_) {
       // The members are in distinct racks and zones, as the site is from every host.
-      ready += kEtcdConsensus + 2 * network_.added_latency(site_, *member.host, now());
+      ready += costs.etcd_consensus + 2 * network_.added_latency(site_, *member.host, now());
     }
     if (!txn.writes.empty() && exchange->term == term_) {
-      ready = std::max(ready, queue(leader_free_at_, *members_[leader_].host, kEtcdLeaderPerWrite));
+      ready = std::max(
+          ready, queue(leader_free_at_, *members_[leader_].host, costs.etcd_leader_per_write));
     }
   }
   site_.shard().at(ready, std::move(exchange));

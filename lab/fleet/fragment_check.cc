@@ -82,14 +82,20 @@ bool is_beyond_tolerance(const Cluster& cluster, const Log& log, uint32_t index)
   if (!extent) return false;
   const wire::Code& code = extent->code();
   const bool bulk = is_bulk(log, index);
-  uint32_t failed = 0;
+  // Those that are expected to have a fragment, and those that did. They differ if a write was
+  // hedged to a spare slot, which a later owner does not know.
+  uint32_t expected = 0;
+  uint32_t actual = 0;
   for (int slot = 0; slot < extent->slots_size(); ++slot) {
-    const bool held = slot < fragments_wanted(code, bulk) || log.known_holders(*version)[slot];
+    const bool holds = slot < fragments_wanted(code, bulk) || log.known_holders(*version)[slot];
     const wire::Slot& named = extent->slots(slot);
     const wire::Holder& first = named.reversed() ? named.incoming() : named.holder();
-    failed += held && cluster.node_of(first).has_failed;
+    const Node& node = cluster.node_of(first);
+    expected += holds && node.has_failed();
+    actual +=
+        node.has_failed_with({version->extent, static_cast<uint32_t>(slot)}, version->record());
   }
-  return failed > (bulk ? code.bulk_parity() : code.tolerance());
+  return std::max(expected, actual) > (bulk ? code.bulk_parity() : code.tolerance());
 }
 
 }  // namespace shardkeep::fleet

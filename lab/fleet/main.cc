@@ -21,6 +21,7 @@ int main() {
       if (run) {
         answer = run->execute(command);
       } else {
+        shardkeep::fleet::costs = shardkeep::fleet::parse_costs(command.at("costs").as_object());
         run.emplace(command);
       }
       std::cout << boost::json::serialize(answer) << std::endl;

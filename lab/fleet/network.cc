@@ -29,26 +29,29 @@ Duration delay_by_loss(Host& from, const Host& to, size_t wire_bytes) {
 
 void Packet::send(std::unique_ptr<Packet> packet, Host& from, Host& to, size_t bytes, Time ready) {
   Packet& p = *packet;
+  p.network_ = &from.rack.network;
+  p.shard_ = &from.shard();
+  p.leaves_its_rack_ = &from.rack != &to.rack;
   p.from_ = &from;
   p.to_ = &to;
   p.wire_bytes_ = kMessageOverheadBytes + static_cast<size_t>(kWireBytesPerByte * bytes);
   p.head_ = p.tail_ = ready;
   p.next_ = &from == &to ? Next::kPropagation : Next::kSendersLink;
   // Reserving the link far ahead would keep it from the host's other processes meanwhile.
-  if (ready - from.shard().now() >= kLatency) return from.shard().at(ready, std::move(packet));
+  if (ready - from.shard().now() >= costs.latency) return from.shard().at(ready, std::move(packet));
   p.fire(std::move(packet));
 }
 
 void Packet::fire(std::unique_ptr<Event> self) {
   // A packet that was never sent has no hosts, and is due now.
   while (from_) {
-    if (const auto time = wait_until(shard().now())) return shard().at(*time, std::move(self));
+    if (const auto time = wait_until(shard_->now())) return shard_->at(*time, std::move(self));
     if (next_ == Next::kArrival) break;
     if (next_ == Next::kPropagation) return propagate(std::move(self));
     if (next_ == Next::kSendersLink) {
       cross(from_->out);
       held_up_ += delay_by_loss(*from_, *to_, wire_bytes_);
-      next_ = &from_->rack == &to_->rack ? Next::kPropagation : Next::kSendersUplink;
+      next_ = leaves_its_rack_ ? Next::kSendersUplink : Next::kPropagation;
     } else if (next_ == Next::kSendersUplink) {
       cross(from_->rack.out);
       next_ = Next::kPropagation;
@@ -86,13 +89,13 @@ std::optional<Time> Packet::wait_until(Time now) {
 // A message that fits in a frame waits for one full queue at most. The rest of the backlog is in
 // the sockets of other connections, and it passes that.
 void Packet::cross(Link& link) {
-  const Duration capacity = from_->rack.network.settings.queue;
+  const Duration capacity = network_->settings.queue;
   const size_t index = queue_index();
   const Duration takes = nanoseconds_for(wire_bytes_, link.ns_per_byte);
   const Time served_from = index == 0 ? head_ : std::max(head_, link.empty_at[index - 1]);
   const Time start = std::max(head_, link.empty_at[index]);
   link.overflows += start > served_from + capacity;
-  for (size_t i = index; i < kQueues; ++i) {
+  for (size_t i = index; i < (network_->settings.priorities ? kQueues : 1); ++i) {
     link.empty_at[i] = std::max(head_, link.empty_at[i]) + takes;
     if (i > index) link.preempted[i] += takes;
   }
@@ -100,29 +103,31 @@ void Packet::cross(Link& link) {
   done_ = head_ + takes;
   tail_ = std::max(tail_, done_);
   waiting_at_ = index > 0 ? &link : nullptr;
-  preempted_ = link.preempted[index];
+  if (waiting_at_) preempted_ = link.preempted[index];
 }
 
 void Packet::propagate(std::unique_ptr<Event> self) {
-  Shard& here = from_->shard();
-  const Duration latency = here.latency() + from_->rack.network.added_latency(*from_, *to_, head_);
+  Shard& here = *std::exchange(shard_, &to_->shard());
+  const Duration latency = here.latency() + network_->added_latency(*from_, *to_, head_);
   head_ += latency;
   tail_ += latency + held_up_;
-  next_ = from_ == to_                 ? Next::kArrival
-          : &from_->rack == &to_->rack ? Next::kReceiversLink
-                                       : Next::kReceiversUplink;
-  here.post(to_->shard(), head_, std::move(self));
+  next_ = from_ == to_       ? Next::kArrival
+          : leaves_its_rack_ ? Next::kReceiversUplink
+                             : Next::kReceiversLink;
+  here.post(*shard_, head_, std::move(self));
 }
 
 size_t Packet::queue_index() const {
-  return from_->rack.network.settings.priorities ? static_cast<size_t>(queue) : 0;
+  return network_->settings.priorities ? static_cast<size_t>(queue) : 0;
 }
 
-Shard& Packet::shard() const { return (next_ <= Next::kPropagation ? from_ : to_)->shard(); }
-
 Switch& Network::add_rack(Shard& shard, double rate, std::string zone) {
-  return racks_.emplace_back(
-      Switch{*this, shard, std::move(zone), {ns_per_byte(rate)}, {ns_per_byte(rate)}});
+  return racks_.emplace_back(Switch{*this,
+                                    shard,
+                                    std::move(zone),
+                                    {ns_per_byte(rate)},
+                                    {ns_per_byte(rate)},
+                                    std::vector<Time>(costs.cores_per_rack)});
 }
 
 Host& Network::add_host(Switch& rack, double rate) {

@@ -24,13 +24,14 @@ enum class Queue : uint8_t { kCs4AndAbove, kCs2AndCs3, kUnmarked, kCs1AndLe };
 inline constexpr size_t kQueues = 4;
 
 // One direction of a link. Without priorities, every message takes the first queue.
-struct Link {
+// Only its first cache line is then used.
+struct alignas(64) Link {
   double ns_per_byte = 0;
+  uint64_t overflows = 0;  // Messages that found their queue full.
   // For each queue: when it and all more urgent ones will be empty,
   std::array<Time, kQueues> empty_at{};
   // and for how long, in all, the link has been promised to more urgent ones.
   std::array<Duration, kQueues> preempted{};
-  uint64_t overflows = 0;  // Messages that found their queue full.
 };
 
 struct alignas(64) Switch {
@@ -38,18 +39,20 @@ struct alignas(64) Switch {
   Shard& shard;
   const std::string zone;
   Link out, in;
+  std::vector<Time> cores_free_at;  // Empty if each of its processes has cores of its own.
 };
 
 struct Host {
   const size_t index;
   Switch& rack;
-  alignas(64) Link out, in;
-  Process* node = nullptr;
-  uint64_t losses_drawn = 0;
   // These change only between runs, so any shard may read them.
-  alignas(64) bool powered = true;
+  Process* node = nullptr;
+  bool powered = true;
   double loss = 0;
   uint32_t spinning_threads_per_core = 0;
+
+  Link out, in;
+  uint64_t losses_drawn = 0;
 
   Shard& shard() const { return rack.shard; }
 };
@@ -85,8 +88,11 @@ class Packet : public Event {
   void cross(Link& link);
   void propagate(std::unique_ptr<Event> self);
   size_t queue_index() const;
-  Shard& shard() const;
 
+  // A host's fields are seldom in the cache, least of all on the other host's shard.
+  const Network* network_ = nullptr;
+  Shard* shard_ = nullptr;
+  bool leaves_its_rack_ = false;
   Host* from_ = nullptr;
   Host* to_ = nullptr;
   size_t wire_bytes_ = 0;

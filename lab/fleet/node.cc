@@ -1,6 +1,7 @@
 #include "lab/fleet/node.h"
 
 #include "base/hash.h"
+#include "io/net/limits.h"
 
 namespace shardkeep::fleet {
 
@@ -16,7 +17,8 @@ Node::Node(Network& network, Host& host, Etcd& etcd, NodeIdentity identity, Serv
 void Node::start() {
   if (server_) return;
   Process& process =
-      processes_.emplace_back(network_, host_, mix(raw(identity_.node), processes_.size()));
+      processes_.emplace_back(network_, host_, mix(raw(identity_.node), processes_.size()),
+                              Process::Limits{.connections = net::kMaxConnectionsOfNode});
   connections_ = etcd_.connect(process);
   const bool kept = witness_.begin(0, process.runtime().random.id<Incarnation>());
   process.runtime().counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
@@ -48,6 +50,16 @@ void Node::roll_back() {
   memory_ = copy_.value();
   witness_ = {};
 }
+
+bool Node::has_failed_with(HoldingKey key, RecordId id) const {
+  return std::ranges::any_of(at_failures_, [&](const Memory& memory) {
+    const auto holding = memory.holdings.find(key);
+    return holding != memory.holdings.end() &&
+           holding->second.records.find(id).value_or(FakeRecord{}).has_fragment();
+  });
+}
+
+std::vector<size_t> Node::connected_hosts() const { return processes_.back().connected_hosts(); }
 
 std::map<std::string_view, uint64_t> Node::counters() const {
   std::map<std::string_view, uint64_t> sums;

@@ -30,8 +30,13 @@ class Node {
   const Server* server() const { return server_.get(); }
   // Of all its lives.
   std::map<std::string_view, uint64_t> counters() const;
+  std::vector<size_t> connected_hosts() const;
 
-  bool has_failed = false;  // Ever.
+  // Only between runs, so that any shard may ask the next two.
+  void note_failure() { at_failures_.push_back(memory_); }
+  bool has_failed() const { return !at_failures_.empty(); }
+  bool has_failed_with(HoldingKey key, RecordId id) const;  // While it held that fragment.
+
   bool is_failed = false;
 
  private:
@@ -43,6 +48,7 @@ class Node {
   Memory memory_;
   Witness witness_;
   std::optional<Memory> copy_;
+  std::vector<Memory> at_failures_;
   std::deque<Process> processes_;
   std::vector<std::unique_ptr<Kv>> connections_;
   std::unique_ptr<Server> server_;

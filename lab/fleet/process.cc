@@ -1,15 +1,39 @@
 #include "lab/fleet/process.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "lab/fleet/costs.h"
 #include "lab/fleet/traffic_class.h"
 
 namespace shardkeep::fleet {
 namespace {
 
-Duration cost_of(size_t header_bytes, size_t payload_bytes) {
-  return kCpuPerMessage + nanoseconds_for(header_bytes, kCpuNsPerHeaderByte) +
-         nanoseconds_for(payload_bytes, kCpuNsPerPayloadByte);
+Duration cost_of(size_t header_bytes) {
+  return costs.per_message + nanoseconds_for(header_bytes, costs.ns_per_header_byte);
 }
+
+// A message's header. Most are short, and then need no memory of their own.
+using Header = boost::container::small_vector<uint8_t, 64>;
+
+void serialize(const google::protobuf::MessageLite& message, Header& header) {
+  header.resize(message.ByteSizeLong(), boost::container::default_init);
+  message.SerializeWithCachedSizesToArray(header.data());
+}
+
+// A message that lives on the stack, with its parts, unless it is long.
+template <typename Proto>
+class Parsed {
+ public:
+  explicit Parsed(const Header& header) {
+    message_.ParseFromArray(header.data(), static_cast<int>(header.size()));
+  }
+  Proto& get() { return message_; }
+
+ private:
+  alignas(8) std::array<char, 2048> first_block_;
+  google::protobuf::Arena arena_{first_block_.data(), first_block_.size()};
+  Proto& message_ = *google::protobuf::Arena::CreateMessage<Proto>(&arena_);
+};
 
 // A task that crosses no link.
 class LocalTask : public Task {
@@ -70,18 +94,20 @@ class Process::Wake final : public Event {
 // A request, its reply, or the news that the other end is unreachable.
 class Process::Message final : public Task {
  public:
-  Message(Process& caller, Host* callee, CallId id) : caller(caller), callee(callee), id(id) {}
+  Message(Process& caller, Host& callers_host, Host* callee, CallId id)
+      : caller(caller), callers_host(callers_host), callee(callee), id(id) {}
 
   void arrive(std::unique_ptr<Packet> packet) override {
     std::unique_ptr<Message> self(static_cast<Message*>(packet.release()));
-    const bool connected = refused || caller.network_.connects(caller.host_, *callee);
+    const Network& network = callers_host.rack.network;
+    const bool connected = refused || network.connects(callers_host, *callee);
     if (!connected) return refuse(std::move(self), kGiveUpOnSilentHost);
     if (is_reply) return caller.take(std::move(self));
     server = callee->node;
     if (server) return server->take(std::move(self));
     const Shard& here = callee->shard();
     refuse(std::move(self),
-           here.latency() + caller.network_.added_latency(*callee, caller.host_, here.now()));
+           here.latency() + network.added_latency(*callee, callers_host, here.now()));
   }
 
   void run() override { is_reply ? caller.on_reply(*this) : server->on_request(*this); }
@@ -89,22 +115,25 @@ class Process::Message final : public Task {
   void refuse(std::unique_ptr<Message> self, Duration delay) {
     Shard& here = is_reply || !callee ? caller.shard_ : callee->shard();
     is_reply = refused = true;
+    header.clear();
     here.post(caller.shard_, here.now() + delay, std::move(self));
   }
 
   Process& caller;
+  Host& callers_host;
   Host* callee;
   CallId id;
   Process* server = nullptr;
-  bool dialled = false;
+  bool dialled = false;  // It is the first on its connection.
+  Time connected_at{};
   bool is_reply = false;
   bool refused = false;
-  std::string header;
   size_t payload_bytes = 0;
   size_t ahead_bytes = 0;  // Of the payload, or of the reply's.
   Duration ahead_time{};   // That those took.
   Time request_arrived{};
   Time sent{};
+  Header header;
 };
 
 class Process::Call final : public Operation {
@@ -125,23 +154,31 @@ class Process::Call final : public Operation {
   ~Call() override {
     process_.calls_[id.place] = {nullptr, id.use + 1};
     process_.free_places_.push_back(id.place);
+    leave_connection();
+  }
+
+  void leave_connection() {
+    transfer = nullptr;
+    if (connection) --std::exchange(connection, nullptr)->open_calls;
   }
 
   CallId id;
   size_t receive_buffer_bytes;
   ReplyHandler on_reply;
   std::unique_ptr<Message> unsent;
+  Connection* connection = nullptr;
   Pending transfer;
 
  private:
   Process& process_;
 };
 
-Process::Process(Network& network, Host& host, uint64_t seed)
+Process::Process(Network& network, Host& host, uint64_t seed, Limits limits)
     : shard_(host.shard()),
       network_(network),
       host_(host),
-      connected_(kConnectionsPerPeer * network.size()),
+      cpu_(host, limits.threads),
+      connections_(limits.connections),
       slow_start_(network, host),
       random_(seed),
       runtime_{*this, random_, counters_, buffers_} {}
@@ -152,9 +189,19 @@ void Process::serve(Service& service) {
 }
 
 Pending Process::after(Duration delay, std::function<void()> fire) {
+  return set_timer(delay, false, std::move(fire));
+}
+
+Pending Process::when_idle(std::function<void()> fire) {
+  return set_timer({}, true, std::move(fire));
+}
+
+Pending Process::set_timer(Duration delay, bool is_idle_work, std::function<void()> fire) {
   auto timer = std::make_unique<Timer>();
   timer->fire = std::move(fire);
-  shard_.at(now() + std::max(delay, Duration{}), std::make_unique<TimerEvent>(*this, *timer));
+  auto event = std::make_unique<TimerEvent>(*this, *timer);
+  event->is_idle_work = is_idle_work;
+  shard_.at(now() + std::max(delay, Duration{}), std::move(event));
   return timer;
 }
 
@@ -175,41 +222,39 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
                       ReplyHandler on_reply) {
   auto call = std::make_unique<Call>(*this, buffers.receive_buffer.size(), std::move(on_reply));
   Host* callee = network_.find(to);
-  auto owned = std::make_unique<Message>(*this, callee, call->id);
+  auto owned = std::make_unique<Message>(*this, host_, callee, call->id);
   Message& message = *owned;
   if (!callee) {
     message.refuse(std::move(owned), {});
     return call;
   }
-  request.SerializeToString(&message.header);
+  serialize(request, message.header);
   message.payload_bytes = buffers.payload.size();
-  const size_t connection = kConnectionsPerPeer * callee->index + connection_for(request);
   const TrafficClass traffic = class_of(request.priority());
   message.queue = queue_for(outbound_class(traffic));
-  message.dialled = dials(connection);
+  message.is_idle_work = traffic == TrafficClass::kBackground;
+  call->connection =
+      connect(message, kConnectionsPerPeer * callee->index + connection_for(request));
   const size_t bytes = std::max(buffers.payload.size(), buffers.receive_buffer.size());
   if (bytes == 0 || callee == &host_) {
     send_request(std::move(owned));
     return call;
   }
   call->unsent = std::move(owned);
-  const SlowStart::Route route{callee, connection, buffers.payload.empty(), message.queue,
-                               queue_for(traffic)};
-  call->transfer =
-      slow_start_.transfer(route, bytes, [this, &call = *call, began = now()](size_t ahead_bytes) {
-        if (ahead_bytes > 0) call.unsent->ahead_time = now() - began;
-        call.unsent->ahead_bytes = ahead_bytes;
-        send_request(std::move(call.unsent));
-      });
+  const SlowStart::Route route{callee, buffers.payload.empty(), message.queue, queue_for(traffic)};
+  call->transfer = slow_start_.transfer(call->connection->window, route, bytes,
+                                        [this, &call = *call, began = now()](size_t ahead_bytes) {
+                                          if (ahead_bytes > 0)
+                                            call.unsent->ahead_time = now() - began;
+                                          call.unsent->ahead_bytes = ahead_bytes;
+                                          send_request(std::move(call.unsent));
+                                        });
   return call;
 }
 
 void Process::send_request(std::unique_ptr<Message> owned) {
   Message& message = *owned;
-  if (message.dialled) {
-    // The handshake of TCP takes a round trip.
-    message.hold_up(2 * (kLatency + network_.added_latency(host_, *message.callee, now())));
-  }
+  message.hold_up(std::max(message.connected_at - now(), Duration{}));
   send(std::move(owned), *message.callee, message.header.size(), message.payload_bytes,
        message.ahead_bytes);
 }
@@ -231,62 +276,69 @@ void Process::send_for_free(Host& to, std::shared_ptr<const wire::Request> reque
               std::make_unique<FreeRequest>(*to.node, std::move(request)));
 }
 
-bool Process::dials(size_t connection) {
-  if (connected_[connection]) return false;
-  connected_[connection] = true;
-  counters_.add("net.dials");
-  charge(kCpuPerDial);
-  return true;
+Connection* Process::connect(Message& message, size_t number) {
+  const auto [connection, is_new] = connections_.begin_call(number);
+  if (is_new) {
+    counters_.add("net.dials");
+    charge(costs.per_connection);
+    const Duration one_way = costs.latency + network_.added_latency(host_, *message.callee, now());
+    connection->established_at = now() + costs.handshake_round_trips * 2 * one_way;
+  }
+  message.dialled = is_new;
+  message.connected_at = connection->established_at;
+  return connection;
 }
 
 void Process::send(std::unique_ptr<Packet> packet, Host& to, size_t header_bytes,
                    size_t payload_bytes, size_t ahead_bytes) {
   ++messages_sent_;
   // The first bytes leave while the rest are being copied.
-  charge(cost_of(header_bytes, 0));
+  charge(cost_of(header_bytes));
   const size_t bytes = header_bytes + payload_bytes - std::min(payload_bytes, ahead_bytes);
-  Packet::send(std::move(packet), host_, to, bytes, busy_until_);
-  charge(nanoseconds_for(payload_bytes, kCpuNsPerPayloadByte));
+  Packet::send(std::move(packet), host_, to, bytes, cpu_.busy_until());
+  charge({}, nanoseconds_for(payload_bytes, costs.ns_per_sent_byte));
+}
+
+void Process::charge_for_receiving(const Message& message) {
+  charge(cost_of(message.header.size()) + (message.dialled ? costs.per_connection : Duration{}),
+         nanoseconds_for(message.payload_bytes, costs.ns_per_received_byte));
+  bytes_received_ += message.header.size() + message.payload_bytes;
 }
 
 void Process::on_request(Message& message) {
-  charge(cost_of(message.header.size(), message.payload_bytes));
-  bytes_received_ += message.header.size() + message.payload_bytes;
-  if (message.dialled) counters_.add("net.accepted");
-  wire::Request request;
-  request.ParseFromString(message.header);
+  charge_for_receiving(message);
+  Parsed<wire::Request> parsed(message.header);
+  const wire::Request& request = parsed.get();
   Bytes payload;
   if (message.payload_bytes > 0)
     payload = service_->receive_buffer_for(request, message.payload_bytes);
-  auto respond = [this, &caller = message.caller, id = message.id,
-                  queue = queue_for(class_of(request.priority())),
+  auto respond = [this, &caller = message.caller, &callers_host = message.callers_host,
+                  id = message.id, traffic = class_of(request.priority()),
                   ahead_bytes = message.ahead_bytes, arrived = message.tail(),
                   ahead_time = message.ahead_time](const wire::Reply& reply, const Bytes& bytes) {
-    auto owned = std::make_unique<Message>(caller, &host_, id);
+    auto owned = std::make_unique<Message>(caller, callers_host, &host_, id);
     Message& answer = *owned;
     answer.is_reply = true;
     answer.request_arrived = arrived - (bytes.size() == 0 ? ahead_time : Duration{});
-    answer.sent = std::max(now(), busy_until_);
-    answer.queue = queue;
-    reply.SerializeToString(&answer.header);
+    answer.sent = std::max(now(), cpu_.busy_until());
+    answer.queue = queue_for(traffic);
+    answer.is_idle_work = traffic == TrafficClass::kBackground;
+    serialize(reply, answer.header);
     answer.payload_bytes = bytes.size();
-    send(std::move(owned), caller.host_, answer.header.size(), bytes.size(), ahead_bytes);
+    send(std::move(owned), callers_host, answer.header.size(), bytes.size(), ahead_bytes);
   };
   service_->handle(request, std::move(payload), respond);
 }
 
 void Process::on_reply(Message& message) {
-  if (!message.refused) {
-    charge(cost_of(message.header.size(), message.payload_bytes));
-    bytes_received_ += message.header.size() + message.payload_bytes;
-  }
+  if (!message.refused) charge_for_receiving(message);
   const CallPlace place = calls_[message.id.place];
   if (place.use != message.id.use) return;
-  wire::Reply reply;
+  Parsed<wire::Reply> parsed(message.header);
+  wire::Reply& reply = parsed.get();
   if (message.refused) {
     reply.set_status(wire::Reply::UNREACHABLE);
   } else {
-    reply.ParseFromString(message.header);
     reply.set_request_arrived_ns(stamp_of(message.request_arrived));
     reply.set_sent_ns(stamp_of(message.sent));
     reply.set_arrived_ns(stamp_of(message.tail()));
@@ -295,47 +347,62 @@ void Process::on_reply(Message& message) {
       message.payload_bytes != place.call->receive_buffer_bytes) {
     reply.set_status(wire::Reply::INVALID);
   }
-  place.call->transfer = nullptr;
+  place.call->leave_connection();
   finish(place.call->on_reply, reply);
 }
 
 void Process::take(std::unique_ptr<Task> task) {
   if (!alive_) return;
-  if (!paused_ && !waking_ && busy_until_ <= now()) return run(*task);
-  tasks_.push_back(std::move(task));
+  const bool is_free = !paused_ && cpu_.busy_until() <= now() && tasks_.empty();
+  const bool must_wait =
+      task->is_idle_work && (!idle_tasks_.empty() || idle_share_.rests_until() > now());
+  if (is_free && !must_wait) return run(*task);
+  if (task->is_idle_work && idle_tasks_.empty()) idle_share_.on_waiting(now());
+  (task->is_idle_work ? idle_tasks_ : tasks_).push_back(std::move(task));
   wake_when_free();
 }
 
 void Process::run(Task& task) {
   uncharged_cpu = {};
+  if (cpu_.busy_until() < now()) charge(costs.per_wake_up);
+  const Time began = std::max(now(), cpu_.busy_until());
   task.run();
   charge({});
+  if (task.is_idle_work) idle_share_.on_task(began, std::max(began, cpu_.busy_until()));
 }
 
-// Beside spinning threads, it waits for a slice of each whenever it has used up one of its own. So
-// a thread with little to do is seldom held up, and one with much gets its fair share of the core.
-void Process::charge(Duration cpu) {
-  cpu += std::exchange(uncharged_cpu, {});
-  const int64_t slices_ended = (cpu_used_ + cpu) / kSchedulerSlice - cpu_used_ / kSchedulerSlice;
-  cpu_used_ += cpu;
-  busy_until_ = std::max(busy_until_, now()) + cpu +
-                slices_ended * host_.spinning_threads_per_core * kSchedulerSlice;
+void Process::charge(Duration serial, Duration on_bytes) {
+  cpu_.charge(now(), serial, on_bytes + std::exchange(uncharged_cpu, {}));
+}
+
+Process::Tasks* Process::next_tasks() {
+  if (idle_tasks_.empty() || idle_share_.rests_until() > now()) {
+    return tasks_.empty() ? nullptr : &tasks_;
+  }
+  return tasks_.empty() || idle_share_.is_starved(now()) ? &idle_tasks_ : &tasks_;
 }
 
 void Process::wake_when_free() {
-  if (paused_ || tasks_.empty() || std::exchange(waking_, true)) return;
-  shard_.at(std::max(busy_until_, now()), std::make_unique<Wake>(*this));
+  if (paused_ || (tasks_.empty() && idle_tasks_.empty())) return;
+  const Time due =
+      std::max({now(), cpu_.busy_until(), tasks_.empty() ? idle_share_.rests_until() : now()});
+  if (due >= wake_at_) return;
+  wake_at_ = due;
+  shard_.at(due, std::make_unique<Wake>(*this));
 }
 
 // A few tasks at once, a little early, save events.
 void Process::wake() {
   constexpr Duration kBatch = 30us;
-  while (!paused_ && !tasks_.empty() && busy_until_ <= now() + kBatch) {
-    const std::unique_ptr<Task> task = std::move(tasks_.front());
-    tasks_.pop_front();
+  if (now() != wake_at_) return;  // An earlier one has taken its place.
+  while (!paused_ && cpu_.busy_until() <= now() + kBatch) {
+    Tasks* const tasks = next_tasks();
+    if (!tasks) break;
+    const std::unique_ptr<Task> task = std::move(tasks->front());
+    tasks->pop_front();
     run(*task);
   }
-  waking_ = false;
+  wake_at_ = Time::max();
   wake_when_free();
 }
 
@@ -347,14 +414,23 @@ void Process::set_paused(bool paused) {
 void Process::kill() {
   alive_ = false;
   tasks_.clear();
+  idle_tasks_.clear();
   if (host_.node == this) host_.node = nullptr;
+}
+
+std::vector<size_t> Process::connected_hosts() const {
+  std::vector<size_t> hosts;
+  if (!alive_) return hosts;
+  for (const Connection& one : connections_.all())
+    hosts.push_back(one.number / kConnectionsPerPeer);
+  return hosts;
 }
 
 std::map<std::string_view, uint64_t> Process::counters() const {
   auto values = counters_.values();
   values["net.messages_sent"] = messages_sent_;
   values["net.bytes_received"] = bytes_received_;
-  values["cpu.microseconds"] = cpu_used_ / 1us;
+  values["cpu.microseconds"] = cpu_.used() / 1us;
   return values;
 }
 

@@ -6,6 +6,8 @@
 #include <deque>
 #include <vector>
 
+#include "lab/fleet/connections.h"
+#include "lab/fleet/cpu.h"
 #include "lab/fleet/network.h"
 #include "lab/fleet/slow_start.h"
 #include "wire/transport.h"
@@ -16,6 +18,8 @@ namespace shardkeep::fleet {
 class Task : public Packet {
  public:
   virtual void run() = 0;
+
+  bool is_idle_work = false;  // It gives way to other tasks, as in src/io/net/idle_queue.h.
 };
 
 // A call that a process has made, and whose answer it may still want.
@@ -26,7 +30,12 @@ struct CallId {
 
 class Process final : public Clock, public Transport {
  public:
-  Process(Network& network, Host& host, uint64_t seed);
+  struct Limits {
+    size_t connections = SIZE_MAX;  // Outgoing ones.
+    uint32_t threads = 1;
+  };
+
+  Process(Network& network, Host& host, uint64_t seed, Limits limits);
 
   Host& host() const { return host_; }
   Runtime& runtime() { return runtime_; }
@@ -35,6 +44,7 @@ class Process final : public Clock, public Transport {
   Time now() const override { return shard_.now(); }
   Duration wall_time() const override { return now().time_since_epoch(); }
   Pending after(Duration delay, std::function<void()> fire) override;
+  Pending when_idle(std::function<void()> fire) override;
   // A timer that only the death of the process cancels.
   void at(Time time, std::function<void()> task);
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
@@ -52,6 +62,8 @@ class Process final : public Clock, public Transport {
   void set_paused(bool paused);
   void kill();  // After all that used it is destroyed.
 
+  // The index of the host at the other end of each connection that it has opened and not closed.
+  std::vector<size_t> connected_hosts() const;
   // The runtime's, and those of the transport and the thread.
   std::map<std::string_view, uint64_t> counters() const;
 
@@ -67,11 +79,16 @@ class Process final : public Clock, public Transport {
     uint32_t use = 0;
   };
 
+  using Tasks = std::deque<std::unique_ptr<Task>>;
+
+  Pending set_timer(Duration delay, bool is_idle_work, std::function<void()> fire);
   void run(Task& task);
+  Tasks* next_tasks();
   void wake_when_free();
   void wake();
-  void charge(Duration cpu);
-  bool dials(size_t connection);
+  void charge(Duration serial, Duration on_bytes = {});
+  void charge_for_receiving(const Message& message);
+  Connection* connect(Message& message, size_t number);
   void send_request(std::unique_ptr<Message> message);
   void on_request(Message& message);
   void on_reply(Message& message);
@@ -82,13 +99,14 @@ class Process final : public Clock, public Transport {
   Service* service_ = nullptr;
   bool alive_ = true;
   bool paused_ = false;
-  bool waking_ = false;
-  Time busy_until_{};
-  Duration cpu_used_{};
-  std::deque<std::unique_ptr<Task>> tasks_;
+  Time wake_at_ = Time::max();
+  Cpu cpu_;
+  IdleShare idle_share_;
+  Tasks tasks_;
+  Tasks idle_tasks_;
   std::vector<CallPlace> calls_;
   std::vector<uint32_t> free_places_;
-  std::vector<bool> connected_;  // By host, and then by connection_for().
+  Connections connections_;
   SlowStart slow_start_;
   uint64_t messages_sent_ = 0;
   uint64_t bytes_received_ = 0;

@@ -9,7 +9,6 @@ namespace shardkeep::fleet {
 namespace {
 
 constexpr size_t kInitialWindowBytes = size_t{10} * 1448;
-constexpr Duration kForgottenAfter = 1s;
 
 }  // namespace
 
@@ -67,8 +66,9 @@ class SlowStart::Burst final : public Packet {
   bool has_turned_ = false;
 };
 
-Pending SlowStart::transfer(Route route, size_t bytes, std::function<void(size_t)> make_call) {
-  Window& window = window_of(route.connection);
+Pending SlowStart::transfer(Window& window, Route route, size_t bytes,
+                            std::function<void(size_t)> make_call) {
+  decay(window);
   auto transfer = std::make_unique<Transfer>(*this, window, route, bytes, std::move(make_call));
   window.waiting.push_back(transfer.get());
   pump(window);
@@ -76,20 +76,11 @@ Pending SlowStart::transfer(Route route, size_t bytes, std::function<void(size_t
 }
 
 // An idle window is halved for each retransmission timeout that passes.
-SlowStart::Window& SlowStart::window_of(size_t connection) {
-  const Time now = host_.shard().now();
-  if (windows_.size() > 2 * windows_after_sweep_) {
-    std::erase_if(windows_, [&](const auto& entry) {
-      return entry.second.in_flight_bytes == 0 && entry.second.last_used < now - kForgottenAfter;
-    });
-    windows_after_sweep_ = windows_.size();
-  }
-  Window& window = windows_[connection];
-  if (window.in_flight_bytes == 0) {
-    const int64_t timeouts = (now - window.last_used) / (kRetransmission + window.round_trip);
-    window.bytes = std::max(kInitialWindowBytes, window.bytes >> std::min<int64_t>(timeouts, 32));
-  }
-  return window;
+void SlowStart::decay(Window& window) const {
+  if (window.in_flight_bytes > 0) return;
+  const Duration idle = host_.shard().now() - window.last_used;
+  const int64_t timeouts = idle / (kRetransmission + window.round_trip);
+  window.bytes = std::max(kInitialWindowBytes, window.bytes >> std::min<int64_t>(timeouts, 32));
 }
 
 void SlowStart::pump(Window& window) {

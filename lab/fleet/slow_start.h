@@ -7,7 +7,6 @@
 
 #include <functional>
 #include <list>
-#include <map>
 
 #include "lab/fleet/network.h"
 
@@ -15,9 +14,19 @@ namespace shardkeep::fleet {
 
 class SlowStart {
  public:
+  class Transfer;
+
+  // Of one connection.
+  struct Window {
+    size_t bytes = 0;
+    size_t in_flight_bytes = 0;
+    Time last_used{};
+    Duration round_trip{};
+    std::list<Transfer*> waiting;
+  };
+
   struct Route {
     Host* peer = nullptr;
-    size_t connection = 0;  // Its number, among all of this process.
     bool is_inbound = false;
     Queue queue = Queue::kUnmarked;
     Queue queue_back = Queue::kUnmarked;
@@ -27,28 +36,18 @@ class SlowStart {
 
   // Runs `make_call`, now or later, with the bytes that went ahead. The rest count as in flight
   // until the result is destroyed.
-  [[nodiscard]] Pending transfer(Route route, size_t bytes, std::function<void(size_t)> make_call);
+  [[nodiscard]] Pending transfer(Window& window, Route route, size_t bytes,
+                                 std::function<void(size_t)> make_call);
 
  private:
-  class Transfer;
   class Burst;
 
-  struct Window {
-    size_t bytes = 0;
-    size_t in_flight_bytes = 0;
-    Time last_used{};
-    Duration round_trip{};
-    std::list<Transfer*> waiting;
-  };
-
-  Window& window_of(size_t connection);
+  void decay(Window& window) const;
   void pump(Window& window);
   void on_acknowledged(Window& window, size_t bytes, Time sent);
 
   Network& network_;
   Host& host_;
-  std::map<size_t, Window> windows_;
-  size_t windows_after_sweep_ = 0;
 };
 
 }  // namespace shardkeep::fleet

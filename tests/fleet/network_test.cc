@@ -16,7 +16,7 @@ constexpr size_t kLargeBytes = 119'500;  // One millisecond of a link, with the 
 double in_ms(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
-const double kLatencyMs = in_ms(kLatency);
+const double kLatencyMs = in_ms(costs.latency);
 
 // Four racks of two hosts, each on a shard of its own. Hosts 0 to 3 are in one zone, 4 to 7 in
 // another.
@@ -52,7 +52,7 @@ class World {
 
   void run_for(Duration duration) { engine.run_until(engine.now() + duration); }
 
-  Engine engine{4, 1, kLatency};
+  Engine engine{4, 1, costs.latency};
   Network network;
 
  private:
@@ -171,7 +171,7 @@ TEST(Delay, ItsEndReordersNothing) {
 std::vector<double> waits_ms(uint32_t spinning_threads, Duration work, Duration period) {
   World world;
   world.network.host(0).spinning_threads_per_core = spinning_threads;
-  Process process(world.network, world.network.host(0), 1);
+  Process process(world.network, world.network.host(0), 1, {});
   std::vector<double> waits;
   for (int i = 0; i < 1000; ++i) {
     const Time due = process.now() + i * period;
@@ -195,6 +195,71 @@ TEST(Busy, AThreadWithLittleWorkMostlyRunsAtOnceAndSometimesWaitsForMilliseconds
   const std::vector<double> waits = waits_ms(2, 50us, 1ms);
   EXPECT_EQ(waits.at(800), 0);
   EXPECT_GT(waits.at(990), 2);
+}
+
+// How long the first two hosts' processes take, if each has 1,000 tasks on bytes of 100 µs.
+double busy_for_ms(size_t processes, uint32_t threads, size_t shared_cores) {
+  World world;
+  world.network.host(0).rack.cores_free_at.resize(shared_cores);
+  const Time began = world.engine.now();
+  Time ended = began;
+  std::deque<Process> all;
+  for (size_t host = 0; host < processes; ++host) {
+    Process& process = all.emplace_back(world.network, world.network.host(host), 1,
+                                        Process::Limits{.threads = threads});
+    for (int i = 0; i < 1000; ++i) {
+      process.at(began, [&] {
+        ended = process.now();
+        uncharged_cpu += 100us;
+      });
+    }
+  }
+  world.run_for(1s);
+  return in_ms(ended - began);
+}
+
+TEST(Cores, ABusyClientSpreadsItsWorkOnBytesOverItsThreads) {
+  EXPECT_NEAR(busy_for_ms(1, 1, 0), 100, 1);
+  EXPECT_LT(busy_for_ms(1, 4, 0), 50);
+}
+
+TEST(Cores, TheProcessesOfOneMachineShareThem) {
+  EXPECT_NEAR(busy_for_ms(2, 1, 2), 100, 1);
+  EXPECT_NEAR(busy_for_ms(2, 1, 1), 200, 2);
+  EXPECT_NEAR(busy_for_ms(1, 4, 1), 100, 2) << "threads make no cores";
+}
+
+TEST(IdleWork, TakesHalfOfTheThreadAndDelaysAnotherTaskByOneOfItsOwn) {
+  World world;
+  Process process(world.network, world.network.host(0), 1, {});
+  const Time began = process.now();
+  Time ended = began;
+  std::vector<Pending> idle_work;
+  for (int i = 0; i < 1000; ++i) {
+    idle_work.push_back(process.when_idle([&] {
+      ended = process.now();
+      uncharged_cpu += 100us;
+    }));
+  }
+  Duration longest_wait{};
+  for (Time due = began; due < began + 100ms; due += 1030us) {
+    process.at(due, [&, due] { longest_wait = std::max(longest_wait, process.now() - due); });
+  }
+  world.run_for(1s);
+  EXPECT_NEAR(in_ms(ended - began), 200, 2);
+  EXPECT_LE(longest_wait, 100us);
+}
+
+TEST(Connections, AtTheLimitOnlyIdleOnesAreClosed) {
+  Connections connections(4);
+  const Connection* busy = connections.begin_call(0).first;
+  for (uint32_t number = 1; number < 100; ++number)
+    --connections.begin_call(number).first->open_calls;
+  EXPECT_EQ(connections.all().size(), 4);
+  EXPECT_EQ(connections.begin_call(0).first, busy);
+  EXPECT_EQ(busy->open_calls, 2);
+  for (uint32_t number = 100; number < 110; ++number) connections.begin_call(number);
+  EXPECT_EQ(connections.all().size(), 11);
 }
 
 }  // namespace

@@ -57,6 +57,15 @@ def test_zones_add_their_round_trip_to_a_read(tmp_path):
     assert added == pytest.approx(2, abs=0.1)
 
 
+def test_a_file_of_costs_replaces_the_usual_ones(tmp_path):
+    usual = calm_read_ms(tmp_path)["before"]["p50"]
+    (tmp_path / "costs.toml").write_text('latency = "1250us"')
+    (slow := tmp_path / "slow").mkdir()
+    flags = ("--set=cluster.link=1Gbit", f"--costs={tmp_path / 'costs.toml'}")
+    report = run(tmp_path / "calm.toml", slow, *SIM, *flags)
+    assert report["read_ms"]["before"]["p50"] - usual == pytest.approx(2, abs=0.1)
+
+
 def test_a_delay_adds_its_round_trip_to_a_read_until_it_is_undone(tmp_path):
     read_ms = calm_read_ms(tmp_path, event="do = 'delay'\nround_trip = '3ms'")
     before, during, after = (read_ms[phase]["p50"] for phase in ("before", "during", "after"))

@@ -10,11 +10,12 @@ import math
 import resource
 import sys
 import time
+import tomllib
 
 from lab.errors import LabError
 from lab.scenario.plan import mean_block_bytes
 from lab.scenario.targets import Observed
-from lab.scenario.units import NS_PER_S, GiB, MiB, rate
+from lab.scenario.units import NS_PER_S, GiB, MiB, rate, seconds
 
 from .faults import SimulatedFaults
 from .process import Simulator
@@ -27,12 +28,21 @@ _FRAGMENT_CHECK_PERIOD_S = 4
 _MOST_TIMED_CALLS = 600_000  # The report holds them all in memory. Beyond this, it gets a sample.
 
 
-def simulate_workload(scenario, program, run_dir, options, threads):
+def simulate_workload(scenario, program, run_dir, options, threads, costs):
     scenario.timetable().forecast(Observed())  # An impossible event fails now.
     with Simulator(program) as simulator:
-        _Simulation(scenario, simulator, run_dir, options).run(threads)
+        _Simulation(scenario, simulator, run_dir, options, costs).run(threads)
     peak_bytes = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024
     run_dir.note("run", simulated=run_dir.facts()["simulated"] | {"peak_GiB": peak_bytes / GiB})
+
+
+def read_costs(path) -> dict:
+    """The keys are the fields of `Costs` in lab/fleet/costs.h. Times become seconds."""
+    try:
+        costs = tomllib.loads(path.read_text())
+    except (OSError, tomllib.TOMLDecodeError) as error:
+        raise LabError(f"cannot read the costs in {path}: {error}") from error
+    return {key: seconds(cost) if isinstance(cost, str) else cost for key, cost in costs.items()}
 
 
 def _repair_settings(commands):
@@ -58,7 +68,8 @@ def _calls_per_sample(scenario):
 
 
 class _Simulation:
-    def __init__(self, scenario, simulator, run_dir, options):
+    def __init__(self, scenario, simulator, run_dir, options, costs):
+        self._costs = costs
         self._scenario, self._run_dir, self._options = scenario, run_dir, options
         self._execute = simulator.execute
         self._faults = SimulatedFaults(scenario, simulator, run_dir)
@@ -87,6 +98,7 @@ class _Simulation:
             "set_up",
             seed=scenario.seed,
             threads=threads,
+            costs=self._costs,
             repair=_repair_settings(self._options.commands_before),
             calls_per_sample=calls_per_sample,
             racks=cluster.racks,
@@ -149,7 +161,7 @@ class _Simulation:
         for i in up:
             self._run_dir.note(
                 "footprints",
-                connections=after[i]["node.net.dials"] + after[i]["node.net.accepted"],
+                connections=after[i]["connections"],
                 overhead_MiB=after[i]["index_bytes"] / MiB,
                 fragment_MiB=self._sample["fragment_bytes"][i] / MiB,
                 messages_per_s=used[i]["node.net.messages_sent"],
@@ -158,8 +170,7 @@ class _Simulation:
         preloaded = self._first["fragment_bytes"]
         simulated = {
             "fullest_over_mean_at_start": max(preloaded) * len(hosts) / max(1, sum(preloaded)),
-            "client_connections_per_host": sum(after[i].get("clients.net.dials", 0) for i in up)
-            / max(1, len(up)),
+            "client_connections_max": max(host["client_connections"] for host in after),
         }
         for kind in ("reads", "writes"):
             simulated[f"etcd_{kind}_per_s"] = self._counted(f"etcd.{kind}") / duration_s

@@ -9,13 +9,13 @@ namespace {
 
 void charge_coding(size_t k, size_t wanted, size_t piece_bytes) {
   fleet::uncharged_cpu +=
-      fleet::nanoseconds_for(k * wanted * piece_bytes, fleet::kCpuNsPerCodedByte);
+      fleet::nanoseconds_for(k * wanted * piece_bytes, fleet::costs.ns_per_coded_byte);
 }
 
 }  // namespace
 
 uint64_t checksum(ByteView bytes, uint64_t seed) {
-  fleet::uncharged_cpu += fleet::nanoseconds_for(bytes.size(), fleet::kCpuNsPerChecksumByte);
+  fleet::uncharged_cpu += fleet::nanoseconds_for(bytes.size(), fleet::costs.ns_per_checksum_byte);
   return seed + bytes.size();
 }
 
