@@ -122,7 +122,7 @@ void Flow::adjust_window(const Flight& flight, Time now) {
       .path_round_trip = within_it(peer.inbound().least() + peer.outbound().least()),
       .window_bytes = flight.window_bytes_,
       .arrived_meanwhile_bytes = arrived_bytes_ - flight.arrived_before_bytes_,
-      .was_window_full = window_full_at_ >= flight.asked_,
+      .was_window_used = window_used_at_ >= flight.asked_,
       .yields = yields(flight, now)};
   window_.adjust(sample);
   paused_ = sample.yields ? window_.pause_after(sample) : 0s;
@@ -154,7 +154,9 @@ void Flow::pump() {
       if (!late_.empty()) parked_.insert(std::move(idle));
     }
     peers_.batcher().send_collected();
-    if (due_bytes_ >= window_.bytes()) window_full_at_ = now();
+    // As in TCP's slow start, a window may grow to twice what is used. One block at a time then
+    // still moves in whole fragments.
+    if (2 * due_bytes_ >= window_.bytes()) window_used_at_ = now();
   }
   pump_ = nullptr;
   watch(began);
@@ -166,7 +168,7 @@ void Flow::pump() {
 bool Flow::is_draining(Time now) {
   const bool is_time = now - empty_at_ >= kBaseDelayPeriod;
   if (!due_.empty()) return is_time;
-  if (is_time && window_full_at_ > now - rtt_.timeout()) {
+  if (is_time && window_used_at_ > now - rtt_.timeout()) {
     for (Peer* peer : used_) peer->ping();
   }
   used_.clear();

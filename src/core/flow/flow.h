@@ -111,7 +111,7 @@ class Flow {
   size_t hedge_budget_bytes_ = flow::kHedgeBurstBytes;
   Time rival_at_ = Time::min();         // When one of its holders last served a more urgent class.
   Time own_critical_at_ = Time::min();  // When its latest critical piece arrived.
-  Time window_full_at_ = Time::min();
+  Time window_used_at_ = Time::min();
   Time empty_at_{};
   Time arrived_at_{};  // Of the latest piece.
   std::vector<const Peer*> lagging_;

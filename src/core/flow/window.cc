@@ -42,7 +42,7 @@ void Window::adjust(const Sample& sample) {
   path_bytes_ = bytes_per_s * seconds(sample.path_round_trip);
   const double missing =
       wanted_queue_bytes(sample, bytes_per_s) - bytes_per_s * seconds(sample.queueing);
-  if (missing > 0 && !sample.was_window_full) return;
+  if (missing > 0 && !sample.was_window_used) return;
 
   // The correction applies to the window that caused this sample. Applied to the present one, which
   // earlier samples have corrected already, it would overshoot.

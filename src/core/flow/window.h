@@ -20,7 +20,7 @@ class Window {
     Duration path_round_trip{};  // What it would have been without any waiting.
     size_t window_bytes = 0;     // When the piece was asked for.
     size_t arrived_meanwhile_bytes = 0;  // Of the whole flow, this piece included.
-    bool was_window_full = false;        // At some time while the piece was on its way.
+    bool was_window_used = false;        // At least half, while the piece was on its way.
     bool yields = false;
   };
 

@@ -61,7 +61,7 @@ class Download : Flow::Consumer {
       : runtime(given), peers(runtime, link), flows(peers), flow(flows.of(first)), priority(first) {
     // As a resume does, it hears from the holders before it asks for any bytes.
     for (int holder = 0; holder < kHolders; ++holder) peers.at(std::to_string(holder)).ping();
-    start_ = runtime.clock.after(20ms, [this] { flow.want(flow.ticket(priority), *this); });
+    start_ = runtime.clock.after(20ms, [this] { flow.want(ticket_, *this); });
   }
 
   Runtime runtime;
@@ -71,6 +71,7 @@ class Download : Flow::Consumer {
   wire::Priority priority;
   double arrived_bytes = 0;
   int late_pieces = 0;
+  size_t most_wanted_bytes = SIZE_MAX;  // At a time.
 
  private:
   struct Piece {
@@ -79,23 +80,29 @@ class Download : Flow::Consumer {
   };
 
   bool pull() override {
+    if (wanted_bytes_ >= most_wanted_bytes) return false;
     Peer& peer = peers.at(std::to_string(asked_++ % kHolders));
     if (flow.pace_of(peer) == Flow::Pace::kLate) return true;
     wire::Request request;
     request.set_priority(priority);
     const size_t bytes = flow.window().next_piece_bytes(kMiB);
     request.mutable_get()->set_length(bytes);
+    wanted_bytes_ += bytes;
     const auto piece = pieces_.emplace(pieces_.end());
     piece->flight.emplace(flow, peer, priority, bytes, [this] { ++late_pieces; });
     piece->call = peer.call(request, [this, piece, bytes](const wire::Reply& reply) {
       piece->flight->arrive(reply);
       arrived_bytes += static_cast<double>(bytes);
+      wanted_bytes_ -= bytes;
+      flow.want(ticket_, *this);
       pieces_.erase(piece);
     });
     return true;
   }
 
+  const Flow::Ticket ticket_ = flow.ticket(priority);
   int asked_ = 0;
+  size_t wanted_bytes_ = 0;
   std::list<Piece> pieces_;
   Pending start_;
 };
@@ -185,6 +192,15 @@ TEST_F(FlowTest, BulkDoesNotYieldToItsOwnCriticalBlocks) {
   world_.run_for(50ms);
   download.priority = wire::RESUME_BULK;
   EXPECT_GT(rates({&download}, 10ms)[0], 0.95 * 25'000 * kMbit);
+}
+
+TEST_F(FlowTest, OneBlockAtATimeMovesInWholeFragmentsOnAFastLink) {
+  Link link(process_, 25'000 * kMbit);
+  Download download(process_.runtime(), link, wire::PACED);
+  download.most_wanted_bytes = 2 * kMiB;
+  world_.run_for(100ms);
+  EXPECT_EQ(download.flow.window().next_piece_bytes(256 * kKiB), 256 * kKiB);
+  EXPECT_LT(download.flow.window().bytes(), 8 * kMiB);
 }
 
 TEST_F(FlowTest, OnlyThePiecesOfAHolderThatStallsAreLate) {
