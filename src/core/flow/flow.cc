@@ -91,6 +91,8 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   const auto bytes = static_cast<double>(flight.bytes_);
   usual_bytes_ = rtt_.has_samples() ? usual_bytes_ + (bytes - usual_bytes_) / 8 : bytes;
   rtt_.add(round_trip);
+  const Duration unread = reply.arrived_ns() == 0 ? 0s : arrived - time_of(reply.arrived_ns());
+  unread_.add(unread);
   note_rivals(flight, reply, arrived);
   // A late piece has left the window already, and tells only of its own holder.
   if (!flight.is_late_) adjust_window(flight, arrived);
@@ -141,7 +143,9 @@ void Flow::pump() {
   const Time began = now();
   lagging_.clear();
   for (const Flight& flight : due_) {
-    if (!rtt_.has_samples() || began - flight.asked_ <= rtt_.mean()) break;
+    // A piece may be in our own socket already. Passing over its holder would then only add the
+    // work of decoding to a process that is short of time.
+    if (!rtt_.has_samples() || began - flight.asked_ <= rtt_.mean() + unread_.timeout()) break;
     if (std::ranges::find(lagging_, &flight.peer_) == lagging_.end())
       lagging_.push_back(&flight.peer_);
   }

@@ -102,6 +102,7 @@ class Flow {
   const Direction direction_;
   Window window_;
   RttEstimator rtt_;
+  RttEstimator unread_;     // How long pieces wait in this host before they are read.
   double usual_bytes_ = 0;  // Of the pieces that `rtt_` has measured.
 
   boost::intrusive::list<Flight> due_;  // In the order in which they began.

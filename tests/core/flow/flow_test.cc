@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <limits>
 #include <list>
 #include <map>
 
@@ -34,7 +35,10 @@ class Link : public Transport {
     if (request.priority() == wire::RESUME_BULK && served_critical_at_) {
       reply.set_rival_served_us_ago((sent - *served_critical_at_) / 1us);
     }
-    return clock_.after(first_byte + takes - now, [reply, on_reply]() mutable { on_reply(reply); });
+    const Duration reading(static_cast<int64_t>(1e9 * request.get().length() / read_bytes_per_s));
+    Time read = first_byte + takes + nap;
+    if (reading > 0s) read = reader_free_at_ = std::max(read, reader_free_at_) + reading;
+    return clock_.after(read - now, [reply, on_reply]() mutable { on_reply(reply); });
   }
 
   double queue_bytes() const {
@@ -44,6 +48,9 @@ class Link : public Transport {
   Duration way_there = 50us;
   Duration way_back = 50us;
   std::map<Address, Duration> stalls;
+  // The reader takes replies from its sockets this late, and at most at this rate.
+  Duration nap{};
+  double read_bytes_per_s = std::numeric_limits<double>::infinity();
 
  private:
   static constexpr Duration kClockOffset = 17h;
@@ -51,6 +58,7 @@ class Link : public Transport {
   Clock& clock_;
   double bytes_per_s_;
   Time free_at_{};
+  Time reader_free_at_{};
   std::optional<Time> served_critical_at_;
 };
 
@@ -71,6 +79,7 @@ class Download : Flow::Consumer {
   wire::Priority priority;
   double arrived_bytes = 0;
   int late_pieces = 0;
+  int lagging_holders = 0;
   size_t most_wanted_bytes = SIZE_MAX;  // At a time.
 
  private:
@@ -83,6 +92,7 @@ class Download : Flow::Consumer {
     if (wanted_bytes_ >= most_wanted_bytes) return false;
     Peer& peer = peers.at(std::to_string(asked_++ % kHolders));
     if (flow.pace_of(peer) == Flow::Pace::kLate) return true;
+    lagging_holders += flow.pace_of(peer) == Flow::Pace::kLagging;
     wire::Request request;
     request.set_priority(priority);
     const size_t bytes = flow.window().next_piece_bytes(kMiB);
@@ -201,6 +211,17 @@ TEST_F(FlowTest, OneBlockAtATimeMovesInWholeFragmentsOnAFastLink) {
   world_.run_for(100ms);
   EXPECT_EQ(download.flow.window().next_piece_bytes(256 * kKiB), 256 * kKiB);
   EXPECT_LT(download.flow.window().bytes(), 8 * kMiB);
+}
+
+TEST_F(FlowTest, AReaderThatIsSlowerThanItsLinkBlamesNoHolder) {
+  Link link(process_, 100'000 * kMbit);
+  link.read_bytes_per_s = 25'000 * kMbit;
+  Download download(process_.runtime(), link, wire::RESUME_BULK);
+  world_.run_for(200ms);
+  download.lagging_holders = 0;
+  link.read_bytes_per_s = 15'000 * kMbit;
+  world_.run_for(200ms);
+  EXPECT_EQ(download.lagging_holders, 0);
 }
 
 TEST_F(FlowTest, OnlyThePiecesOfAHolderThatStallsAreLate) {
