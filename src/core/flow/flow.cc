@@ -95,7 +95,7 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   unread_.add(unread);
   note_rivals(flight, reply, arrived);
   // A late piece has left the window already, and tells only of its own holder.
-  if (!flight.is_late_) adjust_window(flight, arrived);
+  if (!flight.is_late_) adjust_window(flight, unread, arrived);
 }
 
 void Flow::note_rivals(const Flight& flight, const wire::Reply& reply, Time now) {
@@ -111,7 +111,7 @@ bool Flow::yields(const Flight& flight, Time now) const {
          rival_at_ > now - kRoundTripsOfYielding * (rtt_.mean() + paused_);
 }
 
-void Flow::adjust_window(const Flight& flight, Time now) {
+void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
   const Peer& peer = flight.peer_;
   const BaseDelay& path = direction_ == Direction::kIn ? peer.inbound() : peer.outbound();
   const Duration round_trip = std::max(now - flight.asked_, Duration(1));
@@ -122,6 +122,7 @@ void Flow::adjust_window(const Flight& flight, Time now) {
       .queueing = within_it(path.latest_queueing()),
       // The offset between the two hosts' clocks cancels in this sum.
       .path_round_trip = within_it(peer.inbound().least() + peer.outbound().least()),
+      .unread = within_it(unread),
       .window_bytes = flight.window_bytes_,
       .arrived_meanwhile_bytes = arrived_bytes_ - flight.arrived_before_bytes_,
       .was_window_used = window_used_at_ >= flight.asked_,

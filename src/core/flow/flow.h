@@ -87,7 +87,7 @@ class Flow {
   void on_arrived(const Flight& flight, const wire::Reply& reply);
   void note_rivals(const Flight& flight, const wire::Reply& reply, Time now);
   bool yields(const Flight& flight, Time now) const;
-  void adjust_window(const Flight& flight, Time now);
+  void adjust_window(const Flight& flight, Duration unread, Time now);
   void pump_soon();
   void pump();
   bool is_draining(Time now);

@@ -27,6 +27,11 @@ inline constexpr double kYieldingWeight = 1.0 / 16;
 // to come round to the same holder with one piece in flight.
 inline constexpr int kRoundTripsOfYielding = 16;
 
+// A process that reads more slowly than its link delivers keeps no more than this waiting in its
+// own sockets. That is four usual blocks, which is work for all its threads, and it fits in the
+// sockets' buffers (io/net/limits.h).
+inline constexpr size_t kMostUnreadBytes = 8 * kMiB;
+
 inline constexpr size_t kSmallestWindowBytes = 1 * kKiB;
 inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
 

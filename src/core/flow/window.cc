@@ -41,7 +41,8 @@ void Window::adjust(const Sample& sample) {
   const double bytes_per_s = in_flight / seconds(sample.round_trip);
   path_bytes_ = bytes_per_s * seconds(sample.path_round_trip);
   const double missing =
-      wanted_queue_bytes(sample, bytes_per_s) - bytes_per_s * seconds(sample.queueing);
+      std::min(wanted_queue_bytes(sample, bytes_per_s) - bytes_per_s * seconds(sample.queueing),
+               kMostUnreadBytes - bytes_per_s * seconds(sample.unread));
   if (missing > 0 && !sample.was_window_used) return;
 
   // The correction applies to the window that caused this sample. Applied to the present one, which

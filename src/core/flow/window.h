@@ -3,7 +3,7 @@
 // The window is what the path holds, plus what the flow aims to keep waiting in the network's
 // queues, as in FAST TCP. Only the wait on the data's way counts as a queue. Everything else in a
 // round trip, be it distance, a queue on the way back or a host that waits for a core, makes the
-// window larger.
+// window larger. Only the bytes that wait unread in this host have a bound of their own.
 #pragma once
 
 #include "base/runtime.h"
@@ -18,6 +18,7 @@ class Window {
     Duration round_trip{};
     Duration queueing{};         // The part of it that the data spent in the network's queues.
     Duration path_round_trip{};  // What it would have been without any waiting.
+    Duration unread{};           // The part of it between its arrival here and its being read.
     size_t window_bytes = 0;     // When the piece was asked for.
     size_t arrived_meanwhile_bytes = 0;  // Of the whole flow, this piece included.
     bool was_window_used = false;        // At least half, while the piece was on its way.

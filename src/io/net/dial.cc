@@ -64,6 +64,7 @@ class Dial final : public Operation {
     socket.async_wait(Socket::wait_write, [this, &socket, alive = std::weak_ptr(alive_)](auto) {
       if (alive.expired()) return;
       if (const int error = connect_error(socket)) return on_failure(describe_errno(error));
+      enlarge_receive_buffer(socket);
       end(make_tcp_stream(io_, socket.release()));
     });
   }

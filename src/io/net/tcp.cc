@@ -182,6 +182,14 @@ int connect_error(Socket& socket) {
   return error;
 }
 
+// SO_RCVBUF would end the kernel's own tuning, and is limited to 208 KiB on many systems. But Linux
+// enlarges the buffer to fit the low-water mark, and leaves it so when the mark is lowered again.
+void enlarge_receive_buffer(Socket& socket) {
+  for (const int mark : {kReceiveBufferBytes, 1}) {
+    setsockopt(socket.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+  }
+}
+
 Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at, uint8_t dscp) {
   return open_socket(io, at, {SocketRole::kServing, dscp}, [&](int socket) {
     return bind(socket, at.data(), at.size()) == 0 && listen(socket, SOMAXCONN) == 0;

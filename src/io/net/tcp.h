@@ -29,6 +29,9 @@ struct SocketOptions {
 Result<Socket> start_connecting(boost::asio::io_context& io, const Endpoint& to,
                                 SocketOptions options);
 int connect_error(Socket& socket);
+// Lets a connected socket hold all the replies that flow control has asked for. Otherwise the rest
+// would wait at the sender whenever this process is late, and pass for a queue in the network.
+void enlarge_receive_buffer(Socket& socket);
 
 Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at, uint8_t dscp);
 uint16_t local_port(Socket& socket);

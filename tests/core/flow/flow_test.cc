@@ -224,6 +224,23 @@ TEST_F(FlowTest, AReaderThatIsSlowerThanItsLinkBlamesNoHolder) {
   EXPECT_EQ(download.lagging_holders, 0);
 }
 
+TEST_F(FlowTest, AReaderThatIsSlowerThanItsLinkLeavesABoundedAmountUnread) {
+  Link link(process_, 100'000 * kMbit);
+  link.read_bytes_per_s = 25'000 * kMbit;
+  Download download(process_.runtime(), link, wire::RESUME_BULK);
+  world_.run_for(200ms);
+  EXPECT_GT(rates({&download}, 500ms)[0], 0.95 * link.read_bytes_per_s);
+  EXPECT_LT(download.flow.window().bytes(), 2 * flow::kMostUnreadBytes);
+}
+
+TEST_F(FlowTest, AReaderThatAlwaysWaitsForACoreStillFillsItsLink) {
+  Link link(process_, 10'000 * kMbit);
+  link.nap = 5ms;
+  Download download(process_.runtime(), link, wire::RESUME_BULK);
+  world_.run_for(500ms);
+  EXPECT_GT(rates({&download}, 500ms)[0], 0.95 * 10'000 * kMbit);
+}
+
 TEST_F(FlowTest, OnlyThePiecesOfAHolderThatStallsAreLate) {
   Link link(process_, 1000 * kMbit);
   Download download(process_.runtime(), link, wire::PACED);
