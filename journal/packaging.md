@@ -25,6 +25,9 @@ installing the wheel, and running the README's example and a secure cluster of 2
 took 7 s. The source distribution builds on Debian 13 after `tools/setup`. None of this is in CI, because it compiles
 everything twice more.
 
+The Python tests of the client itself were run once on the stable ABI's module, under Python 3.13. Of 100, one failed, and
+only because it allows no output on standard error, where Python warns of a fork in a process with threads.
+
 ## The chart
 
 **The witness decides the pod's shape.** An arena in a volume of the pod would go with the pod. One on the machine without
