@@ -25,6 +25,29 @@ The first attempt failed because pieces wait behind each other, so a resume in t
 10 ms and more. The price of the second is more hedges on slow links, where reads fetched up to 0.8% more than they needed, against 0.6%.
 The calls that remain slow begin within 0.14 s of the fault, while the dead hosts' twelve sessions resume and fill the links.
 
+### One verdict, and two ways to be late
+
+Slowness was then judged in seven places. Three of them said what *overdue* already said: a writer's own doubt about a node that it had
+never heard from, a writer's pings after a hedge, and a reader's pings to the same rack in other extents. We removed them, and made
+*overdue* one of a node's verdicts. We also tried to do without two more, and kept both (simulated, means of 3 to 12 seeds):
+
+- Without passing over a holder that merely lags, storm-kv's resumes took 1.14 times the wire time in place of 1.10.
+- Without *overdue*, reads' p99 in the second after three racks froze was 2.15 times the usual in place of 1.35.
+
+Traces of `one-crawling.toml` showed reads whose other rows were done after 40 ms, and whose last piece was hedged only after 105
+to 160 ms. The timeout is long because pieces wait behind each other, but by then the link had long been idle.
+
+| Reads' p99 over its usual value, simulated | one-crawling | storm-late, settled | the second after three racks freeze, at 10 Gbit |
+|---|--:|--:|--:|
+| Before | 1.17 | 1.31 | 1.64 |
+| A dead holder's pieces no longer wait half their timeout | 1.17 | 1.31 | 1.34 |
+| A timeout without the deviations | 4.8 | | |
+| Late after half a round trip without an arrival | 1.04 | | 2.68 |
+| **The same, with half of the budget kept for overdue holders** | 1.02 | 1.21 | 1.31 |
+
+Both bad figures have one cause: needless hedges had used up the budget, so the needed ones had to wait. The new rule applies to reads
+only. With it, writes to a healthy cluster went to spare slots, which gives a failure more ways to hurt a session.
+
 ## A steward's roll
 
 An owner that met the steward's promise slept for 20 ms, and then took a ballot of its own in both extents: one traced

@@ -85,6 +85,7 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   const Time arrived = now();
   const Duration round_trip = std::max(arrived - flight.asked_, Duration(1));
   arrived_at_ = arrived;
+  newest_arrived_ = std::max(newest_arrived_, flight.asked_);
   arrived_bytes_ += flight.bytes_;
   hedge_budget_bytes_ =
       std::min(kHedgeBurstBytes, hedge_budget_bytes_ + flight.bytes_ / kBytesPerHedgedByte);
@@ -181,34 +182,64 @@ bool Flow::is_draining(Time now) {
   return false;
 }
 
-Duration Flow::timeout_of(const Flight& flight) const {
-  if (!rtt_.has_samples()) return peers_.silence_timeout();
+// A larger piece than usual may take longer in proportion.
+Duration Flow::scaled_for(const Flight& flight, Duration usual) const {
   const double larger = std::max(1.0, static_cast<double>(flight.bytes_) / usual_bytes_);
-  return std::min(duration_cast<Duration>(rtt_.timeout() * larger), kMostSilence);
+  return std::min(duration_cast<Duration>(usual * larger), kMostSilence);
 }
 
-// A piece that nothing has overtaken is held up by our own link, and a hedge would only add to
-// that.
+Duration Flow::timeout_of(const Flight& flight) const {
+  return rtt_.has_samples() ? scaled_for(flight, rtt_.timeout()) : peers_.silence_timeout();
+}
+
+// Whether other pieces have come and left this one behind. If none has, our own link is holding it
+// up, and a hedge would only add to that. While pieces keep coming, a hedge waits for the timeout.
+// Once they have stopped, waiting only idles the link, so a read does not. A write does, because
+// its hedge sends a whole fragment again and spreads the session over one more rack.
+bool Flow::is_left_behind(const Flight& flight, Time now) const {
+  const uint64_t arrived_since_bytes = arrived_bytes_ - flight.arrived_before_bytes_;
+  if (arrived_since_bytes == 0) return false;
+  const Duration waited = now - flight.asked_;
+  if (arrived_since_bytes >= due_bytes_ && waited > timeout_of(flight)) return true;
+  if (direction_ == Direction::kOut || newest_arrived_ < flight.asked_) return false;
+  if (waited <= scaled_for(flight, rtt_.mean())) return false;
+  const Duration usual_gap = (arrived_at_ - flight.asked_) * flight.bytes_ / arrived_since_bytes;
+  return now - arrived_at_ > std::max(2 * usual_gap, rtt_.mean() / 2);
+}
+
 bool Flow::deserves_hedge(const Flight& flight, Time now) {
-  if (flight.peer_.health(now) == PeerHealth::kSilent) return true;
-  if (now - flight.asked_ <= time_to_probe(flight)) return false;
-  const bool is_overdue = flight.peer_.is_overdue(now);
-  const bool has_timed_out = now - flight.asked_ > timeout_of(flight);
-  if (has_timed_out || flight.peer_.last_heard() < flight.asked_) flight.peer_.ping();
-  if (!is_overdue && !has_timed_out) return false;
-  const bool is_overtaken =
-      is_overdue || arrived_bytes_ - flight.arrived_before_bytes_ >= due_bytes_;
-  if (now - flight.asked_ > 3 * kMostSilence) return true;
-  if (!is_overtaken || flight.bytes_ > hedge_budget_bytes_) return false;
+  const PeerHealth health = flight.peer_.health(now);
+  const Duration waited = now - flight.asked_;
+  if (health == PeerHealth::kSilent || waited > kAlwaysLateAfter) return true;
+  if (health == PeerHealth::kOverdue && waited > peers_.probe_timeout()) {
+    return spend_on_hedge(flight, 0);
+  }
+  return is_left_behind(flight, now) && spend_on_hedge(flight, kHedgeReserveBytes);
+}
+
+bool Flow::spend_on_hedge(const Flight& flight, size_t keep_bytes) {
+  if (hedge_budget_bytes_ < flight.bytes_ + keep_bytes) return false;
   hedge_budget_bytes_ -= flight.bytes_;
   return true;
+}
+
+// A dead holder shows as overdue only if it owes the answer to a probe, and another node answers a
+// later one. Once its pieces fill the window, nothing else would be asked of any node.
+void Flow::probe_holder(const Flight& flight, Time now) {
+  const Duration waited = now - flight.asked_;
+  if (waited <= time_to_probe(flight)) return;
+  if (flight.peer_.last_heard() >= flight.asked_ && waited <= timeout_of(flight)) return;
+  flight.peer_.ping();
+  if (now - arrived_at_ > peers_.probe_timeout()) peers_.ping_last_heard();
 }
 
 void Flow::find_late_flights() {
   const Time began = now();
   for (auto next = due_.begin(); next != due_.end();) {
     Flight& flight = *next++;
+    probe_holder(flight, began);
     if (!deserves_hedge(flight, began)) continue;
+    if (flight.peer_.last_heard() < flight.asked_) peers_.ping_peers_in_use(flight.asked_);
     flight.leave();
     flight.is_late_ = true;
     late_.push_back(flight);
@@ -218,12 +249,13 @@ void Flow::find_late_flights() {
   watch(began);
 }
 
-// A flight that is overdue and not yet late is looked at ever more rarely.
+// A piece that stays out without being late is looked at ever more rarely.
 void Flow::watch(Time now) {
   if (watch_ || due_.empty()) return;
   const Flight& oldest = due_.front();
   const Duration waited = now - oldest.asked_;
-  const Duration left = std::min(time_to_probe(oldest), peers_.silence_timeout()) - waited;
+  const Duration left =
+      std::min({time_to_probe(oldest), peers_.probe_timeout(), peers_.silence_timeout()}) - waited;
   watch_ = peers_.runtime().clock.after(std::max(left, waited / 4) + Duration(1),
                                         [this] { find_late_flights(); });
 }

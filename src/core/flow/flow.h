@@ -91,10 +91,15 @@ class Flow {
   void pump_soon();
   void pump();
   bool is_draining(Time now);
+  Duration scaled_for(const Flight& flight, Duration usual) const;
   Duration timeout_of(const Flight& flight) const;
-  // From then on, a piece is late if its holder is overdue. Half leaves the time for a probe.
+  // Half leaves the time for the probe's answer.
   Duration time_to_probe(const Flight& flight) const { return timeout_of(flight) / 2; }
+  void probe_holder(const Flight& flight, Time now);
+  bool is_left_behind(const Flight& flight, Time now) const;
   bool deserves_hedge(const Flight& flight, Time now);
+  // Takes the piece's bytes from the budget, unless that would leave less than `keep_bytes`.
+  bool spend_on_hedge(const Flight& flight, size_t keep_bytes);
   void find_late_flights();
   void watch(Time now);
 
@@ -114,7 +119,8 @@ class Flow {
   Time own_critical_at_ = Time::min();  // When its latest critical piece arrived.
   Time window_used_at_ = Time::min();
   Time empty_at_{};
-  Time arrived_at_{};  // Of the latest piece.
+  Time arrived_at_{};      // Of the latest piece.
+  Time newest_arrived_{};  // When the newest piece that has arrived was asked for.
   std::vector<const Peer*> lagging_;
   std::vector<Peer*> used_;  // Since the flow was last empty.
 

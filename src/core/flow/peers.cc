@@ -140,6 +140,7 @@ void Peer::on_reply(const wire::Reply& reply, Time sent) {
     outbound_.add(time_of(reply.request_arrived_ns()) - sent, now);
   }
   last_heard_ = now;
+  peers_.last_heard_peer_ = this;
   if (const auto probed = std::exchange(probed_at_, {})) peers_.probe_rtt_.add(now - *probed);
   peers_.newest_answered_ = std::max(peers_.newest_answered_, sent);
   pinged_since_.reset();
@@ -164,6 +165,7 @@ PeerHealth Peer::health(Time now) {
     start_watching();
     return PeerHealth::kSilent;
   }
+  if (is_overdue(now)) return PeerHealth::kOverdue;
   if (now < slow_until_) return PeerHealth::kSlow;
   return last_heard_ == Time::min() ? PeerHealth::kUntried : PeerHealth::kGood;
 }
@@ -184,7 +186,6 @@ void Peer::suspect_slow(wire::Priority priority, Time since) {
         slow_probe_ = nullptr;
       });
   ping();
-  if (last_heard_ < since) peers_.ping_peers_in_use(since);
 }
 
 void Peer::start_watching() {
@@ -205,9 +206,6 @@ Peer& Peers::at(const Address& address) {
   return peers_.try_emplace(address, *this, address).first->second;
 }
 
-// Nodes fail together, by rack or by power feed. So when one has gone quiet, the others are asked
-// at once, and later calls need not find them dead one by one. There is at most one such ping for
-// each call that was made anyway.
 void Peers::ping_peers_in_use(Time unless_heard_since) {
   const Time now = runtime_.clock.now();
   for (Peer* peer : std::exchange(in_use_, {})) {

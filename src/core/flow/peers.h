@@ -16,7 +16,16 @@
 namespace shardkeep {
 
 // From best to worst.
-enum class PeerHealth : uint8_t { kGood, kUntried, kSlow, kSilent };
+enum class PeerHealth : uint8_t {
+  kGood,
+  kUntried,  // It has never answered this process.
+  kSlow,     // A piece of it has lost to a hedge.
+  // A probe, such as a ping or a vote, has drawn no sign of life for longer than usual, while
+  // another peer has answered a later request. This shows a failure within a few round trips, but
+  // is often wrong on busy hosts, so only cheap decisions may rest on it.
+  kOverdue,
+  kSilent,  // It has owed an answer for the silence timeout, or cannot be reached.
+};
 
 class Peers;
 
@@ -32,10 +41,6 @@ class Peer {
   void ping();
 
   PeerHealth health(Time now);
-  // Whether a probe, such as a ping or a vote, has drawn no sign of life for longer than usual,
-  // while another peer has answered a later request. This shows a failure within a few round trips,
-  // but is often wrong on busy hosts, so only cheap decisions may rest on it.
-  bool is_overdue(Time now) const;
   // For how long it has owed us an answer without giving any.
   Duration silence(Time now) const { return waiting_since_ ? now - *waiting_since_ : Duration{}; }
   // The part of it during which we kept asking, and heard from others: so the fault was not ours.
@@ -54,6 +59,7 @@ class Peer {
   friend class Peers;
   class Call;
 
+  bool is_overdue(Time now) const;
   void on_reply(const wire::Reply& reply, Time sent);
   void keep(Pending call);
   void send_ping();
@@ -99,10 +105,18 @@ class Peers {
   }
   const RttEstimator& rtt() const { return rtt_; }
 
+  // Nodes fail together, by rack or by power feed. So when one has gone quiet, the others are asked
+  // at once, and later calls need not find them dead one by one. There is at most one such ping for
+  // each call that was made anyway.
+  void ping_peers_in_use(Time unless_heard_since);
+  // Pings the peer that is likeliest to answer, which shows that others' silence is not our fault.
+  void ping_last_heard() {
+    if (last_heard_peer_) last_heard_peer_->ping();
+  }
+
  private:
   friend class Peer;
   void watch_silent_peers();
-  void ping_peers_in_use(Time unless_heard_since);
 
   Runtime& runtime_;
   Transport& transport_;
@@ -110,6 +124,7 @@ class Peers {
   RttEstimator rtt_;
   RttEstimator probe_rtt_;  // From a probe to the next sign of life.
   Time last_heard_any_{};
+  Peer* last_heard_peer_ = nullptr;
   Time newest_answered_{};  // When the newest request that has been answered was sent.
   Duration witnessed_{};    // A clock that runs only while some peer is answering.
   std::unordered_map<Address, Peer> peers_;

@@ -46,10 +46,14 @@ inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
 // whole period lets its queue drain once, so that the least delay is really seen.
 inline constexpr Duration kBaseDelayPeriod = 1500ms;
 
-// Hedges may add one byte for this many that arrive, so that they cannot feed an overload. The
-// burst is enough for one block whose holders have all just failed.
+// Hedges may add one byte for this many that arrive, so that they cannot feed an overload.
 inline constexpr size_t kBytesPerHedgedByte = 32;
-inline constexpr size_t kHedgeBurstBytes = 2 * kMiB;
+// This part of the hedges' budget is kept for overdue holders, so that mere jitter cannot use it up
+// just before a failure. It is enough for one block whose holders have all failed.
+inline constexpr size_t kHedgeReserveBytes = 2 * kMiB;
+inline constexpr size_t kHedgeBurstBytes = 2 * kHedgeReserveBytes;
+// After this long a piece is late whatever the budget, since its request may have been lost.
+inline constexpr Duration kAlwaysLateAfter = 3s;
 
 // A node that lost to a hedge is avoided for this many times as long as it took. Each process then
 // spends at most that share of the node's time on finding out whether it has recovered.

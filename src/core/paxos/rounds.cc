@@ -47,10 +47,7 @@ class Round : public Operation {
   bool ask_a_good_majority(Time now) {
     const size_t majority = majority_of(slots_.extent());
     for (int slot = 0; slot < slots_.size() && asked_.count() < majority; ++slot) {
-      Peer& peer = slots_.peer(slot);
-      if (!slots_.is_gone(slot) && peer.health(now) == PeerHealth::kGood && !peer.is_overdue(now)) {
-        ask(slot);
-      }
+      if (!slots_.is_gone(slot) && slots_.peer(slot).health(now) == PeerHealth::kGood) ask(slot);
     }
     return asked_.count() == majority;
   }

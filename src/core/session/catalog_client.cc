@@ -140,8 +140,9 @@ class CatalogClient::HedgedRequest : public Operation {
   bool needs_another(Time now) {
     bool any_alive = false;
     for (const Attempt& attempt : attempts_) {
-      const PeerHealth health = peer(attempt.gateway).health(now);
-      if (health == PeerHealth::kSilent || (is_cheap() && health == PeerHealth::kUntried)) continue;
+      Peer& gateway = peer(attempt.gateway);
+      if (gateway.health(now) == PeerHealth::kSilent) continue;
+      if (is_cheap() && gateway.last_heard() == Time::min()) continue;
       if (now - attempt.sent < kGatewaySlowAfter * std::ssize(attempts_)) return false;
       any_alive = true;
     }

@@ -106,8 +106,7 @@ class Reader::Read : public Operation {
                     .longest_wait = request_.longest_wait,
                     .waiting_since = waiting_since_,
                     .into = block_.data,
-                    .on_short = [this] { find_new_holders(); },
-                    .on_late = [this](int slot) { doubt_rack_of(slot); }};
+                    .on_short = [this] { find_new_holders(); }};
     Context& context = reader_.context_;
     auto on_gathered = [this](Status status) {
       reload_ = nullptr;
@@ -116,18 +115,6 @@ class Reader::Read : public Operation {
       if (confirmed_) on_fetched();
     };
     gather_ = gather(context.flows.of(request_.priority), std::move(plan), on_gathered);
-  }
-
-  // Pings the nodes that hold this slot in the other extents. They are in the same rack, and racks
-  // fail as a whole, so later reads need not find them dead one by one.
-  void doubt_rack_of(int slot) {
-    Peers& peers = reader_.context_.peers;
-    const Time now = reader_.context_.runtime.clock.now();
-    for (const wire::Extent& extent : log_.manifest().extents()) {
-      if (slot >= extent.slots_size()) continue;
-      Peer& peer = peers.at(address_of(log_.view(), NodeId{extent.slots(slot).holder().node()}));
-      if (peer.last_heard() < now - peers.silence_timeout()) peer.ping();
-    }
   }
 
   // Reloads the mark and the holders without waiting for the old holders to time out. The version

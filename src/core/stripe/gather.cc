@@ -105,14 +105,14 @@ class Gather : public Operation, Flow::Consumer {
   // Among equals the lowest slot wins, so a healthy block is read without decoding.
   Holder* best_holder(Row& row, SlotMask covered, Time now) {
     Holder* best = nullptr;
-    std::tuple<bool, PeerHealth, Flow::Pace> best_rank;
+    std::tuple<PeerHealth, Flow::Pace> best_rank;
     for (Holder& holder : sources_.holders()) {
       if (covered[holder.slot] || !Sources::is_usable(holder, now)) continue;
       if (std::ranges::count(row.pieces(), &holder, &Piece::holder) > 0) continue;
       if (holder.slot == plan_.own_slot) return &holder;
       const Flow::Pace pace = flow_.pace_of(*holder.peer);
       if (pace == Flow::Pace::kLate) continue;
-      const std::tuple rank(holder.peer->is_overdue(now), holder.peer->health(now), pace);
+      const std::tuple rank(holder.peer->health(now), pace);
       if (!best || rank < best_rank) std::tie(best, best_rank) = std::pair(&holder, rank);
     }
     return best;
@@ -121,7 +121,6 @@ class Gather : public Operation, Flow::Consumer {
   void on_late(Piece& piece) {
     runtime_.counters.add("read.hedges");
     piece.state = State::kLate;
-    if (plan_.on_late) plan_.on_late(piece.holder->slot);
     flow_.want(ticket_, *this);
   }
 

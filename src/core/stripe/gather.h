@@ -34,8 +34,6 @@ struct GatherPlan {
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
   // of them is out of date. It must not destroy the gather.
   std::function<void()> on_short;
-  // Runs whenever a slot is late with a piece. It must not end anything.
-  std::function<void(int slot)> on_late;
 };
 
 // Ends with the block verified against its checksum; with kLost if fewer than k of these sources

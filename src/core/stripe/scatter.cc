@@ -30,7 +30,10 @@ class Scatter : public Operation, Flow::Consumer {
     request_.set_priority(wire::WRITE);
     *request_.mutable_put()->mutable_header() = header;
     // Fragments leave a few at a time, so ask everybody now rather than meet the dead one by one.
-    ping_slots_unheard_since(started_ - slots.peers().silence_timeout());
+    for (int slot = 0; slot < slots.size(); ++slot) {
+      Peer& peer = slots.peer(slot);
+      if (peer.last_heard() < started_ - slots.peers().silence_timeout()) peer.ping();
+    }
     flow_.want(ticket_, *this);
   }
 
@@ -44,12 +47,6 @@ class Scatter : public Operation, Flow::Consumer {
     std::unique_ptr<Upload> upload;
     Time not_before = Time::min();
   };
-
-  void ping_slots_unheard_since(Time since) {
-    for (int slot = 0; slot < slots_.size(); ++slot) {
-      if (slots_.peer(slot).last_heard() < since) slots_.peer(slot).ping();
-    }
-  }
 
   int needed() const { return has_payload_ ? spread_.needed_on(slots_) : spread_.least; }
 
@@ -81,19 +78,10 @@ class Scatter : public Operation, Flow::Consumer {
     return result;
   }
 
-  // It has not answered, and others would have by now.
-  bool is_doubtful(Peer& peer, Time now) const {
-    if (peer.is_overdue(now)) return true;
-    const RttEstimator& rtt = slots_.peers().rtt();
-    return peer.health(now) == PeerHealth::kUntried && rtt.has_samples() &&
-           peer.silence(now) > rtt.timeout();
-  }
-
   // Spares are for slots that have failed us, not for those that we have only just asked: the more
   // slots a session's blocks are on, the more ways there are for three racks to hurt it.
-  PeerHealth rank(Peer& peer, Time now) const {
-    return is_doubtful(peer, now) ? PeerHealth::kSlow
-                                  : std::max(peer.health(now), PeerHealth::kUntried);
+  static PeerHealth rank(Peer& peer, Time now) {
+    return std::max(peer.health(now), PeerHealth::kUntried);
   }
 
   // The slots that are still to get a fragment, best first.
@@ -112,8 +100,9 @@ class Scatter : public Operation, Flow::Consumer {
   // For a fragment beyond the promise. Without it, repair has to read the whole block to add it, so
   // a node that is merely slow is waited for, except in the midst of failures.
   bool is_worth_waiting_for(Peer& peer, Time now) {
-    if (peer.is_overdue(now)) return false;
-    return peer.health(now) < PeerHealth::kSlow || slots_.unfit(kDistrustSilenceOf).none();
+    const PeerHealth health = peer.health(now);
+    if (health != PeerHealth::kSlow) return health < PeerHealth::kSlow;
+    return slots_.unfit(kDistrustSilenceOf).none();
   }
 
   bool pull() override {
@@ -122,8 +111,9 @@ class Scatter : public Operation, Flow::Consumer {
     std::vector<int> chosen = choose(now);
     if (chosen.empty() || !encode(chosen)) return false;
     // A fragment for a dead node holds its part of the window until it is late. So one that owes us
-    // an answer goes last, when we know more, and a doubtful one must answer first.
-    std::erase_if(chosen, [&](int slot) { return is_doubtful(slots_.peer(slot), now); });
+    // an answer goes last, when we know more, and an overdue one must answer first.
+    std::erase_if(chosen,
+                  [&](int slot) { return slots_.peer(slot).health(now) == PeerHealth::kOverdue; });
     if (chosen.empty()) return false;
     send(*std::ranges::min_element(chosen, {},
                                    [&](int slot) { return slots_.peer(slot).silence(now); }));
@@ -188,10 +178,7 @@ class Scatter : public Operation, Flow::Consumer {
     Put& put = puts_[slot];
     const State state = put.upload->late_since() ? State::kLate : State::kSent;
     if (std::exchange(put.state, state) == state) return;
-    if (state == State::kLate) {
-      runtime_.counters.add("write.hedges");
-      ping_slots_unheard_since(*put.upload->late_since());
-    }
+    if (state == State::kLate) runtime_.counters.add("write.hedges");
     timer_ = runtime_.clock.after({}, [this] { on_timer(); });
   }
 

@@ -23,8 +23,9 @@ class Link : public Transport {
   Pending call(const Address& to, const wire::Request& request, CallBuffers /*buffers*/,
                ReplyHandler on_reply) override {
     const Time now = clock_.now();
-    const Time sent = now + way_there + stalls[to];
-    const Time first_byte = std::max(now, free_at_) + way_there + stalls[to] + way_back;
+    const Duration stall = stalls[to] + (request.has_get() ? piece_stalls[to] : 0s);
+    const Time sent = now + way_there + stall;
+    const Time first_byte = std::max(now, free_at_) + way_there + stall + way_back;
     const Duration takes(static_cast<int64_t>(1e9 * request.get().length() / bytes_per_s_));
     free_at_ = std::max(now, free_at_) + takes;
     wire::Reply reply;
@@ -51,6 +52,7 @@ class Link : public Transport {
   // The reader takes replies from its sockets this late, and at most at this rate.
   Duration nap{};
   double read_bytes_per_s = std::numeric_limits<double>::infinity();
+  std::map<Address, Duration> piece_stalls;  // These holders still answer pings at once.
 
  private:
   static constexpr Duration kClockOffset = 17h;
@@ -72,6 +74,30 @@ class Download : Flow::Consumer {
     start_ = runtime.clock.after(20ms, [this] { flow.want(ticket_, *this); });
   }
 
+  void ask(const Address& holder, size_t bytes) {
+    Peer& peer = peers.at(holder);
+    wire::Request request;
+    request.set_priority(priority);
+    request.mutable_get()->set_length(bytes);
+    wanted_bytes_ += bytes;
+    const auto piece = pieces_.emplace(pieces_.end());
+    piece->flight.emplace(flow, peer, priority, bytes, [this] { ++late_pieces; });
+    piece->call = peer.call(request, [this, piece, bytes](const wire::Reply& reply) {
+      piece->flight->arrive(reply);
+      arrived_bytes += static_cast<double>(bytes);
+      wanted_bytes_ -= bytes;
+      flow.want(ticket_, *this);
+      pieces_.erase(piece);
+    });
+  }
+
+  // From now on it asks only for these, all at once.
+  void ask_only(const std::vector<Address>& holders, size_t bytes) {
+    only_ = holders;
+    only_bytes_ = bytes;
+    flow.want(ticket_, *this);
+  }
+
   Runtime runtime;
   Peers peers;
   Flows flows;
@@ -89,28 +115,22 @@ class Download : Flow::Consumer {
   };
 
   bool pull() override {
+    if (only_) {
+      for (const Address& holder : std::exchange(*only_, {})) ask(holder, only_bytes_);
+      return false;
+    }
     if (wanted_bytes_ >= most_wanted_bytes) return false;
-    Peer& peer = peers.at(std::to_string(asked_++ % kHolders));
-    if (flow.pace_of(peer) == Flow::Pace::kLate) return true;
-    lagging_holders += flow.pace_of(peer) == Flow::Pace::kLagging;
-    wire::Request request;
-    request.set_priority(priority);
-    const size_t bytes = flow.window().next_piece_bytes(kMiB);
-    request.mutable_get()->set_length(bytes);
-    wanted_bytes_ += bytes;
-    const auto piece = pieces_.emplace(pieces_.end());
-    piece->flight.emplace(flow, peer, priority, bytes, [this] { ++late_pieces; });
-    piece->call = peer.call(request, [this, piece, bytes](const wire::Reply& reply) {
-      piece->flight->arrive(reply);
-      arrived_bytes += static_cast<double>(bytes);
-      wanted_bytes_ -= bytes;
-      flow.want(ticket_, *this);
-      pieces_.erase(piece);
-    });
+    const Address holder = std::to_string(asked_++ % kHolders);
+    const Flow::Pace pace = flow.pace_of(peers.at(holder));
+    if (pace == Flow::Pace::kLate) return true;
+    lagging_holders += pace == Flow::Pace::kLagging;
+    ask(holder, flow.window().next_piece_bytes(kMiB));
     return true;
   }
 
   const Flow::Ticket ticket_ = flow.ticket(priority);
+  std::optional<std::vector<Address>> only_;
+  size_t only_bytes_ = 0;
   int asked_ = 0;
   size_t wanted_bytes_ = 0;
   std::list<Piece> pieces_;
@@ -129,6 +149,13 @@ class FlowTest : public testing::Test {
       result.push_back(download->arrived_bytes / std::chrono::duration<double>(span).count());
     }
     return result;
+  }
+
+  // Leaves it idle, and knowing how long pieces and pings take.
+  void warm_up(Download& download) {
+    world_.run_for(1s);
+    download.ask_only({}, 0);
+    world_.run_for(100ms);
   }
 
   sim::World world_{1};
@@ -251,6 +278,51 @@ TEST_F(FlowTest, OnlyThePiecesOfAHolderThatStallsAreLate) {
   EXPECT_EQ(download.flow.pace_of(download.peers.at("3")), Flow::Pace::kLate);
   EXPECT_GT(rates({&download}, 1s)[0], 950 * kMbit);
   EXPECT_LE(download.late_pieces, 10);
+}
+
+TEST_F(FlowTest, APieceThatIsLeftBehindOnAnIdleLinkIsLateBeforeItsTimeout) {
+  constexpr Duration kUsual = 22ms;  // The link's time for the window.
+  Link link(process_, 100 * kMbit);
+  Download download(process_.runtime(), link, wire::PACED);
+  warm_up(download);
+  link.piece_stalls["3"] = 10s;
+  download.ask_only({"3", "4"}, 16 * kKiB);
+  world_.run_for(kUsual / 2);
+  EXPECT_EQ(download.late_pieces, 0);
+  world_.run_for(kUsual);
+  EXPECT_EQ(download.late_pieces, 1);
+}
+
+TEST_F(FlowTest, ADeadHolderIsFoundBeforeItIsSilentEvenIfNoOtherIsBeingAsked) {
+  Link link(process_, 10'000 * kMbit);
+  Download download(process_.runtime(), link, wire::PACED);
+  warm_up(download);
+  link.stalls["3"] = 10s;
+  download.ask_only({"3"}, 16 * kKiB);
+  world_.run_for(flow::kLeastSilence / 2);
+  EXPECT_EQ(download.late_pieces, 1);
+}
+
+TEST_F(FlowTest, HedgesForJitterLeaveSomeOfTheBudgetForADeadHolder) {
+  Link link(process_, 10'000 * kMbit);
+  Download download(process_.runtime(), link, wire::PACED);
+  warm_up(download);
+  link.piece_stalls["3"] = 15ms;
+  for (int i = 0; i < 100; ++i) {
+    download.ask_only({"3", "4"}, 128 * kKiB);
+    world_.run_for(20ms);
+  }
+  EXPECT_LT(download.late_pieces, 50);
+  for (int i = 0; i < 50; ++i) {  // The timeouts recover, and the budget hardly does.
+    download.ask_only({"4"}, 32 * kKiB);
+    world_.run_for(1ms);
+  }
+
+  download.late_pieces = 0;
+  link.stalls["5"] = 10s;
+  download.ask_only({"5", "4"}, 512 * kKiB);
+  world_.run_for(flow::kLeastSilence - 1ms);
+  EXPECT_EQ(download.late_pieces, 1);
 }
 
 TEST_F(FlowTest, APeerThatLostToAHedgeIsSlowForAMultipleOfWhatItTook) {
