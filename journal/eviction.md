@@ -37,6 +37,14 @@ bursts and for quotas. Under the second, the fullest node sets the pace for all 
 One node that chooses for the whole cluster would give the exact order. It was not built: it would need every session's
 idle time, from 4,000 nodes, and eviction would stop whenever it did.
 
+## On real processes
+
+Measured once, on loopback and a busy machine. Eight writers offered 20 nodes of 128 MiB 4.5 times their memory in a
+minute, in sessions of 1 to 12 critical blocks of 2 MiB, with a minimum idle time of 2 s. Three racks were killed after
+35 s. All 5,672 appends succeeded. The slowest took 35 ms before the failure, and 524 ms in the ten seconds after it. At
+the end 88 sessions were whole, 777 were not found, and none was anything else. This and the table above came from
+throwaway programs. `tests/cluster/eviction_test.cc` and the audit's scene `eviction` are the checks that stay.
+
 ## A mistake
 
 Sessions that are deleted but not yet freed count as memory on its way, so that a node does not pick others in their
