@@ -127,6 +127,8 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
       .window_bytes = flight.window_bytes_,
       .arrived_meanwhile_bytes = arrived_bytes_ - flight.arrived_before_bytes_,
       .was_window_used = window_used_at_ >= flight.asked_,
+      .is_stream =
+          flight.priority_ == wire::RESUME_CRITICAL || flight.priority_ == wire::RESUME_BULK,
       .yields = yields(flight, now)};
   window_.adjust(sample);
   paused_ = sample.yields ? window_.pause_after(sample) : 0s;

@@ -14,6 +14,12 @@ inline constexpr size_t kQueuedBytes = 64 * kKiB;
 // that the link does not run dry. The least is for the bursts in which hosts send and receive.
 inline constexpr Duration kLeastQueueing = 1ms;
 inline constexpr Duration kMostJitter = 4ms;
+// A stream's queue stands for seconds, and every round trip of a working session waits in it. So on
+// a short path that allowance is at most one piece of the largest size.
+inline constexpr size_t kMostStreamQueueBytes = 512 * kKiB;
+// If its thread is often late in reading, it keeps queued what arrives meanwhile, up to this time.
+// A busy host's scheduler lets a thread wait for about so long.
+inline constexpr Duration kLongestAbsence = 10ms;
 // On a very slow link a flow queues no more than this long, so that its own queue does not make
 // holders seem silent.
 inline constexpr Duration kLongestQueueing = 100ms;
@@ -32,6 +38,8 @@ inline constexpr int kRoundTripsOfYielding = 16;
 // sockets' buffers (io/net/limits.h).
 inline constexpr size_t kMostUnreadBytes = 8 * kMiB;
 
+// A window that meets no queue grows at most by this factor in a round trip.
+inline constexpr int kMostGrowth = 4;
 inline constexpr size_t kSmallestWindowBytes = 1 * kKiB;
 inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
 

@@ -26,23 +26,40 @@ size_t Window::next_piece_bytes(size_t left_bytes) const {
 
 double Window::wanted_queue_bytes(const Sample& sample, double bytes_per_s) const {
   const double weight = sample.yields ? kYieldingWeight : weight_;
-  // The link stays busy only if the queue outlasts a gap in our requests. Such gaps come from the
-  // hosts' own bursts, and from jitter, which grows with the path.
-  const Duration gap = std::clamp(sample.path_round_trip, kLeastQueueing, kMostJitter);
-  const double bytes = weight * kQueuedBytes + std::min(weight, 1.0) * bytes_per_s * seconds(gap);
-  return std::min(bytes, bytes_per_s * seconds(kLongestQueueing));
+  const auto moved_in = [&](Duration time) { return bytes_per_s * seconds(time); };
+  // The link stays busy only if the queue outlasts the network's jitter, which grows with the path.
+  const Duration path = sample.path_round_trip;
+  double for_jitter = moved_in(std::clamp(path, kLeastQueueing, kMostJitter));
+  if (sample.is_stream) {
+    for_jitter = std::min(for_jitter, std::max<double>(kMostStreamQueueBytes, moved_in(path / 2)));
+  }
+  // It must also outlast our thread's absences, of which the longest are twice the smoothed one.
+  const double for_absence = moved_in(std::min(2 * long_unread_, kLongestAbsence));
+  const double bytes =
+      weight * kQueuedBytes + std::min(weight, 1.0) * std::max(for_jitter, for_absence);
+  return std::min(bytes, moved_in(kLongestQueueing));
 }
 
 void Window::adjust(const Sample& sample) {
+  // The long waits are the ones that matter, so this rises quickly and falls slowly.
+  long_unread_ += (sample.unread - long_unread_) / (sample.unread > long_unread_ ? 8 : 64);
   const auto window = static_cast<double>(sample.window_bytes);
   // A window below one piece was in flight only on average, because of the pauses.
   const auto in_flight = static_cast<double>(
       sample.window_bytes < sample.bytes ? sample.window_bytes : sample.arrived_meanwhile_bytes);
   const double bytes_per_s = in_flight / seconds(sample.round_trip);
   path_bytes_ = bytes_per_s * seconds(sample.path_round_trip);
-  const double missing =
-      std::min(wanted_queue_bytes(sample, bytes_per_s) - bytes_per_s * seconds(sample.queueing),
-               kMostUnreadBytes - bytes_per_s * seconds(sample.unread));
+  const double wanted = wanted_queue_bytes(sample, bytes_per_s);
+  const double queued = bytes_per_s * seconds(sample.queueing);
+  unqueued_bytes_ = 2 * queued > wanted ? 0 : unqueued_bytes_ + sample.bytes;
+  double missing = wanted - queued;
+  // After a whole round trip with little queue, the link has room. On a fast one the hosts' own
+  // delays make up the round trip, and small steps would take dozens of them to fill it.
+  if (unqueued_bytes_ >= sample.arrived_meanwhile_bytes && !sample.yields) {
+    const double step = std::min(weight_, 1.0) * bytes_per_s * seconds(kMostJitter);
+    missing = std::max(missing, std::min(step, (kMostGrowth - 1) * window));
+  }
+  missing = std::min(missing, kMostUnreadBytes - bytes_per_s * seconds(sample.unread));
   if (missing > 0 && !sample.was_window_used) return;
 
   // The correction applies to the window that caused this sample. Applied to the present one, which

@@ -22,6 +22,7 @@ class Window {
     size_t window_bytes = 0;     // When the piece was asked for.
     size_t arrived_meanwhile_bytes = 0;  // Of the whole flow, this piece included.
     bool was_window_used = false;        // At least half, while the piece was on its way.
+    bool is_stream = false;
     bool yields = false;
   };
 
@@ -47,6 +48,8 @@ class Window {
   const double weight_;
   double bytes_;
   double path_bytes_ = 0;
+  size_t unqueued_bytes_ = 0;  // Arrived since a piece last met half of the wanted queue.
+  Duration long_unread_{};     // Smoothed.
 };
 
 }  // namespace shardkeep

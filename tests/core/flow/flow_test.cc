@@ -39,6 +39,10 @@ class Link : public Transport {
     const Duration reading(static_cast<int64_t>(1e9 * request.get().length() / read_bytes_per_s));
     Time read = first_byte + takes + nap;
     if (reading > 0s) read = reader_free_at_ = std::max(read, reader_free_at_) + reading;
+    if (absence > 0s) {
+      const Duration phase = read.time_since_epoch() % (2 * absence);
+      if (phase < absence) read += absence - phase;
+    }
     return clock_.after(read - now, [reply, on_reply]() mutable { on_reply(reply); });
   }
 
@@ -48,6 +52,7 @@ class Link : public Transport {
 
   Duration way_there = 50us;
   Duration way_back = 50us;
+  Duration absence{};  // The reader is without a core for so long, and then has one for as long.
   std::map<Address, Duration> stalls;
   // The reader takes replies from its sockets this late, and at most at this rate.
   Duration nap{};
@@ -182,6 +187,22 @@ TEST_F(FlowTest, FillsSlowAndFastAndFarLinksAndKeepsTheirQueuesShort) {
       EXPECT_LT(mean_queue_bytes, std::max(2.0 * flow::kQueuedBytes, rate * allowed_s));
     }
   }
+}
+
+TEST_F(FlowTest, FillsAFastLinkWithinFifteenRoundTripsThatTheHostsMakeLong) {
+  Link link(process_, 25'000 * kMbit);
+  for (int holder = 0; holder < kHolders; ++holder) link.stalls[std::to_string(holder)] = 2ms;
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  world_.run_for(20ms + 15 * 2ms);
+  EXPECT_GT(rates({&download}, 10ms)[0], 0.9 * 25'000 * kMbit);
+}
+
+TEST_F(FlowTest, KeepsTheLinkBusyWhileItsThreadWaitsForACore) {
+  Link link(process_, 1000 * kMbit);
+  link.absence = 8ms;
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  world_.run_for(300ms);
+  EXPECT_GT(rates({&download}, 1s)[0], 900 * kMbit);
 }
 
 TEST_F(FlowTest, FillsTheLinkAgainSoonAfterThePathHasBecomeLonger) {
