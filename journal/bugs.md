@@ -134,3 +134,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - On 400 busy nodes, late placements started over and made each other later, and the cores stayed full after the load had ended ([real racks](real-racks.md)). A gateway now places two extents at once. Test: `Prepare.ACrowdIsPlacedAFewAtATimeAndEverybodyIsAnswered`.
 - Under overload a read was answered *lost* although its last holder had just answered, or was only starved ([lost-verdicts](lost-verdicts.md)). Tests: the `Verdict` suite.
 - By the model of recovery: `recover` closed only the successors that were reserved when it began, so an owner in a later one had writes acknowledged after a resume ([model](model.md)). Test: `Recover.FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecoveryBegan`.
+- By review: a resume that began with a stale manifest counted as listed while the headers of the extent that had just been rolled were still on their way. `list` then gave empty blocks, and a name could be taken twice. Test: `ListingSteps.AWriteWaitsForTheNamesInAnExtentThatAStaleManifestCallsOpen`.

@@ -129,6 +129,28 @@ TEST(ListingSteps, AWriteWaitsForTheNamesThatAreTaken) {
   EXPECT_EQ(appended.outcome(), "exists");
 }
 
+TEST(ListingSteps, AWriteWaitsForTheNamesInAnExtentThatAStaleManifestCallsOpen) {
+  Scenario s(listing_in_steps());
+  ScriptedSession a = s.create("a");
+  s.wait(1s);
+  const std::vector<Pending> stale = s.freeze_copies_of_the_manifest();
+  append_up_to(a, kExtentRecords + 1);
+  ASSERT_TRUE(s.until_rolled_to(1));
+  GatePtr held = hold_listings(s, a, 20);
+  const Future<ScriptedSession> resumed = s.resume("b");
+  std::optional<Future<uint32_t>> appended;
+  const auto append_once_resumed = [&] {
+    if (!appended && resumed.is_ready()) appended = (*resumed).append("again", {.name = "20"});
+  };
+  s.wait(20ms);
+  append_once_resumed();
+  s.wait(20ms);
+  held = nullptr;
+  ASSERT_TRUE(resumed.ok());
+  append_once_resumed();
+  EXPECT_EQ(appended->outcome(), "exists");
+}
+
 TEST(ListingSteps, ThoseWhoWaitForTheListingLearnThatTheSessionIsGone) {
   Scenario s(listing_in_steps());
   ScriptedSession a = s.create("a", {.critical_first = 2});

@@ -123,7 +123,7 @@ class CatchUp : public Operation {
  private:
   ListingScope scope_in(const wire::SessionView& view) const {
     if (headers_ == Headers::kAll) return std::nullopt;
-    return first_listing_step(log_, view.manifest(), context_.limits);
+    return first_listing_step(log_, lister_, view.manifest(), context_.limits);
   }
 
   void start_from_cache(const wire::SessionView& view) {

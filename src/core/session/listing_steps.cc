@@ -98,14 +98,18 @@ class ListTheRest : public Operation {
 
 }  // namespace
 
-ListingScope first_listing_step(const Log& log, const wire::Manifest& manifest,
-                                const Limits& limits) {
+ListingScope first_listing_step(const Log& log, const HeaderLister& lister,
+                                const wire::Manifest& manifest, const Limits& limits) {
   size_t records = 0;
   for (const wire::Extent& extent : manifest.extents()) records += records_left_in(log, extent);
   if (records <= limits.records_listed_at_once) return std::nullopt;
   std::set scope{ExtentId{open_extent(manifest).id()}};
   if (const wire::Extent* sealed = extent_of_first_critical_block(manifest)) {
     scope.insert(ExtentId{sealed->id()});
+  }
+  // The resume may have begun with a stale manifest. No later step takes on what it asked for then.
+  for (const wire::Extent& extent : manifest.extents()) {
+    if (lister.has_asked_about(ExtentId{extent.id()})) scope.insert(ExtentId{extent.id()});
   }
   return scope;
 }

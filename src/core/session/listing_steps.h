@@ -10,9 +10,10 @@
 
 namespace shardkeep {
 
-// The scope is all extents if they have few records that the log has not seen.
-ListingScope first_listing_step(const Log& log, const wire::Manifest& manifest,
-                                const Limits& limits);
+// The scope is all extents if they have few records that the log has not seen. It always
+// includes those that the lister has asked about already.
+ListingScope first_listing_step(const Log& log, const HeaderLister& lister,
+                                const wire::Manifest& manifest, const Limits& limits);
 
 // Whether some extent is still waiting for its step.
 bool has_listing_steps_left(const Log& log, const HeaderLister& lister);
