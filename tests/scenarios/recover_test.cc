@@ -179,6 +179,38 @@ TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecover
   EXPECT_EQ(a.append("a2").outcome(), "fenced");
 }
 
+TEST(Recover, DoesNotGoOnInASuccessorThatTheOwnerEnteredAfterTheRecoveryBegan) {
+  Scenario s({.nodes_per_rack = 2});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const std::vector<Node*> first = s.holders();
+  Host& operators = s.client("operator").host();
+  GatePtr looking = s.hold(requests(Request::kPeek) & from(operators));
+  const Future<Recovery> recovery = recover(s);
+  ASSERT_TRUE(s.until_held(looking));
+
+  GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(operators));
+  Request request;
+  request.mutable_prepare()->set_session(kName);
+  request.mutable_prepare()->set_session_id(s.manifest(kName)->id());
+  request.mutable_prepare()->set_position(1);
+  for (Node* node : first) request.mutable_prepare()->add_avoid(raw(node->id()));
+  const Pending call =
+      s.client("by-hand").process().call(first[0]->host().address, request, {}, [](auto&) {});
+  ASSERT_TRUE(s.until_held(unsealed));
+  ASSERT_TRUE(a.append("a1").ok());
+  for (Node* node : first) node->power_off();
+  for (Node* node : first) node->power_on();
+  s.wait(1s);
+
+  GatePtr unaware = s.hold(requests(Request::kManifestChanged));
+  looking.reset();
+  ASSERT_TRUE((*recovery).was_lost);
+  EXPECT_EQ(a.append("a2").outcome(), "fenced");
+  // No node remembers a0, and what came after a missing write is not kept either.
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre());
+}
+
 TEST(Recover, LeavesASalvagedHandleSayingWhichBlocksAreLost) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a");

@@ -58,25 +58,28 @@ class Recover : public Operation {
   void salvage(const wire::SessionView& view) {
     step_ = find_log_end(context_, view, {Intent::Kind::kSalvage}, [this, view](auto found) {
       if (!found) return end(found.error());
-      if (found->view.has_unsealed()) return follow(view, found->view.unsealed());
-      if (open_extent(found->view.manifest()).id() != open_extent(view.manifest()).id())
+      const uint64_t lost = open_extent(view.manifest()).id();
+      if (!found->view.has_unsealed() && open_extent(found->view.manifest()).id() != lost) {
         return make_sure_it_is_lost(found->view);
-      reserve_successor(view, found->mark);
+      }
+      choose_successor(lost, *found);
     });
   }
 
-  // The remembered mark names a successor, in which the log may have gone on. But that mark may not
-  // be the chosen one, and other successors may have been reserved since `view` was read. Only a
-  // manifest that is read after the loss of the majority names all in which an owner can be.
-  void follow(const wire::SessionView& view, const wire::Roll& roll) {
-    const auto on_reloaded = [this, lost = open_extent(view.manifest()).id(), roll](auto now) {
+  // Successors may have been reserved since the recovery began. Only a manifest that is read after
+  // the loss of the majority names all in which an owner can be. If the remembered mark names one,
+  // the log goes on there, although that mark may not be the chosen one.
+  void choose_successor(uint64_t lost, const LogEnd& remembered) {
+    const auto on_reloaded = [this, lost, remembered](Result<wire::SessionView> now) {
       if (!now) return end(now.error());
-      if (roll.extent() != lost || open_extent(now->manifest()).id() != lost) {
-        return make_sure_it_is_lost(*std::move(now));
-      }
+      if (open_extent(now->manifest()).id() != lost) return make_sure_it_is_lost(*std::move(now));
+      if (!remembered.view.has_unsealed()) return reserve_successor(*now, remembered.mark);
+      const wire::Roll& roll = remembered.view.unsealed();
+      if (roll.extent() != lost) return make_sure_it_is_lost(*std::move(now));
       close_successors(*now, roll);
     };
-    step_ = context_.catalog_client.reload(view.manifest(), Freshness::kLinearizable, on_reloaded);
+    step_ = context_.catalog_client.reload(remembered.view.manifest(), Freshness::kLinearizable,
+                                           on_reloaded);
   }
 
   // Reserves a new successor. Those already reserved may have failed too, or may hold records that
