@@ -139,8 +139,12 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
   });
 }
 
+// A fast reader whose pieces wait unread has that much work at hand, so it can let requests gather
+// for half as long. Those for one holder then share a system call, and wake the holder once.
 void Flow::pump_soon() {
-  if (!pump_ && !wanting_.empty()) pump_ = peers_.runtime().clock.after({}, [this] { pump(); });
+  if (pump_ || wanting_.empty()) return;
+  const bool can_wait = direction_ == Direction::kIn && 2 * due_bytes_ >= kMostUnreadBytes;
+  pump_ = peers_.runtime().clock.after(can_wait ? unread_.mean() / 2 : 0s, [this] { pump(); });
 }
 
 void Flow::pump() {

@@ -34,9 +34,9 @@ inline constexpr double kYieldingWeight = 1.0 / 16;
 inline constexpr int kRoundTripsOfYielding = 16;
 
 // A process that reads more slowly than its link delivers keeps no more than this waiting in its
-// own sockets. That is four usual blocks, which is work for all its threads, and it fits in the
-// sockets' buffers (io/net/limits.h).
-inline constexpr size_t kMostUnreadBytes = 8 * kMiB;
+// own sockets. That is eight usual blocks: work for all its threads, and for the time in which
+// its next requests gather. It fits in the sockets' buffers (io/net/limits.h).
+inline constexpr size_t kMostUnreadBytes = 16 * kMiB;
 
 // A window that meets no queue grows at most by this factor in a round trip.
 inline constexpr int kMostGrowth = 4;

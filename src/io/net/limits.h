@@ -14,8 +14,9 @@ inline constexpr size_t kReadAheadBytes = 16 * kKiB;
 // A large payload is usually followed by another, so only this much is read ahead of it. That is
 // enough for a header.
 inline constexpr size_t kReadAheadAfterLargeBytes = 512;
-// What a caller's socket should be able to hold, if the system allows that much. It is all that
-// flow control leaves unread. The kernel takes memory only for what does wait.
+// What a caller's socket should be able to hold, if the system allows that much. Flow control
+// leaves up to twice this unread, from several holders. The kernel takes memory only for what
+// waits.
 inline constexpr int kReceiveBufferBytes = 8 << 20;
 // What one system call may send. An urgent frame waits behind at most one batch.
 inline constexpr size_t kBatchBytes = 128 * kKiB;

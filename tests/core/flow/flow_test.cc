@@ -85,6 +85,7 @@ class Download : Flow::Consumer {
     request.set_priority(priority);
     request.mutable_get()->set_length(bytes);
     wanted_bytes_ += bytes;
+    ++pieces_by_time_asked[runtime.clock.now()];
     const auto piece = pieces_.emplace(pieces_.end());
     piece->flight.emplace(flow, peer, priority, bytes, [this] { ++late_pieces; });
     piece->call = peer.call(request, [this, piece, bytes](const wire::Reply& reply) {
@@ -111,6 +112,7 @@ class Download : Flow::Consumer {
   double arrived_bytes = 0;
   int late_pieces = 0;
   int lagging_holders = 0;
+  std::map<Time, int> pieces_by_time_asked;
   size_t most_wanted_bytes = SIZE_MAX;  // At a time.
 
  private:
@@ -279,6 +281,22 @@ TEST_F(FlowTest, AReaderThatIsSlowerThanItsLinkLeavesABoundedAmountUnread) {
   world_.run_for(200ms);
   EXPECT_GT(rates({&download}, 500ms)[0], 0.95 * link.read_bytes_per_s);
   EXPECT_LT(download.flow.window().bytes(), 2 * flow::kMostUnreadBytes);
+}
+
+TEST_F(FlowTest, OnlyAReaderThatIsSlowerThanItsLinkAsksForManyPiecesTogether) {
+  const auto pieces_asked_together = [this](double link_rate, double read_rate) {
+    Link link(process_, link_rate);
+    link.read_bytes_per_s = read_rate;
+    Download download(process_.runtime(), link, wire::RESUME_BULK);
+    world_.run_for(200ms);
+    download.pieces_by_time_asked.clear();
+    world_.run_for(200ms);
+    int pieces = 0;
+    for (const auto& [time, count] : download.pieces_by_time_asked) pieces += count;
+    return pieces / static_cast<double>(download.pieces_by_time_asked.size());
+  };
+  EXPECT_GT(pieces_asked_together(100'000 * kMbit, 25'000 * kMbit), kHolders);
+  EXPECT_LT(pieces_asked_together(25'000 * kMbit, 100'000 * kMbit), 2);
 }
 
 TEST_F(FlowTest, AReaderThatAlwaysWaitsForACoreStillFillsItsLink) {
