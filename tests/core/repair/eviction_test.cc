@@ -80,9 +80,9 @@ TEST_F(Eviction, AClusterThatIsOfferedThreeTimesItsMemoryKeepsTheNewestAndAllTha
   const auto first_left =
       std::find_if(created_.begin() + 1, created_.end(), [&](auto& s) { return exists(s); });
   const auto left = std::count_if(first_left, created_.end(), [&](auto& s) { return exists(s); });
-  EXPECT_GT(left, sessions_that_fit() * 3 / 5);
+  EXPECT_GT(left, sessions_that_fit() * 2 / 3);
   // A node knows only the sessions that it holds, which are most but not all.
-  EXPECT_LE(created_.end() - first_left, left + left / 6);
+  EXPECT_LE(created_.end() - first_left, left + 3);
   EXPECT_EQ(count("eviction.sessions"), created_.size() - 1 - left);
   for (const std::string& session : created_) {
     if (exists(session)) {
@@ -306,6 +306,26 @@ TEST_F(Eviction, MakesRoomForTheRepairOfOtherSessionsWithNoWriterPresent) {
     EXPECT_TRUE(within(5min, [&] { return status().degraded_blocks() == 0 && is_whole("kept"); }));
   }
   EXPECT_GT(count("eviction.sessions"), evicted);
+  expect_intact("kept");
+}
+
+TEST_F(Eviction, ARepairThatIsStuckForLackOfMemoryEndsOnceSessionsAreOldEnough) {
+  start({.racks = 18});
+  steer([](wire::Steer& steer) { steer.set_min_idle_ms(1h / 1ms); });
+  leave("kept", 20, 0);
+  offer(sessions_that_fit() / 2, 0s);
+  ScriptedSession last = create("last");
+  ASSERT_EQ(fill_up(last), "full");
+  last.close();
+  const std::vector<Node*> doomed = holders("kept");
+  for (int i = 0; i < 3; ++i) doomed[i]->power_off();
+  run_for(2min);
+  ASSERT_GT(status().degraded_blocks(), 0);
+  ASSERT_EQ(count("eviction.sessions"), 0);
+
+  steer([](wire::Steer& steer) { steer.set_min_idle_ms(kMinIdle / 1ms); });
+  EXPECT_TRUE(within(5min, [&] { return status().degraded_blocks() == 0 && is_whole("kept"); }));
+  EXPECT_GT(count("eviction.sessions"), 0);
   expect_intact("kept");
 }
 
