@@ -68,6 +68,7 @@ def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(sh
     page = look(shell, url + "#agent-0", "failure.png")
     assert racks_that_are("down", page) == doomed
     assert re.search(r"2 racks down · 4 nodes down · \d+ blocks? degraded", page)
+    assert "to write" in page
     # Under so low a cap, nodes write in rare bursts, and the rate is not known at all times.
     shell.until(lambda: "to write at" in look(shell, url, "rate.png"))
     assert all(slot["node"] in page.split('id="session"')[1] for slot in slots)
