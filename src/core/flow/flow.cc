@@ -55,7 +55,7 @@ Flow::Flow(Peers& peers, Direction direction, double weight)
 
 Flows::Flows(Peers& peers)
     : paced_(peers, Flow::Direction::kIn, kInteractiveWeight),
-      writes_(peers, Flow::Direction::kOut, 1),
+      writes_(peers, Flow::Direction::kOut, kWriteWeight),
       streams_(peers, Flow::Direction::kIn, 1),
       background_(peers, Flow::Direction::kIn, kRepairWeight) {}
 

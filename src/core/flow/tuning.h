@@ -24,9 +24,11 @@ inline constexpr Duration kLongestAbsence = 10ms;
 // holders seem silent.
 inline constexpr Duration kLongestQueueing = 100ms;
 
-// The weights of the flows other than streams and writes, which have 1. A bulk stream yields while
+// The weights of the flows other than streams, which have 1. A write with less would take too long
+// beside the many flows of repair, and with more it would slow reads. A bulk stream yields while
 // its holders serve critical ones, and repair while they serve any stream.
 inline constexpr double kInteractiveWeight = 4;
+inline constexpr double kWriteWeight = 2;
 inline constexpr double kRepairWeight = 1.0 / 8;
 inline constexpr double kYieldingWeight = 1.0 / 16;
 // A flow yields for this many of its round trips after such a holder's reply. That is long enough
