@@ -83,3 +83,37 @@ the mean `read_during` of `tools/lab run workloads/storm.toml --sim`, seeds 1 to
 
 A storm's queues are mostly shorter than 50 ms, so there repair yields as before. Drains and balancing always do. The price is paid by a node
 whose own link is slower than about 10 Mbit: repair can fill it. None of this has been measured on real processes.
+
+## With weighted flows
+
+Under [the present law](window-law.md), repair is a flow of weight 1/8, and its work on a node is idle work. It may take 1.2 times as
+long as in [0.1.0](network-conditions.md), which is 4.2 times the wire time in `power.toml` and 8.5 in `power-fast.toml`.
+
+On fast links the nodes' threads were the limit. **Measured** on real processes and an idle machine, with one shortened run of
+`power-fast.toml` for each line. The first line is from just before the law's last change.
+
+| Repair's pieces | Most of the thread | Repair / wire | Frames that nodes received | Reads late in repair, p50 and p99, ms (usually 3 and 7) |
+|---|--:|--:|--:|--:|
+| A sixteenth of the window, mostly 16 KiB | 50% | 13.9 | 1.9 million | 4.2, 12.4 |
+| What it moves in 1 ms | 50% | 10.1 | 0.64 million | 4.3, 11.9 |
+| At least 64 KiB | 75% | 7.4 | 0.73 million | 4.7, 17.2 |
+| **What it moves in 0.5 ms** | **75%** | 6.2 | 0.65 million | 4.7, 14.5 |
+| A sixteenth of the window | all | 6.9 | 0.79 million | 4.8, 13.4 |
+| What it moves in 1 ms | all | 5.9 | 0.57 million | 4.3, 12.2 |
+
+So the limit of a half cost much time and bought little. We kept a limit for hosts on which the node shares its core, which these runs
+cannot show. Larger pieces slow repair where the link is the limit, because a piece's own time on the link looks like a queue: in
+the simulated storm-kv it took 3.3 times the wire time without the rule, 4.1 with 0.5 ms and 5.5 with 1 ms.
+
+In `power.toml` the appends missed their bound, because a writer's link carries the flows of many repairing nodes.
+
+| Weight of writes | Appends' p99, settled (simulated, mean of 3 seeds) | Reads' p99 in storm-kv during repair (simulated) | Appends; reads, settled (measured, one run) |
+|--:|--:|--:|--:|
+| 1 | 1.44 | 1.09 | |
+| **2** | 1.25 | 1.10 | 1.30; 1.16 |
+| 4 | 1.21 | 1.15 | 1.33; 1.15 |
+
+Halving repair's weight instead took it to 7.9 times the wire time (simulated).
+
+We also asked Linux for short time slices for the threads that serve, and tried a retransmission timeout of 200 ms so that idle connections
+keep their congestion windows longer. Neither gained more than the noise between runs, on a machine that was not quiet.

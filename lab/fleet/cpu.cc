@@ -48,7 +48,7 @@ void IdleShare::on_waiting(Time now) { starved_at_ = std::max(starved_at_, now +
 void IdleShare::on_task(Time began, Time ended) {
   const Duration took = std::min(ended - began, net::kLongestIdleCharge);
   starved_at_ = ended + (net::kIdleLeastOneIn - 1) * took;
-  paid_until_ = std::max(paid_until_, began) + net::kIdleMostOneIn * took;
+  paid_until_ = std::max(paid_until_, began) + took * 100 / net::kIdleMostPercent;
   if (paid_until_ - ended > net::kIdleBurst) rests_until_ = paid_until_;
 }
 

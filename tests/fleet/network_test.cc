@@ -229,7 +229,7 @@ TEST(Cores, TheProcessesOfOneMachineShareThem) {
   EXPECT_NEAR(busy_for_ms(1, 4, 1), 100, 2) << "threads make no cores";
 }
 
-TEST(IdleWork, TakesHalfOfTheThreadAndDelaysAnotherTaskByOneOfItsOwn) {
+TEST(IdleWork, TakesThreeQuartersOfTheThreadAndDelaysAnotherTaskByOneOfItsOwn) {
   World world;
   Process process(world.network, world.network.host(0), 1, {});
   const Time began = process.now();
@@ -246,7 +246,7 @@ TEST(IdleWork, TakesHalfOfTheThreadAndDelaysAnotherTaskByOneOfItsOwn) {
     process.at(due, [&, due] { longest_wait = std::max(longest_wait, process.now() - due); });
   }
   world.run_for(1s);
-  EXPECT_NEAR(in_ms(ended - began), 200, 2);
+  EXPECT_NEAR(in_ms(ended - began), 133, 2);
   EXPECT_LE(longest_wait, 100us);
 }
 

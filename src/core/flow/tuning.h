@@ -50,6 +50,9 @@ inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
 inline constexpr size_t kPiecesPerWindow = 16;
 inline constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
+// Repair's window is small even on a fast link, where its messages would then cost more of the
+// nodes' time than its bytes. So its pieces are at least what it moves in this time.
+inline constexpr Duration kLeastPieceTime = 500us;
 
 // A path's delay is the least that was seen in the last one or two of these periods. A path that
 // has become longer is therefore taken for a queue for at most two. A flow that has been busy for a

@@ -19,8 +19,11 @@ Window::Window(double weight) : weight_(weight), bytes_(first_bytes()) {}
 double Window::first_bytes() const { return weight_ * kQueuedBytes; }
 
 size_t Window::next_piece_bytes(size_t left_bytes) const {
-  const size_t usual = std::bit_floor(
-      std::clamp(bytes() / kPiecesPerWindow, kSmallestPieceBytes, kLargestPieceBytes));
+  size_t wanted = bytes() / kPiecesPerWindow;
+  if (weight_ < 1) {
+    wanted = std::max(wanted, static_cast<size_t>(usual_bytes_per_s_ * seconds(kLeastPieceTime)));
+  }
+  const size_t usual = std::bit_floor(std::clamp(wanted, kSmallestPieceBytes, kLargestPieceBytes));
   return left_bytes < usual * 3 / 2 ? left_bytes : usual;
 }
 
@@ -48,6 +51,7 @@ void Window::adjust(const Sample& sample) {
   const auto in_flight = static_cast<double>(
       sample.window_bytes < sample.bytes ? sample.window_bytes : sample.arrived_meanwhile_bytes);
   const double bytes_per_s = in_flight / seconds(sample.round_trip);
+  usual_bytes_per_s_ += (bytes_per_s - usual_bytes_per_s_) / 16;
   path_bytes_ = bytes_per_s * seconds(sample.path_round_trip);
   const double wanted = wanted_queue_bytes(sample, bytes_per_s);
   const double queued = bytes_per_s * seconds(sample.queueing);

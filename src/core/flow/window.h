@@ -48,6 +48,7 @@ class Window {
   const double weight_;
   double bytes_;
   double path_bytes_ = 0;
+  double usual_bytes_per_s_ = 0;
   size_t unqueued_bytes_ = 0;  // Arrived since a piece last met half of the wanted queue.
   Duration long_unread_{};     // Smoothed.
 };

@@ -39,7 +39,7 @@ void IdleQueue::run_one() {
   const Time ended = clock_.now();
   const Duration took = std::min(ended - began, kLongestIdleCharge);
   starved_at_ = ended + (kIdleLeastOneIn - 1) * took;
-  paid_until_ = std::max(paid_until_, began) + kIdleMostOneIn * took;
+  paid_until_ = std::max(paid_until_, began) + took * 100 / kIdleMostPercent;
   if (paid_until_ - ended > kIdleBurst) {
     rest_ = clock_.after(paid_until_ - ended, [this] { rest_ = nullptr; });
   }

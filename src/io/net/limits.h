@@ -47,7 +47,7 @@ inline constexpr Duration kWorkerIdlePeriod = 1s;
 // repair from using up the thread's share of a busy core, after which the scheduler would make
 // requests wait.
 inline constexpr int kIdleLeastOneIn = 8;
-inline constexpr int kIdleMostOneIn = 2;
+inline constexpr int kIdleMostPercent = 75;
 // How far idle tasks may get ahead of their share, or behind it. A shorter rest would cost more
 // than it saves.
 inline constexpr Duration kIdleBurst = 500us;

@@ -236,6 +236,17 @@ TEST_F(FlowTest, EqualsShareALinkEvenlyAndRepairGetsLess) {
   EXPECT_LT(got[2], got[0] / 3);
 }
 
+TEST_F(FlowTest, RepairsPiecesAreSmallOnASlowLinkAndLargeOnAFastOne) {
+  const auto piece_bytes = [&](double rate) {
+    Link link(process_, rate);
+    Download repair(process_.runtime(), link, wire::REPAIR_BULK);
+    world_.run_for(500ms);
+    return repair.flow.window().next_piece_bytes(kMiB);
+  };
+  EXPECT_EQ(piece_bytes(100 * kMbit), flow::kSmallestPieceBytes);
+  EXPECT_GE(piece_bytes(10'000 * kMbit), 64 * kKiB);
+}
+
 TEST_F(FlowTest, BulkYieldsToAnotherProcessesCriticalStream) {
   Link link(process_, 500 * kMbit);
   Download bulk(process_.runtime(), link, wire::RESUME_BULK);

@@ -34,7 +34,7 @@ TEST_F(IdleTasks, AreNotStarvedByMoreUrgentWork) {
   run_until([&] { return ran == 10; });
 }
 
-TEST_F(IdleTasks, RestForAsLongAsTheyHaveWorked) {
+TEST_F(IdleTasks, RestForAThirdOfTheTimeThatTheyHaveWorked) {
   Clock& clock = loop.runtime().clock;
   const Pending first = clock.when_idle([&] {
     for (const Time end = now() + 3ms; now() < end;) {
@@ -44,7 +44,7 @@ TEST_F(IdleTasks, RestForAsLongAsTheyHaveWorked) {
   const Pending second = clock.when_idle([&] { second_began = now(); });
   const Time began = now();
   run_until([&] { return second_began.has_value(); });
-  EXPECT_GE(*second_began - began, 6ms);
+  EXPECT_GE(*second_began - began, 4ms);
 }
 
 // A stall of this process makes any task overdue, and then one goes first. So most rounds must do.
