@@ -134,7 +134,7 @@ class Server:
         deadline = time.monotonic() + TIMEOUT_S
         while keeper.EXITED not in self.log() and time.monotonic() < deadline:
             try:
-                return self._request("/health").close()
+                return self._request("GET", "/health").close()
             except OSError:
                 time.sleep(0.2)
         raise RuntimeError(f"vLLM did not start:\n{self.log()}")
@@ -152,7 +152,7 @@ class Server:
             "cache_salt": salt,
             "kv_transfer_params": {"session_id": session, "parent_session_id": parent},
         }
-        with self._request("/v1/completions", body) as response:
+        with self._request("POST", "/v1/completions", json.dumps(body)) as response:
             for line in response:
                 if line.startswith(b"data: {"):
                     yield json.loads(line.removeprefix(b"data: "))
@@ -174,7 +174,9 @@ class Server:
 
     def forget(self):
         """Empties the server's own caches."""
-        self._request("/reset_prefix_cache?reset_external=true", {}).close()
+        # This sends no body, since the server would answer and hang up without reading it.
+        with self._request("POST", "/reset_prefix_cache?reset_external=true") as response:
+            assert json.load(response)["success"], "a request is still running"
 
     def settle(self):
         """Waits until earlier requests' stores have ended, and returns the tier's counts."""
@@ -196,18 +198,17 @@ class Server:
         return sum(sample.value for sample in waiting if sample.labels["reason"] == "deferred")
 
     def _metrics(self):
-        with self._request("/metrics") as response:
+        with self._request("GET", "/metrics") as response:
             families = text_string_to_metric_families(response.read().decode())
         return [sample for family in families for sample in family.samples]
 
-    def _request(self, path, body=None):
+    def _request(self, method, path, body=None):
         connection = http.client.HTTPConnection("localhost")
         connection.sock = socket.socket(socket.AF_UNIX)
         connection.sock.settimeout(TIMEOUT_S)
         connection.sock.connect(self._socket)
         headers = {"Content-Type": "application/json", "Connection": "close"}
-        method, text = ("GET", None) if body is None else ("POST", json.dumps(body))
-        connection.request(method, path, text, headers)
+        connection.request(method, path, body, headers)
         response = connection.getresponse()
         if response.status != 200:
             raise RuntimeError(f"{path}: {response.status} {response.read()}\n{self.log()}")
