@@ -3,6 +3,8 @@
 import mmap
 import os
 import signal
+import subprocess
+import sys
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -61,3 +63,20 @@ def fill(client):
             with suppress(shardkeep.Full):
                 while True:
                     session.append(bytes(size), critical=True)
+
+
+def evict(cluster, name):
+    """Fills a cluster with a session that cannot be evicted, until this session has been."""
+    _set_min_idle(cluster, 1)
+    deadline = time.monotonic() + 300
+    with cluster.connect(timeout=120) as client, client.create("ballast") as ballast:
+        while name in client.sessions(name):
+            assert time.monotonic() < deadline
+            with suppress(shardkeep.Full):
+                ballast.append(bytes(2 << 20), critical=True)
+    _set_min_idle(cluster, 60)
+
+
+def _set_min_idle(cluster, seconds):
+    flags = [f"--min-idle={seconds}", f"--seeds={cluster.seeds}"]
+    subprocess.run([sys.executable, "-m", "shardkeep", "eviction", *flags], check=True)

@@ -191,6 +191,14 @@ def test_a_conversation_larger_than_the_host_buffer_does_not_spin(scheduler):
     assert 0 < small.outcomes()["load", "ok"] <= 8
 
 
+def test_a_conversation_is_evictable_unless_the_settings_say_otherwise(scheduler, cluster):
+    scheduler(evictable=False).turn("abc", session="kept")
+    scheduler().turn("abc")
+    (name,) = cluster.connect().sessions("vllm/chat/")
+    faults.evict(cluster, name)
+    assert stored(cluster, "kept") == keys_of("abc")
+
+
 def test_a_dead_cluster_is_a_miss(scheduler, cluster):
     scheduler().turn("abc")
     cluster.kill_racks(cluster.racks)

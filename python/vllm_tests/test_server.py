@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from types import SimpleNamespace
 
 import faults
@@ -215,10 +215,20 @@ def test_a_full_cluster_is_a_miss_until_it_has_room_again(site, chat):
     chat.resume_on(site.a)
 
 
+def test_an_evicted_conversation_is_a_miss_and_is_stored_again(site, chat):
+    chat.turn(site.a)
+    faults.evict(site.cluster, chat.stored_name())
+    empty(site)
+    assert chat.turn(site.b) == 0
+    assert chat.counted["resume", "not_found"] == 1
+    chat.resume_on(site.a)
+
+
 def empty(site):
     """Deletes every session, and waits until the nodes have freed them."""
     for name in site.client.sessions():
-        site.client.delete(name)
+        with suppress(shardkeep.NotFound):  # It has just been evicted.
+            site.client.delete(name)
     status = [sys.executable, "-m", "shardkeep", "status", "--json", "--seeds", site.cluster.seeds]
     deadline = time.monotonic() + 300
     while json.loads(subprocess.run(status, capture_output=True).stdout)["memory"]["fragments"]:
