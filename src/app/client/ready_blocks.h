@@ -1,6 +1,8 @@
 // A cache of a stream's next blocks for the calling thread. A trip to the client's thread and back
-// can take as long as a block takes to arrive, so a blocking `next` brings along some ready blocks
-// for the calls that follow. The stream keeps them until it is told that they were taken.
+// can take as long as a block takes to arrive, so a call for one block brings along some ready
+// blocks for the calls that follow. A blocking call then needs no such trip, and an asynchronous
+// one a single turn of that thread's loop. The stream keeps them until it is told that they were
+// taken.
 #pragma once
 
 #include <mutex>

@@ -139,34 +139,41 @@ void submit_batch(Handle& handle, const std::vector<BlockToAppend>& blocks, uint
 struct BlockStream::Impl {
   Impl(Shared session, Timeout timeout) : session(std::move(session)), timeout(timeout) {}
   ~Impl() {
-    session->client->call([this] { session->handle->close_stream(id); });
+    session->client->call([this] {
+      ready_blocks->withdraw();
+      session->handle->close_stream(id);
+    });
   }
 
   const Shared session;
   const Timeout timeout;
   StreamId id{};
-  ReadyBlocks ready_blocks;
+  // Shared with a call in progress, which may outlive the stream.
+  const std::shared_ptr<ReadyBlocks> ready_blocks = std::make_shared<ReadyBlocks>();
 };
 
 BlockStream::BlockStream(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 void BlockStream::next_async(Callback<std::optional<Block>> done) {
   launch(impl_->session, "stream", impl_->timeout, std::move(done),
-         [id = impl_->id, taken_below = impl_->ready_blocks.withdraw()](Handle& handle,
-                                                                        Duration limit, auto end) {
-           handle.skip_to(id, taken_below);
-           handle.next(id, limit, std::move(end));
+         [id = impl_->id, ready = impl_->ready_blocks, session = impl_->session](
+             Handle& handle, Duration limit, auto end) {
+           if (std::optional<Block> block = session->closed ? std::nullopt : ready->take()) {
+             handle.skip_to(id, block->info.index + 1);
+             return end(std::move(block));
+           }
+           handle.skip_to(id, ready->withdraw());
+           handle.next(id, limit, [&handle, id, ready, end](Result<std::optional<Block>> block) {
+             if (block) ready->offer(handle.ready_blocks(id));
+             end(std::move(block));
+           });
          });
 }
 
 Result<std::optional<Block>> BlockStream::next() {
-  if (auto block = impl_->session->closed ? std::nullopt : impl_->ready_blocks.take()) return block;
-  return impl_->session->client->wait<std::optional<Block>>([&](auto done) {
-    next_async([&stream = *impl_, done](Result<std::optional<Block>> block) {
-      if (block) stream.ready_blocks.offer(stream.session->handle->ready_blocks(stream.id));
-      done(std::move(block));
-    });
-  });
+  if (auto block = impl_->session->closed ? std::nullopt : impl_->ready_blocks->take())
+    return block;
+  return impl_->session->client->wait<std::optional<Block>>([&](auto done) { next_async(done); });
 }
 
 Session::Session(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
