@@ -17,9 +17,9 @@ inline constexpr Duration kMostJitter = 4ms;
 // A stream's queue stands for seconds, and every round trip of a working session waits in it. So on
 // a short path that allowance is at most one piece of the largest size.
 inline constexpr size_t kMostStreamQueueBytes = 512 * kKiB;
-// If its thread is often late in reading, it keeps queued what arrives meanwhile, up to this time.
-// A busy host's scheduler lets a thread wait for about so long.
-inline constexpr Duration kLongestAbsence = 10ms;
+// If its thread is often late in reading, it keeps queued what arrives meanwhile, up to one usual
+// block. A thread that needs more is short of processor time, which no queue can make up for.
+inline constexpr size_t kMostAbsenceBytes = 2 * kMiB;
 // On a very slow link a flow queues no more than this long, so that its own queue does not make
 // holders seem silent.
 inline constexpr Duration kLongestQueueing = 100ms;

@@ -37,7 +37,7 @@ double Window::wanted_queue_bytes(const Sample& sample, double bytes_per_s) cons
     for_jitter = std::min(for_jitter, std::max<double>(kMostStreamQueueBytes, moved_in(path / 2)));
   }
   // It must also outlast our thread's absences, of which the longest are twice the smoothed one.
-  const double for_absence = moved_in(std::min(2 * long_unread_, kLongestAbsence));
+  const double for_absence = std::min<double>(moved_in(2 * long_unread_), kMostAbsenceBytes);
   const double bytes =
       weight * kQueuedBytes + std::min(weight, 1.0) * std::max(for_jitter, for_absence);
   return std::min(bytes, moved_in(kLongestQueueing));
