@@ -71,3 +71,9 @@ On a shared Xeon, which decides nothing, a smaller storm-fast went from 1.65 and
 **A millisecond of queue is too much at 25 Gbit/s.** In the simulated fleet, a cold read of five round trips passed through several streams' queues, and the others' worst 5 s were 4.3
 times the usual. With a stream's allowance limited to 512 KiB they were 2.5. Alone, that limit took the real storm-fast's full state from 1.32 to 1.62, because real
 hosts stall. The allowance for a late thread is meant to cover that. Limiting the other flows too shrank the pieces of single reads, which costs processor time.
+
+**The allowance for a late thread is bounded in bytes.** With a bound of 10 ms, windows at 25 Gbit/s reached 17 MiB while ten resumes competed for the cores, and others'
+worst 5 s in power-fast went from 2.3 to 3.9. The bound is now 2 MiB, which is more than 10 ms of storm-busy's links.
+
+**The window was not the limit in storm-fast after its first 100 ms.** A trace on the EPYC showed a quarter of it in use, at 20 Gbit/s. The load generator calls
+`next_async`, which took two turns of the client's loop for each block, and a turn takes about half a millisecond at that rate. It now takes one.

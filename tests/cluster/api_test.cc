@@ -113,6 +113,9 @@ TEST_F(Api, AStreamWithBlocksInHandStillEndsWithItsHandle) {
 
   stream = begin_stream(owner);
   owner.close();
+  std::promise<Result<std::optional<Block>>> block;
+  stream.next_async([&](auto result) { block.set_value(std::move(result)); });
+  EXPECT_THAT(block.get_future().get(), FailsWith(ErrorCode::kInvalid));
   EXPECT_THAT(stream.next(), FailsWith(ErrorCode::kInvalid));
 }
 
