@@ -28,6 +28,11 @@ incarnation survived 2,000 seeds while nodes were rolled back to old memory one 
 once, seed 56 caught it. Ignoring gaps in the log was caught at seed 243, and later by none of 2,000;
 with a fault that hides one extent's headers, 5 of the first 444 seeds catch it.
 
+**A gap needs an excuse too.** The comparison of a handle with the model passes over blocks behind a gap, and the workload
+never reuses a name there. So the campaign missed a resume that counted as listed too early, although it ran into that
+now and then. A listed handle may now have a gap only if more racks are out than a bulk block outlives. With that bug planted, 5
+of the first 982 seeds fail.
+
 **Cost**, measured on a machine that others kept busy. `shardkeep-sim --seeds 30000 --jobs 11` took
 275 s, or 0.1 core-seconds a seed, for 661 simulated hours and 1.2 billion events. So 100,000 seeds
 should take about 7 minutes on 24 cores (reasoned). Under AddressSanitizer 400 seeds took 23 s on 12

@@ -64,6 +64,17 @@ void Oracle::check_view(const Call& call, const Handle& handle) {
   require(false, call, "its handle shows " + describe(handle));
 }
 
+// `looks_like` passes over the blocks behind a gap. But a handle that counts as listed describes
+// them to its caller, and judges names without them, so only failures can excuse a gap.
+void Oracle::check_listing(const Call& call, const TrackedHandle& tracked) {
+  const HandlePtr handle = tracked.handle.lock();
+  if (!handle->is_listed() || !handle->log().last_gap()) return;
+  const Racks racks = ctx_.ledger.without_fragments(call.client.host(), tracked.since);
+  require(
+      std::ssize(racks) > ctx_.tolerance(false), call,
+      fmt::format("it counts as listed and lacks headers, with only {} racks out", racks.size()));
+}
+
 void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
                          const Result<uint32_t>& index) {
   // Within the tolerance, only a write that finds its nodes full has to wait for a roll, and so for
@@ -97,6 +108,7 @@ void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
   }
   if (bytes.size() >= kMinDistinctBytes) check_placement(call, *index, bytes);
   check_view(call, *tracked.handle.lock());
+  check_listing(call, tracked);
 }
 
 void Oracle::check_placement(const Call& call, uint32_t index, ByteView bytes) {

@@ -128,8 +128,9 @@ void Oracle::adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenWi
     return then(handle.error());
   }
   if (owns) ctx_.evictions.note_use(**handle, call.since);
-  auto tracked =
-      std::make_shared<TrackedHandle>(TrackedHandle{&call.client, *handle, call.number, owns});
+  auto tracked = std::make_shared<TrackedHandle>(
+      TrackedHandle{&call.client, *handle, call.number, owns, call.since});
+  check_listing(call, *tracked);
   model_.could_see(call.number, [&](const State& state) {
     if (state.exists()) tracked->creators.insert(state.created_by);
     return false;

@@ -39,6 +39,7 @@ struct TrackedHandle {
   std::weak_ptr<Handle> handle;
   CallNumber number = 0;
   bool owns = false;
+  Duration since{};               // When the call that made it began.
   std::set<CallNumber> creators;  // Of the sessions that had the name while it was being made.
   CallNumber last_acknowledged = number;  // Of its writes.
   CallNumber fenced_before = UINT32_MAX;  // Calls from this one on began after it was told so.
@@ -91,6 +92,7 @@ class Oracle {
   static std::string describe(const Handle& handle);
   bool sees(const Call& call, const Model::Test& test);
   void check_view(const Call& call, const Handle& handle);
+  void check_listing(const Call& call, const TrackedHandle& tracked);
   void check_write(const Call& call, const Edit& change, ByteView bytes,
                    const Result<uint32_t>& index);
   void check_placement(const Call& call, uint32_t index, ByteView bytes);

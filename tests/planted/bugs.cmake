@@ -111,6 +111,8 @@ plant(GapsAreIgnored campaign core/session/log.cc
   [[if (last_gap_in(extent) >= version->place) return nullptr;]] [[]])
 plant(AMarkForgetsWhatEarlierRecordsChanged ReadsWhatAnExtentThatIsNotListedYetHasChanged
   core/paxos/mark.cc [[length_of(mark) == 0 ? UINT32_MAX : mark.unchanged_below()]] [[UINT32_MAX]])
+plant(AResumeDoesNotWaitForAnExtentThatWasJustRolled campaign core/session/listing_steps.cc
+  [[if (lister.has_asked_about(ExtentId{extent.id()})) scope]] [[if (false) scope]])
 plant(AnOutlineCountsAsItsHeaders campaign core/session/log.cc
   [[seen.listed.set(slot);]] [[seen.numbers.add(numbers_in(listing.outline().headers()));]])
 plant(OnlyTheFirstSlotIsAskedForAHeader TurnsToAnotherSlotIfOneFallsSilentAfterItsOutline
