@@ -74,3 +74,7 @@ other successors of the manifest that it had read *at its start*. Meanwhile a st
 it, and the old extent could lose its majority, with only a mark that was never chosen left on it. The old owner then went
 on writing after a resume. The code now reads the manifest again after the loss, and that holds (602,297 states). A
 recovery with force is not modelled, since it promises nothing about an owner that still runs.
+
+The model gave the recovery a successor of its own, which the code did not always have ([rolls](rolls.md#recovery)). Its
+manifest is now full with two reservations, and it also asserts that the owner writes in no successor that follows missing
+writes. It finds the old behaviour as a planted bug. The new one holds, also with two recoveries at once.

@@ -45,6 +45,25 @@ closed mark says which of the two it is, and a chosen deletion is final. My firs
 deletion under a full etcd left a session that answered nobody. An old regression test caught that. A deletion
 and an expiry now begin with a transaction that writes, so a full etcd refuses them before anything is closed.
 
+## Recovery
+
+`recover` used to reserve a successor as a roll does, and took the manifest's last one for the new one. With four reserved
+already it got none, and went on in the fourth. An owner that was writing there was not fenced, and its writes followed the
+missing ones. These options were compared by reasoning:
+
+| | why not |
+|---|---|
+| Refuse when four are reserved | Only a roll clears reservations, and a lost session cannot roll |
+| Keep a fifth reservation for recoveries | One recovery that is cut short uses it up |
+| Let a recovery replace a successor that it has closed | Two recoveries can replace each other's for ever |
+| **Open the new extent in the compare-and-swap that seals** | Chosen |
+
+A roll reserves so that a closed mark can name the successor before etcd has the seal. A recovery writes no such mark, so it
+never needed the reservation. Of several recoveries, the first swap wins and the others find that the session has moved on.
+
+The cost is that the successors are now closed before the new extent is placed. So a recovery that fails for lack of racks
+may already have stopped an owner that was writing in one of them. It can simply be run again.
+
 ## Evidence
 
 Spin has the three steps, with sealing at any later time or never, and four new planted bugs. The campaign

@@ -1,12 +1,12 @@
 /* R8's recovery of a session whose open extent has lost its majority, without force. The manifest's
    open extent is 0. The old owner and a steward may reserve the successors 1 and 2 and roll into
-   either, while etcd has not recorded the roll. The recovery reserves extent 3.
+   either, while etcd has not recorded the roll. The manifest has room for no more. A recovery may
+   open a new extent, which it does not reserve. That is extent 3, or 4 for a second recovery.
 
    Extent 0 has slots, because a recovery may find a closed mark that was never chosen, or miss one
    that was. In the successors a majority's accepts are one step: session.pml has the rounds. */
 
 #define W 3
-#define SPARE 3
 #define bit_of(x) (1 << (x))
 
 /* Extent 0. A slot that has lost its vote may still remember its mark. */
@@ -57,7 +57,10 @@ proctype Owner() {
   :: atomic { open && names_old_owner ->  /* R7. */
               assert(sealed_length >= acknowledged); extent = open; break }
   od;
-  atomic { !(shut & bit_of(extent)) -> assert(!resumed) }  /* It writes there. */
+  atomic {  /* It writes there. */
+    !(shut & bit_of(extent)) -> assert(!resumed);
+    assert(open != extent || sealed_length >= acknowledged)
+  }
 }
 
 /* Its promises have found no closed mark, though the owner may have left one on another slot. */
@@ -84,7 +87,7 @@ inline close_unless_next(e) {
   if :: (known & bit_of(e)) && e != next -> shut = shut | bit_of(e) :: else fi
 }
 
-proctype Recovery() {
+proctype Recovery(byte fresh) {
   byte known, final_length, next;
   known = reserved;
 #ifndef BUG_RECOVERS_WITH_A_MAJORITY_LEFT
@@ -92,18 +95,20 @@ proctype Recovery() {
 #endif
   recall(0); recall(1); recall(2);
   if
-  :: atomic { !next -> next = SPARE; reserved = reserved | bit_of(SPARE); known = reserved }
-  :: else ->
-#ifndef BUG_SUCCESSORS_READ_BEFORE_THE_LOSS
-     known = reserved
-#else
-     skip
+#ifdef BUG_TAKES_THE_LAST_SUCCESSOR_FOR_NEW
+  :: !next && reserved == (bit_of(1) | bit_of(2)) -> next = 2
 #endif
+  :: !next -> next = fresh
+  :: else
   fi;
+#ifndef BUG_SUCCESSORS_READ_BEFORE_THE_LOSS
+  known = reserved;
+#endif
 #ifndef BUG_LEAVES_OTHER_SUCCESSORS_OPEN
   close_unless_next(1); close_unless_next(2);
 #endif
   atomic {
+    open == 0 ->  /* The compare-and-swap. */
     open = next; sealed_length = final_length;
 #ifndef BUG_RECOVERY_KEEPS_THE_OWNER
     names_old_owner = false
@@ -113,6 +118,9 @@ proctype Recovery() {
 }
 
 active proctype Faults() {
-  atomic { run Owner(); run Steward(); run Recovery() };
+  atomic { run Owner(); run Steward(); run Recovery(3) };
+#ifdef TWO_RECOVERIES
+  run Recovery(4);
+#endif
   do :: lost[0] = true :: lost[1] = true :: lost[2] = true od
 }

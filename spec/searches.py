@@ -133,6 +133,7 @@ PLANTED = [
     RECOVERY.planted("BUG_RECOVERS_WITH_A_MAJORITY_LEFT", "a recovery does not wait for the loss"),
     RECOVERY.planted("BUG_LEAVES_OTHER_SUCCESSORS_OPEN", "a recovery closes no other successor"),
     RECOVERY.planted("BUG_SUCCESSORS_READ_BEFORE_THE_LOSS", "a recovery misses a late successor"),
+    RECOVERY.planted("BUG_TAKES_THE_LAST_SUCCESSOR_FOR_NEW", "a recovery reuses a successor"),
     RECOVERY.planted("BUG_RECOVERY_KEEPS_THE_OWNER", "a recovery names the old owner"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
     PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
@@ -207,6 +208,7 @@ LARGE = [
     session(
         "an owner follows a steward under a reader", owner(1, (1,)), reader(1), STEWARD, LATE=1
     ),
+    Search("two recoveries run at once", "recovery.pml", {"TWO_RECOVERIES": 1}),
     freeing("two trims and a move", "Trim", "Trim", "Replace", "Fail"),
     *AS_BUILT,
 ]

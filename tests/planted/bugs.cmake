@@ -102,7 +102,11 @@ plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite core/se
   [[mark.set_owner(raw(context_.runtime.random.id<HandleId>()));]] [[]])
 plant(ARecoveryMissesALateSuccessor
   FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecoveryBegan core/session/recover.cc
-  [[close_successors(*now, roll);]] [[seal(*now, roll);]])
+  [[close_successors(*now, roll);]] [[publish(*now, roll);]])
+plant(ARecoveryTakesAReservedSuccessorForANewOne
+  FencesAnOwnerInTheLastSuccessorThatAManifestHasRoomFor core/session/recover.cc
+  [[roll.set_extent(lost);]]
+  [[roll.set_extent(lost); for (auto& last : now->manifest().successors()) roll.set_successor(last.id());]])
 plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/gateway/gateway.cc
   [[if (seal.recovers())]] [[if (false)]])
 

@@ -211,6 +211,86 @@ TEST(Recover, DoesNotGoOnInASuccessorThatTheOwnerEnteredAfterTheRecoveryBegan) {
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre());
 }
 
+// Reserves all the successors that a manifest can have, and the owner goes on in the last of them.
+// Then the nodes of the first extent forget everything, and etcd has not heard of the roll.
+void lose_the_way_to_the_last_successor(Scenario& s, ScriptedSession& owner) {
+  const std::vector<Node*> first = s.holders();
+  const wire::Manifest before = *s.manifest(kName);
+  const auto send = [&](Node& node, const Request& request) {
+    Future<Ok> sent(s.world());
+    const Pending call = s.client("by-hand").process().call(
+        node.host().address, request, {}, [done = sent.callback()](auto&) { done(Ok{}); });
+    ASSERT_TRUE(sent.ok());
+  };
+  Request request;
+  wire::Prepare& prepare = *request.mutable_prepare();
+  prepare.set_session(kName);
+  prepare.set_session_id(before.id());
+  prepare.set_position(1);
+  prepare.set_known_successors(kMaxSuccessors);
+  for (Node* node : first) prepare.add_avoid(raw(node->id()));
+  for (int i = 0; i < kMaxSuccessors; ++i) send(*first[0], request);
+  const wire::Manifest manifest = *s.manifest(kName);
+  ASSERT_EQ(manifest.successors_size(), kMaxSuccessors);
+
+  wire::Mark& mark = *request.mutable_accept()->mutable_mark() = owner.handle().log().mark();
+  mark.set_ballot(mark.ballot() + 1);
+  mark.set_closed(true);
+  *mark.mutable_successor()->mutable_extent() = *manifest.successors().rbegin();
+  for (Node& node : s.nodes()) {
+    wire::Contact& contact = *mark.mutable_successor()->add_contacts();
+    contact.set_node(raw(node.id()));
+    contact.set_address(node.host().address);
+  }
+  wire::SlotRef& slot = *request.mutable_accept()->mutable_slot();
+  slot.set_extent(open_extent(before).id());
+  for (size_t i = 0; i < first.size(); ++i) {
+    slot.set_slot(i);
+    slot.set_incarnation(open_extent(before).slots(i).holder().incarnation());
+    send(*first[i], request);
+  }
+  ASSERT_TRUE(owner.append("in the successor").ok());
+  ASSERT_EQ(open_extent(owner.handle().log().manifest()).id(), mark.successor().extent().id());
+  for (Node* node : first) node->power_off();
+  for (Node* node : first) node->power_on();
+  s.wait(5s);
+}
+
+TEST(Recover, FencesAnOwnerInTheLastSuccessorThatAManifestHasRoomFor) {
+  Scenario s({.nodes_per_rack = 2});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(s.client("operator").host()));
+  ASSERT_NO_FATAL_FAILURE(lose_the_way_to_the_last_successor(s, a));
+
+  GatePtr unaware = s.hold(requests(Request::kManifestChanged));
+  ASSERT_TRUE((*recover(s)).was_lost);
+  EXPECT_EQ(a.append("a2").outcome(), "fenced");
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre());
+}
+
+TEST(Recover, SucceedsOnceHoweverManyRecoveriesWereCutShortOrRunAtOnce) {
+  Scenario s({.nodes_per_rack = 2});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(s.client("operator").host()));
+  ASSERT_NO_FATAL_FAILURE(lose_the_way_to_the_last_successor(s, a));
+  for (int i = 0; i < 2 * kMaxSuccessors; ++i) {
+    GatePtr cut_short = s.hold(requests(Request::kPrepare) & from(s.client("operator").host()));
+    EXPECT_EQ(recover(s).outcome(), "in_doubt");
+    cut_short->drop();
+  }
+
+  std::vector<Future<Recovery>> recoveries;
+  for (int i = 0; i < 2 * kMaxSuccessors; ++i) recoveries.push_back(recover(s));
+  for (const Future<Recovery>& recovery : recoveries) EXPECT_EQ(recovery.outcome(), "ok");
+  EXPECT_EQ(s.manifest(kName)->recoveries(), 1);
+  EXPECT_EQ(a.append("a2").outcome(), "fenced");
+  ScriptedSession b = *s.resume("b");
+  EXPECT_TRUE(b.append("b0").ok());
+  EXPECT_THAT(b.blocks(), ElementsAre("b0"));
+}
+
 TEST(Recover, LeavesASalvagedHandleSayingWhichBlocksAreLost) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a");

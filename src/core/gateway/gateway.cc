@@ -35,7 +35,10 @@ bool is_well_formed(const Request& request) {
     case Request::kPrepare:
       return is_name(request.prepare().session()) && request.prepare().session_id() != 0 &&
              request.prepare().avoid_size() <= kMaxIdsInRequest &&
-             request.prepare().full_size() <= kMaxIdsInRequest;
+             request.prepare().full_size() <= kMaxIdsInRequest &&
+             (!request.prepare().has_recovery() ||
+              (request.prepare().position() > 0 &&
+               request.prepare().recovery().final_mark().closed()));
     case Request::kCreate:
       return shardkeep::is_well_formed(request.create().manifest()) &&
              request.create().manifest().id() != 0 &&
@@ -60,9 +63,10 @@ bool is_session(const ManifestRead& read, uint64_t session_id) {
 
 // Whether the Prepare still calls for a new extent.
 bool lacks_successor(const wire::Manifest& manifest, const wire::Prepare& prepare) {
+  if (open_extent(manifest).position() + 1 != prepare.position()) return false;
+  if (prepare.has_recovery()) return open_extent(manifest).id() == prepare.recovery().extent();
   const auto reserved = static_cast<uint32_t>(manifest.successors_size());
-  return open_extent(manifest).position() + 1 == prepare.position() &&
-         reserved <= prepare.known_successors() && reserved < kMaxSuccessors;
+  return reserved <= prepare.known_successors() && reserved < kMaxSuccessors;
 }
 
 // The conditions under which a new extent enters a manifest: none of its nodes has registered
@@ -78,6 +82,19 @@ std::vector<KvCondition> registrations_unchanged(const Membership& membership,
     conditions.push_back({member_key(known->member().name()), KvCondition::Is::kBelow, since + 1});
   }
   return conditions;
+}
+
+// A recovery's extent is opened at once, so nobody can have entered it and it needs no reservation.
+EditAction add_to(wire::Manifest& manifest, const wire::Prepare& prepare,
+                  const wire::Extent& successor) {
+  if (!lacks_successor(manifest, prepare)) return EditAction::kLeave;
+  if (prepare.has_recovery()) {
+    apply_roll(manifest, prepare.recovery().final_mark(), successor);
+    manifest.set_recoveries(manifest.recoveries() + 1);
+    return EditAction::kSwap;
+  }
+  *manifest.add_successors() = successor;
+  return EditAction::kSwapQuietly;  // The seal follows, and is announced.
 }
 
 EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
@@ -234,9 +251,7 @@ void Gateway::end_placing(const Job& job) {
 void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_after) {
   const wire::Prepare& prepare = job.request.prepare();
   const auto edit = [&prepare, successor](wire::Manifest& manifest) {
-    if (!lacks_successor(manifest, prepare)) return EditAction::kLeave;
-    *manifest.add_successors() = successor;
-    return EditAction::kSwapQuietly;  // The seal follows, and is announced.
+    return add_to(manifest, prepare, successor);
   };
   const auto on_outcome = [this, &job, &prepare](const Result<ManifestOutcome>& outcome) {
     reservation_failed_ = !outcome;

@@ -73,8 +73,11 @@ class Recover : public Operation {
     const auto on_reloaded = [this, lost, remembered](Result<wire::SessionView> now) {
       if (!now) return end(now.error());
       if (open_extent(now->manifest()).id() != lost) return make_sure_it_is_lost(*std::move(now));
-      if (!remembered.view.has_unsealed()) return reserve_successor(*now, remembered.mark);
-      const wire::Roll& roll = remembered.view.unsealed();
+      wire::Roll roll = remembered.view.unsealed();
+      if (!remembered.view.has_unsealed()) {
+        roll.set_extent(lost);
+        *roll.mutable_final_mark() = remembered.mark;
+      }
       if (roll.extent() != lost) return make_sure_it_is_lost(*std::move(now));
       close_successors(*now, roll);
     };
@@ -82,37 +85,10 @@ class Recover : public Operation {
                                            on_reloaded);
   }
 
-  // Reserves a new successor. Those already reserved may have failed too, or may hold records that
-  // come after missing ones.
-  void reserve_successor(const wire::SessionView& view, const wire::Mark& final_mark) {
-    wire::Roll roll;
-    roll.set_extent(open_extent(view.manifest()).id());
-    *roll.mutable_final_mark() = final_mark;
-    const auto on_reserved = [this, view, roll](Result<Preparation> next) mutable {
-      if (next && next->awaits_room) next = no_room_yet();
-      // A recovery often follows an outage, and the gateway may not have counted all racks again.
-      if (next.is(ErrorCode::kUnavailable) && context_.runtime.clock.now() < give_up_on_racks_) {
-        step_ = context_.runtime.clock.after(10 * kCreateRetryDelay, [this, view, roll] {
-          reserve_successor(view, roll.final_mark());
-        });
-        return;
-      }
-      if (!next) return end(next.error());
-      const wire::Manifest& now = next->view.manifest();
-      if (now.extents().empty()) return end(Error{ErrorCode::kUnavailable, "a malformed answer"});
-      if (open_extent(now).id() != roll.extent() || now.successors().empty()) {
-        return make_sure_it_is_lost(std::move(next->view));
-      }
-      roll.set_successor(now.successors().rbegin()->id());
-      close_successors(next->view, roll);
-    };
-    step_ = context_.catalog_client.prepare(view.manifest(), {.even_if_full = true}, on_reserved);
-  }
-
   // Closes every other reserved successor. The log may have continued in any of them, and an owner
   // that writes there needs nothing from the lost extent, so only that successor can fence it.
   void close_successors(const wire::SessionView& view, const wire::Roll& roll, int index = 0) {
-    if (index == view.manifest().successors_size()) return seal(view, roll);
+    if (index == view.manifest().successors_size()) return publish(view, roll);
     if (view.manifest().successors(index).id() == roll.successor()) {
       return close_successors(view, roll, index + 1);
     }
@@ -128,31 +104,60 @@ class Recover : public Operation {
     step_ = find_log_end(context_, rolled(view, entrance), {Intent::Kind::kAbandon}, on_closed);
   }
 
-  void seal(const wire::SessionView& view, const wire::Roll& roll) {
+  // Seals the lost extent, and opens the successor that the roll names or else a new extent.
+  void publish(const wire::SessionView& view, wire::Roll roll) {
+    wire::Mark& mark = *roll.mutable_final_mark();
+    mark.set_closed(true);
+    mark.clear_sequel();
+    // Name an owner that matches no handle. The old owner would otherwise follow into the next
+    // extent, unaware that writes are missing (R7).
+    mark.set_owner(raw(context_.runtime.random.id<HandleId>()));
+    on_timeout_ = {ErrorCode::kInDoubt,
+                   "no answer in time; the session may yet be recovered, without its last writes"};
+    roll.successor() != 0 ? seal(view, roll) : open_new_extent(view, roll);
+  }
+
+  void seal(const wire::SessionView& view, wire::Roll roll) {
     wire::Request request;
     wire::Seal& seal = *request.mutable_seal();
     seal.set_session(view.manifest().name());
     seal.set_session_id(view.manifest().id());
     seal.set_recovers(true);
     *seal.mutable_roll() = roll;
-    wire::Mark& mark = *seal.mutable_roll()->mutable_final_mark();
-    mark.set_closed(true);
-    mark.clear_sequel();
-    // Name an owner that matches no handle. The old owner would otherwise follow into the next
-    // extent, unaware that writes are missing (R7).
-    mark.set_owner(raw(context_.runtime.random.id<HandleId>()));
+    const auto on_reply = [this, view, roll](const wire::Reply& reply) mutable {
+      if (reply.status() ==
+          wire::Reply::CONFLICT) {  // A restored etcd has forgotten the successor.
+        roll.clear_successor();
+        return close_successors(view, roll);
+      }
+      if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
+      make_sure_it_is_lost(reply.view());  // The successor may be lost as well.
+    };
+    step_ = context_.catalog_client.ask(std::move(request), on_reply);
+  }
 
-    on_timeout_ = {ErrorCode::kInDoubt,
-                   "no answer in time; the session may yet be recovered, without its last writes"};
-    step_ = context_.catalog_client.ask(
-        std::move(request), [this, view, roll](const wire::Reply& reply) {
-          // A restored etcd has forgotten the successor.
-          if (reply.status() == wire::Reply::CONFLICT && !view.has_unsealed()) {
-            return reserve_successor(view, roll.final_mark());
-          }
-          if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
-          make_sure_it_is_lost(reply.view());  // The successor may be lost as well.
-        });
+  // The reserved successors may have failed too, or may hold records that come after missing ones.
+  // The new extent is never reserved, so it does not matter how many of them there are.
+  void open_new_extent(const wire::SessionView& view, const wire::Roll& roll) {
+    wire::Request request;
+    wire::Prepare& prepare = *request.mutable_prepare();
+    prepare.set_session(view.manifest().name());
+    prepare.set_session_id(view.manifest().id());
+    prepare.set_position(open_extent(view.manifest()).position() + 1);
+    prepare.set_even_if_full(true);
+    *prepare.mutable_recovery() = roll;
+    const auto on_reply = [this, view, roll](const wire::Reply& reply) {
+      if (reply.has_view()) return make_sure_it_is_lost(reply.view());
+      const Error error = reply.making_room() ? no_room_yet() : error_of(reply);
+      // A recovery often follows an outage, and the gateway may not have counted all racks again.
+      if (error.code != ErrorCode::kUnavailable ||
+          context_.runtime.clock.now() >= give_up_on_racks_) {
+        return end(error);
+      }
+      step_ = context_.runtime.clock.after(10 * kCreateRetryDelay,
+                                           [this, view, roll] { open_new_extent(view, roll); });
+    };
+    step_ = context_.catalog_client.ask(std::move(request), on_reply);
   }
 
   void end(Result<Recovery> result) {

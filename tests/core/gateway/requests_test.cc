@@ -99,6 +99,29 @@ TEST_F(Requests, ASuccessorIsPlacedOnlyForACallerThatKnowsAllTheOthersAndUpToALi
   EXPECT_EQ(world.count("gateway.placements"), 1 + kMaxSuccessors);
 }
 
+TEST_F(Requests, ARecoveryOpensAnExtentThatWasNeverReservedAndALateCopyOfItDoesNothing) {
+  const wire::Extent lost = create();
+  for (int i = 0; i < kMaxSuccessors; ++i) prepare(1);
+  const wire::Manifest before = lookup(true).view().manifest();
+  wire::Request request;
+  request.mutable_prepare()->set_session(name);
+  request.mutable_prepare()->set_session_id(session_id);
+  request.mutable_prepare()->set_position(1);
+  wire::Roll& roll = *request.mutable_prepare()->mutable_recovery();
+  EXPECT_EQ(ask(request).status(), Reply::INVALID);
+  roll.mutable_final_mark()->set_closed(true);
+  roll.set_extent(lost.id() + 1);
+  EXPECT_EQ(open_extent(ask(request).view().manifest()).id(), lost.id());
+
+  roll.set_extent(lost.id());
+  const wire::Extent opened = open_extent(ask(request).view().manifest());
+  EXPECT_EQ(opened.position(), 1);
+  EXPECT_EQ(std::ranges::count(before.successors(), opened.id(), &wire::Extent::id), 0);
+  const wire::Manifest after = ask(request).view().manifest();
+  EXPECT_EQ(open_extent(after).id(), opened.id());
+  EXPECT_EQ(after.recoveries(), 1);
+}
+
 TEST_F(Requests, AFullEtcdDoesNotMakeAGatewayGiveOutSlotsWithoutEnd) {
   create();
   etcd.fill();
