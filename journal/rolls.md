@@ -64,6 +64,11 @@ never needed the reservation. Of several recoveries, the first swap wins and the
 The cost is that the successors are now closed before the new extent is placed. So a recovery that fails for lack of racks
 may already have stopped an owner that was writing in one of them. It can simply be run again.
 
+One weakness is left. A successor does not record the closed mark by which it was entered. So a recovery cannot tell whether
+the mark that it remembers is that one, or a shorter one from an attempt that failed. Following only a mark that a majority
+remember would avoid a hole in the log. But it would discard the successor's writes in the far commoner case that the mark is
+right. Recording the entrance in the successor would settle it, and has not been built.
+
 ## Evidence
 
 Spin has the three steps, with sealing at any later time or never, and four new planted bugs. The campaign

@@ -107,7 +107,13 @@ plant(ARecoveryTakesAReservedSuccessorForANewOne
   FencesAnOwnerInTheLastSuccessorThatAManifestHasRoomFor core/session/recover.cc
   [[roll.set_extent(lost);]]
   [[roll.set_extent(lost); for (auto& last : now->manifest().successors()) roll.set_successor(last.id());]])
+plant(ARecoveryLeavesTheOwnerInTheSuccessor
+  FencesAnOwnerInTheSuccessorWhichAnEarlierClosedMarkNamesToo core/session/recover.cc
+  [[was_recovered ? take_over]] [[false ? take_over]])
 plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/gateway/gateway.cc
+  [[  manifest.set_recoveries(manifest.recoveries() + 1);]] [[]])
+plant(ARecoveryIntoASuccessorIsNotCounted
+  FencesAnOwnerInTheSuccessorWhichAnEarlierClosedMarkNamesToo core/gateway/gateway.cc
   [[if (seal.recovers())]] [[if (false)]])
 
 # R9

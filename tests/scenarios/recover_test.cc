@@ -1,4 +1,6 @@
 // Recovering a session whose end is lost.
+#include <ranges>
+
 #include "core/repair/steward.h"
 #include "tests/scenarios/scenario.h"
 
@@ -289,6 +291,51 @@ TEST(Recover, SucceedsOnceHoweverManyRecoveriesWereCutShortOrRunAtOnce) {
   ScriptedSession b = *s.resume("b");
   EXPECT_TRUE(b.append("b0").ok());
   EXPECT_THAT(b.blocks(), ElementsAre("b0"));
+}
+
+TEST(Recover, FencesAnOwnerInTheSuccessorWhichAnEarlierClosedMarkNamesToo) {
+  Scenario s({.nodes_per_rack = 2});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  const wire::Mark early = a.handle().log().mark();
+  const std::vector<Node*> first = s.holders();
+  Host& by_hand = s.client("by-hand").host();
+  GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(s.client("operator").host()));
+  GatePtr unheard = s.hold(requests(Request::kAccept) & to(s.slots(0, 1)) & ~from(by_hand));
+  GatePtr unasked = s.hold(requests(Request::kPromise) & to(s.slots(0, 1)));
+  ASSERT_TRUE(a.append("a1").ok());
+  const auto send = [&](const Request& request) {
+    Future<Ok> sent(s.world());
+    const Pending call = s.client("by-hand").process().call(
+        first[0]->host().address, request, {}, [done = sent.callback()](auto&) { done(Ok{}); });
+    ASSERT_TRUE(sent.ok());
+  };
+  Request prepare;
+  prepare.mutable_prepare()->set_session(kName);
+  prepare.mutable_prepare()->set_session_id(s.manifest(kName)->id());
+  prepare.mutable_prepare()->set_position(1);
+  for (Node* node : first) prepare.mutable_prepare()->add_avoid(raw(node->id()));
+  send(prepare);
+  ASSERT_TRUE(s.until_held(unsealed));
+  ASSERT_TRUE(a.append("a2").ok());
+
+  // Slot 0 has the closed mark of an attempt to roll before a1, and only it keeps its memory.
+  const wire::Manifest manifest = *s.manifest(kName);
+  Request accept;
+  wire::SlotRef& slot = *accept.mutable_accept()->mutable_slot();
+  slot.set_extent(open_extent(manifest).id());
+  slot.set_incarnation(open_extent(manifest).slots(0).holder().incarnation());
+  wire::Mark& mark = *accept.mutable_accept()->mutable_mark() = early;
+  mark.set_closed(true);
+  *mark.mutable_successor()->mutable_extent() = manifest.successors(0);
+  send(accept);
+  for (Node* node : first | std::views::drop(1)) node->power_off();
+  for (Node* node : first | std::views::drop(1)) node->power_on();
+  s.wait(1s);
+  GatePtr unaware = s.hold(requests(Request::kManifestChanged));
+  ASSERT_TRUE((*recover(s)).was_lost);
+  EXPECT_EQ(a.append("a3").outcome(), "fenced");
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("<lost>", "<lost>", "a2"));
 }
 
 TEST(Recover, LeavesASalvagedHandleSayingWhichBlocksAreLost) {

@@ -131,9 +131,22 @@ class Recover : public Operation {
         return close_successors(view, roll);
       }
       if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
-      make_sure_it_is_lost(reply.view());  // The successor may be lost as well.
+      const bool was_recovered =
+          reply.view().manifest().recoveries() != view.manifest().recoveries();
+      was_recovered ? take_over(reply.view()) : make_sure_it_is_lost(reply.view());
     };
     step_ = context_.catalog_client.ask(std::move(request), on_reply);
+  }
+
+  // The owner may be in the successor already. It may have come by a later closed mark than the
+  // remembered one, and so have seen writes that are missing now.
+  void take_over(const wire::SessionView& view) {
+    const Intent intent{Intent::Kind::kClaim, context_.runtime.random.id<HandleId>()};
+    step_ = find_log_end(context_, view, intent, [this, view](Result<LogEnd> found) {
+      if (found) return end(Recovery{true, found->mark.blocks()});
+      if (!found.is(ErrorCode::kLost)) return end(found.error());
+      make_sure_it_is_lost(view);  // The successor is lost as well.
+    });
   }
 
   // The reserved successors may have failed too, or may hold records that come after missing ones.
