@@ -1,4 +1,4 @@
-"""The scene `bystanders`: sessions work at a steady pace while three racks fail and are repaired.
+"""The scene `bystanders`: sessions work at a steady pace while the cluster has its troubles.
 
 Their calls are timed, so run it on a machine that has nothing else to do.
 """
@@ -6,7 +6,7 @@ Their calls are timed, so run it on a machine that has nothing else to do.
 import asyncio
 import random
 import time
-from signal import SIGSTOP
+from signal import SIGCONT, SIGSTOP, SIGTERM
 
 from .cluster import Cluster
 from .limits import ok
@@ -20,6 +20,8 @@ BLOCK_BYTES = 256 << 10
 CALLS_PER_S = 50  # Of each session. One in four is a write.
 BALLAST_BLOCKS = 64  # Of each of as many idle sessions, so that repair has a gigabyte to read.
 CALM_S = 10
+RESTARTS = 6
+ETCD_OUTAGE_S = 8
 KEPT = ok("latency")
 
 
@@ -37,15 +39,40 @@ async def bystanders(cluster: Cluster) -> None:
     until = asyncio.Event()
     load = asyncio.gather(*(work(h, random.Random(cluster.rng.random()), until) for h in handles))
     await stay_calm(cluster)
-    cluster.declare_damage(3)
-    failure = cluster.record.begin("failure")
-    # Stopped processes neither answer nor close their connections, like machines without power.
-    cluster.send(cluster.rng.sample(cluster.nodes, 3), SIGSTOP)
-    await is_repaired(cluster, nodes_down=3)
-    cluster.record.end(failure)
+    for trouble in (restart_nodes_in_turn, freeze_etcds_majority, lose_three_racks):
+        failure = cluster.record.begin("failure", what=trouble.__name__.replace("_", " "))
+        await trouble(cluster)
+        cluster.record.end(failure)
     await stay_calm(cluster)
     until.set()
     await load
+
+
+async def restart_nodes_in_turn(cluster: Cluster) -> None:
+    damage = cluster.declare_damage(1)
+    for node in cluster.rng.sample(cluster.nodes, RESTARTS):
+        # On another thread, or the timed calls would wait for the process to end.
+        await asyncio.to_thread(cluster.stop, [node], SIGTERM)
+        await asyncio.sleep(0.5)
+        await asyncio.to_thread(cluster.start, [node])
+        await asyncio.sleep(1.5)
+    await is_repaired(cluster)
+    cluster.record.end(damage)
+
+
+async def freeze_etcds_majority(cluster: Cluster) -> None:
+    majority = cluster.rng.sample(cluster.etcd, len(cluster.etcd) // 2 + 1)
+    cluster.send(majority, SIGSTOP)
+    await asyncio.sleep(ETCD_OUTAGE_S)
+    cluster.send(majority, SIGCONT)
+    await is_repaired(cluster)
+
+
+async def lose_three_racks(cluster: Cluster) -> None:
+    cluster.declare_damage(3)
+    # Stopped processes neither answer nor close their connections, like machines without power.
+    cluster.send(cluster.rng.sample(cluster.nodes, 3), SIGSTOP)
+    await is_repaired(cluster, nodes_down=3)
 
 
 async def stay_calm(cluster: Cluster) -> None:

@@ -31,6 +31,7 @@ def judge_latency(calls: list[dict], findings) -> None:
             before, worst = max(map(p99, usual)), max(map(p99, windows))
             longest, longest_before = max(map(max, windows)), max(map(max, usual))
             figures = (
+                f"{failure.get('what', 'a failure')}, "
                 f"{op}s: p99 {worst * 1e3:.1f} ms in the worst {WINDOW_S} s against "
                 f"{before * 1e3:.1f} ms, and the slowest took {longest * 1e3:.0f} ms"
             )

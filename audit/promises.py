@@ -23,7 +23,7 @@ PROMISES = {
     "access": "Under TLS, a session opens to no forged or other tenant's token",
     "quota": "A tenant is stopped at about its quota, keeps its data, and stops nobody else",
     "repair": "Repair finishes",
-    "latency": "Working sessions are not held up while 3 racks fail and are repaired",
+    "latency": "Working sessions are not held up by restarts, by etcd, or by 3 racks' failure",
     "clean-restart": "A clean restart of every node loses nothing",
     "crash": "A crash of every node, with its memory intact, loses nothing",
     "salvage": "With old memory on every node, only salvage opens a session",

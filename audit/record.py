@@ -4,6 +4,7 @@ A call has a line before it starts and another after it ends, so a killed client
 "unfinished". Times are seconds of the machine's monotonic clock, which all processes share.
 """
 
+import itertools
 import json
 import math
 import os
@@ -19,12 +20,12 @@ class Recorder:
     def __init__(self, folder: Path, name: str):
         self._name = name
         self._file = os.open(folder / f"{name}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
-        self._count = 0
+        self._numbers = itertools.count(1)  # Safe to draw from on several threads.
 
     def begin(self, op: str, **fields) -> str:
-        self._count += 1
-        call = f"{self._name}.{self._count}"
-        self._write(id=call, number=self._count, op=op, start=time.monotonic(), **fields)
+        number = next(self._numbers)
+        call = f"{self._name}.{number}"
+        self._write(id=call, number=number, op=op, start=time.monotonic(), **fields)
         return call
 
     def end(self, call: str, outcome: str = "ok", **fields) -> None:
