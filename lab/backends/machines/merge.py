@@ -1,11 +1,12 @@
 """Joins the records of real machines into one folder, such as a run on one machine leaves."""
 
 import collections
+import heapq
 import shutil
 import statistics
 
 from lab.errors import LabError
-from lab.rundir import RunDir
+from lab.rundir import RunDir, read_lines
 from lab.scenario.scenario import Scenario
 from lab.scenario.units import NS_PER_S
 
@@ -66,8 +67,10 @@ def _merge_inspections(parts, survivors, merged, plan):
 
 def _merge_recordings(parts, merged):
     def in_common_time(kind):
-        lines = [line for part in parts for line in _shifted(part.notes(kind))]
-        return sorted(lines, key=lambda line: line["t"])
+        """Each file is in order, and together they may not fit in memory."""
+        paths = (part.path / f"{kind}.jsonl" for part in parts)
+        files = [_shifted(read_lines(path)) for path in paths if path.exists()]
+        return heapq.merge(*files, key=lambda line: line["t"])
 
     for line in in_common_time("arenas"):
         merged.note("arenas", **line)
