@@ -33,6 +33,33 @@ A dial opened eight sockets in its 2 s, in case a SYN was lost, and every proces
 the next to that peer opens two. A returning host then gets a SYN within 0.5 s, where it was 0.4 s. Failing calls at once for a while would cost less still, but would
 hide the return for that long.
 
+## Dialling when everything is silent
+
+Among [200 real machines](real-fleet.md), two fell behind, found every peer silent, and then opened 10,000 sockets a second. That kept their links
+overloaded, and neither recovered. The cost of a silent peer was bounded, but their number was not: each client kept dialling its 200 holders, and its
+requests to gateways went through all 4,000 seeds. That was 290 sockets a second for each client.
+
+| option | |
+|---|---|
+| One limit on all pending dials | Dials to three dead racks would hold up those to live peers, as above |
+| A longer pause for each peer after every failure | The total still grows with the peers, and each new seed starts afresh |
+| Use only a sample of the seeds | It leaves the holders and the nodes' own dials, and a client might miss the only live seed |
+| **A limit on the dials that are unlikely to succeed** | Chosen. It is in one place, `io/net/dialer.h`, and bounds every caller |
+
+At most 32 dials run at once to peers whose last dial timed out, and at most 32 to other peers while most dials time out. While any are waiting, each opens
+one socket. So a process that stays cut off opens about 32 sockets a second at most, whatever the size of the cluster. A dial that succeeds
+frees its turn within a round trip, so the queue empties quickly once the link is back.
+
+Measured on real processes on one busy machine, in one run each. There were 20 racks of 8 nodes, and one host with 15 sessions was cut off for 45 s:
+
+| its client | sockets a second | calls that were waiting ended after the cut, median and slowest |
+|---|--:|---|
+| before | 145 | 0.15 s, 0.84 s |
+| **with the limit** | 16 | 0.94 s, 1.28 s |
+
+**Whether this prevents the collapse is unverified,** since the 200 machines were not run again. It does not reduce what the rest of the cluster sends to such a
+machine, and that may matter: one of the two stayed overloaded after its clients had ended, with its nodes still opening 2,200 sockets a second.
+
 ## What is not bounded
 
 A process that has calls open to more peers at once than it has descriptors still fails those calls. A client that is paused

@@ -76,6 +76,9 @@ inline constexpr Duration kKernelRepeatsSynAfter = 1s;
 // trying. With one more socket and the kernel's repeats, it still gets a SYN at this interval.
 inline constexpr Duration kRedialDelayToSilentHost = 500ms;
 inline constexpr Duration kDialTimeout = 2s;
+// The dials that may run at once to peers that were silent, and to others while most dials time
+// out. It is more than a process has to a few dead racks, so it binds when the process is cut off.
+inline constexpr size_t kMaxDoubtfulDials = 32;
 // A client closes a connection that has been idle for between one and two of these periods.
 inline constexpr Duration kIdlePeriod = 3min;
 

@@ -5,7 +5,6 @@
 #include <atomic>
 
 #include "io/net/connection.h"
-#include "io/net/dial.h"
 #include "io/net/tls_stream.h"
 #include "wire/reply.h"
 
@@ -30,18 +29,10 @@ class RpcClient::ClientConnection final : public Connection {
                                                                  : SocketRole::kForeground;
     set_background(route_.second == TrafficClass::kBackground);
     const SocketOptions options{role, mark_of(outbound_class(route_.second), client_.dscp_)};
-    const auto on_dialled = [this, began = runtime().clock.now()](auto stream) {
+    dial_ = caller.dialer_.dial(route_.first, options, [this](auto stream) {
       dial_.reset();
-      if (!stream && runtime().clock.now() - began >= kDialTimeout) {
-        client_.silent_.insert(route_.first);
-      } else {
-        client_.silent_.erase(route_.first);
-      }
       stream ? attach(secured(std::move(*stream))) : fail(stream.error().message);
-    };
-    dial_ =
-        dial(caller.io_, runtime(), route_.first, options, on_dialled,
-             caller.silent_.contains(route_.first) ? kRedialDelayToSilentHost : kFirstRedialDelay);
+    });
     if (caller.credentials_.tls) say_hello();
     ++connections_in_process;
   }
@@ -206,7 +197,8 @@ RpcClient::RpcClient(boost::asio::io_context& io, Runtime& runtime, const Creden
       runtime_(runtime),
       credentials_(credentials),
       max_connections_(max_connections),
-      dscp_(dscp) {
+      dscp_(dscp),
+      dialer_(io, runtime) {
   ++clients_in_process;
 }
 
@@ -251,7 +243,7 @@ RpcClient::ClientConnection* RpcClient::connection_to_share(const Route& route) 
 }
 
 void RpcClient::close_idle_connections() {
-  silent_.clear();
+  dialer_.forget_silent_peers();
   for (auto next = idle_.begin(); next != idle_.end();) {
     ClientConnection& connection = **next++;
     if (connection.idle_since_last_asked()) connection.remove();

@@ -5,9 +5,9 @@
 #include <list>
 #include <map>
 #include <memory>
-#include <set>
 
 #include "io/net/credentials.h"
+#include "io/net/dialer.h"
 #include "wire/transport.h"
 
 namespace shardkeep::net {
@@ -39,10 +39,10 @@ class RpcClient final : public Transport {
   const Credentials& credentials_;
   const size_t max_connections_;
   const DscpMarks dscp_;
+  Dialer dialer_;
   Connections busy_;
   Connections idle_;                           // The one that has been idle longest comes first.
   std::map<Route, ClientConnection*> routes_;  // Without those whose server has sent kGoAwayId.
-  std::set<Address> silent_;  // Their last dial timed out. Each idle check forgets them.
   Pending idle_check_;
 };
 

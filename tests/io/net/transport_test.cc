@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "io/net/limits.h"
 #include "tests/io/net/rig.h"
 
@@ -134,6 +136,68 @@ TEST_F(Calls, AHostThatStaysSilentCostsTwoSocketsForEachDial) {
   EXPECT_LE(redials, 4);
   await(start(at_port(port), numbered(2)));
   EXPECT_LE(count("net.redials") - redials, 1);
+}
+
+// Listeners that leave every SYN unanswered, until one is revived.
+struct CallsToSilentPeers : Calls {
+  static constexpr size_t kPeers = 3 * kMaxDoubtfulDials;
+  struct Peer {
+    PlainSocket server;
+    PlainSocket filler;
+    Address address;
+  };
+
+  std::list<Peer>& add_peers() {
+    auto& peers = groups.emplace_back(kPeers);
+    for (Peer& peer : peers) {
+      const uint16_t port = peer.server.listen_anywhere(0);
+      peer.filler.connect_to(port);
+      peer.address = at_port(port);
+    }
+    return peers;
+  }
+  std::vector<Call*> call_all(const std::list<Peer>& peers) {
+    std::vector<Call*> started;
+    for (const Peer& peer : peers) started.push_back(&start(peer.address, numbered(1)));
+    return started;
+  }
+  void expect_unreachable(const std::vector<Call*>& started) {
+    for (Call* call : started) EXPECT_EQ(await(*call).status(), wire::Reply::UNREACHABLE);
+  }
+
+  std::list<std::list<Peer>> groups;
+};
+
+TEST_F(CallsToSilentPeers, AProcessThatIsCutOffDialsFewOfThemAndEveryCallStillEnds) {
+  const auto& known = add_peers();
+  expect_unreachable(call_all(known));
+  ASSERT_EQ(count("net.dials"), kPeers);
+
+  const auto again = call_all(known);
+  const auto to_new_peers = call_all(add_peers());
+  EXPECT_EQ(count("net.dials"), kPeers + 2 * kMaxDoubtfulDials);
+  expect_unreachable(again);
+  expect_unreachable(to_new_peers);
+  EXPECT_LE(count("net.dials"), kPeers + 4 * kMaxDoubtfulDials);
+}
+
+TEST_F(CallsToSilentPeers, DoNotDelayTheDialToALivePeer) {
+  const auto& dead = add_peers();
+  expect_unreachable(call_all(dead));
+  call_all(dead);
+  const uint64_t dials = count("net.dials");
+  Call& call = start(address, numbered(2));
+  EXPECT_EQ(count("net.dials"), dials + 1);
+  EXPECT_EQ(await(call).status(), wire::Reply::OK);
+}
+
+TEST_F(CallsToSilentPeers, AllAreReachedOnceTheyAnswerAgain) {
+  auto& peers = add_peers();
+  expect_unreachable(call_all(peers));
+  for (Peer& peer : peers) const PlainSocket from_filler(peer.server.take_caller());
+  call_all(peers);
+  run_until([&] { return count("net.dials") + count("net.dials_skipped") == 2 * kPeers; });
+  EXPECT_EQ(count("net.dials_skipped"), 0);
 }
 
 TEST_F(Calls, APortInUseIsReported) {
