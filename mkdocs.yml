@@ -45,6 +45,7 @@ nav:
       - operating/index.md
       - operating/containers.md
       - operating/sizing.md
+      - operating/scaling.md
       - operating/tuning.md
       - operating/security.md
       - operating/monitoring.md

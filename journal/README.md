@@ -78,6 +78,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [network-conditions](network-conditions.md): delay without netem, priorities, and 0.1.0 on every workload.
 - [real-machines](real-machines.md): runs without a coordinator, and what 200 machines showed.
 - [lost-verdicts](lost-verdicts.md): when a silent holder may be given up for dead.
+- [real-fleet](real-fleet.md): 4,000 nodes on 200 machines, two of which collapsed.
 - [real-racks](real-racks.md): the new data path on 25 machines, and what broke on 20 racks of 20 nodes.
 - [documents](documents.md): a site whose links, examples and reference are tested.
 - [names](names.md): standard terms, layered folders and tuning headers, and the proof that no behaviour changed.

@@ -66,12 +66,12 @@ did agree would waste less, but was not built, since two nodes could then hold t
 
 Runs 4 to 7 had further violations that came from the lab. Machines that were late read back after the others had stopped, which is mended. And the checker
 counted blocks as misplaced when it had not seen a failed holder in a manifest, or when a holder was `incoming`: on real machines it sees only the
-first and the last manifest. In the four cases that were traced, the ledger had all ten fragments written. That is not mended.
+first and the last manifest. In the four cases that were traced, the ledger had all ten fragments written. The checker has since learned every holder from etcd's changes.
 
 ## What is left
 
 - The wrong *lost* answers have since been traced and mended ([lost-verdicts](lost-verdicts.md)).
 - Repair and its manifests take all the processor that there is, and others' reads pay for it. The windows see queues, and not busy cores.
-- Processes keep dialling dead nodes, with up to eight sockets for each attempt: 1,400 new sockets a second on each machine.
-- The scene on 200 machines, and the simulator's calibration on these runs. Simulated at `43f5819` (seed 2, links of 1 Gbit/s and uplinks of 2),
+- Processes kept dialling dead nodes, with up to eight sockets for each attempt: 1,400 new sockets a second on each machine ([connections](connections.md)).
+- [Later runs](real-fleet.md) were clean on 20 racks, and went on to 200 machines. Simulated at `43f5819` (seed 2, links of 1 Gbit/s and uplinks of 2),
   scale/fleet.toml has no failed call, a resume p99 of 0.43 s, others' reads at 1.23 times, and repair ends after 24.8 s. The simulator gives each process a core.
