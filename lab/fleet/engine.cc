@@ -65,11 +65,23 @@ Shard::Heap* Shard::earliest() {
   return near_.empty() || near_.front() < far_.front() ? &far_ : &near_;
 }
 
+// Repair cancels millions of deadlines a second, minutes before they are due.
+void Shard::drop_cancelled() {
+  std::erase_if(far_, [](const Entry& entry) {
+    const bool is_cancelled = entry.event->is_cancelled();
+    if (is_cancelled) delete entry.event;
+    return is_cancelled;
+  });
+  std::make_heap(far_.begin(), far_.end());
+  far_after_dropping_ = far_.size();
+}
+
 void Shard::run(size_t thread, uint32_t window, Time until) {
   thread_ = thread;
   window_ = window;
   next_due_ = Time::max();
   drain(inboxes_[window % 2]);
+  if (far_.size() > 2 * far_after_dropping_) drop_cancelled();
   Heap* heap = earliest();
   for (; heap && heap->front().due < until; heap = earliest()) {
     std::pop_heap(heap->begin(), heap->end());

@@ -17,6 +17,7 @@ class Event {
  public:
   virtual ~Event() = default;
   virtual void fire(std::unique_ptr<Event> self) = 0;
+  virtual bool is_cancelled() const { return false; }  // It may then be dropped at any time.
 };
 
 class alignas(64) Shard {
@@ -53,6 +54,7 @@ class alignas(64) Shard {
   void run(size_t thread, uint32_t window, Time until);
   void drain(std::vector<Inbox>& inboxes);
   Heap* earliest();
+  void drop_cancelled();
 
   const Duration& latency_;
   Time now_;
@@ -63,6 +65,7 @@ class alignas(64) Shard {
   uint64_t posted_;
   // Most far events are deadlines that were cancelled. Apart, they do not slow down the near ones.
   Heap near_, far_;
+  size_t far_after_dropping_ = 0;
   std::vector<Entry> incoming_;
   alignas(64) std::array<std::vector<Inbox>, 2> inboxes_;  // For odd and for even windows.
   alignas(64) std::atomic<uint32_t> claimed_ = 0;

@@ -66,6 +66,7 @@ class Process::TimerEvent final : public LocalTask {
     if (timer) timer->event = nullptr;
   }
 
+  bool is_cancelled() const override { return timer == nullptr; }
   void arrive(std::unique_ptr<Packet> self) override {
     if (timer) LocalTask::arrive(std::move(self));
   }
