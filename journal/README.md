@@ -73,6 +73,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [simulator](simulator.md): judging answers, not internals.
 - [fleet](fleet.md): simulating 4,000 nodes: how etcd collapsed in them, and what 25 Gbit/s broke.
 - [lab-simulator](lab-simulator.md): one generator and one core for real and simulated runs, and how well the storms agree.
+- [calibration](calibration.md): costs with which simulated resumes agree with real ones on fast links and busy machines.
 - [checker](checker.md): checking histories without a search.
 - [lab](lab.md): shaped links that do not flatter.
 - [network-conditions](network-conditions.md): delay without netem, priorities, and 0.1.0 on every workload.

@@ -20,6 +20,16 @@ size_t shards_for(const boost::json::object& command) {
   return (hosts < kFewestHostsToShare ? 1 : hosts / kHostsPerShard) + 1;
 }
 
+void share_cores(const std::vector<Switch*>& racks) {
+  for (size_t i = 0; i < racks.size() && costs.cores_per_machine > 0; ++i) {
+    const Switch& first = *racks[i - i % costs.racks_per_machine];
+    if (&first.shard != &racks[i]->shard) {
+      throw std::runtime_error("racks can share a machine only in a cluster of under 120 nodes");
+    }
+    racks[i]->cores = first.cores ? first.cores : std::make_shared<Cores>(costs.cores_per_machine);
+  }
+}
+
 ServerSettings settings_of(const boost::json::object& command) {
   const boost::json::object& given = command.at("repair").as_object();
   ServerSettings settings;
@@ -38,9 +48,11 @@ Costs parse_costs(const boost::json::object& given) {
   using Field = std::variant<Duration*, double*, uint32_t*>;
   const std::map<std::string_view, Field> fields{
       {"latency", &parsed.latency},
-      {"cores_per_rack", &parsed.cores_per_rack},
+      {"cores_per_machine", &parsed.cores_per_machine},
+      {"racks_per_machine", &parsed.racks_per_machine},
       {"client_threads", &parsed.client_threads},
       {"per_wake_up", &parsed.per_wake_up},
+      {"longest_stall", &parsed.longest_stall},
       {"per_message", &parsed.per_message},
       {"per_connection", &parsed.per_connection},
       {"handshake_round_trips", &parsed.handshake_round_trips},
@@ -67,8 +79,10 @@ Costs parse_costs(const boost::json::object& given) {
     };
     std::visit(set, field->second);
   }
-  if (parsed.latency <= 0s || parsed.latency > kLatencyInPreload || parsed.client_threads == 0) {
-    throw std::runtime_error("the costs need a latency of up to 3 ms, and a client thread");
+  if (parsed.latency <= 0s || parsed.latency > kLatencyInPreload || parsed.client_threads == 0 ||
+      parsed.racks_per_machine == 0) {
+    throw std::runtime_error(
+        "the costs need a latency of up to 3 ms, a client thread, and a rack on each machine");
   }
   return parsed;
 }
@@ -94,6 +108,7 @@ Cluster::Cluster(const boost::json::object& command)
     }
     network.add_host(*racks[rack], number<double>(command, "link"));
   }
+  share_cores(racks);
   std::vector<Host*> members;
   for (const auto& index : command.at("member_hosts").as_array()) {
     members.push_back(&network.host(index.to_number<size_t>()));

@@ -1,23 +1,26 @@
 // The times that the simulator charges for the network, the CPU and etcd. journal/fleet.md says
-// where each figure comes from.
+// where each figure comes from, and journal/calibration.md how well runs agree with real ones.
 #pragma once
 
 #include "base/runtime.h"
 
 namespace shardkeep::fleet {
 
-// What depends on the machines. `--costs` replaces any of these from a TOML file.
+// What depends on the machines. `--costs` replaces any of these from a file, as in costs/.
 struct Costs {
   // From one process to another over idle links. That is slow for a data centre, but it is also the
   // engine's window, and with shorter ones the threads mostly wait for each other.
   Duration latency = 250us;
-  // If not 0, each rack is one machine, whose processes share this many cores.
-  uint32_t cores_per_rack = 0;
+  // If not 0, all processes of so many racks run on one machine, and share its cores.
+  uint32_t cores_per_machine = 0;
+  uint32_t racks_per_machine = 1;
   // The threads over which a client may spread its work on bytes.
   uint32_t client_threads = 4;
 
   // CPU time, including the kernel's. Each end of a message or of a new connection pays its own.
   Duration per_wake_up = 0us;  // For a thread that was idle: the switch, and its cold caches.
+  // One wake-up in fifty also waits for up to this long, as on a virtual machine with neighbours.
+  Duration longest_stall = 0us;
   Duration per_message = 2500ns;
   Duration per_connection = 40us;
   uint32_t handshake_round_trips = 1;

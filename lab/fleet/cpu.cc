@@ -21,6 +21,12 @@ void Cpu::charge(Time now, Duration serial, Duration on_bytes) {
                 slices_ended * host_.spinning_threads_per_core * kSchedulerSlice;
 }
 
+void Cpu::wake_up(Time now, Random& random) {
+  charge(now, costs.per_wake_up, {});
+  if (costs.longest_stall == 0s || random.below(50) != 0) return;
+  busy_until_ = std::max(busy_until_, now) + Duration(random.below(costs.longest_stall.count()));
+}
+
 // The worker pool's rule: one more thread whenever all were busy enough in the last period.
 void Cpu::measure_load(Time now) {
   const Duration elapsed = now - measured_at_;
@@ -35,9 +41,8 @@ void Cpu::measure_load(Time now) {
 // Returns when the work ends. Of the cores that are free by `from`, it takes the one that was busy
 // last, which leaves the others to processes that can begin earlier.
 Time Cpu::take_a_core(Time from, Duration work) {
-  std::vector<Time>& cores = host_.rack.cores_free_at;
-  if (cores.empty()) return from + work;
-  Time& core = *std::ranges::min_element(cores, {}, [from](Time free_at) {
+  if (!host_.rack.cores) return from + work;
+  Time& core = *std::ranges::min_element(*host_.rack.cores, {}, [from](Time free_at) {
     return std::pair(std::max(free_at, from), from - free_at);
   });
   return core = std::max(core, from) + work;

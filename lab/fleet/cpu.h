@@ -14,6 +14,8 @@ class Cpu {
   // `on_bytes` is the part that worker threads can share, as in src/io/net/worker_pool.h.
   void charge(Time now, Duration serial, Duration on_bytes);
 
+  void wake_up(Time now, Random& random);
+
   Time busy_until() const { return busy_until_; }
   Duration used() const { return used_; }
 

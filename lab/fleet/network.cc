@@ -122,12 +122,8 @@ size_t Packet::queue_index() const {
 }
 
 Switch& Network::add_rack(Shard& shard, double rate, std::string zone) {
-  return racks_.emplace_back(Switch{*this,
-                                    shard,
-                                    std::move(zone),
-                                    {ns_per_byte(rate)},
-                                    {ns_per_byte(rate)},
-                                    std::vector<Time>(costs.cores_per_rack)});
+  return racks_.emplace_back(
+      Switch{*this, shard, std::move(zone), {ns_per_byte(rate)}, {ns_per_byte(rate)}});
 }
 
 Host& Network::add_host(Switch& rack, double rate) {

@@ -34,12 +34,15 @@ struct alignas(64) Link {
   std::array<Duration, kQueues> preempted{};
 };
 
+// When each core of a machine will be free.
+using Cores = std::vector<Time>;
+
 struct alignas(64) Switch {
   const Network& network;
   Shard& shard;
   const std::string zone;
   Link out, in;
-  std::vector<Time> cores_free_at;  // Empty if each of its processes has cores of its own.
+  std::shared_ptr<Cores> cores;  // Null if each of its processes has cores of its own.
 };
 
 struct Host {

@@ -365,7 +365,7 @@ void Process::take(std::unique_ptr<Task> task) {
 
 void Process::run(Task& task) {
   uncharged_cpu = {};
-  if (cpu_.busy_until() < now()) charge(costs.per_wake_up);
+  if (cpu_.busy_until() < now()) cpu_.wake_up(now(), random_);
   const Time began = std::max(now(), cpu_.busy_until());
   task.run();
   charge({});

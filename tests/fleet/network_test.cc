@@ -200,7 +200,7 @@ TEST(Busy, AThreadWithLittleWorkMostlyRunsAtOnceAndSometimesWaitsForMilliseconds
 // How long the first two hosts' processes take, if each has 1,000 tasks on bytes of 100 µs.
 double busy_for_ms(size_t processes, uint32_t threads, size_t shared_cores) {
   World world;
-  world.network.host(0).rack.cores_free_at.resize(shared_cores);
+  if (shared_cores > 0) world.network.host(0).rack.cores = std::make_shared<Cores>(shared_cores);
   const Time began = world.engine.now();
   Time ended = began;
   std::deque<Process> all;
