@@ -64,4 +64,4 @@ machine, and that may matter: one of the two stayed overloaded after its clients
 
 A process that has calls open to more peers at once than it has descriptors still fails those calls. A client that is paused
 does not close what it is asked to, so the server waits for its own ten idle minutes. The fleet simulator has its own transport,
-which closes nothing, so its count of connections is that of all that were ever opened.
+with the same limits on outgoing connections. [The page on scaling](../docs/operating/scaling.md) has its counts.

@@ -1,6 +1,6 @@
 # Simulating the whole fleet, and what broke in it
 
-Results are in [journal/scaling-runs.md](scaling-runs.md). All is simulated unless it says measured.
+Results are on [the page on scaling](../docs/operating/scaling.md), and earlier ones in [scaling-runs](scaling-runs.md). All is simulated unless it says measured.
 
 ## Making it fit
 
@@ -133,3 +133,55 @@ Simulated with 4,000 nodes and 60,000 light sessions (16 MiB, 0.2 MB/s of reads 
 [the new roll](rolls.md) a damaged session costs four writes, 50,000 in all, which are 15 s of the model's leader. It is now busy
 for about 85% of the turn, so a shorter one would only make creates and rolls queue. The next step is to have fewer writes, by naming the
 incoming holders in the swap that seals. That was not built: most seals are an owner's, and go through a gateway that knows nothing of repair's plan.
+
+## Stewards go first, and retire last
+
+Three things still depended on the size of the fleet, or on nothing. All figures are simulated, with seed 1.
+
+| problem | answer |
+|---|---|
+| A steward left each roll to the session's owner, whose turn is up to 18 s among 4,000 nodes even if one node has failed | It rolls at its own turn |
+| A quarter of the turn went to the write that retires the old holders. That adds no redundancy, since readers already use the new ones | Turns allow for three writes, and the fourth comes after all of them |
+| News of a return was collected for up to 2.5 s, like that of a failure, although it causes no question to etcd | It is collected for 0.1 s |
+
+**A false wait.** Among 400 nodes, 5% of repair's bytes moved only after the frozen node had woken. Those sessions had lost a holder for good, and
+had the frozen node in a *spare* slot. Repair assumed that a node in its grace has whatever is missing, so their blocks would have stayed short
+for 45 s or more. It now assumes that only of the slots that a block normally uses. The price is one needless rebuild if a hedged write did go to that spare slot.
+
+**Owners and stewards then raced.** Their turns were in the same order and nearly at the same times. The table has 60,000 sessions of 256 KiB that
+append as often as fleet.toml's do, on 1,000 nodes with the delays of 4,000, so that etcd gets the full load.
+
+| | etcd's leader takes 300 µs for a write | 450 µs |
+|---|---|---|
+| Owners' turns begin at once | repair ends after 21.2 s | 32.0 s, with 16,400 lost swaps |
+| **Owners' turns begin 4 s later** | | 28.8 s, with 7,500 lost swaps |
+| Owners' turns begin later, and all turns allow 450 µs for a write | 23.8 s | |
+
+The last row would have left large sessions no time within 25 s. A first attempt at this experiment used 600 nodes with an etcd that was slower in proportion,
+and repair took over 40 s. That probably overstates the danger, because the limit on background calls did not shrink with it. It does show that an etcd far
+slower than the turns assume makes gateways place extents twice. Turns that adapt to etcd's speed were not built: a steward has only three damaged sessions to learn from.
+
+## The queue of a stream
+
+With [the new law for the window](window-law.md), a stream kept 1 ms of its own traffic waiting in the network. A working session's read finds its connections idle, so
+slow start makes it five round trips, and in a storm each of them crosses two to four such queues. These runs had 600 or 1,000 nodes in 200 racks.
+
+| | others' read p99 in the worst 5 s, over before | resume p99 over wire |
+|---|--:|--:|
+| 1 ms | 4.3 | 1.09 |
+| 1 ms, and no slow start after an idle time | 4.0 | 1.09 |
+| 0.5 ms | 3.1 | 1.15, with a slower etcd |
+| 0.25 ms | 1.9 | 1.10 |
+| **at most 512 KiB** | 2.5 | 1.07 |
+
+On real processes that limit alone took storm-fast's full state from 1.32 to 1.62 times the wire time (measured, two seeds). So it went in together with
+the allowance for a reader whose own thread is late.
+
+## What a run costs
+
+A message takes 1.3 µs among 20 nodes, 4 µs among 200 on one thread, and 7 to 12 µs in larger fleets on several. So most of the time goes into waiting for memory, and no
+function has over 4% of the profile. mimalloc, tcmalloc and larger caches for jemalloc changed nothing. Headers now lie within their messages and are parsed on the
+stack, and packets read less of the other host. We did not measure those changes by themselves, and the model grew at the same time. A run is no cheaper than it was: about 11,500 s of processor time for 890 million
+messages, waiting threads included.
+
+Cancelled timers stayed in the queues until they were due, and repair sets deadlines of minutes. A full run passed 43 GB after 18 simulated seconds, and was stopped. They are now dropped.
