@@ -32,6 +32,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [io-threads](io-threads.md): epoll against io_uring, and how many threads.
 - [stream-threads](stream-threads.md): a fast stream gets two more threads (since replaced).
 - [worker-threads](worker-threads.md): threads share the work on bytes, and nothing else.
+- [busy-reader](busy-reader.md): a reader that is limited by its cores keeps its backlog in its own sockets.
 - [coding-kernels](coding-kernels.md): one loop codes and checksums.
 
 ## Nodes and the catalog

@@ -1,6 +1,7 @@
 # Runs of the comparison
 
 shardkeep, Redis Cluster and Mooncake Store, measured up to 0.1.0. [The method](../docs/testing/comparison.md) has each system's settings.
+[Later figures for CPU time](busy-reader.md#the-result) miss both of their targets.
 
 ## Three seeds on a shared machine
 

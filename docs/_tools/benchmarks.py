@@ -46,7 +46,8 @@ def summary():
     bounded = [row for table in DATA["table"] for row in table["rows"] if target_of(row)]
     missed = [row for row in bounded if any(misses(row, value) for value in row["values"])]
     return (
-        f"Every figure on this page is of commit `{DATA['commit']}`. Of the {len(bounded)} targets "
+        f"Unless its table says otherwise, a figure is of commit `{DATA['commit']}`. "
+        f"Of the {len(bounded)} targets "
         f"below, **{len(missed)} are missed** in at least one run. A figure that misses is in bold."
     )
 
