@@ -137,4 +137,6 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By review: a resume that began with a stale manifest counted as listed while the headers of the extent that had just been rolled were still on their way. `list` then gave empty blocks, and a name could be taken twice. Test: `ListingSteps.AWriteWaitsForTheNamesInAnExtentThatAStaleManifestCallsOpen`.
 - By review: if no slot remembered a closed mark, `recover` took a successor that was reserved after it began for the new one that it had asked for. An owner in that successor was not fenced, and its writes followed the missing ones. Test: `Recover.DoesNotGoOnInASuccessorThatTheOwnerEnteredAfterTheRecoveryBegan`.
 - By review: with four successors reserved, `recover` could reserve no new one and took the last, with the same result. Its new extent now needs no reservation ([rolls](rolls.md#recovery)). Tests: `Recover.FencesAnOwnerInTheLastSuccessorThatAManifestHasRoomFor`, `Recover.SucceedsOnceHoweverManyRecoveriesWereCutShortOrRunAtOnce`.
-- By reading: two closed marks of different lengths can name one successor. If only the shorter was remembered, `recover` went on in that successor and did not fence the owner there. It now takes the successor over. The writes between the two marks are still missing while later ones are kept ([rolls](rolls.md#recovery)). Test: `Recover.FencesAnOwnerInTheSuccessorWhichAnEarlierClosedMarkNamesToo`.
+- By reading: two closed marks of different lengths can name one successor. If only the shorter was remembered, `recover` went on in that successor and did not fence the owner there. It now takes the successor over. Test: `TwoClosedMarks.TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem`.
+- By reading: in the same case, `salvage` and `recover` lacked the writes between the two marks and kept later ones, so a block that had been overwritten showed its earlier bytes. A successor's marks now state its entrance ([rolls](rolls.md#recovery)). Test: `TwoClosedMarks.NothingIsKeptThatFollowsAMissingOverwrite`.
+- By reading: a recovery closed an empty successor with the session's length as it was remembered. If the real roll was then sealed first, the session kept that extent's writes but had the earlier length. Test: `TwoClosedMarks.ASealThatOvertakesTheRecoveryKeepsTheSessionsLength`.

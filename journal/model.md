@@ -78,3 +78,7 @@ recovery with force is not modelled, since it promises nothing about an owner th
 The model gave the recovery a successor of its own, which the code did not always have ([rolls](rolls.md#recovery)). Its
 manifest is now full with two reservations, and it also asserts that the owner writes in no successor that follows missing
 writes. It finds the old behaviour as a planted bug. The new one holds, also with two recoveries at once.
+
+A second steward now lets two closed marks of different lengths name one successor, and the model asserts that a recovered
+session has no hole. It finds the hole if the recovery ignores the successor's entrance, and also if it follows into a
+successor that is still empty. The rule as built holds (3,038,726 states).

@@ -64,10 +64,28 @@ never needed the reservation. Of several recoveries, the first swap wins and the
 The cost is that the successors are now closed before the new extent is placed. So a recovery that fails for lack of racks
 may already have stopped an owner that was writing in one of them. It can simply be run again.
 
-One weakness is left. A successor does not record the closed mark by which it was entered. So a recovery cannot tell whether
-the mark that it remembers is that one, or a shorter one from an attempt that failed. Following only a mark that a majority
-remember would avoid a hole in the log. But it would discard the successor's writes in the far commoner case that the mark is
-right. Recording the entrance in the successor would settle it, and has not been built.
+### Two closed marks that name one successor
+
+A recovery could not tell whether the closed mark that it remembered was the one by which the successor was entered, or
+another from an attempt that failed. It followed either, and so could leave a hole in the log. These options were compared
+by reasoning, and the chosen one was checked in Spin:
+
+| | why not |
+|---|---|
+| Deduce it from the successor's marks and records | Record numbers start again in each extent, and an overwrite changes no length |
+| Never let two closed marks name one successor | A proposer cannot see a mark on a minority, so each attempt would use up one of four reservations |
+| Follow only a mark that a majority remember | It discards the successor's writes in the far commoner case that the mark is right |
+| Record the whole final mark in the successor, and seal at that | The headers between the marks are usually gone too, so earlier blocks would read as *lost* (R9) |
+| **Record the final mark's last run in the successor's marks, and follow only if it matches** | Chosen |
+
+The entrance is set in the mark that an extent starts with, and every later mark is derived from that one. So no proposer or
+slot had to change. It costs about 4 bytes in a mark, or 14 after a resume, and sealed extents do not keep it.
+
+My first idea was to follow unless the entrance differed. But an owner can make its first write to an empty successor after
+the recovery has looked. So only a record is proof, and an empty successor is closed like the others.
+
+A successor is still discarded if no node remembers a closed mark that names it, even when its entrance matches a remembered
+open mark. That loses writes which could be proved, but the result is a prefix.
 
 ## Evidence
 

@@ -4,7 +4,8 @@
    open a new extent, which it does not reserve. That is extent 3, or 4 for a second recovery.
 
    Extent 0 has slots, because a recovery may find a closed mark that was never chosen, or miss one
-   that was. In the successors a majority's accepts are one step: session.pml has the rounds. */
+   that was. With TWO_ATTEMPTS, closed marks of different lengths can name the same successor.
+   In the successors a majority's accepts are one step: session.pml has the rounds. */
 
 #define W 3
 #define bit_of(x) (1 << (x))
@@ -13,11 +14,14 @@
 bool lost[W];
 byte promised[W];
 byte length[W];
-byte successor[W];  /* Of a closed mark. The higher ballot, the steward's, has the higher one. */
+byte successor[W];  /* Of a closed mark. */
+byte rank[W];       /* The order of marks: by ballot, length, and whether they are closed. */
 #define has_majority (lost[0] + lost[1] + lost[2] <= W / 2)
 
 /* The successors. */
 byte shut;  /* Those that a recovery has closed, or in which a resumer has taken over. */
+byte written;   /* The one that has records, if any has. */
+byte entrance;  /* The length of extent 0 that its marks state. */
 
 /* The manifest. */
 byte reserved;
@@ -26,6 +30,7 @@ byte sealed_length;
 bool names_old_owner = true;
 
 byte chosen;        /* The successor in the final mark of extent 0, once a majority hold one. */
+byte chosen_length;
 byte acknowledged;  /* The old owner's writes. */
 bool resumed;       /* A resume has returned. */
 
@@ -34,7 +39,8 @@ bool resumed;       /* A resume has returned. */
 inline accept_at(s) {
   d_step {
     may_accept(s) -> heard = heard | bit_of(s);
-    promised[s] = ballot; length[s] = my_length; successor[s] = my_successor
+    promised[s] = ballot; length[s] = my_length; successor[s] = my_successor;
+    rank[s] = 4 * ballot + 2 * my_length + (my_successor != 0)
   }
 }
 #define heard_majority (heard != 0 && heard != 1 && heard != 2 && heard != 4)
@@ -42,6 +48,13 @@ inline accept_round() {
   heard = 0;
   do :: accept_at(0) :: accept_at(1) :: accept_at(2) :: break od
 }
+
+inline note_if_chosen() {
+  d_step { if :: heard_majority -> chosen = my_successor; chosen_length = my_length :: else fi }
+}
+
+/* The session is a prefix of its history. */
+#define has_no_hole (!written || open != written || sealed_length == entrance)
 
 proctype Owner() {
   byte ballot, heard, my_length, my_successor, extent;
@@ -52,33 +65,35 @@ proctype Owner() {
      atomic { acknowledged = heard_majority; assert(!(acknowledged && too_late)) }
   :: atomic { open == 0 -> reserved = reserved | bit_of(1); my_successor = 1 };
      accept_round();
-     atomic { chosen = (heard_majority -> 1 : chosen) }
+     note_if_chosen()
   :: atomic { chosen -> extent = chosen; break }
   :: atomic { open && names_old_owner ->  /* R7. */
               assert(sealed_length >= acknowledged); extent = open; break }
   od;
-  atomic {  /* It writes there. */
-    !(shut & bit_of(extent)) -> assert(!resumed);
-    assert(open != extent || sealed_length >= acknowledged)
-  }
+  do
+  :: atomic {  /* It writes there. */
+       !(shut & bit_of(extent)) -> assert(!resumed);
+       assert(open != extent || sealed_length >= acknowledged);
+       written = extent; entrance = chosen_length; assert(has_no_hole)
+     }
+  od
 }
 
-/* Its promises have found no closed mark, though the owner may have left one on another slot. */
-proctype Steward() {
-  byte ballot = 1, heard, my_length, my_successor = 2;
-  atomic { open == 0 -> reserved = reserved | bit_of(2) };
+/* Its promises, from slot 1 and one other, have found no closed mark. The third may have one. */
+proctype Steward(byte ballot, other, my_successor) {
+  byte heard, my_length;
+  atomic { open == 0 -> reserved = reserved | bit_of(my_successor) };
   atomic {
-    !lost[1] && !lost[2] && !successor[1] && !successor[2] ->
-    promised[1] = 1; promised[2] = 1; my_length = length[1] | length[2]
+    !lost[1] && !lost[other] && !successor[1] && !successor[other] && promised[1] < ballot ->
+    promised[1] = ballot; promised[other] = ballot; my_length = length[1] | length[other]
   };
   accept_round();
-  atomic { heard_majority -> chosen = 2 }
+  note_if_chosen()
 }
 
 inline recall(s) {
   if
-  :: atomic { final_length = final_length | length[s];
-              next = (successor[s] > next -> successor[s] : next) }
+  :: d_step { rank[s] > highest -> highest = rank[s]; final_length = length[s]; next = successor[s] }
   :: true  /* It has forgotten, or is silent. */
   fi
 }
@@ -88,12 +103,24 @@ inline close_unless_next(e) {
 }
 
 proctype Recovery(byte fresh) {
-  byte known, final_length, next;
+  byte known, highest, final_length, next;
   known = reserved;
 #ifndef BUG_RECOVERS_WITH_A_MAJORITY_LEFT
   !has_majority;
 #endif
   recall(0); recall(1); recall(2);
+#ifndef BUG_FOLLOWS_ANY_REMEMBERED_MARK
+  atomic {
+    highest = 0;
+    if
+    :: next == written && entrance == final_length
+#ifdef BUG_FOLLOWS_INTO_AN_EMPTY_SUCCESSOR
+    :: next != written
+#endif
+    :: next = 0  /* Nothing is proved, if only because the successor's slots are silent. */
+    fi
+  };
+#endif
   if
 #ifdef BUG_TAKES_THE_LAST_SUCCESSOR_FOR_NEW
   :: !next && reserved == (bit_of(1) | bit_of(2)) -> next = 2
@@ -109,7 +136,7 @@ proctype Recovery(byte fresh) {
 #endif
   atomic {
     open == 0 ->  /* The compare-and-swap. */
-    open = next; sealed_length = final_length;
+    open = next; sealed_length = final_length; assert(has_no_hole);
 #ifndef BUG_RECOVERY_KEEPS_THE_OWNER
     names_old_owner = false
 #endif
@@ -118,7 +145,11 @@ proctype Recovery(byte fresh) {
 }
 
 active proctype Faults() {
-  atomic { run Owner(); run Steward(); run Recovery(3) };
+#ifdef TWO_ATTEMPTS
+  atomic { run Owner(); run Steward(1, 2, 2); run Steward(2, 0, 2); run Recovery(3) };
+#else
+  atomic { run Owner(); run Steward(1, 2, 2); run Recovery(3) };
+#endif
 #ifdef TWO_RECOVERIES
   run Recovery(4);
 #endif

@@ -94,11 +94,13 @@ AS_BUILT = [
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {})
+TWO_ATTEMPTS = Search("a roll took two attempts", "recovery.pml", {"TWO_ATTEMPTS": 1})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
 
 QUICK = [
     EXPIRY,
     RECOVERY,
+    TWO_ATTEMPTS,
     PUBLISH,
     ROLL,
     STEWARDED,
@@ -135,6 +137,8 @@ PLANTED = [
     RECOVERY.planted("BUG_SUCCESSORS_READ_BEFORE_THE_LOSS", "a recovery misses a late successor"),
     RECOVERY.planted("BUG_TAKES_THE_LAST_SUCCESSOR_FOR_NEW", "a recovery reuses a successor"),
     RECOVERY.planted("BUG_RECOVERY_KEEPS_THE_OWNER", "a recovery names the old owner"),
+    TWO_ATTEMPTS.planted("BUG_FOLLOWS_ANY_REMEMBERED_MARK", "a recovery ignores the entrance"),
+    TWO_ATTEMPTS.planted("BUG_FOLLOWS_INTO_AN_EMPTY_SUCCESSOR", "a recovery follows without proof"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
     PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
     PUBLISH.planted("BUG_LOOKS_BEFORE_REGISTERING", "publishing follows a node's last look"),

@@ -108,12 +108,19 @@ plant(ARecoveryTakesAReservedSuccessorForANewOne
   [[roll.set_extent(lost);]]
   [[roll.set_extent(lost); for (auto& last : now->manifest().successors()) roll.set_successor(last.id());]])
 plant(ARecoveryLeavesTheOwnerInTheSuccessor
-  FencesAnOwnerInTheSuccessorWhichAnEarlierClosedMarkNamesToo core/session/recover.cc
+  TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem core/session/recover.cc
   [[was_recovered ? take_over]] [[false ? take_over]])
+plant(ASalvageFollowsAnyRememberedMark NothingIsKeptThatFollowsAMissingOverwrite
+  core/session/log_end.cc [[continues(tally.remembered, mark) ?]] [[true ?]])
+plant(AnEmptySuccessorIsTakenForProof
+  AFirstWriteToTheSuccessorDuringTheRecoveryIsNotKeptAfterAMissingOne core/paxos/roll.cc
+  [[length_of(in_successor) > 0 &&]] [[length_of(in_successor) == 0 ||]])
+plant(AnAbandonedSuccessorSetsTheLength ASealThatOvertakesTheRecoveryKeepsTheSessionsLength
+  core/session/log_end.cc [[if (length_of(mark) == 0) mark.set_blocks]] [[if (false) mark.set_blocks]])
 plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/gateway/gateway.cc
   [[  manifest.set_recoveries(manifest.recoveries() + 1);]] [[]])
 plant(ARecoveryIntoASuccessorIsNotCounted
-  FencesAnOwnerInTheSuccessorWhichAnEarlierClosedMarkNamesToo core/gateway/gateway.cc
+  TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem core/gateway/gateway.cc
   [[if (seal.recovers())]] [[if (false)]])
 
 # R9

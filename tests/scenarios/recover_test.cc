@@ -1,6 +1,5 @@
 // Recovering a session whose end is lost.
-#include <ranges>
-
+#include "core/paxos/roll.h"
 #include "core/repair/steward.h"
 #include "tests/scenarios/scenario.h"
 
@@ -293,49 +292,142 @@ TEST(Recover, SucceedsOnceHoweverManyRecoveriesWereCutShortOrRunAtOnce) {
   EXPECT_THAT(b.blocks(), ElementsAre("b0"));
 }
 
-TEST(Recover, FencesAnOwnerInTheSuccessorWhichAnEarlierClosedMarkNamesToo) {
-  Scenario s({.nodes_per_rack = 2});
+// Two attempts at a roll name the same successor, and etcd hears of neither.
+class TwoClosedMarks : public testing::Test {
+ protected:
+  // The steward's attempt follows `between`, and succeeds. Only slot 0 has the earlier one.
+  void roll_after(const std::function<void()>& between) {
+    ASSERT_TRUE(a.append("a0").ok());
+    s.wait(100ms);
+    wire::Mark early = a.handle().log().mark();
+    first_ = s.holders();
+    for (Node* node : first_) memories_.push_back(node->copy_memory());
+    Host& by_hand = s.client("by-hand").host();
+    unheard_ = s.hold(requests(Request::kAccept) & to(s.slots(0, 1)) & ~from(by_hand));
+    unasked_ = s.hold(requests(Request::kPromise) & to(s.slots(0, 1)));
+    between();
+    Request prepare;
+    prepare.mutable_prepare()->set_session(kName);
+    prepare.mutable_prepare()->set_session_id(s.manifest(kName)->id());
+    prepare.mutable_prepare()->set_position(1);
+    for (Node* node : first_) prepare.mutable_prepare()->add_avoid(raw(node->id()));
+    send_to_slot_0(prepare);
+    ASSERT_TRUE(s.until_held(unsealed_));
+    ASSERT_TRUE(a.read(0).ok());
+    ASSERT_EQ(open_extent(a.handle().log().manifest()).position(), 1);
+
+    const wire::Manifest manifest = *s.manifest(kName);
+    early.set_closed(true);
+    *early.mutable_successor()->mutable_extent() = manifest.successors(0);
+    Request accept;
+    *accept.mutable_accept()->mutable_slot() = slot_ref(open_extent(manifest), 0);
+    *accept.mutable_accept()->mutable_mark() = early;
+    send_to_slot_0(accept);
+  }
+
+  // The other slots lose their votes, and have again what they had before either attempt.
+  void forget_the_later_mark() {
+    for (size_t slot = 1; slot < first_.size(); ++slot) {
+      first_[slot]->crash();
+      first_[slot]->set_memory(memories_[slot]);
+      first_[slot]->start();
+    }
+    s.wait(1s);
+    unaware_ = s.hold(requests(Request::kManifestChanged));
+  }
+
+  void let_the_roll_be_sealed() { unsealed_.reset(); }
+
+  std::vector<std::string> salvaged_blocks() {
+    return (*ScriptedSession::open(s.client("salvager"), kName, {.salvage = true})).blocks();
+  }
+
+  Scenario s{{.nodes_per_rack = 2}};
   ScriptedSession a = s.create("a");
-  ASSERT_TRUE(a.append("a0").ok());
-  const wire::Mark early = a.handle().log().mark();
-  const std::vector<Node*> first = s.holders();
-  Host& by_hand = s.client("by-hand").host();
-  GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(s.client("operator").host()));
-  GatePtr unheard = s.hold(requests(Request::kAccept) & to(s.slots(0, 1)) & ~from(by_hand));
-  GatePtr unasked = s.hold(requests(Request::kPromise) & to(s.slots(0, 1)));
-  ASSERT_TRUE(a.append("a1").ok());
-  const auto send = [&](const Request& request) {
+
+ private:
+  void send_to_slot_0(const Request& request) {
     Future<Ok> sent(s.world());
     const Pending call = s.client("by-hand").process().call(
-        first[0]->host().address, request, {}, [done = sent.callback()](auto&) { done(Ok{}); });
+        first_[0]->host().address, request, {}, [done = sent.callback()](auto&) { done(Ok{}); });
     ASSERT_TRUE(sent.ok());
-  };
-  Request prepare;
-  prepare.mutable_prepare()->set_session(kName);
-  prepare.mutable_prepare()->set_session_id(s.manifest(kName)->id());
-  prepare.mutable_prepare()->set_position(1);
-  for (Node* node : first) prepare.mutable_prepare()->add_avoid(raw(node->id()));
-  send(prepare);
-  ASSERT_TRUE(s.until_held(unsealed));
-  ASSERT_TRUE(a.append("a2").ok());
+  }
 
-  // Slot 0 has the closed mark of an attempt to roll before a1, and only it keeps its memory.
-  const wire::Manifest manifest = *s.manifest(kName);
-  Request accept;
-  wire::SlotRef& slot = *accept.mutable_accept()->mutable_slot();
-  slot.set_extent(open_extent(manifest).id());
-  slot.set_incarnation(open_extent(manifest).slots(0).holder().incarnation());
-  wire::Mark& mark = *accept.mutable_accept()->mutable_mark() = early;
-  mark.set_closed(true);
-  *mark.mutable_successor()->mutable_extent() = manifest.successors(0);
-  send(accept);
-  for (Node* node : first | std::views::drop(1)) node->power_off();
-  for (Node* node : first | std::views::drop(1)) node->power_on();
-  s.wait(1s);
-  GatePtr unaware = s.hold(requests(Request::kManifestChanged));
+  std::vector<Node*> first_;
+  std::vector<Memory> memories_;
+  GatePtr unsealed_ = s.hold(requests(Request::kSeal) & ~from(s.client("operator").host()));
+  GatePtr unheard_;
+  GatePtr unasked_;
+  GatePtr unaware_;
+};
+
+TEST_F(TwoClosedMarks, NothingIsKeptThatFollowsAMissingOverwrite) {
+  ASSERT_NO_FATAL_FAILURE(roll_after([&] { ASSERT_TRUE(a.write(0, "missing").ok()); }));
+  ASSERT_TRUE(a.append("a1").ok());
+  ScriptedSession reader = *s.open("r");
+  ASSERT_THAT(reader.blocks(), ElementsAre("missing", "a1"));
+  forget_the_later_mark();
+
+  EXPECT_THAT(salvaged_blocks(), ElementsAre("a0"));
   ASSERT_TRUE((*recover(s)).was_lost);
+  EXPECT_EQ(a.append("a2").outcome(), "fenced");
+  EXPECT_EQ(reader.read(1).outcome(), "fenced");
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
+}
+
+TEST_F(TwoClosedMarks, AFirstWriteToTheSuccessorDuringTheRecoveryIsNotKeptAfterAMissingOne) {
+  ASSERT_NO_FATAL_FAILURE(roll_after([&] { ASSERT_TRUE(a.append("missing").ok()); }));
+  forget_the_later_mark();
+  GatePtr fencing = s.hold(requests(Request::kPromise) & from(s.client("operator").host()));
+  const Future<Recovery> recovery = recover(s);
+  ASSERT_TRUE(s.until_held(fencing));
+  ASSERT_TRUE(a.append("a2").ok());
+  fencing.reset();
+
+  ASSERT_TRUE((*recovery).was_lost);
   EXPECT_EQ(a.append("a3").outcome(), "fenced");
-  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("<lost>", "<lost>", "a2"));
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
+}
+
+TEST_F(TwoClosedMarks, ASealThatOvertakesTheRecoveryKeepsTheSessionsLength) {
+  ASSERT_NO_FATAL_FAILURE(roll_after([&] { ASSERT_TRUE(a.append("a1").ok()); }));
+  forget_the_later_mark();
+  GatePtr publishing = s.hold(requests(Request::kPrepare) & from(s.client("operator").host()));
+  const Future<Recovery> recovery = recover(s);
+  ASSERT_TRUE(s.until_held(publishing));
+  let_the_roll_be_sealed();
+  ASSERT_TRUE(s.until_rolled_to(1));
+  publishing.reset();
+
+  ASSERT_TRUE((*recovery).was_lost);
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "<lost>"));
+}
+
+TEST_F(TwoClosedMarks, TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem) {
+  ASSERT_NO_FATAL_FAILURE(roll_after([] {}));
+  ASSERT_TRUE(a.append("a1").ok());
+  forget_the_later_mark();
+
+  EXPECT_THAT(salvaged_blocks(), ElementsAre("a0", "a1"));
+  ASSERT_TRUE((*recover(s)).was_lost);
+  EXPECT_EQ(a.append("a2").outcome(), "fenced");
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
+}
+
+TEST(Entrance, IsProvedOnlyByARecordAndNamesTheBallotAsWellAsTheLength) {
+  wire::Mark in_successor;
+  EXPECT_FALSE(continues(in_successor, {}));
+  add_record(in_successor);
+  EXPECT_TRUE(continues(in_successor, {}));
+
+  wire::Mark chosen;
+  add_record(chosen);
+  *in_successor.mutable_entrance() = chosen.last_run();
+  EXPECT_TRUE(continues(in_successor, chosen));
+  wire::Mark as_long;
+  as_long.set_ballot(1);
+  add_record(as_long);
+  EXPECT_FALSE(continues(in_successor, as_long));
 }
 
 TEST(Recover, LeavesASalvagedHandleSayingWhichBlocksAreLost) {

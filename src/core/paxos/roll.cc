@@ -11,7 +11,11 @@ void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Ex
   successor.set_after_resume(open.mark().owner() != final_mark.owner());
   successor.mutable_mark()->set_owner(final_mark.owner());
   successor.mutable_mark()->set_blocks(final_mark.blocks());
+  if (final_mark.has_last_run()) {
+    *successor.mutable_mark()->mutable_entrance() = final_mark.last_run();
+  }
   *open.mutable_mark() = final_mark;
+  open.mutable_mark()->clear_entrance();
   if (length_of(final_mark) == 0) manifest.mutable_extents()->RemoveLast();
   *manifest.add_extents() = std::move(successor);
   manifest.clear_successors();
@@ -33,6 +37,14 @@ wire::SessionView rolled(wire::SessionView view, const wire::Mark& closed) {
     if (address_of(view, NodeId{contact.node()}).empty()) *view.add_contacts() = contact;
   }
   return view;
+}
+
+// A record's number and ballot identify it and all records before it (R1). An empty mark proves
+// nothing, because a salvage or a recovery may have derived it from a mark that was never chosen.
+bool continues(const wire::Mark& in_successor, const wire::Mark& closed) {
+  const wire::Run& entrance = in_successor.entrance();
+  return length_of(in_successor) > 0 && entrance.end() == length_of(closed) &&
+         entrance.ballot() == closed.last_run().ballot();
 }
 
 wire::Successor successor_in(const wire::SessionView& view, int index) {

@@ -16,6 +16,9 @@ wire::Roll roll_of(const wire::SessionView& view, const wire::Mark& closed);
 // The view after that roll, with the roll noted as `unsealed`.
 wire::SessionView rolled(wire::SessionView view, const wire::Mark& closed);
 
+// Whether a mark of a successor proves that its records come straight after those of `closed`.
+bool continues(const wire::Mark& in_successor, const wire::Mark& closed);
+
 // One of the view's successors, in the form in which a closed mark names it.
 wire::Successor successor_in(const wire::SessionView& view, int index);
 

@@ -134,7 +134,7 @@ class FindLogEnd : public Operation {
   void give_up_unless_sealed(const wire::Mark& mark) {
     step_ = nullptr;
     reload([this, mark] {
-      intent_.kind == Kind::kSalvage ? end(LogEnd{view_, mark}) : end(forgotten_end());
+      intent_.kind == Kind::kSalvage ? end_salvage_at(mark) : end(forgotten_end());
     });
   }
 
@@ -184,8 +184,22 @@ class FindLogEnd : public Operation {
   Time now() const { return context_.runtime.clock.now(); }
   bool is_long_unanswered() const { return now() - last_answered_ >= kSilenceBeforeLost; }
 
+  // A remembered mark may be from an attempt to roll that failed. A later attempt may have closed
+  // the extent after other records and named the same successor, so that is asked first (R8).
   void settle_for(const wire::Mark& mark) {
-    can_follow(mark) ? move_to(rolled(view_, mark)) : end(LogEnd{view_, mark});
+    if (!can_follow(mark)) return end_salvage_at(mark);
+    step_ = nullptr;
+    successor_ = std::make_unique<Slots>(context_.peers, rolled(view_, mark));
+    step_ = salvage_round(*successor_, kSilenceBeforeLost, [this, mark](const Tally& tally) {
+      continues(tally.remembered, mark) ? move_to(rolled(view_, mark)) : end_salvage_at(mark);
+    });
+  }
+
+  // A recovery that closes an empty successor knows only the remembered length of the session. If
+  // the real roll is sealed after all, the mark with which the extent started has the right one.
+  void end_salvage_at(wire::Mark mark) {
+    if (length_of(mark) == 0) mark.set_blocks(slots_->extent().mark().blocks());
+    end(LogEnd{view_, mark});
   }
 
   void on_chosen(const wire::Mark& mark) {
@@ -284,6 +298,7 @@ class FindLogEnd : public Operation {
   Callback<LogEnd> done_;
   wire::SessionView view_;
   std::unique_ptr<Slots> slots_;
+  std::unique_ptr<Slots> successor_;  // The one that a remembered mark names.
   bool has_sent_deletion_ = false;
   int refusals_ = 0;
   Time last_answered_{};  // By a majority.

@@ -67,8 +67,8 @@ class Recover : public Operation {
   }
 
   // Successors may have been reserved since the recovery began. Only a manifest that is read after
-  // the loss of the majority names all in which an owner can be. If the remembered mark names one,
-  // the log goes on there, although that mark may not be the chosen one.
+  // the loss of the majority names all in which an owner can be. The log goes on in one of them
+  // only if the salvage has found that its records come straight after the remembered mark.
   void choose_successor(uint64_t lost, const LogEnd& remembered) {
     const auto on_reloaded = [this, lost, remembered](Result<wire::SessionView> now) {
       if (!now) return end(now.error());
@@ -92,8 +92,8 @@ class Recover : public Operation {
     if (view.manifest().successors(index).id() == roll.successor()) {
       return close_successors(view, roll, index + 1);
     }
-    wire::Mark entrance = roll.final_mark();
-    *entrance.mutable_successor() = successor_in(view, index);
+    wire::Mark closed = roll.final_mark();
+    *closed.mutable_successor() = successor_in(view, index);
     const auto on_closed = [this, view, roll, index](Result<LogEnd> moved_on) {
       if (moved_on) return make_sure_it_is_lost(std::move(moved_on->view));
       if (!moved_on.is(ErrorCode::kLost)) return end(moved_on.error());
@@ -101,7 +101,7 @@ class Recover : public Operation {
       close_successors(view, roll, index + 1);
     };
     on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; its owner may be fenced: try again"};
-    step_ = find_log_end(context_, rolled(view, entrance), {Intent::Kind::kAbandon}, on_closed);
+    step_ = find_log_end(context_, rolled(view, closed), {Intent::Kind::kAbandon}, on_closed);
   }
 
   // Seals the lost extent, and opens the successor that the roll names or else a new extent.
@@ -138,8 +138,7 @@ class Recover : public Operation {
     step_ = context_.catalog_client.ask(std::move(request), on_reply);
   }
 
-  // The owner may be in the successor already. It may have come by a later closed mark than the
-  // remembered one, and so have seen writes that are missing now.
+  // The owner may be writing in the successor, where the manifest alone would not stop it.
   void take_over(const wire::SessionView& view) {
     const Intent intent{Intent::Kind::kClaim, context_.runtime.random.id<HandleId>()};
     step_ = find_log_end(context_, view, intent, [this, view](Result<LogEnd> found) {
