@@ -60,6 +60,32 @@ Measured on real processes on one busy machine, in one run each. There were 20 r
 **Whether this prevents the collapse is unverified,** since the 200 machines were not run again. It does not reduce what the rest of the cluster sends to such a
 machine, and that may matter: one of the two stayed overloaded after its clients had ended, with its nodes still opening 2,200 sockets a second.
 
+## Dialling when everything refuses
+
+A machine that outlived its run on 20 racks opened up to 15,000 sockets a second. A refusal takes one round trip, so a limit on pending dials does not bind.
+Killing 16 of 20 racks of 12 nodes for 20 s reproduces it. Before a placement answers that there are too few racks, it asks even the nodes that are down, and
+every stuck owner keeps asking for one. Placement's probes were 93% of the nodes' dials.
+
+| option | |
+|---|---|
+| A placement gives up after some refusals | It might miss the only live nodes, and it leaves the other callers |
+| A growing pause for each peer | It delays a single node's return, and the total still grows with the peers |
+| Dials wait for a turn, as those to silent peers do | A refusal would look like silence, which callers take longer to act on |
+| **While many peers refuse, most dials to them fail without a socket** | Chosen. It is in `io/net/dialer.h` too |
+
+With up to 128 refusing peers nothing changes, so neither does the return of a node or of a few racks. With more, each is due once in 10 ms times their number, and one that is
+not due is dialled if no other was in the last 10 ms. That is at most 200 dials a second, besides the first to each peer. The first that connects again ends the limit for all.
+
+Measured on real processes on one busy machine, in one run each of that scene, with 240 sessions:
+
+| | nodes' dials in the run | placement's probes | writes that were waiting ended after the restart, median and slowest |
+|---|--:|--:|---|
+| before | 1,781,000 | 1,655,000 | 1.3 s, 2.2 s |
+| **with the limit** | 141,000 | 1,935,000 | 0.9 s, 1.7 s |
+
+The probes are as many as before, and now cost only processor time. The 240 clients each stayed under the limit, and made some 270,000 dials in both runs.
+One node that returns alone among thousands that refuse may be passed over for a round, which is 40 s for 4,000.
+
 ## What is not bounded
 
 A process that has calls open to more peers at once than it has descriptors still fails those calls. A client that is paused

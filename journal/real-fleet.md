@@ -72,5 +72,5 @@ their nodes in the manifests, and the ledgers show 226 of the 227 fragments in q
 
 - A second run on 200 machines, to see whether paced dials prevent the collapse. One costs about 250 core-hours, of which 100 go to starting the machines.
 - Retransmissions come before the collapse. The shortest retransmission timeout is 20 ms, which a busy tunnel exceeds without losing anything. A longer one was not tried.
-- When all other nodes refuse connections, a placement tries every one of them. A machine that outlived the run dialled 7,000 to 15,000 times a second. A refusal is no timeout, so nothing paces that.
+- When all other nodes refuse connections, a placement still asks every one of them, though [few are dialled](connections.md#dialling-when-everything-refuses) now.
 - Throughput per machine with every machine reading flat out was not measured again.

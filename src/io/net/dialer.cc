@@ -36,7 +36,9 @@ class Dialer::Request final : public Operation {
       if (!queue_->waiting.empty()) first_redial = kKernelRepeatsSynAfter;  // No second socket.
     }
     const auto on_dialled = [this, began = clock().now()](auto stream) {
-      dialer_.note_outcome(to_, !stream && clock().now() - began >= kDialTimeout);
+      const Outcome failure =
+          clock().now() - began >= kDialTimeout ? Outcome::kTimedOut : Outcome::kRefused;
+      dialer_.note_outcome(to_, stream ? Outcome::kConnected : failure);
       end(std::move(stream));
     };
     step_ = net::dial(dialer_.io_, dialer_.runtime_, to_, options_, on_dialled, first_redial);
@@ -74,9 +76,27 @@ class Dialer::Request final : public Operation {
 
 Pending Dialer::dial(const Address& to, SocketOptions options,
                      Callback<std::unique_ptr<ByteStream>> done) {
+  if (!may_try(to)) {
+    runtime_.counters.add("net.dials_skipped");
+    return runtime_.clock.after(0s, [done = std::move(done)] {
+      done(Error{ErrorCode::kUnavailable, "not tried again yet, because so many peers refuse"});
+    });
+  }
   Queue* queue = excess_timeouts_ >= kMaxDoubtfulDials ? &to_other_peers_ : nullptr;
   if (silent_.contains(to)) queue = &to_silent_peers_;
   return std::make_unique<Request>(*this, queue, to, options, std::move(done));
+}
+
+// Each peer gets one try in a round whose length grows with their number, so none is passed over.
+// A dial need not wait for that if no other has just been made.
+bool Dialer::may_try(const Address& to) {
+  const auto found = refusing_.find(to);
+  if (found == refusing_.end() || refusing_.size() <= kManyRefusingPeers) return true;
+  const Time now = runtime_.clock.now();
+  const bool is_due = now - found->second >= std::ssize(refusing_) * kRefusedDialSpacing;
+  if (!is_due && now < retried_at_ + kRefusedDialSpacing) return false;
+  found->second = retried_at_ = now;
+  return true;
 }
 
 // Turns are drawn at random. Callers retry in a fixed rhythm, so any fixed order could pass over
@@ -88,10 +108,15 @@ void Dialer::start_waiting_dials(Queue& queue) {
   }
 }
 
-// The count has room above the threshold, so that a few answers do not end the pacing.
-void Dialer::note_outcome(const Address& to, bool timed_out) {
-  if (timed_out) {
+void Dialer::note_outcome(const Address& to, Outcome outcome) {
+  if (outcome == Outcome::kRefused) {
+    refusing_[to] = runtime_.clock.now();
+  } else if (refusing_.erase(to) > 0 && outcome == Outcome::kConnected) {
+    refusing_.clear();  // Peers that stopped together usually return together.
+  }
+  if (outcome == Outcome::kTimedOut) {
     silent_.insert(to);
+    // The count has room above the threshold, so that a few answers do not end the pacing.
     excess_timeouts_ = std::min(excess_timeouts_ + 1, 2 * kMaxDoubtfulDials);
   } else {
     silent_.erase(to);

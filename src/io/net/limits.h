@@ -79,6 +79,10 @@ inline constexpr Duration kDialTimeout = 2s;
 // The dials that may run at once to peers that were silent, and to others while most dials time
 // out. It is more than a process has to a few dead racks, so it binds when the process is cut off.
 inline constexpr size_t kMaxDoubtfulDials = 32;
+// If more peers than this refuse connections, which is more than a few racks have, they get two
+// dials in each of these periods on average, however many they are.
+inline constexpr size_t kManyRefusingPeers = 128;
+inline constexpr Duration kRefusedDialSpacing = 10ms;
 // A client closes a connection that has been idle for between one and two of these periods.
 inline constexpr Duration kIdlePeriod = 3min;
 

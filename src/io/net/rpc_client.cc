@@ -243,7 +243,7 @@ RpcClient::ClientConnection* RpcClient::connection_to_share(const Route& route) 
 }
 
 void RpcClient::close_idle_connections() {
-  dialer_.forget_silent_peers();
+  dialer_.forget_failures();
   for (auto next = idle_.begin(); next != idle_.end();) {
     ClientConnection& connection = **next++;
     if (connection.idle_since_last_asked()) connection.remove();

@@ -61,13 +61,19 @@ class PlainSocket {
     const sockaddr_in to = loopback(port);
     ASSERT_EQ(connect(fd_, reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
   }
-  uint16_t listen_anywhere(int backlog) const {
+  // The port refuses connections until it listens, and nobody else can take it.
+  uint16_t bind_anywhere() const {
     sockaddr_in at = loopback(0);
     socklen_t size = sizeof at;
     EXPECT_EQ(bind(fd_, reinterpret_cast<sockaddr*>(&at), size), 0);
-    ::listen(fd_, backlog);
     getsockname(fd_, reinterpret_cast<sockaddr*>(&at), &size);
     return ntohs(at.sin_port);
+  }
+  void listen(int backlog) const { ::listen(fd_, backlog); }
+  uint16_t listen_anywhere(int backlog) const {
+    const uint16_t port = bind_anywhere();
+    listen(backlog);
+    return port;
   }
   int take_caller() const { return accept(fd_, nullptr, nullptr); }
   bool readable() const {

@@ -200,6 +200,66 @@ TEST_F(CallsToSilentPeers, AllAreReachedOnceTheyAnswerAgain) {
   EXPECT_EQ(count("net.dials_skipped"), 0);
 }
 
+// Closed ports, each of which has refused one call.
+struct CallsToRefusingPeers : Calls {
+  static constexpr int kMany = 2 * kManyRefusingPeers;
+
+  void add_peers(int number) {
+    for (int i = 0; i < number; ++i) {
+      addresses.push_back(at_port(ports.emplace_back().bind_anywhere()));
+    }
+    expect_all_unreachable();
+  }
+  void expect_all_unreachable() {
+    calls.clear();
+    for (const Address& to : addresses) start(to, numbered(1));
+    for (Call& call : calls) EXPECT_EQ(await(call).status(), wire::Reply::UNREACHABLE);
+  }
+  bool is_dialled(const Address& to) {
+    const uint64_t dials = count("net.dials");
+    start(to, numbered(1));
+    return count("net.dials") > dials;
+  }
+
+  std::deque<PlainSocket> ports;
+  std::vector<Address> addresses;
+};
+
+TEST_F(CallsToRefusingPeers, AreDialledAtALimitedRateHoweverOftenTheyAreCalled) {
+  const Time began = now();
+  add_peers(kMany);
+  ASSERT_EQ(count("net.dials"), kMany);
+  for (int round = 0; round < 20; ++round) expect_all_unreachable();
+  EXPECT_LE(count("net.dials") - kMany, 2 * ((now() - began) / kRefusedDialSpacing + 1));
+}
+
+TEST_F(CallsToRefusingPeers, AFewRacksOfThemAreDialledEveryTime) {
+  add_peers(kManyRefusingPeers);
+  expect_all_unreachable();
+  EXPECT_EQ(count("net.dials"), 2 * kManyRefusingPeers);
+}
+
+TEST_F(CallsToRefusingPeers, DoNotDelayTheDialToALivePeer) {
+  add_peers(kMany);
+  for (const Address& to : addresses) start(to, numbered(1));
+  EXPECT_EQ(ask(numbered(2)).status(), wire::Reply::OK);
+}
+
+TEST_F(CallsToRefusingPeers, OneThatIsCalledLastEveryTimeStillGetsItsTurn) {
+  add_peers(kMany);
+  run_for(kMany * kRefusedDialSpacing);
+  for (const Address& to : addresses) EXPECT_TRUE(is_dialled(to));
+}
+
+TEST_F(CallsToRefusingPeers, TheFirstThatReturnsIsReachedAtOnceAndEndsTheLimit) {
+  add_peers(kMany);
+  ports.back().listen(1);
+  ASSERT_TRUE(is_dialled(addresses.back()));
+  addresses.pop_back();
+  run_until([&] { return count("net.bytes_sent") > 0; });
+  for (const Address& to : addresses) EXPECT_TRUE(is_dialled(to));
+}
+
 TEST_F(Calls, APortInUseIsReported) {
   EXPECT_THAT(loop.listen(address, echo).error().message, HasSubstr("in use"));
 }
