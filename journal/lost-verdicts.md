@@ -33,3 +33,15 @@ so it presumes nobody dead, and a read that lacks holders ends as *unavailable*.
 
 A verdict right after a failure takes 2 s longer. One node that is starved for 5 s in an otherwise calm cluster still counts as failed, since
 nothing can tell it from a paused one.
+
+## How long a verdict was withheld
+
+In [run 6 on 20 real racks](real-fleet.md#20-machines), three racks failed at 20 s, and the machines' cores were then over 90% busy. The histories confirm that this rule made 149 calls time out:
+
+- All 146 reads were of blocks that were answered *lost* later, and the 3 streams were of sessions with such blocks. All began before 33 s, and each of their processes had counted `read.verdicts_doubted`.
+- No call was answered *lost* before 51 s, and only three before 55.8 s. Then 664 were by 58 s, as one would expect of a condition that the whole cluster shares.
+- The nodes refuted 405 suspicions in the run. Their times were not recorded.
+- Reads of lost blocks that began after 63 s were answered in 0.5 s at the median, and 4.6 s at most.
+
+So the verdict came 36 s after the fault, and a call may take 30 s. That is the rule's intended price, and it was kept: *unavailable* costs a retry, whereas a wrong *lost* makes an application discard
+its state. It has no upper bound, though. One node whose suspicions keep being refuted at intervals under 2 s puts off every verdict about a later failure.

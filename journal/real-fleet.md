@@ -29,7 +29,7 @@ No run had a violation. Clean means also that no call failed, no block was left 
 gave. The larger pieces of run 3 saved a third of the messages and nothing in resumes, and were not kept.
 
 In run 6, three racks took bulk blocks from 13% of the sessions. Of the failed calls, 146 were reads of such blocks and 3 were streams of such sessions. They timed out because
-[an overloaded cluster gives no verdict](lost-verdicts.md). Runs 2 and 4 are nearer to the target's load on each machine, and were taken as the go-ahead.
+[an overloaded cluster gives no verdict](lost-verdicts.md#how-long-a-verdict-was-withheld). Runs 2 and 4 are nearer to the target's load on each machine, and were taken as the go-ahead.
 
 ## 200 machines
 
@@ -66,7 +66,22 @@ which has not been tried at this size.
 So four racks were out at 20 s, and later five. The checker knew of three. It reported 183 blocks of 20 sessions as lost within the tolerance, and 190 as in too few racks.
 Each of those blocks had a slot on machine 73. With the two machines added to the fault log as cut off, the same check of those sessions finds no violation. Repair had kept
 their nodes in the manifests, and the ledgers show 226 of the 227 fragments in question still in their arenas. Four more sessions lost blocks to the three planned racks, where
-[five are expected](../docs/operating/sizing.md#the-chance-of-loss). The 22 streams that failed elsewhere timed out, and were not traced.
+[five are expected](../docs/operating/sizing.md#the-chance-of-loss).
+
+### The 22 streams
+
+They had nothing to do with the collapse or the faults. **Each waited for 30 s behind another stream of its own process.** All were bulk streams of the read-back, in which a process
+reads two sessions at a time. The histories and the last look show the same for all 22:
+
+- The session was whole just before, with at least ten fragments of every block, and no holder on a lost or collapsed machine.
+- Its critical stream, which began at the same moment, ended well within about a second. Its bulk stream yielded no block at all.
+- Meanwhile one other bulk stream of the process yielded 47 to 82 blocks. That session was a large one, of 58 to 370 blocks.
+
+A process fetches blocks of equal priority in the order in which they were asked for, and a stream asks for 64 MiB ahead. With 20 readers on each machine and the cores full,
+a process got only about 1.1 MB/s. So what was ahead in the queue took longer than the 30 s that a stream may wait for one block.
+
+The order was left as it is. Taking turns among streams would avoid this timeout, but in a storm every session would then finish as late as the last, and that was not measured.
+Stopping the clock in the queue would let a call outlast its timeout. [The limits](../docs/limits.md#performance) now name the case. The error's message still blames the session's nodes.
 
 ## What is left
 
