@@ -84,15 +84,31 @@ small storm fell by about 12%, and the resumes took 5 to 12% longer. That was wi
 
 ## What is still missed
 
-`power-fast.toml` still misses its bounds. With real processes, reads' p99 during the event is 5 times the usual and appends'
-7 to 10 times, on a partly busy machine. The 0.15 s in which the dead hosts' sessions resume decide both figures: 5% of
-the period's reads begin then, and their median is 12 to 15 ms on all hosts. During repair itself, reads' p99 is about twice the usual, and up
-to four times in its first half second.
+**`power-fast.toml` misses all three bounds on latency.** These figures are from real processes on an idle machine of 32 cores, in one
+shortened run with the present settings of repair.
+
+| Calls that were due | Reads' p50 and p99, ms | Appends' p50 and p99, ms |
+|---|--:|--:|
+| Before the fault | 3.0, 7.0 | 6.3, 11 |
+| In the 0.2 s in which the dead hosts' twelve sessions resume | 18, 59 | 66 (too few for a p99) |
+| From then until repair begins | 3.1, 7.6 | 6.3, 9.6 |
+| In the first 0.75 s of repair | 4.9, 29 | 9.7, 31 |
+| In the rest of repair | 4.7, 15 | 7.8, 18 |
+
+The dead nodes themselves cost almost nothing. The resumes' 0.2 s hold 4% of the period's calls, so they decide its p99, which is 3.7 to 3.9
+times the usual. It was 1.8 to 2.3 times before [the law's](window-law.md) allowance for a late thread and the larger receive buffers
+came in. With another seed it was 3.1, and 2.6 without that allowance. Repair alone would miss the bound of 1.2 as well. The simulator, in which every process has a core, gives 1.55.
+
+A read pays for any queue five times, because its idle connections begin in TCP's slow start. Without that, the simulated ratio fell
+from 2.4 to 1.6 under an earlier form of the law. Linux has no option for it on a single socket, short of using BBR, so
+[the guide to tuning](../docs/operating/tuning.md) recommends the setting for the whole host. The lab keeps the default.
 
 0.1.0 stalled for 2 s at the start of repair on 28 real machines with TLS. We could not reproduce that stall with the
-present code on one machine, where the slowest read of that moment took 52 ms, and we have not run those machines again.
+present code on one machine.
 
-The audit's scene `bystanders` has run only on a busy machine. Timed from each call's start, reads' p99 in the worst 5 s was 1.1 and 1.3
-times the usual. Timed from when calls were due, as it is now, one run gave 2.9 for reads and 3.7 for writes, **which breaks its bound
-of 2**. Other work on the machine grew during that run, but its worst second was the first of repair. 0.1.0 passed both forms, so the scene
-guards against stalls and does not show this change's gain.
+In `power.toml`, reads kept their bound in all four measured runs (three of which tried slightly different settings), at 1.01 to 1.16. Appends kept theirs of 1.5 in three, with a seed that was also used for
+choosing the settings. With a fresh seed they had 1.63. That p99 is nearly the maximum of about 150 calls, and the slowest was due while the sessions resumed.
+
+In the audit's scene `bystanders` on an idle machine, reads' p99 in the worst 5 s was 1.0, 1.1 and 0.9 times the usual for restarts, the
+outage of etcd and the loss of three racks. Its client is in Python, and the usual p99 is 10 ms, so it shows stalls and not small
+changes. On a machine with a load of 45, the loss of three racks broke its bound of 2, with 2.7.
