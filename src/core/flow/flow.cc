@@ -121,6 +121,7 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
       .bytes = flight.bytes_,
       .round_trip = round_trip,
       .queueing = within_it(path.latest_queueing()),
+      .delay_change = within_it(path.latest_change()),
       // The offset between the two hosts' clocks cancels in this sum.
       .path_round_trip = within_it(peer.inbound().least() + peer.outbound().least()),
       .unread = within_it(unread),

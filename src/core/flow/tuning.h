@@ -17,6 +17,13 @@ inline constexpr Duration kMostJitter = 4ms;
 // A stream's queue stands for seconds, and every round trip of a working session waits in it. So on
 // a short path that allowance is at most one piece of the largest size.
 inline constexpr size_t kMostStreamQueueBytes = 512 * kKiB;
+// Where the delay changes much from one piece to the next, pieces seem to wait although the link
+// has room. A stream therefore keeps queued at least what it moves in this many times that jitter.
+inline constexpr int kQueueingPerJitter = 8;
+// Flows' own bursts cause jitter too, so only this much of it counts, and no more than the round
+// trip exceeds that of a short path. A short path is a few switches, whose only waits are queues.
+inline constexpr Duration kMostCountedJitter = 1ms;
+inline constexpr Duration kShortPath = 500us;
 // If its thread is often late in reading, it keeps queued what arrives meanwhile, up to one usual
 // block. A thread that needs more is short of processor time, which no queue can make up for.
 inline constexpr size_t kMostAbsenceBytes = 2 * kMiB;

@@ -35,6 +35,11 @@ double Window::wanted_queue_bytes(const Sample& sample, double bytes_per_s) cons
   double for_jitter = moved_in(std::clamp(path, kLeastQueueing, kMostJitter));
   if (sample.is_stream) {
     for_jitter = std::min(for_jitter, std::max<double>(kMostStreamQueueBytes, moved_in(path / 2)));
+    // A noisy path needs more. A standing queue is not noise: it changes little from one piece to
+    // the next, by about the time that a piece takes.
+    const double noise_bytes = std::min(moved_in(jitter_) - static_cast<double>(sample.bytes),
+                                        moved_in(std::min(path - kShortPath, kMostCountedJitter)));
+    for_jitter = std::max(for_jitter, kQueueingPerJitter * noise_bytes);
   }
   // It must also outlast our thread's absences, of which the longest are twice the smoothed one.
   const double for_absence = std::min<double>(moved_in(2 * long_unread_), kMostAbsenceBytes);
@@ -46,6 +51,7 @@ double Window::wanted_queue_bytes(const Sample& sample, double bytes_per_s) cons
 void Window::adjust(const Sample& sample) {
   // The long waits are the ones that matter, so this rises quickly and falls slowly.
   long_unread_ += (sample.unread - long_unread_) / (sample.unread > long_unread_ ? 8 : 64);
+  jitter_ += (sample.delay_change - jitter_) / 16;
   const auto window = static_cast<double>(sample.window_bytes);
   // A window below one piece was in flight only on average, because of the pauses.
   const auto in_flight = static_cast<double>(

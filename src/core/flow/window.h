@@ -17,6 +17,7 @@ class Window {
     size_t bytes = 0;
     Duration round_trip{};
     Duration queueing{};         // The part of it that the data spent in the network's queues.
+    Duration delay_change{};     // From the one-way delay of the same peer's previous reply.
     Duration path_round_trip{};  // What it would have been without any waiting.
     Duration unread{};           // The part of it between its arrival here and its being read.
     size_t window_bytes = 0;     // When the piece was asked for.
@@ -51,6 +52,7 @@ class Window {
   double usual_bytes_per_s_ = 0;
   size_t unqueued_bytes_ = 0;  // Arrived since a piece last met half of the wanted queue.
   Duration long_unread_{};     // Smoothed.
+  Duration jitter_{};          // The smoothed change of delay.
 };
 
 }  // namespace shardkeep

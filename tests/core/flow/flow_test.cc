@@ -25,7 +25,8 @@ class Link : public Transport {
     const Time now = clock_.now();
     const Duration stall = stalls[to] + (request.has_get() ? piece_stalls[to] : 0s);
     const Time sent = now + way_there + stall;
-    const Time first_byte = std::max(now, free_at_) + way_there + stall + way_back;
+    const Duration extra(random_.below(jitter.count() + 1));
+    const Time first_byte = std::max(now, free_at_) + way_there + stall + way_back + extra;
     const Duration takes(static_cast<int64_t>(1e9 * request.get().length() / bytes_per_s_));
     free_at_ = std::max(now, free_at_) + takes;
     wire::Reply reply;
@@ -52,6 +53,7 @@ class Link : public Transport {
 
   Duration way_there = 50us;
   Duration way_back = 50us;
+  Duration jitter{};   // The way back takes up to this much longer, at random.
   Duration absence{};  // The reader is without a core for so long, and then has one for as long.
   std::map<Address, Duration> stalls;
   // The reader takes replies from its sockets this late, and at most at this rate.
@@ -64,6 +66,7 @@ class Link : public Transport {
 
   Clock& clock_;
   double bytes_per_s_;
+  Random random_{1};
   Time free_at_{};
   Time reader_free_at_{};
   std::optional<Time> served_critical_at_;
@@ -205,6 +208,15 @@ TEST_F(FlowTest, KeepsTheLinkBusyWhileItsThreadWaitsForACore) {
   Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
   world_.run_for(300ms);
   EXPECT_GT(rates({&download}, 1s)[0], 900 * kMbit);
+}
+
+TEST_F(FlowTest, DoesNotTakeJitterForItsOwnQueue) {
+  Link link(process_, 2000 * kMbit);
+  link.way_there = link.way_back = 750us;
+  link.jitter = 5ms;
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  world_.run_for(300ms);
+  EXPECT_GT(rates({&download}, 1s)[0], 0.9 * 2000 * kMbit);
 }
 
 TEST_F(FlowTest, FillsTheLinkAgainSoonAfterThePathHasBecomeLonger) {
