@@ -48,7 +48,7 @@ On 25 real machines, 128 KiB was far too little: a whole state took 2.3 times as
 Their network has a round trip of 2 ms and a jitter of as much, which a flow takes for its own queue. With 512 KiB it was 1.72,
 and with 1 MiB 1.25, one run each. Hence the allowance for jitter, which is in round trips so that a quiet network pays little
 for it. In the simulator a rule of this kind moved storm-kv's worst 5 s from 2.1 to 2.6. A filter that takes the least of a few
-samples might need no allowance, and has not been tried.
+samples might need no allowance, but did worse when it was tried. Streams now [measure the jitter](real-racks.md).
 
 ## What failed, and wrong guesses
 

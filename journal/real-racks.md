@@ -4,7 +4,71 @@ All figures are measured, with TLS, on virtual machines whose traffic goes throu
 2 ms, and bare TCP gives a machine about 230 MB/s. Speeds vary between machines by up to a factor of two. Every run is listed, and each row is one run.
 The workloads are in `workloads/scale`, and were played with `tools/lab follow --inject`.
 
-## 25 machines of four cores
+## 25 machines of four cores, with the present window
+
+These runs came last, after [the law for the window](window-law.md) had been replaced. The final code is the change of `d9403fc`, on `5a0e2e7`.
+No run in this table had a violation or a failed call. Ratios of resumes are to bare TCP, and those of reads to their p99 before the fault.
+
+| workload, seed | code | whole state p50, p99 | others' read p99: during, worst 5 s | repair ended, s |
+|---|---|---|---|--:|
+| storm, 201 | final | 1.14, 1.24 | 1.01, 2.8 | 23 |
+| storm, 202 | final | 1.15, **1.44** | 0.95, 5.1 | 24 |
+| storm, 203 | final | 1.22, **1.40** | 1.19, 2.4 | 23 |
+| power, 301 | final | | 0.92, 1.18 | 14 |
+| power, 302 | final | | 1.18, 1.47 | 15 |
+| power, 303 | final | | **1.37, 2.40** | 14 |
+| storm, 101 | first rule | **1.42, 1.45** | 1.08, 1.6 | not within 37 |
+| storm, 102 | first rule | **1.43**, 1.14 | 0.84, 1.8 | 25 |
+| storm, 103 | first rule | 1.12, 1.17 | 0.95, 1.6 | 29 |
+
+**A whole state meets the aim of 1.3 at the median, and misses it at the p99 on two seeds of three.** That p99 is the slowest of 12 or 13 resumes.
+The other two or three had lost bulk blocks, and the lab counts them apart. They took 4.9 to 5.8 s, of which most is the wait for the paused node before a block is called lost.
+The 5.1 of seed 202 comes from two reads on one machine, at the instant when the paused node returned.
+
+**One power event of three missed the aims of 1.3 and 2.** Its p99 rose from 17 to 23 ms over the repair. Its worst 5 s came after repair had ended, and half
+of the slow reads then were on a machine that lost half a core to its hypervisor. That may be the cause, but it was not proved. Against the settled cluster, the 1.37 is 0.79.
+
+In conditions.toml (final, seed 401), 10 ms were added to all that each machine sends at 14.4 s, and replaced by 1% of loss at 44.4 s:
+
+| read p50 / p99, ms | 5 to 14 s | 15 to 18 | 18 to 20 | 20 to 25 | 25 to 30 | 45 to 50 | 50 to 55 | 55 to 65 |
+|---|---|---|---|---|---|---|---|---|
+| old clients | 8.2 / 18 | 41 / 123 | 29 / 55 | 29 / 56 | 29 / 51 | 9.7 / 31 | 9.9 / 32 | 9.8 / 28 |
+| clients that started at 20 s or 50 s | | | | 29 / 147 | 28 / 50 | 10.2 / 31 | 9.8 / 28 | 9.2 / 28 |
+
+Old clients are within the aim of 1.2 after 3.6 s of delay, and at once under loss. Their worst second had 49 / 177 ms.
+
+### Why streams were slow, and the rule for jitter
+
+The new law alone still missed the aim. A trace of every piece showed an empty path of 1.2 ms, on which a piece waited 1.9 ms on average while the link had room.
+The law allowed for one round trip of jitter, so the window stopped at 1 MiB. One run without faults tried a variant in each of ten waves of 15 resumes.
+Bare TCP's median was 780 ms, and sessions grew by a tenth from the first wave to the last.
+
+| A flow keeps queued | Median time of a stream, ms |
+|---|--:|
+| one round trip, as before (first and last wave) | 1,042; 1,209 |
+| 2, 4 or 8 ms | 1,096; 766; 707 |
+| 2, 3 or 4 times the measured jitter | 1,170; 977; 859 |
+| 4 ms, with 8 pieces in a window; as before, with 4 pieces | 1,086; 1,738 |
+
+Two storms were cut short to 6 s, with a pause of 5 s, and ended with calls unfinished. The median whole state was 2.05 without a rule, and 1.00 with eight times the jitter.
+Their p99 were 6.3 and 3.8, because streams waited for the paused node.
+
+A larger constant would lengthen the queue on every network, so a flow now measures jitter. But flows' own bursts look like jitter, most of all on slow links.
+These variants were throw-away builds, and the figures are simulated means of six seeds, or of twelve where a second figure follows.
+
+| Others' worst 5 s | storm | storm-shallow |
+|---|--:|--:|
+| No rule | 2.40; 2.44 | 1.51; 1.52 |
+| The first rule: all flows keep eight times the jitter queued | 2.86 | 1.93 |
+| That, less the time of one piece | 3.06 | 1.87 |
+| The first rule, for streams only | 2.87 | 1.91 |
+| The first rule, limited by the shortest round trip that the peer ever had | 2.86 | 1.67 |
+| **For streams only, less the time of one piece** | 2.48; 2.53 | 1.76; 1.63 |
+
+The last won. It may still cost others 4 to 7% in those two, since a standing queue can make a short path seem long. Resumes did not change, nor did storm-kv, storm-far and storm-fast.
+Taking the least wait of each round trip, in place of any allowance, raised the worst 5 s to between 3 and 27. Judging a path by the nearest holder would fail wherever a client shares a machine with a node.
+
+## 25 machines of four cores, with the first window
 
 None of these runs had a violation or a failed call. Ratios of resumes are to bare TCP, and those of reads to their p99 before the fault.
 
