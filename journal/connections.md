@@ -50,6 +50,9 @@ At most 32 dials run at once to peers whose last dial timed out, and at most 32 
 one socket. So a process that stays cut off opens about 32 sockets a second at most, whatever the size of the cluster. A dial that succeeds
 frees its turn within a round trip, so the queue empties quickly once the link is back.
 
+Only a peer's first timeout counts towards "most dials". At first every one did, so dead racks kept the limit in force for good, and after a second failure a dial to a live
+peer waited 2 s behind those to the newly dead. That can still happen if fewer than about 32 dials succeed between the two failures.
+
 Measured on real processes on one busy machine, in one run each. There were 20 racks of 8 nodes, and one host with 15 sessions was cut off for 45 s:
 
 | its client | sockets a second | calls that were waiting ended after the cut, median and slowest |

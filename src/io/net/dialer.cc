@@ -115,7 +115,8 @@ void Dialer::note_outcome(const Address& to, Outcome outcome) {
     refusing_.clear();  // Peers that stopped together usually return together.
   }
   if (outcome == Outcome::kTimedOut) {
-    silent_.insert(to);
+    // A peer that stays dead says nothing new about our own link.
+    if (!silent_.insert(to).second) return;
     // The count has room above the threshold, so that a few answers do not end the pacing.
     excess_timeouts_ = std::min(excess_timeouts_ + 1, 2 * kMaxDoubtfulDials);
   } else {

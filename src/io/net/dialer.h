@@ -11,8 +11,9 @@
 namespace shardkeep::net {
 
 // A dial starts at once, unless its peer's last dial timed out or most recent dials did. Only
-// kMaxDoubtfulDials of each of these two kinds run at a time, so dead peers do not delay a dial to
-// a new one. A dial that gets no turn within kDialTimeout fails without having opened a socket.
+// kMaxDoubtfulDials of each of these two kinds run at a time, so peers that are known to be dead
+// do not delay a dial to a new one. A dial that gets no turn within kDialTimeout fails without
+// having opened a socket.
 //
 // A refusal comes too soon for that to limit anything. So while very many peers refuse, they are
 // dialled again at a limited rate, and the other dials to them fail at once, as they did before.
@@ -26,6 +27,7 @@ class Dialer {
   // Bounds the memory that peers take which nobody calls any more.
   void forget_failures() {
     silent_.clear();
+    excess_timeouts_ = 0;
     refusing_.clear();
   }
 

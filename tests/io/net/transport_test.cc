@@ -191,6 +191,24 @@ TEST_F(CallsToSilentPeers, DoNotDelayTheDialToALivePeer) {
   EXPECT_EQ(await(call).status(), wire::Reply::OK);
 }
 
+TEST_F(CallsToSilentPeers, ThatStayDeadDoNotMakeAProcessDoubtItsOwnLink) {
+  const auto& dead = add_peers();
+  expect_unreachable(call_all(dead));
+  std::list<PlainSocket> live(kMaxDoubtfulDials + 1);
+  for (PlainSocket& server : live) {
+    const uint64_t sent_bytes = count("net.bytes_sent");
+    start(at_port(server.listen_anywhere(1)), numbered(1));
+    run_until([&] { return count("net.bytes_sent") > sent_bytes; });
+  }
+  expect_unreachable(call_all(dead));
+
+  call_all(add_peers());
+  const uint64_t dials = count("net.dials");
+  Call& call = start(address, numbered(2));
+  EXPECT_EQ(count("net.dials"), dials + 1);
+  EXPECT_EQ(await(call).status(), wire::Reply::OK);
+}
+
 TEST_F(CallsToSilentPeers, AllAreReachedOnceTheyAnswerAgain) {
   auto& peers = add_peers();
   expect_unreachable(call_all(peers));
