@@ -140,3 +140,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By reading: two closed marks of different lengths can name one successor. If only the shorter was remembered, `recover` went on in that successor and did not fence the owner there. It now takes the successor over. Test: `TwoClosedMarks.TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem`.
 - By reading: in the same case, `salvage` and `recover` lacked the writes between the two marks and kept later ones, so a block that had been overwritten showed its earlier bytes. A successor's marks now state its entrance ([rolls](rolls.md#recovery)). Test: `TwoClosedMarks.NothingIsKeptThatFollowsAMissingOverwrite`.
 - By reading: a recovery closed an empty successor with the session's length as it was remembered. If the real roll was then sealed first, the session kept that extent's writes but had the earlier length. Test: `TwoClosedMarks.ASealThatOvertakesTheRecoveryKeepsTheSessionsLength`.
+- By review: compaction dropped an extent whose records only the open extent had superseded. If `salvage` or `recover` then lost the open extent's records, and an earlier release had been missed, a block had older bytes beside later writes. Such an extent now stays until the next roll if an older one has a record of the same block ([rolls](rolls.md#extents-that-were-dropped)). Tests: the `SupersededByTheOpenExtent` suite, `Turns.ATruncationShortensAFullManifestOfOverwrites`.

@@ -87,6 +87,24 @@ the recovery has looked. So only a record is proof, and an empty successor is cl
 A successor is still discarded if no node remembers a closed mark that names it, even when its entrance matches a remembered
 open mark. That loses writes which could be proved, but the result is a prefix.
 
+### Extents that were dropped
+
+Compaction dropped an extent as soon as its records were superseded. If only the open extent had superseded them, and a
+recovery lost that, an older record of the block counted again. These options were compared by reasoning:
+
+| | why not |
+|---|---|
+| Drop an extent only once what superseded it is sealed | Every truncation would keep its extents until the next roll, although most cannot uncover anything |
+| Record with each drop the mark that a recovery must reach | It changes the manifest, and a recovery that falls short must call every older block *lost* or store which ones are |
+| **Keep the extent only if an older one has a record of a block whose last sealed record it has** | Chosen |
+
+The block may still read as *lost*, as it does under every option once its fragments have been released. A handle now keeps
+the set of blocks that each extent wrote, which is one range for appends. An extent that is kept goes after the next roll,
+so their number is bounded by what one extent can supersede.
+
+A full manifest needs that roll at once. Rolling whenever it is full and an extent is kept could go on for ever, because
+compaction would empty each new extent in turn. So only a truncation, which a caller must ask for, brings the roll about.
+
 ## Evidence
 
 Spin has the three steps, with sealing at any later time or never, and four new planted bugs. The campaign

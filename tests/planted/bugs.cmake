@@ -90,6 +90,10 @@ plant(ASuccessorIsNotChecked ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsP
   core/session/successor.cc [[tally.outcome == Tally::Outcome::kMajority]] [[true]])
 plant(OnlyLongLivedHandlesCompact KeepTheManifestAtASteadySizeHoweverManyThereAre
   core/session/compactor.cc [[if (!victim) return;]] [[return;]])
+plant(ADropUncoversAnEarlierRecord ABlockHasNoOlderBytesThanTheRecoveredLogSays
+  core/session/compactor.cc [[return !blocks.empty() &&]] [[return false &&]])
+plant(ATruncationOfAFullManifestIsNotSealed ATruncationShortensAFullManifestOfOverwrites
+  core/session/roller.cc [[if (must_seal_truncation()) return true;]] [[]])
 plant(ADeletionWhoseMarkWasSentFailsForSure ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt
   core/session/log_end.cc [[has_sent_deletion_ && result]] [[false && result]])
 

@@ -430,6 +430,39 @@ TEST(Entrance, IsProvedOnlyByARecordAndNamesTheBallotAsWellAsTheLength) {
   EXPECT_FALSE(continues(in_successor, as_long));
 }
 
+// The nodes miss every release, so they keep the bytes of all versions.
+class SupersededByTheOpenExtent : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(a.append("v1").ok() && a.append("keep").ok() && s.until_rolled_to(1));
+    ASSERT_TRUE(a.write(0, "v2").ok() && a.write(0, "v3").ok() && s.until_rolled_to(2));
+    ASSERT_TRUE(a.append("x").ok() && a.append("y").ok() && s.until_rolled_to(3));
+    s.wait(100ms);
+  }
+
+  Scenario s{with_extents_of(2)};
+  ScriptedSession a = s.create("a");
+  GatePtr unreleased = s.hold(requests(Request::kRelease));
+};
+
+TEST_F(SupersededByTheOpenExtent, ABlockHasNoOlderBytesThanTheRecoveredLogSays) {
+  roll_back_around(s, [&] {
+    ASSERT_TRUE(a.write(0, "v4").ok());
+    s.wait(1s);
+    a.client().crash();
+  });
+  ScriptedSession salvaged = *ScriptedSession::open(s.client("r"), kName, {.salvage = true});
+  EXPECT_THAT(salvaged.blocks(), ElementsAre("v3", "keep", "x", "y"));
+  ASSERT_TRUE((*recover(s)).was_lost);
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("v3", "keep", "x", "y"));
+}
+
+TEST_F(SupersededByTheOpenExtent, AnExtentIsDroppedAfterTheNextRoll) {
+  ASSERT_TRUE(a.write(0, "v4").ok() && a.append("z").ok() && s.until_rolled_to(4));
+  s.wait(1s);
+  EXPECT_EQ(s.manifest(kName)->extents(1).position(), 2);
+}
+
 TEST(Recover, LeavesASalvagedHandleSayingWhichBlocksAreLost) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a");

@@ -73,5 +73,26 @@ TEST(Turns, ASessionAtTheManifestsLimitRefusesDataUntilItIsTruncated) {
   EXPECT_EQ(*b.append("y"), 1);
 }
 
+// The first extent stays, and has earlier records of the blocks in all the others. So none of those
+// can be dropped until the truncation is sealed.
+TEST(Turns, ATruncationShortensAFullManifestOfOverwrites) {
+  constexpr uint32_t kRecords = 32;
+  for (const bool closes_at_once : {false, true}) {
+    Scenario s(Shape{.limits = {.extent_records = kRecords, .manifest_bytes = 3 * kKiB}});
+    ScriptedSession a = s.create("a");
+    for (uint32_t i = 0; i < kRecords; ++i) ASSERT_TRUE(a.append("x").ok());
+    for (uint32_t i = 0; i < kRecords * kRecords / 2; ++i) {
+      s.wait(10ms);
+      if (!a.write(kRecords - 1 - i / kRecords, "y").ok()) break;
+    }
+    ASSERT_EQ(a.append("x").outcome(), "full");
+    ASSERT_TRUE(a.truncate(kRecords / 2).ok());
+    if (closes_at_once) a.close();
+    ScriptedSession b = closes_at_once ? *s.resume("b") : a;
+    s.wait(1s);
+    EXPECT_EQ(b.append("z").outcome(), "ok") << closes_at_once;
+  }
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

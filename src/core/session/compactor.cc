@@ -1,5 +1,7 @@
 #include "core/session/compactor.h"
 
+#include <algorithm>
+
 #include "core/paxos/mark.h"
 #include "core/session/tuning.h"
 
@@ -16,6 +18,23 @@ Change move_of(const Block& block, LogPlace place) {
 
 Change repeated_demotion(uint32_t index, LogPlace place) {
   return {.kind = Change::Kind::kRepeatDemotion, .index = index, .place = place};
+}
+
+// The blocks whose last sealed record is in the manifest's extent with this index.
+RangeSet last_sealed_in(const Log& log, int index) {
+  const auto& extents = log.manifest().extents();
+  const uint32_t sealed_length = open_extent(log.manifest()).mark().blocks();
+  RangeSet blocks = log.blocks_written_in(ExtentId{extents[index].id()}).below(sealed_length);
+  for (int later = index + 1; later < extents.size() - 1 && !blocks.empty(); ++later) {
+    blocks = blocks.without(log.blocks_written_in(ExtentId{extents[later].id()}));
+  }
+  return blocks;
+}
+
+bool has_any_written(const Log& log, const std::vector<ExtentId>& extents, const RangeSet& blocks) {
+  return !blocks.empty() && std::ranges::any_of(extents, [&](ExtentId extent) {
+    return blocks.without(log.blocks_written_in(extent)) != blocks;
+  });
 }
 
 }  // namespace
@@ -115,12 +134,16 @@ std::map<uint64_t, Compactor::Usage> Compactor::usage_by_position() const {
   return usage;
 }
 
+// A recovery may lose the open extent's records. A block's last sealed record then counts again,
+// and if its extent were gone, an earlier record would take its place (R9).
 std::vector<ExtentId> Compactor::unused_extents(const std::map<uint64_t, Usage>& usage) const {
   std::vector<ExtentId> unused;
-  for (const wire::Extent& extent : log_.manifest().extents()) {
-    if (extent.mark().closed() && usage.at(extent.position()).records() == 0) {
-      unused.push_back(ExtentId{extent.id()});
-    }
+  std::vector<ExtentId> staying;
+  for (int i = 0; i < log_.manifest().extents_size() - 1; ++i) {
+    const wire::Extent& extent = log_.manifest().extents(i);
+    const bool stays = usage.at(extent.position()).records() > 0 ||
+                       has_any_written(log_, staying, last_sealed_in(log_, i));
+    (stays ? staying : unused).push_back(ExtentId{extent.id()});
   }
   return unused;
 }
@@ -154,6 +177,7 @@ std::optional<uint64_t> Compactor::choose_victim(const std::map<uint64_t, Usage>
   for (const wire::Extent& extent : log_.manifest().extents()) {
     if (!extent.mark().closed()) continue;
     const Usage& own = usage.at(extent.position());
+    if (own.records() == 0) continue;  // It has nothing to move, and goes after the next roll.
     const size_t records = length_of(extent.mark());
     dead += records - std::min(records, own.records());
     const bool is_sparse = own.bytes * kSparseBelowOneIn < limits.extent_bytes &&

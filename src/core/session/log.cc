@@ -130,6 +130,7 @@ std::optional<Version> Log::take(const wire::Extent& extent, Seen& seen,
                                  const wire::RecordHeader& header, SlotMask held) {
   if (!seen.runs.includes(mark_of(extent), id_of(header))) return std::nullopt;
   seen.numbers.add(header.number(), header.number() + 1);
+  if (header.has_block()) seen.blocks.add(header.block().index(), header.block().index() + 1);
   return table_.learn(extent, header, held);
 }
 
@@ -176,6 +177,12 @@ uint32_t Log::certain_below() const {
     if (last_gap_in(extent)) lowest = std::min(lowest, mark_of(extent).unchanged_below());
   }
   return lowest;
+}
+
+const RangeSet& Log::blocks_written_in(ExtentId extent) const {
+  static const RangeSet kNone;
+  const auto seen = seen_.find(extent);
+  return seen == seen_.end() ? kNone : seen->second.blocks;
 }
 
 SlotMask Log::known_holders(const Version& version) const {

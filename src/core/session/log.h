@@ -58,6 +58,8 @@ class Log {
   const Version* certain_version(uint32_t index) const;
   // No gap can have changed a block below this index.
   uint32_t certain_below() const;
+  // The blocks that the extent's records were seen to write, superseded or not.
+  const RangeSet& blocks_written_in(ExtentId extent) const;
 
   // The slots that were seen to hold it.
   SlotMask known_holders(const Version& version) const;
@@ -68,6 +70,7 @@ class Log {
  private:
   struct Seen {
     RangeSet numbers;
+    RangeSet blocks;
     SlotMask listed;
     std::map<int, RangeSet> fragments;  // By slot, from the outlines.
     Runs runs;

@@ -36,11 +36,17 @@ void Roller::on_open() {
   }
 }
 
+bool Roller::must_seal_truncation() const {
+  return log_.manifest_bytes() >= context_.limits.manifest_bytes &&
+         log_.mark().blocks() < open_extent(log_.manifest()).mark().blocks();
+}
+
 bool Roller::is_due() const {
   const Limits& limits = context_.limits;
   const Time now = context_.runtime.clock.now();
   if (stuck_) return last_prepared_ < now - kStuckRollRetryDelay;
   if (last_prepared_ >= now - kRollRetryDelay) return false;
+  if (must_seal_truncation()) return true;
   // The bytes include records in flight, which a roll sends again. So that it always makes
   // progress, an extent is left for its size only once it has a record.
   const uint32_t records = length_of(owner_.proposed());

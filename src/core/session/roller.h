@@ -33,6 +33,9 @@ class Roller {
   // Why the latest search for a successor failed. It is empty if that search succeeded, or if a
   // write has been acknowledged since.
   const std::string& why_no_successor() const { return why_no_successor_; }
+  // Some extents can be dropped only once the truncation that emptied them is sealed (R9), and a
+  // full manifest takes no more of the writes that would lead to a roll.
+  bool must_seal_truncation() const;
 
  private:
   bool is_due() const;

@@ -28,7 +28,9 @@ Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, Handl
       on_progress_(std::move(on_progress)),
       owner_(context, log, handle, *this),
       roller_(context, log, owner_, [this](const Error& full) { on_full(full); }),
-      releaser_(context.peers, log) {}
+      releaser_(context.peers, log) {
+  if (roller_.must_seal_truncation()) pump_soon();
+}
 
 Writer::~Writer() { context_.pipeline_bytes -= record_bytes_; }
 
