@@ -173,10 +173,15 @@ class Server:
         return answer
 
     def forget(self):
-        """Empties the server's own caches."""
-        # This sends no body, since the server would answer and hang up without reading it.
-        with self._request("POST", "/reset_prefix_cache?reset_external=true") as response:
-            assert json.load(response)["success"], "a request is still running"
+        """Empties the server's own caches. It refuses that while chunks are still being stored."""
+        deadline = time.monotonic() + TIMEOUT_S
+        while True:
+            # This sends no body, since the server would answer and hang up without reading it.
+            with self._request("POST", "/reset_prefix_cache?reset_external=true") as response:
+                if json.load(response)["success"]:
+                    return
+            assert time.monotonic() < deadline, "a request is still running"
+            time.sleep(0.05)
 
     def settle(self):
         """Waits until earlier requests' stores have ended, and returns the tier's counts."""
