@@ -34,6 +34,7 @@ def make_tier(seeds, chunks):
         cache=config.OffloadingCacheConfig(16, 1),
         parallel=config.OffloadingParallelConfig(0, 1, 1, 1, 1, 1, 0, 1, None, False),
     )
+    vllm_config = SimpleNamespace(model_config=SimpleNamespace(max_model_len=4096))  # noqa: F841
     return ShardkeepTier(
         offloading_spec=SimpleNamespace(config=offloading),
         primary_kv_view=memoryview(numpy.ones((chunks, shardkeep.USUAL_BLOCK_BYTES), numpy.int8)),

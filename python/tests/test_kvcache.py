@@ -285,7 +285,7 @@ def test_a_session_whose_end_is_lost_is_replaced(engine, own_cluster, wipe):
 
 def test_a_fingerprint_follows_the_weights_the_revision_and_the_layout(tmp_path):
     def of(seed, revision=None, dtype="float32"):
-        (tmp_path / "weights").write_bytes(
+        (tmp_path / "model.safetensors").write_bytes(
             b"the same header" + random.Random(seed).randbytes(5 << 20)
         )
         return fingerprint(str(tmp_path), revision, {"dtype": dtype})
@@ -295,3 +295,11 @@ def test_a_fingerprint_follows_the_weights_the_revision_and_the_layout(tmp_path)
     assert fingerprint("a/model", "v1", {}) != fingerprint("b/model", "v1", {})
     with pytest.raises(shardkeep.Invalid, match="revision"):
         fingerprint("a/model", None, {})
+
+
+def test_a_folder_whose_weights_are_elsewhere_needs_a_revision(tmp_path):
+    (tmp_path / "config.json").write_text("{}")
+    (tmp_path / "shards.safetensors").mkdir()
+    with pytest.raises(shardkeep.Invalid, match="revision"):
+        fingerprint(str(tmp_path), None, {})
+    assert fingerprint(str(tmp_path), "v1", {}) != fingerprint(str(tmp_path), "v2", {})

@@ -12,6 +12,7 @@ import re
 import time
 import uuid
 from pathlib import Path
+from types import SimpleNamespace
 
 import faults
 import pytest
@@ -47,7 +48,7 @@ class Scheduler:
     The manager is configured as the guide says.
     """
 
-    def __init__(self, cluster, rows, settings):
+    def __init__(self, cluster, rows, max_model_len, settings):
         guide = (Path(__file__).parents[2] / "docs/guides/vllm.md").read_text()
         connector = json.loads(re.search(r"```json\n(.*?)```", guide, re.DOTALL)[1])
         extra = connector["kv_connector_extra_config"] | {"cpu_bytes_to_use": rows * ROW_BYTES}
@@ -55,6 +56,9 @@ class Scheduler:
         sizes = "world_size local_world_size tp_size pp_size pcp_size dcp_size data_parallel_size"
         parallel = dict.fromkeys(sizes.split(), 1) | {"rank": 0, "data_parallel_index": 0}
         parallel |= {"data_parallel_rank_local": None, "is_parallelism_agnostic": False}
+        model = {"name": "a/model", "dtype": "float32", "max_model_len": max_model_len}
+        # vLLM's connector has a variable of this name, in which the adapter for 0.32 looks.
+        vllm_config = SimpleNamespace(model_config=SimpleNamespace(**model))  # noqa: F841
         self.manager = OffloadingSpecFactory.create_spec(
             config.OffloadingConfig(
                 groups=(config.OffloadingGroupConfig(16, ("layer",), 0),),
@@ -62,7 +66,7 @@ class Scheduler:
                 enable_kv_cache_events=False,
                 extra_config=extra,
                 engine_id=uuid.uuid4().hex,
-                model=config.OffloadingModelConfig("a/model", "float32"),
+                model=make(config.OffloadingModelConfig, **model),
                 cache=config.OffloadingCacheConfig(16, 1),
                 parallel=make(config.OffloadingParallelConfig, **parallel),
             )
@@ -137,8 +141,8 @@ def cluster():
 def scheduler(cluster):
     made = []
 
-    def start(rows=16, **settings):
-        made.append(Scheduler(cluster, rows, settings))
+    def start(rows=16, max_model_len=4096, **settings):
+        made.append(Scheduler(cluster, rows, max_model_len, settings))
         return made[-1]
 
     yield start
@@ -172,6 +176,11 @@ def test_the_id_may_be_in_the_requests_own_field(scheduler):
 
 def test_another_revision_of_the_model_misses(scheduler):
     assert [scheduler(revision=revision).turn("abc") for revision in "121"] == [0, 0, 3]
+
+
+def test_a_server_with_another_longest_context_misses(scheduler):
+    """The KV cache of a model with LongRoPE depends on it."""
+    assert [scheduler(max_model_len=n).turn("abc") for n in (4096, 8192, 4096)] == [0, 0, 3]
 
 
 def test_a_load_that_fails_in_part_keeps_the_chunks_before_the_hole(scheduler, cluster):

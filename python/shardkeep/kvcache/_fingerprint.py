@@ -13,22 +13,24 @@ from .._errors import Invalid
 # so a large file is represented by its size and by evenly spaced samples.
 _SAMPLES = 256
 _SAMPLE_BYTES = 4096
+_WEIGHTS = {".safetensors", ".bin", ".pt", ".pth"}
 
 
 def fingerprint(model: str, revision: str | None, layout: Mapping[str, object]) -> str:
     """A digest of everything that the bytes of a KV cache depend on, other than the tokens.
 
-    `model` is a folder, whose files then count too, or a name, which needs a `revision` to stand
-    for its weights. `layout` has the engine's own facts, such as its version and data types.
+    If `model` is a folder, its files count too. Unless the weights are among them, a `revision`
+    must stand for those: an engine that streams them from an object store keeps only the small
+    files in its folder. `layout` has the engine's own facts, such as its version and data types.
     """
     folder = Path(model)
-    if not revision and not folder.is_dir():
+    files = [path for path in folder.iterdir() if path.is_file()] if folder.is_dir() else []
+    if not revision and not any(path.suffix in _WEIGHTS for path in files):
         raise Invalid(
-            f"the model {model!r} is not a folder, so its weights cannot be identified: set "
+            f"the model {model!r} is not a folder with weights, so they cannot be identified: set "
             '"revision" to a string that changes whenever they do, such as their commit'
         )
-    files = sorted(folder.iterdir()) if folder.is_dir() else []
-    contents = {path.name: _sample(path) for path in files if path.is_file()}
+    contents = {path.name: _sample(path) for path in files}
     facts = json.dumps([model, revision, contents, layout], sort_keys=True)
     return hashlib.sha256(facts.encode()).hexdigest()[:24]
 

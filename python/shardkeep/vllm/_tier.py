@@ -43,17 +43,22 @@ class TierBase(SecondaryTierManager):
         super().__init__(**of_vllm)
         self.locality = Locality.REMOTE
         config = self._offloading_spec.config
+        layout = _layout(config, self.block_size_bytes, self._max_model_len())
         # There is no setting for the token, because vLLM logs its settings. SHARDKEEP_TOKEN has it.
         self._store = KvStore(
             aio.connect(seeds, tls=tls, dscp=dscp),
             self._primary_kv_view,
             self.block_size_bytes,
-            model=fingerprint(config.model.name, revision, _layout(config, self.block_size_bytes)),
+            model=fingerprint(config.model.name, revision, layout),
             prefix=prefix,
             timeout=timeout,
             evictable=evictable,
             ttl=ttl,
         )
+
+    @abstractmethod
+    def _max_model_len(self) -> int:
+        """The server's `--max-model-len`."""
 
     @abstractmethod
     def _keys_of(self, req_context: Any) -> Iterable[bytes]:
@@ -119,12 +124,13 @@ def _chunks_of(job: Any) -> list[Chunk]:
     return sorted(chunks, key=lambda chunk: position(chunk.key) or 0)
 
 
-def _layout(config: Any, row_bytes: int) -> dict[str, object]:
+def _layout(config: Any, row_bytes: int, max_model_len: int) -> dict[str, object]:
     """What decides the meaning of a row's bytes. Replicas of a server must agree on all of it."""
     sizes = ("world_size", "tp_size", "pp_size", "pcp_size", "dcp_size")
     return {
         "vllm": vllm.__version__,
         "dtype": config.model.dtype,
+        "max_model_len": max_model_len,  # LongRoPE chooses its frequencies by this.
         "row_bytes": row_bytes,
         "groups": [asdict(group) for group in config.groups],
         "cache": asdict(config.cache),

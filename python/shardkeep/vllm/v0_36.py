@@ -26,5 +26,8 @@ class ShardkeepTier(TierBase):
         else:
             self._store.skip(job_metadata.job_id, ok=True)
 
+    def _max_model_len(self) -> int:
+        return int(self._offloading_spec.config.model.max_model_len)
+
     def _keys_of(self, req_context: Any) -> Iterable[bytes]:
         return list(req_context.get_prefix_keys(None))
