@@ -43,7 +43,11 @@ bool supersedes(const wire::Rumour& a, const wire::Rumour& b) { return rank_of(a
 bool MemberList::merge(const wire::Rumour& rumour) {
   // Most records are known already, so check for that first.
   const KnownMember* known = find(NodeId{rumour.member().node()});
-  if (known && !supersedes(rumour, known->rumour)) return false;
+  // An old record of the same id under another name is kept, as replaced, because the list is
+  // complete only once it has as many names as etcd.
+  if (known && known->member().name() == rumour.member().name() &&
+      !supersedes(rumour, known->rumour))
+    return false;
 
   if (!is_well_formed(rumour.member()) || rumour.registered_at() <= 0) return false;
   if (peers_.size() >= kMaxMembers && !peers_.contains(rumour.member().name())) return false;

@@ -166,6 +166,26 @@ TEST_F(MembershipTest, ANewIdAtTheSameNameOrAddressReplacesTheOldEntry) {
   EXPECT_NE(ousted->membership.alarm(), "");
 }
 
+// A server refuses a new name, but a folder from before it recorded names cannot tell.
+TEST_F(MembershipTest, NodesGetReadyThoughEtcdHasOneIdUnderTwoNames) {
+  start(4);
+  const auto restart = [&](size_t i, const std::string& name) {
+    wire::Member member = nodes[i]->self;
+    member.set_name(name);
+    nodes[i] = nullptr;
+    nodes[i] = make_node(fmt::format("node-{}", i), member);
+  };
+  for (const std::string name : {"host-a", "host-b", "node-0"}) {
+    restart(0, name);
+    world.run_for(5s);
+    for (size_t i = 1; i < nodes.size(); ++i) restart(i, nodes[i]->self.name());
+    EXPECT_TRUE(eventually([&](TestNode& node) {
+      const KnownMember* renamed = node.membership.find(nodes[0]->id());
+      return node.membership.ready() && renamed && renamed->up && renamed->member().name() == name;
+    })) << name;
+  }
+}
+
 TEST_F(MembershipTest, SettingsComeFromTheFounderAndChangesReachEveryNode) {
   founding.set_tolerance(2);
   start(10);
