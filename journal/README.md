@@ -37,6 +37,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 
 ## Nodes and the catalog
 
+- [identity](identity.md): a node refuses to start under another name, rack or cluster.
 - [arena](arena.md): a layout that survives SIGKILL at any instruction.
 - [witness](witness.md): how a node proves after a crash that its memory is unbroken.
 - [membership](membership.md): etcd keeps the list, and nodes tell each other the news.

@@ -23,7 +23,7 @@ void Node::start() {
   const bool kept = witness_.begin(0, process.runtime().random.id<Incarnation>());
   process.runtime().counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
   server_ = *Server::open(
-      process.runtime(), process, pointers_to(connections_), settings_, identity_,
+      process.runtime(), process, pointers_to(connections_), settings_, identity_, disk_,
       std::make_unique<FakeStorage>(process.runtime(), memory_, settings_.repair_reserve),
       witness_);
   process.serve(*server_);

@@ -45,6 +45,7 @@ class Node {
   Etcd& etcd_;
   const NodeIdentity identity_;
   const ServerSettings settings_;
+  IdentityStore disk_;
   Memory memory_;
   Witness witness_;
   std::optional<Memory> copy_;

@@ -26,7 +26,7 @@ void Node::start(int64_t skew_ppm) {
   process_ = &world_.spawn(name(), skew_ppm);
   etcd_members_ = etcd_.connect_to_all(*process_);
   auto server = Server::open(process_->runtime(), process_->transport(), pointers_to(etcd_members_),
-                             settings_, identity_, memory_, witness_);
+                             settings_, identity_, disk_, memory_, witness_);
   check(server.ok(), server ? "" : server.error().message);
   server_ = *std::move(server);
   process_->listen(*server_);
@@ -72,6 +72,7 @@ void Node::set_memory(Memory memory) {
 
 void Node::replace_identity() {
   wipe();
+  disk_ = IdentityStore();
   identity_.node = world_.random().id<NodeId>();
 }
 

@@ -58,6 +58,7 @@ class Node {
   Host& host_;
   NodeIdentity identity_;
   ServerSettings settings_;
+  IdentityStore disk_;
   Memory memory_;
   Witness witness_;
   Process* process_ = nullptr;

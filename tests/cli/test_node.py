@@ -53,6 +53,39 @@ def test_an_arena_that_does_not_fit_the_node_is_refused_and_left_untouched(shell
     assert arena.read_bytes() == foreign
 
 
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_a_node_refuses_another_name_rack_or_cluster_and_says_how_to_go_on(shell, rebooted):
+    node = shell.up(*SMALL)["nodes"][0]
+    stop(shell, node)
+    arena = Path(node["arena"])
+    if rebooted:
+        arena.unlink()
+    folder = Path(node["command"][node["command"].index("--dir") + 1])
+    for flag in ("name", "rack", "cluster"):
+        error = shell.run(*changed(node, **{flag: "other"}), code=2)
+        assert f"Start it with --{flag}=" in error and str(folder) in error and str(arena) in error
+        assert arena.exists() != rebooted
+
+    record = folder / "node-id"
+    record.write_text(record.read_text().replace(f"\n{node['rack']}\n", "\nother\n"))
+    assert "edited" in shell.run(*changed(node, rack="other"), code=2)
+
+    shutil.rmtree(folder)
+    arena.unlink(missing_ok=True)
+    shell.start(*changed(node, rack="other"))
+    shell.until(lambda: any(n["rack"] == "other" for n in shell.status()["nodes"]))
+
+
+def test_a_folder_that_has_only_an_id_keeps_it_and_records_the_rest(shell):
+    node = shell.up(*SMALL)["nodes"][0]
+    stop(shell, node)
+    record = Path(node["command"][node["command"].index("--dir") + 1]) / "node-id"
+    whole = record.read_text()
+    record.write_text(whole.splitlines(keepends=True)[0])
+    shell.start(*changed(node))
+    shell.until(lambda: record.read_text() == whole)
+
+
 def test_without_room_for_its_arena_a_node_names_those_that_no_process_uses(shell):
     def start(folder):
         flags = ("--listen", shell.free_address(), "--etcd", shell.free_address())

@@ -146,6 +146,30 @@ def test_a_witness_lasts_until_its_arena_is_deleted(shell):
     assert [witnesses_made_by(pid) for pid in makers] == [[], [], []]
 
 
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
+def test_a_witness_that_is_removed_while_in_use_is_made_again(shell, how):
+    nodes = up(shell)["nodes"]
+    removed = {id for node in nodes for id in witnesses_made_by(node["pid"])}
+    assert len(removed) == len(nodes)
+    subprocess.run(["ipcrm", *(f"--shmem-id={id}" for id in removed)], check=True)
+    if how == signal.SIGKILL:  # A clean stop need not wait for the next check.
+        shell.until(lambda: all(set(witnesses_made_by(n["pid"])) - removed for n in nodes))
+        shell.run("put", "later", "-", stdin=b"changes the new witnesses")
+    shell.stop_all(nodes, how)
+    start(shell, nodes)
+    assert_all_are_whole_and_writable(shell)
+
+
+def test_a_node_raises_an_alarm_while_its_arena_or_its_identity_is_missing(shell):
+    node = shell.up("--racks", 3, "--tolerance", 1)["nodes"][0]
+    folder = Path(node["command"][node["command"].index("--dir") + 1])
+    for path, word in ((Path(node["arena"]), "arena"), (folder / "node-id", "node-id")):
+        moved = path.rename(path.with_name("moved"))
+        shell.until(lambda: any(word in alarm for alarm in shell.status()["alarms"]))
+        moved.rename(path)
+        shell.until(lambda: shell.status()["alarms"] == [])
+
+
 def test_a_node_that_cannot_see_anothers_arena_leaves_its_witness_alone(shell):
     hide = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "sh"]
     if subprocess.run([*hide, "true"], capture_output=True).returncode != 0:
@@ -155,5 +179,7 @@ def test_a_node_that_cannot_see_anothers_arena_leaves_its_witness_alone(shell):
     contained = shell.start_other(*hide, *second["command"])
     shell.until(lambda: shell.fetch(second["http"], "/healthz")[0] == 200)
     # Its own arena goes with the namespace, where no other node can tell.
+    contained.kill()
+    contained.wait()
     subprocess.run(["ipcrm", "-m", *witnesses_made_by(contained.pid)], check=True)
     assert len(witnesses_made_by(first["pid"])) == 1

@@ -136,7 +136,7 @@ void add_node(CLI::App& app, Invocation& in) {
   node.add_option("--config", in.config_file,
                   "A TOML file whose keys are the flags below. A flag overrides it");
   node.add_option("--rack", config.rack, "Required: the machines that may fail together");
-  node.add_option("--dir", config.dir, "Required: a folder on disk, for the node's id");
+  node.add_option("--dir", config.dir, "Required: a folder on disk, for the node's identity");
   node.add_option("--name", config.name, "Unique in the cluster (default: the host's name)");
   node.add_option("--zone", config.zone, "A group of racks that may fail together");
   node.add_option("--listen", config.listen, "host:port")->capture_default_str();

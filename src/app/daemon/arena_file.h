@@ -24,6 +24,7 @@ class ArenaFile {
 
   ByteSpan memory() const { return memory_; }
   int descriptor() const { return file_.descriptor(); }
+  bool is_at(const std::filesystem::path& path) const { return file_.is_at(path); }
 
  private:
   ArenaFile(File file, ByteSpan memory) : file_(std::move(file)), memory_(memory) {}

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -20,6 +21,13 @@ File::~File() {
 }
 
 bool File::try_lock() const { return flock(descriptor_, LOCK_EX | LOCK_NB) == 0; }
+
+bool File::is_at(const std::filesystem::path& path) const {
+  struct stat ours {};
+  struct stat there {};
+  return fstat(descriptor_, &ours) == 0 && stat(path.c_str(), &there) == 0 &&
+         ours.st_dev == there.st_dev && ours.st_ino == there.st_ino;
+}
 
 Error file_error(std::string_view action, const std::filesystem::path& path) {
   return {ErrorCode::kInvalid, fmt::format("cannot {} {}: {}", action, path.string(),

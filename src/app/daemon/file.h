@@ -24,6 +24,9 @@ class File {
   // Held until the file is closed, however the process ends. False if another holds it.
   bool try_lock() const;
 
+  // False once the file has been removed, renamed or replaced.
+  bool is_at(const std::filesystem::path& path) const;
+
  private:
   int descriptor_;
 };

@@ -1,12 +1,13 @@
 #include "app/daemon/node.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
 
 #include "app/daemon/arena_file.h"
-#include "app/daemon/stored_id.h"
+#include "app/daemon/identity_file.h"
 #include "app/daemon/witness_segment.h"
 #include "core/server/server.h"
 #include "core/store/storage.h"
@@ -24,6 +25,7 @@ namespace {
 
 constexpr Duration kStartCheckPeriod = 100ms;
 constexpr int kChecksPerComplaint = 50;
+constexpr Duration kStorageCheckPeriod = 1s;
 
 // The members are declared in the order of their construction, and each needs those above it.
 class Node {
@@ -49,7 +51,10 @@ class Node {
       if (!cancelled) stop();
     });
     announce_when_ready(1);
+    keep_checking_storage();
     loop_.run();
+    // The witness may have been removed since the last check.
+    if (const std::string loss = what_a_restart_would_lose(); !loss.empty()) spdlog::warn(loss);
   }
 
  private:
@@ -63,39 +68,69 @@ class Node {
   }
 
   Status open_storage() {
-    auto id = StoredId::open(config_.dir, loop_.runtime().random);
-    if (!id) return id.error();
-    id_.emplace(std::move(*id));
+    auto file = IdentityFile::open(config_.dir, loop_.runtime().random);
+    if (!file) return file.error();
+    identity_file_ = std::move(*file);
+    if (config_.arena.empty()) config_.arena = default_arena_path(identity().node);
+    // The server checks this too, but by then a refused start would have allocated an arena.
+    if (const Status same = check_identity(identity_file_->record(), identity()); !same) {
+      return Error{same.error().code,
+                   fmt::format("{} (the folder is {}, and the arena {})", same.error().message,
+                               config_.dir, config_.arena)};
+    }
 
-    if (config_.arena.empty()) config_.arena = default_arena_path(id_->node);
     auto arena = ArenaFile::open(config_.arena, config_.memory_bytes);
     if (!arena) return arena.error();
     arena_.emplace(std::move(*arena));
 
-    auto witness = open_witness(config_.arena, arena_->descriptor());
-    if (!witness) {
-      spdlog::warn("{}; so this node will lose its votes whenever it restarts",
-                   witness.error().message);
-    }
-    witness_ = witness ? *std::move(witness) : std::make_shared<Witness>();
+    segment_.emplace(WitnessSegment::open(config_.arena, arena_->descriptor()));
     return Ok{};
   }
 
+  Witness& witness() { return *segment_ ? (*segment_)->witness() : witness_of_this_run_; }
+
+  // `rm`, `ipcrm` and logind's RemoveIPC can remove what this process is using. It goes on working,
+  // so without this check nothing would show until the next start.
+  std::string what_a_restart_would_lose() {
+    const auto loss = [](std::string_view cause, std::string_view what) {
+      return fmt::format(
+          "{}, so this node loses {} when it stops. Treat its next restart as a "
+          "reboot: restart such nodes one at a time, each when the last is ready",
+          cause, what);
+    };
+    if (access(identity_file_->path().c_str(), F_OK) != 0) {
+      return loss("the file node-id has been removed from --dir", "its identity and its data");
+    }
+    if (!arena_->is_at(config_.arena)) return loss("the arena's file has been removed", "its data");
+    const Status kept = *segment_ ? (*segment_)->restore_if_removed() : segment_->error();
+    return kept ? "" : loss(kept.error().message, "its votes");
+  }
+
+  void keep_checking_storage() {
+    server_->set_host_alarm(what_a_restart_would_lose());
+    storage_check_ =
+        loop_.runtime().clock.after(kStorageCheckPeriod, [this] { keep_checking_storage(); });
+  }
+
+  NodeIdentity identity() const {
+    return {.node = identity_file_->record().node,
+            .cluster = config_.cluster,
+            .name = config_.name,
+            .address = config_.advertise,
+            .rack = config_.rack,
+            .zone = config_.zone};
+  }
+
   Status open_server() {
-    const NodeIdentity identity{.node = id_->node,
-                                .cluster = config_.cluster,
-                                .name = config_.name,
-                                .address = config_.advertise,
-                                .rack = config_.rack,
-                                .zone = config_.zone};
-    const Incarnation last = witness_->incarnation();
+    const Incarnation last = witness().incarnation();
     auto server = Server::open(loop_.runtime(), loop_.transport(), pointers_to(etcd_),
-                               config_.server_settings(), identity, arena_->memory(), *witness_);
+                               config_.server_settings(), identity(), *identity_file_,
+                               arena_->memory(), witness());
     if (!server) {
       return Error{server.error().code, config_.arena + ": " + server.error().message};
     }
     server_ = std::move(*server);
-    if (witness_->incarnation() != last && !server_->store().sessions().empty()) {
+    if (witness().incarnation() != last && !server_->store().sessions().empty()) {
       spdlog::warn(
           "the arena is a copy, is damaged, or has outlived its witness: its fragments are served, "
           "but its votes no longer count. In a container, keep the IPC namespace with the arena");
@@ -161,15 +196,17 @@ class Node {
   EventLoop loop_;
   boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
   std::vector<std::unique_ptr<Kv>> etcd_;
-  std::optional<StoredId> id_;
+  std::unique_ptr<IdentityFile> identity_file_;
   std::optional<ArenaFile> arena_;
-  std::shared_ptr<Witness> witness_;
+  std::optional<Result<WitnessSegment>> segment_;
+  Witness witness_of_this_run_;  // Used only if there is no segment.
   std::unique_ptr<Server> server_;
   std::unique_ptr<Guard> guard_;
   Pending listening_;
   std::optional<AlarmLogger> alarm_logger_;
   Pending endpoints_;
   Pending start_check_;
+  Pending storage_check_;
   Pending stopping_;
 };
 

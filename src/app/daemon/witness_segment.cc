@@ -1,5 +1,6 @@
 #include "app/daemon/witness_segment.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -26,7 +27,9 @@ struct Inode {
   bool operator==(const Inode&) const = default;
 };
 
-struct Segment {
+}  // namespace
+
+struct WitnessSegment::Segment {
   std::atomic<uint64_t> magic;  // Stored last.
   Witness witness;
   Inode arena;
@@ -35,6 +38,15 @@ struct Segment {
   Inode mount;
   uint64_t mount_path_bytes;  // A prefix of `path`.
   std::array<char, PATH_MAX> path;
+};
+
+namespace {
+
+using Segment = WitnessSegment::Segment;
+
+struct Attached {
+  int id = -1;
+  std::shared_ptr<Segment> segment;  // Null if there is none.
 };
 
 // Nothing if there is no such file, or on any other error: errno tells which.
@@ -90,13 +102,13 @@ void note_location(Segment& segment, const fs::path& path) {
 }
 
 // Returns the witness of `wanted`, if there is one, and removes those of deleted arenas.
-std::shared_ptr<Segment> scan(std::optional<Inode> wanted) {
-  std::shared_ptr<Segment> found;
+Attached scan(std::optional<Inode> wanted) {
+  Attached found;
   for (const int id : candidate_ids()) {
     auto segment = attach(id);
     if (!segment || segment->magic != kMagic) continue;
     if (segment->arena == wanted) {
-      found = std::move(segment);
+      found = {id, std::move(segment)};
     } else if (is_orphaned(*segment)) {
       shmctl(id, IPC_RMID, nullptr);
     }
@@ -104,33 +116,59 @@ std::shared_ptr<Segment> scan(std::optional<Inode> wanted) {
   return found;
 }
 
+Result<Attached> make_segment(const fs::path& arena) {
+  const int id = shmget(IPC_PRIVATE, sizeof(Segment), 0600);
+  if (auto segment = id >= 0 ? attach(id) : nullptr) return Attached{id, std::move(segment)};
+  const Error failure = file_error("make a System V shared memory segment for", arena);
+  if (id >= 0) shmctl(id, IPC_RMID, nullptr);
+  return failure;
+}
+
 }  // namespace
 
-Result<std::shared_ptr<Witness>> open_witness(const fs::path& path, int descriptor) {
+Result<WitnessSegment> WitnessSegment::open(const fs::path& path, int descriptor) {
   struct stat about {};
   std::error_code error;
   const fs::path absolute = fs::canonical(path, error);
   if (error || fstat(descriptor, &about) != 0) return file_error("examine", path);
   const Inode arena{about.st_dev, about.st_ino};
 
-  std::shared_ptr<Segment> segment = scan(arena);
-  if (!segment) {
-    const int id = shmget(IPC_PRIVATE, sizeof(Segment), 0600);
-    if (id >= 0) segment = attach(id);
-    if (!segment) {
-      const Error failure = file_error("make a System V shared memory segment for", path);
-      if (id >= 0) shmctl(id, IPC_RMID, nullptr);
-      return failure;
-    }
-    segment->arena = arena;
-  }
+  Result<Attached> attached = scan(arena);
+  if (!attached->segment) attached = make_segment(path);
+  if (!attached) return attached.error();
+  const auto& [id, segment] = *attached;
+  segment->arena = arena;
   if (segment->path.data() != absolute.native()) {
     // Other nodes pass over the segment while its location is half written.
     segment->magic = 0;
     note_location(*segment, absolute);
     segment->magic = kMagic;
   }
-  return std::shared_ptr<Witness>(segment, &segment->witness);
+  return WitnessSegment(id, segment);
+}
+
+Witness& WitnessSegment::witness() const { return segment_->witness; }
+
+// The node has one thread, so the witness does not change between the copy and the exchange.
+Status WitnessSegment::restore_if_removed() {
+  shmid_ds about{};
+  if (shmctl(id_, IPC_STAT, &about) == 0 && (about.shm_perm.mode & SHM_DEST) == 0) return Ok{};
+  const fs::path path = segment_->path.data();
+  const Result<Attached> made = make_segment(path);
+  if (!made) return made.error();
+  Segment& copy = *made->segment;
+  copy.witness = segment_->witness;
+  copy.arena = segment_->arena;
+  note_location(copy, path);
+  if (reinterpret_cast<intptr_t>(shmat(made->id, segment_.get(), SHM_REMAP)) == -1) {
+    const Error failure = file_error("attach a new witness for", path);
+    shmctl(made->id, IPC_RMID, nullptr);
+    return failure;
+  }
+  copy.magic = kMagic;
+  id_ = made->id;
+  spdlog::warn("the arena's witness was removed while in use, and has been made again");
+  return Ok{};
 }
 
 void remove_orphaned_witnesses() { scan(std::nullopt); }

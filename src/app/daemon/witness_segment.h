@@ -11,10 +11,28 @@
 
 namespace shardkeep {
 
-// Finds the witness of the arena at `path`, or makes a blank one. A witness belongs to the file's
-// inode, so the caller's lock on `descriptor` covers it too, and a copy of the file has none.
-// It also calls remove_orphaned_witnesses().
-Result<std::shared_ptr<Witness>> open_witness(const std::filesystem::path& path, int descriptor);
+class WitnessSegment {
+ public:
+  struct Segment;
+
+  // Finds the witness of the arena at `path`, or makes a blank one. A witness belongs to the file's
+  // inode, so the caller's lock on `descriptor` covers it too, and a copy of the file has none.
+  // It also calls remove_orphaned_witnesses().
+  static Result<WitnessSegment> open(const std::filesystem::path& path, int descriptor);
+
+  Witness& witness() const;
+
+  // `ipcrm` can remove a segment that is in use, which then lasts only as long as this process. If
+  // that has happened, this moves the witness into a new segment, at the same address.
+  Status restore_if_removed();
+
+ private:
+  WitnessSegment(int id, std::shared_ptr<Segment> segment)
+      : id_(id), segment_(std::move(segment)) {}
+
+  int id_;
+  std::shared_ptr<Segment> segment_;
+};
 
 // Removes this user's witnesses whose arenas have been deleted. The kernel does not do that, and
 // it allows only a few thousand segments.

@@ -27,7 +27,13 @@ CatalogStamp stamp_of(const wire::CatalogAnchor& anchor) {
   return {ClusterId{anchor.cluster()}, anchor.revision(), anchor.went_back()};
 }
 
-Status check_input(const ServerSettings& settings, const NodeIdentity& identity) {
+// After a reboot the arena is empty, and only the record tells the node's cluster from any other.
+CatalogStamp known_stamp(const Storage& store, const IdentityRecord& record) {
+  return store.anchor().cluster() != 0 ? stamp_of(store.anchor()) : CatalogStamp{record.cluster_id};
+}
+
+Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
+                   const IdentityStore& disk) {
   if (!(settings.repair_reserve >= 0 && settings.repair_reserve <= 0.5)) {
     return Error{ErrorCode::kInvalid, "the reserve for repair is a share between 0 and 0.5"};
   }
@@ -37,6 +43,7 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity)
     return Error{ErrorCode::kInvalid,
                  "a node needs an id, a name, an address and a rack, of at most 255 bytes each"};
   }
+  if (Status same = check_identity(disk.record(), identity); !same) return same;
   return validate(settings.founding);
 }
 
@@ -59,14 +66,16 @@ bool note_restore(Storage& store) {
 class Server::Impl {
  public:
   Impl(Runtime runtime, Transport& transport, std::vector<Kv*> etcd, const ServerSettings& settings,
-       const NodeIdentity& identity, std::unique_ptr<Storage> store, Witness& witness)
+       const NodeIdentity& identity, IdentityStore& disk, std::unique_ptr<Storage> store,
+       Witness& witness)
       : runtime_(runtime),
         transport_(transport),
         repair_batch_records_(settings.repair_batch_records),
+        disk_(disk),
         witness_(witness),
         self_(member_of(identity, store->memory_use().capacity_bytes())),
         store_(std::move(store)),
-        catalog_(runtime, std::move(etcd), identity.cluster, stamp_of(store_->anchor())) {
+        catalog_(runtime, std::move(etcd), identity.cluster, known_stamp(*store_, disk.record())) {
     self_.set_incarnation(raw(witness.incarnation()));
     step_ = catalog_.open(settings.founding, [this] { serve(); });
   }
@@ -108,6 +117,7 @@ class Server::Impl {
       counter.set_value(value);
     }
     if (!catalog_.alarm().empty()) report.add_alarms(catalog_.alarm());
+    if (!disk_alarm_.empty()) report.add_alarms(disk_alarm_);
     if (roles_) roles_->add_to(report);
     return report;
   }
@@ -119,10 +129,19 @@ class Server::Impl {
   }
 
   void keep_saving_anchor() {
+    record_cluster();
     save_anchor();
     // Other nodes may be told to trust the catalog before this one is.
     if (catalog_.stamp().went_back) note_restore(*store_);
     step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
+  }
+
+  void record_cluster() {
+    if (disk_.record().cluster_id != ClusterId{}) return;
+    IdentityRecord record = disk_.record();
+    record.cluster_id = catalog_.stamp().cluster;
+    const Status saved = disk_.save(record);
+    disk_alarm_ = saved ? "" : "this node cannot record its cluster: " + saved.error().message;
   }
 
   void save_anchor() {
@@ -138,6 +157,8 @@ class Server::Impl {
   Runtime runtime_;
   Transport& transport_;
   const uint32_t repair_batch_records_;
+  IdentityStore& disk_;
+  std::string disk_alarm_;
   Witness& witness_;
   wire::Member self_;
   std::unique_ptr<Storage> store_;
@@ -149,27 +170,32 @@ class Server::Impl {
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
                                              std::vector<Kv*> etcd, const ServerSettings& settings,
-                                             const NodeIdentity& identity, ByteSpan arena,
-                                             Witness& witness) {
-  if (Status valid = check_input(settings, identity); !valid) return valid.error();
+                                             const NodeIdentity& identity, IdentityStore& disk,
+                                             ByteSpan arena, Witness& witness) {
+  if (Status valid = check_input(settings, identity, disk); !valid) return valid.error();
   auto store = Store::open(runtime, arena, witness, {identity.node, identity.cluster},
                            settings.repair_reserve);
   if (!store) return store.error();
-  return open(runtime, transport, std::move(etcd), settings, identity, std::move(*store), witness);
+  return open(runtime, transport, std::move(etcd), settings, identity, disk, std::move(*store),
+              witness);
 }
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
                                              std::vector<Kv*> etcd, const ServerSettings& settings,
-                                             const NodeIdentity& identity,
+                                             const NodeIdentity& identity, IdentityStore& disk,
                                              std::unique_ptr<Storage> store, Witness& witness) {
-  if (Status valid = check_input(settings, identity); !valid) return valid.error();
+  if (Status valid = check_input(settings, identity, disk); !valid) return valid.error();
+  const ClusterId cluster_id = settings.trust_catalog ? ClusterId{} : disk.record().cluster_id;
+  const IdentityRecord record{identity.node, identity.name, identity.rack, identity.cluster,
+                              cluster_id};
+  if (Status saved = disk.save(record); !saved) return saved.error();
   if (settings.trust_catalog) {
     // A vote that lacks the note could make a session silently shorter, so it must not count.
     if (!note_restore(*store)) witness.renew(runtime.random.id<Incarnation>());
     store->set_anchor({});
   }
   return std::unique_ptr<Server>(new Server(std::make_unique<Impl>(
-      runtime, transport, std::move(etcd), settings, identity, std::move(store), witness)));
+      runtime, transport, std::move(etcd), settings, identity, disk, std::move(store), witness)));
 }
 
 Server::Server(std::unique_ptr<Impl> parts) : impl_(std::move(parts)) {}
@@ -191,7 +217,11 @@ const wire::Manifest* Server::cached_manifest(const std::string& session) const 
 
 Pending Server::stop(std::function<void()> done) { return impl_->stop(std::move(done)); }
 
-wire::NodeReport Server::report() const { return impl_->report(); }
+wire::NodeReport Server::report() const {
+  wire::NodeReport report = impl_->report();
+  if (!host_alarm_.empty()) report.add_alarms(host_alarm_);
+  return report;
+}
 
 const Storage& Server::store() const { return impl_->store(); }
 

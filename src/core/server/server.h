@@ -8,6 +8,7 @@
 
 #include "base/runtime.h"
 #include "core/catalog/kv.h"
+#include "core/server/identity.h"
 #include "shardkeep/result.h"
 #include "wire/transport.h"
 
@@ -15,15 +16,6 @@ namespace shardkeep {
 
 class Storage;
 class Witness;
-
-struct NodeIdentity {
-  NodeId node{};
-  std::string cluster = "shardkeep";  // The cluster's name. An arena belongs to one.
-  std::string name;
-  Address address;  // Where others reach this node.
-  std::string rack;
-  std::string zone;
-};
 
 struct ServerSettings {
   // The share of the arena that only repair may fill (R12).
@@ -41,18 +33,19 @@ struct ServerSettings {
 class Server : public Service {
  public:
   // Opens the arena, which is all zeros or what an earlier run of this node left, and begins to
-  // start. Fails, with the arena untouched, if it is too small or belongs to another node. The
+  // start. Fails, with the arena untouched, if it is too small or belongs to another node, or if
+  // `disk` records another identity. The
   // arena must be aligned to 8 bytes, and outlive the server and every payload that the server has
-  // lent. The witness must outlive the server too. If it matches the arena, the node keeps its
-  // votes (R4).
+  // lent. The disk and the witness must outlive the server too. If the witness matches the arena,
+  // the node keeps its votes (R4).
   static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
                                               std::vector<Kv*> etcd, const ServerSettings& settings,
-                                              const NodeIdentity& identity, ByteSpan arena,
-                                              Witness& witness);
+                                              const NodeIdentity& identity, IdentityStore& disk,
+                                              ByteSpan arena, Witness& witness);
   // The same, on storage that is open already, with a witness that has begun.
   static Result<std::unique_ptr<Server>> open(Runtime runtime, Transport& transport,
                                               std::vector<Kv*> etcd, const ServerSettings& settings,
-                                              const NodeIdentity& identity,
+                                              const NodeIdentity& identity, IdentityStore& disk,
                                               std::unique_ptr<Storage> store, Witness& witness);
 
   // Without `stop`, this is equivalent to a crash: it writes nothing and sends nothing.
@@ -74,6 +67,9 @@ class Server : public Service {
   // the notice after a few seconds without the catalog.
   [[nodiscard]] Pending stop(std::function<void()> done);
 
+  // Adds an alarm to the reports, about something that only the process can see. Empty ends it.
+  void set_host_alarm(std::string alarm) { host_alarm_ = std::move(alarm); }
+
   wire::NodeReport report() const;
   const Storage& store() const;
 
@@ -85,6 +81,7 @@ class Server : public Service {
   explicit Server(std::unique_ptr<Impl> parts);
 
   std::unique_ptr<Impl> impl_;
+  std::string host_alarm_;
 };
 
 }  // namespace shardkeep

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <ranges>
 
 #include "coding/checksum.h"
 #include "core/store/witness.h"
@@ -19,6 +20,7 @@ using wire::Request;
 // What outlives a node's process, and the process if there is one.
 struct Machine {
   NodeIdentity identity;
+  IdentityStore disk;
   std::vector<std::byte> arena = std::vector<std::byte>(kMiB);
   Witness witness;
   sim::Process* process = nullptr;
@@ -44,7 +46,7 @@ class ServerTest : public testing::Test {
     machine.etcd = etcd_.connect_to_all(*machine.process);
     machine.server =
         *Server::open(machine.process->runtime(), *machine.process, pointers_to(machine.etcd),
-                      settings_, machine.identity, machine.arena, machine.witness);
+                      settings_, machine.identity, machine.disk, machine.arena, machine.witness);
     machine.process->listen(*machine.server);
   }
 
@@ -66,6 +68,11 @@ class ServerTest : public testing::Test {
     ASSERT_TRUE(world_.run_until([&] { return stopped; }));
     stopping.reset();
     crash();
+  }
+  void reboot() {
+    crash();
+    std::ranges::fill(first().arena, std::byte{0});
+    first().witness = {};
   }
   void take_quorum() {
     etcd_.freeze(0);
@@ -300,16 +307,57 @@ TEST_F(ServerTest, RefusesToOpenWithABadSettingOrSomeoneElsesArena) {
   stop();
   const auto opens = [&](const ServerSettings& settings, const NodeIdentity& identity) {
     const auto kv = etcd_.connect(client_, 0);
-    return Server::open(client_.runtime(), client_, {kv.get()}, settings, identity, first().arena,
-                        first().witness)
+    return Server::open(client_.runtime(), client_, {kv.get()}, settings, identity, first().disk,
+                        first().arena, first().witness)
         .ok();
   };
   NodeIdentity rackless = first().identity;
   rackless.rack.clear();
   EXPECT_FALSE(opens(settings_, rackless));
-  EXPECT_FALSE(opens(settings_, machines_.back().identity));
+  NodeIdentity another = first().identity;
+  another.node = NodeId{9};
+  EXPECT_FALSE(opens(settings_, another));
   EXPECT_FALSE(opens({.repair_reserve = 2}, first().identity));
   EXPECT_TRUE(opens(settings_, first().identity));
+}
+
+TEST_F(ServerTest, RefusesAnotherNameRackOrClusterWithOrWithoutItsArena) {
+  for (const bool rebooted : {false, true}) {
+    for (const auto& [field, flag] : {std::pair(&NodeIdentity::name, "--name=node-1"),
+                                      std::pair(&NodeIdentity::rack, "--rack=rack of node-1"),
+                                      std::pair(&NodeIdentity::cluster, "--cluster=shardkeep")}) {
+      rebooted ? reboot() : stop();
+      NodeIdentity changed = first().identity;
+      changed.*field = "other";
+      const auto kv = etcd_.connect(client_, 0);
+      const auto server = Server::open(client_.runtime(), client_, {kv.get()}, settings_, changed,
+                                       first().disk, first().arena, first().witness);
+      ASSERT_FALSE(server.ok()) << flag;
+      EXPECT_THAT(server.error().message, testing::HasSubstr(std::string("Start it with ") + flag));
+      start();
+      EXPECT_TRUE(world_.run_until([&] { return first().server->ready(); }));
+    }
+  }
+}
+
+TEST_F(ServerTest, ARebootedNodeFoundsNoClusterInTheWrongEtcdUnlessToldToTrustIt) {
+  for (Machine& machine : machines_ | std::views::drop(1)) machine.process->pause();
+  reboot();
+  etcd_.replace_with_empty_cluster();
+  start();
+  world_.run_for(1min);
+  EXPECT_FALSE(first().server->ready());
+  EXPECT_THAT(first().server->report().alarms(),
+              testing::Contains(testing::HasSubstr("the right etcd")));
+
+  // It then belongs to the new cluster, also without the flag.
+  for (const bool trust : {true, false}) {
+    reboot();
+    settings_.trust_catalog = trust;
+    start();
+    world_.run_for(1min);
+    EXPECT_TRUE(first().server->ready());
+  }
 }
 
 TEST_F(ServerTest, ARequestThatItDoesNotKnowIsInvalid) {

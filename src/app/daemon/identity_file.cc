@@ -1,0 +1,73 @@
+#include "app/daemon/identity_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "app/daemon/disk.h"
+#include "base/hash.h"
+
+namespace shardkeep {
+namespace {
+
+// The checksum is there for edits too, since a rack that is changed by hand is as harmful as one
+// that is changed by a flag.
+std::string text_of(const IdentityRecord& record) {
+  std::string text = fmt::format("{:016x}\n", raw(record.node));
+  if (record.is_blank()) return text;
+  text += fmt::format("{}\n{}\n{}\n{:016x}\n", record.name, record.rack, record.cluster,
+                      raw(record.cluster_id));
+  return text + fmt::format("{:016x}\n", hash_of(text));
+}
+
+Result<IdentityRecord> read_record(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  if (!file) return file_error("read", path);
+  std::stringstream text;
+  text << file.rdbuf();
+  IdentityRecord record;
+  uint64_t node = 0;
+  uint64_t cluster_id = 0;
+  text >> std::hex >> node >> record.name >> record.rack >> record.cluster >> cluster_id;
+  record.node = NodeId{node};
+  record.cluster_id = ClusterId{cluster_id};
+  if (node != 0 && text_of(record) == text.str()) return record;
+  return Error{ErrorCode::kInvalid,
+               fmt::format("{} is damaged or has been edited: restore it, or delete it and the "
+                           "arena to join as a new, empty node",
+                           path.string())};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<IdentityFile>> IdentityFile::open(const std::filesystem::path& folder,
+                                                         Random& random) {
+  if (auto made = make_directories(folder); !made) return made.error();
+  auto lock = File::open(folder, O_RDONLY | O_DIRECTORY);
+  if (!lock) return lock.error();
+  if (!lock->try_lock()) {
+    return Error{ErrorCode::kExists,
+                 fmt::format("another process is using {}: stop it, or give this node a --dir of "
+                             "its own",
+                             folder.string())};
+  }
+
+  // The id is stored before the arena is made, because the arena's default name contains it.
+  const auto path = folder / "node-id";
+  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) {
+    auto written = write_durably(path, text_of({.node = random.id<NodeId>()}));
+    if (!written) return written.error();
+  }
+  auto record = read_record(path);
+  if (!record) return record.error();
+  return std::make_unique<IdentityFile>(*std::move(record), std::move(*lock), path);
+}
+
+Status IdentityFile::write(const IdentityRecord& record) {
+  return write_durably(path_, text_of(record));
+}
+
+}  // namespace shardkeep

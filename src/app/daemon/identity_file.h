@@ -1,0 +1,33 @@
+// All that a node keeps on disk: the record of its identity, in the file `node-id` of its folder.
+// The first line is the id, which is drawn at the first start. The name, the rack, the cluster's
+// name, the cluster's id and a checksum follow, one on each line.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "app/daemon/file.h"
+#include "base/runtime.h"
+#include "core/server/identity.h"
+
+namespace shardkeep {
+
+class IdentityFile : public IdentityStore {
+ public:
+  // Locks the folder, so that only one process at a time uses the id.
+  static Result<std::unique_ptr<IdentityFile>> open(const std::filesystem::path& folder,
+                                                    Random& random);
+
+  IdentityFile(IdentityRecord record, File lock, std::filesystem::path path)
+      : IdentityStore(std::move(record)), lock_(std::move(lock)), path_(std::move(path)) {}
+
+  const std::filesystem::path& path() const { return path_; }
+
+ private:
+  Status write(const IdentityRecord& record) override;
+
+  File lock_;
+  std::filesystem::path path_;
+};
+
+}  // namespace shardkeep

@@ -1,0 +1,35 @@
+#include "core/server/identity.h"
+
+#include <fmt/format.h>
+
+namespace shardkeep {
+
+Status check_identity(const IdentityRecord& record, const NodeIdentity& identity) {
+  if (record.is_blank()) return Ok{};
+  std::string was;
+  std::string is;
+  const auto compare = [&](std::string_view flag, const std::string& old, const std::string& now) {
+    if (old == now) return;
+    was += fmt::format(" --{}={}", flag, old);
+    is += fmt::format(" --{}={}", flag, now);
+  };
+  compare("cluster", record.cluster, identity.cluster);
+  compare("name", record.name, identity.name);
+  compare("rack", record.rack, identity.rack);
+  if (was.empty()) return Ok{};
+  return Error{ErrorCode::kInvalid,
+               fmt::format("this node was first started with{0}, and cannot change to{1}. Start it "
+                           "with{0} to keep its data. If the change is meant, or its folder is a "
+                           "copy of another node's, delete its folder and its arena, and it joins "
+                           "as a new, empty node",
+                           was, is)};
+}
+
+Status IdentityStore::save(const IdentityRecord& record) {
+  if (record == record_) return Ok{};
+  if (Status written = write(record); !written) return written;
+  record_ = record;
+  return Ok{};
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,61 @@
+// Who a node is, and the record that keeps it so from one run to the next.
+//
+// Manifests, member records and drains all rely on a node's id meaning one name, one rack and one
+// cluster. So these are fixed at the node's first start, and a later start with others is refused.
+// A machine gets another name, rack or cluster by joining as a new node.
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "core/catalog/catalog.h"
+#include "shardkeep/result.h"
+#include "wire/transport.h"
+
+namespace shardkeep {
+
+// What a node is started as. Only the address and the zone may differ from one run to the next.
+struct NodeIdentity {
+  NodeId node{};
+  std::string cluster = "shardkeep";  // The cluster's name.
+  std::string name;
+  Address address;  // Where others reach this node.
+  std::string rack;
+  std::string zone;
+};
+
+// Blank before the node's first start.
+struct IdentityRecord {
+  NodeId node{};
+  std::string name;
+  std::string rack;
+  std::string cluster;
+  // Zero until the node has reached etcd. Another etcd may hold a cluster of the same name, or
+  // none.
+  ClusterId cluster_id{};
+
+  bool is_blank() const { return name.empty(); }
+  bool operator==(const IdentityRecord&) const = default;
+};
+
+// Fails, and says what to do, unless the record is blank or is this node's.
+Status check_identity(const IdentityRecord& record, const NodeIdentity& identity);
+
+// Keeps the record. This class keeps it in memory, which stands for a simulated machine's disk.
+class IdentityStore {
+ public:
+  IdentityStore() = default;
+  explicit IdentityStore(IdentityRecord record) : record_(std::move(record)) {}
+  virtual ~IdentityStore() = default;
+
+  const IdentityRecord& record() const { return record_; }
+  // Once this has succeeded, the record outlives a power cut.
+  Status save(const IdentityRecord& record);
+
+ private:
+  virtual Status write(const IdentityRecord& /*record*/) { return Ok{}; }
+
+  IdentityRecord record_;
+};
+
+}  // namespace shardkeep
