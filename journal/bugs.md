@@ -10,6 +10,7 @@
 - A nearly full cluster never answered *full*: nodes with less room than a fragment still looked usable to the gateway, so the owner rolled until its deadline. The owner now names the nodes that refused the write. Test: `BadInput.AFullClusterRefusesAppendsKeepsItsDataAndCanBeEmptied`.
 - 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `build/shardkeep-catalogbench`, run by hand because it needs the whole machine.
 - The rolls of a power event made four requests to etcd of each one, and look-ups waited 15 s behind them. Only partly cured ([etcd client](etcd-client.md)). Tests: `ACallThatWaitsInABusyEtcdIsNotSentAgain`, `ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain`.
+- A full cluster could not be truncated after many demotions or empty blocks, because every record without a payload could use the truncations' reserve. Refusing them sooner was not enough: each took the hole that the last vote had left, so the next vote extended the table, by the slivers that nobody counted. Tests: `Regression.AFullClusterCanBeTruncatedAfterItRefusedDemotionsAndEmptyBlocks`, `Store.TheVotesThatCommitRecordsDoNotPushTheTableIntoItsReserve`.
 - On [real machines](real-machines.md) the checker took headers that repair had copied, and fragments that it added once a paused holder was back, for a lost block's holders. Tests: `test_a_header_that_came_alone_is_no_freed_fragment`, `test_a_look_after_a_holder_has_returned_does_not_add_holders`.
 - The checker, in [the second hour's soak](campaigns.md): it judged a *lost* by a look that showed the version which had replaced the block meanwhile. Test: `test_a_look_that_shows_the_successor_does_not_judge_the_old_version`.
 - Likewise: it wanted a version that no look saw to be lost in an extent that was made after it. Test: `test_an_unseen_version_lies_between_its_neighbours_and_not_in_a_later_extent`.

@@ -29,6 +29,10 @@ inline RecordId id_of(const wire::RecordHeader& header) {
   return {header.number(), Ballot{header.ballot()}};
 }
 
+inline bool is_truncation(const wire::RecordHeader& header) {
+  return !header.has_block() && !header.has_demotes();
+}
+
 inline RecordId id_of(const wire::RecordRef& record) {
   return {record.number(), Ballot{record.ballot()}};
 }

@@ -424,6 +424,22 @@ void fill_up(ScriptedSession owner) {
   }
 }
 
+TEST(Regression, AFullClusterCanBeTruncatedAfterItRefusedDemotionsAndEmptyBlocks) {
+  Scenario s(Shape{.racks = 14, .arena_bytes = 64 * kKiB});
+  ScriptedSession a = s.create("a");
+  uint32_t blocks = 0;
+  while (a.append(std::string(800, 'x'), kCritical).ok()) ++blocks;
+  uint32_t demoted = 0;
+  while (demoted < blocks && a.demote(demoted).ok()) ++demoted;
+  while (a.append("").ok()) continue;
+  EXPECT_EQ(a.append("").outcome(), "full");
+
+  ScriptedSession b = *s.resume("b");
+  EXPECT_EQ(b.truncate(0).outcome(), "ok");
+  s.wait(1min);
+  EXPECT_EQ(b.append(std::string(800, 'x')).outcome(), "ok");
+}
+
 TEST(Regression, TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes) {
   Scenario s(Shape{.racks = 9, .arena_bytes = 64 * kKiB});
   constexpr int kSessions = 30;

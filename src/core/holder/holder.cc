@@ -118,7 +118,7 @@ Answer Holder::adopt(const wire::Adopt& request) {
   const HoldingKey key{ExtentId{request.slot().extent()}, request.slot().slot()};
   if (!store_.adopt(key, state_of(request.slot()))) return full();
   for (const auto& header : request.headers()) {
-    if (!store_.put_header(key, header, Purpose::kControl)) return full();
+    if (!store_.put_header(key, header, Purpose::kRepair)) return full();
   }
   return plain(Reply::OK);
 }
@@ -202,7 +202,7 @@ Answer Holder::store(const wire::Put& request, const Bytes& payload) {
     runtime_.counters.add("holder.corrupt_puts");
     return plain(Reply::CORRUPT);
   }
-  const Purpose purpose = payload.size() == 0 ? Purpose::kControl : Purpose::kNewData;
+  const Purpose purpose = is_truncation(header) ? Purpose::kControl : Purpose::kNewData;
   if (!store_.put(key, header, payload, request.checksum(), purpose)) return full();
   runtime_.counters.add("holder.stored_bytes", payload.size());
   return plain(Reply::OK);

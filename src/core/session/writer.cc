@@ -244,10 +244,11 @@ bool Writer::is_stuck() {
   const auto oldest = std::ranges::find(records_, false, &Record::proposed);
   if (oldest == records_.end()) return false;
   Slots& slots = owner_.slots();
-  // Even a full node takes a record without a payload, so that a full cluster can be emptied.
   const Duration silence = std::max(kSilenceBeforeStuck, 2 * context_.peers.silence_timeout());
   const bool is_empty = oldest->write.change.data.empty();
-  const SlotMask unfit = is_empty ? slots.failed(silence) : slots.unfit(silence);
+  // Even a full node takes a truncation, so that a full cluster can be emptied.
+  const SlotMask unfit =
+      is_truncation(oldest->plan.header) ? slots.failed(silence) : slots.unfit(silence);
   const int fit = slots.size() - static_cast<int>(unfit.count());
   const Spread spread = spread_of(oldest->plan, slots.extent().code());
   return fit < (is_empty ? spread.least : spread.needed_on(slots));
@@ -336,8 +337,8 @@ void Writer::drop_last_record() {
 // which is how a full cluster gets free memory.
 void Writer::on_full(const Error& full) {
   const auto stuck = std::ranges::find(records_, false, &Record::proposed);
-  // A record without a payload needs no memory. It waits for its slots, or for the steward's roll.
-  if (stuck == records_.end() || stuck->write.change.data.empty()) return;
+  // A truncation has a reserve of memory. It waits for its slots, or for the steward's roll.
+  if (stuck == records_.end() || is_truncation(stuck->plan.header)) return;
   if (stuck->write.timeout) return fail_from(stuck->write.id, full);
   context_.runtime.counters.add("write.housekeeping_given_up");
   outbox_.post(std::exchange(stuck->write.done, nullptr), full);

@@ -80,9 +80,8 @@ bool Arena::recover_fragment(uint64_t offset, uint64_t size) {
 std::optional<Place> Arena::add_entry(const wire::StoredEntry& entry, Purpose purpose) {
   const size_t size = bytes_for(entry);
   const uint64_t rounded = round_up(size, kEntryAlignment);
-  const uint64_t limit = table_limit(purpose);
-  if (size > kMaxEntryBytes || table_.used_bytes() + rounded > limit) return std::nullopt;
-  const auto start = table_.take(rounded, limit);
+  if (size > kMaxEntryBytes || table_room(rounded, purpose) < rounded) return std::nullopt;
+  const auto start = table_.take(rounded, table_limit(purpose));
   if (!start) return std::nullopt;
 
   const Place place(kTableStart + *start, size);
@@ -143,8 +142,9 @@ void Arena::remove_fragment(Place fragment) {
 }
 
 uint64_t Arena::free_bytes(Purpose purpose) const {
+  constexpr uint64_t kUsualEntryBytes = 64;
   constexpr uint64_t kEntriesOfARecordBytes = 256;
-  if (entry_bytes() + kEntriesOfARecordBytes > table_limit(purpose)) return 0;
+  if (table_room(kUsualEntryBytes, purpose) < kEntriesOfARecordBytes) return 0;
   const uint64_t kept =
       2 * table_reserve_bytes_ + (purpose == Purpose::kNewData ? repair_reserve_bytes_ : 0);
   return minus(shared_bytes_, entry_bytes() + fragment_bytes() + kept);
@@ -169,6 +169,16 @@ bool Arena::is_receive_buffer(const Bytes& bytes) const {
 // Twice the reserve, so that the table has room for the entries of fragments that fill holes.
 uint64_t Arena::fragment_limit() const {
   return minus(shared_bytes_, table_.end() + 2 * table_reserve_bytes_);
+}
+
+// Holes that are too small for the entry count as used. Otherwise records would go on taking the
+// hole that each vote leaves, and each next vote would extend the table into the reserves.
+uint64_t Arena::table_room(uint64_t entry_size, Purpose purpose) const {
+  const uint64_t room =
+      minus(table_limit(purpose), entry_bytes() + table_.bytes_in_holes_below(entry_size));
+  if (purpose != Purpose::kNewData) return room;
+  const uint64_t kept = table_reserve_bytes_ + repair_reserve_bytes_;
+  return std::min(room, minus(shared_bytes_, entry_bytes() + fragment_bytes() + kept));
 }
 
 uint64_t Arena::table_limit(Purpose purpose) const {

@@ -15,7 +15,7 @@ namespace shardkeep {
 enum class Purpose {
   kNewData,
   kRepair,
-  kControl,  // Slots, and records without a payload: a full cluster can still roll and truncate.
+  kControl,  // Slots and truncations: a full cluster can still roll and truncate.
   kClosing,  // A vote that names a successor. It is large until the extent is sealed.
   kVote,     // A full cluster can still be resumed.
 };
@@ -57,6 +57,8 @@ class Arena {
 
   bool is_receive_buffer(const Bytes& bytes) const;
   uint64_t fragment_limit() const;  // How far the fragments may reach.
+  // How many more bytes the table has for entries of this size.
+  uint64_t table_room(uint64_t entry_size, Purpose purpose) const;
   // How far the table may reach.
   uint64_t table_limit(Purpose purpose) const;
 

@@ -53,6 +53,15 @@ bool FreeSpace::claim(uint64_t start, uint64_t size) {
   return true;
 }
 
+uint64_t FreeSpace::bytes_in_holes_below(uint64_t size) const {
+  uint64_t bytes = 0;
+  for (const auto& [hole_size, holes] : holes_by_size_) {
+    if (hole_size >= size) break;
+    bytes += hole_size * holes;
+  }
+  return bytes;
+}
+
 size_t FreeSpace::index_bytes() const {
   constexpr size_t kTwoTreeNodesBytes = 80 + 64;
   return by_start_.size() * kTwoTreeNodesBytes;
@@ -63,11 +72,13 @@ void FreeSpace::add_hole(uint64_t start, uint64_t size) {
   const Hole hole{start, size, ++holes_made_};
   by_start_.emplace(start, hole);
   by_fit_.insert(hole);
+  ++holes_by_size_[size];
 }
 
 void FreeSpace::remove_hole(Hole hole) {
   by_start_.erase(hole.start);
   by_fit_.erase(hole);
+  if (--holes_by_size_[hole.size] == 0) holes_by_size_.erase(hole.size);
 }
 
 }  // namespace shardkeep

@@ -22,6 +22,8 @@ class FreeSpace {
   uint64_t end() const { return end_; }
   uint64_t used_bytes() const { return used_bytes_; }
   uint64_t largest_hole() const { return by_fit_.empty() ? 0 : by_fit_.rbegin()->size; }
+  // The bytes in holes that are too small for `size`.
+  uint64_t bytes_in_holes_below(uint64_t size) const;
   size_t index_bytes() const;
 
  private:
@@ -39,6 +41,7 @@ class FreeSpace {
 
   std::map<uint64_t, Hole> by_start_;  // No two touch, and none touches the end.
   std::set<Hole> by_fit_;
+  std::map<uint64_t, uint64_t> holes_by_size_;  // How many there are of each size.
   uint64_t end_ = 0;
   uint64_t used_bytes_ = 0;
   uint64_t holes_made_ = 0;

@@ -236,7 +236,14 @@ TEST_F(HolderTest, WhenFullItRefusesDataAndStillTruncatesVotesAndAgrees) {
   while (put(number, 1) == Reply::OK) ++number;
   EXPECT_EQ(put(number, 1), Reply::FULL);
   EXPECT_EQ(put(0, 64 * kKiB), Reply::OK);
-  EXPECT_EQ(put(number, 0), Reply::OK);
+  while (put(number, 0) == Reply::OK) ++number;
+  wire::RecordHeader header = header_of(number, 0);
+  header.clear_block();
+  header.set_demotes(0);
+  while (put(header, 0) == Reply::OK) header.set_number(++number);
+  EXPECT_EQ(put(header, 0), Reply::FULL);
+  header.clear_demotes();
+  EXPECT_EQ(put(header, 0), Reply::OK);
   EXPECT_EQ(status(accept(5, 1)), Reply::OK);
   EXPECT_EQ(status(release(0, 1)), Reply::OK);
   EXPECT_EQ(put(number + 1, 64 * kKiB), Reply::OK);

@@ -148,6 +148,25 @@ TEST(Store, WhenFullStillHasRoomForRepairThenTruncationsThenVotes) {
   EXPECT_EQ(rig.store->find(kKey)->records.size(), rig.next);
 }
 
+TEST(Store, RecordsWithoutAPayloadLeaveRepairItsReserve) {
+  Rig rig(8 * kMiB);
+  rig.fill_up(8 * kKiB, Purpose::kNewData);
+  rig.fill_up(0, Purpose::kNewData);
+  EXPECT_GT(rig.fill_up(8 * kKiB, Purpose::kRepair) * 8 * kKiB, 0.035 * 8 * kMiB);
+}
+
+// The hole that a vote leaves takes a record's two entries, and what is left of it is of no use.
+TEST(Store, TheVotesThatCommitRecordsDoNotPushTheTableIntoItsReserve) {
+  for (size_t name_bytes = 1; name_bytes < 200; name_bytes += 16) {
+    Rig rig;
+    ASSERT_TRUE(rig.store->adopt(kOtherKey, state_of(std::string(name_bytes, 's'))));
+    for (uint32_t number = 0; put(*rig.store, kOtherKey, number, 0, Purpose::kRepair); ++number) {
+      ASSERT_TRUE(rig.store->set_vote(kOtherKey, promise_of(number + 1))) << name_bytes;
+    }
+    EXPECT_GT(rig.fill_up(0, Purpose::kControl), 10) << name_bytes;
+  }
+}
+
 TEST(Store, TakesOneHugeFragmentAfterItWasFullOfTinyOnes) {
   Rig rig;
   EXPECT_GT(rig.fill_up(1, Purpose::kNewData), 4000);
