@@ -13,8 +13,8 @@ cures for the range before it. A seed means the same run only for the same code,
 ## The 23 failures of the million
 
 Five causes were mended afterwards, and the million has not been run again since. Seeds in brackets were put in their
-row by their message or their list of faults, and were not traced. Where the check is at fault it has been left as it
-is, so a campaign of this size will raise those false alarms again.
+row by their message or their list of faults, and were not traced. The other eleven failures were false alarms, and
+[the checks have been mended](#mending-the-checks) for them.
 
 | seeds | cause | state |
 |---|---|---|
@@ -96,3 +96,21 @@ error for good. The check judges each repetition by the faults of the round in w
 20.7 before it had registered. So the old id stayed a member that is down. The sweeper reported the session and kept
 it, as the guarantee says, until somebody forgets that member. The check looks for the machine's new id in the manifest,
 does not find it, and so expects the session to expire.
+
+## Mending the checks
+
+A campaign whose failures may be false alarms has to be traced seed by seed, so each of these got a cure. The seeds
+themselves no longer replay. `tests/scenarios/checks_test.cc` arranges their situations instead, most of them beside a
+case that must still be a violation.
+
+| false alarm | what the check does now | the simpler cure, and why not |
+|---|---|---|
+| A corrupt fragment and a reboot | It waits until every node has noticed its damage, and fails if that takes two minutes | Never forgiving a flipped bit would excuse a rack for the rest of the run |
+| Redundancy was waived, and the faults were forgiven later | It looks at every session again, and forgives only if that look was not waived | |
+| An extent began without a node whose failure was forgiven | That failure counts again, for that session's votes alone, until the session is next seen whole | Waiting for late creates and reserved successors would keep them out of the next round, where they have found bugs |
+| An owner repeats *lost* | Each owner is asked once before the faults are forgiven. Only its first *lost* is judged | Judging a handle by all faults since it was made would excuse an owner that was healthy after its round |
+| A *lost* that passed | If nobody has reported the loss after a minute, the session must open | Asking throughout the minute could be what makes a node notice |
+| A write on full nodes, with a rack down | It may time out if fewer racks were within reach than a new extent needs | |
+| A member whose successor never registered | The machine also counts under the id that etcd has for its name | |
+
+The second and the fifth have no scenario of their own.

@@ -16,6 +16,7 @@ constexpr int kTries = 3;
 constexpr Duration kTimeToEndCalls = 10min;  // A stream has a deadline for each block.
 constexpr Duration kTimeToRepair = 30min;
 constexpr Duration kTimeToReport = 1min;
+constexpr Duration kTimeToScrub = 2min;
 constexpr Duration kTimeToRoll = 1min;
 constexpr Duration kTimeToFree = 30min;
 // Far beyond any sound run. It ends those that spin without letting time pass.
@@ -43,7 +44,26 @@ void ConvergenceCheck::after_round() {
   for (Session& session : workload_.sessions()) check_session(session);
   RestCheck rest(cluster_);
   await(kTimeToRepair, [&] { return rest.problem(); });
-  if (!is_short_of_memory()) ctx_.ledger.reset_after_repair();
+  await(kTimeToScrub, [&] { return find_unnoticed_damage(cluster_); });
+  forgive();
+}
+
+// Lets the round's faults excuse nothing from now on, if the arenas show that they have been made
+// good. The earlier look at each session is not enough: it may have been waived for want of memory,
+// and damage may have been found since.
+void ConvergenceCheck::forgive() {
+  if (is_short_of_memory()) return;
+  for (Session& session : workload_.sessions()) {
+    // An owner may have been ended between its calls. It says so now, while the cause still counts.
+    for (const TrackedHandlePtr& tracked : session.handles) {
+      if (tracked->owns && !tracked->handle.expired()) refresh(session, tracked);
+    }
+    const Result<TrackedHandlePtr> observer = get_handle(session, false);
+    if (observer) await(kTimeToRepair, [&] { return shortfall(session, *observer); });
+    if (observer.is(ErrorCode::kLost) || is_short_of_memory()) return;
+    ctx_.ledger.note_repaired(session.oracle.name());
+  }
+  ctx_.ledger.reset_after_repair();
 }
 
 void ConvergenceCheck::check_session(Session& session) {
@@ -54,6 +74,7 @@ void ConvergenceCheck::check_session(Session& session) {
     run_until([] { return false; }, kCallTimeout);
     observer = get_handle(session, false);
   }
+  if (observer.is(ErrorCode::kLost)) observer = await_report(session, false, observer.error());
   if (observer.is(ErrorCode::kLost)) return salvage(session);
   if (!observer) return;
   await(kTimeToRepair, [&] { return shortfall(session, *observer); });
@@ -128,13 +149,23 @@ bool ConvergenceCheck::has_lost_blocks(Session& session, const TrackedHandlePtr&
   return true;
 }
 
+// Some node must report a session whose end is lost, unless a late seal brings it back. Nobody asks
+// for the session meanwhile, because that could be what makes a node notice.
+Result<TrackedHandlePtr> ConvergenceCheck::await_report(Session& session, bool as_owner,
+                                                        Error loss) {
+  const std::string& name = session.oracle.name();
+  if (holds_within(kTimeToReport,
+                   [&] { return !cluster_.manifest(name) || is_reported(cluster_, name); })) {
+    return loss;
+  }
+  Result<TrackedHandlePtr> handle = get_handle(session, as_owner);
+  if (!handle) ctx_.verdict.violation("long after the faults, nobody reports a loss");
+  return handle;
+}
+
 // Acknowledged writes may be missing, but whatever is there was written.
 void ConvergenceCheck::salvage(Session& session) {
   cluster_.world().counters().add("audit.salvages");
-  await(kTimeToReport, [&] {
-    const std::string& name = session.oracle.name();
-    return !cluster_.manifest(name) || is_reported(cluster_, name) ? "" : "nobody reports a loss";
-  });
   Client& client = cluster_.client("auditor");
   Handle* handle = nullptr;
   const Status opened = retry("a salvage", [&](const Oracle::Then& then) {
@@ -229,7 +260,8 @@ void ConvergenceCheck::at_end(Mortals& mortals) {
     if (const Result<TrackedHandlePtr> observer = get_handle(session, false)) {
       await(kTimeToFree, [&] { return garbage(session, *observer); });
     }
-    const Result<TrackedHandlePtr> owner = get_handle(session, true);
+    Result<TrackedHandlePtr> owner = get_handle(session, true);
+    if (owner.is(ErrorCode::kLost)) owner = await_report(session, true, owner.error());
     if (owner.is(ErrorCode::kLost)) salvage(session);
     if (!owner) continue;
     try_owner(session, *owner);
@@ -292,15 +324,21 @@ Result<TrackedHandlePtr> ConvergenceCheck::get_handle(Session& session, bool as_
   return status.error();
 }
 
-void ConvergenceCheck::await(Duration limit, const std::function<std::string()>& problem) {
+bool ConvergenceCheck::holds_within(Duration limit, const std::function<bool()>& test) {
   const Duration start = cluster_.world().now();
   while (!ctx_.verdict.failed()) {
-    const std::string what = problem();
-    if (what.empty()) return;
+    if (test()) return true;
     const Duration waited = cluster_.world().now() - start;
-    if (waited > limit) return ctx_.verdict.violation("long after the faults, " + what);
+    if (waited > limit) break;
     run_until([] { return false; }, 200ms + waited / 8);
   }
+  return false;
+}
+
+void ConvergenceCheck::await(Duration limit, const std::function<std::string()>& problem) {
+  std::string what;
+  if (holds_within(limit, [&] { return (what = problem()).empty(); })) return;
+  ctx_.verdict.violation("long after the faults, " + what);
 }
 
 bool ConvergenceCheck::is_short_of_memory() {

@@ -17,11 +17,14 @@ class ConvergenceCheck {
 
   // False if there is a violation, or the time is up.
   bool run_until(const std::function<bool()>& done, Duration limit);
+  // The same, but it tests only now and then, and less often as time goes by.
+  bool holds_within(Duration limit, const std::function<bool()>& test);
 
  private:
   using Session = Workload::Session;
 
   void check_session(Session& session);
+  void forgive();
   bool refresh(Session& session, const TrackedHandlePtr& observer);
   std::string shortfall(Session& session, const TrackedHandlePtr& observer);
   std::string garbage(Session& session, const TrackedHandlePtr& observer);
@@ -29,6 +32,7 @@ class ConvergenceCheck {
   std::string overfull_extent(Session& session, const TrackedHandlePtr& owner);
   bool has_lost_blocks(Session& session, const TrackedHandlePtr& handle);
   void reboot_in_turn();
+  Result<TrackedHandlePtr> await_report(Session& session, bool as_owner, Error loss);
   void salvage(Session& session);
   void recover(Session& session, uint32_t salvaged_blocks);
   void remove(Session& session, bool force);

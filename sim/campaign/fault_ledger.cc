@@ -30,6 +30,10 @@ FaultLedger::FaultLedger(Cluster& cluster) : cluster_(cluster) {
   cluster.network().tap([this](const Packet& packet) { observe(packet); });
   cluster.tap_manifests([this](const wire::Manifest& manifest) {
     session_of_[ExtentId{open_extent(manifest).id()}] = manifest.name();
+    note_use(manifest.name(), open_extent(manifest));
+    for (const wire::Extent& successor : manifest.successors()) {
+      unused_successors_[ExtentId{successor.id()}] = {manifest.name(), successor};
+    }
   });
   watch();
 }
@@ -38,9 +42,24 @@ void FaultLedger::observe(const Packet& packet) {
   if (packet.reply != nullptr && packet.reply->status() == wire::Reply::FULL) {
     short_of_room_at_ = cluster_.world().now();
   }
-  if (packet.request != nullptr && packet.request->accept().mark().deletion()) {
-    sent_a_deletion_.insert(ExtentId{packet.request->accept().slot().extent()});
+  if (packet.request == nullptr || !packet.request->has_accept()) return;
+  const ExtentId extent{packet.request->accept().slot().extent()};
+  if (packet.request->accept().mark().deletion()) sent_a_deletion_.insert(extent);
+  if (const auto successor = unused_successors_.extract(extent)) {
+    note_use(successor.mapped().first, successor.mapped().second);
   }
+}
+
+void FaultLedger::note_use(const std::string& session, const wire::Extent& extent) {
+  for (const wire::Slot& slot : extent.slots()) {
+    const auto failed = failed_.find(Incarnation{slot.holder().incarnation()});
+    if (failed != failed_.end()) inherited_[session].insert(failed->second);
+  }
+}
+
+void FaultLedger::note_restarted(const Node& node) {
+  restarted_.insert(node.rack());
+  failed_[node.incarnation()] = node.rack();
 }
 
 bool FaultLedger::was_short_of_room(Duration since) const {
@@ -98,14 +117,32 @@ void FaultLedger::reset_after_repair() {
   losses_.clear();
   destroyed_.clear();
   restarted_.clear();
+  // These have come through their faults with their votes.
+  for (const Node& node : cluster_.nodes()) failed_.erase(node.incarnation());
+}
+
+Racks FaultLedger::lost_votes(const std::string& session) const {
+  const auto inherited = inherited_.find(session);
+  Racks racks = inherited == inherited_.end() ? Racks{} : inherited->second;
+  racks.insert(restarted_.begin(), restarted_.end());
+  return racks;
 }
 
 Racks FaultLedger::without_fragments(const Host& client, Duration since) const {
   return with_silent(destroyed_, client, since);
 }
 
-Racks FaultLedger::without_votes(const Host& client, Duration since) const {
-  return with_silent(restarted_, client, since);
+Racks FaultLedger::without_votes(const std::string& session, const Host& client,
+                                 Duration since) const {
+  return with_silent(lost_votes(session), client, since);
+}
+
+Racks FaultLedger::within_reach(const Host& client, Duration since) const {
+  Racks racks;
+  for (const Node& node : cluster_.nodes()) {
+    if (!was_silent(node, client, since)) racks.insert(node.rack());
+  }
+  return racks;
 }
 
 // A node that has been started may take a while to answer.
@@ -124,15 +161,17 @@ void FaultLedger::watch() {
   watch_ = cluster_.world().scheduler().after(kWatchInterval, [this] { watch(); });
 }
 
+bool FaultLedger::was_silent(const Node& node, const Host& client, Duration since) const {
+  const size_t index = node.host().index;
+  return !node.is_answering() || happened(silent_at_, index, since) ||
+         happened<std::pair<size_t, size_t>>(packet_fault_at_, std::minmax(index, client.index),
+                                             since);
+}
+
 Racks FaultLedger::with_silent(Racks racks, const Host& client, Duration since) const {
   for (const Node& node : cluster_.nodes()) {
-    const size_t index = node.host().index;
-    if (retired_.contains(index)) continue;
-    if (!node.is_answering() || happened(silent_at_, index, since) ||
-        happened<std::pair<size_t, size_t>>(packet_fault_at_, std::minmax(index, client.index),
-                                            since)) {
-      racks.insert(node.rack());
-    }
+    if (retired_.contains(node.host().index)) continue;
+    if (was_silent(node, client, since)) racks.insert(node.rack());
   }
   return racks;
 }

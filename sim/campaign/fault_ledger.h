@@ -19,7 +19,7 @@ class FaultLedger {
   void note_destroyed(Node& node);
   // It may have a new incarnation, and so its votes may not count. A restart with the memory and
   // the witness intact is not noted here, because it excuses nothing (R4).
-  void note_restarted(const Node& node) { restarted_.insert(node.rack()); }
+  void note_restarted(const Node& node);
   // It will never return. That counts as destruction, until repair has replaced it.
   void note_retired(const Node& node) { retired_.insert(node.host().index); }
   // It has been paused or down until now.
@@ -28,15 +28,24 @@ class FaultLedger {
   [[nodiscard]] std::shared_ptr<void> disrupt();
   // etcd refuses writes until the result is dropped.
   [[nodiscard]] std::shared_ptr<void> fill_etcd();
-  // Call this once full redundancy has been verified.
+  // Call this at an instant at which the session has all its fragments and votes, or does not
+  // exist.
+  void note_repaired(const std::string& session) { inherited_.erase(session); }
+  // Call this once every session has been repaired.
   void reset_after_repair();
 
   size_t retired() const { return retired_.size(); }
   const Racks& destroyed() const { return destroyed_; }
   const Racks& restarted() const { return restarted_; }
+  // The racks that have restarted, and those whose earlier failures still count for this session.
+  // An extent is chosen some time before it is used, and lacks the votes of nodes that failed in
+  // between, however long ago that was.
+  Racks lost_votes(const std::string& session) const;
   // The racks that may have been unavailable to `client` at some moment from `since` until now.
   Racks without_fragments(const Host& client, Duration since) const;
-  Racks without_votes(const Host& client, Duration since) const;
+  Racks without_votes(const std::string& session, const Host& client, Duration since) const;
+  // The racks of which some node was available to `client` throughout.
+  Racks within_reach(const Host& client, Duration since) const;
   // A rack that is destroyed, is given another slot and is destroyed again takes two of a record's
   // fragments. These are the ones beyond each rack's first.
   int lost_again(ExtentId extent, RecordId record) const;
@@ -65,13 +74,19 @@ class FaultLedger {
   std::shared_ptr<void> begin(Episodes& episodes);
   static bool lasted_until(const Episodes& episodes, Duration since);
   void observe(const Packet& packet);
+  void note_use(const std::string& session, const wire::Extent& extent);
   void watch();
+  bool was_silent(const Node& node, const Host& client, Duration since) const;
   Racks with_silent(Racks racks, const Host& client, Duration since) const;
 
   Cluster& cluster_;
   Racks destroyed_;
   Racks restarted_;
-  std::map<std::string, RackLosses> losses_;  // By rack.
+  std::map<std::string, RackLosses> losses_;   // By rack.
+  std::map<Incarnation, std::string> failed_;  // With their racks.
+  std::map<std::string, Racks> inherited_;     // By session.
+  // With their sessions. An owner may use one without telling etcd (R6).
+  std::map<ExtentId, std::pair<std::string, wire::Extent>> unused_successors_;
   // By the hosts' indexes.
   std::set<size_t> retired_;
   std::map<size_t, Duration> silent_at_;

@@ -1,6 +1,7 @@
 // The guarantees, as invariants on answers.
 #include <algorithm>
 
+#include "core/placement/code.h"
 #include "sim/campaign/contents.h"
 #include "sim/campaign/limits.h"
 #include "sim/campaign/oracle_call.h"
@@ -52,8 +53,9 @@ std::string Oracle::describe(const Handle& handle) {
 
 // An owner may see only states from the time when it was the owner.
 bool Oracle::sees(const Call& call, const Model::Test& test) {
-  const TrackedHandle& tracked = *call.tracked;
+  TrackedHandle& tracked = *call.tracked;
   require(call.number < tracked.fenced_before, call, "the handle had been fenced for good");
+  tracked.has_lost_its_end = false;
   return model_.saw(call.number, [&](const State& state) {
     return (!tracked.owns || state.owner == tracked.number) && test(state);
   });
@@ -75,14 +77,20 @@ void Oracle::check_listing(const Call& call, const TrackedHandle& tracked) {
       fmt::format("it counts as listed and lacks headers, with only {} racks out", racks.size()));
 }
 
+// Within the tolerance, only a write that finds its nodes full has to wait for a roll. That takes a
+// write to etcd, and enough racks for a new extent.
+bool Oracle::needed_an_impossible_roll(const Call& call) const {
+  const FaultLedger& ledger = ctx_.ledger;
+  if (!ledger.was_short_of_room(call.since)) return false;
+  return ledger.was_etcd_full(call.since) ||
+         std::ssize(ledger.within_reach(call.client.host(), call.since)) <
+             fewest_racks(ctx_.cluster.shape().server.founding);
+}
+
 void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
                          const Result<uint32_t>& index) {
-  // Within the tolerance, only a write that finds its nodes full has to wait for a roll, and so for
-  // etcd.
-  const bool needed_etcd =
-      ctx_.ledger.was_etcd_full(call.since) && ctx_.ledger.was_short_of_room(call.since);
   const bool timed_out = index.is(ErrorCode::kInDoubt) || index.is(ErrorCode::kUnavailable);
-  if (timed_out && !needed_etcd) check_timeout(call);
+  if (timed_out && !needed_an_impossible_roll(call)) check_timeout(call);
   TrackedHandle& tracked = *call.tracked;
   using Outcome = PipelineCheck::Outcome;
   const Outcome failure = index.is(ErrorCode::kInDoubt) ? Outcome::kInDoubt : Outcome::kRefused;
@@ -102,6 +110,7 @@ void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
   require(model_.acknowledged(call.number, is_append ? std::optional(*index + 1) : std::nullopt),
           call, fmt::format("it was acknowledged, with index {}", *index));
   tracked.last_acknowledged = call.number;
+  tracked.has_lost_its_end = false;
   // A truncation or a demotion that changes nothing writes no record.
   if (is_append || change.kind == Edit::Kind::kOverwrite) {
     ctx_.evictions.note_use(*tracked.handle.lock(), call.since);
@@ -145,14 +154,22 @@ void Oracle::check_error(const Call& call, const Error& error, std::optional<uin
     };
     require(model_.saw(call.number, lacks_it), call, "what it did not find was there");
   } else if (is_lost_end(error)) {
-    // Silence excuses only an answer that says that the nodes may return.
-    const Racks racks = error.may_return ? ctx_.ledger.without_votes(call.client.host(), call.since)
-                                         : ctx_.ledger.restarted();
-    require(std::ssize(racks) > ctx_.tolerance(true), call,
-            fmt::format("the end of the log is lost, with only {} racks out", racks.size()));
+    check_lost_end(call, error);
   } else if (error.code == ErrorCode::kLost) {
     for (const uint32_t lost : error.lost_blocks) check_lost_block(call, lost);
   }
+}
+
+void Oracle::check_lost_end(const Call& call, const Error& error) {
+  // An owner that this error has ended repeats it for good, so only the first one is judged.
+  const bool ends_an_owner = call.tracked && call.tracked->owns && !error.may_return;
+  if (ends_an_owner && std::exchange(call.tracked->has_lost_its_end, true)) return;
+  // Silence excuses only an answer that says that the nodes may return.
+  const Racks racks = error.may_return
+                          ? ctx_.ledger.without_votes(name_, call.client.host(), call.since)
+                          : ctx_.ledger.lost_votes(name_);
+  require(std::ssize(racks) > ctx_.tolerance(true), call,
+          fmt::format("the end of the log is lost, with only {} racks out", racks.size()));
 }
 
 // Failures within the tolerance may delay a call, but must not make it time out.
@@ -162,7 +179,7 @@ void Oracle::check_timeout(const Call& call) {
     return;
   // A session whose deletion has been decided answers nobody until etcd has forgotten it.
   if (ledger.was_etcd_full(call.since) && ledger.was_being_deleted(name_, call.since)) return;
-  Racks racks = ledger.without_votes(call.client.host(), call.since);
+  Racks racks = ledger.without_votes(name_, call.client.host(), call.since);
   racks.insert(ledger.destroyed().begin(), ledger.destroyed().end());
   require(std::ssize(racks) > ctx_.tolerance(false), call,
           fmt::format("it timed out, with only {} racks out", racks.size()));

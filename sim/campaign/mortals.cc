@@ -107,8 +107,10 @@ std::string Mortals::overdue() {
 bool Mortals::may_have_remains(const wire::Manifest& manifest) {
   const std::set<NodeId> named = nodes_of(manifest);
   return std::ranges::any_of(cluster_.nodes(), [&](Node& node) {
-    return node.is_up() ? node.server().store().sessions().contains(manifest.name())
-                        : named.contains(node.id());
+    if (node.is_up()) return node.server().store().sessions().contains(manifest.name());
+    // A machine that got a new id, and died before it had registered, is known by the old one.
+    const std::optional<wire::Member> member = cluster_.member(node.name());
+    return named.contains(node.id()) || (member && named.contains(NodeId{member->node()}));
   });
 }
 

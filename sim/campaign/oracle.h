@@ -43,6 +43,7 @@ struct TrackedHandle {
   std::set<CallNumber> creators;  // Of the sessions that had the name while it was being made.
   CallNumber last_acknowledged = number;  // Of its writes.
   CallNumber fenced_before = UINT32_MAX;  // Calls from this one on began after it was told so.
+  bool has_lost_its_end = false;          // It has said so, and has given no good answer since.
   PipelineCheck pipeline;
   uint64_t failures_before_pipeline = 0;  // What the library keeps for `pipelined` writes.
 };
@@ -93,11 +94,13 @@ class Oracle {
   bool sees(const Call& call, const Model::Test& test);
   void check_view(const Call& call, const Handle& handle);
   void check_listing(const Call& call, const TrackedHandle& tracked);
+  bool needed_an_impossible_roll(const Call& call) const;
   void check_write(const Call& call, const Edit& change, ByteView bytes,
                    const Result<uint32_t>& index);
   void check_placement(const Call& call, uint32_t index, ByteView bytes);
   void check_block(const Call& call, uint32_t index, const Block& block);
   void check_error(const Call& call, const Error& error, std::optional<uint32_t> index = {});
+  void check_lost_end(const Call& call, const Error& error);
   void check_timeout(const Call& call);
   void check_lost_block(const Call& call, uint32_t index);
   void check_fenced(const Call& call);

@@ -3,6 +3,8 @@
 #include <map>
 #include <set>
 
+#include "core/store/format.h"
+#include "core/store/storage.h"
 #include "sim/cluster/arena_snapshot.h"
 #include "wire/extent.h"
 
@@ -66,6 +68,25 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
   }
   // A silent holder stays in the manifest while it could bring a lost block back.
   return has_lost_blocks ? "" : find_unfinished_move(manifest);
+}
+
+std::string find_unnoticed_damage(Cluster& cluster) {
+  std::map<const Node*, uint64_t> intact;
+  const ArenaSnapshot snapshot(cluster);
+  for (const ArenaSnapshot::Fragment& fragment : snapshot.fragments()) {
+    intact[fragment.node] += fragment.intact ? 1 : 0;
+  }
+  for (Node& node : cluster.nodes()) {
+    if (!node.is_up()) continue;
+    // The scan passes over corrupt entries.
+    scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
+      intact[&node] += entry.has_header() ? 1 : 0;
+    });
+    const wire::MemoryUse believed = node.server().store().memory_use();
+    if (believed.fragments() + believed.headers() <= intact[&node]) continue;
+    return node.name() + " has not noticed a corrupt fragment or header";
+  }
+  return "";
 }
 
 std::string find_garbage(Cluster& cluster, const Log& log) {

@@ -10,6 +10,9 @@ namespace shardkeep::sim {
 // Empty if repair has nothing left to do. `log` says which records are live.
 std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, const Log& log);
 
+// Empty if every node has found out which of its fragments and headers are corrupt.
+std::string find_unnoticed_damage(Cluster& cluster);
+
 // Empty if no node keeps a fragment of the session that is not live.
 std::string find_garbage(Cluster& cluster, const Log& log);
 

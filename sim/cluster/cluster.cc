@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/catalog/registrar.h"
 #include "core/store/format.h"
 #include "wire/cluster.pb.h"
 
@@ -70,6 +71,10 @@ Node* Cluster::find_node(NodeId id) {
 
 std::optional<wire::Manifest> Cluster::manifest(const std::string& session) const {
   return find_by_suffix<wire::Manifest>(etcd_.keys(), std::string(kSessionsInKey) + session);
+}
+
+std::optional<wire::Member> Cluster::member(const std::string& name) const {
+  return find_by_suffix<wire::Member>(etcd_.keys(), member_key(name));
 }
 
 wire::ClusterSettings Cluster::settings() const {

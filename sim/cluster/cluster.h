@@ -41,6 +41,7 @@ class Cluster {
 
   // As they truly are in etcd.
   wire::ClusterSettings settings() const;
+  std::optional<wire::Member> member(const std::string& name) const;
   std::optional<wire::Manifest> manifest(const std::string& session) const;
   // Shows every manifest as it is committed, until the run ends.
   void tap_manifests(std::function<void(const wire::Manifest&)> see);

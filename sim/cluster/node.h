@@ -47,6 +47,8 @@ class Node {
   Process& process() { return *process_; }  // Of its latest run.
   Host& host() const { return host_; }
   NodeId id() const { return identity_.node; }
+  // Of its latest run, or zero if the witness has been lost since.
+  Incarnation incarnation() const { return witness_.incarnation(); }
   const std::string& name() const { return identity_.name; }
   const std::string& rack() const { return identity_.rack; }
   const std::string& zone() const { return identity_.zone; }
