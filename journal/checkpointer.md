@@ -70,3 +70,16 @@ because the conformance suite stores many checkpoints without a parent. Tests fa
 invocations, resumes, edits and forks, each with a new saver, were then compared with LangGraph's in-memory saver, and some
 were wrongly `Fenced`: `Command(resume=...)` on an old checkpoint runs subgraphs under it with neither a fork nor that flag. Subgraphs
 are now exempt in any run that was started at a named checkpoint, and 800 such sequences give the same state (measured).
+
+## A missing checkpoint may be on its way, pruned or deleted
+
+The rule above let a write through if it built on a checkpoint that the thread lacked, because a run stores its
+checkpoints in the background. After a prune or a deletion, a stale run's checkpoint is missing too, and its subgraph
+wrote into the next conversation. The options (reasoned):
+
+- Refuse every write whose checkpoint is missing. That fences healthy runs, except with `durability="sync"`.
+- Leave an empty session behind a deleted thread. That keeps the rule free of memory, but a deletion would never free
+  its key in etcd.
+- **Chosen:** a pruned checkpoint leaves its digest in a block's name. For deletions, the saver remembers the last 100,000
+  checkpoints that it has met, since one of those cannot be on its way. Memory alone would not do: it would fence a
+  healthy run's late writes after a prune.

@@ -9,6 +9,7 @@ import pytest
 import shardkeep
 from langgraph.channels.delta import DeltaChannel
 from langgraph.checkpoint.base import id as checkpoint_ids
+from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
 from langgraph.graph import END, START, StateGraph
 from langgraph.types import Command, interrupt
 from shardkeep.langgraph import ShardkeepSaver
@@ -147,6 +148,85 @@ def test_a_stalled_run_does_not_bring_a_deleted_thread_back(worker, durability):
     with pytest.raises(shardkeep.Fenced):
         stalled.invoke({"log": []}, THREAD, durability=durability)
     assert worker().get_tuple(THREAD) is None
+
+
+def test_a_stalled_run_adds_nothing_to_a_subgraph_after_its_checkpoint_was_pruned(worker):
+    def overtake():
+        graph(worker(), "B", subgraph=subgraph(True)).invoke({"log": []}, THREAD)
+        worker().prune(["t"])
+
+    stalled = graph(worker(), "A", at_step(1, overtake), subgraph=subgraph(True))
+    with pytest.raises(shardkeep.Fenced):
+        stalled.invoke({"log": []}, THREAD, durability="sync")
+    last = graph(worker(), "C", subgraph=subgraph(True)).invoke({"log": []}, THREAD)["log"]
+    assert last[-1] == "C5abbccc"
+
+
+@pytest.mark.parametrize("inner", [None, subgraph(True)])
+@pytest.mark.parametrize("then", ["nothing", "another saver begins", "the same saver begins"])
+def test_a_stalled_run_leaves_nothing_in_a_deleted_thread(worker, client, name, then, inner):
+    saver, lengths = worker(open_threads=0), []
+
+    def stored():
+        return [len(client.open(found)) for found in client.sessions(name)]
+
+    def delete():
+        worker().delete_thread("t")
+        if then != "nothing":
+            graph(saver if "same" in then else worker(), "B").invoke({"log": []}, THREAD)
+        lengths.extend(stored())
+
+    with pytest.raises(shardkeep.Fenced):
+        stalled = graph(saver, "A", at_step(1, delete), subgraph=inner)
+        stalled.invoke({"log": []}, THREAD, durability="sync")
+    assert stored() == lengths
+
+
+class Interrupted(JsonPlusSerializer):
+    """Runs `action` once, when it next decodes something."""
+
+    action = None
+
+    def loads_typed(self, data):
+        action, self.action = self.action, None
+        if action:
+            at_step(0, action)(0)
+        return super().loads_typed(data)
+
+
+@pytest.mark.parametrize("other", ["takes a turn", "prunes", "deletes"])
+def test_a_read_begins_again_if_another_worker_gets_in_between(worker, other):
+    def act():
+        graph(worker(), "B").invoke({"log": []}, THREAD)
+        worker().prune(["t"] * (other == "prunes"))
+        worker().prune(["t"] * (other == "deletes"), strategy="delete")
+
+    serde, long = Interrupted(), "A" * 10_000  # The log is stored apart, and takes a second read.
+    reader = graph(worker(serde=serde), long)
+    reader.invoke({"log": []}, THREAD)
+    serde.action = act
+    assert len(reader.get_state(THREAD).values.get("log", [])) == (0 if other == "deletes" else 6)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_delta_channel_whose_ancestor_is_gone_is_not_rebuilt_without_it(worker, is_async):
+    compiled = graph(worker(), "A", state_type=DeltaState)
+    for run in ("first", "second"):
+        compiled.invoke({"log": []}, {**THREAD, "metadata": {"run_id": run}})
+    worker().delete_for_runs(["first"])
+    with pytest.raises(shardkeep.NotFound, match="pruned or deleted"):
+        asyncio.run(compiled.aget_state(THREAD)) if is_async else compiled.get_state(THREAD)
+
+
+def test_a_delta_channel_may_be_added_to_a_thread_that_was_pruned(worker):
+    class Wider(State):
+        added: DeltaState.__annotations__["log"]
+
+    graph(worker(), "A").invoke({"log": []}, THREAD)
+    worker().prune(["t"])
+    wider = graph(worker(), "B", state_type=Wider)
+    wider.invoke({"log": [], "added": ["new"]}, THREAD)
+    assert wider.get_state(THREAD).values["added"] == ["new"]
 
 
 def test_a_run_goes_on_if_another_worker_took_its_session_but_no_step(worker, client, name, log):

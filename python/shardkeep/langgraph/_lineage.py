@@ -3,14 +3,20 @@
 A namespace's head is the checkpoint that was stored last. A run stores each checkpoint on top of
 the one that it read or stored before, so if that is no longer the head, another run has moved past
 it. This depends only on the write and the thread, and not on what a worker remembers or owns.
+
+The exception is a deleted thread, of which nothing is left to compare with. See `Writer`.
 """
 
+import secrets
+import threading
+from collections import OrderedDict
 from collections.abc import Mapping
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 
-from ._thread import Thread, digest
+from ._records import digest
+from ._thread import Thread
 
 # In the config of a checkpoint that was read though it was not the head: the head at that time.
 # LangGraph hands it back with the writes that follow, and keeps names with "__" out of metadata.
@@ -19,15 +25,44 @@ HEAD_WHEN_READ = "__shardkeep_head_when_read"
 _IN_A_RUN = "__pregel_runtime"
 
 
-class Lineage:
-    """What one write builds on. `writer` identifies the saver that makes it."""
+class Writer:
+    """One saver's identity, and the checkpoints that it has lately read or tried to store.
 
-    def __init__(self, config: RunnableConfig, writer: str):
+    A run stores its checkpoints in the background, so a task may build on one that its thread does
+    not have yet. But if the saver has met that checkpoint, it is not on its way: it was refused, or
+    it has been deleted with its thread.
+    """
+
+    _REMEMBERED = 100_000  # About 15 MB.
+
+    def __init__(self) -> None:
+        self.id = secrets.token_hex(8)
+        self._lock = threading.Lock()
+        self._met: OrderedDict[int, None] = OrderedDict()
+
+    def meet(self, thread_id: Any, space: str, checkpoint_id: str) -> None:
+        key = hash((str(thread_id), space, checkpoint_id))
+        with self._lock:
+            self._met[key] = None
+            self._met.move_to_end(key)
+            if len(self._met) > self._REMEMBERED:
+                self._met.popitem(last=False)
+
+    def has_met(self, thread_id: Any, space: str, checkpoint_id: str | None) -> bool:
+        return hash((str(thread_id), space, checkpoint_id)) in self._met
+
+
+class Lineage:
+    """What one write builds on."""
+
+    def __init__(self, config: RunnableConfig, writer: Writer):
         self._keys = config["configurable"]
         self._space = digest(str(self._keys.get("checkpoint_ns") or ""))
         self._base = self._keys.get("checkpoint_id") or None
         self._writer = writer
         self._is_subgraph = bool(self._keys.get("checkpoint_ns")) and _IN_A_RUN in self._keys
+        # A subgraph reads its own namespace afresh, so only its caller's checkpoint can be stale.
+        self._root = (self._keys.get("checkpoint_map") or {}).get("") if self._is_subgraph else None
         # A run that was started at a named checkpoint may take its subgraphs back too, and they
         # get no HEAD_WHEN_READ. It is then held to the head only by its own checkpoints.
         named = (config.get("metadata") or {}).get("checkpoint_id")
@@ -36,10 +71,12 @@ class Lineage:
     def allows_checkpoint(
         self, thread: Thread | None, checkpoint_id: str, metadata: Mapping[str, Any]
     ) -> bool:
+        if thread and thread.has(self._space, checkpoint_id):
+            return True  # Storing it again leaves the head where it is.
+        if self._builds_on_what_is_gone(thread):
+            return False
         if thread is None:
             return self._base is None
-        if thread.has(self._space, checkpoint_id):
-            return True  # Storing it again leaves the head where it is.
         if metadata.get("source") == "fork" or self._is_replayed_subgraph:
             return True  # The user has asked to go back.
         # A direct call that names no parent sets no condition. `update_state` found no head.
@@ -50,24 +87,31 @@ class Lineage:
 
     def allows_task_writes(self, thread: Thread | None) -> bool:
         """Late ones must be kept out too, because a DeltaChannel is rebuilt from old writes."""
+        if self._builds_on_what_is_gone(thread):
+            return False
         if thread is None or self._is_replayed_subgraph:
             return True
         in_time = self._builds_on_head(thread) or self._is_current(thread, self._space, self._base)
         return in_time and self._root_is_current(thread)
+
+    def _builds_on_what_is_gone(self, thread: Thread | None) -> bool:
+        return any(
+            self._writer.has_met(self._keys["thread_id"], space, checkpoint_id)
+            and not (thread and thread.has_had(space, checkpoint_id))
+            for space, checkpoint_id in ((self._space, self._base), (digest(""), self._root))
+        )
 
     def _builds_on_head(self, thread: Thread) -> bool:
         head = thread.head(self._space)
         return head in (self._base, self._keys.get(HEAD_WHEN_READ, self._base))
 
     def _root_is_current(self, thread: Thread) -> bool:
-        """A subgraph reads its own namespace afresh, so only its caller's checkpoint is stale."""
-        root = (self._keys.get("checkpoint_map") or {}).get("")
-        return not (root and self._is_subgraph) or self._is_current(thread, digest(""), root)
+        return not self._root or self._is_current(thread, digest(""), self._root)
 
     def _is_current(self, thread: Thread, space: str, checkpoint_id: str | None) -> bool:
         """A run stores in the background, so a task may be ahead of the head or behind it."""
         return (
             checkpoint_id == thread.head(space)
-            or not thread.has(space, checkpoint_id)
-            or thread.writer_of_head(space) == self._writer
+            or not thread.has_had(space, checkpoint_id)
+            or thread.writer_of_head(space) == self._writer.id
         )

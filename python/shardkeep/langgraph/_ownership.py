@@ -9,11 +9,14 @@ import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from typing import TypeVar
 
 from .. import Client, Exists, Fenced, InDoubt, Lost, NotFound, Session, Unavailable
 from .._arguments import Seconds
 from ._records import Records
 from ._thread import Thread
+
+T = TypeVar("T")
 
 # One try finds that the handle is out of date, the next usually succeeds, and the last allows for
 # a rival. More would only prolong a contest between two workers.
@@ -31,12 +34,20 @@ class Hold:
         self._thread: Thread | None = None
         self._is_owner = False
 
-    @contextmanager
-    def reading(self) -> Iterator[Thread | None]:
-        """The thread as it is now, or None if there is none."""
+    def read(self, look: Callable[[Thread | None], T]) -> T:
+        """Looks at the thread as it is now, or at None if there is none.
+
+        Another worker may take the thread over, prune it or delete it meanwhile. The look then
+        begins again with a read-only handle, which cannot be fenced.
+        """
         with self._lock:
-            self._catch_up()
-            yield self._thread
+            for _ in range(_TRIES):
+                self._catch_up()
+                try:
+                    return look(self._thread)
+                except (Fenced, NotFound):
+                    self._drop()
+        raise Unavailable(f"'{self._name}' kept being pruned or deleted while it was read")
 
     def write(
         self, change: Callable[[Thread], None], is_allowed: Callable[[Thread | None], bool]

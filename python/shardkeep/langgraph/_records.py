@@ -3,16 +3,24 @@
 A record is a run of blocks. Only its last block has a name, "<index of the first> <key>", so one
 that was cut short does not exist. Names come with the handle, so the index costs no read. The bytes
 are a line of JSON, `[header, sizes of the blobs]`, and then the blobs.
+
+An erased record leaves the name "<index>:<digest of its key> erased", so that it can be told from
+one that has yet to be stored.
 """
 
+import hashlib
 import json
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import Any
 
-from .. import USUAL_BLOCK_BYTES, NotFound, Session, Unavailable
+from .. import USUAL_BLOCK_BYTES, NotFound, Session
 
 _ERASED = "erased"
+
+
+def digest(*parts: object) -> str:
+    return hashlib.blake2b(repr(parts).encode(), digest_size=16).hexdigest()
 
 
 class Records:
@@ -29,14 +37,20 @@ class Records:
         self.critical = {block.index for block in blocks if block.critical and block.size}
         self.by_key: dict[str, list[range]] = {}
         self.key_of: dict[range, str] = {}
+        self._erased: set[str] = set()
         for block in blocks:
             first, _, key = block.name.partition(" ")
-            if key and key != _ERASED:
+            if key == _ERASED:
+                self._erased.add(first.partition(":")[2])
+            elif key:
                 self._note(key, range(int(first), block.index + 1))
 
     def _note(self, key: str, record: range) -> None:
         self.by_key.setdefault(key, []).append(record)
         self.key_of[record] = key
+
+    def was_erased(self, key: str) -> bool:
+        return digest(key) in self._erased
 
     def refresh(self) -> bool:
         """Catches up with the cluster, and says whether another handle has changed anything."""
@@ -72,7 +86,7 @@ class Records:
         for index in record:
             size = self.session.read_into(index, rest)
             if size == 0:
-                raise Unavailable("another worker is deleting this checkpoint")
+                raise NotFound("another worker is deleting this checkpoint")
             rest = rest[size:]
         end_of_line = data.index(b"\n")
         header, sizes = json.loads(data[:end_of_line])
@@ -97,7 +111,8 @@ class Records:
         """Empties their blocks, each record's name first. Other records keep their places."""
         for record in records:
             for index in reversed(record):
-                self.session.write(index, b"", critical=False, name=f"{index} {_ERASED}")
+                name = f"{index}:{digest(self.key_of[record])} {_ERASED}"
+                self.session.write(index, b"", critical=False, name=name)
         self.session.append(b"", critical=True)  # Readers notice changes by the length.
         self._load()
 

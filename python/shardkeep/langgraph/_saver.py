@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from itertools import islice
 from typing import Any
 
@@ -15,16 +15,18 @@ from langgraph.checkpoint.base import (
     Checkpoint,
     CheckpointMetadata,
     CheckpointTuple,
+    DeltaChannelHistory,
     get_checkpoint_id,
     get_checkpoint_metadata,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .. import Client, Exists, Invalid, Lost
+from .. import Client, Exists, Fenced, Invalid, Lost, NotFound
 from .._arguments import Seconds
-from ._lineage import HEAD_WHEN_READ, Lineage
+from ._lineage import HEAD_WHEN_READ, Lineage, Writer
 from ._ownership import Hold, Holds
-from ._thread import Thread, digest
+from ._records import digest
+from ._thread import Thread
 
 
 def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfig:
@@ -63,19 +65,48 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._prefix = prefix
         self._skip_lost_history = skip_lost_history
         self._holds = Holds(client, ttl, open_threads)
-        self._id = secrets.token_hex(8)
+        self._writer = Writer()
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         thread_id, space = config["configurable"]["thread_id"], digest(_namespace(config))
-        with self._hold(thread_id).reading() as thread:
+
+        def look(thread: Thread | None) -> CheckpointTuple | None:
             head = thread.head(space) if thread else None
             wanted = get_checkpoint_id(config) or head
             if not (thread and wanted and thread.has(space, wanted)):
                 return None
             found = self._load(thread_id, thread, space, wanted)
-        if wanted != head:
-            found.config["configurable"][HEAD_WHEN_READ] = head
-        return found
+            self._writer.meet(thread_id, space, wanted)
+            if wanted != head:
+                found.config["configurable"][HEAD_WHEN_READ] = head
+            return found
+
+        return self._hold(thread_id).read(look)
+
+    def get_delta_channel_history(
+        self, *, config: RunnableConfig, channels: Sequence[str]
+    ) -> Mapping[str, DeltaChannelHistory]:
+        """The inherited walk takes a missing ancestor for the thread's start, and loses data."""
+        histories: dict[str, DeltaChannelHistory] = {name: {"writes": []} for name in channels}
+        unfinished = set(channels)
+        parent = self._get_ancestor(config).parent_config if channels else None
+        while parent and unfinished:
+            ancestor = self._get_ancestor(parent)
+            values = ancestor.checkpoint["channel_values"]
+            for write in reversed(ancestor.pending_writes or ()):
+                if write[1] in unfinished:
+                    histories[write[1]]["writes"].append(write)
+            for name in unfinished.intersection(values):
+                histories[name]["seed"] = values[name]
+            unfinished.difference_update(values)
+            parent = ancestor.parent_config
+            # A channel without a version had never been written, so nothing of it can be missing.
+            is_written = not unfinished.isdisjoint(ancestor.checkpoint["channel_versions"])
+            if parent and not is_written and not self._has(parent):
+                break
+        for history in histories.values():
+            history["writes"].reverse()
+        return histories
 
     def list(
         self,
@@ -104,14 +135,21 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     ) -> RunnableConfig:
         thread_id, namespace = config["configurable"]["thread_id"], _namespace(config)
         parent = get_checkpoint_id(config)
-        lineage = Lineage(config, self._id)
+        lineage = Lineage(config, self._writer)
         stored = get_checkpoint_metadata(config, metadata)
-        self._hold(thread_id).write(
-            lambda thread: thread.put(
-                self.serde, namespace, parent, checkpoint, stored, new_versions, self._id
-            ),
-            lambda thread: lineage.allows_checkpoint(thread, checkpoint["id"], metadata),
-        )
+
+        def store(thread: Thread) -> None:
+            writer = self._writer.id
+            thread.put(self.serde, namespace, parent, checkpoint, stored, new_versions, writer)
+            self._writer.meet(thread_id, digest(namespace), checkpoint["id"])
+
+        try:
+            self._hold(thread_id).write(
+                store, lambda thread: lineage.allows_checkpoint(thread, checkpoint["id"], metadata)
+            )
+        except Fenced:
+            self._writer.meet(thread_id, digest(namespace), checkpoint["id"])
+            raise
         return _config(thread_id, namespace, checkpoint["id"])
 
     def put_writes(
@@ -124,7 +162,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         space, base = digest(_namespace(config)), config["configurable"]["checkpoint_id"]
         self._hold(config["configurable"]["thread_id"]).write(
             lambda thread: thread.put_writes(self.serde, space, base, (task_path, task_id), writes),
-            Lineage(config, self._id).allows_task_writes,
+            Lineage(config, self._writer).allows_task_writes,
         )
 
     def delete_thread(self, thread_id: str) -> None:
@@ -142,24 +180,21 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             ]
 
         for thread_id in self._thread_ids() if runs else ():
-            with self._hold(thread_id).reading() as thread:
-                concerned = thread and of_runs(thread)
-            if concerned:
+            if self._hold(thread_id).read(lambda thread: thread and of_runs(thread)):
                 self._hold(thread_id).edit(lambda thread: thread.remove(of_runs(thread)))
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
         """The target must be new. If the copy fails, delete it."""
-        source = Hold(self._client, f"{self._prefix}{source_thread_id}", None)
-        with source.reading() as original:
-            if original is None:
-                return
+        original = Hold(self._client, f"{self._prefix}{source_thread_id}", None).read(lambda it: it)
+        if original is None:
+            return
 
-            def fill(target: Thread) -> None:
-                if len(target.records.session) > 0:
-                    raise Exists(f"thread '{target_thread_id}' exists: delete it first")
-                target.copy_from(original)
+        def fill(target: Thread) -> None:
+            if len(target.records.session) > 0:
+                raise Exists(f"thread '{target_thread_id}' exists: delete it first")
+            target.copy_from(original)
 
-            self._hold(target_thread_id).edit(fill, create=True)
+        self._hold(target_thread_id).edit(fill, create=True)
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
         """`keep_latest` also keeps the ancestors that a DeltaChannel is rebuilt from."""
@@ -180,6 +215,12 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         return await asyncio.to_thread(self.get_tuple, config)
+
+    async def aget_delta_channel_history(
+        self, *, config: RunnableConfig, channels: Sequence[str]
+    ) -> Mapping[str, DeltaChannelHistory]:
+        walk = self.get_delta_channel_history
+        return await asyncio.to_thread(walk, config=config, channels=channels)
 
     async def alist(
         self,
@@ -229,6 +270,19 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     def _thread_ids(self) -> Sequence[str]:
         return [name.removeprefix(self._prefix) for name in self._client.sessions(self._prefix)]
 
+    def _has(self, config: RunnableConfig) -> bool:
+        space, wanted = digest(_namespace(config)), get_checkpoint_id(config)
+        hold = self._hold(config["configurable"]["thread_id"])
+        return hold.read(lambda thread: bool(thread and thread.has(space, wanted)))
+
+    def _get_ancestor(self, config: RunnableConfig) -> CheckpointTuple:
+        if found := self.get_tuple(config):
+            return found
+        raise NotFound(
+            f"a DeltaChannel is rebuilt from checkpoint {get_checkpoint_id(config)}, which has been "
+            "pruned or deleted: read the thread's latest state again"
+        )
+
     def _load(self, thread_id: Any, thread: Thread, space: str, wanted: str) -> CheckpointTuple:
         namespace, parent, checkpoint, metadata, writes = thread.load(self.serde, space, wanted)
         parent_config = _config(thread_id, namespace, parent) if parent else None
@@ -238,8 +292,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     def _history(
         self, thread_id: Any, keys: dict[str, Any], filter: dict[str, Any], below: str | None
     ) -> Iterator[CheckpointTuple]:
-        with self._hold(thread_id).reading() as thread:
-            checkpoints = thread.checkpoints() if thread else []
+        checkpoints = self._hold(thread_id).read(lambda found: found.checkpoints() if found else [])
         namespace, only = keys.get("checkpoint_ns"), keys.get("checkpoint_id")
         for id_, space in checkpoints:
             if namespace is not None and space != digest(namespace):
@@ -256,10 +309,12 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     def _load_if(
         self, filter: dict[str, Any], thread_id: Any, space: str, wanted: str
     ) -> CheckpointTuple | None:
-        with self._hold(thread_id).reading() as thread:
+        def look(thread: Thread | None) -> CheckpointTuple | None:
             if not (thread and thread.has(space, wanted)):
                 return None
             metadata = thread.metadata(self.serde, space, wanted) if filter else {}
             if any(metadata.get(key) != value for key, value in filter.items()):
                 return None
             return self._load(thread_id, thread, space, wanted)
+
+        return self._hold(thread_id).read(look)

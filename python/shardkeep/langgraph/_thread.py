@@ -7,7 +7,6 @@
 Everything is written critical. It is demoted once a newer checkpoint is safe and does not need it.
 """
 
-import hashlib
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -21,7 +20,7 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .. import Lost
-from ._records import Records
+from ._records import Records, digest
 
 # A value this small is cheaper to repeat in every checkpoint than to write, demote and read apart.
 _INLINE_BYTES = 16 * 1024
@@ -33,10 +32,6 @@ class Loaded(NamedTuple):
     checkpoint: Checkpoint
     metadata: CheckpointMetadata
     writes: list[tuple[str, str, Any]]
-
-
-def digest(*parts: object) -> str:
-    return hashlib.blake2b(repr(parts).encode(), digest_size=16).hexdigest()
 
 
 class Thread:
@@ -78,11 +73,17 @@ class Thread:
         return next(reversed(self._ids.get(space, {})), None)
 
     def writer_of_head(self, space: str) -> str | None:
-        writer: str | None = self._header(space, self.head(space) or "").get("writer")
+        head = self.head(space)
+        writer: str | None = self._header(space, head).get("writer") if head else None
         return writer
 
     def has(self, space: str, checkpoint_id: str | None) -> bool:
         return checkpoint_id in self._ids.get(space, ())
+
+    def has_had(self, space: str, checkpoint_id: str | None) -> bool:
+        """Whether it was ever stored, even if it has been pruned since."""
+        key = f"c {space} {checkpoint_id}"
+        return self.has(space, checkpoint_id) or self.records.was_erased(key)
 
     def checkpoints(self) -> list[tuple[str, str]]:
         """(id, space) of each, the newest first."""
