@@ -12,9 +12,12 @@ interpreter that forks or exits around it.
 - **Chosen:** the binding only starts calls. One that ends writes to an eventfd, for which Python waits with
   `poll` or `add_reader`. The client's thread never touches the interpreter.
 
-The C++ client cannot cancel one call. If a write is interrupted and its buffer then changes, the block
-would fail its own checksum, and might replace a good one. So an interruption closes the handle, unless the
-buffer is `bytes`.
+**An interrupted call is cancelled, which is its deadline brought forward.** At first the C++ client could not cancel
+one call. An interruption closed the handle if the call used a mutable buffer, and otherwise let the call go on. So an
+abandoned `delete` removed a later session of that name, and an abandoned `resume` fenced its own retry. The paths for
+a deadline already withdraw a write or leave it in doubt, and give buffers back, so cancelling needed no new state, and
+the rule about closing went. Only an iterator's call is kept, in the binding, because Python can be interrupted between
+any call and the assignment of its result. The descriptor is made before the call starts, since making it can fail.
 
 **Throughput** on 2 MiB blocks: `build/venv/bin/python bench/python/throughput.py build/shardkeep-throughput`.
 14 nodes on loopback, on 32 cores that other work kept at a load of about 50. Three rounds:

@@ -34,7 +34,7 @@ struct ClientOptions {
 };
 
 // Copies of a Client refer to the same client. It stays alive until the last copy and the last of
-// its sessions have been destroyed.
+// its sessions have been destroyed, and the last of its calls has ended.
 class Client {
  public:
   struct Impl;
@@ -47,7 +47,7 @@ class Client {
   // Creates an empty session and returns the handle that owns it. Fails with kExists if the name is
   // taken.
   Result<Session> create(const std::string& name, CreateOptions options = {});
-  void create_async(const std::string& name, CreateOptions options, Callback<Session> done);
+  Call create_async(const std::string& name, CreateOptions options, Callback<Session> done);
 
   // Takes ownership of an existing session. Once this returns, the previous owner is fenced: its
   // reads and writes fail with kFenced.
@@ -56,27 +56,27 @@ class Client {
   // session in the background (see Session::await_listing). `take_over_async` is its asynchronous
   // form. `resume_async` also waits for the listing, so that its callback can describe any block.
   Result<Session> resume(const std::string& name, Timeout timeout = {});
-  void take_over_async(const std::string& name, Timeout timeout, Callback<Session> done);
-  void resume_async(const std::string& name, Timeout timeout, Callback<Session> done);
+  Call take_over_async(const std::string& name, Timeout timeout, Callback<Session> done);
+  Call resume_async(const std::string& name, Timeout timeout, Callback<Session> done);
 
   // Opens a read-only handle. The session's owner keeps its ownership.
   Result<Session> open(const std::string& name, OpenOptions options = {});
-  void open_async(const std::string& name, OpenOptions options, Callback<Session> done);
+  Call open_async(const std::string& name, OpenOptions options, Callback<Session> done);
 
   // Makes a session whose end is lost writable again, in the state that `salvage` shows.
   // Acknowledged writes may be missing from it, and all of its handles are fenced. Any other
   // session is left alone.
   Result<Recovery> recover(const std::string& name, RecoverOptions options = {});
-  void recover_async(const std::string& name, RecoverOptions options, Callback<Recovery> done);
+  Call recover_async(const std::string& name, RecoverOptions options, Callback<Recovery> done);
 
   // Returns the names of the sessions that start with `prefix`, sorted.
   Result<std::vector<std::string>> sessions(const std::string& prefix = "", Timeout timeout = {});
-  void sessions_async(const std::string& prefix, Timeout timeout,
+  Call sessions_async(const std::string& prefix, Timeout timeout,
                       Callback<std::vector<std::string>> done);
 
   // Fences the owner and deletes the session.
   Status remove(const std::string& name, RemoveOptions options = {});
-  void remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done);
+  Call remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done);
 
   // Returns counters of what this client has done so far, such as "net.bytes_received",
   // "net.bytes_sent", "read.hedges" and "write.hedges". Counters that are still 0 are omitted.
@@ -85,6 +85,10 @@ class Client {
   // ".errors" and ".microseconds" (the total time). It also has a cumulative histogram:
   // ".within_us.250", ".within_us.500" and so on count the calls that took at most that long.
   std::map<std::string, uint64_t> counters() const;
+
+  // Cancels the calls in progress, as Call::cancel does, and closes the client's handles. Later
+  // calls fail with kInvalid. The sessions stay in the cluster.
+  void close();
 
  private:
   explicit Client(std::shared_ptr<Impl> impl);

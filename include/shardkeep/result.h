@@ -15,7 +15,7 @@ namespace shardkeep {
 enum class ErrorCode : uint8_t {
   kLost,         // More nodes failed than the block's class tolerates. No data was returned.
   kFenced,       // The session was resumed elsewhere or deleted. This handle will not work again.
-  kUnavailable,  // The call timed out. A write that fails with this code did not take effect.
+  kUnavailable,  // The call timed out or was cancelled. If it was a write, it did not happen.
   kInDoubt,      // A write may or may not take effect. If it does, it keeps its order.
   kNotFound,
   kExists,
@@ -67,6 +67,23 @@ using Status = Result<Ok>;
 
 template <typename T>
 using Callback = std::function<void(Result<T>)>;
+
+// Refers to an asynchronous call. Dropping it does nothing.
+class Call {
+ public:
+  Call() = default;
+  explicit Call(std::function<void()> cancel) : cancel_(std::move(cancel)) {}
+
+  // Ends the call as if its time had run out, unless it has ended already. The callback still runs,
+  // without waiting for the cluster, and from then on the call starts nothing new and touches no
+  // buffer. A write fails with kUnavailable if it was withdrawn, and otherwise with kInDoubt.
+  void cancel() const {
+    if (cancel_) cancel_();
+  }
+
+ private:
+  std::function<void()> cancel_;
+};
 
 // The outcome of a batch: one result for each of its blocks, in the order in which they were given.
 template <typename T>

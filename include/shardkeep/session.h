@@ -4,7 +4,8 @@
 //
 // Each call has a blocking form, and a form that ends in `_async` and takes a callback. The
 // callback runs exactly once, on the client's own thread. It must return quickly and must not make
-// a blocking call, because that thread serves all of the client's sessions.
+// a blocking call, because that thread serves all of the client's sessions. The `_async` form
+// returns a Call, with which it can be cancelled.
 //
 // The library uses the caller's buffers in place. A buffer must stay valid and untouched until the
 // call has ended. After a failed read, it holds no data.
@@ -40,7 +41,7 @@ class BlockStream {
   // Returns the next block, or nothing after the last one. Only one call may be in progress at a
   // time. An error ends the stream.
   Result<std::optional<Block>> next();
-  void next_async(Callback<std::optional<Block>> done);
+  Call next_async(Callback<std::optional<Block>> done);
 
  private:
   std::shared_ptr<Impl> impl_;
@@ -60,13 +61,13 @@ class Session {
   // failed block's index. To prevent this, set `options.pipelined` on all writes but the first:
   // they then fail too, and the session holds a prefix of the pipeline.
   Result<uint32_t> append(std::span<const std::byte> data, WriteOptions options = {});
-  void append_async(std::span<const std::byte> data, WriteOptions options, Callback<uint32_t> done);
+  Call append_async(std::span<const std::byte> data, WriteOptions options, Callback<uint32_t> done);
 
   // Appends the blocks as a pipeline, and returns the index or the error of each. If one fails, so
   // do all behind it.
   Results<uint32_t> append_batch(std::vector<BlockToAppend> blocks,
                                  AppendBatchOptions options = {});
-  void append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
+  Call append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
                           BatchCallback<uint32_t> done);
 
   // Splits `data` into blocks of `block_bytes`, appends them as a pipeline, and returns the index
@@ -74,31 +75,31 @@ class Session {
   // After a failure, the session may hold a prefix of the blocks.
   Result<uint32_t> extend(std::span<const std::byte> data, WriteOptions options = {},
                           size_t block_bytes = kUsualBlockBytes);
-  void extend_async(std::span<const std::byte> data, WriteOptions options, size_t block_bytes,
+  Call extend_async(std::span<const std::byte> data, WriteOptions options, size_t block_bytes,
                     Callback<uint32_t> done);
 
   // Replaces the contents of an existing block.
   Status write(uint32_t index, std::span<const std::byte> data, WriteOptions options = {});
-  void write_async(uint32_t index, std::span<const std::byte> data, WriteOptions options,
+  Call write_async(uint32_t index, std::span<const std::byte> data, WriteOptions options,
                    Callback<Ok> done);
 
   // Keeps the first `blocks` blocks and removes the rest. Bulk blocks that this brings back into
   // the critical window become critical again, unless they are lost or the cluster is full. The
   // truncation itself succeeds in both cases.
   Status truncate(uint32_t blocks, EditOptions options = {});
-  void truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done);
+  Call truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done);
 
   // Makes a block bulk, even if it is inside the critical window. To make it critical again, write
   // it again.
   Status demote(uint32_t index, EditOptions options = {});
-  void demote_async(uint32_t index, EditOptions options, Callback<Ok> done);
+  Call demote_async(uint32_t index, EditOptions options, Callback<Ok> done);
 
   // Reads the latest acknowledged version of a block. `read` returns it in memory that the library
   // allocates, and `read_into` puts it into the caller's buffer.
   Result<Block> read(uint32_t index, Timeout timeout = {});
-  void read_async(uint32_t index, Timeout timeout, Callback<Block> done);
+  Call read_async(uint32_t index, Timeout timeout, Callback<Block> done);
   Result<Block> read_into(uint32_t index, std::span<std::byte> into, Timeout timeout = {});
-  void read_into_async(uint32_t index, std::span<std::byte> into, Timeout timeout,
+  Call read_into_async(uint32_t index, std::span<std::byte> into, Timeout timeout,
                        Callback<Block> done);
 
   // Reads many blocks into the caller's buffers, which must not overlap, and describes what each
@@ -106,7 +107,7 @@ class Session {
   // was when the call began. The timeout is for the whole batch, whose blocks are started in order,
   // so a batch that runs out of time still delivers its first blocks.
   Results<BlockInfo> read_batch(std::vector<BlockToRead> blocks, Timeout timeout = {});
-  void read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
+  Call read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
                         BatchCallback<BlockInfo> done);
 
   // These create a stream over the chosen blocks, over the critical ones, and over all of them.
@@ -117,13 +118,13 @@ class Session {
   // Checks this handle against the cluster. An owner learns whether it has been fenced, and a
   // read-only handle catches up with the owner's writes. Every read does this too.
   Status refresh(Timeout timeout = {});
-  void refresh_async(Timeout timeout, Callback<Ok> done);
+  Call refresh_async(Timeout timeout, Callback<Ok> done);
 
   // Waits until the handle has the header of every block. Only a handle from `resume` or
   // `take_over_async` can lack some, for about a microsecond for each block of the session. Reads,
   // streams and writes wait by themselves for the headers that they need.
   Status await_listing(Timeout timeout = {}) const;
-  void await_listing_async(Timeout timeout, Callback<Ok> done) const;
+  Call await_listing_async(Timeout timeout, Callback<Ok> done) const;
 
   // These answer from the handle's own view of the session, as of its last acknowledged write, read
   // or refresh. The last three first call `await_listing` if the handle still lacks headers. Unless

@@ -37,29 +37,13 @@ PinnedBuffer::PinnedBuffer(nb::handle buffer, bool writable) {
 
 Call::Call() : state_(std::make_shared<State>()) {}
 
-Call::~Call() {
-  if (pinned_.empty() || state_.is_inherited() || has_ended()) return;
-  (*borrower_)->close();
-  State& state = **state_;
-  std::unique_lock lock(state.mutex);
-  state.changed.wait(lock, [&] { return state.ended; });
-}
+Call::Call(Call&& other) noexcept
+    : state_(std::move(other.state_)),
+      pinned_(std::move(other.pinned_)),
+      running_(std::exchange(other.running_, std::nullopt)) {}
 
-std::span<std::byte> Call::borrow(nb::handle buffer, bool writable, const Session& session) {
-  return borrow_all({buffer}, writable, session).front();
-}
-
-std::vector<std::span<std::byte>> Call::borrow_all(const std::vector<nb::handle>& buffers,
-                                                   bool writable, const Session& session) {
-  std::vector<std::unique_ptr<PinnedBuffer>> pinned;
-  std::vector<std::span<std::byte>> memory;
-  for (const nb::handle buffer : buffers) {
-    memory.push_back(
-        pinned.emplace_back(std::make_unique<PinnedBuffer>(buffer, writable))->bytes());
-  }
-  borrower_.emplace(session);
-  pinned_ = std::move(pinned);
-  return memory;
+std::span<std::byte> Call::borrow(nb::handle buffer, bool writable) {
+  return pinned_.emplace_back(std::make_unique<PinnedBuffer>(buffer, writable))->bytes();
 }
 
 void Call::State::end(Outcome result) {
@@ -86,12 +70,23 @@ void Call::notify_at_end(std::shared_ptr<Notifier> notifier, uint64_t key) {
   state.key = key;
 }
 
-nb::object Call::finish() {
-  const Outcome outcome = has_ended() ? std::exchange((*state_)->outcome, nullptr) : nullptr;
-  if (!outcome) throw Error{ErrorCode::kInvalid, "wait for one block before asking for the next"};
-  const auto pinned = std::exchange(pinned_, {});  // The outcome may be one of those buffers.
-  borrower_.reset();
-  return outcome();
+nb::object Call::result() const {
+  if (!has_ended() || !running_) throw Error{ErrorCode::kInvalid, "the call has no result"};
+  return (*state_)->outcome();
+}
+
+void Call::cancel() {
+  const auto running = std::exchange(running_, std::nullopt);
+  if (running && !state_.is_inherited()) {
+    if (!has_ended()) running->cancel();
+    State& state = **state_;
+    std::unique_lock lock(state.mutex);
+    state.changed.wait(lock, [&] { return state.ended; });
+    // The outcome may hold a handle, which nobody will ask for now.
+    const Outcome dropped = std::exchange(state.outcome, nullptr);
+    lock.unlock();
+  }
+  pinned_.clear();
 }
 
 }  // namespace shardkeep::python

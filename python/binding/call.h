@@ -56,15 +56,16 @@ class PinnedBuffer {
 class Call {
  public:
   Call();
-  Call(Call&&) = default;
-  ~Call();
+  Call(Call&& other) noexcept;
+  ~Call() { cancel(); }
 
-  // The buffer's memory, which is kept until the call has ended. If the call is dropped before
-  // that, `session` is closed, which is the only way to end it early.
-  std::span<std::byte> borrow(nb::handle buffer, bool writable, const Session& session);
-  // The same for the buffers of a batch. It borrows all of them, or throws and borrows none.
-  std::vector<std::span<std::byte>> borrow_all(const std::vector<nb::handle>& buffers,
-                                               bool writable, const Session& session);
+  // The buffer's memory, which is kept until this object is cancelled or destroyed.
+  std::span<std::byte> borrow(nb::handle buffer, bool writable);
+  // Takes the library's call, whose callback must have come from `ending`.
+  Call started(shardkeep::Call call) {
+    running_ = std::move(call);
+    return std::move(*this);
+  }
 
   // The callback that ends this call. `convert` runs later, with the GIL.
   template <typename T, typename Convert>
@@ -79,8 +80,10 @@ class Call {
 
   bool has_ended() const;
   void notify_at_end(std::shared_ptr<Notifier> notifier, uint64_t key);
-  // Once, after the end: gives the buffers back, and returns the value or throws the Error.
-  nb::object finish();
+  // After the end: returns the value or throws the Error, as often as it is asked.
+  nb::object result() const;
+  // Ends the call and gives the buffers back. It waits for the client's thread, not the cluster.
+  void cancel();
 
  private:
   using Outcome = std::function<nb::object()>;
@@ -97,7 +100,7 @@ class Call {
 
   ProcessBound<std::shared_ptr<State>> state_;
   std::vector<std::unique_ptr<PinnedBuffer>> pinned_;
-  std::optional<ProcessBound<Session>> borrower_;
+  std::optional<shardkeep::Call> running_;
 };
 
 }  // namespace shardkeep::python

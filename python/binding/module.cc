@@ -16,12 +16,18 @@ namespace {
 using std::chrono::milliseconds;
 using BoundClient = ProcessBound<Client>;
 using BoundSession = ProcessBound<Session>;
-using BoundStream = ProcessBound<BlockStream>;
 using TimeoutMs = std::optional<int64_t>;
 
 // Not nanobind's own shared_ptr, whose last owner takes the GIL: that may be the client's thread.
 struct SharedNotifier {
   std::shared_ptr<Notifier> notifier = std::make_shared<Notifier>();
+};
+
+// Keeps the call for its latest block, so that an exception which interrupts Python loses none.
+struct BoundStream {
+  ProcessBound<BlockStream> stream;
+  uint64_t number = 0;
+  nb::object call = {};
 };
 
 Timeout timeout_of(TimeoutMs ms) { return ms ? Timeout(milliseconds(*ms)) : std::nullopt; }
@@ -105,56 +111,51 @@ BoundClient connect(const std::string& seeds, int64_t timeout_ms, const std::str
 Call create(BoundClient& client, const std::string& name, uint32_t critical_first,
             uint32_t critical_last, int64_t ttl_ms, bool evictable, TimeoutMs timeout) {
   Call call;
-  client->create_async(name,
-                       {.critical_first = critical_first,
-                        .critical_last = critical_last,
-                        .ttl = milliseconds(ttl_ms),
-                        .evictable = evictable,
-                        .timeout = timeout_of(timeout)},
-                       call.ending<Session>(to_session));
-  return call;
+  return call.started(client->create_async(name,
+                                           {.critical_first = critical_first,
+                                            .critical_last = critical_last,
+                                            .ttl = milliseconds(ttl_ms),
+                                            .evictable = evictable,
+                                            .timeout = timeout_of(timeout)},
+                                           call.ending<Session>(to_session)));
 }
 
 Call resume(BoundClient& client, const std::string& name, TimeoutMs timeout) {
   Call call;
-  client->resume_async(name, timeout_of(timeout), call.ending<Session>(to_session));
-  return call;
+  return call.started(
+      client->resume_async(name, timeout_of(timeout), call.ending<Session>(to_session)));
 }
 
 Call take_over(BoundClient& client, const std::string& name, TimeoutMs timeout) {
   Call call;
-  client->take_over_async(name, timeout_of(timeout), call.ending<Session>(to_session));
-  return call;
+  return call.started(
+      client->take_over_async(name, timeout_of(timeout), call.ending<Session>(to_session)));
 }
 
 Call open(BoundClient& client, const std::string& name, bool salvage, TimeoutMs timeout) {
   Call call;
-  client->open_async(name, {.salvage = salvage, .timeout = timeout_of(timeout)},
-                     call.ending<Session>(to_session));
-  return call;
+  return call.started(client->open_async(name, {.salvage = salvage, .timeout = timeout_of(timeout)},
+                                         call.ending<Session>(to_session)));
 }
 
 Call sessions(BoundClient& client, const std::string& prefix, TimeoutMs timeout) {
   Call call;
-  client->sessions_async(prefix, timeout_of(timeout),
-                         call.ending<std::vector<std::string>>(to_names));
-  return call;
+  return call.started(client->sessions_async(prefix, timeout_of(timeout),
+                                             call.ending<std::vector<std::string>>(to_names)));
 }
 
 Call remove(BoundClient& client, const std::string& name, bool force, TimeoutMs timeout) {
   Call call;
-  client->remove_async(name, {.force = force, .timeout = timeout_of(timeout)},
-                       call.ending<Ok>(to_none));
-  return call;
+  return call.started(client->remove_async(name, {.force = force, .timeout = timeout_of(timeout)},
+                                           call.ending<Ok>(to_none)));
 }
 
 Call append(BoundSession& session, nb::handle data, std::optional<bool> critical,
             const std::string& name, TimeoutMs timeout, bool pipelined) {
   Call call;
-  session->append_async(call.borrow(data, false, *session),
-                        {critical, name, timeout_of(timeout), pipelined},
-                        call.ending<uint32_t>(to_index));
-  return call;
+  return call.started(session->append_async(call.borrow(data, false),
+                                            {critical, name, timeout_of(timeout), pipelined},
+                                            call.ending<uint32_t>(to_index)));
 }
 
 Call append_batch(BoundSession& session, const std::vector<nb::handle>& buffers,
@@ -164,75 +165,68 @@ Call append_batch(BoundSession& session, const std::vector<nb::handle>& buffers,
     throw Error{ErrorCode::kInvalid, "give one name for each buffer"};
   Call call;
   std::vector<BlockToAppend> blocks;
-  for (const auto data : call.borrow_all(buffers, false, *session)) {
-    blocks.push_back({data, names[blocks.size()], critical});
+  blocks.reserve(buffers.size());
+  for (const nb::handle buffer : buffers) {
+    blocks.push_back({call.borrow(buffer, false), names[blocks.size()], critical});
   }
-  session->append_batch_async(std::move(blocks), {timeout_of(timeout), pipelined},
-                              ending_batch<uint32_t>(call, to_index));
-  return call;
+  return call.started(session->append_batch_async(
+      std::move(blocks), {timeout_of(timeout), pipelined}, ending_batch<uint32_t>(call, to_index)));
 }
 
 Call extend(BoundSession& session, nb::handle data, std::optional<bool> critical,
             const std::string& name, size_t block_bytes, TimeoutMs timeout, bool pipelined) {
   Call call;
-  session->extend_async(call.borrow(data, false, *session),
-                        {critical, name, timeout_of(timeout), pipelined}, block_bytes,
-                        call.ending<uint32_t>(to_index));
-  return call;
+  return call.started(session->extend_async(call.borrow(data, false),
+                                            {critical, name, timeout_of(timeout), pipelined},
+                                            block_bytes, call.ending<uint32_t>(to_index)));
 }
 
 Call write(BoundSession& session, uint32_t index, nb::handle data, std::optional<bool> critical,
            const std::string& name, TimeoutMs timeout, bool pipelined) {
   Call call;
-  session->write_async(index, call.borrow(data, false, *session),
-                       {critical, name, timeout_of(timeout), pipelined}, call.ending<Ok>(to_none));
-  return call;
+  return call.started(session->write_async(index, call.borrow(data, false),
+                                           {critical, name, timeout_of(timeout), pipelined},
+                                           call.ending<Ok>(to_none)));
 }
 
 Call truncate(BoundSession& session, uint32_t blocks, TimeoutMs timeout, bool pipelined) {
   Call call;
-  session->truncate_async(blocks, {timeout_of(timeout), pipelined}, call.ending<Ok>(to_none));
-  return call;
+  return call.started(
+      session->truncate_async(blocks, {timeout_of(timeout), pipelined}, call.ending<Ok>(to_none)));
 }
 
 Call demote(BoundSession& session, uint32_t index, TimeoutMs timeout, bool pipelined) {
   Call call;
-  session->demote_async(index, {timeout_of(timeout), pipelined}, call.ending<Ok>(to_none));
-  return call;
+  return call.started(
+      session->demote_async(index, {timeout_of(timeout), pipelined}, call.ending<Ok>(to_none)));
 }
 
 Call view(BoundSession& session, uint32_t index, TimeoutMs timeout) {
   Call call;
-  session->read_async(index, timeout_of(timeout), call.ending<Block>(to_view));
-  return call;
+  return call.started(session->read_async(index, timeout_of(timeout), call.ending<Block>(to_view)));
 }
 
-// Reads straight into a new `bytes`, of the size that the handle last knew. If the block has
-// another size by now, it is copied after all.
+// Reads straight into a new `bytes`, of the size that the handle last knew. If the block has grown
+// since, this fails with kInvalid, and if it has shrunk, it is copied after all.
 Call read(BoundSession& session, uint32_t index, TimeoutMs timeout) {
   const Result<BlockInfo> known = session->info(index);
   const auto blank = nb::steal(PyBytes_FromStringAndSize(nullptr, known ? known->size : 0));
   if (!blank.is_valid()) throw nb::python_error();
   Call call;
-  const std::span<std::byte> into = call.borrow(blank, false, *session);
-  const auto done = call.ending<Block>([into, lent = nb::handle(blank)](const Block& block) {
+  const std::span<std::byte> into = call.borrow(blank, false);
+  const auto to_bytes = [into, lent = nb::handle(blank)](const Block& block) {
     const bool in_place = block.data.data() == into.data() && block.data.size() == into.size();
     return in_place ? nb::borrow(lent)
                     : nb::object(nb::bytes(block.data.data(), block.data.size()));
-  });
-  session->read_into_async(index, into, timeout_of(timeout),
-                           [=, handle = *session](Result<Block> block) mutable {
-                             if (!block.is(ErrorCode::kInvalid)) return done(std::move(block));
-                             handle.read_async(index, timeout_of(timeout), done);
-                           });
-  return call;
+  };
+  return call.started(
+      session->read_into_async(index, into, timeout_of(timeout), call.ending<Block>(to_bytes)));
 }
 
 Call read_into(BoundSession& session, uint32_t index, nb::handle buffer, TimeoutMs timeout) {
   Call call;
-  session->read_into_async(index, call.borrow(buffer, true, *session), timeout_of(timeout),
-                           call.ending<Block>(to_size));
-  return call;
+  return call.started(session->read_into_async(index, call.borrow(buffer, true),
+                                               timeout_of(timeout), call.ending<Block>(to_size)));
 }
 
 Call read_batch(BoundSession& session, const std::vector<uint32_t>& indexes,
@@ -241,35 +235,36 @@ Call read_batch(BoundSession& session, const std::vector<uint32_t>& indexes,
     throw Error{ErrorCode::kInvalid, "give one buffer for each index"};
   Call call;
   std::vector<BlockToRead> blocks;
-  for (const auto into : call.borrow_all(buffers, true, *session)) {
-    blocks.push_back({indexes[blocks.size()], into});
+  blocks.reserve(buffers.size());
+  for (const nb::handle buffer : buffers) {
+    blocks.push_back({indexes[blocks.size()], call.borrow(buffer, true)});
   }
-  session->read_batch_async(std::move(blocks), timeout_of(timeout),
-                            ending_batch<BlockInfo>(call, to_info));
-  return call;
+  return call.started(session->read_batch_async(std::move(blocks), timeout_of(timeout),
+                                                ending_batch<BlockInfo>(call, to_info)));
 }
 
 Call refresh(BoundSession& session, TimeoutMs timeout) {
   Call call;
-  session->refresh_async(timeout_of(timeout), call.ending<Ok>(to_none));
-  return call;
+  return call.started(session->refresh_async(timeout_of(timeout), call.ending<Ok>(to_none)));
 }
 
 Call await_listing(BoundSession& session, TimeoutMs timeout) {
   Call call;
-  session->await_listing_async(timeout_of(timeout), call.ending<Ok>(to_none));
-  return call;
+  return call.started(session->await_listing_async(timeout_of(timeout), call.ending<Ok>(to_none)));
 }
 
 BoundStream stream(BoundSession& session, Blocks which, bool skip_lost, TimeoutMs timeout) {
-  return BoundStream(
-      session->stream(which, {.skip_lost = skip_lost, .timeout = timeout_of(timeout)}));
+  return {ProcessBound(
+      session->stream(which, {.skip_lost = skip_lost, .timeout = timeout_of(timeout)}))};
 }
 
-Call next(BoundStream& stream) {
+nb::object next(BoundStream& bound, uint64_t number) {
+  if (bound.call.is_valid() && bound.number == number) return bound.call;
   Call call;
-  stream->next_async(call.ending<std::optional<Block>>(to_item));
-  return call;
+  bound.call =
+      nb::cast(call.started(bound.stream->next_async(call.ending<std::optional<Block>>(to_item))));
+  bound.number = number;
+  return bound.call;
 }
 
 nb::list list(BoundSession& session) {
@@ -287,7 +282,10 @@ void bind_client(nb::module_& module) {
       .def("open", open)
       .def("sessions", sessions)
       .def("remove", remove)
-      .def("counters", [](BoundClient& client) { return client->counters(); });
+      .def("counters", [](BoundClient& client) { return client->counters(); })
+      .def("close", [](BoundClient& client) {
+        if (!client.is_inherited()) client->close();
+      });
 }
 
 void bind_session(nb::module_& module) {
@@ -335,7 +333,8 @@ NB_MODULE(_native, module) {
       .def("has_ended", &Call::has_ended)
       .def("notify_at_end", [](Call& call, SharedNotifier& shared,
                                uint64_t key) { call.notify_at_end(shared.notifier, key); })
-      .def("finish", &Call::finish);
+      .def("result", &Call::result)
+      .def("cancel", &Call::cancel);
   bind_client(module);
   bind_session(module);
 }

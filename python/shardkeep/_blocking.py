@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from os import PathLike
 from typing import Any, Self
 
 from . import _native
 from ._arguments import Buffer, Seconds
+from ._errors import Error, Invalid
 from ._handles import (
     Appended,
     BlocksBase,
@@ -66,27 +68,27 @@ class Client(ClientBase):
         With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
         If it is `evictable`, it may be deleted whole when it is idle and memory runs short.
         """
-        call = self._create(name, critical_first, critical_last, ttl, evictable, timeout)
-        return self._adopt(Session(wait(call)))
+        options = critical_first, critical_last, ttl, evictable, timeout
+        return self._adopt(Session(wait(lambda: self._create(name, *options))))
 
     def resume(self, name: str, *, timeout: Seconds | None = None) -> Session:
         """Becomes the session's owner. From then on the old owner can neither write nor read."""
-        return self._adopt(Session(wait(self._take_over(name, timeout))))
+        return self._adopt(Session(wait(lambda: self._take_over(name, timeout))))
 
     def open(self, name: str, *, salvage: bool = False, timeout: Seconds | None = None) -> Session:
         """A read-only handle, which fences nobody.
 
         `salvage` opens even a session whose end is lost. Acknowledged writes may then be missing.
         """
-        return self._adopt(Session(wait(self._observe(name, salvage, timeout))))
+        return self._adopt(Session(wait(lambda: self._observe(name, salvage, timeout))))
 
     def sessions(self, prefix: str = "", *, timeout: Seconds | None = None) -> list[str]:
         """The names that start with `prefix`, sorted."""
-        return wait(self._list(prefix, timeout))
+        return wait(lambda: self._list(prefix, timeout))
 
     def delete(self, name: str, *, force: bool = False, timeout: Seconds | None = None) -> None:
         """Fences the owner and deletes the session. `force` is for one whose nodes are gone."""
-        return wait(self._delete(name, force, timeout))
+        return wait(lambda: self._delete(name, force, timeout))
 
 
 class Session(SessionBase):
@@ -100,7 +102,7 @@ class Session(SessionBase):
     def _listed(self, timeout: Seconds | None = None) -> _native.Session:
         # The native calls would wait too, but without letting other threads or Ctrl-C in.
         if not self._is_listed:
-            wait(self._await_listing(timeout))
+            wait(lambda: self._await_listing(timeout))
             self._is_listed = True
         return self._native
 
@@ -122,8 +124,7 @@ class Session(SessionBase):
 
         `critical=True` keeps it critical until it is demoted. `name` is unique in the session.
         """
-        with self._lending(data, self._append(data, critical, name, timeout)) as call:
-            return wait(call)
+        return wait(lambda: self._append(data, critical, name, timeout))
 
     def append_batch(
         self,
@@ -137,8 +138,7 @@ class Session(SessionBase):
 
         If one fails, so do all behind it. `timeout` is for the whole batch.
         """
-        with self._lending(buffers, self._append_batch(buffers, names, critical, timeout)) as call:
-            return wait(call)
+        return wait(lambda: self._append_batch(buffers, names, critical, timeout))
 
     def extend(
         self,
@@ -154,8 +154,7 @@ class Session(SessionBase):
         `name` goes to the first block, and `timeout` is for each. After a failure, some of the
         first blocks may be there.
         """
-        with self._lending(data, self._extend(data, critical, name, block_bytes, timeout)) as call:
-            return wait(call)
+        return wait(lambda: self._extend(data, critical, name, block_bytes, timeout))
 
     def write(
         self,
@@ -167,30 +166,29 @@ class Session(SessionBase):
         timeout: Seconds | None = None,
     ) -> None:
         """Replaces a block, which keeps its class and its name unless others are given."""
-        with self._lending(data, self._write(index, data, critical, name, timeout)) as call:
-            return wait(call)
+        return wait(lambda: self._write(index, data, critical, name, timeout))
 
     def truncate(self, blocks: int, *, timeout: Seconds | None = None) -> None:
         """Keeps only the first `blocks` blocks."""
-        return wait(self._truncate(blocks, timeout))
+        return wait(lambda: self._truncate(blocks, timeout))
 
     def demote(self, index: int, *, timeout: Seconds | None = None) -> None:
         """Makes a block bulk. To make it critical again, write it again."""
-        return wait(self._demote(index, timeout))
+        return wait(lambda: self._demote(index, timeout))
 
     def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
         """The latest acknowledged write of a block."""
-        with self._lending(None, self._read(index, timeout)) as call:
-            return wait(call)
+        with suppress(Invalid):  # The block may have grown since this handle heard of its size.
+            return wait(lambda: self._read(index, timeout))
+        return self.view(index, timeout=timeout).tobytes()
 
     def view(self, index: int, *, timeout: Seconds | None = None) -> memoryview:
         """Like `read`, but a writable view of the library's memory, which it keeps alive."""
-        return wait(self._view(index, timeout))
+        return wait(lambda: self._view(index, timeout))
 
     def read_into(self, index: int, buffer: Buffer, *, timeout: Seconds | None = None) -> int:
         """Reads a block into the start of `buffer` and returns its size. A failure zeroes it."""
-        with self._lending(buffer, self._read_into(index, buffer, timeout)) as call:
-            return wait(call)
+        return wait(lambda: self._read_into(index, buffer, timeout))
 
     def read_batch(
         self, indexes: Iterable[int], buffers: Iterable[Buffer], *, timeout: Seconds | None = None
@@ -199,12 +197,11 @@ class Session(SessionBase):
 
         A block that fails does not affect the others. `timeout` is for the whole batch.
         """
-        with self._lending(buffers, self._read_batch(indexes, buffers, timeout)) as call:
-            return described(wait(call))
+        return described(wait(lambda: self._read_batch(indexes, buffers, timeout)))
 
     def refresh(self, *, timeout: Seconds | None = None) -> None:
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
-        return wait(self._refresh(timeout))
+        return wait(lambda: self._refresh(timeout))
 
     def blocks(
         self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
@@ -236,8 +233,17 @@ class Blocks(BlocksBase):
         return self
 
     def __next__(self) -> tuple[int, Any]:
-        with self._next() as call:
-            item = wait(call)
+        if self._is_awaited:
+            raise Invalid("wait for one block before asking for the next")
+        self._is_awaited = True
+        try:
+            item = self._deliver(wait(self._ask, kept=True))
+        except Error:
+            self._taken += 1
+            raise
+        finally:
+            self._is_awaited = False
         if item is None:
             raise StopIteration
-        return self._deliver(*item)
+        self._taken += 1
+        return item

@@ -25,7 +25,7 @@ class Fenced(Error):
 
 
 class Unavailable(Error):
-    """The call timed out. A write that raises this did not happen."""
+    """The call timed out, or its handle or client was closed. A write that raises this did not happen."""
 
 
 class InDoubt(Error):

@@ -4,8 +4,7 @@ from __future__ import annotations
 
 import os
 import weakref
-from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 from . import _arguments as check
@@ -65,8 +64,10 @@ class ClientBase:
         return self._native.counters()
 
     def close(self) -> None:
-        """Closes the client and its handles. The sessions stay in the cluster."""
-        self._open = None
+        """Cancels the client's calls and closes its handles. The sessions stay in the cluster."""
+        native, self._open = self._open, None
+        if native is not None:
+            native.close()
         for session in list(self._sessions):
             session.close()
 
@@ -122,8 +123,7 @@ class SessionBase:
     def __init__(self, native: _native.Session):
         self._open: _native.Session | None = native
         self._name = native.name()
-        self._unwatched: list[Call[Any]] = []
-        self._pipeline: set[Call[Any]] = set()  # The writes that asyncio is waiting for.
+        self._pipeline: set[object] = set()  # The writes that asyncio is waiting for.
         self._iterators: weakref.WeakSet[BlocksBase] = weakref.WeakSet()
 
     @property
@@ -162,7 +162,6 @@ class SessionBase:
         native, self._open = self._open, None
         if native is not None:
             native.close()
-        self._unwatched = []
         # A stream keeps the client's thread and connections alive, and the caller may keep it.
         for iterator in list(self._iterators):
             iterator._stream = None
@@ -172,25 +171,6 @@ class SessionBase:
         if (native := self._open) is None:
             raise Invalid("the handle is closed")
         return native
-
-    @contextmanager
-    def _lending(self, buffer: Buffer | None, call: Call[T]) -> Iterator[Call[T]]:
-        """Covers the wait for a call that uses a buffer: the caller's, or with None its own.
-
-        If Ctrl-C or a cancellation ends the wait, the caller takes its buffer back. A write from
-        memory that then changed would store a block that fails its own checksum, so the call must
-        be stopped, and that takes closing the handle. `bytes` cannot change, so that call goes on.
-        """
-        try:
-            yield call
-        finally:
-            if self._unwatched:
-                self._unwatched = [old for old in self._unwatched if not old.has_ended()]
-            if not call.has_ended():
-                if isinstance(buffer, bytes | None):
-                    self._unwatched.append(call)
-                else:
-                    self.close()
 
     def _append(
         self, data: Buffer, critical: bool | None, name: str | None, timeout: Seconds | None
@@ -304,25 +284,21 @@ class BlocksBase:
         self._stream: _native.Stream | None = session._native.stream(
             which, check.flag(skip_lost, "skip_lost"), check.timeout(timeout)
         )
-        self._call: Call[Any] | None = None
+        self._taken = 0
+        self._is_awaited = False
         session._iterators.add(self)
 
     def _ask(self) -> Call[Any]:
+        """The call for the next item. It stays the same until `_taken` rises.
+
+        So an interruption skips no block, provided that nothing is called between raising `_taken`
+        and returning the item: Python runs signal handlers only at calls and at the ends of loops.
+        """
         if (stream := self._stream) is None:
             raise Invalid("the handle is closed")
-        return stream.next()
+        return stream.next(self._taken)
 
-    @contextmanager
-    def _next(self) -> Iterator[Call[Any]]:
-        """An interrupted wait leaves its call for the next one, so that no block is skipped."""
-        call, self._call = self._call or self._ask(), None
-        try:
-            yield call
-        except Error:
-            raise
-        except BaseException:
-            self._call = call
-            raise
-
-    def _deliver(self, index: int, view: memoryview | None) -> tuple[int, Any]:
-        return index, view.tobytes() if self._copy and view is not None else view
+    def _deliver(self, item: tuple[int, memoryview | None] | None) -> tuple[int, Any] | None:
+        if item is None or item[1] is None or not self._copy:
+            return item
+        return item[0], item[1].tobytes()

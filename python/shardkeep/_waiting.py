@@ -1,10 +1,16 @@
-"""The two ways to wait for a call: in this thread, or in an event loop."""
+"""The two ways to wait for a call: in this thread, or in an event loop.
+
+Both take a function that starts the call, because the descriptor to wait on is made first: a write
+must not be under way when that fails. If Ctrl-C or a cancellation ends the wait, the call is
+cancelled before the exception goes on, unless it is `kept` for another wait.
+"""
 
 from __future__ import annotations
 
 import asyncio
 import itertools
 import select
+from collections.abc import Callable
 from typing import TypeVar
 
 from ._native import Call, Notifier
@@ -15,21 +21,27 @@ T = TypeVar("T")
 _CHECK_SIGNALS_MS = 100
 
 
-def wait(call: Call[T]) -> T:
-    if not call.has_ended():
-        _wait_for_end(call)
-    return call.finish()
+def wait(start: Callable[[], Call[T]], *, kept: bool = False) -> T:
+    return _run(start, kept).result()
 
 
-# An error keeps the variables of the functions that raised it, and a notifier has a descriptor. So
-# the wait has a function of its own, which has returned before the call's error is raised.
-def _wait_for_end(call: Call[T]) -> None:
-    notifier = Notifier()
-    poll = select.poll()
-    poll.register(notifier, select.POLLIN)
-    call.notify_at_end(notifier, 0)
-    while not call.has_ended():
-        poll.poll(_CHECK_SIGNALS_MS)
+# An error keeps the variables of the functions that raised it, and these hold a descriptor and the
+# caller's buffers. So the wait has a function of its own, which returns before the error is raised.
+def _run(start: Callable[[], Call[T]], kept: bool) -> Call[T]:
+    call, notifier = None, Notifier()
+    try:
+        poll = select.poll()
+        poll.register(notifier, select.POLLIN)
+        call = start()
+        call.notify_at_end(notifier, 0)
+        while not call.has_ended():
+            poll.poll(_CHECK_SIGNALS_MS)
+        return call
+    except BaseException:
+        if call is not None and not kept:
+            call.cancel()
+        del notifier
+        raise
 
 
 class _Listener:
@@ -54,21 +66,27 @@ class Waiter:
     def __init__(self) -> None:
         self._listeners: dict[asyncio.AbstractEventLoop, _Listener] = {}
 
-    async def wait(self, call: Call[T]) -> T:
-        await self._wait_for_end(call)
-        return call.finish()
+    async def wait(self, start: Callable[[], Call[T]], *, kept: bool = False) -> T:
+        return (await self._run(start, kept)).result()
 
-    async def _wait_for_end(self, call: Call[T]) -> None:
+    async def _run(self, start: Callable[[], Call[T]], kept: bool) -> Call[T]:
         loop = asyncio.get_running_loop()
         if loop not in self._listeners:
             self._listeners[loop] = _Listener(loop)
         listener = self._listeners[loop]
-        key = next(listener.keys)
+        call, key = None, next(listener.keys)
         listener.waiting[key] = loop.create_future()
         try:
+            call = start()
             call.notify_at_end(listener.notifier, key)
             await listener.waiting[key]
+            return call
+        except BaseException:
+            if call is not None and not kept:
+                call.cancel()
+            raise
         finally:
             del listener.waiting[key]
             if not listener.waiting:
                 loop.remove_reader(self._listeners.pop(loop).notifier.fileno())
+            del listener

@@ -13,6 +13,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable, Coroutine, Generator, Iterable, Sequence
+from contextlib import suppress
 from os import PathLike
 from typing import Any, Self
 
@@ -108,16 +109,17 @@ class Client(ClientBase):
 
     async def sessions(self, prefix: str = "", *, timeout: Seconds | None = None) -> list[str]:
         """The names that start with `prefix`, sorted."""
-        return await self._waiter.wait(self._list(prefix, timeout))
+        return await self._waiter.wait(lambda: self._list(prefix, timeout))
 
     async def delete(
         self, name: str, *, force: bool = False, timeout: Seconds | None = None
     ) -> None:
         """Fences the owner and deletes the session. `force` is for one whose nodes are gone."""
-        return await self._waiter.wait(self._delete(name, force, timeout))
+        return await self._waiter.wait(lambda: self._delete(name, force, timeout))
 
     async def _session(self, start: Callable[..., _native.Call[Any]], *arguments: Any) -> Session:
-        return self._adopt(Session(await self._waiter.wait(start(*arguments)), self._waiter))
+        native = await self._waiter.wait(lambda: start(*arguments))
+        return self._adopt(Session(native, self._waiter))
 
 
 class Opening(Coroutine[Any, Any, "Session"]):
@@ -175,7 +177,7 @@ class Session(SessionBase):
 
         `critical=True` keeps it critical until it is demoted. `name` is unique in the session.
         """
-        return await self._in_pipeline(data, lambda: self._append(data, critical, name, timeout))
+        return await self._in_pipeline(lambda: self._append(data, critical, name, timeout))
 
     async def append_batch(
         self,
@@ -190,7 +192,7 @@ class Session(SessionBase):
         If one fails, so do all behind it. `timeout` is for the whole batch.
         """
         return await self._in_pipeline(
-            buffers, lambda: self._append_batch(buffers, names, critical, timeout)
+            lambda: self._append_batch(buffers, names, critical, timeout)
         )
 
     async def extend(
@@ -208,7 +210,7 @@ class Session(SessionBase):
         first blocks may be there.
         """
         return await self._in_pipeline(
-            data, lambda: self._extend(data, critical, name, block_bytes, timeout)
+            lambda: self._extend(data, critical, name, block_bytes, timeout)
         )
 
     async def write(
@@ -221,31 +223,29 @@ class Session(SessionBase):
         timeout: Seconds | None = None,
     ) -> None:
         """Replaces a block, which keeps its class and its name unless others are given."""
-        return await self._in_pipeline(
-            data, lambda: self._write(index, data, critical, name, timeout)
-        )
+        return await self._in_pipeline(lambda: self._write(index, data, critical, name, timeout))
 
     async def truncate(self, blocks: int, *, timeout: Seconds | None = None) -> None:
         """Keeps only the first `blocks` blocks."""
-        return await self._in_pipeline(None, lambda: self._truncate(blocks, timeout))
+        return await self._in_pipeline(lambda: self._truncate(blocks, timeout))
 
     async def demote(self, index: int, *, timeout: Seconds | None = None) -> None:
         """Makes a block bulk. To make it critical again, write it again."""
-        return await self._in_pipeline(None, lambda: self._demote(index, timeout))
+        return await self._in_pipeline(lambda: self._demote(index, timeout))
 
     async def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
         """The latest acknowledged write of a block."""
-        with self._lending(None, self._read(index, timeout)) as call:
-            return await self._waiter.wait(call)
+        with suppress(Invalid):  # The block may have grown since this handle heard of its size.
+            return await self._waiter.wait(lambda: self._read(index, timeout))
+        return (await self.view(index, timeout=timeout)).tobytes()
 
     async def view(self, index: int, *, timeout: Seconds | None = None) -> memoryview:
         """Like `read`, but a writable view of the library's memory, which it keeps alive."""
-        return await self._waiter.wait(self._view(index, timeout))
+        return await self._waiter.wait(lambda: self._view(index, timeout))
 
     async def read_into(self, index: int, buffer: Buffer, *, timeout: Seconds | None = None) -> int:
         """Reads a block into the start of `buffer` and returns its size. A failure zeroes it."""
-        with self._lending(buffer, self._read_into(index, buffer, timeout)) as call:
-            return await self._waiter.wait(call)
+        return await self._waiter.wait(lambda: self._read_into(index, buffer, timeout))
 
     async def read_batch(
         self, indexes: Iterable[int], buffers: Iterable[Buffer], *, timeout: Seconds | None = None
@@ -254,12 +254,13 @@ class Session(SessionBase):
 
         A block that fails does not affect the others. `timeout` is for the whole batch.
         """
-        with self._lending(buffers, self._read_batch(indexes, buffers, timeout)) as call:
-            return described(await self._waiter.wait(call))
+        return described(
+            await self._waiter.wait(lambda: self._read_batch(indexes, buffers, timeout))
+        )
 
     async def refresh(self, *, timeout: Seconds | None = None) -> None:
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
-        return await self._waiter.wait(self._refresh(timeout))
+        return await self._waiter.wait(lambda: self._refresh(timeout))
 
     def blocks(
         self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
@@ -283,29 +284,32 @@ class Session(SessionBase):
         """Like `blocks`, for those that are not critical."""
         return Blocks(self, _native.Blocks.BULK, skip_lost, copy, timeout)
 
-    async def _in_pipeline(self, buffer: Buffer | None, start: Callable[[], _native.Call[T]]) -> T:
+    async def _in_pipeline(self, start: Callable[[], _native.Call[T]]) -> T:
         """Makes a write. Until its failure has been raised, those that start after it fail too."""
         if cause := self._bad_argument:
             raise Invalid(f"an earlier write of the pipeline failed: {cause}") from cause
+        write, has_started = object(), False
+
+        def join() -> _native.Call[T]:
+            nonlocal has_started
+            call, has_started = start(), True
+            self._pipeline.add(write)
+            return call
+
+        failed = False  # A cancelled write may have succeeded, so its pipeline goes on.
         try:
-            call = start()
-        except Exception as error:
-            await self._refuse_the_rest(error)
-            raise
-        self._pipeline.add(call)
-        failed = False  # A cancellation does not count: the write stays in the pipeline.
-        try:
-            with self._lending(buffer, call):
-                outcome = await self._waiter.wait(call)
+            outcome = await self._waiter.wait(join)
             failed = isinstance(outcome, list) and any(isinstance(one, Error) for one in outcome)
             return outcome
-        except Exception:
+        except Exception as error:
             failed = True
+            if not has_started:
+                await self._refuse_the_rest(error)
             raise
         finally:
-            if failed and call in self._pipeline:
+            if failed and write in self._pipeline:
                 self._pipeline.clear()
-            self._pipeline.discard(call)
+            self._pipeline.discard(write)
 
     async def _refuse_the_rest(self, error: Exception) -> None:
         """Holds back the error of a write that never reached the library.
@@ -329,8 +333,17 @@ class Blocks(BlocksBase):
         return self
 
     async def __anext__(self) -> tuple[int, Any]:
-        with self._next() as call:
-            item = await self._session._waiter.wait(call)
+        if self._is_awaited:
+            raise Invalid("wait for one block before asking for the next")
+        self._is_awaited = True
+        try:
+            item = self._deliver(await self._session._waiter.wait(self._ask, kept=True))
+        except Error:
+            self._taken += 1
+            raise
+        finally:
+            self._is_awaited = False
         if item is None:
             raise StopAsyncIteration
-        return self._deliver(*item)
+        self._taken += 1
+        return item

@@ -161,3 +161,37 @@ def test_a_cancelled_read_skips_no_block_and_fills_no_buffer_later(own_cluster, 
         assert buffer == b"mine"
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("how", ["cancel", "close"])
+@pytest.mark.parametrize("call", ["delete", "resume", "truncate"])
+def test_a_call_that_was_given_up_starts_nothing_new(own_cluster, paused, call, how):
+    async def main():
+        client, other = (aio.connect(own_cluster.seeds, timeout=120) for _ in range(2))
+        session = await (client if call == "truncate" else other).create("s")
+        await session.append(b"kept")
+        with paused():
+            task = asyncio.create_task(
+                session.truncate(0) if call == "truncate" else getattr(client, call)("s")
+            )
+            await asyncio.sleep(0.1)
+            task.cancel() if how == "cancel" else client.close()
+            (outcome,) = await asyncio.gather(task, return_exceptions=True)
+            assert isinstance(outcome, asyncio.CancelledError | shardkeep.Error)
+        await asyncio.sleep(1)  # A call that had gone on would be done by now.
+        owner = await other.resume("s") if call == "truncate" else session
+        assert await owner.read(0) == b"kept"
+
+    asyncio.run(main())
+
+
+def test_two_tasks_cannot_wait_for_one_iterator(cluster, name):
+    async def main():
+        session = await aio.connect(cluster.seeds).create(name)
+        await session.extend(b"ab", block_bytes=1)
+        blocks = session.blocks()
+        first, second = await asyncio.gather(anext(blocks), anext(blocks), return_exceptions=True)
+        assert first == (0, b"a") and isinstance(second, shardkeep.Invalid)
+        assert await anext(blocks) == (1, b"b")
+
+    asyncio.run(main())

@@ -2,12 +2,13 @@
 
 import os
 import signal
+import sys
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
-import shardkeep
 
 
 def interrupt(call):
@@ -25,30 +26,82 @@ def ctrl_c_raises():
     signal.signal(signal.SIGINT, before)
 
 
-def test_ctrl_c_ends_a_wait_and_the_handle_goes_on(own_cluster, paused):
+def test_ctrl_c_ends_a_call_and_the_handle_goes_on(own_cluster, paused):
     session = own_cluster.connect(timeout=120).create("s")
     session.append(b"first")
     blocks = session.blocks()
     with paused():
         interrupt(lambda: session.read(0))
         interrupt(lambda: next(blocks))
-        interrupt(lambda: session.append(bytes(range(200))))
-    assert session.append(b"third") == 2
-    assert session.read(1) == bytes(range(200))
+        interrupt(lambda: session.append(b"withdrawn, because no node had stored it"))
+    assert session.append(b"second") == 1
+    assert session.read(1) == b"second"
     assert list(blocks) == [(0, b"first")]
 
 
-def test_ctrl_c_gives_a_mutable_buffer_back_by_closing_the_handle(own_cluster, paused):
+def test_ctrl_c_gives_a_mutable_buffer_back(own_cluster, paused):
     client = own_cluster.connect(timeout=120)
-    session, old, new = client.create("s"), os.urandom(1 << 20), os.urandom(1 << 20)
+    session, old = client.create("s"), os.urandom(1 << 20)
     session.append(old)
-    buffer = bytearray(new)
+    buffer = bytearray(os.urandom(1 << 20))
     with paused():
         interrupt(lambda: session.write(0, buffer))
-        buffer[:] = bytes(len(buffer))
-    with pytest.raises(shardkeep.Invalid, match="closed"):
-        session.read(0)
-    assert client.resume("s").read(0) in (old, new)
+        buffer.clear()
+    assert session.read(0) == client.resume("s").read(0) == old
+
+
+def test_an_iterator_skips_no_block_wherever_it_is_interrupted(session):
+    """Raises at the start and the end of each function that `next` calls, one after another."""
+    session.extend(bytes(range(100)), block_bytes=1)
+    blocks, seen = session.blocks(), []
+    left = 0
+
+    def interrupt_in_turn(frame, event, _):
+        nonlocal left
+        is_ours = "shardkeep" in frame.f_globals["__name__"]
+        if is_ours and event in ("call", "c_return") and (left := left - 1) == 0:
+            raise KeyboardInterrupt
+
+    for turn in range(1, 40):
+        left = turn
+        sys.setprofile(interrupt_in_turn)
+        with suppress(KeyboardInterrupt):
+            seen.append(next(blocks))
+        sys.setprofile(None)
+    assert 0 < len(seen) < 39
+    assert [index for index, _ in [*seen, *blocks]] == list(range(100))
+
+
+def test_a_write_that_lacks_a_descriptor_to_wait_on_is_not_made(script, cluster, name):
+    source = """
+        import asyncio, resource, sys, shardkeep
+        from contextlib import contextmanager
+        seeds, name = sys.argv[1:]
+
+        @contextmanager
+        def no_descriptors():
+            limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+            try:
+                yield
+            except OSError:
+                print("refused")
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+        async def main():
+            session = shardkeep.connect(seeds).create(name)
+            session.append(b"first")
+            with no_descriptors():
+                session.append(b"refused")
+            print(session.append(b"second"))
+            session = await shardkeep.aio.connect(seeds).resume(name)
+            with no_descriptors():
+                await session.append(b"refused")
+            print(await session.append(b"third"))
+
+        asyncio.run(main())
+    """
+    assert script(source, cluster.seeds, name).split() == ["refused", "1", "refused", "2"]
 
 
 def test_a_forked_child_must_connect_again_and_leaves_its_parent_alone(script):

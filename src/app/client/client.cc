@@ -12,19 +12,29 @@ namespace {
 
 using Engine = std::shared_ptr<Client::Impl>;
 
+// What a cancelled call reports, if it only reads and if it changes the catalog.
+Error unanswered() { return {ErrorCode::kUnavailable, "the call was cancelled"}; }
+Error in_doubt() {
+  return {ErrorCode::kInDoubt, "the call was cancelled, and may yet take effect"};
+}
+
 // Starts `start(context, timeout, callback)` on the client's thread.
 template <typename T, typename Start>
-void launch(const Engine& client, const char* kind, Timeout timeout, Callback<T> done,
-            Start start) {
-  client->post([client, kind, timeout, done = std::move(done), start = std::move(start)] {
+Call launch(const Engine& client, const char* kind, Error if_cancelled, Timeout timeout,
+            Callback<T> done, Start start) {
+  const uint64_t id = client->new_call_id();
+  client->post([=, done = std::move(done), start = std::move(start)] {
     const Callback<T> keeping_client = [client, kind, done,
                                         began = client->now()](Result<T> result) {
       client->call_times().add(kind, client->now() - began, result.ok());
       done(std::move(result));
     };
-    client->run(keeping_client, [&](Callback<T> end) {
+    client->run(id, if_cancelled, keeping_client, [&](Callback<T> end) {
       return start(client->context(), client->timeout_or_default(timeout), std::move(end));
     });
+  });
+  return Call([weak = std::weak_ptr(client), id] {
+    if (const Engine client = weak.lock()) client->post([client, id] { client->cancel(id); });
   });
 }
 
@@ -35,12 +45,13 @@ HandleCallback as_session(const Engine& client, Callback<Session> done) {
   };
 }
 
-void launch_resume(const Engine& client, const std::string& name, Headers headers, Timeout timeout,
+Call launch_resume(const Engine& client, const std::string& name, Headers headers, Timeout timeout,
                    Callback<Session> done) {
-  launch(client, "resume", timeout, as_session(client, std::move(done)),
-         [name = client->full_name(name), headers](Context& context, Duration limit, auto end) {
-           return resume_session(context, name, limit, std::move(end), headers);
-         });
+  return launch(
+      client, "resume", unanswered(), timeout, as_session(client, std::move(done)),
+      [name = client->full_name(name), headers](Context& context, Duration limit, auto end) {
+        return resume_session(context, name, limit, std::move(end), headers);
+      });
 }
 
 }  // namespace
@@ -61,37 +72,40 @@ Result<Client> Client::connect(const ClientOptions& options) {
   return Client(std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials, loop));
 }
 
-void Client::create_async(const std::string& name, CreateOptions options, Callback<Session> done) {
-  launch(impl_, "create", options.timeout, as_session(impl_, std::move(done)),
-         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
-           return create_session(context, name, options, timeout, std::move(end));
-         });
+Call Client::create_async(const std::string& name, CreateOptions options, Callback<Session> done) {
+  return launch(
+      impl_, "create", in_doubt(), options.timeout, as_session(impl_, std::move(done)),
+      [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
+        return create_session(context, name, options, timeout, std::move(end));
+      });
 }
 
-void Client::take_over_async(const std::string& name, Timeout timeout, Callback<Session> done) {
-  launch_resume(impl_, name, Headers::kFirstStep, timeout, std::move(done));
+Call Client::take_over_async(const std::string& name, Timeout timeout, Callback<Session> done) {
+  return launch_resume(impl_, name, Headers::kFirstStep, timeout, std::move(done));
 }
 
-void Client::resume_async(const std::string& name, Timeout timeout, Callback<Session> done) {
-  launch_resume(impl_, name, Headers::kAll, timeout, std::move(done));
+Call Client::resume_async(const std::string& name, Timeout timeout, Callback<Session> done) {
+  return launch_resume(impl_, name, Headers::kAll, timeout, std::move(done));
 }
 
-void Client::open_async(const std::string& name, OpenOptions options, Callback<Session> done) {
-  launch(impl_, "open", options.timeout, as_session(impl_, std::move(done)),
-         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
-           return open_session(context, name, options.salvage, timeout, std::move(end));
-         });
+Call Client::open_async(const std::string& name, OpenOptions options, Callback<Session> done) {
+  return launch(
+      impl_, "open", unanswered(), options.timeout, as_session(impl_, std::move(done)),
+      [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
+        return open_session(context, name, options.salvage, timeout, std::move(end));
+      });
 }
 
-void Client::recover_async(const std::string& name, RecoverOptions options,
+Call Client::recover_async(const std::string& name, RecoverOptions options,
                            Callback<Recovery> done) {
-  launch(impl_, "recover", options.timeout, std::move(done),
-         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
-           return recover_session(context, name, options.force, timeout, std::move(end));
-         });
+  return launch(
+      impl_, "recover", in_doubt(), options.timeout, std::move(done),
+      [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
+        return recover_session(context, name, options.force, timeout, std::move(end));
+      });
 }
 
-void Client::sessions_async(const std::string& prefix, Timeout timeout,
+Call Client::sessions_async(const std::string& prefix, Timeout timeout,
                             Callback<std::vector<std::string>> done) {
   Callback<std::vector<std::string>> shorten = [client = impl_,
                                                 done = std::move(done)](auto names) {
@@ -100,17 +114,18 @@ void Client::sessions_async(const std::string& prefix, Timeout timeout,
     }
     done(std::move(names));
   };
-  launch(impl_, "list", timeout, std::move(shorten),
-         [prefix = impl_->prefix() + prefix](Context& context, Duration limit, auto end) {
-           return list_sessions(context, prefix, limit, std::move(end));
-         });
+  return launch(impl_, "list", unanswered(), timeout, std::move(shorten),
+                [prefix = impl_->prefix() + prefix](Context& context, Duration limit, auto end) {
+                  return list_sessions(context, prefix, limit, std::move(end));
+                });
 }
 
-void Client::remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done) {
-  launch(impl_, "remove", options.timeout, std::move(done),
-         [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
-           return delete_session(context, name, options.force, timeout, std::move(end));
-         });
+Call Client::remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done) {
+  return launch(
+      impl_, "remove", in_doubt(), options.timeout, std::move(done),
+      [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
+        return delete_session(context, name, options.force, timeout, std::move(end));
+      });
 }
 
 Result<Session> Client::create(const std::string& name, CreateOptions options) {
@@ -136,6 +151,11 @@ Result<Recovery> Client::recover(const std::string& name, RecoverOptions options
 
 Status Client::remove(const std::string& name, RemoveOptions options) {
   return impl_->wait<Ok>([&](auto done) { remove_async(name, options, done); });
+}
+
+void Client::close() {
+  if (impl_->is_own_thread()) return impl_->post([client = impl_] { client->close(); });
+  impl_->call([this] { impl_->close(); });
 }
 
 std::map<std::string, uint64_t> Client::counters() const {

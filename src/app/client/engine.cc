@@ -37,6 +37,26 @@ Client::Impl::~Impl() {
   is_own_thread() ? thread_.detach() : thread_.join();
 }
 
+void Client::Impl::cancel(uint64_t id) {
+  const auto call = core_->calls.extract(id);
+  if (call.empty()) return;
+  call.mapped().work = nullptr;
+  call.mapped().report_cancelled();
+}
+
+void Client::Impl::close() {
+  core_->closed = true;
+  while (!core_->calls.empty()) cancel(core_->calls.begin()->first);
+  for (const auto& handle : std::exchange(core_->handles, {})) handle->close();
+}
+
+void Client::Impl::release(std::shared_ptr<Handle> handle) {
+  post([core = core_.get(), handle = std::move(handle)] {
+    handle->close();
+    core->handles.erase(handle);
+  });
+}
+
 Duration Client::Impl::timeout_or_default(Timeout timeout) const {
   return std::clamp(timeout.value_or(timeout_), std::chrono::milliseconds(0), kLongestTimeout);
 }

@@ -1,13 +1,15 @@
 // The thread on which a client's core runs, and how other threads pass work to it and wait for it.
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <map>
 #include <memory>
+#include <set>
 #include <thread>
 
 #include "app/client/call_times.h"
-#include "core/session/context.h"
+#include "core/session/handle.h"
 #include "io/net/event_loop.h"
 #include "shardkeep/client.h"
 
@@ -23,15 +25,21 @@ struct Client::Impl {
   Context& context() { return core_->context; }
   CallTimes& call_times() { return core_->call_times; }
   Time now() { return context().runtime.clock.now(); }
-  // Keeps an operation alive until its callback runs.
+  // Keeps an operation alive until its callback runs or it is cancelled.
   template <typename T, typename Start>
-  void run(Callback<T> done, Start start) {
-    const uint64_t id = core_->next_call++;
-    core_->calls[id] = start([core = core_.get(), id, done = std::move(done)](Result<T> result) {
+  void run(uint64_t id, const Error& if_cancelled, Callback<T> done, Start start) {
+    if (core_->closed) return done(Error{ErrorCode::kInvalid, "the client is closed"});
+    Running& call = core_->calls[id];
+    call.report_cancelled = [done, if_cancelled] { done(if_cancelled); };
+    call.work = start([core = core_.get(), id, done = std::move(done)](Result<T> result) {
       const auto finished = core->calls.extract(id);
       done(std::move(result));
     });
   }
+  void cancel(uint64_t id);
+  // Makes `close` close this handle too.
+  void adopt(std::shared_ptr<Handle> handle) { core_->handles.insert(std::move(handle)); }
+  void close();
 
   // The rest may be called from any thread. In the cluster, the names of a tenant's sessions begin
   // with this prefix, which the tenant never sees.
@@ -42,6 +50,8 @@ struct Client::Impl {
   std::string short_name(const std::string& name) const {
     return name.starts_with(prefix_) ? name.substr(prefix_.size()) : name;
   }
+  void release(std::shared_ptr<Handle> handle);  // Closes an adopted handle, and forgets it.
+  uint64_t new_call_id() { return next_call_++; }
   Duration timeout_or_default(Timeout timeout) const;
   bool is_own_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
   void post(std::function<void()> work) { core_->loop.post(std::move(work)); }
@@ -69,18 +79,25 @@ struct Client::Impl {
   }
 
  private:
+  struct Running {
+    Pending work;
+    std::function<void()> report_cancelled;
+  };
+
   struct Core {
     Core(std::vector<Address> seeds, const Credentials& credentials, LoopOptions options)
         : loop(credentials, options), context(loop.runtime(), loop.transport(), std::move(seeds)) {}
     EventLoop loop;
     Context context;
     CallTimes call_times;
-    uint64_t next_call = 0;
-    std::map<uint64_t, Pending> calls;
+    std::map<uint64_t, Running> calls;
+    std::set<std::shared_ptr<Handle>> handles;
+    bool closed = false;
   };
 
   const std::chrono::milliseconds timeout_;
   const std::string prefix_;
+  std::atomic<uint64_t> next_call_ = 0;
   // Shared with the thread, because the last reference to the client may be dropped there.
   std::shared_ptr<Core> core_;
   std::thread thread_;

@@ -11,12 +11,27 @@ namespace {
 using Shared = std::shared_ptr<Session::Impl>;
 using Kind = Change::Kind;
 
-// Starts `start(handle, timeout, callback)` on the client's thread.
+// Runs `start(handle)` on the client's thread. The result cancels the calls that it has made.
+template <typename Start>
+Call post(const Shared& session, Start start) {
+  const auto made = std::make_shared<CallRange>();
+  session->client->post([session, made, start = std::move(start)] {
+    made->first = session->handle->next_call();
+    start(*session->handle);
+    made->end = session->handle->next_call();
+  });
+  return Call([weak = std::weak_ptr(session), made] {
+    const Shared session = weak.lock();
+    if (session) session->client->post([session, made] { session->handle->cancel(*made); });
+  });
+}
+
+// Starts `start(handle, timeout, callback)` on the client's thread, and counts its outcome.
 template <typename T, typename Start>
-void launch(const Shared& session, const char* kind, Timeout timeout, Callback<T> done,
+Call launch(const Shared& session, const char* kind, Timeout timeout, Callback<T> done,
             Start start) {
-  session->client->post([session, kind, timeout, done = std::move(done), start = std::move(start)] {
-    start(*session->handle, session->client->timeout_or_default(timeout),
+  return post(session, [=, done = std::move(done), start = std::move(start)](Handle& handle) {
+    start(handle, session->client->timeout_or_default(timeout),
           Callback<T>([session, kind, done, began = session->client->now()](Result<T> result) {
             session->client->call_times().add(kind, session->client->now() - began, result.ok());
             session->failures_reported = session->handle->failures_reported();
@@ -33,12 +48,12 @@ uint64_t failures_known_to(Session::Impl& session, bool pipelined) {
 }
 
 template <typename Options>
-void submit(const Shared& session, Change change, const Options& options, Callback<uint32_t> done) {
+Call submit(const Shared& session, Change change, const Options& options, Callback<uint32_t> done) {
   change.failures_known = failures_known_to(*session, options.pipelined);
-  launch(session, "write", options.timeout, std::move(done),
-         [change = std::move(change)](Handle& handle, Duration limit, auto end) {
-           handle.change(change, limit, std::move(end));
-         });
+  return launch(session, "write", options.timeout, std::move(done),
+                [change = std::move(change)](Handle& handle, Duration limit, auto end) {
+                  handle.change(change, limit, std::move(end));
+                });
 }
 
 Callback<uint32_t> without_index(Callback<Ok> done) {
@@ -85,10 +100,10 @@ void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, s
 
 // Like `launch`, for a batch. The counters take it as one call, which fails if any block does.
 template <typename T, typename Start>
-void launch_batch(const Shared& session, const char* kind, Timeout timeout, BatchCallback<T> done,
+Call launch_batch(const Shared& session, const char* kind, Timeout timeout, BatchCallback<T> done,
                   Start start) {
   const auto kept = std::make_shared<Results<T>>();
-  launch<Ok>(
+  return launch<Ok>(
       session, kind, timeout,
       [kept, done = std::move(done)](const Status&) { done(std::move(*kept)); },
       [kept, start = std::move(start)](Handle& handle, Duration limit, Callback<Ok> end) {
@@ -154,20 +169,21 @@ struct BlockStream::Impl {
 
 BlockStream::BlockStream(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
-void BlockStream::next_async(Callback<std::optional<Block>> done) {
-  launch(impl_->session, "stream", impl_->timeout, std::move(done),
-         [id = impl_->id, ready = impl_->ready_blocks, session = impl_->session](
-             Handle& handle, Duration limit, auto end) {
-           if (std::optional<Block> block = session->closed ? std::nullopt : ready->take()) {
-             handle.skip_to(id, block->info.index + 1);
-             return end(std::move(block));
-           }
-           handle.skip_to(id, ready->withdraw());
-           handle.next(id, limit, [&handle, id, ready, end](Result<std::optional<Block>> block) {
-             if (block) ready->offer(handle.ready_blocks(id));
-             end(std::move(block));
-           });
-         });
+Call BlockStream::next_async(Callback<std::optional<Block>> done) {
+  return launch(impl_->session, "stream", impl_->timeout, std::move(done),
+                [id = impl_->id, ready = impl_->ready_blocks, session = impl_->session](
+                    Handle& handle, Duration limit, auto end) {
+                  if (std::optional<Block> block = session->closed ? std::nullopt : ready->take()) {
+                    handle.skip_to(id, block->info.index + 1);
+                    return end(std::move(block));
+                  }
+                  handle.skip_to(id, ready->withdraw());
+                  handle.next(id, limit,
+                              [&handle, id, ready, end](Result<std::optional<Block>> block) {
+                                if (block) ready->offer(handle.ready_blocks(id));
+                                end(std::move(block));
+                              });
+                });
 }
 
 Result<std::optional<Block>> BlockStream::next() {
@@ -178,75 +194,77 @@ Result<std::optional<Block>> BlockStream::next() {
 
 Session::Session(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
-void Session::append_async(ByteView data, WriteOptions options, Callback<uint32_t> done) {
+Call Session::append_async(ByteView data, WriteOptions options, Callback<uint32_t> done) {
   Change change{Kind::kAppend, 0, data, options.critical, std::move(options.name)};
-  submit(impl_, std::move(change), options, std::move(done));
+  return submit(impl_, std::move(change), options, std::move(done));
 }
 
-void Session::append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
+Call Session::append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
                                  BatchCallback<uint32_t> done) {
   const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
-  launch_batch(
+  return launch_batch(
       impl_, "append_batch", options.timeout, std::move(done),
       [blocks = std::move(blocks), failures_known](Handle& handle, Duration limit, auto end) {
         submit_batch(handle, blocks, failures_known, limit, std::move(end));
       });
 }
 
-void Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
+Call Session::extend_async(ByteView data, WriteOptions options, size_t block_bytes,
                            Callback<uint32_t> done) {
   const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
-  launch(impl_, "extend", options.timeout, std::move(done),
-         [=](Handle& handle, Duration limit, auto end) {
-           submit_blocks(handle, data, options, block_bytes, failures_known, limit, std::move(end));
-         });
+  return launch(impl_, "extend", options.timeout, std::move(done),
+                [=](Handle& handle, Duration limit, auto end) {
+                  submit_blocks(handle, data, options, block_bytes, failures_known, limit,
+                                std::move(end));
+                });
 }
 
-void Session::write_async(uint32_t index, ByteView data, WriteOptions options, Callback<Ok> done) {
+Call Session::write_async(uint32_t index, ByteView data, WriteOptions options, Callback<Ok> done) {
   Change change{Kind::kOverwrite, index, data, options.critical, std::move(options.name)};
-  submit(impl_, std::move(change), options, without_index(std::move(done)));
+  return submit(impl_, std::move(change), options, without_index(std::move(done)));
 }
 
-void Session::truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done) {
-  submit(impl_, {Kind::kTruncate, blocks}, options, without_index(std::move(done)));
+Call Session::truncate_async(uint32_t blocks, EditOptions options, Callback<Ok> done) {
+  return submit(impl_, {Kind::kTruncate, blocks}, options, without_index(std::move(done)));
 }
 
-void Session::demote_async(uint32_t index, EditOptions options, Callback<Ok> done) {
-  submit(impl_, {Kind::kDemote, index}, options, without_index(std::move(done)));
+Call Session::demote_async(uint32_t index, EditOptions options, Callback<Ok> done) {
+  return submit(impl_, {Kind::kDemote, index}, options, without_index(std::move(done)));
 }
 
-void Session::read_async(uint32_t index, Timeout timeout, Callback<Block> done) {
-  launch(impl_, "read", timeout, std::move(done),
-         [index](Handle& handle, Duration limit, auto end) {
-           handle.read(index, std::nullopt, limit, std::move(end));
-         });
+Call Session::read_async(uint32_t index, Timeout timeout, Callback<Block> done) {
+  return launch(impl_, "read", timeout, std::move(done),
+                [index](Handle& handle, Duration limit, auto end) {
+                  handle.read(index, std::nullopt, limit, std::move(end));
+                });
 }
 
-void Session::read_into_async(uint32_t index, ByteSpan into, Timeout timeout,
+Call Session::read_into_async(uint32_t index, ByteSpan into, Timeout timeout,
                               Callback<Block> done) {
-  launch(impl_, "read", timeout, std::move(done),
-         [index, into](Handle& handle, Duration limit, auto end) {
-           handle.read(index, into, limit, std::move(end));
-         });
+  return launch(impl_, "read", timeout, std::move(done),
+                [index, into](Handle& handle, Duration limit, auto end) {
+                  handle.read(index, into, limit, std::move(end));
+                });
 }
 
-void Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
+Call Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
                                BatchCallback<BlockInfo> done) {
-  launch_batch(impl_, "read_batch", timeout, std::move(done),
-               [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
-                 handle.read_batch(blocks, limit, std::move(end));
-               });
+  return launch_batch(impl_, "read_batch", timeout, std::move(done),
+                      [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
+                        handle.read_batch(blocks, limit, std::move(end));
+                      });
 }
 
-void Session::refresh_async(Timeout timeout, Callback<Ok> done) {
-  launch(impl_, "refresh", timeout, std::move(done),
-         [](Handle& handle, Duration limit, auto end) { handle.refresh(limit, std::move(end)); });
+Call Session::refresh_async(Timeout timeout, Callback<Ok> done) {
+  return launch(
+      impl_, "refresh", timeout, std::move(done),
+      [](Handle& handle, Duration limit, auto end) { handle.refresh(limit, std::move(end)); });
 }
 
-void Session::await_listing_async(Timeout timeout, Callback<Ok> done) const {
-  impl_->client->post([session = impl_, timeout, done = std::move(done)] {
-    session->handle->await_listing(session->client->timeout_or_default(timeout),
-                                   [session, done](const Status& outcome) { done(outcome); });
+Call Session::await_listing_async(Timeout timeout, Callback<Ok> done) const {
+  return post(impl_, [session = impl_, timeout, done = std::move(done)](Handle& handle) {
+    handle.await_listing(session->client->timeout_or_default(timeout),
+                         [session, done](const Status& outcome) { done(outcome); });
   });
 }
 

@@ -17,10 +17,10 @@ struct Session::Impl {
       : client(std::move(client)),
         name(this->client->short_name(handle->log().manifest().name())),
         is_known_listed(handle->is_listed()),
-        handle(std::move(handle)) {}
-  ~Impl() {
-    client->post([handle = std::move(handle)] { handle->close(); });
+        handle(std::move(handle)) {
+    this->client->adopt(this->handle);
   }
+  ~Impl() { client->release(std::move(handle)); }
 
   const std::shared_ptr<Client::Impl> client;
   const std::string name;

@@ -10,6 +10,14 @@
 
 namespace shardkeep {
 
+// Consecutive calls of one handle, by their numbers.
+struct CallRange {
+  bool contains(uint64_t call) const { return first <= call && call < end; }
+
+  uint64_t first = 0;
+  uint64_t end = 0;
+};
+
 // A change becomes a record when it reaches the front of the writer's queue (plan.h).
 struct Change {
   enum class Kind : uint8_t {
@@ -40,6 +48,7 @@ struct Change {
   std::optional<Error> refusal;
   LogPlace place;
   std::shared_ptr<void> keep_alive;
+  uint64_t call = 0;  // Its number among the handle's calls, or 0 for housekeeping.
 };
 
 }  // namespace shardkeep

@@ -121,6 +121,7 @@ void Handle::change(Change change, Duration timeout, Callback<uint32_t> done) {
     return outbox_.post(std::move(done),
                         Error{ErrorCode::kInvalid, "the handle is read-only: resume to write"});
   }
+  change.call = next_id_++;
   writer_->submit(std::move(change), timeout, std::move(done));
 }
 
@@ -195,6 +196,15 @@ void Handle::close_stream(StreamId stream) {
   if (call != calls_.end()) finish(call->second.fail, closed_error());
   awaiting_.erase(stream);
   streams_.erase(stream);
+}
+
+void Handle::cancel(CallRange calls) {
+  const Error cancelled{ErrorCode::kUnavailable, "the call was cancelled"};
+  if (writer_) writer_->cancel(calls, cancelled);
+  for (uint64_t id = calls.first; id < calls.end; ++id) {
+    if (const auto call = calls_.find(id); call != calls_.end())
+      finish(call->second.fail, cancelled);
+  }
 }
 
 void Handle::close() {

@@ -51,6 +51,11 @@ class Handle {
   bool is_listed() const { return listing_outcome_ && listing_outcome_->ok(); }
   void await_listing(Duration timeout, Callback<Ok> done);
 
+  // Calls are numbered in the order in which they are made. Cancelling ends those that are still in
+  // progress as their deadlines would.
+  uint64_t next_call() const { return next_id_; }
+  void cancel(CallRange calls);
+
   // Ends every call in progress, and runs their callbacks before it returns.
   void close();
 

@@ -54,6 +54,16 @@ void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uin
   pump_soon();
 }
 
+void Writer::cancel(CallRange calls, const Error& error) {
+  for (const Record& record : records_) {
+    if (record.given_up || !calls.contains(record.write.change.call)) continue;
+    return fail_from(record.write.id, error);
+  }
+  for (const Write& write : queue_) {
+    if (calls.contains(write.change.call)) return fail_from(write.id, error);
+  }
+}
+
 void Writer::hold_callers(bool hold) {
   holds_callers_ = hold;
   pump_soon();

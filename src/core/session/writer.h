@@ -23,6 +23,9 @@ class Writer : Owner::Listener {
   // Without a timeout, the change is housekeeping: nothing fails for being queued behind it.
   void submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done);
 
+  // Fails the first write of these calls that has not ended, and so all those behind it.
+  void cancel(CallRange calls, const Error& error);
+
   // While this is set, callers' writes stay in the queue and housekeeping goes ahead of them.
   void hold_callers(bool hold);
 
