@@ -2,16 +2,14 @@
 
 #include <algorithm>
 #include <list>
-#include <optional>
 #include <vector>
 
 #include "io/net/address.h"
 #include "io/net/limits.h"
+#include "io/net/name_lookup.h"
 
 namespace shardkeep::net {
 namespace {
-
-using Resolver = boost::asio::ip::tcp::resolver;
 
 class Dial final : public Operation {
  public:
@@ -40,14 +38,13 @@ class Dial final : public Operation {
 
  private:
   void resolve(const HostPort& address) {
-    resolver_.emplace(io_).async_resolve(
-        address.host, std::to_string(address.port), Resolver::numeric_service,
-        [this, alive = std::weak_ptr(alive_)](auto error, const Resolver::results_type& found) {
-          if (alive.expired()) return;
-          if (error || found.empty()) return fail_after(0s, error.message());
-          endpoints_.assign(found.begin(), found.end());
-          attempt();
-        });
+    deadline_ = nullptr;  // The resolver has its own, and may need longer than a dial.
+    lookup_ = look_up(io_, address, [this](Result<std::vector<Endpoint>> found) {
+      if (!found) return fail_after(0s, found.error().message);
+      fail_after(kDialTimeout, "no answer");
+      endpoints_ = *std::move(found);
+      attempt();
+    });
   }
 
   void attempt() {
@@ -94,7 +91,7 @@ class Dial final : public Operation {
   SocketOptions options_;
   Callback<std::unique_ptr<ByteStream>> done_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // Asio calls back even when cancelled.
-  std::optional<Resolver> resolver_;
+  Pending lookup_;
   std::vector<Endpoint> endpoints_;
   std::list<Socket> sockets_;
   size_t attempts_ = 0;
