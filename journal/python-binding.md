@@ -44,3 +44,7 @@ machine. With no block lost it resumed in 0.16 s, against 3.5 s to recompute. In
 took 31 of its 40 blocks, and it needed 9.5 s against 3.8 s: waiting for the verdict *lost* and then
 recomputing is slower than recomputing at once. Both gave the undisturbed tokens, and the same last layer of
 cache bit for bit. Its cluster has only 14 racks, where about a third of such events hit bulk blocks.
+
+**A fork or an exit waits until no thread is in OpenSSL** (reasoned). Its exit handler freed tables under a handshake,
+and a child could inherit one of its locks. `OPENSSL_INIT_NO_ATEXIT` cannot prevent the first, because it counts only
+at OpenSSL's first initialisation, which Python's own `ssl` module may have made. One readers-writer lock covers both.

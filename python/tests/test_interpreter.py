@@ -5,7 +5,6 @@ import signal
 import sys
 import threading
 import time
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -65,9 +64,12 @@ def test_an_iterator_skips_no_block_wherever_it_is_interrupted(session):
     for turn in range(1, 40):
         left = turn
         sys.setprofile(interrupt_in_turn)
-        with suppress(KeyboardInterrupt):
+        try:
             seen.append(next(blocks))
-        sys.setprofile(None)
+        except KeyboardInterrupt:
+            pass
+        finally:
+            sys.setprofile(None)
     assert 0 < len(seen) < 39
     assert [index for index, _ in [*seen, *blocks]] == list(range(100))
 

@@ -1,5 +1,6 @@
 import json
 import subprocess
+import textwrap
 import time
 
 import pytest
@@ -13,17 +14,23 @@ def run(*words):
 
 
 @pytest.fixture
-def connect(tmp_path):
-    """Makes clients of a secure cluster, from the flags of `shardkeep token`."""
+def secure(tmp_path):
+    """The seeds of a secure cluster, and its folder of credentials."""
     tls, state = tmp_path / "tls", tmp_path / "state"
     run("certs", tls)
     run("up", "--detach", f"--dir={state}", f"--tls={tls}", "--racks=4", "--tolerance=1",
         "--memory=16MiB")  # fmt: skip
-    seeds = json.loads((state / "cluster.json").read_text())["seeds"]
-    yield lambda *bearer: shardkeep.connect(
+    yield json.loads((state / "cluster.json").read_text())["seeds"], tls
+    run("down", "--dir", state)
+
+
+@pytest.fixture
+def connect(secure):
+    """Makes clients of a secure cluster, from the flags of `shardkeep token`."""
+    seeds, tls = secure
+    return lambda *bearer: shardkeep.connect(
         seeds, token=run("token", tls, *bearer) if bearer else None, tls=tls / "ca.pem"
     )
-    run("down", "--dir", state)
 
 
 def test_a_token_opens_the_sessions_of_its_tenant_and_no_others(connect):
@@ -53,3 +60,45 @@ def test_a_token_that_expires_in_mid_session_makes_nothing_look_lost(connect):
 def test_a_token_is_never_sent_in_the_clear():
     with pytest.raises(shardkeep.Invalid, match="in the clear"):
         shardkeep.connect("127.0.0.1:1", token="sk1..0.0.0")
+
+
+SHAKING_HANDS = """
+import os, signal, sys, threading, time, shardkeep
+
+def list_sessions():
+    with shardkeep.connect(sys.argv[1], tls=sys.argv[2], token=sys.argv[3]) as client:
+        client.sessions()
+
+def shake_hands():
+    while True:
+        list_sessions()
+
+for _ in range(12):
+    threading.Thread(target=shake_hands, daemon=True).start()
+"""
+
+
+@pytest.fixture
+def amid_handshakes(secure, script):
+    seeds, tls = secure
+    token = run("token", tls, "--tenant=alice").strip()
+    return lambda source: script(SHAKING_HANDS + textwrap.dedent(source), seeds, tls, token)
+
+
+def test_a_process_may_exit_in_the_middle_of_handshakes(amid_handshakes):
+    for _ in range(15):
+        amid_handshakes("time.sleep(0.1)")
+
+
+def test_a_process_may_fork_in_the_middle_of_handshakes(amid_handshakes):
+    source = """
+        import warnings
+        warnings.simplefilter("ignore")  # Later Pythons warn of a fork among threads.
+        for _ in range(150):
+            if os.fork() == 0:
+                signal.alarm(60)
+                list_sessions()
+                os._exit(0)
+            assert os.wait()[1] == 0
+    """
+    amid_handshakes(source)

@@ -1,5 +1,5 @@
-// Smart pointers for OpenSSL's objects, the rule for peers' names, and access to its error
-// messages.
+// Smart pointers for OpenSSL's objects, its safety at a fork or an exit, the rule for peers' names,
+// and access to its error messages.
 #pragma once
 
 #include <openssl/err.h>
@@ -11,9 +11,26 @@
 
 namespace shardkeep {
 
+// Covers calls into OpenSSL from a client, whose application may fork or exit at any moment. Both
+// wait until no thread has one of these: a child would inherit OpenSSL's locks while they are held,
+// and an exit frees its tables. From the exit on this is false, and OpenSSL must not be called.
+// Make it before taking any other lock. It may be nested.
+class OpenSslUse {
+ public:
+  OpenSslUse();
+  OpenSslUse(const OpenSslUse&) = delete;
+  ~OpenSslUse();
+  explicit operator bool() const { return is_allowed_; }
+
+ private:
+  bool is_allowed_;
+};
+
 template <typename T, auto Free>
 struct FreeWith {
-  void operator()(T* object) const { Free(object); }
+  void operator()(T* object) const {
+    if (const OpenSslUse use; use) Free(object);
+  }
 };
 template <typename T, auto Free>
 using Owned = std::unique_ptr<T, FreeWith<T, Free>>;

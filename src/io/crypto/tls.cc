@@ -63,6 +63,8 @@ Status Tls::load() {
                  fmt::format("cannot use {}: {}; `shardkeep certs` makes such files", file.string(),
                              take_openssl_error())};
   };
+  const OpenSslUse use;
+  if (!use) return Error{ErrorCode::kUnavailable, "the process is exiting"};
   ERR_clear_error();
   Context context(SSL_CTX_new(TLS_method()));
   check(context != nullptr, "OpenSSL has memory for a context");
@@ -97,6 +99,8 @@ TlsSession Tls::start(const std::string& peer_name) {
 }
 
 TlsSession Tls::start_calling(const std::string& name) {
+  const OpenSslUse use;
+  if (!use) return nullptr;
   TlsSession session = start(name);
   if (name == kNodeName) offer_the_shared_key(session.get());
   SSL_set_connect_state(session.get());
@@ -104,6 +108,8 @@ TlsSession Tls::start_calling(const std::string& name) {
 }
 
 TlsSession Tls::start_serving() {
+  const OpenSslUse use;
+  if (!use) return nullptr;
   TlsSession session = start(kNodeName);
   SSL_set_accept_state(session.get());
   return session;

@@ -34,7 +34,8 @@ class Tls {
   static Result<std::shared_ptr<Tls>> for_client(const std::filesystem::path& authority);
   static Result<std::shared_ptr<Tls>> for_node(const std::filesystem::path& folder);
 
-  // The other end must have a certificate for `name`, which may be an IP address.
+  // The other end must have a certificate for `name`, which may be an IP address. Both give null
+  // once the process is exiting.
   TlsSession start_calling(const std::string& name);
   // A client need not present a certificate. If it does, that must be a node's.
   TlsSession start_serving();

@@ -17,6 +17,8 @@ class TlsStream final : public ByteStream {
  public:
   TlsStream(boost::asio::io_context& io, std::unique_ptr<ByteStream> inner, TlsSession session)
       : io_(io), inner_(std::move(inner)), session_(std::move(session)) {
+    const OpenSslUse use;
+    if (!use) return;
     BIO* bio = BIO_new(bio_method());
     BIO_set_data(bio, this);
     SSL_set_bio(session_.get(), bio, bio);
@@ -25,6 +27,8 @@ class TlsStream final : public ByteStream {
   }
 
   Transfer read(std::span<iovec> into) override {
+    const OpenSslUse use;
+    if (!use) return {.error = ESHUTDOWN};
     const std::lock_guard lock(mutex_);
     size_t bytes = 0;
     starved_ = false;
@@ -34,6 +38,8 @@ class TlsStream final : public ByteStream {
   }
 
   Transfer write(std::span<iovec> from) override {
+    const OpenSslUse use;
+    if (!use) return {.error = ESHUTDOWN};
     const std::lock_guard lock(mutex_);
     size_t bytes = 0;
     if (!takes_bytes()) return {.error = error_};
