@@ -142,3 +142,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By reading: in the same case, `salvage` and `recover` lacked the writes between the two marks and kept later ones, so a block that had been overwritten showed its earlier bytes. A successor's marks now state its entrance ([rolls](rolls.md#recovery)). Test: `TwoClosedMarks.NothingIsKeptThatFollowsAMissingOverwrite`.
 - By reading: a recovery closed an empty successor with the session's length as it was remembered. If the real roll was then sealed first, the session kept that extent's writes but had the earlier length. Test: `TwoClosedMarks.ASealThatOvertakesTheRecoveryKeepsTheSessionsLength`.
 - By review: compaction dropped an extent whose records only the open extent had superseded. If `salvage` or `recover` then lost the open extent's records, and an earlier release had been missed, a block had older bytes beside later writes. Such an extent now stays until the next roll if an older one has a record of the same block ([rolls](rolls.md#extents-that-were-dropped)). Tests: the `SupersededByTheOpenExtent` suite, `Turns.ATruncationShortensAFullManifestOfOverwrites`.
+- By the simulated operator: a drain never ended. A gateway had crashed while it prepared an extent, and a node keeps such a slot for as long as the extent could be published, which for an idle session is for ever. A drained node now gives it up after ten minutes. Test: `Fleet.ADrainEndsAlthoughTheNodeHasAgreedToAnExtentThatWasNeverPublished`.

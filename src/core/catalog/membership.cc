@@ -191,6 +191,13 @@ bool Membership::is_up(NodeId node) const {
   return peer != nullptr && peer->up;
 }
 
+bool Membership::is_drained(NodeId node) const {
+  const auto& names = settings().repair().drained();
+  const KnownMember* known = names.empty() ? nullptr : find(node);
+  return known && (std::ranges::binary_search(names, known->member().name()) ||
+                   std::ranges::binary_search(names, known->member().rack()));
+}
+
 Pending Membership::on_member_change(std::function<void(const KnownMember&)> changed) {
   return impl_->member_subscribers_.add(std::move(changed));
 }

@@ -35,6 +35,7 @@ class Membership {
   const MemberList& member_list() const;
   const KnownMember* find(NodeId node) const { return member_list().find(node); }
   bool is_up(NodeId node) const;
+  bool is_drained(NodeId node) const;  // By its name or by its rack.
 
   // Runs, until the Pending is destroyed, whenever a member joins, changes (its incarnation, say),
   // goes down, comes up or is replaced.

@@ -207,6 +207,16 @@ std::vector<GarbageCollector::HoldingSnapshot> GarbageCollector::snapshots_of(
   return snapshots;
 }
 
+// A gateway that dies while it prepares an extent leaves slots that no manifest names. No steward
+// moves those, so they would keep a drain from ending for as long as their session is idle. Giving
+// one up costs the extent no more than switching the node off, which is what a drain is for.
+bool GarbageCollector::is_given_up_for_a_drain(const HoldingSnapshot& snapshot,
+                                               const wire::Manifest& manifest) const {
+  return !snapshot.used && snapshot.overdue && membership_.is_drained(self_) &&
+         std::ranges::count(manifest.successors(), raw(snapshot.key.extent), &wire::Extent::id) ==
+             0;
+}
+
 bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const ManifestRead& read) const {
   const wire::StoredHolding& state = store_.find(snapshot.key)->state;
   // The session was deleted, unless this is a first extent whose session is yet to be created.
@@ -218,6 +228,7 @@ bool GarbageCollector::is_garbage(const HoldingSnapshot& snapshot, const Manifes
           find_extent(*read.manifest, snapshot.key.extent, state.position())) {
     return !names(*extent, snapshot.key.slot, self_);
   }
+  if (is_given_up_for_a_drain(snapshot, *read.manifest)) return true;
   // The extent was dropped, or another took its position. While the position is free, the extent
   // may still be published, however late, and without its slots the end of the log would be
   // unknown.

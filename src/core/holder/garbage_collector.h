@@ -43,6 +43,8 @@ class GarbageCollector {
   void free_some();
   bool still_holds(const HoldingSnapshot& snapshot) const;
   std::vector<HoldingSnapshot> snapshots_of(const std::string& session) const;
+  bool is_given_up_for_a_drain(const HoldingSnapshot& snapshot,
+                               const wire::Manifest& manifest) const;
   bool is_garbage(const HoldingSnapshot& snapshot, const ManifestRead& read) const;
 
   Runtime runtime_;

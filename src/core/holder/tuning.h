@@ -42,7 +42,8 @@ inline constexpr Duration kGcIdlePause = 5s;
 // The records freed in one event. Requests are served between events.
 inline constexpr size_t kRecordsFreedPerStep = 512;
 // How long the first extent of a session waits for the session to appear in etcd. It is far longer
-// than any creation takes, because an unused extent costs little.
+// than any creation takes, because an unused extent costs little. A drained node waits as long for
+// any other extent.
 inline constexpr Duration kCreationGrace = 10min;
 
 // Pauses that grow with the cluster assume at least this many members, so that the nodes of a small

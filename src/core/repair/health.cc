@@ -184,12 +184,7 @@ std::set<std::string> Health::flapping_racks() const {
   return racks;
 }
 
-bool Health::is_drained(NodeId node) const {
-  const auto& names = membership_.settings().repair().drained();
-  const KnownMember* known = names.empty() ? nullptr : membership_.find(node);
-  return known && (std::ranges::binary_search(names, known->member().name()) ||
-                   std::ranges::binary_search(names, known->member().rack()));
-}
+bool Health::is_drained(NodeId node) const { return membership_.is_drained(node); }
 
 Fitness Health::fitness(NodeId node) const {
   if (is_drained(node)) return Fitness::kOut;

@@ -225,6 +225,29 @@ TEST_F(Fleet, ADrainCopiesEverythingOffARackAndKeepsNewDataAwayUntilItIsUndraine
   expect_all_intact();
 }
 
+TEST_F(Fleet, ADrainEndsAlthoughTheNodeHasAgreedToAnExtentThatWasNeverPublished) {
+  start();
+  leave("s", 1, 0);
+  const auto is_outside = [&](const Node& node) { return !names("s", node); };
+  Node& drained = *std::ranges::find_if(cluster().nodes(), is_outside);
+  Node& kept = *holders("s")[0];
+  // This is what a gateway leaves if it dies while it prepares the session's next extent.
+  wire::Request request;
+  request.mutable_agree()->set_extent(4711);
+  request.mutable_agree()->set_session("s");
+  request.mutable_agree()->set_session_id(manifest("s").id());
+  request.mutable_agree()->set_position(1);
+  for (Node* node : {&drained, &kept}) ASSERT_EQ(ask(*node, request).status(), wire::Reply::OK);
+  const auto slots_of = [](Node& node) { return node.server().report().memory().holdings(); };
+
+  steer([&](wire::Steer& s) { s.set_drain(drained.name()); });
+  run_for(1min);
+  EXPECT_EQ(slots_of(drained), 1) << "the extent may still be on its way to etcd";
+  EXPECT_TRUE(within(15min, [&] { return slots_of(drained) == 0; }));
+  run_for(1min);
+  EXPECT_EQ(slots_of(kept), 2);
+}
+
 TEST_F(Fleet, ADrainThatHasNowhereToGoSaysSoAndAnUnknownNameIsRefused) {
   start({.racks = 9});
   leave("s", 0, 1);
