@@ -530,6 +530,55 @@ TEST(Recover, ByForceEndsOldHandlesEvenIfTheSilentNodesReturnWithTheirVotes) {
   EXPECT_EQ(a.read(0).outcome(), "fenced");
 }
 
+TEST(Recover, ByForceIsNotUndoneInSilenceByARestoreOfEtcd) {
+  Scenario s({.racks = 24});
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  a.close();
+  const Revision backup = s.etcd().commit({}).revision;
+  const std::vector<Node*> holders = s.holders();
+  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->process().pause();
+  s.wait(10s);
+  ASSERT_TRUE((*recover(s, true)).was_lost);
+  for (size_t slot = 0; slot < 8; ++slot) holders[slot]->process().resume();
+  s.wait(5s);
+  ASSERT_TRUE((*s.resume("b")).append("b1").ok());
+  s.client("b").crash();
+  s.wait(5s);
+
+  for (Node& node : s.nodes()) node.crash();
+  s.wait(1min);
+  s.etcd().restore_backup(backup);
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = true;
+    node.start();
+  }
+  s.wait(5s);
+  ASSERT_EQ(s.position(), 0);
+  EXPECT_EQ(s.resume("c").outcome(), "lost");
+  EXPECT_EQ((*recover(s)).blocks, 1);
+}
+
+// The owner truncates a sealed extent away, and no node remembers that. What the owner has sent
+// because of it arrives after the recovery.
+TEST(Recover, IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt) {
+  Scenario s(with_extents_of(2));
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_rolled_to(1));
+  s.wait(100ms);
+  GatePtr late = s.hold(requests(Request::kDrop) | requests(Request::kRelease));
+  roll_back_around(s, [&] {
+    ASSERT_TRUE(a.truncate(0).ok());
+    s.wait(100ms);
+  });
+  ASSERT_EQ((*recover(s)).blocks, 2);
+  s.wait(1s);
+  ASSERT_FALSE(late->held().empty());
+  late.reset();
+  s.wait(10s);
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
+}
+
 TEST(Recover, WaitsAMomentForARackThatIsStillComingBack) {
   Scenario s({.racks = 9});
   ASSERT_TRUE(s.create("a").append("a0").ok());

@@ -110,6 +110,7 @@ EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
 }
 
 EditAction drop_from(wire::Manifest& manifest, const wire::Drop& drop) {
+  if (manifest.recoveries() != drop.recoveries()) return EditAction::kLeave;
   auto& extents = *manifest.mutable_extents();
   const int before = extents.size();
   for (int i = before - 2; i >= 0; --i) {
@@ -319,12 +320,16 @@ void Gateway::seal(Job& job) {
 
 void Gateway::drop(Job& job) {
   const wire::Drop& drop = job.request.drop();
+  const auto on_outcome = [this, &job, &drop](const Result<ManifestOutcome>& outcome) {
+    const Reply reply = view_after(outcome, drop.session_id());
+    const bool is_outdated =
+        reply.has_view() && reply.view().manifest().recoveries() != drop.recoveries();
+    answer(job, is_outdated ? reply_of(Reply::CONFLICT) : reply);
+  };
   job.step = manifests_.update(
       drop.session(), SessionId{drop.session_id()},
       [&drop](wire::Manifest& manifest) { return drop_from(manifest, drop); }, Urgency::kForeground,
-      [this, &job, &drop](const auto& outcome) {
-        answer(job, view_after(outcome, drop.session_id()));
-      });
+      on_outcome);
 }
 
 void Gateway::remove(Job& job) {

@@ -265,7 +265,7 @@ std::optional<Answer> Holder::reject_unless_voter(const wire::SlotRef& slot) {
     return answer;
   }
   if (holding->state.incarnation() != self_.incarnation() ||
-      slot.incarnation() != self_.incarnation()) {
+      slot.incarnation() != self_.incarnation() || holding->state.vote().ended()) {
     runtime_.counters.add("holder.wrong_incarnation");
     return with_vote(Reply::WRONG_INCARNATION, slot);
   }

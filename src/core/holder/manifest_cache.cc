@@ -55,7 +55,6 @@ void ManifestCache::learn(const std::string& session, const ManifestRead& read) 
   known.as_of = read.as_of;
   if (!first && read.changed_at == known.changed_at) return;
   known = read;
-  has_seen_a_recovery_ |= read.manifest && read.manifest->recoveries() > 0;
   tell(session);
 }
 

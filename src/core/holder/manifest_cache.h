@@ -24,9 +24,6 @@ class ManifestCache {
   const std::map<std::string, ManifestRead>& by_session() const { return known_; }
   // The latest revision at which the session's manifest is known to have changed, or 0.
   Revision latest_change(const std::string& session) const;
-  // Whether any manifest here ever came of a `recover`. That is rare, so checking this first saves
-  // every vote a look-up.
-  bool has_seen_a_recovery() const { return has_seen_a_recovery_; }
 
   // Runs, until the Pending is destroyed, whenever find() has a new answer for a session, null
   // included. It runs in the middle of other work, so it should only take a note and act from a
@@ -63,7 +60,6 @@ class ManifestCache {
   std::map<std::string, Revision> latest_changes_;
   std::map<uint64_t, std::function<void(const std::string&)>> subscribers_;
   uint64_t subscriptions_ = 0;
-  bool has_seen_a_recovery_ = false;
   std::string swept_up_to_;  // Empty between sweeps.
   Pending step_;
   Pending refresh_;

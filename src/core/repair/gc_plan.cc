@@ -12,9 +12,10 @@ struct Garbage {
 };
 
 void release(RepairContext& ctx, const ExtentState& state, const NodeInventory& contents,
-             const Garbage& garbage) {
+             const Garbage& garbage, uint32_t recoveries) {
   wire::Request request;
   wire::Release& release = *request.mutable_release();
+  release.set_recoveries(recoveries);
   for (const ListedRecord& record : garbage.abandoned) {
     if (contents.has_header(record)) *release.add_abandoned() = record_ref(record.id);
   }
@@ -58,9 +59,10 @@ void plan_gc(RepairContext& ctx, const ScanResult& scan, const ExtentState& stat
     }
   }
   if (!scan.may_free || (garbage.abandoned.empty() && garbage.superseded.empty())) return;
+  const uint32_t recoveries = scan.manifest.recoveries();
   for (const auto& [holder, incoming] : state.contents.slots) {
-    release(ctx, state, holder, garbage);
-    if (incoming) release(ctx, state, *incoming, garbage);
+    release(ctx, state, holder, garbage, recoveries);
+    if (incoming) release(ctx, state, *incoming, garbage, recoveries);
   }
 }
 

@@ -195,6 +195,8 @@ Pending change_slots(RepairContext& ctx, wire::Manifest manifest, std::vector<Sl
 Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire::Manifest& after,
                    Callback<Ok> done) {
   const auto edit = [before, after](wire::Manifest& latest) {
+    // A copy leaves out superseded fragments, which a recovery may have made live again (R8).
+    if (latest.recoveries() != before.recoveries()) return EditAction::kLeave;
     EditAction verdict = EditAction::kLeave;
     for (int i = 0; i < before.extents_size(); ++i) {
       wire::Extent* extent = extent_in(latest, before.extents(i).id());

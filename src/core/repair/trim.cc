@@ -85,6 +85,7 @@ class Trim : public Operation {
     release.mutable_slot()->set_extent(raw(extent));
     release.mutable_slot()->set_slot(slot);
     release.set_stamp(stamp_);
+    release.set_recoveries(view_.manifest().recoveries());
     ctx_.runtime.counters.add("repair.trims", release.surplus_size());
     const NodeId node = contents_of(extent).slots[slot].holder.node;
     calls_.push_back(ctx_.peer(node).call(request, [this](const wire::Reply& reply) {

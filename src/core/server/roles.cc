@@ -1,6 +1,5 @@
 #include "core/server/roles.h"
 
-#include "wire/extent.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -12,13 +11,6 @@ wire::Holder as_holder(const wire::Member& member) {
   holder.set_incarnation(member.incarnation());
   holder.set_rack(member.rack());
   return holder;
-}
-
-// Null unless the request is for a slot's vote.
-const wire::SlotRef* voter_in(const wire::Request& request) {
-  if (request.has_promise()) return &request.promise().slot();
-  if (request.has_accept()) return &request.accept().slot();
-  return request.has_peek() ? &request.peek().slot() : nullptr;
 }
 
 }  // namespace
@@ -40,6 +32,7 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& s
       write_probe_(runtime, catalog),
       holder_(runtime, store, as_holder(self)),
       cache_(runtime, store, manifests_, membership_),
+      recovery_fence_(runtime, store, cache_),
       collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_),
       repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address(),
               repair_batch_records),
@@ -61,19 +54,6 @@ Bytes Roles::receive_buffer_for(const wire::Request& request, size_t size) {
   return holder_.receive_buffer_for(request, size);
 }
 
-// A forced `recover` seals an extent without its silent slots (R8). If they voted again when they
-// return, old handles would go on in that extent, and never ask etcd.
-bool Roles::was_sealed_without_us(const wire::SlotRef& slot) const {
-  if (!cache_.has_seen_a_recovery()) return false;
-  const ExtentId id{slot.extent()};
-  const HoldingView* holding = store_.find({id, slot.slot()});
-  if (!holding || holding->state.vote().mark().closed()) return false;
-  const ManifestRead* read = cache_.find(holding->state.session());
-  if (!read || !read->manifest || read->manifest->recoveries() == 0) return false;
-  const wire::Extent* extent = find_extent(*read->manifest, id);
-  return extent && extent->mark().closed();
-}
-
 // After a failure, many stewards list a node at once. Their requests travel with the votes, since a
 // listing also shows that the node is up, but they are served like the rest of repair. The
 // transport bounds how many may wait.
@@ -89,8 +69,8 @@ void Roles::handle(const wire::Request& request, const Bytes& payload, Responder
   const bool is_stewards_listing = request.list().stamp() != 0;
   if (is_stewards_listing) return list_when_idle(request, std::move(respond));
   if (repair_.handle(request, respond)) return;
-  if (const wire::SlotRef* slot = voter_in(request); slot && was_sealed_without_us(*slot)) {
-    return respond(reply_of(wire::Reply::WRONG_INCARNATION), {});
+  if (request.has_release() && recovery_fence_.is_outdated(request.release())) {
+    return respond(reply_of(wire::Reply::CONFLICT), {});
   }
   if (auto answer = holder_.answer(request, payload)) {
     repair_.observe(request, *answer);

@@ -11,6 +11,7 @@
 #include "core/holder/garbage_collector.h"
 #include "core/holder/holder.h"
 #include "core/holder/manifest_cache.h"
+#include "core/holder/recovery_fence.h"
 #include "core/repair/readiness.h"
 #include "core/repair/repair.h"
 
@@ -32,7 +33,6 @@ class Roles {
   void handle(const wire::Request& request, const Bytes& payload, Responder respond);
 
  private:
-  bool was_sealed_without_us(const wire::SlotRef& slot) const;
   void list_when_idle(const wire::Request& request, Responder respond);
 
   Clock& clock_;
@@ -44,6 +44,7 @@ class Roles {
   WriteProbe write_probe_;
   Holder holder_;
   ManifestCache cache_;
+  RecoveryFence recovery_fence_;
   GarbageCollector collector_;
   repair::Repair repair_;
   repair::Readiness readiness_;

@@ -145,8 +145,7 @@ class CatchUp : public Operation {
       // This handle may know of records that are no longer in the log.
       if (!log_.manifest().extents().empty() &&
           log_.manifest().recoveries() != end->view.manifest().recoveries()) {
-        return finish(done_, Error{ErrorCode::kFenced,
-                                   "the session was recovered and may lack writes: open it again"});
+        return finish(done_, recovered_error());
       }
       log_.advance(*end);
       lister_.release();

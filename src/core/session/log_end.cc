@@ -319,6 +319,10 @@ bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
   return seen.ballot() > raw(ballot) && seen.owner() != raw(handle);
 }
 
+Error recovered_error() {
+  return {ErrorCode::kFenced, "the session was recovered and may lack writes: open it again"};
+}
+
 Error fenced_error() {
   return {ErrorCode::kFenced, "the session was resumed elsewhere or deleted; this handle is done"};
 }

@@ -57,5 +57,6 @@ struct Intent {
 bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot);
 
 Error fenced_error();
+Error recovered_error();
 
 }  // namespace shardkeep

@@ -1,0 +1,32 @@
+// What a holder does once it has heard that a session was recovered (R8). A recovery changes only
+// the manifest, so the slots have to shut out for themselves whoever has not noticed it.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "core/holder/manifest_cache.h"
+
+namespace shardkeep {
+
+class RecoveryFence {
+ public:
+  RecoveryFence(Runtime runtime, Storage& store, ManifestCache& cache);
+
+  // Whether the release was decided before a recovery. The record that made its fragments needless
+  // may then be missing from the log, so that they are live again.
+  bool is_outdated(const wire::Release& release) const;
+
+ private:
+  void end_votes_after(Duration pause);
+  bool end_votes_of(const std::string& session);
+
+  Runtime runtime_;
+  Storage& store_;
+  const ManifestCache& cache_;
+  std::set<std::string> recovered_;  // Sessions that may still have a vote to end.
+  Pending step_;
+  Pending subscription_;
+};
+
+}  // namespace shardkeep
