@@ -51,6 +51,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [orphans](orphans.md): reporting and expiring sessions that have no holder left.
 - [eviction](eviction.md): nodes that lack memory choose, stewards delete, and writers wait.
 - [long-sessions](long-sessions.md): millions of blocks, without holding up a node.
+- [life-after-a-loss](life-after-a-loss.md): compacting around lost blocks, and what a recovery shuts out.
 - [repair-grace](repair-grace.md): how long to wait for a silent node.
 - [repair-pacing](repair-pacing.md): a window, a fixed rate, or nothing.
 

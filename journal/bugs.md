@@ -143,3 +143,6 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By reading: a recovery closed an empty successor with the session's length as it was remembered. If the real roll was then sealed first, the session kept that extent's writes but had the earlier length. Test: `TwoClosedMarks.ASealThatOvertakesTheRecoveryKeepsTheSessionsLength`.
 - By review: compaction dropped an extent whose records only the open extent had superseded. If `salvage` or `recover` then lost the open extent's records, and an earlier release had been missed, a block had older bytes beside later writes. Such an extent now stays until the next roll if an older one has a record of the same block ([rolls](rolls.md#extents-that-were-dropped)). Tests: the `SupersededByTheOpenExtent` suite, `Turns.ATruncationShortensAFullManifestOfOverwrites`.
 - By the simulated operator: a drain never ended. A gateway had crashed while it prepared an extent, and a node keeps such a slot for as long as the extent could be published, which for an idle session is for ever. A drained node now gives it up after ten minutes. Test: `Fleet.ADrainEndsAlthoughTheNodeHasAgreedToAnExtentThatWasNeverPublished`.
+- On real processes: one lost block, or one missing header, stopped compaction for good, until the session was *full* ([losses](life-after-a-loss.md)). Tests: the `AfterALoss` suite.
+- Likewise: a node remembered only in its cache that a forced recovery had sealed an extent. After a restore of etcd the extent was open again, and the session silently shorter. Test: `Recover.ByForceIsNotUndoneInSilenceByARestoreOfEtcd`.
+- Likewise: an owner that woke after a recovery dropped an extent which a lost truncation had emptied. By reading, its releases and a steward's change of holders could do the same harm. Test: `Recover.IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt`.

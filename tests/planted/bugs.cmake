@@ -89,7 +89,7 @@ plant(TheOwnerRollsWithoutClosing campaign core/session/owner.cc
 plant(ASuccessorIsNotChecked ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
   core/session/successor.cc [[tally.outcome == Tally::Outcome::kMajority]] [[true]])
 plant(OnlyLongLivedHandlesCompact KeepTheManifestAtASteadySizeHoweverManyThereAre
-  core/session/compactor.cc [[if (!victim) return;]] [[return;]])
+  core/session/compactor.cc [[if (!victim) return false;]] [[return false;]])
 plant(ADropUncoversAnEarlierRecord ABlockHasNoOlderBytesThanTheRecoveredLogSays
   core/session/compactor.cc [[return !blocks.empty() &&]] [[return false &&]])
 plant(ATruncationOfAFullManifestIsNotSealed ATruncationShortensAFullManifestOfOverwrites
@@ -126,8 +126,18 @@ plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/
 plant(ARecoveryIntoASuccessorIsNotCounted
   TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem core/gateway/gateway.cc
   [[if (seal.recovers())]] [[if (false)]])
+plant(ADropOutlivesARecovery IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt core/gateway/gateway.cc
+  [[if (manifest.recoveries() != drop.recoveries()) return EditAction::kLeave;]] [[]])
+plant(AReleaseOutlivesARecovery IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt
+  core/holder/recovery_fence.cc [[manifest->recoveries() > release.recoveries()]] [[false]])
+plant(ARecoveredExtentsSlotsGoOnVoting ByForceIsNotUndoneInSilenceByARestoreOfEtcd
+  core/holder/recovery_fence.cc [[vote.set_ended(true);]] [[]])
 
 # R9
+plant(AGapThatHidesABlockIsDropped CompactionGoesOnAroundAGapAndUncoversNoOlderBytes
+  core/session/compactor.cc [[own.is_uncertain ||]] [[]])
+plant(AGapIsDroppedBeforeTheOverwritesAreSealed AGapIsDroppedOnceTheOverwritesOfItsBlocksAreSealed
+  core/session/log.cc [[if (last_gap_in(extent)) return {]] [[if (false) return {]])
 plant(GapsAreIgnored campaign core/session/log.cc
   [[if (last_gap_in(extent) >= version->place) return nullptr;]] [[]])
 plant(AMarkForgetsWhatEarlierRecordsChanged ReadsWhatAnExtentThatIsNotListedYetHasChanged
@@ -141,7 +151,7 @@ plant(OnlyTheFirstSlotIsAskedForAHeader TurnsToAnotherSlotIfOneFallsSilentAfterI
 plant(ACachedLogOutlivesARecovery TakesAMissingWriteFromAClientThatRemembersItsClosedHandlesLog
   core/session/log_cache.cc [[has_same_extents(log->manifest(), manifest) ? log : nullptr]] [[log]])
 plant(ADemotionOutlivesAnOverwrite campaign core/session/table.cc
-  [[ || last->second < current->place]] [[]])
+  [[current && last->second < current->place]] [[false]])
 
 # R10
 plant(OwnersReadWithoutConfirming campaign core/session/handle.cc

@@ -374,7 +374,7 @@ Result<uint32_t> Session::find(const std::string& block_name) const {
   return impl_->client->call([&]() -> Result<uint32_t> {
     const Log& log = impl_->handle->log();
     if (const auto index = log.table().find(block_name)) return *index;
-    if (log.last_gap()) {
+    if (log.hides_a_block()) {
       return Error{ErrorCode::kLost, "a part of the session is lost, and the name may be in it"};
     }
     return Error{ErrorCode::kNotFound, fmt::format("no block is named '{}'", block_name)};

@@ -4,6 +4,7 @@
 
 #include "core/paxos/mark.h"
 #include "core/session/tuning.h"
+#include "core/stripe/sources.h"
 
 namespace shardkeep {
 namespace {
@@ -20,20 +21,21 @@ Change repeated_demotion(uint32_t index, LogPlace place) {
   return {.kind = Change::Kind::kRepeatDemotion, .index = index, .place = place};
 }
 
-// The blocks whose last sealed record is in the manifest's extent with this index.
+// The blocks whose last sealed record may be in the manifest's extent with this index.
 RangeSet last_sealed_in(const Log& log, int index) {
   const auto& extents = log.manifest().extents();
   const uint32_t sealed_length = open_extent(log.manifest()).mark().blocks();
-  RangeSet blocks = log.blocks_written_in(ExtentId{extents[index].id()}).below(sealed_length);
+  RangeSet blocks = log.blocks_maybe_written_in(extents[index]).below(sealed_length);
   for (int later = index + 1; later < extents.size() - 1 && !blocks.empty(); ++later) {
     blocks = blocks.without(log.blocks_written_in(ExtentId{extents[later].id()}));
   }
   return blocks;
 }
 
-bool has_any_written(const Log& log, const std::vector<ExtentId>& extents, const RangeSet& blocks) {
-  return !blocks.empty() && std::ranges::any_of(extents, [&](ExtentId extent) {
-    return blocks.without(log.blocks_written_in(extent)) != blocks;
+bool has_any_written(const Log& log, const std::vector<const wire::Extent*>& extents,
+                     const RangeSet& blocks) {
+  return !blocks.empty() && std::ranges::any_of(extents, [&](const wire::Extent* extent) {
+    return blocks.without(log.blocks_maybe_written_in(*extent)) != blocks;
   });
 }
 
@@ -44,23 +46,32 @@ Compactor::Compactor(Context& context, Log& log, Reader& reader, Writer& writer)
   if (log.manifest().extents_size() > 1 && !log.view().has_unsealed()) catch_up();
 }
 
-// Moves one batch before the caller's writes. The batch is as large as the pipeline, so that it
-// takes a single round of writes.
+bool Compactor::has_met_a_loss() const {
+  return std::ranges::any_of(was_readable_, [](const auto& entry) { return !entry.second; });
+}
+
 void Compactor::catch_up() {
-  if (writer_.owner().fenced() || log_.last_gap()) return;
-  const std::map<uint64_t, Usage> usage = usage_by_position();
+  if (writer_.owner().fenced()) return;
+  const UsageByPosition usage = usage_by_position();
   // An extent that an earlier handle emptied needs only one request, which takes effect even if
   // this handle closes first.
   if (const auto unused = unused_extents(usage); !unused.empty()) {
     busy_ = true;
     return drop(unused);
   }
-  const std::optional<uint64_t> victim = choose_victim(usage, kCompactionOverdueFactor);
-  if (!victim) return;
+  start_batch(usage);
+}
+
+// Moves one batch before the caller's writes, and returns whether any was overdue. The batch is as
+// large as the pipeline, so that it takes a single round of writes.
+bool Compactor::start_batch(const UsageByPosition& usage) {
+  const std::optional<uint64_t> victim = choose(usage, kCompactionOverdueFactor).victim;
+  if (!victim) return false;
   context_.runtime.counters.add("compaction.batches_before_writes");
-  busy_ = true;
-  writer_.hold_callers(true);
-  step_ = context_.runtime.clock.after(kCompactionHoldTimeout, [this] { end_catching_up(); });
+  if (!std::exchange(busy_, true)) {
+    writer_.hold_callers(true);
+    step_ = context_.runtime.clock.after(kCompactionHoldTimeout, [this] { end_catching_up(); });
+  }
   size_t records = 0;
   size_t bytes = 0;
   const Limits& limits = context_.limits;
@@ -75,12 +86,17 @@ void Compactor::catch_up() {
     bytes += version.size;
     const auto on_read = [this, index, place = version.place](const Result<Block>& block) {
       if (block) writer_.submit(move_of(*block, place), std::nullopt, nullptr);
-      batch_.erase(uint32_t{index});
-      if (batch_.empty()) end_catching_up();
+      if (block.is(ErrorCode::kLost)) was_readable_[place.position] = false;
+      const auto finished = batch_.extract(index);
+      if (!batch_.empty()) return;
+      // If the extent has to stay, another takes its turn. Every handle would choose it otherwise.
+      const bool stays = was_readable_.contains(place.position);
+      if (!stays || !start_batch(usage_by_position())) end_catching_up();
     };
     batch_[index] = reader_.read({.index = index, .confirmed = true}, on_read);
   }
   if (batch_.empty()) end_catching_up();
+  return true;
 }
 
 void Compactor::end_catching_up() {
@@ -118,15 +134,26 @@ void Compactor::end_pass() {
   rest(!stalled_);
 }
 
-std::map<uint64_t, Compactor::Usage> Compactor::usage_by_position() const {
-  std::map<uint64_t, Usage> usage;
+Compactor::UsageByPosition Compactor::usage_by_position() const {
+  UsageByPosition usage;
   for (const wire::Extent& extent : log_.manifest().extents()) usage[extent.position()];
+  const std::vector<Gap> gaps = log_.gaps();
   for (uint32_t index = 0; index < log_.table().size(); ++index) {
     const Version* version = log_.table().version(index);
-    if (!version) continue;
+    const std::optional<LogPlace> demotion = log_.table().demotion(index);
+    bool is_certain = version != nullptr;
+    for (const Gap& gap : gaps) {
+      if (!gap.may_hide(index, version)) continue;
+      usage[gap.last.position].is_uncertain = true;
+      is_certain = false;
+    }
+    if (!is_certain) {
+      if (version) usage[version->place.position].is_uncertain = true;
+      if (demotion) usage[demotion->position].is_uncertain = true;
+      continue;
+    }
     usage[version->place.position].blocks.push_back(index);
     usage[version->place.position].bytes += version->size;
-    const std::optional<LogPlace> demotion = log_.table().demotion(index);
     if (demotion && demotion->position != version->place.position) {
       usage[demotion->position].demotions.push_back(index);
     }
@@ -136,68 +163,121 @@ std::map<uint64_t, Compactor::Usage> Compactor::usage_by_position() const {
 
 // A recovery may lose the open extent's records. A block's last sealed record then counts again,
 // and if its extent were gone, an earlier record would take its place (R9).
-std::vector<ExtentId> Compactor::unused_extents(const std::map<uint64_t, Usage>& usage) const {
+std::vector<ExtentId> Compactor::unused_extents(const UsageByPosition& usage) const {
   std::vector<ExtentId> unused;
-  std::vector<ExtentId> staying;
+  std::vector<const wire::Extent*> staying;
   for (int i = 0; i < log_.manifest().extents_size() - 1; ++i) {
     const wire::Extent& extent = log_.manifest().extents(i);
-    const bool stays = usage.at(extent.position()).records() > 0 ||
+    const Usage& own = usage.at(extent.position());
+    const bool stays = own.records() > 0 || own.is_uncertain ||
                        has_any_written(log_, staying, last_sealed_in(log_, i));
-    (stays ? staying : unused).push_back(ExtentId{extent.id()});
+    stays ? staying.push_back(&extent) : unused.push_back(ExtentId{extent.id()});
   }
   return unused;
 }
 
 void Compactor::run_round() {
-  // With a gap in the log, it is unknown which records are live.
-  if (writer_.owner().fenced() || log_.last_gap()) return rest(false);
+  if (writer_.owner().fenced()) return rest(false);
   // etcd cannot drop an extent that it still records as open.
   stalled_ = log_.view().has_unsealed();
   if (stalled_) return rest(false);
-  const std::map<uint64_t, Usage> usage = usage_by_position();
+  const UsageByPosition usage = usage_by_position();
+  std::erase_if(was_readable_, [&](const auto& entry) { return !usage.contains(entry.first); });
   if (const auto unused = unused_extents(usage); !unused.empty()) return drop(unused);
   // After a failed move, wait for a caller's write. A move that finds no free memory may force a
   // roll, which leaves one more sparse extent to compact.
   if (failed_after_writes_ == writer_.callers_writes()) return rest(false);
-  const std::optional<uint64_t> victim = choose_victim(usage, 1);
+  const auto [victim, passed_over] = choose(usage, 1);
+  probe(usage, passed_over);
   if (!victim) return rest(false);
   context_.runtime.counters.add("compaction.extents_emptied");
-  to_move_ = usage.at(*victim);
+  victim_ = *victim;
+  to_move_ = usage.at(victim_);
   pass_began_at_ = log_end();
   move_next();
 }
 
-// Chooses an extent only once sparse ones have piled up, because most empty by themselves.
-std::optional<uint64_t> Compactor::choose_victim(const std::map<uint64_t, Usage>& usage,
-                                                 size_t slack) const {
+// A lost block may come back (R11). So one of the extents that were passed over is tried again for
+// each roll, beside the other work, because the read may have to wait for silent holders.
+void Compactor::probe(const UsageByPosition& usage, const std::vector<uint64_t>& passed_over) {
+  const uint64_t open = log_end().position;
+  if (passed_over.empty() || probe_ || std::exchange(probed_at_, open) == open) return;
+  const uint64_t position = passed_over[context_.runtime.random.below(passed_over.size())];
+  const ReadRequest request{.index = usage.at(position).blocks.back(),
+                            .priority = wire::RESUME_BULK};
+  probe_ = reader_.read(request, [this, position](const Result<Block>& block) {
+    const Pending finished = std::move(probe_);
+    if (block) was_readable_[position] = true;
+  });
+}
+
+// The extents that are worth emptying. There are none until sparse ones have piled up, because most
+// empty by themselves. Those that are not in `usage` do not count.
+std::vector<const wire::Extent*> Compactor::due_extents(const UsageByPosition& usage,
+                                                        size_t slack) const {
   const Limits& limits = context_.limits;
   size_t sparse = 0;
   size_t dead = 0;
-  std::optional<uint64_t> victim;
+  std::vector<const wire::Extent*> extents;
   for (const wire::Extent& extent : log_.manifest().extents()) {
-    if (!extent.mark().closed()) continue;
+    if (!extent.mark().closed() || !usage.contains(extent.position())) continue;
     const Usage& own = usage.at(extent.position());
+    if (own.is_uncertain) continue;
     if (own.records() == 0) continue;  // It has nothing to move, and goes after the next roll.
     const size_t records = length_of(extent.mark());
     dead += records - std::min(records, own.records());
     const bool is_sparse = own.bytes * kSparseBelowOneIn < limits.extent_bytes &&
                            own.records() * kSparseBelowOneIn < limits.extent_records;
     if (is_sparse) ++sparse;
-    if (!is_sparse && own.records() * 2 >= records) continue;
-    if (!victim || own.bytes < usage.at(*victim).bytes) victim = extent.position();
+    if (is_sparse || own.records() * 2 < records) extents.push_back(&extent);
   }
   const bool due = sparse > slack * limits.sparse_extents ||
                    dead > slack * (2 * size_t{log_.table().size()} + limits.dead_record_slack);
-  return due ? victim : std::nullopt;
+  if (!due) extents.clear();
+  return extents;
+}
+
+// Without a read to go by, this judges from the listings and from the nodes that are presumed dead.
+// A handle that is open for one turn has no time to wait for a read to fail.
+bool Compactor::seems_readable(const wire::Extent& extent, const Usage& usage) const {
+  if (usage.blocks.empty()) return true;
+  const auto known = was_readable_.find(extent.position());
+  if (known != was_readable_.end()) return known->second;
+  SlotMask alive;
+  for (const Source& source : sources_of(log_.view(), extent)) {
+    if (may_be_alive(log_.view(), source.address)) alive.set(source.slot);
+  }
+  return std::ranges::all_of(usage.blocks, [&](uint32_t index) {
+    const Version& version = *log_.table().version(index);
+    return version.size == 0 ||
+           (log_.possible_holders(version) & alive).count() >= extent.code().k();
+  });
+}
+
+// Extents that have to stay do not make the others due, or each would be emptied as it is sealed.
+Compactor::Choice Compactor::choose(UsageByPosition usage, size_t slack) const {
+  Choice choice;
+  for (const wire::Extent* extent : due_extents(usage, slack)) {
+    if (seems_readable(*extent, usage.at(extent->position()))) continue;
+    choice.passed_over.push_back(extent->position());
+    usage.erase(extent->position());
+  }
+  const auto extents = due_extents(usage, slack);
+  const auto smallest = std::ranges::min_element(
+      extents, {}, [&](const wire::Extent* extent) { return usage.at(extent->position()).bytes; });
+  if (smallest != extents.end()) choice.victim = (*smallest)->position();
+  return choice;
 }
 
 void Compactor::drop(const std::vector<ExtentId>& extents) {
   wire::Request request;
   request.mutable_drop()->set_session(log_.manifest().name());
   request.mutable_drop()->set_session_id(log_.manifest().id());
+  request.mutable_drop()->set_recoveries(log_.manifest().recoveries());
   for (const ExtentId extent : extents) request.mutable_drop()->add_extents(raw(extent));
   step_ =
       context_.catalog_client.ask(std::move(request), [this, extents](const wire::Reply& reply) {
+        if (reply.status() == wire::Reply::CONFLICT) writer_.owner().fence(recovered_error());
         if (reply.status() != wire::Reply::OK) return rest(false);
         context_.runtime.counters.add("compaction.extents_dropped", extents.size());
         log_.forget_extents(extents);
@@ -217,12 +297,13 @@ void Compactor::move_next() {
     if (!log_.table().demotion(index)) return end_pass();  // It has been written again since.
     return submit(repeated_demotion(index, place));
   }
-  step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK},
-                       [this, place](Result<Block> block) {
-                         if (!block)
-                           return block.is(ErrorCode::kNotFound) ? end_pass() : rest(false);
-                         submit(move_of(*block, place));
-                       });
+  const auto on_read = [this, place](Result<Block> block) {
+    if (block) return submit(move_of(*block, place));
+    if (block.is(ErrorCode::kNotFound)) return end_pass();
+    if (block.is(ErrorCode::kLost)) was_readable_[victim_] = false;
+    rest(block.is(ErrorCode::kLost));
+  };
+  step_ = reader_.read({.index = index, .priority = wire::RESUME_BULK}, on_read);
 }
 
 void Compactor::give_up() {

@@ -208,7 +208,11 @@ void Handle::cancel(CallRange calls) {
 }
 
 void Handle::close() {
-  if (!std::exchange(closed_, true) && writer_) context_.closed_logs.keep(shared_log_);
+  // After a loss, the next handle lists the slots anew, and so learns what they still have.
+  const bool is_outdated = compactor_ && compactor_->has_met_a_loss();
+  if (!std::exchange(closed_, true) && writer_ && !is_outdated) {
+    context_.closed_logs.keep(shared_log_);
+  }
   const Error closed{ErrorCode::kUnavailable, "the handle was closed"};
   while (!calls_.empty()) finish(calls_.begin()->second.fail, closed);
   streams_.clear();

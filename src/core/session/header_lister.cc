@@ -102,7 +102,8 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
   Holder& holder = extents_[extent].holders[source];
   auto on_reply = [=, this, &holder](wire::Reply& reply) {
     const Pending finished = std::move(holder.outline.call);
-    if (reply.status() != wire::Reply::OK) return;
+    // A node without the slot has answered too: its listing is empty.
+    if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_SLOT) return;
     wire::Listing& listing = *reply.mutable_listing();
     if (listing.next() > from) ask_for_outline(extent, source, listing.next(), priority);
     holder.offered = holder.offered.below(from);

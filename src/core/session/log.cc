@@ -160,6 +160,25 @@ std::optional<LogPlace> Log::last_gap() const {
   return std::nullopt;
 }
 
+std::vector<Gap> Log::gaps() const {
+  std::vector<Gap> gaps;
+  for (const wire::Extent& extent : manifest().extents()) {
+    if (const auto last = last_gap_in(extent)) {
+      gaps.push_back({*last, mark_of(extent).unchanged_below()});
+    }
+  }
+  return gaps;
+}
+
+bool Log::hides_a_block() const {
+  return std::ranges::any_of(gaps(), [&](const Gap& gap) {
+    for (uint32_t index = gap.lowest_block; index < table_.size(); ++index) {
+      if (gap.may_hide(index, table_.version(index))) return true;
+    }
+    return false;
+  });
+}
+
 const Version* Log::certain_version(uint32_t index) const {
   const Version* version = table_.version(index);
   for (int i = manifest().extents_size() - 1; version && i >= 0; --i) {
@@ -173,9 +192,7 @@ const Version* Log::certain_version(uint32_t index) const {
 
 uint32_t Log::certain_below() const {
   uint32_t lowest = table_.size();
-  for (const wire::Extent& extent : manifest().extents()) {
-    if (last_gap_in(extent)) lowest = std::min(lowest, mark_of(extent).unchanged_below());
-  }
+  for (const Gap& gap : gaps()) lowest = std::min(lowest, gap.lowest_block);
   return lowest;
 }
 
@@ -183,6 +200,11 @@ const RangeSet& Log::blocks_written_in(ExtentId extent) const {
   static const RangeSet kNone;
   const auto seen = seen_.find(extent);
   return seen == seen_.end() ? kNone : seen->second.blocks;
+}
+
+RangeSet Log::blocks_maybe_written_in(const wire::Extent& extent) const {
+  if (last_gap_in(extent)) return {mark_of(extent).unchanged_below(), UINT32_MAX};
+  return blocks_written_in(ExtentId{extent.id()});
 }
 
 SlotMask Log::known_holders(const Version& version) const {
@@ -206,6 +228,11 @@ SlotMask Log::likely_holders(const Version& version) const {
   if (static_cast<int>(held.count()) >= usual) return held;
   const SlotMask first_slots((uint64_t{1} << usual) - 1);
   return held | (first_slots & ~seen->second.listed);
+}
+
+SlotMask Log::possible_holders(const Version& version) const {
+  const auto seen = seen_.find(version.extent);
+  return known_holders(version) | ~(seen == seen_.end() ? SlotMask() : seen->second.listed);
 }
 
 }  // namespace shardkeep

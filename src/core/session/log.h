@@ -13,6 +13,17 @@ namespace shardkeep {
 
 struct LogEnd;
 
+// The records of one extent whose headers are missing.
+struct Gap {
+  // Whether one of them may be the block's latest record. `version` is the latest that is known.
+  bool may_hide(uint32_t index, const Version* version) const {
+    return index >= lowest_block && (!version || version->place <= last);
+  }
+
+  LogPlace last;
+  uint32_t lowest_block = 0;  // That the extent's records write or demote.
+};
+
 class Log {
  public:
   const wire::SessionView& view() const { return view_; }
@@ -54,18 +65,25 @@ class Log {
   uint32_t first_unseen(ExtentId extent) const;
   // The last record of the log whose header is missing.
   std::optional<LogPlace> last_gap() const;
+  std::vector<Gap> gaps() const;
+  // Whether some block's latest record may be in a gap.
+  bool hides_a_block() const;
   // The block's version, unless a gap could have overwritten or demoted it.
   const Version* certain_version(uint32_t index) const;
   // No gap can have changed a block below this index.
   uint32_t certain_below() const;
   // The blocks that the extent's records were seen to write, superseded or not.
   const RangeSet& blocks_written_in(ExtentId extent) const;
+  // The same, and all that its missing records may have written.
+  RangeSet blocks_maybe_written_in(const wire::Extent& extent) const;
 
   // The slots that were seen to hold it.
   SlotMask known_holders(const Version& version) const;
   // The slots to ask first. These are the slots seen to hold the version, and among those not
   // listed yet, the ones that a write uses when no holder is late.
   SlotMask likely_holders(const Version& version) const;
+  // All slots, except those that were listed and did not have the version.
+  SlotMask possible_holders(const Version& version) const;
 
  private:
   struct Seen {

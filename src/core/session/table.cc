@@ -76,8 +76,8 @@ const Version* Table::version(uint32_t index) const {
 std::optional<LogPlace> Table::demotion(uint32_t index) const {
   const Version* current = version(index);
   const auto last = last_demotions_.find(index);
-  if (!current || last == last_demotions_.end() || last->second < current->place)
-    return std::nullopt;
+  if (last == last_demotions_.end()) return std::nullopt;
+  if (current && last->second < current->place) return std::nullopt;
   return last->second;
 }
 

@@ -64,7 +64,7 @@ class Table {
       if (version.extent != ExtentId{}) see(version);
     });
   }
-  // The record that demoted the block to bulk, if there is one.
+  // The record that demoted the block to bulk, unless a later write of it is known.
   std::optional<LogPlace> demotion(uint32_t index) const;
   Class class_of(uint32_t index) const;
   BlockInfo info(uint32_t index) const;

@@ -1,0 +1,147 @@
+// A session that goes on for long after it has lost blocks, or whole extents with their headers.
+#include "core/session/tuning.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+constexpr uint32_t kRecords = 16;
+constexpr size_t kSparse = 2;
+constexpr int kRounds = 30;
+// The blocks in extents that are just not sparse, the sparse ones that may pile up, one that is
+// being emptied and the open one. Without compaction there is one for each round.
+constexpr int kMostExtents =
+    kRounds / (kRecords / kSparseBelowOneIn) + kCompactionOverdueFactor * kSparse + 2;
+
+Shape small_shape() {
+  Shape shape{.racks = 5, .limits = {.extent_records = kRecords, .sparse_extents = kSparse}};
+  shape.server.founding.set_tolerance(1);
+  return shape;
+}
+
+// Short-lived handles compact in another way, and a process remembers the logs that it has closed.
+enum class Handles : uint8_t { kOne, kOnePerWrite, kOneProcessPerWrite };
+
+struct Life {
+  // Seals an extent that has these writes, and fills the rest of it with empty truncations.
+  void seal_extent_after(const std::function<void()>& writes) {
+    const uint64_t position = s.position();
+    writes();
+    while (length_of(a.handle().log().mark()) < kRecords) {
+      ASSERT_TRUE(a.truncate(a.handle().log().table().size()).ok());
+    }
+    ASSERT_TRUE(s.until_rolled_to(position + 1));
+    s.wait(100ms);
+  }
+
+  // The holders keep their votes and their other extents, so that nothing else is lost.
+  void erase(uint64_t position, bool with_headers) {
+    const wire::Manifest manifest = *s.manifest(kName);
+    const wire::Extent& extent =
+        *std::ranges::find(manifest.extents(), position, &wire::Extent::position);
+    const std::vector<Node*> holders = holders_of(s, extent);
+    for (int slot = 0; slot < extent.slots_size(); ++slot) {
+      Request request;
+      wire::Release& release = *request.mutable_release();
+      *release.mutable_slot() = slot_ref(extent, slot);
+      for (uint32_t number = 0; number < kRecords; ++number) {
+        (with_headers ? release.add_abandoned() : release.add_superseded())->set_number(number);
+      }
+      holders[slot]->server().handle(request, {}, [](auto&&...) {});
+    }
+  }
+
+  // Every round adds a block that stays, and so leaves a sparse extent behind.
+  void work_for_long() {
+    const auto owner = [&]() -> ScriptedSession& {
+      if (handles == Handles::kOne) return a;
+      a.close();
+      if (handles == Handles::kOneProcessPerWrite) s.client("a").restart();
+      return a = *s.resume("a");
+    };
+    for (int round = 0; round < kRounds; ++round) {
+      const uint32_t kept = *owner().append(expected.emplace_back(std::to_string(round))) + 1;
+      for (uint32_t i = 2; i < kRecords; ++i) ASSERT_TRUE(owner().append("passing").ok());
+      ASSERT_TRUE(owner().truncate(kept).ok());
+      s.wait(50ms);
+    }
+  }
+
+  void resume_in_a_new_process() {
+    s.client("a").restart();
+    a = *s.resume("a");
+  }
+
+  int extents() { return s.manifest(kName)->extents_size(); }
+
+  Handles handles;
+  Scenario s{small_shape()};
+  ScriptedSession a = s.create("a");
+  std::vector<std::string> expected;
+};
+
+void with_any_handles(const std::function<void(Life&)>& test) {
+  for (const Handles handles :
+       {Handles::kOne, Handles::kOnePerWrite, Handles::kOneProcessPerWrite}) {
+    SCOPED_TRACE(static_cast<int>(handles));
+    Life life{handles};
+    test(life);
+  }
+}
+
+// Block 1 is overwritten in the extent at position 1, which then loses its headers. The holders
+// miss the release, so the older bytes could still be read.
+void lose_an_overwrite(Life& life) {
+  GatePtr unreleased = life.s.hold(requests(Request::kRelease));
+  life.seal_extent_after(
+      [&] { ASSERT_TRUE(life.a.append("kept").ok() && life.a.append("older").ok()); });
+  life.seal_extent_after([&] { ASSERT_TRUE(life.a.write(1, "newer").ok()); });
+  life.erase(1, true);
+  unreleased->drop();
+  unreleased.reset();
+  life.resume_in_a_new_process();
+}
+
+TEST(AfterALoss, CompactionGoesOnAroundLostBlocks) {
+  with_any_handles([](Life& life) {
+    constexpr int kLost = 2;
+    for (int position = 0; position < kLost; ++position) {
+      life.seal_extent_after([&] { ASSERT_TRUE(life.a.append("x").ok()); });
+      life.erase(position, false);
+      life.expected.emplace_back("<lost>");
+    }
+    life.work_for_long();
+    EXPECT_LE(life.extents(), kMostExtents + kLost);
+    EXPECT_EQ((*life.s.resume("b")).blocks(), life.expected);
+  });
+}
+
+TEST(AfterALoss, CompactionGoesOnAroundAGapAndUncoversNoOlderBytes) {
+  with_any_handles([](Life& life) {
+    lose_an_overwrite(life);
+    life.expected = {"kept", "<lost>"};
+    life.work_for_long();
+    EXPECT_LE(life.extents(), kMostExtents + 2);
+    EXPECT_EQ((*life.s.resume("b")).blocks(), life.expected);
+  });
+}
+
+TEST(AfterALoss, AGapIsDroppedOnceTheOverwritesOfItsBlocksAreSealed) {
+  with_any_handles([](Life& life) {
+    lose_an_overwrite(life);
+    ASSERT_TRUE(life.a.write(1, "again", kCritical).ok());
+    life.resume_in_a_new_process();
+    life.s.wait(1s);
+    // A recovery could still lose that write, and the gap is then all that hides the older bytes.
+    EXPECT_EQ(life.s.manifest(kName)->extents(1).position(), 1);
+
+    life.expected = {"kept", "again"};
+    life.work_for_long();
+    ScriptedSession b = *life.s.resume("b");
+    EXPECT_FALSE(b.handle().log().last_gap());
+    EXPECT_EQ(b.blocks(), life.expected);
+  });
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
