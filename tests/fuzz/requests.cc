@@ -2,7 +2,6 @@
 //
 // Starting a cluster costs as much as hundreds of requests, so one cluster takes many inputs, and a
 // crash may need those before it. They are left in requests-PID.scene, which is itself an input.
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -36,10 +35,9 @@ class Scene {
   }
   Scene(const Scene&) = delete;
   Scene& operator=(const Scene&) = delete;
-  ~Scene() {
-    cluster_.world().run_for(kAfterLastRequest);
-    std::filesystem::remove(log_name_);
-  }
+  // The last scene is destroyed at exit, after the thread's own variables, such as its coding
+  // tables. So the cluster must not run here.
+  ~Scene() { std::filesystem::remove(log_name_); }
 
   // An input is a series of steps, each after its length, so inputs can be joined.
   void play(std::string_view input) {
@@ -51,6 +49,7 @@ class Scene {
       attack(choices);
       cluster_.world().run_for(kBetweenRequests);
     }
+    if (is_over()) cluster_.world().run_for(kAfterLastRequest);
   }
 
   bool is_over() const { return requests_ >= kRequestsForOneCluster; }
@@ -116,7 +115,6 @@ class Scene {
 }  // namespace shardkeep::fuzz
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  spdlog::default_logger_raw();  // Made first, so that it outlives the last scene.
   static std::unique_ptr<shardkeep::fuzz::Scene> scene;
   if (!scene) scene = std::make_unique<shardkeep::fuzz::Scene>();
   scene->play({reinterpret_cast<const char*>(data), size});
