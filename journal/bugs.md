@@ -77,7 +77,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By reading: one refusal by a quota made critical writes need all 12 fragments for the rest of the extent, so with three racks and etcd down they timed out. It now counts for 2 s unless it is repeated. Test: `Quota.AnOldRefusalDoesNotStopWritesWhenThreeRacksAndEtcdFail`.
 - `CrewTest.LeavesABlockThatIsShortOfHoldersToTheClientsThread` failed once under ASan on a busy machine, with the right bytes: no block was handed back within the 1.5 s of its freeze. Probably it was only slow; 24 more runs did not show it again. The freeze now lasts at least as long, and until a block has been handed back; and the hand must have done so because it was short, not because it gave up.
 - The simulated fleet: a session whose steward had died did not wait for its turn at etcd, and nor did one whose steward had met the silent holder before gossip did. Test: `Crowd.AStewardWithNoGraceToWaitForStillLetsAnOwnerThatWritesRollFirst`.
-- The first cure for that made a session wait twice, and the fleet's repair took 47 s. Test: `CrowdInLargerRacks.ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward`.
+- The first cure for that made a session wait twice, and the fleet's repair took 47 s. Test: `Crowd.ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward`, and the planted bug `EveryNewStewardWaitsForATurn`. (Its first test allowed 40 s, which proved nothing once turns were sized by the damage, to milliseconds there.)
 - By reading: with fifteen slots and eight zones, the loss of one zone left the other seven one place short, and repair or a roll could put three of the ten bulk slots in one zone. The placement tests missed it because they were held to 14 slots. Now the crowded zone is that of the fifteenth slot. Test: `Placement.OnceAZoneIsLostOnlyTheExtraSlotCrowdsAnother`.
 - By reading: an owner whose mark had all of its 256 runs held every write for a roll, but did not ask again if that was refused, and did not take full nodes. In a full cluster it could not even truncate. Test: `AWriteThatWaitsForRoomInTheMarkGetsARollEvenInAFullCluster`.
 

@@ -266,3 +266,7 @@ plant(ANodeThatIsDownHasLostItsSlots ASessionWhoseHoldersAreAllDownIsReportedAnd
   [[if (!ctx_.membership.is_up(node)) return;]])
 plant(AnExpiryOverlooksASuccessor ASessionThatMayGoOnInASuccessorIsKept core/repair/total_loss.cc
   [[extents_.push_back(&successor);]] [[;]])
+
+# Pacing
+plant(EveryNewStewardWaitsForATurn ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward
+  core/repair/steward.cc [[holders_down(open_extent(*read->manifest), ctx_.membership) > 0]] [[true]])

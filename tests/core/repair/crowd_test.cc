@@ -2,8 +2,11 @@
 // (core/catalog/fleet_pace.h).
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "core/catalog/fleet_pace.h"
 #include "core/catalog/registrar.h"
+#include "core/store/storage.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -14,11 +17,9 @@ class Crowd : public RepairTest {
   static constexpr int kSessions = 20;
   static constexpr int kMembers = 4000;
 
-  virtual Shape shape() const { return {.racks = 20}; }
-
   // A few nodes are real. The others are only in the member list, which is what sets the pace.
   void SetUp() override {
-    start(shape());
+    start();
     const KeySpace& keys = cluster().etcd().keys();
     const std::string key =
         keys.range({.key = "shardkeep/", .end = "shardkeep0"}, keys.revision()).entries[0].key;
@@ -54,6 +55,25 @@ class Crowd : public RepairTest {
   void write_for(int seconds, std::vector<ScriptedSession>& owners) {
     for (; seconds > 0; --seconds, run_for(1s)) {
       for (ScriptedSession& owner : owners) owner.append("more");
+    }
+  }
+
+  // Tells the cluster of failed members that hold nothing, which makes its turns longer.
+  void report_failures(int members) {
+    Node& node = cluster().nodes().front();
+    wire::Request request;
+    wire::Gossip& gossip = *request.mutable_gossip();
+    gossip.set_cluster(node.server().store().anchor().cluster());
+    gossip.set_to(raw(node.id()));
+    gossip.mutable_about_you()->set_registered_at(1);
+    gossip.mutable_about_you()->set_accused(true);
+    wire::Member& member = *gossip.mutable_about_you()->mutable_member();
+    for (int number = 0; number < members; ++number) {
+      member.set_node(kMembers + number);
+      member.set_name(fmt::format("failed-{}", number));
+      member.set_address(member.name());
+      member.set_rack("failed");
+      node.server().handle(request, {}, [](const wire::Reply&, const Bytes&) {});
     }
   }
 
@@ -131,6 +151,38 @@ TEST_F(Crowd, WorkThatAFewHoldersMakePossibleDoesNotWaitLongerInALargeFleet) {
   EXPECT_TRUE(all_are_whole());
 }
 
+// The turns take about 15 s here. A roll gives a few sessions another steward, and if that one
+// waited for a turn too, their moves would begin seconds after the roll.
+TEST_F(Crowd, ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward) {
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  for (int session = 0; session < 10 * kSessions; ++session) leave(std::to_string(session), 1, 0);
+  std::map<std::string, Duration> rolled_at;
+  std::map<std::string, Duration> waits;  // From a session's roll to the beginning of its move.
+  cluster().tap_manifests([&](const wire::Manifest& manifest) {
+    if (manifest.extents_size() < 2) return;
+    const Duration now = cluster().world().now();
+    rolled_at.try_emplace(manifest.name(), now);
+    if (std::ranges::any_of(manifest.extents(0).slots(), &wire::Slot::has_incoming)) {
+      waits.try_emplace(manifest.name(), now - rolled_at[manifest.name()]);
+    }
+  });
+  report_failures(100);
+  cluster().nodes().back().power_off();
+  run_for(40s);
+
+  ASSERT_TRUE(all_are_whole());
+  ASSERT_GT(waits.size(), 5 * kSessions);
+  const auto [first_roll, last_roll] = std::ranges::minmax(std::views::values(rolled_at));
+  ASSERT_GT(last_roll - first_roll, 5s) << "the turns are too short to show a second wait";
+  // At first, a new steward may not have acted on the failure yet.
+  const Duration all_know_at = first_roll + 2 * failure_batch_delay(kMembers);
+  for (const auto& [session, wait] : waits) {
+    if (rolled_at[session] > all_know_at) {
+      EXPECT_LT(wait, 1s) << session;
+    }
+  }
+}
+
 using LongBacklog = RepairTest;
 
 TEST_F(LongBacklog, SessionsTakeTurnsAndAllBeginTheirMovesBeforeMostEndThem) {
@@ -159,18 +211,6 @@ TEST_F(LongBacklog, SessionsTakeTurnsAndAllBeginTheirMovesBeforeMostEndThem) {
   EXPECT_LT(run_until("repair.swaps", 2 * hit), 2s);
   EXPECT_EQ(sessions_on_victim(), 0);
   EXPECT_TRUE(is_whole("0"));
-}
-
-class CrowdInLargerRacks : public Crowd {
-  Shape shape() const override { return {.racks = 16, .nodes_per_rack = 3}; }
-};
-
-TEST_F(CrowdInLargerRacks, ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward) {
-  steer([](wire::Steer& s) { s.set_eager(true); });
-  for (int session = 0; session < 2 * kSessions; ++session) leave(std::to_string(session), 1, 0);
-  holders("0")[0]->power_off();
-  run_for(40s);
-  EXPECT_TRUE(all_are_whole());
 }
 
 }  // namespace
