@@ -32,6 +32,13 @@ is the obvious way around the refusal. Its first line is the whole of the old fi
 completed at its next start. That start cannot notice a change, so the member list now also keeps an id's older name, as
 replaced.
 
+A copied folder that keeps its name too looks like a node with a new address. The two processes then refute each other's
+records without end, and each raises an alarm. Neither gives way, because after a restore of etcd a node must also refute
+records that seem newer than its own.
+
+A node that has lost its folder cannot tell a wrong cluster from the first start of a new one. Only the true cluster
+can, by not listing it.
+
 ## What is removed while the node runs
 
 A removed witness, arena or folder did no harm until the next restart, which could then be of all nodes at once. The

@@ -51,6 +51,12 @@ class Membership::Impl : public GossipPoller::Node {
     } else if (supersedes(rumour, own_)) {
       // This is a suspicion, or a record from an earlier run of this node. Refute it.
       if (rumour.accused()) runtime_.counters.add("membership.refuted");
+      // If this node has had its say and is answered from another address, then a second process
+      // has a copy of its folder, and the two are refuting each other.
+      if (own_.registered_at() > 0 && rumour.member().address() != self().address()) {
+        twin_ = rumour.member().address();
+        forgetting_twin_ = runtime_.clock.after(kTwinAlarmDuration, [this] { twin_.clear(); });
+      }
       announce_self(rumour.registered_at(), rumour.epoch() + 1);
     }
   }
@@ -152,6 +158,8 @@ class Membership::Impl : public GossipPoller::Node {
   std::map<uint64_t, Waiting> waiting_;
   uint64_t requests_ = 0;
   Pending spreading_;
+  Address twin_;  // Empty, or where another process lately claimed to be this node.
+  Pending forgetting_twin_;
 };
 
 Membership::Membership(Runtime runtime, Transport& transport, Catalog& catalog)
@@ -178,6 +186,12 @@ const wire::ClusterSettings& Membership::settings() const { return impl_->settin
 std::string Membership::alarm() const {
   if (impl_->poller_ && !impl_->registrar_) {
     return "this node cannot join: give it a name, an address and a rack of 1 to 255 bytes each";
+  }
+  if (!impl_->twin_.empty()) {
+    return fmt::format(
+        "a process at {} has this node's id, so one of the two has a copy of the other's --dir; "
+        "stop the copy, delete its folder and its arena, and give it a name of its own",
+        impl_->twin_);
   }
   if (impl_->own_.registered_at() == 0 || find(NodeId{self().node()})) return "";
   return fmt::format(

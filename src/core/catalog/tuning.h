@@ -107,6 +107,9 @@ inline constexpr Duration kSuspicionTimeout = 1250ms;
 // A member that is down is presumed dead after this much longer, in which no suspicion of any
 // member has been refuted. Only then may a block be called lost for want of it (R11).
 inline constexpr Duration kCalmBeforePresumedDead = 2s;
+// How long a node keeps its alarm after another process has claimed its id. While both run, they
+// contradict each other much more often than this.
+inline constexpr Duration kTwinAlarmDuration = 10s;
 // The member list takes no more names than this, which bounds what bad gossip can cost.
 inline constexpr size_t kMaxMembers = 65536;
 // Nodes also read the member records from etcd, about this many at a time, to find members that

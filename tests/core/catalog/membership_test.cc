@@ -166,6 +166,31 @@ TEST_F(MembershipTest, ANewIdAtTheSameNameOrAddressReplacesTheOldEntry) {
   EXPECT_NE(ousted->membership.alarm(), "");
 }
 
+TEST_F(MembershipTest, TwoProcessesWithOneIdRaiseAnAlarmUntilOneStops) {
+  start(4);
+  auto twin = make_node("elsewhere", nodes[0]->self);
+  world.run_for(1min);
+  EXPECT_NE(nodes[0]->membership.alarm().find(twin->self.address()), std::string::npos);
+  EXPECT_NE(twin->membership.alarm().find(nodes[0]->self.address()), std::string::npos);
+
+  twin = nullptr;
+  EXPECT_TRUE(eventually([&](TestNode& node) {
+    const KnownMember* peer = node.membership.find(nodes[0]->id());
+    return node.membership.alarm().empty() && peer->up &&
+           peer->member().address() == nodes[0]->self.address();
+  }));
+}
+
+TEST_F(MembershipTest, ANodeThatChangesItsAddressRaisesNoAlarm) {
+  start(4);
+  const wire::Member old = nodes[0]->self;
+  nodes[0] = nullptr;
+  nodes[0] = make_node("elsewhere", old);
+  EXPECT_FALSE(world.run_until([&] { return !nodes[0]->membership.alarm().empty(); }, 20s));
+  EXPECT_EQ(nodes[1]->membership.find(nodes[0]->id())->member().address(),
+            nodes[0]->self.address());
+}
+
 // A server refuses a new name, but a folder from before it recorded names cannot tell.
 TEST_F(MembershipTest, NodesGetReadyThoughEtcdHasOneIdUnderTwoNames) {
   start(4);
