@@ -40,6 +40,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [identity](identity.md): a node refuses to start under another name, rack or cluster.
 - [arena](arena.md): a layout that survives SIGKILL at any instruction.
 - [witness](witness.md): how a node proves after a crash that its memory is unbroken.
+- [safe-to-stop](safe-to-stop.md): whether a node may stop is a fact about the sessions, and not about the last node.
 - [membership](membership.md): etcd keeps the list, and nodes tell each other the news.
 - [etcd-client](etcd-client.md): telling a frozen member from a busy one.
 - [full-etcd](full-etcd.md): noticing an etcd that refuses writes, and keeping tenants from filling it.

@@ -41,6 +41,8 @@ restored etcd. A stop still leaves a notice in etcd, which only makes repair wai
 
 ## Where there is no proof
 
+The readiness described here has since been [replaced](safe-to-stop.md).
+
 A new incarnation must not look ready while its sessions still count on it. Waiting only for the open extents in its own arena
 would do nothing after a reboot, when the arena is empty. Scanning all manifests would have every rebooted node read the whole of etcd.
 So the node asks every member whether the sessions that it stewards, and that name the node, have had a full visit

@@ -43,7 +43,7 @@ shardkeep_layer(io/access sk_store sk_net)
 
 shardkeep_layer(app/client sk_session sk_net)
 
-shardkeep_layer(io/monitor sk_placement sk_net prometheus-cpp::core)
+shardkeep_layer(io/monitor sk_repair sk_net prometheus-cpp::core)
 # The status page is a part of the program.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS io/monitor/page.html)
 file(READ io/monitor/page.html page)

@@ -47,7 +47,7 @@ def list_of(version, kind, items):
 class Pod:
     name: str
     revision: int
-    process: object  # It has is_ready(), metrics() and stop().
+    process: object  # It has is_ready(), fetch(port, path) and stop().
     deleted: bool = False
     stopped: bool = False
     ready: bool = False
@@ -95,7 +95,12 @@ class Kubernetes:
         env = {"PATH": path, "HOME": self.folder, "KUBECONFIG": self.folder / "kubeconfig"}
         return subprocess.run(command, env=env, capture_output=True, text=True, timeout=600)
 
-    def get(self, path):
+    def get(self, url):
+        if found := re.search(r"/pods/(.+):(\d+)/proxy(/.*)", url):
+            if page := self.pod_named(found[1]).process.fetch(int(found[2]), found[3]):
+                return page
+            raise KeyError(url)
+        path = url.split("?")[0]
         if found := re.fullmatch(r"/api/v1/nodes/(.+)", path):
             return {"metadata": {"labels": self.machines[found[1]]}}
         if path == "/api/v1/nodes":
@@ -116,12 +121,10 @@ class Kubernetes:
             return list_of("apps/v1", "ControllerRevision", items)
         if path.endswith("/pods"):
             return list_of("v1", "Pod", [describe(*each) for each in self.pods.items()])
-        if found := re.search(r"/pods/(.+):(\d+)/proxy/metrics$", path):
-            return self.pod_named(found[1]).process.metrics(int(found[2]))
         return DISCOVERY[path]
 
-    def delete(self, path):
-        self.pod_named(path.split("/pods/")[1]).deleted = True
+    def delete(self, url):
+        self.pod_named(url.split("?")[0].split("/pods/")[1]).deleted = True
         return {"apiVersion": "v1", "kind": "Status", "status": "Success"}
 
     def pod_named(self, name):
@@ -180,7 +183,7 @@ class Handler(BaseHTTPRequestHandler):
         if self.headers["Authorization"] != f"Bearer {TOKEN}":
             return self.send_error(401)
         try:
-            body = method(self.path.split("?")[0])
+            body = method(self.path)
         except KeyError:
             return self.send_error(404)
         body = (body if isinstance(body, str) else json.dumps(body)).encode()

@@ -94,9 +94,6 @@ class SandboxedPod:
         probes = (self.container[f"{kind}Probe"] for kind in ("startup", "liveness", "readiness"))
         return all(self.fetch(ports[p["httpGet"]["port"]], p["httpGet"]["path"]) for p in probes)
 
-    def metrics(self, port):
-        return self.fetch(port, "/metrics")
-
     def stop(self, how=signal.SIGTERM):
         """Signals the node, which is the only child of bubblewrap."""
         if self.process.poll() is None:

@@ -114,7 +114,7 @@ def kubernetes(tmp_path, shardkeep):
 
 
 def kept_votes(kubernetes):
-    metrics = [pod.process.metrics(7701) for pod in kubernetes.pods.values()]
+    metrics = [pod.process.fetch(7701, "/metrics") for pod in kubernetes.pods.values()]
     return sum("shardkeep_server_kept_incarnations_total 1" in each for each in metrics)
 
 

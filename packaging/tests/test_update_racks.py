@@ -17,18 +17,20 @@ def daemonset(image):
 
 
 class ModelPod:
-    """The image "broken" is never ready. "isolated" is ready, but no other node can reach it."""
+    """The image "broken" never serves. "isolated" serves, but no other node can reach it."""
 
     def __init__(self, image, kubernetes):
         self.image, self.kubernetes = image, kubernetes
 
     def is_ready(self):
-        return self.image != "broken"
+        return self.image not in ("broken", "isolated")
 
-    def metrics(self, _port):
-        up = [pod for pod in self.kubernetes.pods.values() if pod.ready]
-        seen = sum(pod.process.image != "isolated" for pod in up)
-        return f'shardkeep_members{{state="up"}} {seen}\n'
+    def fetch(self, _port, path):
+        if self.image == "broken":
+            return ""
+        if path == "/metrics":
+            return "shardkeep_ready 1\n"
+        return "" if path.removeprefix("/ok-to-stop?") in self.kubernetes.needed_racks else "ok\n"
 
     def stop(self):
         pass
@@ -39,6 +41,7 @@ def kubernetes(tmp_path):
     fake = Kubernetes(
         tmp_path, MACHINES, lambda _, spec: ModelPod(spec["containers"][0]["image"], fake)
     )
+    fake.needed_racks = set()  # Those that hold a session which is not whole.
     fake.apply(daemonset("old"))
     fake.step()
     assert fake.step()
@@ -72,15 +75,24 @@ def test_a_broken_update_stops_at_its_first_rack_and_can_be_rolled_back(kubernet
     assert "2 pods are not ready" in update_until_stuck(kubernetes, "broken")
     assert images(kubernetes) == ["broken", "broken", "old", "old"]
 
+    kubernetes.needed_racks = {"a"}
     kubernetes.apply(daemonset("good"))
     done = kubernetes.update_racks()
     assert done.returncode == 0, done.stderr
     assert (images(kubernetes), outages(kubernetes)) == (["good"] * 4, {"a1a2", "b1b2"})
 
 
-def test_an_update_stops_at_a_rack_that_is_ready_but_that_the_others_cannot_reach(kubernetes):
-    assert "sees 2 nodes up, of 4" in update_until_stuck(kubernetes, "isolated")
+def test_an_update_stops_at_a_rack_that_serves_but_that_the_others_cannot_reach(kubernetes):
+    assert "2 pods are not ready" in update_until_stuck(kubernetes, "isolated")
     assert images(kubernetes) == ["isolated", "isolated", "old", "old"]
+    kubernetes.needed_racks = {"a"}
+    assert "not safe to stop a" in update_until_stuck(kubernetes, "good")
+
+
+def test_a_rack_whose_pods_are_ready_stays_up_while_sessions_need_it(kubernetes):
+    kubernetes.needed_racks = {"b"}
+    assert "not safe to stop b" in update_until_stuck(kubernetes, "new")
+    assert images(kubernetes) == ["new", "new", "old", "old"]
 
 
 def test_pods_that_are_unready_in_two_racks_hold_it_up_unless_they_are_ignored(kubernetes):

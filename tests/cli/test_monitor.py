@@ -119,6 +119,7 @@ def test_a_node_without_etcd_is_healthy_but_not_ready_and_says_why(shell):
 
 def test_rubbish_and_callers_that_say_nothing_do_not_keep_out_a_health_check(shell):
     http = shell.up(*SMALL)["nodes"][0]["http"]
+    shell.until(lambda: shell.fetch(http, "/readyz")[0] == 200)
     callers = [socket.create_connection(http.split(":"), timeout=60) for _ in range(200)]
     callers[-1].sendall(b"\xff" * 1000)
     callers[-2].sendall(b"GET /" + b"a" * 20_000)

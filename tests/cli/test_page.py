@@ -49,7 +49,7 @@ def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(sh
     for name in ("<b>&é", *(f"agent-{number}" for number in range(7))):
         shell.run("put", name, "-", "--critical", stdin=os.urandom(2 << 20))
         shell.run("put", name, "-", stdin=os.urandom(12 << 20))
-    assert "All is well" in look(shell, url, "well.png")
+    shell.until(lambda: "Everything is readable, and any 2" in look(shell, url, "well.png"))
 
     def ask(path):
         return json.loads(shell.fetch(nodes[-1]["http"], path)[1])

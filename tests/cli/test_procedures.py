@@ -26,6 +26,16 @@ def start(shell, node, *flags):
     shell.until(lambda: shell.fetch(node["http"], "/readyz")[0] == 200)
 
 
+def start_while_others_are_down(shell, node, *flags):
+    """Waits until it serves. It cannot be ready while sessions wait for the other nodes."""
+    node["pid"] = shell.start_other(*node["command"], *flags).pid
+    shell.until(lambda: "\nshardkeep_ready 1\n" in shell.fetch(node["http"], "/metrics")[1])
+
+
+def until_ready(shell, nodes):
+    shell.until(lambda: all(shell.fetch(node["http"], "/readyz")[0] == 200 for node in nodes))
+
+
 def etcdctl(member, *words):
     command = ["etcdctl", f"--endpoints={member['address']}", *map(str, words)]
     return subprocess.run(command, capture_output=True, text=True, timeout=60)
@@ -45,6 +55,39 @@ def test_restarting_every_rack_in_turn_loses_and_moves_nothing(shell):
     assert not any(each.get("repair.bytes_rebuilt") for each in counters)
     shell.run("put", "s", "-", stdin=b"more")
     assert shell.run("get", "s") == DATA + b"more"
+
+
+def test_a_node_may_be_stopped_only_while_its_sessions_are_whole(shell):
+    first, second, *_ = up(shell, 4)["nodes"]
+
+    def ok_to_stop(name):
+        child = shell.start("ok-to-stop", name)
+        return child.communicate(timeout=60)[0].decode(), child.returncode
+
+    shell.until(lambda: ok_to_stop("rack-01")[1] == 0)
+    assert shell.run("status").startswith(b"Everything is readable, and any 1 more rack may fail.")
+    assert shell.fetch(second["http"], "/ok-to-stop?node-01") == (200, "ok\n")
+    assert shell.fetch(second["http"], "/ok-to-stop?rack-99")[0] == 404
+    assert "no node or rack" in shell.run("ok-to-stop", "rack-99", code=3)
+
+    shell.stop(first)
+    assert ok_to_stop("node-01")[1] != 0
+    shell.until(lambda: "s: repair waits up to 3 minutes" in ok_to_stop("node-01")[0])
+    assert shell.fetch(second["http"], "/ok-to-stop?node-01")[0] == 503
+    assert shell.run("status").startswith(b"Everything is readable, but no more racks may fail.")
+    assert not shell.status()["ok_to_stop_any"]
+    start(shell, first)
+    shell.until(lambda: ok_to_stop("node-01")[1] == 0)
+
+
+def test_a_drain_is_unknown_while_its_node_does_not_answer(shell):
+    node = up(shell, 4)["nodes"][0]
+    shell.run("drain", "rack-00")
+    shell.until(lambda: b"slots left" in shell.run("status"))
+    os.kill(node["pid"], signal.SIGSTOP)
+    assert b"rack-00: unknown" in shell.run("status")
+    assert shell.status()["repair"]["drained"] == {"rack-00": {"slots_left": None}}
+    os.kill(node["pid"], signal.SIGCONT)
 
 
 def test_three_machines_grow_to_six_and_new_data_takes_less_memory(shell):
@@ -163,7 +206,8 @@ def restore(shell, cluster, snapshot, at_a_time):
         for node in cluster["nodes"][first : first + at_a_time]:
             shell.stop(node)
         for node in cluster["nodes"][first : first + at_a_time]:
-            start(shell, node, "--trust-catalog")
+            start_while_others_are_down(shell, node, "--trust-catalog")
+    until_ready(shell, cluster["nodes"])
     shell.until(lambda: shell.status()["alarms"] == [])
 
 
@@ -225,7 +269,7 @@ def test_a_lost_block_is_named_and_returns_with_its_nodes(shell):
     shell.until(lambda: any('"event":"blocks_lost"' in log.read_text() for log in logs))
 
     for node in gone:
-        start(shell, node)
+        start_while_others_are_down(shell, node)
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] == 0)
     assert shell.run("get", "s") == b"plan" + DATA[: 1 << 20]
 
@@ -236,7 +280,7 @@ def test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_e
         shell.stop(node, signal.SIGKILL)
         os.remove(node["arena"])
     for node in nodes[:3]:
-        start(shell, node)
+        start_while_others_are_down(shell, node)
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] > 0)
     assert "salvage" in shell.run("get", "s", code=5)
     assert "block 0 is lost" in shell.run("get", "s", "--salvage", code=5)
@@ -298,7 +342,7 @@ def test_status_holds_out_hope_for_lost_blocks_only_while_one_of_their_nodes_is_
     for node in wiped:
         Path(node["arena"]).unlink()
     for node in wiped[:2]:
-        start(shell, node)
+        start_while_others_are_down(shell, node)
     shell.until(lambda: b"unless nodes that are down return" in shell.run("status"))
     start(shell, wiped[2])
     shell.until(lambda: b"blocks, and none of its nodes is down" in shell.run("status"))
@@ -312,7 +356,8 @@ def test_after_a_power_cut_of_everything_status_shows_the_loss_and_sessions_expi
     for node in nodes:
         Path(node["arena"]).unlink()
     for node in nodes:
-        start(shell, node)
+        start_while_others_are_down(shell, node)
+    until_ready(shell, nodes)
     shell.until(lambda: b"LOST    s: 1 blocks" in shell.run("status"))
     shell.until(lambda: shell.run("ls").split() == [b"s"])
     shell.run("rm", "s", "--force")

@@ -83,7 +83,7 @@ def test_a_node_that_lost_its_memory_says_what_it_waits_for(shell):
     shell.stop(node, signal.SIGKILL)
     os.remove(node["arena"])
     launch(shell, [node])
-    shell.until(lambda: "fragments are restored" in shell.fetch(node["http"], "/readyz")[1])
+    shell.until(lambda: "repair is paused" in shell.fetch(node["http"], "/readyz")[1])
     assert "shardkeep_catching_up 1" in shell.fetch(node["http"], "/metrics")[1]
     shell.run("repair", "--resume")
     shell.until(lambda: is_ready(shell, node))
@@ -140,7 +140,8 @@ def test_a_witness_lasts_until_its_arena_is_deleted(shell):
     makers = [node["pid"] for node in (first, second, third)]
     shell.stop_all([first, second, third], signal.SIGKILL)
     os.remove(second["arena"])
-    start(shell, [first])
+    launch(shell, [first])
+    shell.until(lambda: shell.fetch(first["http"], "/healthz")[0] == 200)
     assert [len(witnesses_made_by(pid)) for pid in (*makers, first["pid"])] == [1, 0, 1, 0]
     shell.run("down")
     assert [witnesses_made_by(pid) for pid in makers] == [[], [], []]

@@ -39,13 +39,17 @@ plant(AnyIncarnationVotes campaign core/holder/holder.cc
 plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
-plant(ANodeIsReadyBeforeItsRepair campaign core/repair/readiness.cc [[if (membership_.is_newcomer())]] [[]])
-plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward.cc
-  [[return managed.changes_repaired < managed.changes ||]] [[return]])
+plant(ANodeIsReadyBeforeItsRepair campaign core/repair/readiness.cc [[if (is_safe(*held_up_by_))]] [[]])
+plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/safety.cc
+  [[if (const char* why = why_short(ctx, *state, has_votes))]] [[if (const char* why = why_short(ctx, *state, has_votes); false)]])
+plant(SafetyOverlooksRepairThatIsStuck WaitsWhileRepairHasNoRoom core/repair/safety.cc
+  [[state.blocks.degraded > 0 && (is_stuck || is_paused)]] [[state.blocks.degraded > 0 && is_paused]])
+plant(SafetyTrustsAnOldView NothingMayStopRightAfterAFailureThatNobodyHasNoticed core/repair/safety.cc
+  [[return mix(member.node(), member.incarnation());]] [[return member.node();]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
   core/repair/repair.cc [[!manifest->successors().empty()]] [[false]])
 plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal
-  core/repair/repair.cc [[has_no_extents_in_doubt(*known) &&]] [[]])
+  core/repair/repair.cc [[  add_sessions_in_doubt(safety);]] [[]])
 plant(AnExtentIsPublishedWithoutItsVotes ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect
   core/gateway/gateway.cc [[KvCondition::Is::kBelow, since + 1]] [[KvCondition::Is::kBelow, since + 1'000'000]])
 plant(ReadinessCountsOnAStoppedHolder DoesNotCountOnAStoppedHolderForFragmentsThatWereWrittenWithoutIt

@@ -5,10 +5,19 @@
 #include "app/cli/ask.h"
 #include "app/client/credentials.h"
 #include "app/client/seeds.h"
+#include "core/repair/safety.h"
 #include "core/session/catalog_client.h"
 
 namespace shardkeep::cli {
 namespace {
+
+bool is_called(const wire::Member& member, const std::string& name) {
+  return member.name() == name || member.rack() == name;
+}
+
+Error no_such_name() {
+  return {ErrorCode::kNotFound, "no node or rack has that name; `shardkeep status` lists them"};
+}
 
 Result<wire::Members> list_members(EventLoop& loop, const ClientOptions& cluster) {
   const auto seeds = find_seeds(cluster.seeds);
@@ -60,7 +69,7 @@ Status run_forget(const ClientOptions& cluster, const std::string& name) {
   std::vector<wire::Steer> changes;
   for (const auto& entry : members->entries()) {
     const wire::Member& member = entry.member();
-    if (member.name() != name && member.rack() != name) continue;
+    if (!is_called(member, name)) continue;
     if (entry.up()) {
       return Error{ErrorCode::kInvalid, member.name() +
                                             " still counts as up: drain it, stop it, and give the "
@@ -68,14 +77,36 @@ Status run_forget(const ClientOptions& cluster, const std::string& name) {
     }
     changes.emplace_back().set_forget(member.name());
   }
-  if (changes.empty()) {
-    return Error{ErrorCode::kNotFound,
-                 "no node or rack has that name; `shardkeep status` lists them"};
-  }
+  if (changes.empty()) return no_such_name();
   for (const wire::Steer& change : changes) {
     if (auto sent = send(loop, cluster, *members, change); !sent) return sent;
     fmt::print("{} is forgotten\n", change.forget());
   }
+  return Ok{};
+}
+
+Status run_ok_to_stop(const ClientOptions& cluster, const std::string& name) {
+  const auto credentials = find_credentials(cluster);
+  if (!credentials) return credentials.error();
+  EventLoop loop(*credentials);
+  const auto members = list_members(loop, cluster);
+  if (!members) return members.error();
+  const auto is_meant = [&](const auto& entry) { return is_called(entry.member(), name); };
+  if (std::ranges::none_of(members->entries(), is_meant)) return no_such_name();
+
+  wire::Safety safety;
+  const Pending survey = repair::survey_safety(loop.runtime(), loop.transport(), *members, name,
+                                               [&](wire::Safety result) {
+                                                 safety = std::move(result);
+                                                 loop.stop();
+                                               });
+  loop.run();
+  if (!repair::is_safe(safety)) {
+    fmt::print("{}\n", repair::why_not_safe(safety, /*with_names=*/true));
+    std::fflush(stdout);
+    return Error{ErrorCode::kUnavailable, "it is not safe to stop " + name + " now"};
+  }
+  fmt::print("{} may be stopped: every session that it holds is whole\n", name);
   return Ok{};
 }
 

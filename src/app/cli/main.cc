@@ -65,7 +65,7 @@ struct Invocation {
   BenchOptions bench;
   wire::Steer steer;
   std::chrono::milliseconds min_idle{0};
-  std::string forgotten;
+  std::string node_or_rack;
   Status outcome = Ok{};
 };
 
@@ -278,8 +278,15 @@ void add_drain_and_undrain(CLI::App& app, Invocation& in) {
 void add_forget(CLI::App& app, Invocation& in) {
   CLI::App& forget = add_client_command(app, in, "forget",
                                         "Take a node or a rack that is gone for good off the list");
-  forget.add_option("NODE|RACK", in.forgotten)->required();
-  forget.callback([&in] { in.outcome = run_forget(in.client, in.forgotten); });
+  forget.add_option("NODE|RACK", in.node_or_rack)->required();
+  forget.callback([&in] { in.outcome = run_forget(in.client, in.node_or_rack); });
+}
+
+void add_ok_to_stop(CLI::App& app, Invocation& in) {
+  CLI::App& ask = add_client_command(app, in, "ok-to-stop",
+                                     "Exit with 0 only if it is safe to stop a node or a rack now");
+  ask.add_option("NODE|RACK", in.node_or_rack)->required();
+  ask.callback([&in] { in.outcome = run_ok_to_stop(in.client, in.node_or_rack); });
 }
 
 void add_repair(CLI::App& app, Invocation& in) {
@@ -349,6 +356,7 @@ int run(int argc, char** argv) {
   add_recover(app, in);
   add_bench(app, in);
   add_drain_and_undrain(app, in);
+  add_ok_to_stop(app, in);
   add_forget(app, in);
   add_repair(app, in);
   add_eviction(app, in);

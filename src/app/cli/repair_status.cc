@@ -40,6 +40,15 @@ std::string progress_of(const RepairTotals& totals, const wire::RepairSettings& 
   return fmt::format("repair  {}\n", fmt::join(parts, "; "));
 }
 
+std::string progress_of(const RepairTotals::Drain& drain) {
+  if (drain.nodes == 0) return "no node or rack has this name";
+  if (drain.silent_nodes > 0) {
+    return fmt::format("unknown, because {} of {} nodes do not answer", drain.silent_nodes,
+                       drain.nodes);
+  }
+  return drain.slots_left == 0 ? "empty" : fmt::format("{} slots left", drain.slots_left);
+}
+
 std::string eviction_of(const RepairTotals& totals, const wire::RepairSettings& settings) {
   if (totals.evictable_sessions == 0 && totals.evicted_sessions == 0) return "";
   return fmt::format(
@@ -86,10 +95,8 @@ std::string repair_as_text(const ClusterReport& cluster) {
   const RepairTotals totals(cluster);
   std::string text = margins_of(totals) + progress_of(totals, cluster.settings.repair());
   text += eviction_of(totals, cluster.settings.repair());
-  for (const auto& [name, holdings] : totals.holdings_by_drained_name) {
-    text += fmt::format("drain   {}: {}\n", name,
-                        holdings == 0 ? "empty" : fmt::format("{} slots left", holdings));
-  }
+  for (const auto& [name, drain] : totals.drains)
+    text += fmt::format("drain   {}: {}\n", name, progress_of(drain));
   return text + troubles_of(totals);
 }
 

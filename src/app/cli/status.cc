@@ -13,6 +13,8 @@
 #include "app/client/credentials.h"
 #include "app/client/seeds.h"
 #include "core/placement/code.h"
+#include "core/repair/safety.h"
+#include "io/monitor/repair_totals.h"
 #include "io/monitor/report_json.h"
 
 namespace shardkeep::cli {
@@ -48,7 +50,7 @@ std::string table_of(const std::vector<ClusterReport::Node>& nodes) {
 }
 
 std::string to_text(const ClusterReport& cluster) {
-  std::string text = table_of(cluster.nodes);
+  std::string text = headline_of(cluster) + "\n\n" + table_of(cluster.nodes);
   text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", cluster.nodes_up,
                       cluster.nodes.size(), cluster.racks_up, cluster.racks);
   text += fmt::format(
@@ -58,6 +60,9 @@ std::string to_text(const ClusterReport& cluster) {
     text += fmt::format("code    critical {}+{}, bulk {}+{}, for a tolerance of {}\n", code->k(),
                         code->critical_parity(), code->k(), code->bulk_parity(), code->tolerance());
   }
+  text += repair::is_safe(cluster.safety)
+              ? "stop    any one node or rack may be stopped\n"
+              : "stop    not every node may be stopped: ask `shardkeep ok-to-stop NODE|RACK`\n";
   text += repair_as_text(cluster);
   for (const std::string& rack : cluster.flapping_racks) text += "FLAPS   " + rack + "\n";
   for (const std::string& alarm : cluster.alarms) text += "ALARM   " + alarm + "\n";

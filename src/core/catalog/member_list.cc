@@ -106,7 +106,6 @@ void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
   }
   ++members_version_;
   peer.rumour = rumour;
-  peer.known_since = clock_.now();
   peer.replaced = rumour.member().forgotten();
   peer.up = false;
   peer.presumed_dead = false;

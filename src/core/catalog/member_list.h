@@ -20,7 +20,6 @@ struct KnownMember {
   bool presumed_dead = false;  // It is down, and no refutation can be expected any more.
   bool replaced = false;       // It is forgotten, or a later member has its address, id or name.
   uint64_t sequence = 0;       // When this copy last changed it.
-  Time known_since{};          // When this copy learned of its latest registration.
 
   const wire::Member& member() const { return rumour.member(); }
   NodeId id() const { return NodeId{member().node()}; }

@@ -174,8 +174,17 @@ bool Membership::ready() const {
          impl_->own_.registered_at() > 0;
 }
 
-bool Membership::is_newcomer() const {
-  return impl_->registrar_ && impl_->registrar_->is_newcomer();
+wire::Members Membership::list() const {
+  wire::Members members;
+  members.set_cluster(raw(cluster()));
+  *members.mutable_settings() = settings();
+  for (const auto& [name, peer] : member_list().by_name()) {
+    if (peer.replaced) continue;
+    wire::Members::Entry& entry = *members.add_entries();
+    *entry.mutable_member() = peer.member();
+    entry.set_up(peer.up);
+  }
+  return members;
 }
 
 const wire::Member& Membership::self() const { return impl_->self(); }

@@ -26,13 +26,12 @@ class Membership {
 
   // Whether the list has caught up with the member records as they were when this node joined.
   bool ready() const;
-  // Whether this node is the first of its name, so that no older manifest can depend on it.
-  bool is_newcomer() const;
   const wire::Member& self() const;
   ClusterId cluster() const;
   std::string alarm() const;  // Empty, or what an operator should look at.
 
   const MemberList& member_list() const;
+  wire::Members list() const;  // For those who have no copy of their own.
   const KnownMember* find(NodeId node) const { return member_list().find(node); }
   bool is_up(NodeId node) const;
   bool is_drained(NodeId node) const;  // By its name or by its rack.

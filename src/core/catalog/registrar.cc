@@ -55,7 +55,6 @@ void Registrar::register_self() {
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
     if (outcome) {
-      registered_ = true;
       // The member list then has that node as replaced, so that this node's stewards do not wait
       // for it.
       if (predecessor_ && predecessor_->member().node() != self_.node()) {

@@ -29,8 +29,6 @@ class Registrar {
 
   // Whether the member list has as many members as etcd had just after this node registered.
   bool caught_up() const { return expected_ && member_list_.by_name().size() >= *expected_; }
-  // Whether it has registered, and no node had its name before.
-  bool is_newcomer() const { return registered_ && !predecessor_; }
 
  private:
   void register_self();
@@ -47,7 +45,6 @@ class Registrar {
   wire::Member self_;
   Listener listener_;
   std::optional<uint64_t> expected_;
-  bool registered_ = false;
   std::optional<wire::Rumour> predecessor_;  // The record that etcd had under this node's name.
   uint64_t next_page_;
   int retries_ = 0;

@@ -361,15 +361,7 @@ void Gateway::list_sessions(Job& job) {
 
 void Gateway::list_members(Job& job) {
   Reply reply;
-  wire::Members& members = *reply.mutable_members();
-  members.set_cluster(raw(membership_.cluster()));
-  *members.mutable_settings() = membership_.settings();
-  for (const auto& [name, peer] : membership_.member_list().by_name()) {
-    if (peer.replaced) continue;
-    wire::Members::Entry& entry = *members.add_entries();
-    *entry.mutable_member() = peer.member();
-    entry.set_up(peer.up);
-  }
+  *reply.mutable_members() = membership_.list();
   answer(job, reply);
 }
 

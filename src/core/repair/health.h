@@ -25,8 +25,8 @@ class Health {
   // When this node heard that it was down. Nothing if it is up.
   std::optional<Time> down_since(NodeId node) const;
 
-  // Whether the node has a change that has not been passed to `on_change` yet.
-  bool has_unreported_change(NodeId node) const { return changed_.contains(node); }
+  // Whether some change has not been passed to `on_change` yet.
+  bool has_unreported_changes() const { return !changed_.empty(); }
   bool is_drained(NodeId node) const;
   bool is_flapping(NodeId node) const;           // Such a node is treated as drained.
   std::set<std::string> flapping_racks() const;  // The first few racks that have such a node.

@@ -1,91 +1,95 @@
 #include "core/repair/readiness.h"
 
-#include <fmt/core.h>
+#include <algorithm>
 
-#include "base/printable.h"
+#include "core/repair/safety.h"
 #include "core/repair/tuning.h"
+#include "wire/reply.h"
 
 namespace shardkeep::repair {
+namespace {
 
-Readiness::Readiness(Runtime runtime, Transport& transport, Membership& membership,
-                     Witness& witness)
-    : runtime_(runtime), transport_(transport), membership_(membership), witness_(witness) {
-  if (witness.is_caught_up()) return;
-  timer_ = runtime_.clock.after(0s, [this] { begin_pass(); });
-  subscription_ = membership.on_member_change([this](const KnownMember&) {
-    if (membership_.is_newcomer()) witness_.set_caught_up();
-  });
+wire::Safety no_answer_from(const std::string& node) {
+  wire::Safety safety;
+  safety.add_silent_nodes(node);
+  return safety;
 }
 
-std::string Readiness::waiting_for() const {
-  return witness_.is_caught_up() || most_are_stopped_ ? "" : waiting_for_;
-}
+}  // namespace
 
-void Readiness::begin_pass() {
-  if (witness_.is_caught_up()) return;
-  if (!membership_.ready()) {
-    timer_ = runtime_.clock.after(kReadinessBatchPause, [this] { begin_pass(); });
-    return;
-  }
-  if (clean_passes_ == kCleanPassesNeeded) return witness_.set_caught_up();
-  ++clean_passes_;
-  confirmations_ = unreachable_ = 0;
-  for (const auto& [name, member] : membership_.member_list().by_name())
-    to_ask_.push_back(member.id());
-  // Nodes that start together should not all ask the same member at once.
-  std::ranges::shuffle(to_ask_, runtime_.random.engine());
-  ask_next_batch();
-}
+Readiness::Readiness(Runtime runtime, Transport& transport, const Membership& membership)
+    : runtime_(runtime),
+      transport_(transport),
+      membership_(membership),
+      held_up_by_(no_answer_from("the other nodes")),
+      timer_(runtime_.clock.after(kReadinessPause, [this] { ask(); })) {}
 
-void Readiness::ask_next_batch() {
+void Readiness::ask() {
+  const auto give_up = [this] { on_answer(reply_of(wire::Reply::UNAVAILABLE)); };
+  const auto& members = membership_.member_list().by_name();
+  const auto first = std::ranges::find_if(members, [](auto& entry) { return entry.second.up; });
+  if (!membership_.ready() || first == members.end()) return give_up();
+  const wire::Member& judge = asks_itself_ ? membership_.self() : first->second.member();
   wire::Request request;
-  request.mutable_check_repaired()->set_node(membership_.self().node());
-  request.mutable_check_repaired()->set_incarnation(membership_.self().incarnation());
-  while (!to_ask_.empty() && unconfirmed_.size() < kReadinessBatch) {
-    const NodeId member = to_ask_.back();
-    to_ask_.pop_back();
-    // The sessions of a member that is down have other stewards.
-    if (!membership_.is_up(member)) continue;
-    unconfirmed_[member] =
-        transport_.call(membership_.find(member)->member().address(), request, {},
-                        [this, member](const wire::Reply& reply) { on_reply(member, reply); });
-  }
-  awaited_replies_ = unconfirmed_.size();
-  timer_ = runtime_.clock.after(unconfirmed_.empty() ? 0s : kReadinessReplyTimeout,
-                                [this] { end_batch(); });
+  request.mutable_ok_to_stop();
+  call_ = transport_.call(judge.address(), request, {}, [this](const wire::Reply& reply) {
+    // An older node does not know the request.
+    asks_itself_ = reply.status() == wire::Reply::INVALID;
+    on_answer(reply);
+  });
+  timer_ = runtime_.clock.after(kReadinessTimeout, give_up);
 }
 
-void Readiness::on_reply(NodeId member, const wire::Reply& reply) {
-  // INVALID comes from an older version that lacks this request, so waiting would not help.
-  if (reply.status() == wire::Reply::OK || reply.status() == wire::Reply::INVALID) {
-    ++confirmations_;
-    unconfirmed_.erase(member);
-  } else if (reply.status() == wire::Reply::UNREACHABLE) {
-    ++unreachable_;
-    clean_passes_ = 0;  // The next pass will show whether it is down.
-    unconfirmed_.erase(member);
+void Readiness::on_answer(const wire::Reply& reply) {
+  if (reply.has_safety()) {
+    held_up_by_ = reply.safety();
+    // The others may agree on a cluster in which this node is down, or has not restarted.
+    if (reply.safety().view() != view_of(membership_))
+      held_up_by_->add_lagging_nodes(membership_.self().name());
   }
-  if (--awaited_replies_ == 0) timer_ = runtime_.clock.after(0s, [this] { end_batch(); });
+  call_ = nullptr;
+  timer_ = nullptr;
+  if (is_safe(*held_up_by_)) return held_up_by_.reset();
+  const Duration pause =
+      kReadinessPause + kReadinessPausePerMember * std::ssize(membership_.member_list().by_name());
+  timer_ = runtime_.clock.after(runtime_.random.around(pause), [this] { ask(); });
 }
 
-// Members that have repair left, or did not answer, are asked again before any other.
-void Readiness::end_batch() {
-  for (const auto& [member, call] : std::exchange(unconfirmed_, {})) {
-    clean_passes_ = 0;
-    most_are_stopped_ = false;
-    to_ask_.push_back(member);
-    if (const KnownMember* known = membership_.find(member)) {
-      waiting_for_ = fmt::format("{} to report that this node's votes and fragments are restored",
-                                 printable(known->member().name()));
-    }
+void Readiness::handle(const wire::OkToStop& request, Responder respond) {
+  const std::string& name = request.name();
+  if (!membership_.ready()) {
+    return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is still learning the members"),
+                   {});
   }
-  // After a power cut, the first nodes to start are too few to mark the others as down. Their
-  // readiness must not block the others' start, so they stop waiting but keep asking.
-  if (to_ask_.empty()) {
-    most_are_stopped_ = unreachable_ >= confirmations_;
+  if (!name.empty() && nodes_called(name, membership_).empty()) {
+    return respond(reply_of(wire::Reply::NOT_FOUND,
+                            "no node or rack has that name; `shardkeep status` lists them"),
+                   {});
   }
-  timer_ = runtime_.clock.after(kReadinessBatchPause,
-                                [this] { to_ask_.empty() ? begin_pass() : ask_next_batch(); });
+  auto question = std::ranges::find(questions_, name, &Question::name);
+  if (question == questions_.end() ? questions_.size() == kMaxSurveysWaiting
+                                   : question->askers.size() == kMaxAskersOfASurvey) {
+    return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is busy; ask another"), {});
+  }
+  if (question == questions_.end()) question = questions_.insert(question, {name, {}});
+  question->askers.push_back(std::move(respond));
+  if (!survey_) survey_next();
+}
+
+// The pause after each survey bounds their cost, however many ask.
+void Readiness::survey_next() {
+  survey_ = nullptr;
+  if (questions_.empty()) return;
+  Question question = std::move(questions_.front());
+  questions_.pop_front();
+  survey_ = survey_safety(runtime_, transport_, membership_.list(), question.name,
+                          [this, askers = std::move(question.askers)](wire::Safety safety) {
+                            wire::Reply reply;
+                            *reply.mutable_safety() = std::move(safety);
+                            for (const Responder& respond : askers) respond(reply, {});
+                            survey_ =
+                                runtime_.clock.after(kReadinessPause, [this] { survey_next(); });
+                          });
 }
 
 }  // namespace shardkeep::repair

@@ -1,5 +1,6 @@
 #include "core/repair/repair.h"
 
+#include "core/repair/safety.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
@@ -35,6 +36,7 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
 }
 
 void Repair::on_health(const std::set<NodeId>& nodes) {
+  members_changed_at_ = ctx_.now();
   backlog_.on_health(nodes);
   steward_.on_health(nodes);
   rebuilder_.forget_rate();
@@ -57,37 +59,37 @@ void Repair::notify_its_rack(const KnownMember& returned) {
   }
 }
 
-bool Repair::has_repaired(const wire::CheckRepaired& check) {
-  const NodeId node{check.node()};
-  const KnownMember* known = ctx_.membership.find(node);
-  const bool has_noticed = ctx_.membership.ready() && known && known->up &&
-                           known->member().incarnation() == check.incarnation() &&
-                           !health_.has_unreported_change(node);
-  return has_noticed && has_no_extents_in_doubt(*known) &&
-         std::ranges::none_of(ctx_.store.sessions(), [&](const auto& held) {
-           const ManifestRead* read = ctx_.cache.find(held.first);
-           return read && read->manifest &&
-                  steward_.is_repairing(held.first, *read->manifest, node);
-         });
+// Without a view, the answer counts for nothing.
+wire::Safety Repair::judge(const std::string& stopping) {
+  wire::Safety safety;
+  if (!ctx_.membership.ready() || health_.has_unreported_changes()) return safety;
+  safety.set_view(view_of(ctx_.membership));
+  steward_.judge(nodes_called(stopping, ctx_.membership), safety);
+  add_sessions_in_doubt(safety);
+  return safety;
 }
 
 // Hints can be lost, so this node may be the steward of an open extent without knowing it. It then
-// holds a slot that is ahead of its copy of the manifest. An extent in which `rebooted` has lost
-// its vote was published before that node registered, if at all (R3), so any later copy will show
+// holds a slot that is ahead of its copy of the manifest. An extent in which a node has lost its
+// vote was published before that node registered again, if at all (R3), so any later copy will show
 // it.
-bool Repair::has_no_extents_in_doubt(const KnownMember& rebooted) {
+void Repair::add_sessions_in_doubt(wire::Safety& safety) {
+  Revision last_start = 0;
+  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
+    if (known.up) last_start = std::max(last_start, known.rumour.registered_at());
+  }
   std::vector<std::string> in_doubt;
   for (const auto& [session, holdings] : ctx_.store.sessions()) {
     const ManifestRead* read = ctx_.cache.find(session);
     const wire::Manifest* manifest = read ? read->manifest.get() : nullptr;
     const auto is_ahead = [&](HoldingKey key) {
       const HoldingView& holding = *ctx_.store.find(key);
-      return holding.adopted_at <= rebooted.known_since &&
+      return holding.adopted_at <= members_changed_at_ &&
              (!manifest || manifest->id() != holding.state.session_id() ||
               holding.state.position() > open_extent(*manifest).position());
     };
     if (std::ranges::none_of(holdings, is_ahead)) continue;
-    if (!read || read->as_of < rebooted.rumour.registered_at()) {
+    if (!read || read->as_of < last_start) {
       in_doubt.push_back(session);
     } else if (manifest && !manifest->successors().empty() &&
                has_a_majority(*manifest, ctx_.membership)) {
@@ -96,9 +98,8 @@ bool Repair::has_no_extents_in_doubt(const KnownMember& rebooted) {
       tell_steward(*read);
     }
   }
-  const bool is_sure = in_doubt.empty();
+  for (const std::string& session : in_doubt) add_unchecked(session, safety);
   ctx_.cache.refresh(std::move(in_doubt));
-  return is_sure;
 }
 
 void Repair::tell_steward(const ManifestRead& read) {
@@ -114,9 +115,9 @@ bool Repair::handle(const wire::Request& request, Responder& respond) {
   } else if (request.has_penalty()) {
     health_.hear(request.penalty());
     respond({}, {});
-  } else if (request.has_check_repaired()) {
+  } else if (request.node_status().has_stopping()) {
     wire::Reply reply;
-    if (!has_repaired(request.check_repaired())) reply.set_status(wire::Reply::UNAVAILABLE);
+    *reply.mutable_safety() = judge(request.node_status().stopping());
     respond(reply, {});
   } else if (request.has_alert()) {
     respond(steward_.alert(request.alert()), {});

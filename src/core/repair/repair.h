@@ -39,8 +39,8 @@ class Repair {
 
  private:
   void on_health(const std::set<NodeId>& nodes);
-  bool has_repaired(const wire::CheckRepaired& check);
-  bool has_no_extents_in_doubt(const KnownMember& rebooted);
+  wire::Safety judge(const std::string& stopping);
+  void add_sessions_in_doubt(wire::Safety& safety);
   void notify_its_rack(const KnownMember& returned);
 
   Runtime runtime_;
@@ -56,6 +56,7 @@ class Repair {
   Rebuilder rebuilder_;
   Scrubber scrubber_;
   AdminService admin_;
+  Time members_changed_at_ = Time::max();
 };
 
 }  // namespace shardkeep::repair

@@ -34,6 +34,7 @@ RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
     : ctx_(ctx),
       repair_state_(repair_state),
       began_(ctx.now()),
+      changes_(repair_state.changes),
       on_tasks_(std::move(on_tasks)),
       done_(std::move(done)) {
   const Time now = began_;
@@ -42,6 +43,7 @@ RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
       repair_state.orphans_since && now - *repair_state.orphans_since >= kOrphanGrace;
   if (settle) ctx.runtime.counters.add("repair.settles");
   if (full) repair_state.full_pass_at = Time::max();
+  repair_state.busy |= full && repair_state.changes_repaired < changes_;
   if (repair_state.quiet_at <= now) repair_state.quiet_at = Time::max();
   repair_state.incremental_pass_at = Time::max();
   scan_.emplace(ctx, repair_state, read, full, settle,
@@ -166,11 +168,14 @@ void RepairPass::note_mark() {
 
 void RepairPass::note_plan() {
   const BlockTable& table = scan_->summary().blocks;
+  repair_state_.end = scan_->end();
   if (scan_->is_full()) {
     repair_state_.blocks = {};
     repair_state_.untraced_blocks = 0;
     repair_state_.bytes_left = plan_.bytes_left;
     repair_state_.busy = plan_.has_work || plan_.unsure;
+    repair_state_.changes_scanned = changes_;
+    if (!repair_state_.busy) repair_state_.changes_repaired = changes_;
     if (!repair_state_.busy && repair_state_.staggered_start <= began_)
       repair_state_.staggered_start.reset();
     repair_state_.waiting = plan_.grace_ends.has_value();

@@ -43,6 +43,7 @@ class RepairPass : public Operation {
   RepairContext& ctx_;
   SessionRepairState& repair_state_;
   const Time began_;
+  const uint64_t changes_;  // The repair state's count, when the pass began.
   std::function<void()> on_tasks_;
   std::function<void()> done_;
   std::optional<SessionScan> scan_;

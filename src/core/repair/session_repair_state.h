@@ -17,8 +17,21 @@ struct ScanCursor {
   uint32_t listed_up_to = 0;  // In the open extent. The summary may know later records.
 };
 
+// What a scan has found out about the end of the log.
+enum class LogEndState : uint8_t {
+  kKnown,
+  kUnreachable,  // For now. The scan covers only the sealed extents, as of the last seal.
+  kLost,         // Permanently. The scan is as with kUnreachable.
+};
+
 struct SessionRepairState {
   SessionId session{};
+
+  // How often its holders have changed. The other two are that count at the start of the last full
+  // scan, and of the last one that found nothing to do.
+  uint64_t changes = 1;
+  uint64_t changes_scanned = 0;
+  uint64_t changes_repaired = 0;
 
   // A full pass lists everything. An incremental one lists only the cursor's scope, which lets it
   // keep up with a writer.
@@ -46,6 +59,7 @@ struct SessionRepairState {
   Time contested_at = Time::min();     // When this node's slot was last asked for a promise.
   bool yielded = false;
 
+  LogEndState end = LogEndState::kKnown;
   BlockCounts blocks;
   uint32_t untraced_blocks = 0;  // These count as lost too, because their records are unknown.
   // For reports. A scan that cannot find the end of the log counts nothing, and does not lower it.

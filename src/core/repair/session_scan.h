@@ -10,11 +10,7 @@ namespace shardkeep::repair {
 
 class SessionScan : public Operation {
  public:
-  enum class End : uint8_t {
-    kKnown,
-    kUnreachable,  // For now. The result covers only the sealed extents, as of the last seal.
-    kLost,         // Permanently. The result is as with kUnreachable.
-  };
+  using End = LogEndState;
 
   // `done` runs when the first batch is ready. It gets kNotFound if the session is gone, and
   // kUnavailable if the batch's extents have just changed. With `settle`, the scan first takes a

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "core/repair/balance.h"
+#include "core/repair/safety.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
 #include "wire/reply.h"
@@ -19,11 +20,6 @@ bool names_any(const wire::Manifest& manifest, Predicate matches) {
              (slot.has_incoming() && matches(NodeId{slot.incoming().node()}));
     });
   });
-}
-
-bool has_vote(const wire::Slot& slot, const Membership& membership) {
-  const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-  return known && known->member().incarnation() == slot.holder().incarnation();
 }
 
 ptrdiff_t holders_down(const wire::Extent& extent, const Membership& membership) {
@@ -52,12 +48,16 @@ bool has_a_holder_down(const wire::Manifest& manifest, const Membership& members
                    [&](NodeId node) { return membership.find(node) && !membership.is_up(node); });
 }
 
+int votes_of(const wire::Extent& extent, const Membership& membership) {
+  return static_cast<int>(std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
+    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    return known && known->up && known->member().incarnation() == slot.holder().incarnation();
+  }));
+}
+
 bool has_a_majority(const wire::Manifest& manifest, const Membership& membership) {
-  const auto votes = [&](const wire::Slot& slot) {
-    return has_vote(slot, membership) && membership.is_up(NodeId{slot.holder().node()});
-  };
   const wire::Extent& open = open_extent(manifest);
-  return std::ranges::count_if(open.slots(), votes) >= majority_of(open);
+  return votes_of(open, membership) >= majority_of(open);
 }
 
 Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes,
@@ -80,7 +80,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     const auto ours = managed_.find(session);
     if (ours == managed_.end()) continue;
     SessionRepairState& repair_state = ours->second.repair_state;
-    ++ours->second.changes;
+    ++repair_state.changes;
     const Time staggered_start = staggered_start_of(*read.manifest);
     repair_state.staggered_start =
         std::min(repair_state.staggered_start.value_or(Time::max()), staggered_start);
@@ -156,7 +156,7 @@ wire::Reply Steward::alert(const wire::Alert& alert) {
 // The holders are told again when they may have changed, or have restarted and forgotten.
 void Steward::tell_of_loss(const std::string& session, ManagedSession& managed) {
   const uint32_t lost = managed.repair_state.lost_blocks.value_or(0);
-  const std::tuple news(lost, managed.revision, managed.changes);
+  const std::tuple news(lost, managed.revision, managed.repair_state.changes);
   if (std::exchange(managed.told, news) == news || lost == 0) return;
   const ManifestRead* read = ctx_.cache.find(session);
   if (read && read->manifest && read->manifest->id() == raw(managed.repair_state.session)) {
@@ -254,11 +254,7 @@ void Steward::start_passes() {
       if (managed.released) to_reconsider_.insert(session);
       wake_by(ctx_.now());
     };
-    const bool verifies = managed.changes_repaired < managed.changes &&
-                          managed.repair_state.next_full_pass_at() <= ctx_.now();
-    managed.repair_state.busy |= verifies;  // A pass that fails leaves this set.
-    const auto on_done = [&managed, on_step, verifies, changes = managed.changes] {
-      if (verifies && !managed.repair_state.busy) managed.changes_repaired = changes;
+    const auto on_done = [&managed, on_step] {
       managed.pass = nullptr;
       on_step();
     };
@@ -267,30 +263,16 @@ void Steward::start_passes() {
   }
 }
 
-bool Steward::is_repairing(const std::string& session, const wire::Manifest& manifest,
-                           NodeId node) const {
-  const Membership& membership = ctx_.membership;
-  const auto is_replaced = [&](NodeId named) { return !membership.find(named); };
-  const auto is_concerned = [&](NodeId named) { return named == node || is_replaced(named); };
-  if (!names_any(manifest, is_concerned)) return false;
-  // Repair cannot help a session without a majority, and waiting for it could keep the nodes that
-  // it needs from starting.
-  if (!has_a_majority(manifest, membership)) return false;
-  const bool lacks_a_vote = std::ranges::any_of(open_extent(manifest).slots(), [&](auto& slot) {
-    return !has_vote(slot, membership) && is_concerned(NodeId{slot.holder().node()});
-  });
-  if (to_reconsider_.contains(session)) return true;
-  const auto ours = managed_.find(session);
-  if (ours == managed_.end()) return false;
-  const ManagedSession& managed = ours->second;
-  // A holder in its grace is assumed to have its fragments, so fewer are rebuilt meanwhile than the
-  // node may have lost.
-  const bool may_lack =
-      managed.repair_state.blocks.degraded > 0 || names_any(manifest, is_replaced);
-  if (managed.repair_state.waiting && may_lack) return true;
-  // With untraced blocks and no work, its end may be lost although it has a majority (R8).
-  return managed.changes_repaired < managed.changes ||
-         (lacks_a_vote && managed.repair_state.untraced_blocks == 0);
+void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) const {
+  const auto is_stopping = [&](NodeId node) { return stopping.empty() || stopping.contains(node); };
+  const auto judge_one = [&](const std::string& session, const SessionRepairState* state) {
+    const ManifestRead* read = ctx_.cache.find(session);
+    if (!read || !read->manifest || !names_any(*read->manifest, is_stopping)) return;
+    if (state || steward_of(*read->manifest, ctx_.membership) == ctx_.self())
+      judge_session(ctx_, *read->manifest, state, safety);
+  };
+  for (const std::string& session : to_reconsider_) judge_one(session, nullptr);
+  for (const auto& [session, managed] : managed_) judge_one(session, &managed.repair_state);
 }
 
 void Steward::report(wire::RepairReport& report) const {

@@ -19,6 +19,9 @@ std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membershi
 // Whether the manifest names a member that is down. Forgotten and replaced nodes do not count.
 bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership);
 
+// How many of the extent's holders are up, and still have their vote.
+int votes_of(const wire::Extent& extent, const Membership& membership);
+
 // Whether most of the open extent's holders are up, and still have their vote.
 bool has_a_majority(const wire::Manifest& manifest, const Membership& membership);
 
@@ -33,9 +36,8 @@ class Steward {
   void observe(const std::string& session, const wire::Request& request);
   wire::Reply alert(const wire::Alert& alert);
 
-  // Whether this node is the session's steward, or about to be, and has not yet repaired what
-  // `node`, or a node that has been replaced, has lost of it.
-  bool is_repairing(const std::string& session, const wire::Manifest& manifest, NodeId node) const;
+  // Adds the sessions that name any of these nodes, or all if there are none (safety.h).
+  void judge(const std::set<NodeId>& stopping, wire::Safety& safety) const;
 
   void report(wire::RepairReport& report) const;
 
@@ -44,11 +46,8 @@ class Steward {
     SessionRepairState repair_state;
     Revision revision = 0;
     std::unique_ptr<RepairPass> pass;
-    // How often its holders have changed, and what that count was at the start of the last full
-    // pass that found nothing to do.
-    uint64_t changes = 1;
-    uint64_t changes_repaired = 0;
-    // The lost blocks, `revision` and `changes` when the holders were last told of a loss.
+    // The lost blocks, `revision` and the count of changes when the holders were last told of a
+    // loss.
     std::tuple<uint32_t, Revision, uint64_t> told;
     bool released = false;  // Another node is its steward now. It is dropped when the pass ends.
   };

@@ -211,17 +211,30 @@ inline constexpr Duration kOrphanSweepPausePerMember = 10ms;
 // How long the sweep waits for a steward, and after a failed read, before it moves on.
 inline constexpr Duration kOrphanSweepTimeout = 1s;
 
-// Asking all stewards whether a restarted node has been repaired (readiness.cc).
+// Finding out whether it is safe to stop a node (safety.cc, readiness.cc).
 
 // Members are asked in batches, because each may need a new connection. A pass over 4,000 members
-// takes about 13 s.
-inline constexpr size_t kReadinessBatch = 32;
-inline constexpr Duration kReadinessBatchPause = 100ms;
-// A batch ends after this long, so that one silent member does not stop the pass.
-inline constexpr Duration kReadinessReplyTimeout = 2s;
+// takes about 1.3 s.
+inline constexpr size_t kSurveyBatch = 32;
+inline constexpr Duration kSurveyBatchPause = 10ms;
+// A member that has not answered by then makes the answer no.
+inline constexpr Duration kSurveyReplyTimeout = 2s;
+// How often a pass asks a member that has yet to check something, and the pause in between.
+inline constexpr int kSurveyRounds = 5;
+inline constexpr Duration kSurveyRoundPause = 100ms;
 // A session can move from a steward that has not been asked yet to one that has. The second pass
 // finds it.
-inline constexpr int kCleanPassesNeeded = 2;
+inline constexpr int kSurveyPasses = 2;
+// The most sessions, and the most nodes, that a refusal names.
+inline constexpr int kMaxNamedInRefusal = 10;
+// The surveys that may wait at one node, and the requests that may wait for each.
+inline constexpr size_t kMaxSurveysWaiting = 8;
+inline constexpr size_t kMaxAskersOfASurvey = 4096;
+// A node that has started asks again after this pause, which is 8 s among 4,000 members.
+inline constexpr Duration kReadinessPause = 100ms;
+inline constexpr Duration kReadinessPausePerMember = 2ms;
+// It waits this long for an answer, which covers the survey under way and its own.
+inline constexpr Duration kReadinessTimeout = 20s;
 
 // Bounds on operators' requests and on reports (admin_service.cc, health.cc, steward.cc).
 

@@ -16,7 +16,7 @@ wire::Holder as_holder(const wire::Member& member) {
 }  // namespace
 
 Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
-             const wire::Member& self, Witness& witness, uint32_t repair_batch_records)
+             const wire::Member& self, uint32_t repair_batch_records)
     : clock_(runtime.clock),
       store_(store),
       membership_(runtime, transport, catalog),
@@ -36,7 +36,7 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& s
       collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_),
       repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address(),
               repair_batch_records),
-      readiness_(runtime, transport, membership_, witness) {
+      readiness_(runtime, transport, membership_) {
   membership_.join(self);
 }
 
@@ -44,7 +44,7 @@ void Roles::add_to(wire::NodeReport& report) const {
   report.mutable_memory()->set_index_bytes(report.memory().index_bytes() + cache_.index_bytes());
   *report.mutable_repair() = repair_.report();
   report.set_ready(ready());
-  report.set_waiting_for(waiting_for());
+  if (held_up_by()) *report.mutable_held_up_by() = *held_up_by();
   if (std::string alarm = membership_.alarm(); !alarm.empty()) report.add_alarms(std::move(alarm));
   report.set_etcd_refuses_writes(!write_probe_.alarm().empty());
   if (report.etcd_refuses_writes()) report.add_alarms(write_probe_.alarm());
@@ -77,6 +77,7 @@ void Roles::handle(const wire::Request& request, const Bytes& payload, Responder
     return respond(answer->reply, std::move(answer->payload));
   }
   if (request.has_gossip()) return membership_.handle(request.gossip(), std::move(respond));
+  if (request.has_ok_to_stop()) return readiness_.handle(request.ok_to_stop(), std::move(respond));
   if (Gateway::serves(request)) return gateway_.handle(request, std::move(respond));
 
   wire::Reply reply;

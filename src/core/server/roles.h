@@ -21,10 +21,10 @@ class Roles {
  public:
   // The catalog is open, and `self` carries the incarnation.
   Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
-        const wire::Member& self, Witness& witness, uint32_t repair_batch_records);
+        const wire::Member& self, uint32_t repair_batch_records);
 
   bool ready() const { return membership_.ready(); }
-  std::string waiting_for() const { return readiness_.waiting_for(); }
+  const wire::Safety* held_up_by() const { return readiness_.held_up_by(); }
   size_t fleet_size() const { return membership_.member_list().by_name().size(); }
   const ManifestCache& cache() const { return cache_; }
   void add_to(wire::NodeReport& report) const;

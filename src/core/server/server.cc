@@ -5,6 +5,7 @@
 #include "core/catalog/stop_notice.h"
 #include "core/catalog/tuning.h"
 #include "core/placement/code.h"
+#include "core/repair/safety.h"
 #include "core/server/roles.h"
 #include "core/store/store.h"
 #include "wire/batch.h"
@@ -67,12 +68,11 @@ class Server::Impl {
  public:
   Impl(Runtime runtime, Transport& transport, std::vector<Kv*> etcd, const ServerSettings& settings,
        const NodeIdentity& identity, IdentityStore& disk, std::unique_ptr<Storage> store,
-       Witness& witness)
+       const Witness& witness)
       : runtime_(runtime),
         transport_(transport),
         repair_batch_records_(settings.repair_batch_records),
         disk_(disk),
-        witness_(witness),
         self_(member_of(identity, store->memory_use().capacity_bytes())),
         store_(std::move(store)),
         catalog_(runtime, std::move(etcd), identity.cluster, known_stamp(*store_, disk.record())) {
@@ -125,7 +125,7 @@ class Server::Impl {
  private:
   void serve() {
     keep_saving_anchor();
-    roles_.emplace(runtime_, transport_, catalog_, *store_, self_, witness_, repair_batch_records_);
+    roles_.emplace(runtime_, transport_, catalog_, *store_, self_, repair_batch_records_);
   }
 
   void keep_saving_anchor() {
@@ -159,7 +159,6 @@ class Server::Impl {
   const uint32_t repair_batch_records_;
   IdentityStore& disk_;
   std::string disk_alarm_;
-  Witness& witness_;
   wire::Member self_;
   std::unique_ptr<Storage> store_;
   Catalog catalog_;
@@ -206,7 +205,10 @@ bool Server::serving() const { return impl_->roles() != nullptr; }
 
 bool Server::ready() const { return serving() && impl_->roles()->ready(); }
 
-std::string Server::waiting_for() const { return serving() ? impl_->roles()->waiting_for() : ""; }
+std::string Server::waiting_for() const {
+  const wire::Safety* refusal = serving() ? impl_->roles()->held_up_by() : nullptr;
+  return refusal ? repair::why_not_safe(*refusal, /*with_names=*/true) : "";
+}
 
 size_t Server::fleet_size() const { return ready() ? impl_->roles()->fleet_size() : 0; }
 
@@ -233,7 +235,7 @@ Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
 void Server::handle(const wire::Request& request, Bytes payload, Responder respond) {
   if (request.has_batch()) return serve_batch(*this, impl_->buffers(), request, payload, respond);
   wire::Reply reply;
-  if (request.has_node_status()) {
+  if (request.has_node_status() && !request.node_status().has_stopping()) {
     *reply.mutable_report() = report();
   } else if (serving()) {
     impl_->note_a_new_alarm();

@@ -20,6 +20,4 @@ void Witness::prepare(uint64_t entry_digest) { publish(next_digest_, digest_ ^ e
 
 void Witness::commit() { publish(digest_, next_digest_); }
 
-void Witness::set_caught_up() { publish(caught_up_, incarnation_); }
-
 }  // namespace shardkeep

@@ -27,15 +27,11 @@ class Witness {
   void prepare(uint64_t entry_digest);
   void commit();
 
-  // Whether the cluster has repaired what this node lost before its present incarnation.
-  bool is_caught_up() const { return caught_up_ == incarnation_; }
-  void set_caught_up();
-
  private:
   uint64_t incarnation_ = 0;
   uint64_t digest_ = 0;  // The XOR of the digests of the label and of every entry.
   uint64_t next_digest_ = 0;
-  uint64_t caught_up_ = 0;  // An incarnation.
+  [[maybe_unused]] uint64_t spare_ = 0;  // Older programs need a segment of this size.
 };
 
 }  // namespace shardkeep

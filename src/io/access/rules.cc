@@ -54,13 +54,13 @@ Requirement requirement_of(const wire::Request& request) {
 
     case Request::kNodeStatus:
     case Request::kListMembers:
+    case Request::kOkToStop:
     case Request::kSteer:
       return {Role::kAdministrator};
 
     case Request::kAgree:
     case Request::kManifestChanged:
     case Request::kGossip:
-    case Request::kCheckRepaired:
     case Request::kAdopt:
     case Request::kRestore:
     case Request::kAlert:

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "core/placement/code.h"
+#include "core/repair/safety.h"
 #include "io/monitor/limits.h"
 
 namespace shardkeep {
@@ -85,6 +86,10 @@ class ReportCollector : public Operation {
         cluster_{.cluster_id = members.cluster(), .settings = members.settings()},
         done_(std::move(done)) {
     for (const auto& entry : members.entries()) cluster_.nodes.push_back({entry.member(), "down"});
+    survey_ = repair::survey_safety(runtime, transport, members, "", [this](wire::Safety safety) {
+      cluster_.safety = std::move(safety);
+      end_one_part();
+    });
     ask_more_nodes();
   }
 
@@ -135,6 +140,11 @@ class ReportCollector : public Operation {
   void end() {
     calls_.clear();
     timer_ = nullptr;
+    end_one_part();
+  }
+
+  void end_one_part() {
+    if (--parts_left_ > 0) return;
     sum_up(cluster_);
     finish(done_, std::move(cluster_));
   }
@@ -145,7 +155,9 @@ class ReportCollector : public Operation {
   std::function<void(ClusterReport)> done_;
   std::vector<Pending> calls_;
   size_t answers_ = 0;
+  int parts_left_ = 2;  // The nodes' reports, and the survey.
   Pending timer_;
+  Pending survey_;
 };
 
 }  // namespace

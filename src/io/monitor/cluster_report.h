@@ -18,6 +18,7 @@ struct ClusterReport {
   uint64_t cluster_id = 0;
   wire::ClusterSettings settings;
   bool catalog_answers = false;
+  wire::Safety safety;  // Of stopping any node.
   std::vector<Node> nodes;
   int nodes_up = 0;
   int racks = 0;

@@ -4,6 +4,7 @@
 #include <boost/json/value.hpp>
 #include <vector>
 
+#include "core/repair/safety.h"
 #include "io/monitor/http_server.h"
 #include "io/monitor/limits.h"
 #include "io/monitor/metrics.h"
@@ -24,11 +25,18 @@ WebAnswer refusal(unsigned status, const std::string& why) {
   return {.status = status, .body = why + "\n"};
 }
 
-WebAnswer readiness(const wire::NodeReport& report) {
+WebAnswer readiness(const wire::NodeReport& report, bool with_names) {
   if (!report.ready()) return refusal(503, "starting, stopping, or waiting for etcd");
-  if (report.waiting_for().empty()) return {.body = "ready\n"};
-  return refusal(503, "serving, but it is not safe yet to take down the next node: waiting for " +
-                          report.waiting_for());
+  if (!report.has_held_up_by()) return {.body = "ready\n"};
+  return refusal(503, "serving, but it is not safe yet to stop the next node:\n" +
+                          repair::why_not_safe(report.held_up_by(), with_names));
+}
+
+WebAnswer permission(const wire::Reply& reply, bool with_names) {
+  if (!reply.has_safety())
+    return refusal(reply.status() == wire::Reply::NOT_FOUND ? 404 : 503, reply.detail());
+  if (repair::is_safe(reply.safety())) return {.body = "ok\n"};
+  return refusal(503, repair::why_not_safe(reply.safety(), with_names));
 }
 
 class Endpoints : public Operation {
@@ -48,7 +56,8 @@ class Endpoints : public Operation {
     const std::string& path = request.path;
     if (path == "/") return respond({.type = "text/html; charset=utf-8", .body = kPage});
     if (path == "/healthz") return respond({.body = "ok\n"});
-    if (path == "/readyz") return respond(readiness(report()));
+    if (path == "/readyz") return respond(readiness(report(), is_admin_(request.token)));
+    if (path == "/ok-to-stop") return ask_to_stop(request, respond);
     if (path == "/metrics") {
       return respond({.type = "text/plain; version=0.0.4",
                       .body = metrics_text(report(), members(), loop_.longest_turn())});
@@ -81,6 +90,15 @@ class Endpoints : public Operation {
                 kReportLifetimePerNode * std::ssize(seen.nodes);
     for (const auto& answer : std::exchange(waiting_, {})) answer();
     collecting_ = nullptr;
+  }
+
+  void ask_to_stop(const WebRequest& asked, const WebResponder& respond) {
+    wire::Request request;
+    request.mutable_ok_to_stop()->set_name(asked.query);
+    node_.handle(request, {},
+                 [respond, with_names = is_admin_(asked.token)](const wire::Reply& reply, auto&&) {
+                   respond(permission(reply, with_names));
+                 });
   }
 
   void look_up(const std::string& session, const WebResponder& respond) {

@@ -2,10 +2,12 @@
 //
 //   /  /status.json            the status page, and the report that it draws
 //   /metrics /healthz /readyz  for Prometheus and for supervisors
+//   /ok-to-stop?NAME           whether it is safe to stop a node or a rack
 //   /troubles.json             the sessions that repair cannot fix
 //   /session.json?NAME         where one session lives
 //
-// The last two name sessions, so they are served only to an administrator.
+// The last two name sessions, so they are served only to an administrator. The others name
+// sessions only to an administrator.
 #pragma once
 
 #include <functional>

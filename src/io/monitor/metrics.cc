@@ -114,9 +114,8 @@ std::string metrics_text(const wire::NodeReport& report, const wire::Members& me
   metrics.gauge("node_info", "Which node this is.", 1,
                 {{"node", report.member().name()}, {"rack", report.member().rack()}});
   metrics.gauge("ready", "1 if the node serves and knows the members.", report.ready() ? 1 : 0);
-  metrics.gauge("catching_up",
-                "1 while repair makes up for the votes or memory that the node lost.",
-                report.waiting_for().empty() ? 0 : 1);
+  metrics.gauge("catching_up", "1 from the node's start until it is safe to stop the next node.",
+                report.has_held_up_by() ? 1 : 0);
   metrics.gauge("alarms", "Alarms, which `shardkeep status` spells out.", report.alarms_size());
   metrics.gauge("etcd_refuses_writes", "1 if etcd is full, or fails writes for another reason.",
                 report.etcd_refuses_writes() ? 1 : 0);

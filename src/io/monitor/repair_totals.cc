@@ -1,8 +1,12 @@
 #include "io/monitor/repair_totals.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
+#include "base/printable.h"
+#include "core/repair/safety.h"
 #include "io/monitor/limits.h"
 
 namespace shardkeep {
@@ -19,10 +23,14 @@ uint64_t rate_of(double recent_bytes, double byte_seconds, uint64_t bytes_left) 
   return static_cast<uint64_t>(recent_bytes / running.count());
 }
 
+std::string counted(uint64_t number, const char* one, const char* many) {
+  return fmt::format("{} {}", number, number == 1 ? one : many);
+}
+
 }  // namespace
 
 RepairTotals::RepairTotals(const ClusterReport& cluster) {
-  for (const auto& name : cluster.settings.repair().drained()) holdings_by_drained_name[name] = 0;
+  for (const auto& name : cluster.settings.repair().drained()) drains[name] = {};
   std::map<uint64_t, uint32_t> lost_by_session;
   double recent_bytes = 0;
   double recent_byte_seconds = 0;
@@ -49,9 +57,11 @@ RepairTotals::RepairTotals(const ClusterReport& cluster) {
     }
     for (const auto& trouble : report.troubles()) troubles[trouble.session()] = trouble;
     for (const std::string& name : std::set{node.member.name(), node.member.rack()}) {
-      const auto drained = holdings_by_drained_name.find(name);
-      if (drained != holdings_by_drained_name.end())
-        drained->second += node.report.memory().holdings();
+      const auto drain = drains.find(name);
+      if (drain == drains.end()) continue;
+      ++drain->second.nodes;
+      drain->second.silent_nodes += node.state == "down" ? 1 : 0;
+      drain->second.slots_left += node.report.memory().holdings();
     }
   }
   // The stewards' own sum lacks the sessions that are changing stewards. The list of losses has
@@ -68,6 +78,34 @@ std::optional<uint64_t> RepairTotals::seconds_left() const {
   // If most sessions wait for a node, the rate is not that of the work that is left.
   if (bytes_per_s == 0 || busy_sessions <= waiting_sessions) return std::nullopt;
   return (bytes_left + bytes_per_s - 1) / bytes_per_s;
+}
+
+std::string headline_of(const ClusterReport& cluster) {
+  const wire::Safety& safety = cluster.safety;
+  std::vector<std::string> harms;
+  if (const uint64_t lost = RepairTotals(cluster).lost_blocks)
+    harms.push_back(counted(lost, "block is lost", "blocks are lost"));
+  if (const uint64_t sessions = safety.unreachable_sessions())
+    harms.push_back(counted(sessions, "session", "sessions") + " cannot be reached");
+  const std::string harm = fmt::format("{}", fmt::join(harms, " and "));
+
+  if (!repair::is_certain(safety)) {
+    const std::string cause = safety.silent_nodes().empty()
+                                  ? "the nodes are still checking their sessions"
+                                  : printable(safety.silent_nodes(0)) + " does not answer";
+    return harm.empty()
+               ? fmt::format("It is not known whether everything is readable, because {}.", cause)
+               : fmt::format("{}, and the rest is not known, because {}.", harm, cause);
+  }
+  if (!safety.has_margin()) {
+    return harm.empty() ? "Everything is readable, because no session is stored." : harm + ".";
+  }
+  const std::string racks =
+      safety.margin() == 0
+          ? "but no more racks may fail"
+          : fmt::format("and any {} may fail", counted(safety.margin(), "more rack", "more racks"));
+  return harm.empty() ? fmt::format("Everything is readable, {}.", racks)
+                      : fmt::format("{}; the rest is readable, {}.", harm, racks);
 }
 
 }  // namespace shardkeep

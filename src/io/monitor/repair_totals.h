@@ -10,6 +10,12 @@
 namespace shardkeep {
 
 struct RepairTotals {
+  struct Drain {
+    int nodes = 0;
+    int silent_nodes = 0;  // What these hold is unknown.
+    uint64_t slots_left = 0;
+  };
+
   explicit RepairTotals(const ClusterReport& cluster);
 
   bool is_idle() const { return busy_sessions == 0 && degraded_blocks == 0; }
@@ -28,7 +34,10 @@ struct RepairTotals {
   uint64_t bytes_per_s = 0;  // 0 while repair is paused, or has only just begun.
   std::map<uint32_t, uint64_t> blocks_by_margin;
   std::map<std::string, wire::RepairReport::Trouble> troubles;  // By session.
-  std::map<std::string, uint64_t> holdings_by_drained_name;
+  std::map<std::string, Drain> drains;                          // By the name of the node or rack.
 };
+
+// One sentence that says whether everything is readable, and how many more racks may fail.
+std::string headline_of(const ClusterReport& cluster);
 
 }  // namespace shardkeep

@@ -6,6 +6,7 @@
 
 #include "base/printable.h"
 #include "core/placement/code.h"
+#include "core/repair/safety.h"
 #include "core/repair/time_to_live.h"
 #include "io/monitor/repair_totals.h"
 
@@ -41,8 +42,10 @@ json::object to_json(const RepairTotals& totals, const wire::RepairSettings& set
   for (const auto& [margin, blocks] : totals.blocks_by_margin)
     margins[std::to_string(margin)] = blocks;
   json::object draining;
-  for (const auto& [name, holdings] : totals.holdings_by_drained_name)
-    draining[name] = {{"slots_left", holdings}};
+  for (const auto& [name, drain] : totals.drains) {
+    const bool is_known = drain.nodes > 0 && drain.silent_nodes == 0;
+    draining[name] = {{"slots_left", is_known ? json::value(drain.slots_left) : nullptr}};
+  }
   return {{"idle", totals.is_idle()},
           {"paused", settings.paused()},
           {"cap_bytes_per_s", settings.cap_bytes_per_s()},
@@ -68,7 +71,12 @@ json::object eviction_json(const RepairTotals& totals, const wire::RepairSetting
 
 json::object summary_of(const ClusterReport& cluster) {
   const RepairTotals totals(cluster);
+  const wire::Safety& safety = cluster.safety;
+  const bool has_margin = repair::is_certain(safety) && safety.has_margin();
   return {{"cluster", hex(cluster.cluster_id)},
+          {"headline", headline_of(cluster)},
+          {"racks_that_may_fail", has_margin ? json::value(safety.margin()) : nullptr},
+          {"ok_to_stop_any", repair::is_safe(safety)},
           {"tolerance", tolerance_of(cluster.settings)},
           {"catalog", cluster.catalog_answers ? "available" : "unavailable"},
           {"nodes_up", cluster.nodes_up},

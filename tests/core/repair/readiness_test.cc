@@ -1,4 +1,5 @@
-// When a node that has lost its votes or its memory reports that the next one may be taken down.
+// When it is safe to stop a node, and when one that has started reports that the next may stop.
+#include "core/repair/safety.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -22,6 +23,21 @@ class Readiness : public RepairTest {
   void pause_repair(bool paused) {
     ASSERT_EQ(steer([=](wire::Steer& s) { s.set_paused(paused); }).status(), wire::Reply::OK);
     run_for(2s);
+  }
+  wire::Safety ask_to_stop(const std::string& name) {
+    wire::Request request;
+    request.mutable_ok_to_stop()->set_name(name);
+    const auto is_ready = [](Node& node) { return node.is_answering() && node.server().ready(); };
+    const wire::Reply reply = ask(*std::ranges::find_if(cluster().nodes(), is_ready), request);
+    EXPECT_TRUE(reply.has_safety()) << reply.detail();
+    return reply.safety();
+  }
+  bool may_stop(const std::string& name) { return repair::is_safe(ask_to_stop(name)); }
+  std::string refusal_to_stop(const std::string& name) {
+    return repair::why_not_safe(ask_to_stop(name), /*with_names=*/true);
+  }
+  Node& a_node_without(const std::string& session) {
+    return *std::ranges::find_if(cluster().nodes(), [&](Node& n) { return !names(session, n); });
   }
 };
 
@@ -126,15 +142,124 @@ TEST_F(Readiness, WaitsForASessionWhoseHoldersWereNotToldOfItsCreation) {
   }
 }
 
-TEST_F(Readiness, ANodeThatKeptItsVotesWaitsForNoRepair) {
+TEST_F(Readiness, ANodeThatKeptItsVotesWaitsOnlyWhileSomeSessionIsShort) {
   start();
   leave("s", 1, 1);
   pause_repair(true);
   Node& node = *holders("s")[0];
-  reboot(*holders("s")[1]);
   node.crash();
   node.start();
   EXPECT_TRUE(gets_ready(node));
+  reboot(*holders("s")[1]);
+  node.crash();
+  node.start();
+  EXPECT_FALSE(gets_ready(node));
+  EXPECT_THAT(node.server().waiting_for(), testing::HasSubstr("s: repair is paused"));
+}
+
+TEST_F(Readiness, ReplacingMachinesUnderNewNamesLosesNothingWhicheverStartsFirst) {
+  start({.racks = 14});
+  leave_many();
+  for (size_t i = 0; i < 10; ++i) {
+    Node& old = cluster().nodes()[i];
+    const bool stops_first = i < 5;
+    if (stops_first) old.stop_cleanly();
+    ASSERT_TRUE(
+        gets_ready(cluster().add_node(i % 2 == 0 ? old.rack() : "new-" + old.rack()), 5min));
+    for (const auto& [session, texts] : written_) {
+      ASSERT_THAT(copies(session), testing::Pointwise(testing::Ge(), {12, 10, 10})) << session;
+    }
+    old.stop_cleanly();
+  }
+  expect_all_intact();
+}
+
+TEST_F(Readiness, WaitsWhileRepairHasNoRoom) {
+  start({.racks = 14, .arena_bytes = kMiB});
+  leave("s", 1500, 0);
+  size_t rebooted = 0;
+  for (Node& node : cluster().nodes()) {
+    node.power_off();
+    node.set_memory(Memory(128 * kKiB));
+    node.power_on();
+    if (!gets_ready(node, 3min)) break;
+    ++rebooted;
+  }
+  ASSERT_LT(rebooted, 14);
+  EXPECT_THAT(cluster().nodes()[rebooted].server().waiting_for(), testing::HasSubstr("memory"));
+  expect_intact("s");
+}
+
+TEST_F(Readiness, OnlyTheNodesOfAShortSessionMustNotStop) {
+  start({.racks = 20, .nodes_per_rack = 2});
+  leave("s", 1, 1);
+  const std::vector<Node*> old = holders("s");
+  EXPECT_TRUE(may_stop(old[1]->name()));
+  old[0]->stop_cleanly();
+  run_for(20s);
+  EXPECT_THAT(refusal_to_stop(old[1]->name()), testing::ContainsRegex("s: .*shardkeep drain"));
+  EXPECT_FALSE(may_stop(old[1]->rack()));
+  EXPECT_TRUE(may_stop(a_node_without("s").name()));
+
+  ASSERT_EQ(steer([&](wire::Steer& s) { s.set_drain(old[0]->name()); }).status(), wire::Reply::OK);
+  run_for(20s);
+  EXPECT_TRUE(may_stop(old[1]->rack())) << "a node that stays down matters only until its repair";
+}
+
+TEST_F(Readiness, NothingMayStopRightAfterAFailureThatNobodyHasNoticed) {
+  start();
+  leave("s", 1, 1);
+  run_for(5s);
+  pause_repair(true);
+  const std::vector<Node*> old = holders("s");
+  old[0]->crash();
+  EXPECT_THAT(refusal_to_stop(old[1]->name()), testing::StartsWith(old[0]->name() + ": no answer"));
+  old[0]->start();
+  ASSERT_TRUE(gets_ready(*old[0]));
+
+  // The rebooted node answers, but the news of its reboot reaches nobody.
+  const GatePtr news = cluster().network().hold(requests(wire::Request::kGossip));
+  old[0]->crash();
+  old[0]->wipe();
+  old[0]->start();
+  run_for(200ms);
+  EXPECT_FALSE(may_stop(old[1]->name()));
+}
+
+TEST_F(Readiness, TheMarginIsThatOfTheWeakestBlock) {
+  start();
+  leave("s", 1, 1);
+  run_for(5s);
+  pause_repair(true);
+  const std::vector<Node*> old = holders("s");
+  for (const uint32_t margin : {2, 1, 0}) {
+    const wire::Safety safety = ask_to_stop("");
+    EXPECT_TRUE(repair::is_certain(safety));
+    EXPECT_EQ(safety.margin(), margin);
+    old[margin]->power_off();
+    run_for(20s);
+  }
+}
+
+TEST_F(Readiness, LostBlocksDoNotForbidAStop) {
+  start();
+  leave("s", 1, 1);
+  run_for(5s);
+  const std::vector<Node*> old = holders("s");
+  for (size_t i = 0; i < 3; ++i) old[i]->power_off();
+  EXPECT_TRUE(within(3min, [&] { return may_stop(old[3]->name()); }));
+  EXPECT_EQ(status().lost_blocks(), 1);
+}
+
+TEST_F(Readiness, ASessionThatCannotBeReachedForbidsAStopUntilItsNodesReturn) {
+  start({.racks = 30});
+  leave("s", 1, 1);
+  const std::vector<Node*> old = holders("s");
+  for (size_t i = 0; i < 8; ++i) old[i]->crash();
+  run_for(5min);
+  EXPECT_THAT(refusal_to_stop(old.back()->name()), testing::HasSubstr("bring them back"));
+  for (size_t i = 0; i < 8; ++i) old[i]->start();
+  EXPECT_TRUE(within(3min, [&] { return may_stop(old.back()->name()); }));
 }
 
 TEST_F(Readiness, DoesNotWaitForSessionsThatAreLostNorForNodesThatAreDown) {
@@ -145,7 +270,7 @@ TEST_F(Readiness, DoesNotWaitForSessionsThatAreLostNorForNodesThatAreDown) {
   for (size_t i = 0; i < 12; ++i) EXPECT_TRUE(gets_ready(cluster().nodes()[i], 3min));
 }
 
-TEST_F(Readiness, AfterAPowerCutOfEverythingNodesCanBeStartedInTurn) {
+TEST_F(Readiness, AfterAPowerCutOfEverythingEachNodeServesAtOnceAndAllGetReady) {
   start({.racks = 14, .nodes_per_rack = 2});
   leave("s", 1, 1);
   for (Node& node : cluster().nodes()) {
@@ -154,7 +279,10 @@ TEST_F(Readiness, AfterAPowerCutOfEverythingNodesCanBeStartedInTurn) {
   }
   for (Node& node : cluster().nodes()) {
     node.start();
-    ASSERT_TRUE(gets_ready(node)) << node.name() << " waits for " << node.server().waiting_for();
+    ASSERT_TRUE(cluster().world().run_until([&] { return node.server().ready(); }, 1min));
+  }
+  for (Node& node : cluster().nodes()) {
+    EXPECT_TRUE(gets_ready(node)) << node.name() << " waits for " << node.server().waiting_for();
   }
 }
 

@@ -4,6 +4,8 @@ kind: Service
 metadata:
   {{- include "shardkeep.metadata" . | nindent 2 }}
 spec:
+  # A pod is not ready while sessions await repair, but it serves, and clients must find it.
+  publishNotReadyAddresses: true
   selector:
     {{- include "shardkeep.selector" . | nindent 4 }}
   ports:
