@@ -1,6 +1,7 @@
 #include "core/gateway/gateway.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
@@ -42,6 +43,7 @@ bool is_well_formed(const Request& request) {
     case Request::kCreate:
       return shardkeep::is_well_formed(request.create().manifest()) &&
              request.create().manifest().id() != 0 &&
+             request.create().prepared_at() < std::numeric_limits<Revision>::max() &&
              request.create().manifest().successors().empty();
     case Request::kSeal:
       return is_name(request.seal().session()) && request.seal().roll().final_mark().closed();

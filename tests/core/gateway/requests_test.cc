@@ -9,6 +9,12 @@ struct Requests : GatewayTest {
   Requests() { start(20); }
 };
 
+TEST_F(Requests, ACreateWithTheLargestRevisionIsInvalid) {
+  wire::Request request = creation();
+  request.mutable_create()->set_prepared_at(std::numeric_limits<Revision>::max());
+  EXPECT_EQ(ask(request).status(), wire::Reply::INVALID);
+}
+
 TEST_F(Requests, ACreatedSessionIsFoundWithAContactForEveryHolder) {
   EXPECT_EQ(lookup().status(), Reply::NOT_FOUND);
   const wire::Extent extent = create();
