@@ -53,7 +53,7 @@ plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOf
 plant(AnExtentIsPublishedWithoutItsVotes ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect
   core/gateway/gateway.cc [[KvCondition::Is::kBelow, since + 1]] [[KvCondition::Is::kBelow, since + 1'000'000]])
 plant(ReadinessCountsOnAStoppedHolder DoesNotCountOnAStoppedHolderForFragmentsThatWereWrittenWithoutIt
-  core/repair/steward.cc [[managed.repair_state.blocks.degraded > 0 ||]] [[]])
+  core/repair/safety.cc [[const bool is_stuck =]] [[if (state.waiting) return nullptr; const bool is_stuck =]])
 plant(TheWitnessMissesARemoval campaign core/store/format.cc
   [[witness.prepare(entry_digest(arena, place));]] [[]])
 
