@@ -62,6 +62,7 @@ nav:
       - internals/protocol.md
       - internals/repair.md
       - internals/flow-control.md
+      - internals/lateness.md
       - internals/arena.md
       - internals/transport.md
   - Testing:

@@ -22,6 +22,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [reading](reading.md): small pieces from the quickest holders, against whole fragments.
 - [crawling](crawling.md): a slow node learns that from its callers, and tells the others.
 - [others-latency](others-latency.md): what a failure, a roll and repair cost working sessions, traced call by call.
+- [lateness](lateness.md): one verdict, one budget and nothing sent twice, so that overload ends when its cause does.
 - [flow-control](flow-control.md): a fixed number of bytes in the queues, measured one way. It replaces the next two.
 - [window-law](window-law.md): the window is steered by each sample, and flows have weights.
 - [windows](windows.md): priorities over links that have none.

@@ -11,9 +11,9 @@ target_include_directories(sk_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRE
 
 shardkeep_layer(core/store sk_wire sk_coding)
 
-shardkeep_layer(core/catalog sk_wire)
-
 shardkeep_layer(core/flow sk_wire)
+
+shardkeep_layer(core/catalog sk_flow)
 
 shardkeep_layer(core/paxos sk_flow)
 

@@ -49,7 +49,8 @@ class Node {
         member_list_(member_list),
         tally_(tally),
         catalog_(runtime_, connect(loop), "bench"),
-        membership_(runtime_, loop.transport(), catalog_),
+        peers_(runtime_, loop.transport()),
+        membership_(peers_, catalog_),
         manifests_(runtime_, loop.transport(), catalog_, membership_) {}
 
   void begin(Phase phase, Node& steward) {
@@ -182,6 +183,7 @@ class Node {
   wire::Member self_;
   std::deque<CountedKv> members_;
   Catalog catalog_;
+  Peers peers_;
   Membership membership_;  // It never joins, so changes are announced to nobody.
   Manifests manifests_;
   std::optional<Registrar> registrar_;
@@ -192,13 +194,14 @@ class Node {
 
 void play(const Share& share, Tally& tally) {
   EventLoop loop;
+  std::optional<Peers> peers;
   std::optional<MemberList> member_list;  // Shared by these nodes, as if they gossiped.
   std::deque<Node> nodes;
   for (Phase played = kWait; tally.phase != kEnd;) {
     if (const Phase phase = tally.phase; phase != played && phase != kEnd) {
       if (phase == kColdStart || phase == kRestart) {
         nodes.clear();
-        member_list.emplace(loop.runtime().clock, [](const auto&) {});
+        member_list.emplace(peers.emplace(loop.runtime(), loop.transport()), [](const auto&) {});
         for (int i = 0; i < share.nodes; ++i) {
           nodes.emplace_back(loop, share, share.first_node + i, *member_list, tally);
         }

@@ -36,6 +36,8 @@ struct Error {
   std::vector<uint32_t> lost_blocks = {};
   // With kLost: whether the data could still come back with nodes that are unreachable now.
   bool may_return = false;
+  // With kUnavailable: this process refused the call, because it has more than it can serve.
+  bool overloaded = false;
 };
 
 // Holds either a value or an error. Check ok() first: accessing the one that is absent throws

@@ -157,7 +157,8 @@ Publisher::Publisher(Cluster& cluster, Process& process, std::function<void()> r
       process_(process),
       connections_(cluster.etcd->connect(process)),
       catalog_(process.runtime(), pointers_to(connections_), NodeIdentity().cluster),
-      empty_membership_(process.runtime(), process, catalog_),
+      peers_(process.runtime(), process),
+      empty_membership_(peers_, catalog_),
       manifests_(process.runtime(), process, catalog_, empty_membership_),
       step_(catalog_.open({}, std::move(ready))) {}
 

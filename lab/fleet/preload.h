@@ -32,6 +32,7 @@ class Publisher {
   Process& process_;
   std::vector<std::unique_ptr<Kv>> connections_;
   Catalog catalog_;
+  Peers peers_;
   Membership empty_membership_;
   Manifests manifests_;
   Pending step_;

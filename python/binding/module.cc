@@ -75,8 +75,8 @@ nb::object to_item(const std::optional<Block>& block) {
 
 nb::object to_exception(const Error& error) {
   return nb::module_::import_("shardkeep._errors")
-      .attr("from_native")(name_of(error.code), to_text(error.message), error.lost_blocks,
-                           error.may_return);
+      .attr("from_native")(error.overloaded ? "overloaded" : name_of(error.code),
+                           to_text(error.message), error.lost_blocks, error.may_return);
 }
 
 // The callback that ends a batch, whose errors are returned among its values and not raised.

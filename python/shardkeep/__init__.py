@@ -16,6 +16,7 @@ from ._errors import (
     Invalid,
     Lost,
     NotFound,
+    Overloaded,
     Unavailable,
 )
 from ._handles import BlockInfo
@@ -38,6 +39,7 @@ __all__ = [
     "LocalCluster",
     "Lost",
     "NotFound",
+    "Overloaded",
     "Session",
     "Unavailable",
     "aio",

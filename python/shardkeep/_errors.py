@@ -28,6 +28,10 @@ class Unavailable(Error):
     """The call timed out, or its handle or client was closed. A write that raises this did not happen."""
 
 
+class Overloaded(Unavailable):
+    """This process refused the call, because it has more calls than it can serve."""
+
+
 class InDoubt(Error):
     """A write may or may not take effect. Resume the session to find out."""
 
@@ -55,6 +59,7 @@ class Denied(Error):
 _BY_CODE: dict[str, type[Error]] = {
     "fenced": Fenced,
     "unavailable": Unavailable,
+    "overloaded": Overloaded,
     "in_doubt": InDoubt,
     "not_found": NotFound,
     "exists": Exists,

@@ -14,7 +14,8 @@ void Link::start_next(Scheduler& scheduler) {
     waiting_.pop_front();
     if (turn.first_hop && !turn.packet->depart()) continue;
     const uint64_t bytes = turn.packet->size_bytes();
-    const Duration time = is_limited() ? Duration(1'000'000'000 * bytes / bytes_per_s_) : 0ns;
+    const Duration time =
+        per_packet_ + (bytes_per_s_ > 0 ? Duration(1'000'000'000 * bytes / bytes_per_s_) : 0ns);
     busy_ = scheduler.after(time, [this, &scheduler, carried = std::move(turn.carried)] {
       start_next(scheduler);
       carried();

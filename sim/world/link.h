@@ -1,4 +1,4 @@
-// Models the bandwidth of the virtual network.
+// Models the bandwidth of the virtual network, and the processors that handle its packets.
 #pragma once
 
 #include <deque>
@@ -20,7 +20,13 @@ class Link {
 
   // A rate of zero, which is the default, means unlimited.
   void set_rate(uint64_t bytes_per_s) { bytes_per_s_ = bytes_per_s; }
-  bool is_limited() const { return bytes_per_s_ != 0; }
+  // Each packet then takes this long besides, and those that find `most_waiting` ahead are dropped.
+  void set_cost(Duration per_packet, size_t most_waiting = SIZE_MAX) {
+    per_packet_ = per_packet;
+    most_waiting_ = most_waiting;
+  }
+  bool is_limited() const { return bytes_per_s_ != 0 || per_packet_ > 0s; }
+  bool is_full() const { return waiting_.size() >= most_waiting_; }
 
   void carry(Scheduler& scheduler, Turn turn);
 
@@ -28,6 +34,8 @@ class Link {
   void start_next(Scheduler& scheduler);
 
   uint64_t bytes_per_s_ = 0;
+  Duration per_packet_{};
+  size_t most_waiting_ = SIZE_MAX;
   std::deque<Turn> waiting_;
   Pending busy_;
 };

@@ -35,12 +35,13 @@ struct Blank final : Packet {
 };
 
 // Null where the packet needs no such link.
-std::array<Link*, 4> route_of(const Packet& packet) {
+std::array<Link*, 6> route_of(const Packet& packet) {
   Host& from = *packet.from;
   Host& to = *packet.to;
   if (&from == &to) return {};
-  if (from.rack == to.rack) return {&from.out, nullptr, nullptr, &to.in};
-  return {&from.out, &from.rack->up, &to.rack->down, &to.in};
+  if (from.rack == to.rack)
+    return {&from.out, &from.processor, nullptr, nullptr, &to.in, &to.processor};
+  return {&from.out, &from.processor, &from.rack->up, &to.rack->down, &to.in, &to.processor};
 }
 
 }  // namespace
@@ -136,6 +137,7 @@ bool Network::is_cut(Host& from, Host& to) const {
 void Network::forward(const PacketPtr& packet, size_t hop) {
   for (const auto route = route_of(*packet); hop < route.size(); ++hop) {
     if (route[hop] == nullptr || !route[hop]->is_limited()) continue;
+    if (route[hop]->is_full()) return packet_fault(*packet, "LOST ");
     route[hop]->carry(scheduler_, {packet, false, [=, this] { forward(packet, hop + 1); }});
     return;
   }

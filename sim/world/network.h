@@ -31,6 +31,8 @@ struct Host {
   Rack* rack = nullptr;
   Link out;
   Link in;
+  Link processor;  // Every packet that it sends or receives passes through this.
+  uint64_t requests_sent = 0;
   // Models a slow machine: each packet to or from it is delayed by up to this much.
   Duration extra_delay{};
   Process* listener = nullptr;

@@ -78,6 +78,7 @@ Pending Process::run(size_t bytes, std::function<void()> work, std::function<voi
 
 Pending Process::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                       ReplyHandler on_reply) {
+  ++host_.requests_sent;
   return Call::start(*this, to, request, buffers, std::move(on_reply));
 }
 

@@ -165,7 +165,7 @@ plant(ReadersDoNotWriteTheMarkBack campaign core/session/log_end.cc
 
 # R11
 plant(AHolderStaysGivenUpUntilTheNextTick AHolderThatHasJustAnsweredIsNotCountedAsSilent
-  core/stripe/sources.cc [[ && holder.peer->last_heard() <= last_search_]] [[]])
+  core/flow/peers.cc [[health(now) != PeerHealth::kSilent || ignored_ < kSilenceBeforeLost]] [[false]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AFreedVersionReadsLost campaign core/session/reader.cc
@@ -274,3 +274,11 @@ plant(AnExpiryOverlooksASuccessor ASessionThatMayGoOnInASuccessorIsKept core/rep
 # Pacing
 plant(EveryNewStewardWaitsForATurn ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward
   core/repair/steward.cc [[holders_down(open_extent(*read->manifest), ctx_.membership) > 0]] [[true]])
+
+# Lateness
+plant(ReactionsToLatenessCostNothing AClientThatIsCutOffBlamesItselfAndGoesOnWhenThePartitionHeals
+  core/flow/peers.cc [[if (waited >= kPatience ||]] [[if (true ||]])
+plant(AProcessNeverBlamesItself AClientThatIsCutOffBlamesItselfAndGoesOnWhenThePartitionHeals
+  core/flow/peers.cc [[return are_most_late_ || now < blamed_until_;]] [[return false;]])
+plant(ABacklogIsServedInOrder ALargeBatchIsServedAndANewCallDoesNotWaitForIt
+  core/flow/backlog.cc [[queue.back() : queue.front()]] [[queue.front() : queue.front()]])

@@ -83,22 +83,23 @@ TEST(Regression, AnOwnerIsToldOfTheLossTooAndGoesOnWhenItsNodesReturn) {
   EXPECT_THAT(a.blocks(), testing::ElementsAre("a0", "a1"));
 }
 
+// A pause alone repeats no round, so here the connections break too, or the next round is held.
 TEST(Regression, AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost) {
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
   Process& b = s.client("b").process();
-  GatePtr promises = s.hold(requests(Request::kPromise));
+  GatePtr votes = s.hold(requests(Request::kPromise) | requests(Request::kAccept));
   const Future<ScriptedSession> resumed = s.resume("b");
-  for (int pause = 0; pause < 3; ++pause) {
-    ASSERT_TRUE(s.until_held(promises));
+  for (const bool connections_break : {true, true, true, false, false}) {
+    ASSERT_TRUE(s.until_held(votes));
     b.pause();
     s.wait(1ms);
-    promises->release();
+    connections_break ? votes->break_off() : votes->release();
     s.wait(5s);
     b.resume();
     s.wait(3ms);
   }
-  promises.reset();
+  votes.reset();
   EXPECT_EQ(resumed.outcome(), "ok");
 }
 
@@ -166,34 +167,42 @@ TEST(Regression, OnlyTheFirstReadOfALostBlockWaitsSecondsForTheVerdict) {
 }
 
 // Reads of block 0, which keep the client's link busy for a quarter of a second each.
-Future<std::string> queue_reads(ScriptedSession& scripted, int count) {
+std::vector<Future<std::string>> queue_reads(ScriptedSession& scripted, int count) {
   scripted.host().in.set_rate(256 * kKiB);
-  while (--count > 0) scripted.read(0);
-  return scripted.read(0);
+  std::vector<Future<std::string>> reads;
+  while (std::ssize(reads) < count) reads.push_back(scripted.read(0));
+  return reads;
+}
+
+auto unfinished(const std::vector<Future<std::string>>& reads) {
+  return std::ranges::count(reads, false, &Future<std::string>::is_ready);
 }
 
 TEST(Regression, AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
   Scenario s;
   ScriptedSession a = s.create("a");
   for (int i = 0; i < 2; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
-  queue_reads(a, 20);
+  GatePtr old_bytes = s.hold(requests(Request::kGet) & [](const Packet& packet) {
+    return packet.request->get().number() == 1;
+  });
   const Future<std::string> hot = a.read(1);
-  s.wait(100ms);
-  const Future<std::string> later = queue_reads(a, 20);
+  ASSERT_TRUE(s.until_held(old_bytes));
+  const auto later = queue_reads(a, 40);
   ASSERT_TRUE(a.write(1, "new").ok());
+  old_bytes.reset();
   EXPECT_EQ(*hot, "new");
-  EXPECT_FALSE(later.is_ready());
+  EXPECT_GE(unfinished(later), 20);
 }
 
 TEST(Regression, ATruncationUnderAWindowDoesNotWaitBehindQueuedReads) {
   Scenario s;
   ScriptedSession a = s.create("a", {.critical_last = 2});
   for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
-  const Future<std::string> last = queue_reads(a, 40);
+  const auto reads = queue_reads(a, 40);
   s.wait(100ms);
   EXPECT_EQ(a.truncate(4).outcome(), "ok");
   EXPECT_EQ(s.world().count("write.promotions"), 2);
-  EXPECT_FALSE(last.is_ready());
+  EXPECT_GE(unfinished(reads), 20);
 }
 
 TEST(Regression, AResumerThatWasCutOffWaitsForTheHeaders) {
@@ -295,11 +304,13 @@ TEST(Regression, ACreateWhoseAnswerIsLostDoesNotTakeEffectTwice) {
     GatePtr answers = s.hold(etcds_answer ? etcd_write_replies() : replies(Request::kCreate));
     const Future<ScriptedSession> created = ScriptedSession::create(s.client("a"), kName, {});
     ASSERT_TRUE(s.world().run_until([&] { return s.manifest(kName) && !answers->held().empty(); }));
-    const Host* trier = answers->held().back()->to;
+    Host* trier = answers->held().back()->to;
     answers->break_off();
     answers.reset();
     GatePtr second_try = s.hold(etcds_answer ? etcd_writes() : requests(Request::kCreate));
     ASSERT_TRUE(s.until_held(second_try));
+    // The deletion must not go through the gateway whose writes are held.
+    const GatePtr apart = s.network().cut({&s.client("b").host()}, {trier});
     const Future<Ok> removed = ScriptedSession::remove(s.client("b"), kName);
     for (int i = 0; i < 500 && s.manifest(kName); ++i) {
       second_try->release([&](const Packet& packet) { return packet.from != trier; });

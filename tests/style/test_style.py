@@ -9,7 +9,8 @@ ROOT = Path(__file__).resolve().parents[2]
 LAYERS = [
     {"base"},
     {"coding", "wire"},
-    {"core/flow", "core/catalog", "core/store"},
+    {"core/flow", "core/store"},
+    {"core/catalog"},
     {"core/paxos", "core/stripe", "core/placement"},
     {"core/session", "core/holder", "core/gateway"},
     {"core/repair"},

@@ -7,9 +7,8 @@
 
 namespace shardkeep {
 
-GossipPoller::GossipPoller(Runtime runtime, Transport& transport, const MemberList& member_list,
-                           Node& node)
-    : runtime_(runtime), transport_(transport), member_list_(member_list), node_(node) {
+GossipPoller::GossipPoller(Peers& peers, const MemberList& member_list, Node& node)
+    : runtime_(peers.runtime()), peers_(peers), member_list_(member_list), node_(node) {
   ticker_ = runtime_.clock.after(runtime_.random.around(kGossipTick), [this] { tick(); });
 }
 
@@ -23,10 +22,15 @@ void GossipPoller::heard_from(const wire::Member& member) {
   if (member.rack() != node_.self().rack()) ticks_since_heard_ = 0;
 }
 
+bool GossipPoller::is_cut_off() const {
+  return ticks_since_heard_ == kTicksCutOff && !sources_.empty();
+}
+
 void GossipPoller::tick() {
   ticker_ = runtime_.clock.after(kGossipTick, [this] { tick(); });
   ++ticks_;
   ticks_since_heard_ = std::min(ticks_since_heard_ + 1, kTicksCutOff);
+  if (is_cut_off()) peers_.take_blame();
   // A new source sends its whole list, so a large cluster changes sources less often.
   if (sources_stale_ &&
       ticks_ % std::min<size_t>(1 + member_list_.by_name().size() / 256, 4) == 0) {
@@ -62,10 +66,11 @@ void GossipPoller::choose_sources() {
 }
 
 void GossipPoller::watch(Source& source) {
-  source.silent_ticks = ticks_since_heard_ < kTicksCutOff ? source.silent_ticks + 1 : 0;
+  if (!is_cut_off() || ticks_ % flow::kStrainFactor == 0) ++source.silent_ticks;
+  const bool is_doubtful = ticks_since_heard_ > kTicksJustHeard || member_list_.doubts_silence();
+  const int64_t needed = kTicksToSuspect + (is_doubtful ? flow::kPatience / kGossipTick : 0);
   const KnownMember* peer = member_list_.find(source.node);
-  if (peer && !peer->rumour.accused() && source.silent_ticks >= kTicksToSuspect &&
-      ticks_since_heard_ <= kTicksJustHeard) {
+  if (source.silent_ticks >= needed && peer && !peer->rumour.accused()) {
     runtime_.counters.add("membership.accused");
     source.silent_ticks = 0;
     wire::Rumour accusation = peer->rumour;
@@ -77,12 +82,16 @@ void GossipPoller::watch(Source& source) {
 
 // After a long partition, each side has the other as down and polls none of its nodes. So nodes
 // probe members that are down, with such a probability that the whole cluster probes each about
-// once a period.
+// once a period. A node that seems cut off tries any member, since all its sources may have died.
 void GossipPoller::probe_down_member() {
   down_probe_ = {};
   const uint64_t drawn = runtime_.random.below(std::max<size_t>(member_list_.by_name().size(), 1));
-  if (drawn >= down_.size()) return;
-  down_probe_.node = down_[drawn];
+  if (drawn < down_.size()) {
+    down_probe_.node = down_[drawn];
+  } else if (is_cut_off()) {
+    down_probe_.node =
+        std::next(member_list_.by_name().begin(), static_cast<long>(drawn))->second.id();
+  }
   ask(down_probe_);
 }
 
@@ -96,8 +105,10 @@ void GossipPoller::ask(Source& source) {
   gossip.set_to(raw(source.node));
   *gossip.mutable_cursor() = source.cursor;
   if (peer->rumour.accused()) *gossip.mutable_about_you() = peer->rumour;
-  source.call = transport_.call(peer->member().address(), request, {},
-                                [this, &source](wire::Reply& reply) { on_reply(source, reply); });
+  source.call =
+      peers_.at(peer->member().address()).call(request, [this, &source](wire::Reply& reply) {
+        on_reply(source, reply);
+      });
 }
 
 void GossipPoller::on_reply(Source& source, const wire::Reply& reply) {

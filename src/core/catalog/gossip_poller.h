@@ -9,7 +9,7 @@
 #include <map>
 
 #include "core/catalog/member_list.h"
-#include "wire/transport.h"
+#include "core/flow/peers.h"
 
 namespace shardkeep {
 
@@ -24,7 +24,7 @@ class GossipPoller {
     virtual void hear(const wire::ClusterSettings& settings, int64_t revision) = 0;
   };
 
-  GossipPoller(Runtime runtime, Transport& transport, const MemberList& member_list, Node& node);
+  GossipPoller(Peers& peers, const MemberList& member_list, Node& node);
 
   void on_member_list_change();
   // Evidence that this node is not the one that is cut off.
@@ -41,6 +41,7 @@ class GossipPoller {
     Pending call;
   };
 
+  bool is_cut_off() const;
   void tick();
   void choose_sources();
   void watch(Source& source);
@@ -49,7 +50,7 @@ class GossipPoller {
   void on_reply(Source& source, const wire::Reply& reply);
 
   Runtime runtime_;
-  Transport& transport_;
+  Peers& peers_;
   const MemberList& member_list_;
   Node& node_;
   std::map<NodeId, Source> sources_;

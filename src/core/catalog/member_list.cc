@@ -143,19 +143,27 @@ void MemberList::unindex(const KnownMember& peer) {
   suspicion_timers_.erase(&peer);
 }
 
-void MemberList::suspect(KnownMember& peer) {
+bool MemberList::doubts_silence() const {
+  return last_false_alarm_ > clock_.now() - kCalmBeforePresumedDead || verdicts_.blames_itself();
+}
+
+void MemberList::suspect(KnownMember& peer, Duration waited) {
   if (!peer.up) return;
-  suspicion_timers_[&peer] = clock_.after(kSuspicionTimeout, [this, &peer] {
+  suspicion_timers_[&peer] = clock_.after(kSuspicionTimeout, [this, &peer, waited] {
+    if (doubts_silence() && waited < flow::kPatience) {
+      return suspect(peer, waited + kSuspicionTimeout);
+    }
     peer.up = false;
     presume_dead_when_calm(peer, kCalmBeforePresumedDead);
     on_change_(peer);
   });
 }
 
-// While suspicions keep proving wrong, the cluster is overloaded and silence proves nothing.
+// While suspicions keep proving wrong, the cluster is overloaded and silence proves nothing. The
+// calm begins only once accusations are no longer held back by the last false alarm.
 void MemberList::presume_dead_when_calm(KnownMember& peer, Duration wait) {
   suspicion_timers_[&peer] = clock_.after(wait, [this, &peer] {
-    const Time calm_at = last_false_alarm_ + kCalmBeforePresumedDead;
+    const Time calm_at = last_false_alarm_ + 2 * kCalmBeforePresumedDead;
     if (calm_at > clock_.now()) return presume_dead_when_calm(peer, calm_at - clock_.now());
     peer.presumed_dead = true;
   });

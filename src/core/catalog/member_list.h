@@ -9,7 +9,7 @@
 #include <unordered_map>
 
 #include "base/ids.h"
-#include "base/runtime.h"
+#include "core/flow/peers.h"
 #include "wire/cluster.pb.h"
 
 namespace shardkeep {
@@ -31,8 +31,8 @@ bool supersedes(const wire::Rumour& a, const wire::Rumour& b);
 class MemberList {
  public:
   // `on_change` runs when a member joins, changes, goes down, comes up or is replaced.
-  MemberList(Clock& clock, std::function<void(const KnownMember&)> on_change)
-      : clock_(clock), on_change_(std::move(on_change)) {}
+  MemberList(Peers& peers, std::function<void(const KnownMember&)> on_change)
+      : verdicts_(peers), clock_(peers.runtime().clock), on_change_(std::move(on_change)) {}
 
   bool merge(const wire::Rumour& rumour);  // Returns whether the record was new.
 
@@ -41,6 +41,10 @@ class MemberList {
   const KnownMember* find_name(const std::string& name) const;
   // Includes replaced members.
   const std::map<std::string, KnownMember>& by_name() const { return peers_; }
+
+  // Whether a member's silence may well mean overload: this node blames itself, or a suspicion has
+  // lately proved wrong. Accusations and suspicions then take longer.
+  bool doubts_silence() const;
 
   uint64_t sequence() const { return sequence_; }
   uint64_t digest() const { return digest_; }                    // Equal in copies that agree.
@@ -53,9 +57,10 @@ class MemberList {
   void take_over(KnownMember& peer, const wire::Rumour& rumour);
   void retire(KnownMember& peer);
   void unindex(const KnownMember& peer);
-  void suspect(KnownMember& peer);
+  void suspect(KnownMember& peer, Duration waited = {});
   void presume_dead_when_calm(KnownMember& peer, Duration wait);
 
+  Peers& verdicts_;
   Clock& clock_;
   std::function<void(const KnownMember&)> on_change_;
   std::map<std::string, KnownMember> peers_;

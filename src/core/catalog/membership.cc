@@ -13,17 +13,17 @@ namespace shardkeep {
 
 class Membership::Impl : public GossipPoller::Node {
  public:
-  Impl(Runtime runtime, Transport& transport, Catalog& catalog)
-      : runtime_(runtime),
-        transport_(transport),
+  Impl(Peers& peers, Catalog& catalog)
+      : runtime_(peers.runtime()),
+        peers_(peers),
         catalog_(catalog),
-        process_(runtime.random.next()),
-        member_list_(runtime.clock, [this](const KnownMember& peer) { on_change(peer); }) {}
+        process_(runtime_.random.next()),
+        member_list_(peers, [this](const KnownMember& peer) { on_change(peer); }) {}
 
   void join(const wire::Member& self) {
     check(!poller_, "a node joins once");
     *own_.mutable_member() = self;
-    poller_.emplace(runtime_, transport_, member_list_, *this);
+    poller_.emplace(peers_, member_list_, *this);
     if (!is_well_formed(self)) return;
     registrar_.emplace(
         runtime_, catalog_, member_list_, self,
@@ -50,7 +50,10 @@ class Membership::Impl : public GossipPoller::Node {
       if (member_list_.merge(rumour)) send_updates();
     } else if (supersedes(rumour, own_)) {
       // This is a suspicion, or a record from an earlier run of this node. Refute it.
-      if (rumour.accused()) runtime_.counters.add("membership.refuted");
+      if (rumour.accused()) {
+        runtime_.counters.add("membership.refuted");
+        if (own_.registered_at() > 0) peers_.take_blame();  // Others found this node late.
+      }
       // If this node has had its say and is answered from another address, then a second process
       // has a copy of its folder, and the two are refuting each other.
       if (own_.registered_at() > 0 && rumour.member().address() != self().address()) {
@@ -108,6 +111,9 @@ class Membership::Impl : public GossipPoller::Node {
 
   void on_change(const KnownMember& peer) {
     if (!peer.up && !peer.replaced) runtime_.counters.add("membership.down");
+    // Our own verdict on a member that has returned is out of date.
+    Peer* met = peer.up ? peers_.find(peer.member().address()) : nullptr;
+    if (met && met->health(runtime_.clock.now()) == PeerHealth::kSilent) met->ping();
     poller_->on_member_list_change();
     member_subscribers_.notify(peer);
   }
@@ -144,7 +150,7 @@ class Membership::Impl : public GossipPoller::Node {
   }
 
   Runtime runtime_;
-  Transport& transport_;
+  Peers& peers_;
   Catalog& catalog_;
   uint64_t process_;
   wire::Rumour own_;  // Not registered, and so ignored by others, while `registered_at` is 0.
@@ -162,8 +168,8 @@ class Membership::Impl : public GossipPoller::Node {
   Pending forgetting_twin_;
 };
 
-Membership::Membership(Runtime runtime, Transport& transport, Catalog& catalog)
-    : impl_(std::make_unique<Impl>(runtime, transport, catalog)) {}
+Membership::Membership(Peers& peers, Catalog& catalog)
+    : impl_(std::make_unique<Impl>(peers, catalog)) {}
 
 Membership::~Membership() = default;
 

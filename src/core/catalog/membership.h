@@ -10,13 +10,13 @@
 
 #include "core/catalog/catalog.h"
 #include "core/catalog/member_list.h"
-#include "wire/transport.h"
+#include "core/flow/peers.h"
 
 namespace shardkeep {
 
 class Membership {
  public:
-  Membership(Runtime runtime, Transport& transport, Catalog& catalog);
+  Membership(Peers& peers, Catalog& catalog);
   ~Membership();
 
   // Registers this node, and retries for as long as it takes. A node that was a member before

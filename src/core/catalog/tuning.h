@@ -96,8 +96,9 @@ inline constexpr size_t kMaxWaitingPolls = 1024;
 inline constexpr Duration kGossipTick = 250ms;
 // A source is suspected after this many silent ticks, which is more than two heartbeats.
 inline constexpr int kTicksToSuspect = 9;
-// A node suspects others only if it has heard from another rack within the first number of ticks.
-// After the second it stops counting their silence, because it is probably cut off itself.
+// A node is slower to suspect others unless it has heard from another rack within the first number
+// of ticks. After the second it is probably cut off itself, and counts their silence far more
+// slowly.
 inline constexpr int kTicksJustHeard = 2;
 inline constexpr int kTicksCutOff = 6;
 // How often a node contacts one member that it has as down, so that a healed partition is noticed.
@@ -144,14 +145,9 @@ inline constexpr Duration kUrgentProbeTimeout = 15ms;
 inline constexpr Duration kMaxProbeTimeout = 1s;
 // Only a silence this long makes placement choose a narrower code, which costs more memory.
 inline constexpr Duration kSilenceBeforeNarrowerCode = 500ms;
-// How long a node that timed out is avoided, so that the next placements do not wait for it too.
-inline constexpr Duration kRememberTimeoutFor = 4s;
 // How long the chosen nodes have to agree to their slots. Placement then starts over with twice the
 // timeout, up to this many rounds in all.
 inline constexpr Duration kFirstAgreementTimeout = 100ms;
 inline constexpr int kMaxPlacementRounds = 5;
-// Before it creates a session, a gateway may ask the nodes whether they still have its slots.
-// Without a majority by then, the client is told to try again.
-inline constexpr Duration kSlotCheckTimeout = 2s;
 
 }  // namespace shardkeep

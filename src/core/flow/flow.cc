@@ -74,6 +74,26 @@ void Flow::withdraw(Ticket ticket) {
   parked_.erase(ticket);
 }
 
+bool Flow::enqueue(Backlog::Call& call, bool critical) {
+  const bool is_first = backlog_.empty();
+  if (!backlog_.add(call, critical, now())) return false;
+  if (is_first && has_room() && takes_a_call()) backlog_.start_next(now());
+  pump_soon();
+  return true;
+}
+
+// The window does not see a queue in the holders themselves, which the second bound keeps short.
+bool Flow::has_room() const {
+  return due_bytes_ < window_.bytes() &&
+         (due_.size() < kPiecesPerWindow || due_bytes_ < window_.timely_bytes());
+}
+
+// A call that waits for silent holders takes no room in the window. If the fault is ours, further
+// calls would only join those.
+bool Flow::takes_a_call() {
+  return wanting_.empty() && (backlog_.in_progress() < kPiecesPerWindow || !peers_.blames_itself());
+}
+
 Flow::Pace Flow::pace_of(const Peer& peer) const {
   if (std::ranges::any_of(late_, [&](const Flight& late) { return &late.peer_ == &peer; })) {
     return Pace::kLate;
@@ -87,8 +107,6 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   arrived_at_ = arrived;
   newest_arrived_ = std::max(newest_arrived_, flight.asked_);
   arrived_bytes_ += flight.bytes_;
-  hedge_budget_bytes_ =
-      std::min(kHedgeBurstBytes, hedge_budget_bytes_ + flight.bytes_ / kBytesPerHedgedByte);
   const auto bytes = static_cast<double>(flight.bytes_);
   usual_bytes_ = rtt_.has_samples() ? usual_bytes_ + (bytes - usual_bytes_) / 8 : bytes;
   rtt_.add(round_trip);
@@ -143,7 +161,7 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
 // A fast reader whose pieces wait unread has that much work at hand, so it can let requests gather
 // for half as long. Those for one holder then share a system call, and wake the holder once.
 void Flow::pump_soon() {
-  if (pump_ || wanting_.empty()) return;
+  if (pump_ || (wanting_.empty() && backlog_.empty())) return;
   const bool can_wait = direction_ == Direction::kIn && 2 * due_bytes_ >= kMostUnreadBytes;
   pump_ = peers_.runtime().clock.after(can_wait ? unread_.mean() / 2 : 0s, [this] { pump(); });
 }
@@ -161,10 +179,13 @@ void Flow::pump() {
   if (due_.empty() && began - arrived_at_ > kBaseDelayPeriod) window_.restart();
   if (!is_draining(began) && !pause_) {
     peers_.batcher().begin_collecting();
-    while (!wanting_.empty() && due_bytes_ < window_.bytes()) {
-      if (wanting_.begin()->second->pull()) continue;
-      auto idle = wanting_.extract(wanting_.begin());
-      if (!late_.empty()) parked_.insert(std::move(idle));
+    while (has_room() && (!wanting_.empty() || (!backlog_.empty() && takes_a_call()))) {
+      if (wanting_.empty()) {
+        backlog_.start_next(began);
+      } else if (!wanting_.begin()->second->pull()) {
+        auto idle = wanting_.extract(wanting_.begin());
+        if (!late_.empty()) parked_.insert(std::move(idle));
+      }
     }
     peers_.batcher().send_collected();
     // As in TCP's slow start, a window may grow to twice what is used. One block at a time then
@@ -182,7 +203,7 @@ bool Flow::is_draining(Time now) {
   const bool is_time = now - empty_at_ >= kBaseDelayPeriod;
   if (!due_.empty()) return is_time;
   if (is_time && window_used_at_ > now - rtt_.timeout()) {
-    for (Peer* peer : used_) peer->ping();
+    for (Peer* peer : used_) peer->ping_if_affordable({});
   }
   used_.clear();
   empty_at_ = now;
@@ -217,17 +238,13 @@ bool Flow::is_left_behind(const Flight& flight, Time now) const {
 bool Flow::deserves_hedge(const Flight& flight, Time now) {
   const PeerHealth health = flight.peer_.health(now);
   const Duration waited = now - flight.asked_;
-  if (health == PeerHealth::kSilent || waited > kAlwaysLateAfter) return true;
-  if (health == PeerHealth::kOverdue && waited > peers_.probe_timeout()) {
-    return spend_on_hedge(flight, 0);
+  if (health == PeerHealth::kSilent || waited > kMostSilence) {
+    return peers_.may_react(1, waited);
   }
-  return is_left_behind(flight, now) && spend_on_hedge(flight, kHedgeReserveBytes);
-}
-
-bool Flow::spend_on_hedge(const Flight& flight, size_t keep_bytes) {
-  if (hedge_budget_bytes_ < flight.bytes_ + keep_bytes) return false;
-  hedge_budget_bytes_ -= flight.bytes_;
-  return true;
+  if (health == PeerHealth::kOverdue && waited > peers_.probe_timeout()) {
+    return peers_.may_react(kDoubtfulHedgeCost, waited);
+  }
+  return is_left_behind(flight, now) && peers_.may_speculate(kDoubtfulHedgeCost);
 }
 
 // A dead holder shows as overdue only if it owes the answer to a probe, and another node answers a
@@ -236,7 +253,7 @@ void Flow::probe_holder(const Flight& flight, Time now) {
   const Duration waited = now - flight.asked_;
   if (waited <= time_to_probe(flight)) return;
   if (flight.peer_.last_heard() >= flight.asked_ && waited <= timeout_of(flight)) return;
-  flight.peer_.ping();
+  flight.peer_.ping_if_affordable(waited);
   if (now - arrived_at_ > peers_.probe_timeout()) peers_.ping_last_heard();
 }
 

@@ -9,10 +9,18 @@
 #include <optional>
 #include <vector>
 
+#include "core/flow/backlog.h"
 #include "core/flow/peers.h"
 #include "core/flow/window.h"
 
 namespace shardkeep {
+
+// A read that somebody may come to need at once.
+class Fetch : public Operation {
+ public:
+  // From now on it goes before those that have not been hurried, whatever their class.
+  virtual void hurry() = 0;
+};
 
 class Flow {
  public:
@@ -82,12 +90,18 @@ class Flow {
   void want(Ticket ticket, Consumer& consumer);
   void withdraw(Ticket ticket);
 
+  // Gives the call its turn once those in progress leave room, which may be before this returns.
+  // Returns false, and does not, if too many are waiting.
+  [[nodiscard]] bool enqueue(Backlog::Call& call, bool critical);
+
  private:
   Time now() const { return peers_.runtime().clock.now(); }
   void on_arrived(const Flight& flight, const wire::Reply& reply);
   void note_rivals(const Flight& flight, const wire::Reply& reply, Time now);
   bool yields(const Flight& flight, Time now) const;
   void adjust_window(const Flight& flight, Duration unread, Time now);
+  bool has_room() const;
+  bool takes_a_call();
   void pump_soon();
   void pump();
   bool is_draining(Time now);
@@ -98,8 +112,6 @@ class Flow {
   void probe_holder(const Flight& flight, Time now);
   bool is_left_behind(const Flight& flight, Time now) const;
   bool deserves_hedge(const Flight& flight, Time now);
-  // Takes the piece's bytes from the budget, unless that would leave less than `keep_bytes`.
-  bool spend_on_hedge(const Flight& flight, size_t keep_bytes);
   void find_late_flights();
   void watch(Time now);
 
@@ -114,7 +126,6 @@ class Flow {
   boost::intrusive::list<Flight> late_;
   size_t due_bytes_ = 0;
   uint64_t arrived_bytes_ = 0;
-  size_t hedge_budget_bytes_ = flow::kHedgeBurstBytes;
   Time rival_at_ = Time::min();         // When one of its holders last served a more urgent class.
   Time own_critical_at_ = Time::min();  // When its latest critical piece arrived.
   Time window_used_at_ = Time::min();
@@ -127,6 +138,7 @@ class Flow {
   uint64_t next_ticket_ = 0;
   std::map<Ticket, Consumer*> wanting_;
   std::map<Ticket, Consumer*> parked_;
+  Backlog backlog_{[this] { pump_soon(); }};
   Duration paused_{};
   Pending pause_;
   Pending pump_;

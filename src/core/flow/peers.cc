@@ -2,10 +2,14 @@
 
 #include <memory>
 
+#include "wire/reply.h"
+
 namespace shardkeep {
 namespace {
 
 using namespace flow;
+
+constexpr Duration kWatchTick = kPingPeriod / 2;
 
 // Whether a healthy node answers within a round trip, so that silence means something.
 bool is_prompt(const wire::Request& request) {
@@ -19,26 +23,44 @@ bool is_probe(const wire::Request& request) {
          !is_background(request.priority());
 }
 
+// A steward's listing, which has a stamp, waits until its node is idle.
+bool is_answered_in_order(const wire::Request& request) {
+  if (request.has_list()) return request.list().stamp() == 0;
+  return is_prompt(request) || request.has_put() || request.has_batch();
+}
+
+wire::Request ping_request(wire::Priority priority) {
+  wire::Request request;
+  request.set_priority(priority);
+  request.mutable_ping();
+  return request;
+}
+
 }  // namespace
 
 // When its caller loses interest, a call without buffers stays out, for its answer's sake: most
 // rounds end at a majority, and the stragglers are the very nodes that we want to know about.
-class Peer::Call : public Operation {
+class Peer::Call : public Operation, public OrderedCall {
  public:
   Call(Peer& peer, const wire::Request& request, ReplyHandler on_reply, CallBuffers buffers)
       : peer_(peer),
         prompt_(is_prompt(request)),
         may_stay_out_(prompt_ && buffers.receive_buffer.empty()),
         caller_(std::make_shared<Caller>(Caller{this, std::move(on_reply)})) {
-    const Time sent = peer.peers_.runtime_.clock.now();
+    priority = request.priority();
+    sent = peer.peers_.runtime_.clock.now();
+    const bool timed = prompt_ && !is_background(priority);
+    if (timed) peer.peers_.add_witness(peer, sent);
     if (prompt_) {
       ++peer.prompt_calls_;
-      peer.waiting_since_ = peer.waiting_since_.value_or(sent);
-      peer.start_watching();
+      peer.begin_waiting(sent);
     }
     if (is_probe(request)) peer.probed_at_ = peer.probed_at_.value_or(sent);
-    const bool timed = prompt_ && !is_background(request.priority());
-    auto handler = [&peer, caller = caller_, sent, timed](wire::Reply& reply) {
+    if (is_answered_in_order(request)) {
+      peer.ordered_calls_.push_back(*this);
+      peer.start_watching();
+    }
+    auto handler = [&peer, caller = caller_, sent = sent, timed](wire::Reply& reply) {
       const bool attended = caller->call != nullptr;
       if (attended) caller->call->end();
       peer.on_reply(reply, sent);
@@ -56,6 +78,14 @@ class Peer::Call : public Operation {
     if (may_stay_out_) peer_.keep(std::move(call_));
   }
 
+  void fail_as_lost() {
+    end();
+    call_ = nullptr;
+    if (peer_.prompt_calls_ == 0) peer_.waiting_since_.reset();
+    wire::Reply reply = reply_of(wire::Reply::UNAVAILABLE);
+    if (caller_->on_reply) finish(caller_->on_reply, reply);
+  }
+
  private:
   struct Caller {
     Call* call;
@@ -65,6 +95,7 @@ class Peer::Call : public Operation {
   void end() {
     caller_->call = nullptr;
     if (prompt_) --peer_.prompt_calls_;
+    if (is_linked()) peer_.ordered_calls_.erase(peer_.ordered_calls_.iterator_to(*this));
   }
 
   Peer& peer_;
@@ -96,27 +127,47 @@ void Peer::tell(const wire::Request& request) {
 
 void Peer::ping() {
   last_wanted_ = peers_.runtime_.clock.now();
-  if (!probed_at_) send_ping();
+  if (!probed_at_) send_ping(wire::CONTROL);
   start_watching();
 }
 
-void Peer::send_ping() {
+void Peer::ping_if_affordable(Duration waited) {
+  if (probed_at_ || peers_.may_react(1, waited)) ping();
+}
+
+// TCP delivers the ping or breaks the connection, so another is of use only if this one was lost
+// with a host that restarted. Its answer also shows which earlier calls were lost in that way.
+void Peer::send_ping(wire::Priority priority) {
   const Time now = peers_.runtime_.clock.now();
-  if (!pinged_since_ || now - last_pinged_ > 2 * kSilentPeerPingPeriod)
-    pinged_since_ = peers_.witnessed_;
-  last_pinged_ = now;
-  waiting_since_ = waiting_since_.value_or(now);
+  peers_.runtime_.counters.add("peer.pings");
+  peers_.add_witness(*this, now);
+  begin_waiting(now);
   probed_at_ = probed_at_.value_or(now);
-  wire::Request request;
-  request.mutable_ping();
-  tell(request);
+  next_ping_ = now + kSilenceBeforeLost;
+  keep(peers_.transport_.call(address_, ping_request(priority), {}, [=, this](wire::Reply& reply) {
+    next_ping_ = now + kPingPeriod;
+    on_reply(reply, now);
+    if (!unreachable_) fail_lost_calls(priority, now - lost_after_);
+    on_unattended_reply();
+  }));
+}
+
+// A caller's handler may end other calls, so the search starts again after each.
+void Peer::fail_lost_calls(wire::Priority priority, Time sent_before) {
+  const Duration doubled = 2 * lost_after_;  // In case they were only very slow.
+  while (true) {
+    const auto oldest = std::ranges::find(ordered_calls_, priority, &OrderedCall::priority);
+    if (oldest == ordered_calls_.end() || oldest->sent > sent_before) return;
+    peers_.runtime_.counters.add("peer.calls_lost");
+    lost_after_ = doubled;
+    static_cast<Call&>(*oldest).fail_as_lost();
+  }
 }
 
 void Peer::keep(Pending call) {
   if (unattended_.size() == kMaxUnattendedCalls) {
     unattended_.erase(unattended_.begin());
-    unattended_answers_ -=
-        std::min<size_t>(unattended_answers_, 1);  // It may have been that one's.
+    unattended_answers_ -= std::min<size_t>(unattended_answers_, 1);  // It may have had one.
   }
   unattended_.push_back(std::move(call));
 }
@@ -127,78 +178,103 @@ void Peer::on_unattended_reply() {
   unattended_.clear();
 }
 
+void Peer::begin_waiting(Time now) {
+  waiting_since_ = waiting_since_.value_or(now);
+  start_watching();
+}
+
 void Peer::on_reply(const wire::Reply& reply, Time sent) {
   const Time now = peers_.runtime_.clock.now();
   unreachable_ = reply.status() == wire::Reply::UNREACHABLE;
-  if (unreachable_) {
-    waiting_since_ = waiting_since_.value_or(now);
-    start_watching();
-    return;
-  }
+  if (unreachable_) return begin_waiting(now);
   if (reply.sent_ns() != 0) {
     inbound_.add(time_of(reply.arrived_ns()) - time_of(reply.sent_ns()), now);
     outbound_.add(time_of(reply.request_arrived_ns()) - sent, now);
   }
+  const double earned = now - sent <= kLongestQueueing ? 1 : 1.0 / kStrainFactor;
+  peers_.budget_ = std::min<double>(peers_.budget_ + earned, kBudgetMessages);
+  answered_late_ = silence(now) > peers_.silence_timeout();
   last_heard_ = now;
   peers_.last_heard_peer_ = this;
   if (const auto probed = std::exchange(probed_at_, {})) peers_.probe_rtt_.add(now - *probed);
   peers_.newest_answered_ = std::max(peers_.newest_answered_, sent);
-  pinged_since_.reset();
-  peers_.witnessed_ +=
-      std::min(now - std::exchange(peers_.last_heard_any_, now), kLongestWitnessedGap);
+  ignored_ = ignored_while_others_answered_ = {};
   waiting_since_ = prompt_calls_ > 0 ? std::optional(now) : std::nullopt;
 }
 
-Duration Peer::witnessed_silence(Time now) const {
-  if (!pinged_since_ || now - last_pinged_ > 2 * kSilentPeerPingPeriod) return {};
-  return std::min(silence(now), peers_.witnessed_ - *pinged_since_);
-}
-
+// A probe has drawn no sign of life, although another peer has answered a later request.
 bool Peer::is_overdue(Time now) const {
   return probed_at_ && peers_.newest_answered_ >= *probed_at_ &&
          now - *probed_at_ > peers_.probe_timeout();
+}
+
+// A refusal is no sign of our own trouble, since the peer's host gave it.
+bool Peer::is_late(Time now) const {
+  return !unreachable_ && (answered_late_ || silence(now) > peers_.silence_timeout());
 }
 
 PeerHealth Peer::health(Time now) {
   if (unreachable_ || silence(now) > peers_.silence_timeout()) {
     last_wanted_ = now;
     start_watching();
-    return PeerHealth::kSilent;
+    const bool is_excused = !unreachable_ && silence(now) < kPatience && peers_.blames_itself();
+    return is_excused ? PeerHealth::kOverdue : PeerHealth::kSilent;
   }
   if (is_overdue(now)) return PeerHealth::kOverdue;
   if (now < slow_until_) return PeerHealth::kSlow;
   return last_heard_ == Time::min() ? PeerHealth::kUntried : PeerHealth::kGood;
 }
 
+// A peer that has been ignoring this process for seconds does not get seconds more from every
+// caller, but only if others answered meanwhile. Each caller still waits for one more ping.
+bool Peer::has_failed(Time since, Time now) {
+  if (health(now) != PeerHealth::kSilent || ignored_ < kSilenceBeforeLost) return false;
+  const bool is_known = ignored_while_others_answered_ >= kSilenceBeforeLost;
+  return now - since >= (is_known ? kPingPeriod : kSilenceBeforeLost);
+}
+
 void Peer::suspect_slow(wire::Priority priority, Time since) {
   const Time now = peers_.runtime_.clock.now();
-  if (slow_probe_ && now < slow_until_) return;
+  if ((slow_probe_ && now < slow_until_) || !peers_.may_react(1, {})) return;
   peers_.runtime_.counters.add("peer.found_slow");
-  slow_until_ = now + kLongestSlow;
-  wire::Request request;
-  request.set_priority(priority);
-  request.mutable_ping();
+  slow_until_ = now + kWatchedAfterLastUse;
   slow_probe_ =
-      peers_.transport_.call(address_, request, {}, [this, since, now](wire::Reply& reply) {
+      peers_.transport_.call(address_, ping_request(priority), {}, [=, this](wire::Reply& reply) {
         on_reply(reply, now);
         const Time answered = peers_.runtime_.clock.now();
-        slow_until_ = answered + std::min(kSlowFactor * (answered - since), kLongestSlow);
+        slow_until_ = answered + std::min(kSlowFactor * (answered - since), kWatchedAfterLastUse);
         slow_probe_ = nullptr;
       });
-  ping();
+  ping_if_affordable({});
 }
 
 void Peer::start_watching() {
   if (!std::exchange(watched_, true)) peers_.watched_.push_back(this);
-  peers_.watch_silent_peers();
+  peers_.watch_waiting_peers();
 }
 
-// Keeps asking a silent peer for as long as anybody cares. Says whether that is so.
+// Keeps one ping out to a peer that is late, for as long as anybody cares, and says whether that is
+// so. Silence is counted in ticks, so that a pause of this process is not taken for the peer's.
 bool Peer::watch(Time now) {
-  if (!waiting_since_ || now - last_wanted_ > kWatchedAfterLastUse) return false;
-  const bool due =
-      now - last_pinged_ >= kSilentPeerPingPeriod && silence(now) > peers_.silence_timeout();
-  if (due) send_ping();
+  if (ordered_calls_.empty() && (!waiting_since_ || now - last_wanted_ > kWatchedAfterLastUse)) {
+    ignored_ = ignored_while_others_answered_ = {};
+    lost_after_ = kSilenceBeforeLost;
+    return false;
+  }
+  if (probed_at_ && now - *probed_at_ >= kWatchTick) {
+    ignored_ += kWatchTick;
+    const Peer* last = peers_.last_heard_peer_;
+    if (last && now - last->last_heard_ <= 2 * kPingPeriod) {
+      ignored_while_others_answered_ += kWatchTick;
+    }
+  }
+  if (now < next_ping_) return true;
+  const Duration oldest = ordered_calls_.empty() ? 0s : now - ordered_calls_.front().sent;
+  const bool may_be_lost = oldest > lost_after_;
+  if (!may_be_lost && silence(now) <= peers_.silence_timeout()) return true;
+  if (unreachable_ || peers_.may_react(1, std::max(oldest, silence(now)))) {
+    send_ping(may_be_lost ? ordered_calls_.front().priority : wire::CONTROL);
+  }
   return true;
 }
 
@@ -206,18 +282,66 @@ Peer& Peers::at(const Address& address) {
   return peers_.try_emplace(address, *this, address).first->second;
 }
 
+Peer* Peers::find(const Address& address) {
+  const auto found = peers_.find(address);
+  return found == peers_.end() ? nullptr : &found->second;
+}
+
+// A peer that is late already says nothing new about this process.
+void Peers::add_witness(Peer& peer, Time now) {
+  if (peer.silence(now) > silence_timeout()) return;
+  if (std::ranges::find(witnesses_, &peer, &Witness::peer) != witnesses_.end()) return;
+  if (witnesses_.size() == kWitnesses) witnesses_.erase(witnesses_.begin());
+  witnesses_.push_back({&peer, now});
+}
+
+// A witness that has only just been asked counts for the present verdict, whichever that is.
+bool Peers::blames_itself() {
+  const Time now = runtime_.clock.now();
+  std::erase_if(witnesses_, [&](const Witness& witness) {
+    return now - witness.peer->last_wanted_ > kWatchedAfterLastUse;
+  });
+  const size_t late = std::ranges::count_if(witnesses_, [&](const Witness& witness) {
+    const Peer& peer = *witness.peer;
+    const bool is_undecided = peer.last_heard_ < witness.since && !peer.unreachable_;
+    return peer.is_late(now) || (is_undecided && are_most_late_);
+  });
+  const bool were_most_late =
+      std::exchange(are_most_late_, late > std::max(kOrdinaryFailures, witnesses_.size() / 2));
+  if (are_most_late_ && !were_most_late) runtime_.counters.add("peer.blamed_itself");
+  return are_most_late_ || now < blamed_until_;
+}
+
+bool Peers::may_react(int messages, Duration waited) {
+  if (waited >= kPatience || spend(messages * (blames_itself() ? kStrainFactor : 1), 0))
+    return true;
+  runtime_.counters.add("peer.reactions_put_off");
+  return false;
+}
+
+bool Peers::may_speculate(int messages) {
+  return !blames_itself() && spend(messages, kBudgetMessages / 2.0);
+}
+
+bool Peers::spend(int messages, double keep) {
+  if (budget_ < messages + keep) return false;
+  budget_ -= messages;
+  return true;
+}
+
 void Peers::ping_peers_in_use(Time unless_heard_since) {
   const Time now = runtime_.clock.now();
   for (Peer* peer : std::exchange(in_use_, {})) {
     peer->in_use_ = false;
     const bool is_recent = now - peer->last_wanted_ <= kWatchedAfterLastUse;
-    if (is_recent && peer->last_heard_ < unless_heard_since) peer->ping();
+    const bool is_unknown = peer->last_heard_ < unless_heard_since && !peer->probed_at_;
+    if (is_recent && is_unknown && may_speculate(1)) peer->ping();
   }
 }
 
-void Peers::watch_silent_peers() {
+void Peers::watch_waiting_peers() {
   if (watch_) return;
-  watch_ = runtime_.clock.after(kSilentPeerCheckPeriod, [this] {
+  watch_ = runtime_.clock.after(kWatchTick, [this] {
     watch_ = nullptr;
     const Time now = runtime_.clock.now();
     for (Peer* peer : std::exchange(watched_, {})) {

@@ -1,8 +1,11 @@
-// What this process has learned about the nodes that it talks to, from its own traffic. It is
-// shared by all sessions, so a dead or slow node costs a process one hedge, not one per
-// request. Everything here is a hint: it decides whom to ask first, never what to believe.
+// The verdicts of one process: one on each node that it talks to, and one on itself. They come from
+// its own traffic, and all its sessions and roles share them. So does the budget that pays for
+// whatever is sent because something is late. docs/internals/lateness.md explains the design.
+//
+// A verdict is a hint. It decides whom to ask and how long to wait, never what to believe.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -20,9 +23,8 @@ enum class PeerHealth : uint8_t {
   kGood,
   kUntried,  // It has never answered this process.
   kSlow,     // A piece of it has lost to a hedge.
-  // A probe, such as a ping or a vote, has drawn no sign of life for longer than usual, while
-  // another peer has answered a later request. This shows a failure within a few round trips, but
-  // is often wrong on busy hosts, so only cheap decisions may rest on it.
+  // It has owed an answer for longer than usual, but the fault may well be ours or a passing one.
+  // This shows a failure within a few round trips, so only cheap decisions may rest on it.
   kOverdue,
   kSilent,  // It has owed an answer for the silence timeout, or cannot be reached.
 };
@@ -33,18 +35,31 @@ class Peer {
  public:
   Peer(Peers& peers, Address address) : peers_(peers), address_(std::move(address)) {}
 
+  // As Transport::call. A request for a fragment, a vote or a listing needs no timeout and is never
+  // worth repeating: if it has been lost while the peer answers others, it ends as UNAVAILABLE.
   [[nodiscard]] Pending call(const wire::Request& request, ReplyHandler on_reply,
                              CallBuffers buffers = {});
   // For hints: nobody waits for the answer, and it may be dropped.
   void tell(const wire::Request& request);
   // Makes sure that a probe is out, so that silence will show.
   void ping();
+  // The same for a caller that has waited this long for something late. The budget pays for it.
+  void ping_if_affordable(Duration waited);
 
   PeerHealth health(Time now);
+  // Whether its next answer is late, or its last one was.
+  bool is_late(Time now) const;
+  // Whether it is silent, and has been for at least this long.
+  bool is_silent_for(Duration least, Time now) {
+    return health(now) == PeerHealth::kSilent && silence(now) >= least;
+  }
+  // Whether a caller that has needed it since `since` may do without it for good (R11).
+  bool has_failed(Time since, Time now);
+
   // For how long it has owed us an answer without giving any.
   Duration silence(Time now) const { return waiting_since_ ? now - *waiting_since_ : Duration{}; }
-  // The part of it during which we kept asking, and heard from others: so the fault was not ours.
-  Duration witnessed_silence(Time now) const;
+  // The part of that during which this process was running, and kept asking.
+  Duration ignored_for() const { return ignored_; }
   Time last_heard() const { return last_heard_; }
 
   // A piece that was asked for at `since` has lost to a hedge. The peer is slow until it has
@@ -58,24 +73,35 @@ class Peer {
  private:
   friend class Peers;
   class Call;
+  // A call that a node answers in its turn, before any later one of the same priority.
+  struct OrderedCall : boost::intrusive::list_base_hook<> {
+    wire::Priority priority{};
+    Time sent;
+  };
 
   bool is_overdue(Time now) const;
+  void begin_waiting(Time now);
   void on_reply(const wire::Reply& reply, Time sent);
   void keep(Pending call);
-  void send_ping();
+  void send_ping(wire::Priority priority);
+  void fail_lost_calls(wire::Priority priority, Time sent_before);
   void on_unattended_reply();
   void start_watching();
   bool watch(Time now);
 
   Peers& peers_;
   const Address address_;
+  boost::intrusive::list<OrderedCall> ordered_calls_;  // The oldest comes first.
   int prompt_calls_ = 0;
   std::optional<Time> waiting_since_;
   std::optional<Time> probed_at_;  // Of the first probe since it was last heard.
   Time last_heard_ = Time::min();
   Time last_wanted_{};
-  Time last_pinged_{};
-  std::optional<Duration> pinged_since_;  // On the witnesses' clock.
+  Time next_ping_{};
+  Duration lost_after_ = flow::kSilenceBeforeLost;  // For a call that a ping has overtaken.
+  Duration ignored_{};
+  Duration ignored_while_others_answered_{};
+  bool answered_late_ = false;
   bool unreachable_ = false;
   bool watched_ = false;
   bool in_use_ = false;
@@ -83,50 +109,71 @@ class Peer {
   Pending slow_probe_;
   BaseDelay inbound_;
   BaseDelay outbound_;
-  std::vector<Pending>
-      unattended_;  // Calls that nobody waits for. Their answers are signs of life.
+  std::vector<Pending> unattended_;  // Nobody waits for them, but their answers are signs of life.
   size_t unattended_answers_ = 0;
 };
 
 class Peers {
  public:
-  Peers(Runtime& runtime, Transport& transport) : runtime_(runtime), transport_(transport) {}
+  Peers(Runtime runtime, Transport& transport) : runtime_(runtime), transport_(transport) {}
 
   // The reference stays valid for as long as this object.
   Peer& at(const Address& address);
+  // Null if this process has never called it.
+  Peer* find(const Address& address);
 
   Runtime& runtime() { return runtime_; }
   Batcher& batcher() { return batcher_; }
-  // The silence after which a peer is passed over.
-  Duration silence_timeout() const { return std::max(rtt_.timeout(), flow::kLeastSilence); }
+
   // The time after a probe from which a peer may be overdue.
   Duration probe_timeout() const {
     return probe_rtt_.has_samples() ? probe_rtt_.timeout() : silence_timeout();
   }
-  const RttEstimator& rtt() const { return rtt_; }
+  // An answer that takes longer than this is late.
+  Duration silence_timeout() const { return std::max(rtt_.timeout(), flow::kLeastSilence); }
+
+  // The verdict on this process: most of the peers that it has lately asked are late, so its own
+  // link or processor is the likely cause.
+  bool blames_itself();
+  // Has that verdict hold for a while, on evidence from outside.
+  void take_blame() { blamed_until_ = runtime_.clock.now() + flow::kSilenceBeforeLost; }
+
+  // Whether a caller that has waited this long for something late may send this many messages
+  // because of it. If so, they have been paid for. If not, it should ask again later.
+  bool may_react(int messages, Duration waited);
+  // The same for messages that nothing depends on. They leave half of the budget to those above.
+  bool may_speculate(int messages);
 
   // Nodes fail together, by rack or by power feed. So when one has gone quiet, the others are asked
-  // at once, and later calls need not find them dead one by one. There is at most one such ping for
-  // each call that was made anyway.
+  // at once, and later calls need not find them dead one by one.
   void ping_peers_in_use(Time unless_heard_since);
   // Pings the peer that is likeliest to answer, which shows that others' silence is not our fault.
   void ping_last_heard() {
-    if (last_heard_peer_) last_heard_peer_->ping();
+    if (last_heard_peer_) last_heard_peer_->ping_if_affordable({});
   }
 
  private:
   friend class Peer;
-  void watch_silent_peers();
+  struct Witness {
+    Peer* peer;
+    Time since;
+  };
 
-  Runtime& runtime_;
+  void add_witness(Peer& peer, Time now);
+  bool spend(int messages, double keep);
+  void watch_waiting_peers();
+
+  Runtime runtime_;
   Transport& transport_;
   Batcher batcher_{runtime_};
   RttEstimator rtt_;
   RttEstimator probe_rtt_;  // From a probe to the next sign of life.
-  Time last_heard_any_{};
+  double budget_ = flow::kBudgetMessages;
+  std::vector<Witness> witnesses_;  // The peers by which it judges itself, the oldest first.
+  bool are_most_late_ = false;
+  Time blamed_until_ = Time::min();
   Peer* last_heard_peer_ = nullptr;
   Time newest_answered_{};  // When the newest request that has been answered was sent.
-  Duration witnessed_{};    // A clock that runs only while some peer is answering.
   std::unordered_map<Address, Peer> peers_;
   std::vector<Peer*> watched_;  // A node of a large fleet knows thousands, and waits for few.
   std::vector<Peer*> in_use_;   // Called in the foreground since they were last pinged together.

@@ -44,13 +44,16 @@ bool Slots::is_short_of_room() const {
   return std::ranges::max(full_until_) > peers_.runtime().clock.now() - kFullFor;
 }
 
+bool Slots::is_any_late() {
+  const Time now = peers_.runtime().clock.now();
+  return std::ranges::any_of(slot_peers_, [&](Peer* peer) { return peer->is_late(now); });
+}
+
 SlotMask Slots::failed(Duration silence) {
   const Time now = peers_.runtime().clock.now();
   SlotMask mask = gone_ | denied_;
   for (int slot = 0; slot < size(); ++slot) {
-    const bool silent =
-        peer(slot).health(now) == PeerHealth::kSilent && peer(slot).silence(now) >= silence;
-    if (silent) mask.set(slot);
+    if (peer(slot).is_silent_for(silence, now)) mask.set(slot);
   }
   return mask;
 }

@@ -39,6 +39,7 @@ class Slots {
   bool is_short_of_room() const;
   void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
 
+  bool is_any_late();
   // The slots that are gone, refuse our token, or have been silent for at least `silence`.
   SlotMask failed(Duration silence = {});
   // Those, and the ones that are full.

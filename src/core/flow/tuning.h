@@ -1,6 +1,6 @@
-// The parameters of flow control, of hedging, and of judging other nodes.
-// docs/internals/flow-control.md explains the design. Nothing here describes a network: each figure
-// is a number of bytes, a number of round trips, or a cost of the hosts themselves.
+// The parameters of flow control, and all the times by which a process judges lateness.
+// docs/internals/flow-control.md and lateness.md explain the designs. Nothing here describes a
+// network: each figure is a number of bytes or round trips, or a cost of the hosts themselves.
 #pragma once
 
 #include "base/runtime.h"
@@ -27,8 +27,8 @@ inline constexpr Duration kShortPath = 500us;
 // If its thread is often late in reading, it keeps queued what arrives meanwhile, up to one usual
 // block. A thread that needs more is short of processor time, which no queue can make up for.
 inline constexpr size_t kMostAbsenceBytes = 2 * kMiB;
-// On a very slow link a flow queues no more than this long, so that its own queue does not make
-// holders seem silent.
+// A wait of up to this long, wherever it is, counts as timely. A flow keeps no more in flight than
+// it moves in this time, so that a backlog stays in the process, where it can be reordered.
 inline constexpr Duration kLongestQueueing = 100ms;
 
 // The weights of the flows other than streams, which have 1. A write with less would take too long
@@ -66,33 +66,42 @@ inline constexpr Duration kLeastPieceTime = 500us;
 // whole period lets its queue drain once, so that the least delay is really seen.
 inline constexpr Duration kBaseDelayPeriod = 1500ms;
 
-// Hedges may add one byte for this many that arrive, so that they cannot feed an overload.
-inline constexpr size_t kBytesPerHedgedByte = 32;
-// This part of the hedges' budget is kept for overdue holders, so that mere jitter cannot use it up
-// just before a failure. It is enough for one block whose holders have all failed.
-inline constexpr size_t kHedgeReserveBytes = 2 * kMiB;
-inline constexpr size_t kHedgeBurstBytes = 2 * kHedgeReserveBytes;
-// After this long a piece is late whatever the budget, since its request may have been lost.
-inline constexpr Duration kAlwaysLateAfter = 3s;
+// The calls of each class that may wait for their turn. One takes about a kilobyte.
+inline constexpr size_t kMaxWaitingCalls = size_t{1} << 18;
+
+// An answer is late when it takes longer than answers usually take, within these bounds. A busy
+// host can keep a thread waiting for a core for about as long as the first.
+inline constexpr Duration kLeastSilence = 20ms;
+inline constexpr Duration kMostSilence = 1s;
+// A peer that has ignored this process for this long has failed (R11).
+inline constexpr Duration kSilenceBeforeLost = 3s;
+// What the budget or the verdict on itself puts off, a process does after this long anyway.
+inline constexpr Duration kPatience = 2 * kSilenceBeforeLost;
+// A peer that refuses connections, or lacks a fragment, is asked again this often. A peer must also
+// be silent for this long before a round or a repair pass goes on without it.
+inline constexpr Duration kPingPeriod = 500ms;
+// A peer that nobody has wanted for this long is no longer pinged, avoided as slow, or a witness.
+inline constexpr Duration kWatchedAfterLastUse = 10s;
+
+// A process judges itself by this many of the peers that it has asked last, which is about one
+// extent's. It blames itself if most of them are late, and more than three racks and a frozen node
+// would explain.
+inline constexpr size_t kWitnesses = 16;
+inline constexpr size_t kOrdinaryFailures = 4;
+
+// The budget for reactions to lateness, in messages. Each timely answer adds one. It covers a
+// failure in the midst of the largest window, with a ping to each of the peers in use.
+inline constexpr int kBudgetMessages = 512;
+// While a process blames itself, reactions cost this many times as much. A slow answer earns as
+// many times less.
+inline constexpr int kStrainFactor = 16;
+// A hedge for a holder that may well deliver costs this many messages, so such hedges add about 3%
+// to the bytes.
+inline constexpr int kDoubtfulHedgeCost = 32;
 
 // A node that lost to a hedge is avoided for this many times as long as it took. Each process then
 // spends at most that share of the node's time on finding out whether it has recovered.
 inline constexpr int kSlowFactor = 16;
-inline constexpr Duration kLongestSlow = 10s;
-
-// A node is silent when it has owed an answer for longer than answers usually take, within these
-// bounds. A busy host can keep a thread waiting for a core for about as long as the first.
-inline constexpr Duration kLeastSilence = 20ms;
-inline constexpr Duration kMostSilence = 1s;
-
-// A silent node is pinged this often, so that its return is noticed, until nobody has wanted it for
-// the last of these times. One timer looks at all such nodes, twice in each period.
-inline constexpr Duration kSilentPeerPingPeriod = 500ms;
-inline constexpr Duration kSilentPeerCheckPeriod = kSilentPeerPingPeriod / 2;
-inline constexpr Duration kWatchedAfterLastUse = 10s;
-// If no node at all answers for longer than this, the fault may be ours, so the rest of that time
-// does not count towards giving a holder up.
-inline constexpr Duration kLongestWitnessedGap = 1s;
 // The calls to one node that stay open after their callers have lost interest.
 inline constexpr size_t kMaxUnattendedCalls = 64;
 

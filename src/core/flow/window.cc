@@ -18,6 +18,11 @@ Window::Window(double weight) : weight_(weight), bytes_(first_bytes()) {}
 
 double Window::first_bytes() const { return weight_ * kQueuedBytes; }
 
+size_t Window::timely_bytes() const {
+  const double bytes = path_bytes_ + usual_bytes_per_s_ * seconds(kLongestQueueing);
+  return static_cast<size_t>(std::max(bytes, first_bytes()));
+}
+
 size_t Window::next_piece_bytes(size_t left_bytes) const {
   size_t wanted = bytes() / kPiecesPerWindow;
   if (weight_ < 1) {

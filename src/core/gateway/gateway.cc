@@ -123,18 +123,16 @@ EditAction drop_from(wire::Manifest& manifest, const wire::Drop& drop) {
 
 }  // namespace
 
-Gateway::Gateway(Runtime runtime, Transport& transport, Manifests& manifests,
-                 const Membership& membership, FitnessOf fitness_of, OnReserved on_reserved,
-                 MakeRoom make_room)
-    : runtime_(runtime),
-      transport_(transport),
+Gateway::Gateway(Peers& peers, Manifests& manifests, const Membership& membership,
+                 FitnessOf fitness_of, OnReserved on_reserved, MakeRoom make_room)
+    : runtime_(peers.runtime()),
+      peers_(peers),
       manifests_(manifests),
       membership_(membership),
       fitness_of_(std::move(fitness_of)),
       on_reserved_(std::move(on_reserved)),
       make_room_(std::move(make_room)),
-      topology_(membership.member_list()),
-      recent_timeouts_(runtime, transport) {}
+      topology_(membership.member_list()) {}
 
 bool Gateway::serves(const Request& request) {
   return request.has_lookup() || request.has_prepare() || request.has_create() ||
@@ -221,8 +219,7 @@ void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {
     return waiting_to_place_.push_back(job.number);
   }
   placing_.insert(job.number);
-  PlacementContext ctx{runtime_,         transport_,  membership_,
-                       recent_timeouts_, fitness_of_, topology_.get()};
+  PlacementContext ctx{runtime_, peers_, membership_, fitness_of_, topology_.get()};
   const auto on_placed = [this, &job, as_of](Reply reply) {
     end_placing(job);
     if (reply.status() == Reply::FULL) reply.set_making_room(makes_room_for(job.request, reply));
@@ -276,7 +273,7 @@ void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_a
 // succeeded, so a failure leaves the outcome open.
 void Gateway::create_if_counted(Job& job) {
   const wire::Extent& extent = open_extent(job.request.create().manifest());
-  job.step = check_slots(runtime_, transport_, membership_, extent, [this, &job](bool held) {
+  job.step = check_slots(peers_, membership_, extent, [this, &job](bool held) {
     if (held) return create(job);
     answer(job, reply_of(Reply::UNAVAILABLE, "the new session's nodes do not confirm its slots"));
   });

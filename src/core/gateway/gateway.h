@@ -7,7 +7,6 @@
 
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
-#include "core/gateway/recent_timeouts.h"
 #include "core/placement/placement.h"
 #include "wire/transport.h"
 
@@ -22,7 +21,7 @@ class Gateway {
   // whether sessions are being evicted.
   using MakeRoom = std::function<bool(const std::string& prefix, bool at_quota)>;
 
-  Gateway(Runtime runtime, Transport& transport, Manifests& manifests, const Membership& membership,
+  Gateway(Peers& peers, Manifests& manifests, const Membership& membership,
           FitnessOf fitness_of = nullptr, OnReserved on_reserved = nullptr,
           MakeRoom make_room = nullptr);
 
@@ -58,14 +57,13 @@ class Gateway {
   wire::Reply view_after(const Result<ManifestOutcome>& outcome, uint64_t session_id) const;
 
   Runtime runtime_;
-  Transport& transport_;
+  Peers& peers_;
   Manifests& manifests_;
   const Membership& membership_;
   FitnessOf fitness_of_;
   OnReserved on_reserved_;
   MakeRoom make_room_;
   TopologyCache topology_;
-  RecentTimeouts recent_timeouts_;
   bool reservation_failed_ = false;
   uint64_t jobs_started_ = 0;
   std::map<uint64_t, Job> jobs_;

@@ -57,8 +57,9 @@ class NewExtent : public Operation {
       holder.set_node(raw(node));
       holder.set_rack(member.rack());
       request_.mutable_agree()->set_slot(slot);
-      calls_[slot] = ctx_.transport.call(member.address(), request_, {},
-                                         [this, slot](wire::Reply& r) { on_reply(slot, r); });
+      calls_[slot] = ctx_.peers.at(member.address()).call(request_, [this, slot](wire::Reply& r) {
+        on_reply(slot, r);
+      });
     }
     all_agreed_ = true;
     asked_ = ctx_.runtime.clock.now();
@@ -88,9 +89,14 @@ class NewExtent : public Operation {
   }
 
   void on_silence() {
+    const Duration waited = ctx_.runtime.clock.now() - asked_;
+    if (!ctx_.peers.may_react(2 * extent_.slots_size(), waited)) {
+      step_ = ctx_.runtime.clock.after(waited / 2, [this] { on_silence(); });
+      return;
+    }
     for (const auto& [slot, call] : calls_) {
       const KnownMember* peer = ctx_.membership.find(NodeId{extent_.slots(slot).holder().node()});
-      if (peer) ctx_.recent_timeouts.note(peer->id(), peer->member().address(), asked_);
+      if (peer) ctx_.peers.at(peer->member().address()).ping();
     }
     start_round();
   }

@@ -107,7 +107,10 @@ Fitness NodeSearch::fitness_of(const Rack& rack, NodeId node) const {
 
   Fitness fitness = ctx_.fitness_of ? ctx_.fitness_of(rack, node) : Fitness::kGood;
   if (!peer->up || constraints_.avoid.contains(node)) fitness = Fitness::kOut;
-  if (ctx_.recent_timeouts.silent_since(node)) fitness = std::max(fitness, Fitness::kPoor);
+  // This covers the seconds before the member list shows a failure.
+  Peer* met = fitness == Fitness::kOut ? nullptr : ctx_.peers.find(peer->member().address());
+  if (met && met->is_silent_for(probe_timeout(), now()))
+    fitness = std::max(fitness, Fitness::kPoor);
   return last_resort_ ? std::min(fitness, Fitness::kPoor) : fitness;
 }
 
@@ -170,17 +173,16 @@ void NodeSearch::probe(size_t rack, NodeId node) {
   const wire::Member& member = ctx_.membership.find(node)->member();
   Probe& probe = probes_[rack].nodes[node];
   probe.asked = now();
-  probe.silent_since = ctx_.recent_timeouts.silent_since(node).value_or(now());
+  Peer& peer = ctx_.peers.at(member.address());
+  probe.silent_since = now() - peer.ignored_for();
   ++probed_;
   ctx_.runtime.counters.add("gateway.probes");
   wire::Request ping;
   ping.mutable_ping();
   if (constraints_.slot_limit) *ping.mutable_slot_limit() = *constraints_.slot_limit;
-  probe.call = ctx_.transport.call(
-      member.address(), ping, {},
-      [this, node, &probe, capacity_bytes = member.capacity_bytes()](wire::Reply& reply) {
-        on_reply(node, probe, capacity_bytes, reply);
-      });
+  probe.call =
+      peer.call(ping, [this, node, &probe, capacity_bytes = member.capacity_bytes()](
+                          wire::Reply& reply) { on_reply(node, probe, capacity_bytes, reply); });
 }
 
 void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
@@ -249,12 +251,7 @@ wire::Reply NodeSearch::refusal(int usable_racks) const {
 
 void NodeSearch::end(Outcome outcome) {
   for (RackProbes& rack : probes_) {
-    for (auto& [node, probe] : rack.nodes) {
-      probe.call = nullptr;
-      const KnownMember* peer = ctx_.membership.find(node);
-      if (peer && is_late(probe))
-        ctx_.recent_timeouts.note(node, peer->member().address(), probe.asked);
-    }
+    for (auto& [node, probe] : rack.nodes) probe.call = nullptr;
   }
   timer_ = nullptr;
   finish(done_, std::move(outcome));

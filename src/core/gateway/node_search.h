@@ -9,7 +9,6 @@
 #include <set>
 
 #include "core/catalog/membership.h"
-#include "core/gateway/recent_timeouts.h"
 #include "core/placement/placement.h"
 
 namespace shardkeep {
@@ -17,9 +16,8 @@ namespace shardkeep {
 // What placement needs from the node on which it runs.
 struct PlacementContext {
   Runtime runtime;
-  Transport& transport;
+  Peers& peers;
   const Membership& membership;
-  RecentTimeouts& recent_timeouts;
   FitnessOf fitness_of;  // May be null.
   std::shared_ptr<const Topology> topology;
 };

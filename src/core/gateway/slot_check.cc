@@ -1,6 +1,5 @@
 #include "core/gateway/slot_check.h"
 
-#include "core/catalog/tuning.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -8,16 +7,16 @@ namespace {
 
 class SlotCheck : public Operation {
  public:
-  SlotCheck(Runtime runtime, Transport& transport, const Membership& membership,
-            const wire::Extent& extent, std::function<void(bool)> done)
+  SlotCheck(Peers& peers, const Membership& membership, const wire::Extent& extent,
+            std::function<void(bool)> done)
       : missing_(majority_of(extent)), done_(std::move(done)) {
-    steps_.push_back(runtime.clock.after(kSlotCheckTimeout, [this] { end(false); }));
+    steps_.push_back(peers.runtime().clock.after(flow::kSilenceBeforeLost, [this] { end(false); }));
     for (int slot = 0; slot < extent.slots_size(); ++slot) {
       const KnownMember* peer = membership.find(NodeId{extent.slots(slot).holder().node()});
       if (!peer) continue;
       wire::Request request;
       *request.mutable_peek()->mutable_slot() = slot_ref(extent, slot);
-      steps_.push_back(transport.call(peer->member().address(), request, {}, [this](auto& reply) {
+      steps_.push_back(peers.at(peer->member().address()).call(request, [this](auto& reply) {
         if (reply.status() == wire::Reply::OK && --missing_ == 0) end(true);
       }));
     }
@@ -36,9 +35,9 @@ class SlotCheck : public Operation {
 
 }  // namespace
 
-Pending check_slots(Runtime runtime, Transport& transport, const Membership& membership,
-                    const wire::Extent& extent, std::function<void(bool)> done) {
-  return std::make_unique<SlotCheck>(runtime, transport, membership, extent, std::move(done));
+Pending check_slots(Peers& peers, const Membership& membership, const wire::Extent& extent,
+                    std::function<void(bool)> done) {
+  return std::make_unique<SlotCheck>(peers, membership, extent, std::move(done));
 }
 
 }  // namespace shardkeep

@@ -2,13 +2,11 @@
 #pragma once
 
 #include "core/catalog/membership.h"
-#include "wire/transport.h"
 
 namespace shardkeep {
 
 // Ends with whether a majority of the extent's nodes confirm their slots in time.
-[[nodiscard]] Pending check_slots(Runtime runtime, Transport& transport,
-                                  const Membership& membership, const wire::Extent& extent,
-                                  std::function<void(bool)> done);
+[[nodiscard]] Pending check_slots(Peers& peers, const Membership& membership,
+                                  const wire::Extent& extent, std::function<void(bool)> done);
 
 }  // namespace shardkeep

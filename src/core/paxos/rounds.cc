@@ -25,23 +25,51 @@ int quorum_for(const wire::Extent& extent, Strategy strategy) {
 
 class Round : public Operation {
  public:
-  Round(Slots& slots, wire::Request request, Duration timeout, Strategy strategy, TallyHandler done)
+  Round(Slots& slots, wire::Request request, Strategy strategy, TallyHandler done)
       : slots_(slots),
         request_(std::move(request)),
         hear_all_(strategy == Strategy::kHearAll),
         needed_(quorum_for(slots.extent(), strategy)),
+        began_(slots.peers().runtime().clock.now()),
         done_(std::move(done)) {
-    Clock& clock = slots.peers().runtime().clock;
     tally_.highest = tally_.remembered = slots.extent().mark();
-    if (strategy == Strategy::kMajorityFirst && ask_a_good_majority(clock.now())) {
-      widen_ = clock.after(slots.peers().probe_timeout(), [this] { ask_the_rest(); });
+    if (strategy == Strategy::kMajorityFirst && ask_a_good_majority(began_)) {
+      look_after(slots.peers().probe_timeout());
     } else {
       ask_the_rest();
+      look_after(flow::kPingPeriod);
     }
-    timer_ = clock.after(timeout, [this] { end(failure()); });
   }
 
  private:
+  void look_after(Duration delay) {
+    timer_ = slots_.peers().runtime().clock.after(delay, [this] { look(); });
+  }
+
+  void look() {
+    Peers& peers = slots_.peers();
+    const Time now = peers.runtime().clock.now();
+    const Duration waited = now - began_;
+    const int unasked = slots_.size() - static_cast<int>(asked_.count());
+    if (unasked > 0 && peers.may_react(unasked, waited)) {
+      ask_the_rest();
+    } else if (unasked == 0 && is_hopeless(now) && peers.may_react(2 * slots_.size(), waited)) {
+      return end(failure());
+    }
+    look_after(std::min(waited, flow::kPingPeriod));
+  }
+
+  bool is_hopeless(Time now) {
+    if (now - began_ < flow::kPingPeriod) return false;
+    int awaited = 0;
+    for (int slot = 0; slot < slots_.size(); ++slot) {
+      Peer& peer = slots_.peer(slot);
+      awaited += !answered_[slot] && !(hear_all_ ? peer.has_failed(began_, now)
+                                                 : peer.is_silent_for(flow::kPingPeriod, now));
+    }
+    return hear_all_ ? awaited == 0 : granted_ + awaited < needed_;
+  }
+
   // Asks the lowest slots first. They hold the data, so the request usually shares a packet with a
   // read.
   bool ask_a_good_majority(Time now) {
@@ -66,6 +94,7 @@ class Round : public Operation {
   }
 
   void on_reply(int slot, const wire::Reply& reply) {
+    answered_.set(slot);
     slots_.note(slot, reply);
     const wire::Mark& mark = reply.vote().has_mark() ? reply.vote().mark() : slots_.extent().mark();
     const bool sound = is_well_formed(mark);
@@ -79,11 +108,10 @@ class Round : public Operation {
       count(reply.vote(), mark);
       if (++granted_ == needed_) return end(Outcome::kMajority);
     } else {
-      ++failed_;
       if (slots_.is_gone(slot)) ++gone_;
       ask_the_rest();
     }
-    const bool all_in = granted_ + failed_ == slots_.size();
+    const bool all_in = static_cast<int>(answered_.count()) == slots_.size();
     if (all_in || (!hear_all_ && blocks_majority(gone_))) end(failure());
   }
 
@@ -106,7 +134,6 @@ class Round : public Operation {
   void end(Outcome outcome) {
     calls_.clear();
     timer_ = nullptr;
-    widen_ = nullptr;
     Tally tally = std::move(tally_);
     tally.outcome = outcome;
     finish(done_, tally);
@@ -116,14 +143,14 @@ class Round : public Operation {
   wire::Request request_;
   const bool hear_all_;
   const int needed_;
+  const Time began_;
   TallyHandler done_;
   Tally tally_;
   int granted_ = 0;
-  int failed_ = 0;
   int gone_ = 0;
   std::vector<Pending> calls_;
   SlotMask asked_;
-  Pending widen_;
+  SlotMask answered_;
   Pending timer_;
 };
 
@@ -141,36 +168,32 @@ wire::Request peek_request() {
 
 }  // namespace
 
-Pending promise_round(Slots& slots, Ballot ballot, Duration timeout, TallyHandler done) {
+Pending promise_round(Slots& slots, Ballot ballot, TallyHandler done) {
   wire::Request request;
   request.mutable_promise()->set_ballot(raw(ballot));
-  return std::make_unique<Round>(slots, std::move(request), timeout, Strategy::kAskAll,
+  return std::make_unique<Round>(slots, std::move(request), Strategy::kAskAll, std::move(done));
+}
+
+Pending accept_round(Slots& slots, const wire::Mark& mark, TallyHandler done) {
+  return std::make_unique<Round>(slots, accept_request(mark), Strategy::kAskAll, std::move(done));
+}
+
+Pending confirm_round(Slots& slots, const wire::Mark& mark, TallyHandler done) {
+  return std::make_unique<Round>(slots, accept_request(mark), Strategy::kMajorityFirst,
                                  std::move(done));
 }
 
-Pending accept_round(Slots& slots, const wire::Mark& mark, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, accept_request(mark), timeout, Strategy::kAskAll,
+Pending peek_round(Slots& slots, TallyHandler done) {
+  return std::make_unique<Round>(slots, peek_request(), Strategy::kAskAll, std::move(done));
+}
+
+Pending fitness_round(Slots& slots, TallyHandler done) {
+  return std::make_unique<Round>(slots, peek_request(), Strategy::kHearEnoughToWrite,
                                  std::move(done));
 }
 
-Pending confirm_round(Slots& slots, const wire::Mark& mark, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, accept_request(mark), timeout, Strategy::kMajorityFirst,
-                                 std::move(done));
-}
-
-Pending peek_round(Slots& slots, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, peek_request(), timeout, Strategy::kAskAll,
-                                 std::move(done));
-}
-
-Pending fitness_round(Slots& slots, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, peek_request(), timeout, Strategy::kHearEnoughToWrite,
-                                 std::move(done));
-}
-
-Pending salvage_round(Slots& slots, Duration timeout, TallyHandler done) {
-  return std::make_unique<Round>(slots, peek_request(), timeout, Strategy::kHearAll,
-                                 std::move(done));
+Pending salvage_round(Slots& slots, TallyHandler done) {
+  return std::make_unique<Round>(slots, peek_request(), Strategy::kHearAll, std::move(done));
 }
 
 }  // namespace shardkeep

@@ -1,5 +1,8 @@
 // The proposer's side of the Paxos register. A round sends one request to the slots of an open
 // extent, and tallies the replies until a majority decides it. The Slots must outlive the round.
+//
+// A round has no timeout. It ends without a majority only when the verdicts on the slots' nodes
+// (core/flow/peers.h) leave none to hope for, and the budget pays for what its caller will send.
 #pragma once
 
 #include <functional>
@@ -26,22 +29,19 @@ struct Tally {
 
 using TallyHandler = std::function<void(const Tally&)>;
 
-[[nodiscard]] Pending promise_round(Slots& slots, Ballot ballot, Duration timeout,
-                                    TallyHandler done);
-[[nodiscard]] Pending accept_round(Slots& slots, const wire::Mark& mark, Duration timeout,
-                                   TallyHandler done);
-[[nodiscard]] Pending peek_round(Slots& slots, Duration timeout, TallyHandler done);
+[[nodiscard]] Pending promise_round(Slots& slots, Ballot ballot, TallyHandler done);
+[[nodiscard]] Pending accept_round(Slots& slots, const wire::Mark& mark, TallyHandler done);
+[[nodiscard]] Pending peek_round(Slots& slots, TallyHandler done);
 
 // Like peek_round, but kMajority also requires enough slots for a critical write.
-[[nodiscard]] Pending fitness_round(Slots& slots, Duration timeout, TallyHandler done);
+[[nodiscard]] Pending fitness_round(Slots& slots, TallyHandler done);
 
 // Like accept_round, for a mark that is already chosen (R10). To save messages it asks a bare
 // majority, and asks the other slots only if one of those fails or is slow.
-[[nodiscard]] Pending confirm_round(Slots& slots, const wire::Mark& mark, Duration timeout,
-                                    TallyHandler done);
+[[nodiscard]] Pending confirm_round(Slots& slots, const wire::Mark& mark, TallyHandler done);
 
 // Like peek_round, but if there is no majority it waits for every slot's reply, so that
 // `remembered` is as high as it can be.
-[[nodiscard]] Pending salvage_round(Slots& slots, Duration timeout, TallyHandler done);
+[[nodiscard]] Pending salvage_round(Slots& slots, TallyHandler done);
 
 }  // namespace shardkeep

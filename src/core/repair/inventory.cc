@@ -131,12 +131,14 @@ class TakeInventory : public Operation {
     });
   }
 
-  // A node that is down, and has already left another call unanswered for that long, is not waited
-  // for again.
+  // A node that the member list has as down gets less time, because an answer is unlikely and the
+  // repair is urgent. One that answers other calls may be too busy for listings.
   bool is_overdue(const ListRequest& asked) const {
     const NodeId node = asked.contents.node;
-    if (ctx_.membership.is_up(node)) return asked.waited >= kListTimeout;
-    return std::max(asked.waited, ctx_.peer(node).silence(ctx_.now())) >= kListTimeoutWhenDown;
+    Peer& peer = ctx_.peer(node);
+    if (asked.waited >= flow::kPatience) return true;
+    if (!ctx_.membership.is_up(node)) return peer.is_silent_for(flow::kPingPeriod, ctx_.now());
+    return peer.has_failed(ctx_.now() - asked.waited, ctx_.now());
   }
 
   RepairContext& ctx_;

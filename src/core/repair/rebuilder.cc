@@ -149,8 +149,8 @@ void Rebuilder::copy(Job& job) {
     fetch(job, std::move(plan), [this, &job] { end(job, keep(job)); });
   };
   job.steps[job.restore.slot()] = ctx_.client.peers.at(source).call(request, on_reply);
-  job.steps[kMaxSlots] =
-      ctx_.runtime.clock.after(kSilenceBeforeLost, [this, &job] { end(job, Reply::NO_FRAGMENT); });
+  job.steps[kMaxSlots] = ctx_.runtime.clock.after(flow::kSilenceBeforeLost,
+                                                  [this, &job] { end(job, Reply::NO_FRAGMENT); });
 }
 
 void Rebuilder::rebuild(Job& job) {

@@ -14,15 +14,12 @@ const wire::SlotRef* slot_written_by(const wire::Request& request) {
 
 }  // namespace
 
-Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membership& membership,
-               Manifests& manifests, ManifestCache& cache, Storage& store,
-               const Address& own_address, uint32_t batch_records)
-    : runtime_(runtime),
-      context_(runtime_, transport, {own_address}),
-      health_(runtime, catalog, membership, [this](const auto& nodes) { on_health(nodes); }),
-      backlog_(runtime.clock, membership, cache, health_),
-      ctx_{runtime_, context_, membership, manifests,    cache,
-           store,    health_,  backlog_,   batch_records},
+Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manifests& manifests,
+               ManifestCache& cache, Storage& store, uint32_t batch_records)
+    : runtime_(client.runtime),
+      health_(runtime_, catalog, membership, [this](const auto& nodes) { on_health(nodes); }),
+      backlog_(runtime_.clock, membership, cache, health_),
+      ctx_{runtime_, client, membership, manifests, cache, store, health_, backlog_, batch_records},
       damage_reporter_(ctx_),
       loss_notes_(ctx_),
       steward_(ctx_, loss_notes_,
@@ -32,7 +29,7 @@ Repair::Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membersh
       rebuilder_(ctx_),
       scrubber_(runtime_, store),
       admin_(membership) {
-  context_.trusts_marks = false;
+  client.trusts_marks = false;
 }
 
 void Repair::on_health(const std::set<NodeId>& nodes) {

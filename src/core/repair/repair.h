@@ -15,9 +15,8 @@ namespace shardkeep::repair {
 class Repair {
  public:
   // Construct this before the node joins, so that it misses no change of membership.
-  Repair(Runtime runtime, Transport& transport, Catalog& catalog, Membership& membership,
-         Manifests& manifests, ManifestCache& cache, Storage& store, const Address& own_address,
-         uint32_t batch_records);
+  Repair(Context& client, Catalog& catalog, Membership& membership, Manifests& manifests,
+         ManifestCache& cache, Storage& store, uint32_t batch_records);
 
   // How suitable the node is for new extents, given drains and penalties for flapping.
   Fitness fitness(NodeId node) const { return health_.fitness(node); }
@@ -44,7 +43,6 @@ class Repair {
   void notify_its_rack(const KnownMember& returned);
 
   Runtime runtime_;
-  Context context_;
   Health health_;
   CatalogBacklog backlog_;
   RepairContext ctx_;

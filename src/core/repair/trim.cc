@@ -36,7 +36,7 @@ class Trim : public Operation {
   // append.
   void ask_slots() {
     slots_.emplace(ctx_.client.peers, view_);
-    step_ = peek_round(*slots_, kTrimTimeout, [this](const Tally& tally) {
+    step_ = peek_round(*slots_, [this](const Tally& tally) {
       tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? release() : give_up();
     });
   }

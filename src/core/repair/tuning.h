@@ -80,11 +80,7 @@ inline constexpr Duration kYieldToResume = 1s;
 inline constexpr Duration kOrphanGrace = 30s;
 // How long a steward tries to find the end of a log, before it repairs only the sealed extents.
 inline constexpr Duration kLogEndTimeout = 4s;
-// How long an inventory waits for a silent node. It waits less for one that the member list has as
-// down, because an answer is unlikely and the repair is urgent.
-inline constexpr Duration kListTimeout = 2s;
-inline constexpr Duration kListTimeoutWhenDown = 500ms;
-// Those timeouts are counted in ticks, so that a pause of this process is not taken for silence.
+// An inventory counts its waits in ticks, so that a pause of this process is not taken for silence.
 inline constexpr Duration kInventoryTick = 50ms;
 // The listings of a long session are spaced out, or they would delay this node's reads.
 inline constexpr Duration kPauseBetweenListings = 1ms;

@@ -17,12 +17,13 @@ wire::Holder as_holder(const wire::Member& member) {
 
 Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& store,
              const wire::Member& self, uint32_t repair_batch_records)
-    : clock_(runtime.clock),
+    : runtime_(runtime),
       store_(store),
-      membership_(runtime, transport, catalog),
+      client_(runtime_, transport, {self.address()}),
+      membership_(client_.peers, catalog),
       manifests_(runtime, transport, catalog, membership_),
       gateway_(
-          runtime, transport, manifests_, membership_,
+          client_.peers, manifests_, membership_,
           [this](const Rack&, NodeId node) { return repair_.fitness(node); },
           [this](const ManifestRead& read) { repair_.tell_steward(read); },
           [this](const auto& prefix, bool at_quota) {
@@ -34,8 +35,7 @@ Roles::Roles(Runtime runtime, Transport& transport, Catalog& catalog, Storage& s
       cache_(runtime, store, manifests_, membership_),
       recovery_fence_(runtime, store, cache_),
       collector_(runtime, NodeId{self.node()}, store, cache_, manifests_, membership_),
-      repair_(runtime, transport, catalog, membership_, manifests_, cache_, store, self.address(),
-              repair_batch_records),
+      repair_(client_, catalog, membership_, manifests_, cache_, store, repair_batch_records),
       readiness_(runtime, transport, membership_) {
   membership_.join(self);
 }
@@ -59,7 +59,7 @@ Bytes Roles::receive_buffer_for(const wire::Request& request, size_t size) {
 // transport bounds how many may wait.
 void Roles::list_when_idle(const wire::Request& request, Responder respond) {
   const auto place = listings_.emplace(listings_.end());
-  *place = clock_.when_idle([this, place, request, respond = std::move(respond)] {
+  *place = runtime_.clock.when_idle([this, place, request, respond = std::move(respond)] {
     listings_.erase(place);
     respond(holder_.answer(request, {})->reply, {});
   });

@@ -35,8 +35,9 @@ class Roles {
  private:
   void list_when_idle(const wire::Request& request, Responder respond);
 
-  Clock& clock_;
+  Runtime runtime_;
   Storage& store_;
+  Context client_;  // For the node's own calls. All roles share its verdicts on peers.
   Membership membership_;
   Manifests manifests_;
   Gateway gateway_;

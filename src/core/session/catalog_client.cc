@@ -164,9 +164,16 @@ class CatalogClient::HedgedRequest : public Operation {
     return true;
   }
 
+  // Another attempt takes a ping and a request. It is a reaction to lateness only if one is still
+  // out.
+  bool is_affordable(Time now) {
+    return attempts_.empty() || catalog_client_.peers_.may_react(2, now - attempts_.back().sent);
+  }
+
   void set_timer() {
     timer_ = clock_.after(kGatewayHedgeBackoff.delay(hedges_), [this] {
-      if (needs_another(clock_.now())) {
+      const Time now = clock_.now();
+      if (needs_another(now) && is_affordable(now)) {
         catalog_client_.peers_.runtime().counters.add("directory.hedges");
         ++hedges_;
         ask_more();

@@ -9,6 +9,8 @@
 namespace shardkeep {
 namespace {
 
+using flow::kSilenceBeforeLost;
+
 class FillGaps : public Operation {
  public:
   FillGaps(Context& context, Log& log, HeaderLister& lister, ListingScope scope,
@@ -38,12 +40,13 @@ class FillGaps : public Operation {
   // Time is counted in ticks, so that a pause of this process is not taken for the slots' silence.
   void ask() {
     lister_.ask_for_gaps(scope_);
-    const Duration tick = std::min(kFirstGapPoll + waited_, kSlowestGapPoll);
+    const Duration tick = std::min(flow::kLeastSilence / 2 + waited_, kRetryHolderAfter);
     timer_ = context_.runtime.clock.after(tick, [this, tick] {
       // Time does not count while the catalog is silent too, because this process may be cut off.
       if (!reload_) waited_ += tick;
-      const bool first_lookup = !looked_up_ && waited_ >= kReloadManifestAfter;
-      if (!reload_ && (first_lookup || waited_ >= kSilenceBeforeLost)) reload();
+      // Repair may have moved the slots.
+      const bool is_due = waited_ >= (looked_up_ ? kSilenceBeforeLost : kRetryHolderAfter);
+      if (is_due && !reload_ && context_.peers.may_react(1, now() - began_)) reload();
       ask();
     });
   }
@@ -73,14 +76,13 @@ class FillGaps : public Operation {
         });
   }
 
-  // If a silent holder answers other nodes, then it or this process is only slow.
   bool awaits_live_holder(const wire::SessionView& view) const {
-    const Time now = context_.runtime.clock.now();
-    return std::ranges::any_of(view.contacts(), [&](const wire::Contact& contact) {
-      return !contact.presumed_dead() &&
-             context_.peers.at(contact.address()).silence(now) > kSilenceBeforeLost / 2;
+    return std::ranges::any_of(lister_.awaited(began_), [&](const Address& address) {
+      return may_still_answer(context_.peers, view, address, began_);
     });
   }
+
+  Time now() const { return context_.runtime.clock.now(); }
 
   void end(Result<GapsFilled> result) {
     watch_ = nullptr;
@@ -95,6 +97,7 @@ class FillGaps : public Operation {
   ListingScope scope_;
   const std::optional<LogPlace> tolerated_;
   Callback<GapsFilled> done_;
+  const Time began_ = now();
   Duration waited_{};
   bool looked_up_ = false;
   int64_t revision_ = 0;

@@ -178,7 +178,7 @@ void Handle::next(StreamId stream, Duration timeout, Callback<std::optional<Bloc
   }
   if (writer_ && writer_->owner().fenced()) found->second->fail(*writer_->owner().fenced());
   awaiting_[stream] = next_id_;
-  run(timeout, std::move(done), [&](auto end) { return found->second->next(end); });
+  run(timeout, std::move(done), [&](auto end) { return found->second->next(timeout / 4, end); });
 }
 
 std::vector<Block> Handle::ready_blocks(StreamId stream) const {

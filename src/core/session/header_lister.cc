@@ -68,27 +68,37 @@ void HeaderLister::ask_for_gaps(const ListingScope& scope) {
     ExtentState& state = extents_[id];
     const Duration waited = now() - std::max(last_progress_, state.last_asked);
     if (state.pages_awaited > 0 && waited <= context_.peers.silence_timeout()) continue;
+    if (!state.holders.empty() && !context_.peers.may_react(extent.slots_size(), waited)) continue;
     if (state.pages_awaited > 0) context_.runtime.counters.add("table.pages_hedged");
-    forget_old_pages(state);
+    state.last_asked = now();
     const size_t awaited_before = state.pages_awaited;
     begin_attempt(id, wire::CONTROL);
     if (state.pages_awaited == awaited_before) ask_for_outlines(log_.view(), extent, wire::CONTROL);
   }
 }
 
-void HeaderLister::forget_old_pages(ExtentState& state) {
-  for (auto& [source, holder] : state.holders) {
-    state.pages_awaited -= holder.pages.remove_if(
-        [&](const Request& page) { return now() - page.sent > kResendListingAfter; });
+std::vector<Address> HeaderLister::awaited(Time since) {
+  std::vector<Address> addresses;
+  for (const wire::Extent& extent : log_.manifest().extents()) {
+    const RangeSet unseen = log_.unseen(ExtentId{extent.id()});
+    if (unseen.empty()) continue;
+    for (const Source& source : sources_of(log_.view(), extent)) {
+      const Holder& holder = extents_[ExtentId{extent.id()}].holders[source];
+      if (holder.outlined_as_of < since || !holder.pages.empty() ||
+          unseen.without(holder.offered) != unseen) {
+        addresses.push_back(source.address);
+      }
+    }
   }
+  return addresses;
 }
 
 void HeaderLister::ask_for_outlines(const wire::SessionView& view, const wire::Extent& extent,
                                     wire::Priority priority) {
   const ExtentId id{extent.id()};
+  extents_[id].last_asked = now();
   for (const Source& source : sources_of(view, extent)) {
-    const Request& last = extents_[id].holders[source].outline;
-    if (!last.call || now() - last.sent > kResendListingAfter) {
+    if (!extents_[id].holders[source].outline) {
       ask_for_outline(id, source, log_.first_unseen(id), priority);
     }
   }
@@ -100,8 +110,11 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
   request.mutable_list()->set_from(from);
   request.mutable_list()->set_outline_beyond(context_.limits.headers_without_outline);
   Holder& holder = extents_[extent].holders[source];
-  auto on_reply = [=, this, &holder](wire::Reply& reply) {
-    const Pending finished = std::move(holder.outline.call);
+  auto on_reply = [=, this, &holder, asked = now()](wire::Reply& reply) {
+    const Pending finished = std::move(holder.outline);
+    if (reply.status() != wire::Reply::UNREACHABLE && reply.listing().next() <= from) {
+      holder.outlined_as_of = asked;
+    }
     // A node without the slot has answered too: its listing is empty.
     if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_SLOT) return;
     wire::Listing& listing = *reply.mutable_listing();
@@ -111,7 +124,7 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
     learn(extent, source.slot, listing);
     ask_for_headers(extent, source, priority);
   };
-  holder.outline = {now(), context_.peers.at(source.address).call(request, std::move(on_reply))};
+  holder.outline = context_.peers.at(source.address).call(request, std::move(on_reply));
 }
 
 // A holder that still owes a page is passed over, as it may be the reason for this attempt.
@@ -146,11 +159,11 @@ void HeaderLister::ask_for_page(ExtentId extent, const Source& source, const Ran
   *request.mutable_list()->mutable_only() = ranges_of(numbers);
   ExtentState& state = extents_[extent];
   Holder& holder = state.holders[source];
-  const auto page = holder.pages.insert(holder.pages.end(), {now(), nullptr});
+  const auto page = holder.pages.emplace(holder.pages.end());
   state.last_asked = now();
   ++state.pages_awaited;
   auto on_reply = [=, this, &state, &holder](wire::Reply& reply) {
-    const Pending finished = std::move(page->call);
+    const Pending finished = std::move(*page);
     holder.pages.erase(page);
     --state.pages_awaited;
     if (reply.status() == wire::Reply::OK) {
@@ -166,7 +179,7 @@ void HeaderLister::ask_for_page(ExtentId extent, const Source& source, const Ran
     // The holder may have failed, or had a record of that number which is not the one in the log.
     if (state.pages_awaited == 0 && !held_back_) begin_attempt(extent, priority);
   };
-  page->call = context_.peers.at(source.address).call(request, std::move(on_reply));
+  *page = context_.peers.at(source.address).call(request, std::move(on_reply));
 }
 
 void HeaderLister::learn(ExtentId extent, int slot, wire::Listing& listing) {

@@ -35,6 +35,9 @@ class HeaderLister {
 
   // Asks about the records that the log has not seen, except where answers are on their way.
   void ask_for_gaps(const ListingScope& scope);
+  // The holders that may yet close a gap: they have not outlined their records since `since`, or
+  // have offered a missing one.
+  std::vector<Address> awaited(Time since);
   bool has_asked_about(ExtentId extent) const { return extents_.contains(extent); }
 
   // Calls `on_news` after each listing that the log has learned, until the Pending is destroyed.
@@ -44,14 +47,11 @@ class HeaderLister {
  private:
   class Watch;
 
-  struct Request {
-    Time sent;
-    Pending call;
-  };
   struct Holder {
-    Request outline;
+    Pending outline;
+    Time outlined_as_of = Time::min();  // When the last outline that ended was asked for.
     RangeSet offered;  // Its outline, less the numbers that it has been asked for since.
-    std::list<Request> pages;
+    std::list<Pending> pages;
   };
   struct ExtentState {
     std::map<Source, Holder> holders;
@@ -76,7 +76,6 @@ class HeaderLister {
   void ask_for_page(ExtentId extent, const Source& source, const RangeSet& numbers,
                     wire::Priority priority);
   void learn(ExtentId extent, int slot, wire::Listing& listing);
-  void forget_old_pages(ExtentState& state);
   Time now() const { return context_.runtime.clock.now(); }
 
   Context& context_;

@@ -63,9 +63,9 @@ class FindLogEnd : public Operation {
   void begin() {
     const auto on_peek = [this](const Tally& tally) { on_peeked(tally); };
     if (intent_.kind == Kind::kSalvage) {
-      step_ = salvage_round(*slots_, kSilenceBeforeLost, on_peek);
+      step_ = salvage_round(*slots_, on_peek);
     } else if (intent_.kind == Kind::kObserve) {
-      step_ = peek_round(*slots_, round_timeout_, on_peek);
+      step_ = peek_round(*slots_, on_peek);
     } else {
       take_ballot();
     }
@@ -84,7 +84,7 @@ class FindLogEnd : public Operation {
       promised_ = std::max(promised_, ballot_at(context_.runtime.clock.wall_time()));
     }
     promised_ = ballot_above(promised_, context_.runtime.random);
-    step_ = promise_round(*slots_, promised_, round_timeout_,
+    step_ = promise_round(*slots_, promised_,
                           [this, ballot = promised_](const Tally& t) { on_promised(ballot, t); });
   }
 
@@ -118,7 +118,7 @@ class FindLogEnd : public Operation {
   void write(const wire::Mark& mark) {
     last_answered_ = now();
     has_sent_deletion_ |= intent_.kind == Kind::kDelete && mark.deletion();
-    step_ = accept_round(*slots_, mark, round_timeout_, [this, mark](const Tally& tally) {
+    step_ = accept_round(*slots_, mark, [this, mark](const Tally& tally) {
       if (tally.outcome == Outcome::kRefused) return on_refused(tally);
       if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
       on_chosen(mark);
@@ -160,29 +160,26 @@ class FindLogEnd : public Operation {
   // be down.
   void on_no_majority(const Tally& tally) {
     count("mark.no_majority");
-    round_timeout_ = std::min(2 * round_timeout_, kLongestRoundTimeout);
     after_backoff([this] { begin(); });
     if (reload_) return;
     reload([this, tally, was_long = is_long_unanswered()] {
       if (intent_.kind == Kind::kSalvage) return settle_for(tally.remembered);
       if (tally.outcome == Outcome::kImpossible) return end(lost_end());
-      if (was_long && is_long_unanswered() && most_are_silent_or_gone()) end(silent_end());
+      if (was_long && is_long_unanswered() && most_have_failed()) end(silent_end());
     });
   }
 
-  // Rounds also fail when this process is paused or its link is slow. In that case the slots still
-  // answer pings, from this process or at least from other nodes.
-  bool most_are_silent_or_gone() {
+  bool most_have_failed() {
     int present = 0;
     for (const Source& source : sources_of(view_, slots_->extent())) {
-      const bool answers = slots_->peer(source.slot).health(now()) != PeerHealth::kSilent;
-      present += !slots_->is_gone(source.slot) && (answers || may_be_alive(view_, source.address));
+      present += !slots_->is_gone(source.slot) &&
+                 may_still_answer(context_.peers, view_, source.address, last_answered_);
     }
     return present < majority_of(slots_->extent());
   }
 
   Time now() const { return context_.runtime.clock.now(); }
-  bool is_long_unanswered() const { return now() - last_answered_ >= kSilenceBeforeLost; }
+  bool is_long_unanswered() const { return now() - last_answered_ >= flow::kSilenceBeforeLost; }
 
   // A remembered mark may be from an attempt to roll that failed. A later attempt may have closed
   // the extent after other records and named the same successor, so that is asked first (R8).
@@ -190,7 +187,7 @@ class FindLogEnd : public Operation {
     if (!can_follow(mark)) return end_salvage_at(mark);
     step_ = nullptr;
     successor_ = std::make_unique<Slots>(context_.peers, rolled(view_, mark));
-    step_ = salvage_round(*successor_, kSilenceBeforeLost, [this, mark](const Tally& tally) {
+    step_ = salvage_round(*successor_, [this, mark](const Tally& tally) {
       continues(tally.remembered, mark) ? move_to(rolled(view_, mark)) : end_salvage_at(mark);
     });
   }
@@ -302,7 +299,6 @@ class FindLogEnd : public Operation {
   bool has_sent_deletion_ = false;
   int refusals_ = 0;
   Time last_answered_{};  // By a majority.
-  Duration round_timeout_ = kFirstRoundTimeout;
   int retries_ = 0;
   Pending step_;
   Pending reload_;

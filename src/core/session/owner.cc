@@ -43,7 +43,7 @@ Pending Owner::send_mark(std::function<void()> on_chosen) {
     listener_.on_chosen(std::move(truncated));
   };
   const auto round = precedes(log_.mark(), proposed_) ? accept_round : confirm_round;
-  return round(*slots_, proposed_, kCommitRoundTimeout, std::move(on_tally));
+  return round(*slots_, proposed_, std::move(on_tally));
 }
 
 void Owner::roll(const wire::Successor& successor) {
@@ -103,7 +103,7 @@ void Owner::on_refused(const wire::Mark& seen) {
 // make them start again, so the owner only reads the slots until it sees the outcome. If there is
 // none by the time that a node would count as silent, the rival has probably failed.
 void Owner::watch_rival(Time since) {
-  step_ = peek_round(*slots_, kFollowRollTimeout, [this, since](const Tally& tally) {
+  step_ = peek_round(*slots_, [this, since](const Tally& tally) {
     if (tally.outcome != Tally::Outcome::kMajority || tally.closed_before_restore) return retake();
     const wire::Mark& mark = tally.highest;
     if (mark.closed() && tally.holding_highest >= majority_of(slots_->extent())) {

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <memory>
-#include <set>
 
 #include "core/stripe/gather.h"
 
@@ -11,7 +10,7 @@ namespace shardkeep {
 
 // One read. It fetches the fragments while the log is being confirmed, and returns the version that
 // the table names after that. This is nearly always the version that it has been fetching.
-class Reader::Read : public Operation {
+class Reader::Read : public Fetch, Backlog::Call {
  public:
   Read(Reader& reader, ReadRequest request, Callback<Block> done)
       : reader_(reader),
@@ -19,15 +18,45 @@ class Reader::Read : public Operation {
         request_(std::move(request)),
         waiting_since_(request_.waiting_since.value_or(reader.context_.runtime.clock.now())),
         done_(std::move(done)) {
+    if (!request_.longest_wait) {
+      begin();
+      return;
+    }
+    const Table& table = log_.table();
+    const bool is_critical =
+        request_.index < table.size() && table.class_of(request_.index) != wire::RecordHeader::BULK;
+    const bool is_taken = reader.context_.flows.of(request_.priority).enqueue(*this, is_critical);
+    if (is_taken && !is_waiting()) return;
+    step_ = reader.context_.runtime.clock.after(is_taken ? *request_.longest_wait : Duration{},
+                                                [this] { refuse(); });
+  }
+
+  void hurry() override {
+    waiting_since_ = Time::min();
+    if (gather_) gather_->hurry();
+  }
+
+ private:
+  void on_turn() override { begin(); }
+
+  void begin() {
     if (const Version* version = log_.certain_version(request_.index)) fetch(*version);
     if (request_.confirmed) {
-      step_ = reader.context_.runtime.clock.after({}, [this] { on_confirmed(); });
+      step_ = reader_.context_.runtime.clock.after({}, [this] { on_confirmed(); });
     } else {
       confirm([this] { on_confirmed(); });
     }
   }
 
- private:
+  void refuse() {
+    leave_queue();
+    reader_.context_.runtime.counters.add("read.shed");
+    end(Error{.code = ErrorCode::kUnavailable,
+              .message = "this process is overloaded: it asks for reads faster than they can be "
+                         "served, so ask for fewer at a time",
+              .overloaded = true});
+  }
+
   void confirm(std::function<void()> then) {
     confirmed_ = false;
     step_ = reader_.confirm([this, then = std::move(then)](const Status& status) {
@@ -63,6 +92,7 @@ class Reader::Read : public Operation {
 
   void fetch(const Version& version) {
     is_short_ = false;
+    fetching_since_ = reader_.context_.runtime.clock.now();
     gather_ = nullptr;
     reload_ = nullptr;
     fetched_.reset();
@@ -103,7 +133,6 @@ class Reader::Read : public Operation {
                     .sources = sources_,
                     .likely = log_.likely_holders(version),
                     .priority = request_.priority,
-                    .longest_wait = request_.longest_wait,
                     .waiting_since = waiting_since_,
                     .into = block_.data,
                     .on_short = [this] { find_new_holders(); }};
@@ -111,7 +140,7 @@ class Reader::Read : public Operation {
     auto on_gathered = [this](Status status) {
       reload_ = nullptr;
       fetched_ = std::move(status);
-      if (!*fetched_) silent_at_failure_ = silent_holders();
+      if (!*fetched_) note_failed_holders();
       if (confirmed_) on_fetched();
     };
     gather_ = gather(context.flows.of(request_.priority), std::move(plan), on_gathered);
@@ -155,22 +184,20 @@ class Reader::Read : public Operation {
   // Whether a holder that timed out has answered since, or answers other nodes. Then it was only
   // slow, or this process was cut off.
   bool has_doubts() const {
-    const std::set<Address> still_silent = silent_holders();
-    return std::ranges::any_of(silent_at_failure_, [&](const Address& address) {
-      return may_be_alive(log_.view(), address) || !still_silent.contains(address);
+    return std::ranges::any_of(failed_holders_, [&](const Address& address) {
+      return may_still_answer(reader_.context_.peers, log_.view(), address, fetching_since_);
     });
   }
 
-  std::set<Address> silent_holders() const {
+  void note_failed_holders() {
     Context& context = reader_.context_;
-    const Time now = context.runtime.clock.now();
-    std::set<Address> silent;
+    failed_holders_.clear();
     for (const Source& source : sources_) {
-      if (context.peers.at(source.address).silence(now) > kSilenceBeforeLost / 2) {
-        silent.insert(source.address);
+      Peer& peer = context.peers.at(source.address);
+      if (peer.has_failed(fetching_since_, context.runtime.clock.now())) {
+        failed_holders_.push_back(source.address);
       }
     }
-    return silent;
   }
 
   bool is_still_wanted() const {
@@ -224,7 +251,7 @@ class Reader::Read : public Operation {
   const ReadRequest request_;
   // Kept when the read restarts, or a block that is often overwritten would never reach the front
   // of the queue.
-  const Time waiting_since_;
+  Time waiting_since_;
   Callback<Block> done_;
   bool confirmed_ = false;
   bool is_short_ = false;  // The gather has lacked holders.
@@ -232,8 +259,9 @@ class Reader::Read : public Operation {
   std::vector<Source> sources_;
   Block block_;
   std::optional<Status> fetched_;
-  std::set<Address> silent_at_failure_;
-  Pending gather_;
+  std::vector<Address> failed_holders_;  // As of the gather's end.
+  Time fetching_since_;
+  std::unique_ptr<Fetch> gather_;
   Pending reload_;
   Pending step_;
 };
@@ -247,7 +275,7 @@ Reader::Reader(Context& context, Log& log, HeaderLister& lister, Confirm confirm
         return fill_gaps(context, log, lister, std::nullopt, std::nullopt, std::move(done));
       }) {}
 
-Pending Reader::read(ReadRequest request, Callback<Block> done) {
+std::unique_ptr<Fetch> Reader::read(ReadRequest request, Callback<Block> done) {
   return std::make_unique<Read>(*this, std::move(request), std::move(done));
 }
 

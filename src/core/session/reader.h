@@ -16,8 +16,10 @@ struct ReadRequest {
   std::function<ByteSpan(const BlockInfo&)> place;
   // The log has been confirmed since the caller's own call began, so the read skips that round.
   bool confirmed = false;
-  // These two are passed on to GatherPlan.
+  // If set, the read waits in its flow's backlog, and is refused if its turn has not come by then.
+  // An overloaded reader that began every block just before its deadline would finish none.
   std::optional<Duration> longest_wait;
+  // It is passed on to GatherPlan.
   std::optional<Time> waiting_since;
 };
 
@@ -29,7 +31,7 @@ class Reader {
   Reader(Context& context, Log& log, HeaderLister& lister, Confirm confirm);
 
   // The read has no deadline of its own.
-  [[nodiscard]] Pending read(ReadRequest request, Callback<Block> done);
+  [[nodiscard]] std::unique_ptr<Fetch> read(ReadRequest request, Callback<Block> done);
   [[nodiscard]] Pending confirm(Callback<Ok> done) { return confirm_(std::move(done)); }
 
   const Log& log() const { return log_; }

@@ -54,6 +54,17 @@ bool Roller::is_due() const {
          records >= limits.extent_records || owner_.slots().unfit(bad_after_).any();
 }
 
+// A roll away from silent nodes is a reaction to lateness, and the dearest one.
+bool Roller::is_affordable(bool is_due) {
+  const Time now = context_.runtime.clock.now();
+  const std::optional<Time> since = std::exchange(due_since_, std::nullopt);
+  Slots& slots = owner_.slots();
+  if (!is_due || !slots.is_any_late()) return is_due;
+  if (context_.peers.may_react(2 * slots.size(), now - since.value_or(now))) return true;
+  due_since_ = since.value_or(now);
+  return false;
+}
+
 void Roller::consider(bool stuck, bool drained) {
   stuck_ = stuck;
   drained_ = drained;
@@ -62,7 +73,7 @@ void Roller::consider(bool stuck, bool drained) {
   // to take writes.
   if (stuck && owner_.slots().has_lost_its_majority()) return owner_.retake();
   if (next_ && (stuck || drained)) return roll();
-  if (!step_ && !log_.view().has_unsealed() && is_due()) prepare();
+  if (!step_ && !log_.view().has_unsealed() && is_affordable(is_due())) prepare();
 }
 
 // Nodes that the session has left stay excluded while they are silent, because the gateway may

@@ -39,6 +39,7 @@ class Roller {
 
  private:
   bool is_due() const;
+  bool is_affordable(bool is_due);
   void prepare();
   void on_prepared(Result<SuccessorSearch> result);
   std::vector<NodeId> nodes_to_avoid();
@@ -54,6 +55,7 @@ class Roller {
   bool stuck_ = false;
   bool drained_ = true;
   Time last_prepared_ = Time::min();
+  std::optional<Time> due_since_;  // While the budget puts a roll off.
   std::map<NodeId, Peer*> left_behind_;
   std::set<NodeId> found_full_;  // Since the last acknowledged write.
   bool is_checking_ = false;  // The manifest had a successor already, whose slots are being asked.

@@ -8,11 +8,16 @@ namespace shardkeep {
 
 class Stream::Next : public Operation {
  public:
-  explicit Next(Stream& stream) : stream_(stream) {}
+  Next(Stream& stream, Duration hurry_after) : stream_(stream) {
+    hurry_ = stream.context_.runtime.clock.after(hurry_after, [&stream] {
+      if (!stream.reads_.empty()) stream.reads_.front().work->hurry();
+    });
+  }
   ~Next() override { stream_.waiter_ = nullptr; }
 
  private:
   Stream& stream_;
+  Pending hurry_;
 };
 
 Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions options,
@@ -55,7 +60,7 @@ void Stream::on_listing_ended(const Status& outcome) {
   on_headers();
 }
 
-Pending Stream::next(Callback<std::optional<Block>> done) {
+Pending Stream::next(Duration hurry_after, Callback<std::optional<Block>> done) {
   waiter_ = std::move(done);
   const Time now = context_.runtime.clock.now();
   if (!error_ && (!confirm_ || (confirmed_ && now - confirmed_at_ > kStreamConfirmPeriod))) {
@@ -79,7 +84,7 @@ Pending Stream::next(Callback<std::optional<Block>> done) {
     }
   }
   deliver_soon();
-  return std::make_unique<Next>(*this);
+  return std::make_unique<Next>(*this, hurry_after);
 }
 
 void Stream::read_ahead() {

@@ -23,8 +23,9 @@ class Stream {
   void on_headers();
   void on_listing_ended(const Status& outcome);
 
-  // Only one call may be in progress at a time.
-  [[nodiscard]] Pending next(Callback<std::optional<Block>> done);
+  // Only one call may be in progress at a time. After `hurry_after`, its block goes ahead of what
+  // the process's other streams are reading in advance.
+  [[nodiscard]] Pending next(Duration hurry_after, Callback<std::optional<Block>> done);
   bool is_awaited() const { return static_cast<bool>(waiter_); }
   // Some of the blocks that `next` would return at once, in order. `skip_to` marks the blocks below
   // an index as consumed.
@@ -39,7 +40,7 @@ class Stream {
   struct Read {
     uint32_t index = 0;
     size_t bytes = 0;
-    Pending work;
+    std::unique_ptr<Fetch> work;
     std::optional<Result<Block>> result;
   };
 

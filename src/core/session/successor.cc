@@ -40,7 +40,7 @@ class FindSuccessor : public Operation {
     *entered.mutable_contacts() = successor.contacts();
     slots_ = std::make_unique<Slots>(context_.peers, entered);
     const auto round = accepts_majority_ ? peek_round : fitness_round;
-    step_ = round(*slots_, kSuccessorCheckTimeout, [this, successor](const Tally& tally) {
+    step_ = round(*slots_, [this, successor](const Tally& tally) {
       if (tally.outcome == Tally::Outcome::kMajority) return end(SuccessorSearch{successor});
       context_.runtime.counters.add("roll.successors_passed_over");
       for (const NodeId node : slots_->to_avoid()) banned_.avoid.push_back(node);

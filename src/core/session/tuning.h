@@ -44,20 +44,8 @@ inline constexpr Duration kTooFewRacksTimeout = 3s;
 
 // Finding the end of the log, and reading its headers (log_end.cc, catch_up.cc, header_lister.cc).
 
-// The timeout of a Paxos round. It doubles whenever no majority answers, so that a lost message is
-// retried soon and a slow network still succeeds.
-inline constexpr Duration kFirstRoundTimeout = 250ms;
-inline constexpr Duration kLongestRoundTimeout = 4s;
 // The pause between rounds. It is jittered, so that competing proposers stop preempting each other.
 inline constexpr Backoff kRoundBackoff{.first = 4ms, .longest = 500ms};
-// How often missing headers are requested. The interval grows with the time already waited, because
-// a gap that outlasts the first few requests is waiting for a silent node.
-inline constexpr Duration kFirstGapPoll = 10ms;
-inline constexpr Duration kSlowestGapPoll = 200ms;
-// A gap that lasts this long reloads the manifest, because repair may have moved the slots.
-inline constexpr Duration kReloadManifestAfter = 50ms;
-// A listing that is unanswered for this long is sent again, in case its connection has stalled.
-inline constexpr Duration kResendListingAfter = 2s;
 // How many headers one request asks for. A node serves that many in a fraction of a millisecond.
 inline constexpr uint32_t kHeadersPerPage = 512;
 // Enough for twice the records of a full extent. It bounds what a false outline can cause.
@@ -71,12 +59,6 @@ inline constexpr size_t kCachedRecordsPerExtent = 64;
 
 // Writing (owner.cc, writer.cc, release.cc).
 
-// The timeout of the round that commits the owner's mark. It is long, because the round may queue
-// behind the fragments that it commits.
-inline constexpr Duration kCommitRoundTimeout = 2s;
-// How long an owner looks for another proposer's closed mark on a majority, before it takes a
-// ballot to decide the mark itself.
-inline constexpr Duration kFollowRollTimeout = 250ms;
 // The pause before asking again to have a roll recorded in etcd, which may be electing a leader.
 inline constexpr Duration kSealRetryDelay = 100ms;
 // The least time that slots must be silent before a write counts as stuck and forces a roll. A roll
@@ -100,9 +82,6 @@ inline constexpr Duration kRollRetryDelay = 2s;
 inline constexpr Duration kStuckRollRetryDelay = 100ms;
 // How long a roll waits for the writes in flight, which it would otherwise have to send again.
 inline constexpr Duration kRollDrainTimeout = 200ms;
-// How long the nodes of a reserved successor get to show that they are fit. Otherwise the successor
-// is passed over.
-inline constexpr Duration kSuccessorCheckTimeout = 1s;
 
 // Compaction (compactor.cc).
 

@@ -24,7 +24,7 @@ wire::Request get_request(const GatherPlan& plan) {
   return request;
 }
 
-class Gather : public Operation, Flow::Consumer {
+class Gather : public Fetch, Flow::Consumer {
  public:
   Gather(Flow& flow, GatherPlan plan, Callback<Ok> done)
       : runtime_(flow.peers().runtime()),
@@ -41,19 +41,20 @@ class Gather : public Operation, Flow::Consumer {
       return;
     }
     flow_.want(ticket_, *this);
-    if (!plan_.longest_wait) return;
-    shed_ = runtime_.clock.after(*plan_.longest_wait, [this] {
-      runtime_.counters.add("read.shed");
-      end(Error{ErrorCode::kUnavailable, "reads are asked for faster than the link delivers them"});
-    });
   }
 
   ~Gather() override { stop(); }
 
+  void hurry() override {
+    if (!done_ || plan_.into.empty()) return;
+    flow_.withdraw(ticket_);
+    ticket_ = flow_.ticket(std::min(plan_.priority, wire::RESUME_CRITICAL), Time::min());
+    flow_.want(ticket_, *this);
+  }
+
  private:
   bool pull() override {
     const Time now = runtime_.clock.now();
-    shed_ = nullptr;
     if (!timer_) set_timer(now);
     const SlotMask usable = usable_slots(now);
     for (Row& row : rows_) {
@@ -63,7 +64,7 @@ class Gather : public Operation, Flow::Consumer {
     if (next_offset_ < fragment_bytes_ && usable.count() >= k_) {
       return ask_for_piece(add_row(), usable, now);
     }
-    if (!short_since_ && is_short(now)) search(now);
+    if (!sources_.searching_since() && is_short(now)) sources_.search(now);
     return false;
   }
 
@@ -163,14 +164,6 @@ class Gather : public Operation, Flow::Consumer {
     flow_.want(ticket_, *this);
   }
 
-  // The request itself may have been lost with a connection.
-  void forget_old_pieces(Row& row, Time now) {
-    const size_t forgotten = row.pieces().remove_if([&](const Piece& piece) {
-      return piece.state == State::kLate && now - piece.flight->asked() > reask_after_;
-    });
-    if (forgotten > 0) reask_after_ += kFirstReaskAfter / 4;
-  }
-
   // Whether fewer than k of the holders that we count on are answering.
   bool is_short(Time now) {
     SlotMask answering;
@@ -182,22 +175,15 @@ class Gather : public Operation, Flow::Consumer {
     return answering.count() < k_;
   }
 
-  void search(Time now) {
-    if (!short_since_) runtime_.counters.add("read.searches");
-    short_since_ = short_since_.value_or(now);
-    sources_.search(now);
-  }
+  Duration stalled(Time now) const { return now - sources_.searching_since().value_or(now); }
 
   void on_timer() {
     const Time now = runtime_.clock.now();
     set_timer(now);
-    for (Row& row : rows_) forget_old_pieces(row, now);
-    if (!is_short(now)) {
-      short_since_.reset();
-      sources_.stop_searching();
-    } else {
-      search(now);
-      if (now - *short_since_ > kReportShortAfter && plan_.on_short) finish(plan_.on_short);
+    is_short(now) ? sources_.search(now) : sources_.stop_searching();
+    if (stalled(now) > kRetryHolderAfter && plan_.on_short &&
+        flow_.peers().may_react(static_cast<int>(k_), stalled(now))) {
+      finish(plan_.on_short);
     }
     on_news();
   }
@@ -210,8 +196,7 @@ class Gather : public Operation, Flow::Consumer {
   }
 
   void set_timer(Time now) {
-    const Duration stalled = now - short_since_.value_or(now);
-    const Duration interval = flow_.peers().silence_timeout() + stalled / 8;
+    const Duration interval = flow_.peers().silence_timeout() + stalled(now) / 8;
     timer_ = runtime_.clock.after(std::min(interval, kRetryHolderAfter), [this] { on_timer(); });
   }
 
@@ -219,7 +204,6 @@ class Gather : public Operation, Flow::Consumer {
     flow_.withdraw(ticket_);
     rows_.clear();
     sources_.holders().clear();
-    shed_ = nullptr;
     timer_ = nullptr;
   }
 
@@ -233,22 +217,19 @@ class Gather : public Operation, Flow::Consumer {
   GatherPlan plan_;
   const size_t k_;
   const size_t fragment_bytes_;
-  const Flow::Ticket ticket_;
+  Flow::Ticket ticket_;
   Sources sources_;
   Callback<Ok> done_;
   std::list<Row> rows_;  // Begun and not yet whole.
   size_t next_offset_ = 0;
   uint64_t checksum_ = 0;  // Of the rows that are whole.
   int mismatches_ = 0;
-  Duration reask_after_ = kFirstReaskAfter;
-  std::optional<Time> short_since_;
   Pending timer_;
-  Pending shed_;
 };
 
 }  // namespace
 
-Pending gather(Flow& flow, GatherPlan plan, Callback<Ok> done) {
+std::unique_ptr<Fetch> gather(Flow& flow, GatherPlan plan, Callback<Ok> done) {
   return std::make_unique<Gather>(flow, std::move(plan), std::move(done));
 }
 

@@ -21,9 +21,6 @@ struct GatherPlan {
   std::vector<Source> sources;
   SlotMask likely;  // These are asked first, and the others only if they do not suffice.
   wire::Priority priority = wire::PACED;
-  // Optional. If its turn has not come by then, it ends with kUnavailable. An overloaded reader
-  // that began every block just before its deadline would finish none.
-  std::optional<Duration> longest_wait;
   // Optional. It takes the place in the queue that it would have had if it had come then.
   std::optional<Time> waiting_since;
   ByteSpan into;  // Of exactly the block's size.
@@ -39,6 +36,6 @@ struct GatherPlan {
 // Ends with the block verified against its checksum; with kLost if fewer than k of these sources
 // have good fragments and answer (the first half of R11); or with kUnavailable if fragments that
 // are sound by themselves keep making a block that is not. It has no deadline of its own.
-[[nodiscard]] Pending gather(Flow& flow, GatherPlan plan, Callback<Ok> done);
+[[nodiscard]] std::unique_ptr<Fetch> gather(Flow& flow, GatherPlan plan, Callback<Ok> done);
 
 }  // namespace shardkeep

@@ -29,11 +29,6 @@ class Scatter : public Operation, Flow::Consumer {
         started_(ticket_.waiting_since) {
     request_.set_priority(wire::WRITE);
     *request_.mutable_put()->mutable_header() = header;
-    // Fragments leave a few at a time, so ask everybody now rather than meet the dead one by one.
-    for (int slot = 0; slot < slots.size(); ++slot) {
-      Peer& peer = slots.peer(slot);
-      if (peer.last_heard() < started_ - slots.peers().silence_timeout()) peer.ping();
-    }
     flow_.want(ticket_, *this);
   }
 
@@ -176,7 +171,7 @@ class Scatter : public Operation, Flow::Consumer {
 
   void on_pace(int slot) {
     Put& put = puts_[slot];
-    const State state = put.upload->late_since() ? State::kLate : State::kSent;
+    const State state = put.upload->is_late() ? State::kLate : State::kSent;
     if (std::exchange(put.state, state) == state) return;
     if (state == State::kLate) runtime_.counters.add("write.hedges");
     timer_ = runtime_.clock.after({}, [this] { on_timer(); });
@@ -194,14 +189,8 @@ class Scatter : public Operation, Flow::Consumer {
     }
   }
 
-  // A request may have been lost with a connection.
   void on_timer() {
     const Time now = runtime_.clock.now();
-    for (Put& put : puts_) {
-      if (put.state != State::kLate) continue;
-      const Duration waited = now - put.upload->late_since().value_or(now);
-      if (waited > kResendFragmentAfter && waited > (now - started_) / 2) put = {};
-    }
     drop_surplus_uploads(now);
     set_timer();
     advance(now);

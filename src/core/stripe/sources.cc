@@ -14,9 +14,16 @@ std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent
   return sources;
 }
 
+bool may_still_answer(Peers& peers, const wire::SessionView& view, const Address& address,
+                      Time since) {
+  return !peers.at(address).has_failed(since, peers.runtime().clock.now()) ||
+         may_be_alive(view, address);
+}
+
 Sources::Sources(Peers& peers, const std::vector<Source>& sources, SlotMask likely,
                  wire::Request get, std::function<void()> on_news)
-    : clock_(peers.runtime().clock),
+    : peers_(peers),
+      clock_(peers.runtime().clock),
       first_slot_(get.get().slot().slot()),
       get_(std::move(get)),
       on_news_(std::move(on_news)) {
@@ -54,53 +61,38 @@ void Sources::note(Holder& holder, const wire::Reply& reply) {
 
 bool Sources::is_usable(Holder& holder, Time now) {
   if (now < holder.not_before) return false;
-  if (holder.has == Has::kYes) return holder.peer->silence(now) < kSilenceBeforeLost;
+  if (holder.has == Has::kYes) return !holder.peer->is_silent_for(flow::kSilenceBeforeLost, now);
   return holder.has == Has::kProbably && holder.peer->health(now) != PeerHealth::kSilent;
 }
 
+// A holder that is late has a ping on its way, and is asked once it has answered that. One that has
+// said no is asked again, because repair may have rebuilt its fragment.
 void Sources::search(Time now) {
-  if (!last_search_) count_earlier_silence(now);
-  const Time previous = last_search_.value_or(now);
-  last_search_ = now;
+  if (!searching_since_) peers_.runtime().counters.add("read.searches");
+  searching_since_ = searching_since_.value_or(now);
   for (Holder& holder : holders_) {
-    const bool heard = holder.peer->last_heard() > previous;
-    holder.unheard =
-        heard ? Duration{} : holder.unheard + std::min(now - previous, kLongestCountedGap);
-    if (now >= holder.next_probe) probe(holder, now);
+    if (holder.probe || now < holder.next_probe) continue;
+    if (holder.peer->health(now) >= PeerHealth::kOverdue) continue;
+    if (peers_.may_react(1, now - std::max(*searching_since_, holder.next_probe))) probe(holder);
   }
 }
 
-// A holder that has been ignoring this process for seconds does not get seconds more for every
-// block.
-void Sources::count_earlier_silence(Time now) {
-  for (Holder& holder : holders_) {
-    holder.unheard =
-        std::min(holder.peer->witnessed_silence(now), kSilenceBeforeLost - kLastChance);
-  }
-}
-
-void Sources::probe(Holder& holder, Time now) {
-  holder.next_probe = now + kSilenceBeforeLost;
+void Sources::probe(Holder& holder) {
   holder.probe = get(holder, 0, {}, [this, &holder](const wire::Reply& reply) {
-    holder.next_probe = clock_.now() + kSearchPeriod;
+    const Pending finished = std::move(holder.probe);
+    holder.next_probe = clock_.now() + flow::kPingPeriod;
     note(holder, reply);
     const auto on_news = on_news_;
     on_news();
   });
 }
 
-void Sources::stop_searching() {
-  if (!std::exchange(last_search_, std::nullopt)) return;
-  for (Holder& holder : holders_) holder.unheard = {};
-}
-
 SlotMask Sources::possible() const {
   SlotMask mask;
   for (const Holder& holder : holders_) {
-    // `unheard` is as of the last tick, and the holder may have answered since.
-    const bool is_given_up =
-        holder.unheard >= kSilenceBeforeLost && holder.peer->last_heard() <= last_search_;
-    if (holder.has != Has::kNo && !is_given_up) mask.set(holder.slot);
+    const bool has_failed =
+        searching_since_ && holder.peer->has_failed(*searching_since_, clock_.now());
+    if (holder.has != Has::kNo && !has_failed) mask.set(holder.slot);
   }
   return mask;
 }

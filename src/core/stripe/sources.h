@@ -18,6 +18,11 @@ struct Source {
 // Every holder of the extent, incoming ones included.
 std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent& extent);
 
+// Whether a node is worth waiting for (R11). It is not if it has failed for a caller that has
+// needed it since `since`, and the view shows that the other nodes presume it dead as well.
+bool may_still_answer(Peers& peers, const wire::SessionView& view, const Address& address,
+                      Time since);
+
 class Sources {
  public:
   enum class Has : uint8_t { kProbably, kProbablyNot, kYes, kNo };
@@ -28,7 +33,6 @@ class Sources {
     Has has = Has::kProbably;
     Time not_before = Time::min();
     Time next_probe = Time::min();
-    Duration unheard{};  // While we have been searching.
     Pending probe;
   };
 
@@ -45,24 +49,25 @@ class Sources {
   // Worth asking for bytes. One that has confirmed its fragment stays so through a short silence.
   static bool is_usable(Holder& holder, Time now);
 
-  // Asks everybody, likely or not, whether they have the fragment. Call it on every tick for as
-  // long as the usable holders do not suffice.
+  // Asks every holder that answers, likely or not, whether it has the fragment. Call it on every
+  // tick for as long as the usable holders do not suffice.
   void search(Time now);
-  void stop_searching();
+  void stop_searching() { searching_since_.reset(); }
+  std::optional<Time> searching_since() const { return searching_since_; }
 
-  SlotMask possible() const;    // Have not said no, and have not been silent for too long.
+  SlotMask possible() const;    // Have not said no, and have not failed during the search.
   SlotMask not_denied() const;  // Have not said no.
 
  private:
-  void count_earlier_silence(Time now);
-  void probe(Holder& holder, Time now);
+  void probe(Holder& holder);
 
+  Peers& peers_;
   Clock& clock_;
   const uint32_t first_slot_;
   wire::Request get_;
   std::function<void()> on_news_;
   std::vector<Holder> holders_;
-  std::optional<Time> last_search_;
+  std::optional<Time> searching_since_;
 };
 
 }  // namespace shardkeep

@@ -14,11 +14,8 @@ Upload::Upload(Flow& flow, Peer& peer, wire::Request request, ByteView fragment,
   flow_.want(ticket_, *this);
 }
 
-std::optional<Time> Upload::late_since() const {
-  for (const Piece& piece : pieces_) {
-    if (piece.flight->is_late()) return piece.flight->asked();
-  }
-  return std::nullopt;
+bool Upload::is_late() const {
+  return std::ranges::any_of(pieces_, [](const Piece& piece) { return piece.flight->is_late(); });
 }
 
 void Upload::lose_to_hedge() {
@@ -26,7 +23,7 @@ void Upload::lose_to_hedge() {
 }
 
 bool Upload::pull() {
-  if (is_all_sent_ || late_since()) return false;
+  if (is_all_sent_ || is_late()) return false;
   const size_t size = flow_.window().next_piece_bytes(fragment_.size() - sent_bytes_);
   if (size < fragment_.size()) {
     request_.mutable_put()->set_fragment_bytes(fragment_.size());

@@ -15,15 +15,14 @@ namespace shardkeep {
 class Upload : Flow::Consumer {
  public:
   // `request` is the Put of the whole fragment, whose bytes must outlive this. Uploads that have
-  // been waiting since earlier go first. `on_pace` runs when late_since() has changed, and must not
+  // been waiting since earlier go first. `on_pace` runs when is_late() has changed, and must not
   // end anything. `done` gets the holder's verdict on the whole fragment.
   Upload(Flow& flow, Peer& peer, wire::Request request, ByteView fragment, Time waiting_since,
          std::function<void()> on_pace, ReplyHandler done);
   ~Upload() override { flow_.withdraw(ticket_); }
 
   size_t sent_bytes() const { return sent_bytes_; }
-  // When the oldest piece that is late was sent, if any is.
-  std::optional<Time> late_since() const;
+  bool is_late() const;
   // The fragment is no longer needed, because a spare slot has taken its place.
   void lose_to_hedge();
 

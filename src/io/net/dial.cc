@@ -14,16 +14,11 @@ namespace {
 class Dial final : public Operation {
  public:
   Dial(boost::asio::io_context& io, Runtime& runtime, const Address& to, SocketOptions options,
-       Duration first_redial, Callback<std::unique_ptr<ByteStream>> done)
-      : io_(io),
-        runtime_(runtime),
-        options_(options),
-        done_(std::move(done)),
-        redial_delay_(first_redial) {
-    fail_after(kDialTimeout, "no answer");
+       Callback<std::unique_ptr<ByteStream>> done)
+      : io_(io), runtime_(runtime), options_(options), done_(std::move(done)) {
     const auto address = parse_address(to);
     if (!address) {
-      fail_after(0s, address.error().message);
+      fail_soon(address.error().message);
       return;
     }
     boost::system::error_code not_a_number;
@@ -38,24 +33,19 @@ class Dial final : public Operation {
 
  private:
   void resolve(const HostPort& address) {
-    deadline_ = nullptr;  // The resolver has its own, and may need longer than a dial.
     lookup_ = look_up(io_, address, [this](Result<std::vector<Endpoint>> found) {
-      if (!found) return fail_after(0s, found.error().message);
-      fail_after(kDialTimeout, "no answer");
+      if (!found) return fail_soon(found.error().message);
       endpoints_ = *std::move(found);
       attempt();
     });
   }
 
   void attempt() {
-    if (attempts_ > 0) runtime_.counters.add("net.redials");
-    next_attempt_at_ += redial_delay_;
-    if (next_attempt_at_ < kKernelRepeatsSynAfter || attempts_ + 1 < endpoints_.size()) {
-      redial_ = runtime_.clock.after(redial_delay_, [this] { attempt(); });
-    }
-    redial_delay_ = std::min(2 * redial_delay_, kRedialDelayToSilentHost);
-
-    auto started = start_connecting(io_, endpoints_[attempts_++ % endpoints_.size()], options_);
+    if (attempts_ == endpoints_.size()) return;
+    redial_ = attempts_ + 1 == endpoints_.size()
+                  ? nullptr
+                  : runtime_.clock.after(kNextAddressDelay, [this] { attempt(); });
+    auto started = start_connecting(io_, endpoints_[attempts_++], options_);
     if (!started) return on_failure(started.error().message);
     Socket& socket = sockets_.emplace_back(std::move(*started));
     socket.async_wait(Socket::wait_write, [this, &socket, alive = std::weak_ptr(alive_)](auto) {
@@ -68,20 +58,18 @@ class Dial final : public Operation {
 
   // A name may have several addresses, of which only one listens.
   void on_failure(const std::string& why) {
-    if (++failures_ >= endpoints_.size()) return fail_after(0s, why);
+    if (++failures_ >= endpoints_.size()) return fail_soon(why);
     redial_ = runtime_.clock.after(0s, [this] { attempt(); });
   }
 
-  void fail_after(Duration delay, const std::string& why) {
-    deadline_ = runtime_.clock.after(delay, [this, why] {
-      end(Error{ErrorCode::kUnavailable, why});
-    });
+  void fail_soon(const std::string& why) {
+    failure_ = runtime_.clock.after(0s, [this, why] { end(Error{ErrorCode::kUnavailable, why}); });
   }
 
   void end(Result<std::unique_ptr<ByteStream>> result) {
     alive_.reset();
     redial_.reset();
-    deadline_.reset();
+    failure_.reset();
     sockets_.clear();
     finish(done_, std::move(result));
   }
@@ -96,19 +84,16 @@ class Dial final : public Operation {
   std::list<Socket> sockets_;
   size_t attempts_ = 0;
   size_t failures_ = 0;
-  Duration redial_delay_;
-  Duration next_attempt_at_{};  // Since the first.
   Pending redial_;
-  Pending deadline_;
+  Pending failure_;
 };
 
 }  // namespace
 
 Pending dial(boost::asio::io_context& io, Runtime& runtime, const Address& to,
-             SocketOptions options, Callback<std::unique_ptr<ByteStream>> done,
-             Duration first_redial) {
+             SocketOptions options, Callback<std::unique_ptr<ByteStream>> done) {
   runtime.counters.add("net.dials");
-  return std::make_unique<Dial>(io, runtime, to, options, first_redial, std::move(done));
+  return std::make_unique<Dial>(io, runtime, to, options, std::move(done));
 }
 
 }  // namespace shardkeep::net

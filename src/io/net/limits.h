@@ -68,21 +68,15 @@ inline constexpr size_t kMaxAcceptedConnections = 16'384;
 inline constexpr size_t kMaxConnectionsOfClient = 4096;
 inline constexpr size_t kMaxConnectionsOfNode = 512;
 
-// While a dial is pending, further sockets follow at doubling delays. They stop when the kernel
-// begins to repeat their SYNs.
-inline constexpr Duration kFirstRedialDelay = 50ms;
-inline constexpr Duration kKernelRepeatsSynAfter = 1s;
-// A host that did not answer the last dial has probably lost power, and all its callers keep
-// trying. With one more socket and the kernel's repeats, it still gets a SYN at this interval.
-inline constexpr Duration kRedialDelayToSilentHost = 500ms;
-inline constexpr Duration kDialTimeout = 2s;
-// The dials that may run at once to peers that were silent, and to others while most dials time
-// out. It is more than a process has to a few dead racks, so it binds when the process is cut off.
-inline constexpr size_t kMaxDoubtfulDials = 32;
-// If more peers than this refuse connections, which is more than a few racks have, they get two
-// dials in each of these periods on average, however many they are.
-inline constexpr size_t kManyRefusingPeers = 128;
-inline constexpr Duration kRefusedDialSpacing = 10ms;
+// A dial, or a connection whose bytes are not acknowledged, fails after this long. Until then the
+// kernel keeps trying, which costs far less than a new connection and its handshake.
+inline constexpr Duration kConnectionTimeout = 20s;
+// The next of a name's addresses is tried after this long, as in RFC 8305.
+inline constexpr Duration kNextAddressDelay = 250ms;
+// A dial to a peer that refuses waits for this share of the time since it began to, up to a limit.
+// So a short restart is hardly prolonged, and callers that retry at once cannot spin.
+inline constexpr int kRedialPauseOneIn = 8;
+inline constexpr Duration kLongestRedialPause = 250ms;
 // A client closes a connection that has been idle for between one and two of these periods.
 inline constexpr Duration kIdlePeriod = 3min;
 

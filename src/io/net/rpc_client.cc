@@ -5,6 +5,8 @@
 #include <atomic>
 
 #include "io/net/connection.h"
+#include "io/net/dial.h"
+#include "io/net/limits.h"
 #include "io/net/tls_stream.h"
 #include "wire/reply.h"
 
@@ -25,14 +27,14 @@ class RpcClient::ClientConnection final : public Connection {
       : Connection(caller.io_, caller.runtime_, FrameKind::kReply),
         client_(caller),
         route_(std::move(route)) {
-    const auto role = route_.second == TrafficClass::kBackground ? SocketRole::kBackground
-                                                                 : SocketRole::kForeground;
     set_background(route_.second == TrafficClass::kBackground);
-    const SocketOptions options{role, mark_of(outbound_class(route_.second), client_.dscp_)};
-    dial_ = caller.dialer_.dial(route_.first, options, [this](auto stream) {
-      dial_.reset();
-      stream ? attach(secured(std::move(*stream))) : fail(stream.error().message);
-    });
+    if (const auto refusing = caller.refusing_since_.find(route_.first);
+        refusing == caller.refusing_since_.end()) {
+      connect();
+    } else {
+      const Duration pause = (runtime().clock.now() - refusing->second) / kRedialPauseOneIn;
+      dial_ = runtime().clock.after(std::min(pause, kLongestRedialPause), [this] { connect(); });
+    }
     if (caller.credentials_.tls) say_hello();
     ++connections_in_process;
   }
@@ -93,6 +95,21 @@ class RpcClient::ClientConnection final : public Connection {
     std::function<void(ByteView)> on_received;
     ReplyHandler on_reply;
   };
+
+  void connect() {
+    const auto role = route_.second == TrafficClass::kBackground ? SocketRole::kBackground
+                                                                 : SocketRole::kForeground;
+    const SocketOptions options{role, mark_of(outbound_class(route_.second), client_.dscp_)};
+    dial_ = dial(client_.io_, runtime(), route_.first, options, [this](auto stream) {
+      dial_.reset();
+      if (!stream) {
+        client_.refusing_since_.emplace(route_.first, runtime().clock.now());
+        return fail(stream.error().message);
+      }
+      client_.refusing_since_.erase(route_.first);
+      attach(secured(std::move(*stream)));
+    });
+  }
 
   void move_to(Connections& list) { list.splice(list.end(), *std::exchange(list_, &list), place_); }
 
@@ -197,8 +214,7 @@ RpcClient::RpcClient(boost::asio::io_context& io, Runtime& runtime, const Creden
       runtime_(runtime),
       credentials_(credentials),
       max_connections_(max_connections),
-      dscp_(dscp),
-      dialer_(io, runtime) {
+      dscp_(dscp) {
   ++clients_in_process;
 }
 
@@ -243,7 +259,7 @@ RpcClient::ClientConnection* RpcClient::connection_to_share(const Route& route) 
 }
 
 void RpcClient::close_idle_connections() {
-  dialer_.forget_failures();
+  refusing_since_.clear();  // Nobody may be calling them any more.
   for (auto next = idle_.begin(); next != idle_.end();) {
     ClientConnection& connection = **next++;
     if (connection.idle_since_last_asked()) connection.remove();

@@ -7,7 +7,6 @@
 #include <memory>
 
 #include "io/net/credentials.h"
-#include "io/net/dialer.h"
 #include "wire/transport.h"
 
 namespace shardkeep::net {
@@ -39,7 +38,7 @@ class RpcClient final : public Transport {
   const Credentials& credentials_;
   const size_t max_connections_;
   const DscpMarks dscp_;
-  Dialer dialer_;
+  std::map<Address, Time> refusing_since_;
   Connections busy_;
   Connections idle_;                           // The one that has been idle longest comes first.
   std::map<Route, ClientConnection*> routes_;  // Without those whose server has sent kGoAwayId.

@@ -15,9 +15,8 @@
 namespace shardkeep::net {
 namespace {
 
-// Linux 6.15 has these, and our headers may not.
+// Linux 6.15 has this, and our headers may not.
 constexpr int kTcpRtoMaxMs = 44;
-constexpr int kTcpRtoMinUs = 45;
 
 // Linux derives a priority in the host's own queue from the mark, by the old meaning of these bits.
 // That would put AF41 behind unmarked packets, so it is undone.
@@ -48,8 +47,9 @@ void tune(int socket, SocketOptions options) {
   constexpr std::string_view kCongestionControl = "reno";
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
-  set(IPPROTO_TCP, kTcpRtoMinUs, 20'000);
+  // Retransmissions back off no further than this, so that a healed path is soon used again.
   set(IPPROTO_TCP, kTcpRtoMaxMs, 1000);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kConnectionTimeout / 1ms);
 
   if (role == SocketRole::kServing) {
     set(SOL_SOCKET, SO_REUSEADDR, 1);
@@ -58,10 +58,6 @@ void tune(int socket, SocketOptions options) {
     set(SOL_SOCKET, SO_KEEPALIVE, 1);
     set(IPPROTO_TCP, TCP_KEEPIDLE, 20);
     set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
-    set(IPPROTO_TCP, TCP_USER_TIMEOUT, 30'000);
-  } else {
-    // Give up before retransmissions are so far apart that we would miss the peer's return.
-    set(IPPROTO_TCP, TCP_USER_TIMEOUT, 3000);
   }
 }
 

@@ -48,9 +48,10 @@ struct TestNode : Service {
   std::vector<wire::ManifestChanged> hints;
   std::vector<std::unique_ptr<Kv>> kvs;
   Catalog catalog;
-  Membership membership{process.runtime(), process, catalog};
+  Peers peers{process.runtime(), process};
+  Membership membership{peers, catalog};
   Manifests manifests{process.runtime(), process, catalog, membership};
-  Gateway gateway{process.runtime(), process, manifests, membership};
+  Gateway gateway{peers, manifests, membership};
   HistoryCompactor compactor{process.runtime(), catalog, membership};
   Pending opening;
 };

@@ -17,7 +17,8 @@ struct CatalogAccess {
   CatalogAccess(sim::Etcd& etcd, sim::Process& process)
       : kv(etcd.connect(process, 0)),
         catalog(process.runtime(), {kv.get()}, "test"),
-        membership(process.runtime(), process, catalog),
+        peers(process.runtime(), process),
+        membership(peers, catalog),
         manifests(process.runtime(), process, catalog, membership) {
     bool open = false;
     const Pending opening = catalog.open({}, [&] { open = true; });
@@ -26,6 +27,7 @@ struct CatalogAccess {
 
   std::unique_ptr<Kv> kv;
   Catalog catalog;
+  Peers peers;
   Membership membership;
   Manifests manifests;
 };

@@ -266,8 +266,9 @@ TEST_F(Readiness, DoesNotWaitForSessionsThatAreLostNorForNodesThatAreDown) {
   start();
   leave_many();
   cluster().nodes().back().power_off();
-  for (size_t i = 0; i < 12; ++i) reboot(cluster().nodes()[i]);
-  for (size_t i = 0; i < 12; ++i) EXPECT_TRUE(gets_ready(cluster().nodes()[i], 3min));
+  // With fewer, an extent could keep a bare majority that includes the node that is down.
+  for (size_t i = 0; i < 13; ++i) reboot(cluster().nodes()[i]);
+  for (size_t i = 0; i < 13; ++i) EXPECT_TRUE(gets_ready(cluster().nodes()[i], 3min));
 }
 
 TEST_F(Readiness, AfterAPowerCutOfEverythingEachNodeServesAtOnceAndAllGetReady) {

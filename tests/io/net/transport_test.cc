@@ -111,171 +111,57 @@ TEST_F(Calls, ABadAddressIsUnreachableButNotBeforeTheCallReturns) {
   EXPECT_EQ(await(call).status(), wire::Reply::UNREACHABLE);
 }
 
-// The kernel drops a SYN that finds the queue of its listener full.
-TEST_F(Calls, ALostSynIsFollowedByFreshAttemptsAndThenGivenUp) {
+// A listener that leaves every SYN unanswered, because its queue is full, until it is revived.
+struct SilentHost {
+  SilentHost() {
+    const uint16_t port = server.listen_anywhere(0);
+    filler.connect_to(port);
+    address = at_port(port);
+  }
+  void revive() { const PlainSocket from_filler(server.take_caller()); }
+
   PlainSocket server;
   PlainSocket filler;
-  const uint16_t port = server.listen_anywhere(0);
-  filler.connect_to(port);
-  EXPECT_THAT(await(start(at_port(port), numbered(1))).detail(), HasSubstr("no answer"));
-
-  const uint64_t redials = count("net.redials");
-  start(at_port(port), numbered(2));
-  run_until([&] { return count("net.redials") > redials; });
-  const PlainSocket from_filler(server.take_caller());
-  run_until([&] { return count("net.bytes_sent") > 0; });
-}
-
-TEST_F(Calls, AHostThatStaysSilentCostsTwoSocketsForEachDial) {
-  PlainSocket server;
-  PlainSocket filler;
-  const uint16_t port = server.listen_anywhere(0);
-  filler.connect_to(port);
-  await(start(at_port(port), numbered(1)));
-  const uint64_t redials = count("net.redials");
-  EXPECT_LE(redials, 4);
-  await(start(at_port(port), numbered(2)));
-  EXPECT_LE(count("net.redials") - redials, 1);
-}
-
-// Listeners that leave every SYN unanswered, until one is revived.
-struct CallsToSilentPeers : Calls {
-  static constexpr size_t kPeers = 3 * kMaxDoubtfulDials;
-  struct Peer {
-    PlainSocket server;
-    PlainSocket filler;
-    Address address;
-  };
-
-  std::list<Peer>& add_peers() {
-    auto& peers = groups.emplace_back(kPeers);
-    for (Peer& peer : peers) {
-      const uint16_t port = peer.server.listen_anywhere(0);
-      peer.filler.connect_to(port);
-      peer.address = at_port(port);
-    }
-    return peers;
-  }
-  std::vector<Call*> call_all(const std::list<Peer>& peers) {
-    std::vector<Call*> started;
-    for (const Peer& peer : peers) started.push_back(&start(peer.address, numbered(1)));
-    return started;
-  }
-  void expect_unreachable(const std::vector<Call*>& started) {
-    for (Call* call : started) EXPECT_EQ(await(*call).status(), wire::Reply::UNREACHABLE);
-  }
-
-  std::list<std::list<Peer>> groups;
+  Address address;
 };
 
-TEST_F(CallsToSilentPeers, AProcessThatIsCutOffDialsFewOfThemAndEveryCallStillEnds) {
-  const auto& known = add_peers();
-  expect_unreachable(call_all(known));
-  ASSERT_EQ(count("net.dials"), kPeers);
-
-  const auto again = call_all(known);
-  const auto to_new_peers = call_all(add_peers());
-  EXPECT_EQ(count("net.dials"), kPeers + 2 * kMaxDoubtfulDials);
-  expect_unreachable(again);
-  expect_unreachable(to_new_peers);
-  EXPECT_LE(count("net.dials"), kPeers + 4 * kMaxDoubtfulDials);
-}
-
-TEST_F(CallsToSilentPeers, DoNotDelayTheDialToALivePeer) {
-  const auto& dead = add_peers();
-  expect_unreachable(call_all(dead));
-  call_all(dead);
-  const uint64_t dials = count("net.dials");
-  Call& call = start(address, numbered(2));
-  EXPECT_EQ(count("net.dials"), dials + 1);
-  EXPECT_EQ(await(call).status(), wire::Reply::OK);
-}
-
-TEST_F(CallsToSilentPeers, ThatStayDeadDoNotMakeAProcessDoubtItsOwnLink) {
-  const auto& dead = add_peers();
-  expect_unreachable(call_all(dead));
-  std::list<PlainSocket> live(kMaxDoubtfulDials + 1);
-  for (PlainSocket& server : live) {
-    const uint64_t sent_bytes = count("net.bytes_sent");
-    start(at_port(server.listen_anywhere(1)), numbered(1));
-    run_until([&] { return count("net.bytes_sent") > sent_bytes; });
+TEST_F(Calls, ASilentHostGetsOneDialHoweverOftenItIsCalledAndEveryCallEnds) {
+  const SilentHost host;
+  for (int i = 0; i < 10; ++i) {
+    start(host.address, numbered(i));
+    run_for(100ms);
   }
-  expect_unreachable(call_all(dead));
-
-  call_all(add_peers());
-  const uint64_t dials = count("net.dials");
-  Call& call = start(address, numbered(2));
-  EXPECT_EQ(count("net.dials"), dials + 1);
-  EXPECT_EQ(await(call).status(), wire::Reply::OK);
+  for (Call& call : calls) EXPECT_EQ(await(call).status(), wire::Reply::UNREACHABLE);
+  EXPECT_EQ(count("net.dials"), 1);
 }
 
-TEST_F(CallsToSilentPeers, AllAreReachedOnceTheyAnswerAgain) {
-  auto& peers = add_peers();
-  expect_unreachable(call_all(peers));
-  for (Peer& peer : peers) const PlainSocket from_filler(peer.server.take_caller());
-  call_all(peers);
-  run_until([&] { return count("net.dials") + count("net.dials_skipped") == 2 * kPeers; });
-  EXPECT_EQ(count("net.dials_skipped"), 0);
-}
-
-// Closed ports, each of which has refused one call.
-struct CallsToRefusingPeers : Calls {
-  static constexpr int kMany = 2 * kManyRefusingPeers;
-
-  void add_peers(int number) {
-    for (int i = 0; i < number; ++i) {
-      addresses.push_back(at_port(ports.emplace_back().bind_anywhere()));
-    }
-    expect_all_unreachable();
-  }
-  void expect_all_unreachable() {
-    calls.clear();
-    for (const Address& to : addresses) start(to, numbered(1));
-    for (Call& call : calls) EXPECT_EQ(await(call).status(), wire::Reply::UNREACHABLE);
-  }
-  bool is_dialled(const Address& to) {
-    const uint64_t dials = count("net.dials");
-    start(to, numbered(1));
-    return count("net.dials") > dials;
-  }
-
-  std::deque<PlainSocket> ports;
-  std::vector<Address> addresses;
-};
-
-TEST_F(CallsToRefusingPeers, AreDialledAtALimitedRateHoweverOftenTheyAreCalled) {
-  const Time began = now();
-  add_peers(kMany);
-  ASSERT_EQ(count("net.dials"), kMany);
-  for (int round = 0; round < 20; ++round) expect_all_unreachable();
-  EXPECT_LE(count("net.dials") - kMany, 2 * ((now() - began) / kRefusedDialSpacing + 1));
-}
-
-TEST_F(CallsToRefusingPeers, AFewRacksOfThemAreDialledEveryTime) {
-  add_peers(kManyRefusingPeers);
-  expect_all_unreachable();
-  EXPECT_EQ(count("net.dials"), 2 * kManyRefusingPeers);
-}
-
-TEST_F(CallsToRefusingPeers, DoNotDelayTheDialToALivePeer) {
-  add_peers(kMany);
-  for (const Address& to : addresses) start(to, numbered(1));
+TEST_F(Calls, SilentHostsDoNotDelayTheDialToALiveOneAndAreAllReachedOnceTheyAnswer) {
+  std::list<SilentHost> hosts(96);
+  for (const SilentHost& host : hosts) start(host.address, numbered(1));
   EXPECT_EQ(ask(numbered(2)).status(), wire::Reply::OK);
+  EXPECT_FALSE(calls.front().reply);
+
+  for (SilentHost& host : hosts) host.revive();
+  for (SilentHost& host : hosts) run_until([&] { return host.server.readable(); });
+  EXPECT_EQ(count("net.dials"), hosts.size() + 1);
 }
 
-TEST_F(CallsToRefusingPeers, OneThatIsCalledLastEveryTimeStillGetsItsTurn) {
-  add_peers(kMany);
-  run_for(kMany * kRefusedDialSpacing);
-  for (const Address& to : addresses) EXPECT_TRUE(is_dialled(to));
-}
+TEST_F(Calls, APeerThatKeepsRefusingIsDialledAtALimitedRateAndReachedWhenItReturns) {
+  PlainSocket port;
+  const Address refusing = at_port(port.bind_anywhere());
+  const auto is_refused = [&] {
+    return await(start(refusing, numbered(1))).status() == wire::Reply::UNREACHABLE;
+  };
+  ASSERT_TRUE(is_refused());
+  run_for(kRedialPauseOneIn * kLongestRedialPause);
+  const Time began = now();
+  for (int i = 0; i < 4; ++i) ASSERT_TRUE(is_refused());
+  EXPECT_LE(count("net.dials") - 1, (now() - began) / kLongestRedialPause);
 
-TEST_F(CallsToRefusingPeers, TheFirstThatReturnsIsReachedAtOnceAndEndsTheLimit) {
-  add_peers(kMany);
-  ports.back().listen(1);
-  ASSERT_TRUE(is_dialled(addresses.back()));
-  addresses.pop_back();
-  run_until([&] { return count("net.bytes_sent") > 0; });
-  for (const Address& to : addresses) EXPECT_TRUE(is_dialled(to));
+  EXPECT_EQ(ask(numbered(2)).status(), wire::Reply::OK);
+  port.listen(1);
+  start(refusing, numbered(3));
+  run_until([&] { return port.readable(); });
 }
 
 TEST_F(Calls, APortInUseIsReported) {

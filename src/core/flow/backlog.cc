@@ -1,0 +1,35 @@
+#include "core/flow/backlog.h"
+
+#include "core/flow/tuning.h"
+
+namespace shardkeep {
+
+Backlog::Call::~Call() {
+  leave_queue();
+  if (!started_in_) return;
+  --started_in_->in_progress_;
+  started_in_->on_call_ended_();
+}
+
+void Backlog::Call::leave_queue() {
+  if (is_linked()) queue_->erase(queue_->iterator_to(*this));
+}
+
+bool Backlog::add(Call& call, bool is_critical, Time now) {
+  call.queue_ = is_critical ? &critical_ : &bulk_;
+  if (call.queue_->size() == flow::kMaxWaitingCalls) return false;
+  call.since_ = now;
+  call.queue_->push_back(call);
+  return true;
+}
+
+void Backlog::start_next(Time now) {
+  auto& queue = critical_.empty() ? bulk_ : critical_;
+  Call& next = now - queue.front().since_ > flow::kLongestQueueing ? queue.back() : queue.front();
+  next.leave_queue();
+  next.started_in_ = this;
+  ++in_progress_;
+  next.on_turn();
+}
+
+}  // namespace shardkeep
