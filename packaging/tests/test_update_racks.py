@@ -30,7 +30,7 @@ class ModelPod:
             return ""
         if path == "/metrics":
             return "shardkeep_ready 1\n"
-        return "" if path.removeprefix("/ok-to-stop?") in self.kubernetes.needed_racks else "ok\n"
+        return "" if path.removeprefix("/ok-to-stop/") in self.kubernetes.needed_racks else "ok\n"
 
     def stop(self):
         pass

@@ -66,14 +66,14 @@ def test_a_node_may_be_stopped_only_while_its_sessions_are_whole(shell):
 
     shell.until(lambda: ok_to_stop("rack-01")[1] == 0)
     assert shell.run("status").startswith(b"Everything is readable, and any 1 more rack may fail.")
-    assert shell.fetch(second["http"], "/ok-to-stop?node-01") == (200, "ok\n")
-    assert shell.fetch(second["http"], "/ok-to-stop?rack-99")[0] == 404
+    assert shell.fetch(second["http"], "/ok-to-stop/node-01") == (200, "ok\n")
+    assert shell.fetch(second["http"], "/ok-to-stop/rack-99")[0] == 404
     assert "no node or rack" in shell.run("ok-to-stop", "rack-99", code=3)
 
     shell.stop(first)
     assert ok_to_stop("node-01")[1] != 0
     shell.until(lambda: "s: repair waits up to 3 minutes" in ok_to_stop("node-01")[0])
-    assert shell.fetch(second["http"], "/ok-to-stop?node-01")[0] == 503
+    assert shell.fetch(second["http"], "/ok-to-stop/node-01")[0] == 503
     assert shell.run("status").startswith(b"Everything is readable, but no more racks may fail.")
     assert not shell.status()["ok_to_stop_any"]
     start(shell, first)

@@ -17,6 +17,9 @@ constexpr const char* kPage =
 #include "io/monitor/page.inc"
     ;
 
+// The name is a part of the path, because kubectl rewrites queries.
+constexpr std::string_view kOkToStop = "/ok-to-stop/";
+
 WebAnswer json_answer(std::string body) {
   return {.type = "application/json", .body = std::move(body)};
 }
@@ -57,7 +60,7 @@ class Endpoints : public Operation {
     if (path == "/") return respond({.type = "text/html; charset=utf-8", .body = kPage});
     if (path == "/healthz") return respond({.body = "ok\n"});
     if (path == "/readyz") return respond(readiness(report(), is_admin_(request.token)));
-    if (path == "/ok-to-stop") return ask_to_stop(request, respond);
+    if (path.starts_with(kOkToStop)) return ask_to_stop(request, respond);
     if (path == "/metrics") {
       return respond({.type = "text/plain; version=0.0.4",
                       .body = metrics_text(report(), members(), loop_.longest_turn())});
@@ -94,7 +97,7 @@ class Endpoints : public Operation {
 
   void ask_to_stop(const WebRequest& asked, const WebResponder& respond) {
     wire::Request request;
-    request.mutable_ok_to_stop()->set_name(asked.query);
+    request.mutable_ok_to_stop()->set_name(asked.path.substr(kOkToStop.size()));
     node_.handle(request, {},
                  [respond, with_names = is_admin_(asked.token)](const wire::Reply& reply, auto&&) {
                    respond(permission(reply, with_names));

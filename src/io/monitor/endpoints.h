@@ -2,7 +2,7 @@
 //
 //   /  /status.json            the status page, and the report that it draws
 //   /metrics /healthz /readyz  for Prometheus and for supervisors
-//   /ok-to-stop?NAME           whether it is safe to stop a node or a rack
+//   /ok-to-stop/NAME           whether it is safe to stop a node or a rack
 //   /troubles.json             the sessions that repair cannot fix
 //   /session.json?NAME         where one session lives
 //

@@ -27,7 +27,7 @@ WebRequest simplified(const http::request_header<>& request) {
   const size_t mark = std::min(target.find('?'), target.size());
   const std::string_view credentials = request[http::field::authorization];
   constexpr std::string_view kScheme = "Bearer ";
-  return {.path = std::string(target.substr(0, mark)),
+  return {.path = percent_decoded(target.substr(0, mark)),
           .query = percent_decoded(target.substr(std::min(mark + 1, target.size()))),
           .token = std::string(credentials.starts_with(kScheme) ? credentials.substr(kScheme.size())
                                                                 : "")};

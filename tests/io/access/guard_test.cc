@@ -172,7 +172,7 @@ TEST_F(GuardTest, LetsATenantAtItsOwnSessionsAndNothingElse) {
 
 TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
   Kinds expected = kOwnersKinds;
-  expected.insert(expected.end(), {"node_status", "list_members", "steer"});
+  expected.insert(expected.end(), {"node_status", "list_members", "steer", "ok_to_stop"});
   EXPECT_THAT(kinds_let_in(*as({}), "bob/s", kBobsExtent), UnorderedElementsAreArray(expected));
 
   Request list;
