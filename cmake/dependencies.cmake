@@ -8,6 +8,7 @@ find_package(Protobuf QUIET)
 find_package(fmt QUIET)
 find_package(spdlog QUIET)
 find_library(ISAL_LIBRARY isal)
+find_library(IPSEC_MB_LIBRARY IPSec_MB) # Optional: it makes TLS faster on x86-64.
 find_library(NGHTTP2_LIBRARY nghttp2)
 find_package(prometheus-cpp QUIET)
 find_package(CLI11 QUIET)

@@ -32,6 +32,10 @@ shardkeep_layer(core/repair sk_holder sk_session sk_placement)
 shardkeep_layer(core/server sk_repair sk_gateway)
 
 shardkeep_layer(io/crypto sk_base OpenSSL::SSL)
+if(IPSEC_MB_LIBRARY)
+  target_link_libraries(sk_crypto PUBLIC ${IPSEC_MB_LIBRARY})
+  target_compile_definitions(sk_crypto PRIVATE SHARDKEEP_HAS_IPSEC_MB)
+endif()
 
 shardkeep_layer(io/net sk_wire sk_crypto Threads::Threads)
 

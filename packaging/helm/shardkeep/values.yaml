@@ -24,7 +24,8 @@ memoryMiB: 1024
 # A pod requests this much on top of the arena. It has no limit, because killing the node would not
 # free the arena.
 overheadMiB: 512
-# A node has one thread. It has no limit, because a throttled node delays every read that needs it.
+# A node needs more than one core only while it fills a fast link. It has no limit,
+# because a throttled node delays every read that needs it.
 cpu: "1"
 
 tls:

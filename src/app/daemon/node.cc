@@ -33,8 +33,9 @@ class Node {
   Node(NodeConfig config, std::shared_ptr<Tls> tls)
       : config_(std::move(config)),
         tls_(std::move(tls)),
-        loop_({.tls = tls_},
-              {.connections = net::limits_of_node(), .dscp = *parse_dscp(config_.dscp)}) {}
+        loop_({.tls = tls_}, {.connections = net::limits_of_node(),
+                              .threads = {.most_threads = net::usable_cores()},
+                              .dscp = *parse_dscp(config_.dscp)}) {}
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 

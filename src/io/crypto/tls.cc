@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "io/crypto/records.h"
 #include "io/crypto/shared_key.h"
 
 namespace shardkeep {
@@ -30,13 +31,13 @@ void set_policy(SSL_CTX* context) {
   prefer_a_quick_key_exchange(context);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_max_cert_list(context, kMaxPeerCertificatesBytes);
-  // Session resumption is off, because it would skip the check of a certificate that is no longer
-  // trusted.
+  // Sessions are resumed only as shared_key.h describes.
   SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  allow_taking_secrets(context);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // Most of a node's connections are idle. The peer has the authority's certificate already.
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  // The peer has the authority's certificate already.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
 }
 
@@ -80,6 +81,7 @@ Status Tls::load() {
     }
     use_a_shared_key(context.get(), kNodeName);
   }
+  make_room_for_a_ticket(context.get());
   context_ = std::move(context);
   return Ok{};
 }
@@ -102,7 +104,7 @@ TlsSession Tls::start_calling(const std::string& name) {
   const OpenSslUse use;
   if (!use) return nullptr;
   TlsSession session = start(name);
-  if (name == kNodeName) offer_the_shared_key(session.get());
+  if (name == kNodeName) offer_a_key(session.get());
   SSL_set_connect_state(session.get());
   return session;
 }
@@ -115,10 +117,9 @@ TlsSession Tls::start_serving() {
   return session;
 }
 
-// Resumption is off, so a session counts as reused only if it began with the shared key.
 bool has_authenticated_peer(const TlsSession& session) {
   return SSL_get0_peer_certificate(session.get()) != nullptr ||
-         SSL_session_reused(session.get()) == 1;
+         began_with_the_shared_key(session.get());
 }
 
 }  // namespace shardkeep

@@ -85,8 +85,7 @@ void Connection::on_readable() {
   const bool write_is_ours = !std::exchange(write_scheduled_, true);
   read_for_a_turn();
   if (!write_is_ours || closed_) return;
-  write_scheduled_ = !queue_.empty();
-  if (write_scheduled_) write_for_a_turn();
+  write_for_a_turn();
 }
 
 void Connection::read_for_a_turn() {
@@ -156,11 +155,15 @@ void Connection::schedule_write() {
   boost::asio::post(io_, later(&Connection::write_for_a_turn));
 }
 
+bool Connection::has_output() const {
+  return stream_->holds_output() || (!queue_.empty() && stream_->takes_bytes());
+}
+
 void Connection::write_for_a_turn() {
   write_deferred_ = transfer_ != nullptr;
   if (write_deferred_) return;
-  for (size_t bytes = 0; !queue_.empty() && !is_full_ && error_ == 0 && bytes < kTurnBytes;) {
-    pieces_ = queue_.next_batch();
+  for (size_t bytes = 0; has_output() && !is_full_ && error_ == 0 && bytes < kTurnBytes;) {
+    pieces_ = stream_->takes_bytes() ? queue_.next_batch() : SendQueue::Pieces();
     const size_t batch_bytes = size_of({pieces_.data(), pieces_.size()});
     bytes += batch_bytes;
     write_deferred_ = !transfer(Direction::kOut, batch_bytes, [this] {
@@ -170,7 +173,7 @@ void Connection::write_for_a_turn() {
   }
   if (error_ != 0) return fail(stream_->describe(error_));
   is_full_ = false;
-  write_scheduled_ = !queue_.empty();
+  write_scheduled_ = has_output();
   if (write_scheduled_) stream_->when_writable(later(&Connection::write_for_a_turn));
   resume_reading();
 }
@@ -201,7 +204,7 @@ void Connection::settle_transfer() {
   } else {
     runtime_.counters.add("net.bytes_sent", outcome->bytes);
     queue_.advance(outcome->bytes);
-    is_full_ = is_short;
+    is_full_ = is_short || stream_->holds_output();
   }
 }
 

@@ -69,6 +69,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_for_a_turn();
   bool deliver_buffered(size_t& frames_left, Time turn_ends);
   void reject_frame();
+  bool has_output() const;
   void write_for_a_turn();
   void schedule_write();
 

@@ -21,6 +21,9 @@ inline constexpr int kReceiveBufferBytes = 8 << 20;
 // What one system call may send. An urgent frame waits behind at most one batch.
 inline constexpr size_t kBatchBytes = 128 * kKiB;
 inline constexpr size_t kBatchFrames = 64;
+// What TLS encrypts or decrypts between two system calls. It holds a fragment of a usual block, and
+// fits in a core's own cache.
+inline constexpr size_t kCipherBufferBytes = 304 * kKiB;
 // Payloads from this size on use sendfile. Copying a smaller one is cheaper than an extra system
 // call.
 inline constexpr size_t kMinSendfileBytes = 64 * kKiB;

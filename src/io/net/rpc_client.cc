@@ -125,7 +125,7 @@ class RpcClient::ClientConnection final : public Connection {
   std::unique_ptr<ByteStream> secured(std::unique_ptr<ByteStream> stream) const {
     Tls* tls = client_.credentials_.tls.get();
     if (tls == nullptr) return stream;
-    return make_tls_stream(client_.io_, std::move(stream), tls->start_calling(kNodeName));
+    return make_tls_stream(client_.io_, client_.runtime_.counters, std::move(stream), tls->start_calling(kNodeName));
   }
 
   // Nodes send Hello too, because a server accepts only small frames until it has seen one. The

@@ -224,7 +224,7 @@ class RpcServer final : public Listening {
         [this, number] { forget(number); });
     auto stream = make_tcp_stream(io_, descriptor, options_.mapped);
     if (options_.tls)
-      stream = make_tls_stream(io_, std::move(stream), options_.tls->start_serving());
+      stream = make_tls_stream(io_, runtime_.counters, std::move(stream), options_.tls->start_serving());
     connection->attach(std::move(stream));
     connections_.emplace(number, std::move(connection));
   }

@@ -28,6 +28,11 @@ class ByteStream {
   virtual Transfer read(std::span<iovec> into) = 0;
   virtual Transfer write(std::span<iovec> from) = 0;
 
+  // Whether `write` can take bytes yet. A TLS stream cannot until its handshake is complete.
+  virtual bool takes_bytes() const { return true; }
+  // Whether the stream has bytes of its own to send. Any `write` sends them, even one of nothing.
+  virtual bool holds_output() const { return false; }
+
   // Calls back once, in a later turn of the loop, also if the stream is ready already. It may do so
   // after the stream is gone.
   virtual void when_readable(std::function<void()> ready) = 0;

@@ -1,75 +1,120 @@
 #include "io/net/tls_stream.h"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
-#include <mutex>
+#include <boost/container/small_vector.hpp>
 
+#include "io/crypto/tls_handshake.h"
 #include "io/net/limits.h"
 
 namespace shardkeep::net {
 namespace {
 
-constexpr size_t kRecordBytes = 16 * kKiB;
-constexpr size_t kCipherReadAheadBytes = 64 * kKiB;
+// The message by which a sender announces its next key. Its last byte may ask the peer to follow.
+constexpr std::array<std::byte, 5> kKeyUpdate{std::byte{SSL3_MT_KEY_UPDATE}, {}, {}, std::byte{1}};
 
-// OpenSSL writes into `sealed_`, which holds at most one batch, so its writes never block. A write
-// that blocked would have to be repeated with the same bytes, which a cancelled call takes back.
+// Ciphertext passes through one buffer for each thread, which stays in the processor's cache. A
+// connection keeps only what a call leaves over, so an idle one holds no memory.
+ByteSpan scratch() {
+  thread_local const auto memory = std::make_unique_for_overwrite<std::byte[]>(kCipherBufferBytes);
+  return {memory.get(), kCipherBufferBytes};
+}
+
+// What is left of the pieces that a read fills or a write sends.
+class Cursor {
+ public:
+  explicit Cursor(std::span<iovec> pieces) : pieces_(pieces), left_(size_of(pieces)) {}
+
+  size_t left() const { return left_; }
+  ByteSpan front() {
+    while (left_ > 0 && offset_ == pieces_.front().iov_len) {
+      pieces_ = pieces_.subspan(1);
+      offset_ = 0;
+    }
+    if (left_ == 0) return {};
+    return ByteSpan(static_cast<std::byte*>(pieces_[0].iov_base), pieces_[0].iov_len)
+        .subspan(offset_);
+  }
+  ByteSpan take(size_t most) {
+    const ByteSpan whole = front();
+    const ByteSpan taken = whole.first(std::min(most, whole.size()));
+    offset_ += taken.size();
+    left_ -= taken.size();
+    return taken;
+  }
+  // Returns what did not fit.
+  ByteView fill(ByteView from) {
+    while (!from.empty() && left_ > 0) {
+      const ByteSpan to = take(from.size());
+      std::memcpy(to.data(), from.data(), to.size());
+      from = from.subspan(to.size());
+    }
+    return from;
+  }
+
+ private:
+  std::span<iovec> pieces_;
+  size_t offset_ = 0;
+  size_t left_;
+};
+
 class TlsStream final : public ByteStream {
  public:
-  TlsStream(boost::asio::io_context& io, std::unique_ptr<ByteStream> inner, TlsSession session)
-      : io_(io), inner_(std::move(inner)), session_(std::move(session)) {
+  TlsStream(boost::asio::io_context& io, Counters& counters, std::unique_ptr<ByteStream> inner,
+            TlsSession session)
+      : io_(io), counters_(counters), inner_(std::move(inner)) {
     const OpenSslUse use;
     if (!use) return;
-    BIO* bio = BIO_new(bio_method());
-    BIO_set_data(bio, this);
-    SSL_set_bio(session_.get(), bio, bio);
-    SSL_set_read_ahead(session_.get(), 1);
-    SSL_set_default_read_buffer_len(session_.get(), kCipherReadAheadBytes);
+    handshake_ = std::make_unique<TlsHandshake>(std::move(session), unsent_);
+    shake_hands({});
   }
 
   Transfer read(std::span<iovec> into) override {
     const OpenSslUse use;
     if (!use) return {.error = ESHUTDOWN};
-    const std::lock_guard lock(mutex_);
-    size_t bytes = 0;
-    starved_ = false;
-    for (const iovec& piece : into) bytes += fill(piece);
-    flush();
+    Cursor room(into);
+    const size_t offered = room.left();
+    keep(opened_, room.fill(opened_));
+    for (bool is_drained = false; room.left() > 0 && error_ == 0;) {
+      if (is_drained && !has_whole_record()) break;
+      const size_t left = room.left();
+      ByteSpan input = scratch().first(unopened_.size());
+      std::ranges::copy(unopened_, input.begin());
+      if (!has_whole_record()) is_drained = !receive(input, room.left());
+      if (!keys_) input = shake_hands(input);
+      keep(unopened_, keys_ ? open_records(input, room) : input);
+      if (room.left() == left) break;
+    }
+    const size_t bytes = offered - room.left();
     return {.bytes = bytes, .error = bytes == 0 ? error_ : 0};
   }
 
   Transfer write(std::span<iovec> from) override {
     const OpenSslUse use;
     if (!use) return {.error = ESHUTDOWN};
-    const std::lock_guard lock(mutex_);
-    size_t bytes = 0;
-    if (!takes_bytes()) return {.error = error_};
-    std::string record;  // Small pieces share a record.
-    for (const iovec& piece : from) {
-      std::string_view rest(static_cast<const char*>(piece.iov_base), piece.iov_len);
-      while (!rest.empty() && takes_bytes()) {
-        const std::string_view part = rest.substr(0, kRecordBytes - record.size());
-        rest.remove_prefix(part.size());
-        bytes += part.size();
-        if (part.size() == kRecordBytes) {
-          seal(part);
-        } else if (record.append(part).size() == kRecordBytes) {
-          seal(std::exchange(record, {}));
-        }
-      }
+    Cursor rest(from);
+    const size_t offered = rest.left();
+    if (unsent_.size() > kMaxRecordBytes) send(unsent_);
+    while (unsent_.size() <= kMaxRecordBytes && error_ == 0) {
+      std::byte* end = std::ranges::copy(unsent_, scratch().data()).out;
+      if (keys_) end = seal_records(rest, end);
+      send({scratch().data(), end});
+      if (!unsent_.empty() || rest.left() == 0 || !keys_) break;
     }
-    seal(record);
-    flush();
-    return {.bytes = bytes, .error = error_};
+    return {.bytes = offered - rest.left(), .error = error_};
   }
+
+  bool takes_bytes() const override { return keys_.has_value(); }
+  bool holds_output() const override { return !unsent_.empty(); }
 
   void when_readable(std::function<void()> ready) override {
-    if (starved_) return inner_->when_readable(std::move(ready));
+    if (opened_.empty() && !has_whole_record() && error_ == 0) {
+      return inner_->when_readable(std::move(ready));
+    }
     boost::asio::post(io_, std::move(ready));
   }
-
   void when_writable(std::function<void()> ready) override {
-    on_writable_ = std::move(ready);
-    flush();
+    inner_->when_writable(std::move(ready));
   }
 
   std::optional<std::chrono::system_clock::time_point> last_arrival() const override {
@@ -77,129 +122,147 @@ class TlsStream final : public ByteStream {
   }
   void set_dscp(uint8_t mark) override { inner_->set_dscp(mark); }
 
-  bool peer_is_node() const override { return handshake_done_ && has_authenticated_peer(session_); }
+  bool peer_is_node() const override { return keys_ && keys_->peer_is_authenticated; }
 
   std::string describe(int error) const override {
     return complaint_.empty() ? inner_->describe(error) : "TLS: " + complaint_;
   }
 
  private:
-  bool takes_bytes() const { return handshake_done_ && !blocked_ && error_ == 0; }
+  using Leftover = std::vector<std::byte>;
 
-  size_t fill(const iovec& piece) {
-    size_t filled = 0;
-    while (filled < piece.iov_len && !starved_ && error_ == 0) {
-      size_t bytes = 0;
-      ERR_clear_error();
-      if (SSL_read_ex(session_.get(), static_cast<char*>(piece.iov_base) + filled,
-                      piece.iov_len - filled, &bytes) != 1) {
-        note_failure();
+  // `bytes` may be a part of `leftover`.
+  static void keep(Leftover& leftover, ByteView bytes) {
+    leftover = Leftover(bytes.begin(), bytes.end());
+  }
+
+  void give_up(std::string why) {
+    complaint_ = std::move(why);
+    error_ = EPROTO;
+  }
+
+  // Returns the input that follows the handshake. No payload is awaited yet, so this runs on the
+  // loop's thread, where it may count.
+  ByteSpan shake_hands(ByteSpan input) {
+    auto outcome = handshake_->advance(input);
+    if (!outcome) {
+      send(unsent_);
+      give_up(outcome.error().message);
+    } else if (*outcome) {
+      keys_ = *std::move(outcome);
+      counters_.add(keys_->was_abbreviated ? "net.short_handshakes" : "net.full_handshakes");
+      if (!handshake_->may_bring_ticket()) handshake_ = nullptr;
+    }
+    return input;
+  }
+
+  // A malformed header counts too, so that it is found without waiting for more.
+  bool has_whole_record() const {
+    return unopened_.size() >= kRecordHeaderBytes &&
+           unopened_.size() >=
+               record_size(ByteView(unopened_).first<kRecordHeaderBytes>()).value_or(0);
+  }
+
+  // Extends `input` by about the records that hold `wanted` bytes. Returns whether more may wait.
+  bool receive(ByteSpan& input, size_t wanted) {
+    const size_t records = wanted / kMaxRecordContentBytes + 1;
+    const size_t most = std::min(records * kMaxRecordBytes + kReadAheadAfterLargeBytes,
+                                 scratch().size() - input.size());
+    iovec room{input.data() + input.size(), most};
+    const Transfer got = inner_->read({&room, 1});
+    input = scratch().first(input.size() + got.bytes);
+    error_ = got.error;
+    return got.bytes == most;
+  }
+
+  // Returns the input that is left. A record without data ends the turn, so that a flood of those
+  // cannot hold the thread.
+  ByteSpan open_records(ByteSpan input, Cursor& room) {
+    while (input.size() >= kRecordHeaderBytes && room.left() > 0 && error_ == 0) {
+      const auto size = record_size(input.first<kRecordHeaderBytes>());
+      if (!size) give_up("the peer sent a malformed record");
+      if (!size || input.size() < *size) break;
+      const size_t left = room.left();
+      open_record(input.first(*size), room);
+      input = input.subspan(*size);
+      if (room.left() == left) break;
+    }
+    return input;
+  }
+
+  // A record that fits is decrypted straight into its place, but counts only once it is verified.
+  void open_record(ByteSpan record, Cursor& room) {
+    if (handshake_) std::exchange(handshake_, nullptr)->read_ticket(record);
+    const bool fits = RecordCipher::opened_size(record) <= room.front().size();
+    std::byte* to = fits ? room.front().data() : &record[kRecordHeaderBytes];
+    const auto opened = keys_->opener.open(record, to);
+    if (!opened) return give_up("a record was altered on its way");
+    const ByteView content(to, opened->bytes);
+    if (opened->type != RecordType::kData) return on_control(opened->type, content);
+    if (fits) return void(room.take(content.size()));
+    keep(opened_, room.fill(content));
+  }
+
+  // Every peer is a process of ours, which gives each such message a record of its own.
+  void on_control(RecordType type, ByteView content) {
+    if (type == RecordType::kAlert && content.size() == 2) {
+      return give_up(std::string("the peer sent the alert: ") +
+                     SSL_alert_desc_string_long(static_cast<int>(content[1])));
+    }
+    if (type == RecordType::kHandshake && !content.empty()) {
+      if (content[0] == std::byte{SSL3_MT_NEWSESSION_TICKET}) return;
+      if (std::ranges::equal(content.first(content.size() - 1), std::span(kKeyUpdate).first<4>())) {
+        must_update_key_ = must_update_key_ || content.back() != std::byte{0};
+        return keys_->opener.update_key();
       }
-      filled += bytes;
-      handshake_done_ = handshake_done_ || SSL_is_init_finished(session_.get()) == 1;
     }
-    return filled;
+    give_up("the peer sent an unexpected message");
   }
 
-  void seal(std::string_view record) {
-    if (record.empty() || error_ != 0) return;
-    size_t bytes = 0;
-    ERR_clear_error();
-    if (SSL_write_ex(session_.get(), record.data(), record.size(), &bytes) != 1) return give_up();
-    if (sealed_.size() >= kBatchBytes) flush();
-  }
-
-  void note_failure() {
-    starved_ = SSL_get_error(session_.get(), 0) == SSL_ERROR_WANT_READ;
-    if (!starved_) give_up();
-  }
-
-  void give_up() {
-    const long verdict = SSL_get_verify_result(session_.get());
-    if (error_ == 0) {
-      complaint_ =
-          verdict == X509_V_OK ? take_openssl_error() : X509_verify_cert_error_string(verdict);
-      error_ = EPROTO;
+  // Seals as much of `rest` as fits into the scratch buffer from `to` on, and returns the new end.
+  std::byte* seal_records(Cursor& rest, std::byte* to) {
+    RecordCipher& sealer = keys_->sealer;
+    if (std::exchange(must_update_key_, false) || sealer.is_worn()) {
+      to = sealer.seal(RecordType::kHandshake, std::array{ByteView(kKeyUpdate)}, to);
+      sealer.update_key();
     }
-    ERR_clear_error();
-  }
-
-  // Keeps sending until `sealed_` is empty, and then wakes the writer.
-  void flush() {
-    if (!blocked_ && !sealed_.empty()) send_sealed();
-    if (on_writable_ && (takes_bytes() || error_ != 0)) {
-      inner_->when_writable(std::exchange(on_writable_, nullptr));
+    while (rest.left() > 0 && to + kMaxRecordBytes <= scratch().data() + scratch().size()) {
+      boost::container::small_vector<ByteView, 8> parts;
+      for (size_t room = kMaxRecordContentBytes; room > 0 && rest.left() > 0;) {
+        room -= parts.emplace_back(rest.take(room)).size();
+      }
+      to = sealer.seal(RecordType::kData, {parts.data(), parts.size()}, to);
     }
+    return to;
   }
 
-  void send_sealed() {
-    iovec all{sealed_.data(), sealed_.size()};
+  // A sealed record cannot be taken back, so what the socket does not take is kept.
+  void send(ByteSpan sealed) {
+    if (sealed.empty()) return;
+    iovec all{sealed.data(), sealed.size()};
     const Transfer sent = inner_->write({&all, 1});
     if (error_ == 0) error_ = sent.error;
-    sealed_.erase(0, sent.bytes);
-    if (sealed_.empty() || error_ != 0) return std::string().swap(sealed_);
-    blocked_ = true;
-    inner_->when_writable([this, alive = std::weak_ptr(alive_)] {
-      if (alive.expired()) return;
-      const std::lock_guard lock(mutex_);
-      blocked_ = false;
-      flush();
-    });
-  }
-
-  static TlsStream& owner_of(BIO* bio) { return *static_cast<TlsStream*>(BIO_get_data(bio)); }
-
-  static int on_bio_read(BIO* bio, char* into, size_t size, size_t* bytes) {
-    TlsStream& self = owner_of(bio);
-    iovec room{into, size};
-    const Transfer transfer = self.inner_->read({&room, 1});
-    *bytes = transfer.bytes;
-    self.error_ = transfer.error;
-    BIO_clear_retry_flags(bio);
-    if (transfer.bytes == 0 && transfer.error == 0) BIO_set_retry_read(bio);
-    return transfer.bytes > 0 ? 1 : 0;
-  }
-
-  static int on_bio_write(BIO* bio, const char* from, size_t size, size_t* bytes) {
-    std::string& sealed = owner_of(bio).sealed_;
-    if (size >= kRecordBytes) sealed.reserve(kBatchBytes + 2 * kRecordBytes);
-    sealed.append(from, size);
-    *bytes = size;
-    return 1;
-  }
-
-  static const BIO_METHOD* bio_method() {
-    static const BIO_METHOD* const method = [] {
-      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "ByteStream");
-      BIO_meth_set_read_ex(made, on_bio_read);
-      BIO_meth_set_write_ex(made, on_bio_write);
-      BIO_meth_set_ctrl(made,
-                        [](BIO*, int order, long, void*) { return long{order == BIO_CTRL_FLUSH}; });
-      return made;
-    }();
-    return method;
+    keep(unsent_, sealed.subspan(sent.bytes));
   }
 
   boost::asio::io_context& io_;
-  // The loop may go on sending `sealed_` while another thread is in `read` or `write`.
-  std::mutex mutex_;
+  Counters& counters_;
   std::unique_ptr<ByteStream> inner_;
-  TlsSession session_;
-  std::string sealed_;
-  std::function<void()> on_writable_;
-  bool handshake_done_ = false;
-  bool starved_ = false;  // OpenSSL needs more bytes from the socket before it can return any.
-  bool blocked_ = false;  // The socket has not taken all of `sealed_`.
+  Leftover unsent_;
+  Leftover unopened_;
+  Leftover opened_;
+  std::unique_ptr<TlsHandshake> handshake_;
+  std::optional<TlsHandshake::Outcome> keys_;
+  bool must_update_key_ = false;
   int error_ = 0;
   std::string complaint_;
-  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };
 
 }  // namespace
 
-std::unique_ptr<ByteStream> make_tls_stream(boost::asio::io_context& io,
+std::unique_ptr<ByteStream> make_tls_stream(boost::asio::io_context& io, Counters& counters,
                                             std::unique_ptr<ByteStream> inner, TlsSession session) {
-  return std::make_unique<TlsStream>(io, std::move(inner), std::move(session));
+  return std::make_unique<TlsStream>(io, counters, std::move(inner), std::move(session));
 }
 
 }  // namespace shardkeep::net

@@ -4,13 +4,15 @@
 #include <boost/asio/io_context.hpp>
 #include <memory>
 
+#include "base/runtime.h"
 #include "io/crypto/tls.h"
 #include "io/net/stream.h"
 
 namespace shardkeep::net {
 
-// Encrypts `inner`. Reading drives the handshake, and writes accept no bytes until it is complete.
-std::unique_ptr<ByteStream> make_tls_stream(boost::asio::io_context& io,
+// Encrypts `inner`. Reading drives the handshake, and its answers leave with the next write. So a
+// caller's first requests share a packet with its last message of the handshake.
+std::unique_ptr<ByteStream> make_tls_stream(boost::asio::io_context& io, Counters& counters,
                                             std::unique_ptr<ByteStream> inner, TlsSession session);
 
 }  // namespace shardkeep::net

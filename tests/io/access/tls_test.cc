@@ -69,6 +69,14 @@ class TlsTest : public Rig {
     return {*Tls::for_client(authority.path), "token"};
   }
 
+  // As another node, which has only its files in common with the first.
+  void serve_as(const Authority& authority) {
+    secured_ = nullptr;
+    tls_ = *Tls::for_node(authority.path);
+    secured_ = *listen(loop.io(), loop.runtime(), "127.0.0.1:0",
+                       {.authenticator = &authenticator_, .tls = tls_.get()});
+  }
+
   Authority ours_;
   Authority theirs_;
   std::shared_ptr<Tls> tls_ = *Tls::for_node(ours_.path);
@@ -132,6 +140,127 @@ TEST_F(TlsTest, TakesUpNewCertificatesButNotHalfOfThem) {
   EXPECT_EQ(ask_with(before).status(), Reply::UNREACHABLE);
 }
 
+TEST_F(TlsTest, AClientVerifiesOneNodeAndNeedsNoCertificateFromThoseWithTheSameKey) {
+  const Credentials client = client_of(ours_);
+  EXPECT_EQ(ask_with(client).status(), Reply::OK);
+  for (int i = 0; i < 3; ++i) {
+    serve_as(ours_);
+    EXPECT_EQ(ask_with(client).status(), Reply::OK);
+  }
+  EXPECT_EQ(count("net.full_handshakes"), 1);
+  EXPECT_EQ(count("net.short_handshakes"), 3);
+  EXPECT_THAT(authenticator_.callers, testing::Each(testing::Pair(false, "token")));
+
+  serve_as(theirs_);
+  EXPECT_THAT(ask_with(client).detail(), HasSubstr("TLS: unable to get local issuer"));
+  ASSERT_TRUE(make_certificates(ours_.path, {}));
+  serve_as(ours_);
+  EXPECT_EQ(ask_with(client).status(), Reply::OK);
+  EXPECT_EQ(count("net.full_handshakes"), 2);
+}
+
+TEST_F(TlsTest, ATicketEndsWithTheTrustInItsAuthority) {
+  const Authority changing;
+  changing.take("ca.pem", ours_.path / "ca.pem");
+  const Credentials client = client_of(changing);
+  EXPECT_EQ(ask_with(client).status(), Reply::OK);
+  changing.take("ca.pem", theirs_.path / "ca.pem");
+  run_for(1100ms);
+  EXPECT_THAT(ask_with(client).detail(), HasSubstr("TLS: unable to get local issuer"));
+}
+
+// OpenSSL's own records on a socket, as any other program would have them.
+class OpenSslCaller : public TlsTest, public testing::WithParamInterface<const char*> {
+ protected:
+  OpenSslCaller() {
+    SSL_set_ciphersuites(session_.get(), GetParam());
+    SSL_set_bio(session_.get(), from_server_, to_server_);
+    socket_.connect_to(secured_->port());
+    run_until([&] {
+      pass_bytes();
+      return SSL_do_handshake(session_.get()) == 1;
+    });
+    wire::Request hello;
+    hello.mutable_hello();
+    send(hello, {});
+  }
+
+  void send(const wire::Request& request, ByteView payload) {
+    const std::string frame = flatten(*make_frame(FrameKind::kRequest, 1, request, payload));
+    ASSERT_GT(SSL_write(session_.get(), frame.data(), static_cast<int>(frame.size())), 0);
+  }
+  void seal_all() {
+    std::string sealed(BIO_pending(to_server_), '\0');
+    BIO_read(to_server_, sealed.data(), static_cast<int>(sealed.size()));
+    unsent_ += sealed;
+  }
+  void pass_bytes(size_t most = kMiB) {
+    seal_all();
+    unsent_.erase(0, socket_.offer(unsent_.substr(0, most)));
+    const std::string got = socket_.take();
+    BIO_write(from_server_, got.data(), static_cast<int>(got.size()));
+  }
+  void expect_echo(size_t size, size_t most_at_once) {
+    const auto sent = pattern(size, size);
+    send(numbered(1), sent);
+    std::string received;
+    run_until([&] {
+      pass_bytes(most_at_once);
+      std::array<char, 16 * kKiB> part{};
+      size_t bytes = 0;
+      while (SSL_read_ex(session_.get(), part.data(), part.size(), &bytes) == 1) {
+        received.append(part.data(), bytes);
+      }
+      return received.ends_with({reinterpret_cast<const char*>(sent.data()), size});
+    });
+  }
+
+  const TlsSession session_ = client_of(ours_).tls->start_calling(kNodeName);
+  BIO* from_server_ = BIO_new(BIO_s_mem());
+  BIO* to_server_ = BIO_new(BIO_s_mem());
+  const PlainSocket socket_;
+  std::string unsent_;
+};
+
+TEST_P(OpenSslCaller, IsUnderstoodThroughPaddingSplitRecordsAndKeyUpdates) {
+  EXPECT_STREQ(SSL_get_cipher_name(session_.get()), GetParam());
+  expect_echo(50, 3);
+  for (const size_t padding : {0, 100, 4096}) {
+    SSL_set_block_padding(session_.get(), padding);
+    for (const size_t size : {size_t{20}, 16 * kKiB, 100'001 + padding}) expect_echo(size, 7001);
+    SSL_key_update(session_.get(), SSL_KEY_UPDATE_REQUESTED);
+    expect_echo(kMiB, kMiB);
+  }
+}
+
+TEST_P(OpenSslCaller, IsCutOffIfARecordIsAltered) {
+  expect_echo(100, kMiB);
+  send(numbered(2), pattern(100 * kKiB));
+  seal_all();
+  unsent_[50 * kKiB] ^= 1;
+  run_until([&] {
+    unsent_.erase(0, socket_.offer(unsent_));
+    return socket_.was_closed();
+  });
+  EXPECT_THAT(authenticator_.echo.seen, testing::ElementsAre(0, 1));
+}
+
+TEST_P(OpenSslCaller, IsCutOffIfARecordIsRepeated) {
+  expect_echo(100, kMiB);
+  send(numbered(2), {});
+  seal_all();
+  unsent_ += std::string(unsent_);
+  run_until([&] {
+    pass_bytes();
+    return socket_.was_closed();
+  });
+  EXPECT_THAT(authenticator_.echo.seen, testing::ElementsAre(0, 1, 2));
+}
+
+INSTANTIATE_TEST_SUITE_P(, OpenSslCaller,
+                         testing::Values("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384",
+                                         "TLS_CHACHA20_POLY1305_SHA256"));
+
 // The key exchange that the two agree on, or nothing.
 std::string handshake(const TlsSession& caller, const TlsSession& server) {
   BIO* near = nullptr;
@@ -149,6 +278,19 @@ std::string handshake(const TlsSession& caller, const TlsSession& server) {
 TEST_F(TlsTest, ExchangesKeysByX25519WhateverTheHostPrefers) {
   EXPECT_THAT(handshake(client_of(ours_).tls->start_calling(kNodeName), tls_->start_serving()),
               testing::ContainsRegex("^[xX]25519"));
+}
+
+TEST_F(TlsTest, ATicketStillTakesAKeyExchangeAndProvesNothingAboutTheCaller) {
+  const Credentials client = client_of(ours_);
+  ask_with(client);
+  const TlsSession caller = client.tls->start_calling(kNodeName);
+  const TlsSession server = tls_->start_serving();
+  EXPECT_THAT(handshake(caller, server), testing::ContainsRegex("^[xX]25519"));
+  EXPECT_EQ(SSL_session_reused(server.get()), 1);
+  EXPECT_FALSE(has_authenticated_peer(server));
+  EVP_PKEY* share = nullptr;
+  EXPECT_EQ(SSL_get_peer_tmp_key(caller.get(), &share), 1);
+  EVP_PKEY_free(share);
 }
 
 // How the server came to trust the caller.

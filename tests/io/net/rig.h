@@ -84,6 +84,12 @@ class PlainSocket {
   size_t offer(std::string_view bytes) const {
     return std::max<ssize_t>(0, send(fd_, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT));
   }
+  // What has arrived so far.
+  std::string take() const {
+    std::string bytes(kMiB, '\0');
+    bytes.resize(std::max<ssize_t>(0, recv(fd_, bytes.data(), bytes.size(), MSG_DONTWAIT)));
+    return bytes;
+  }
   // From now on the kernel drops every packet for this socket, as if its host had no power.
   // None has so high a time to live. A socket filter would do too, but on some kernels needs root.
   void fall_silent() const {
