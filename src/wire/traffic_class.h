@@ -1,5 +1,5 @@
-// The classes of traffic. Each has its own connection to a peer, so that one class never waits in
-// TCP behind another, and its own DSCP mark, which switches may use to serve the more urgent first.
+// The classes of traffic. Long traffic of a class has its own connection, so that others do not
+// wait in TCP behind it, and its own DSCP mark, by which switches may serve the more urgent first.
 #pragma once
 
 #include <array>

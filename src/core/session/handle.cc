@@ -11,16 +11,6 @@ namespace {
 
 Error closed_error() { return {ErrorCode::kInvalid, "the handle is closed"}; }
 
-// Writes have connections of their own. Their handshakes would otherwise delay the first append.
-void connect_for_writes(Peers& peers, const wire::SessionView& view) {
-  wire::Request ping;
-  ping.set_priority(wire::WRITE);
-  ping.mutable_ping();
-  for (const Source& source : sources_of(view, open_extent(view.manifest()))) {
-    peers.at(source.address).tell(ping);
-  }
-}
-
 }  // namespace
 
 Handle::Handle(Context& context)
@@ -51,10 +41,7 @@ Pending Handle::start(const wire::SessionView& view, Intent intent, Headers head
     }
     done(status);
   };
-  Pending started =
-      catch_up(context_, log_, lister_, view, intent, headers, std::move(on_caught_up));
-  if (intent.kind == Intent::Kind::kClaim) connect_for_writes(context_.peers, view);
-  return started;
+  return catch_up(context_, log_, lister_, view, intent, headers, std::move(on_caught_up));
 }
 
 void Handle::become_owner(HandleId id) {

@@ -29,6 +29,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void attach(std::unique_ptr<ByteStream> stream);
   // Closes the stream and drops the queue. No hook runs afterwards.
   void close();
+  // Whether the handshakes are over, so that a frame would leave at once.
+  bool is_established() const { return stream_ != nullptr && stream_->takes_bytes(); }
 
  protected:
   // Returns whether the header is well formed.

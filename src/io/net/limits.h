@@ -63,6 +63,11 @@ inline constexpr size_t kMaxOpenCalls = 65'536;
 inline constexpr size_t kMaxOwedReplies = 8192;
 inline constexpr size_t kMaxQueuedReplyBytes = 64 * kMiB;
 
+// A class of traffic gets its own connection to a peer once it has moved more than this there
+// without such a pause. Opening a connection costs about as much as moving that many bytes.
+inline constexpr size_t kLongRunBytes = 512 * kKiB;
+inline constexpr Duration kPauseThatEndsARun = 100ms;
+
 // The most connections, however many files a process may open (connection_limits.h). A client keeps
 // those to the holders of some dozens of sessions, since a read should not wait for a handshake. A
 // node keeps fewer: it calls ever new peers to place extents, announce manifests and repair, and

@@ -17,6 +17,26 @@ namespace {
 std::atomic<size_t> clients_in_process = 0;
 std::atomic<size_t> connections_in_process = 0;
 
+// The calls of one class on one connection since they last paused.
+class Run {
+ public:
+  void begin_call(Time now, size_t bytes) {
+    if (open_calls_++ == 0 && now - last_end_ > kPauseThatEndsARun) bytes_ = 0;
+    bytes_ += bytes;
+  }
+  void end_call(Time now) {
+    --open_calls_;
+    last_end_ = now;
+  }
+  // It then counts afresh, so a connection that fails to open is not tried again for every call.
+  bool has_become_long() { return bytes_ > kLongRunBytes && std::exchange(bytes_, 0) > 0; }
+
+ private:
+  size_t bytes_ = 0;
+  size_t open_calls_ = 0;
+  Time last_end_{};
+};
+
 }  // namespace
 
 // One connection and the calls that are open on it. A cancelled call leaves nothing behind: a reply
@@ -71,6 +91,9 @@ class RpcClient::ClientConnection final : public Connection {
     auto call = std::make_unique<Call>();
     call->connection = this;
     call->id = id;
+    call->run = &run_of(class_of(request.priority()));
+    call->run->begin_call(runtime().clock.now(),
+                          buffers.payload.size() + buffers.receive_buffer.size());
     call->ticket = send(request.priority(), std::move(*frame));
     call->receive_buffer = buffers.receive_buffer;
     call->on_received = std::move(buffers.on_received);
@@ -80,6 +103,7 @@ class RpcClient::ClientConnection final : public Connection {
     return call;
   }
 
+  Run& run_of(TrafficClass traffic) { return runs_[static_cast<size_t>(traffic)]; }
   bool idle_since_last_asked() { return !std::exchange(used_, false); }
 
  private:
@@ -90,6 +114,7 @@ class RpcClient::ClientConnection final : public Connection {
 
     ClientConnection* connection = nullptr;  // While the call is open.
     uint64_t id = 0;
+    Run* run = nullptr;
     SendQueue::Ticket ticket;
     ByteSpan receive_buffer;
     std::function<void(ByteView)> on_received;
@@ -125,7 +150,8 @@ class RpcClient::ClientConnection final : public Connection {
   std::unique_ptr<ByteStream> secured(std::unique_ptr<ByteStream> stream) const {
     Tls* tls = client_.credentials_.tls.get();
     if (tls == nullptr) return stream;
-    return make_tls_stream(client_.io_, client_.runtime_.counters, std::move(stream), tls->start_calling(kNodeName));
+    return make_tls_stream(client_.io_, client_.runtime_.counters, std::move(stream),
+                           tls->start_calling(kNodeName));
   }
 
   // Nodes send Hello too, because a server accepts only small frames until it has seen one. The
@@ -185,6 +211,7 @@ class RpcClient::ClientConnection final : public Connection {
       arriving_ = nullptr;
     }
     calls_.erase(call.id);
+    call.run->end_call(runtime().clock.now());
     call.connection = nullptr;
     rest_if_idle();
   }
@@ -202,10 +229,11 @@ class RpcClient::ClientConnection final : public Connection {
   bool takes_calls_ = true;
   Pending dial_;
   std::map<uint64_t, Call*> calls_;
+  std::array<Run, kTrafficClasses> runs_;
   uint64_t last_id_ = 0;
   Call* arriving_ = nullptr;  // The call whose reply is being read.
   wire::Reply reply_;
-  bool used_ = false;
+  bool used_ = true;
 };
 
 RpcClient::RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials,
@@ -222,8 +250,20 @@ RpcClient::~RpcClient() { --clients_in_process; }
 
 Pending RpcClient::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                         ReplyHandler on_reply) {
-  return connection_for({to, class_of(request.priority())})
-      .start(request, std::move(buffers), std::move(on_reply));
+  const Route own{to, class_of(request.priority())};
+  if (own.second == TrafficClass::kInteractive || own.second == TrafficClass::kBackground) {
+    return connection_for(own).start(request, std::move(buffers), std::move(on_reply));
+  }
+  if (const auto found = routes_.find(own);
+      found != routes_.end() && found->second->is_established()) {
+    return found->second->start(request, std::move(buffers), std::move(on_reply));
+  }
+  ClientConnection& shared = connection_for({to, TrafficClass::kInteractive});
+  Pending call = shared.start(request, std::move(buffers), std::move(on_reply));
+  if (shared.run_of(own.second).has_become_long() && !routes_.contains(own) && make_room()) {
+    open(own);
+  }
+  return call;
 }
 
 RpcClient::ClientConnection& RpcClient::connection_for(const Route& route) {
@@ -231,6 +271,10 @@ RpcClient::ClientConnection& RpcClient::connection_for(const Route& route) {
   if (!make_room()) {
     if (ClientConnection* shared = connection_to_share(route)) return *shared;
   }
+  return open(route);
+}
+
+RpcClient::ClientConnection& RpcClient::open(const Route& route) {
   if (idle_check_ == nullptr) {
     idle_check_ = runtime_.clock.after(kIdlePeriod, [this] { close_idle_connections(); });
   }

@@ -11,9 +11,12 @@
 
 namespace shardkeep::net {
 
-// Opens one connection to a peer for each class of traffic, when a call first needs it. At
-// `max_connections` it first closes those that have been idle longest. It never closes one that has
-// an open call, and never makes a call wait for room, which would look like a silent peer.
+// Calls to a peer share the connection of the interactive class. A class whose traffic is long gets
+// its own, and moves there once that is established, so no call waits for a second handshake. The
+// background class always has its own, because a server puts off all work on such a connection.
+//
+// At `max_connections` it first closes those that have been idle longest. It never closes one that
+// has an open call, and never makes a call wait for room, which would look like a silent peer.
 class RpcClient final : public Transport {
  public:
   RpcClient(boost::asio::io_context& io, Runtime& runtime, const Credentials& credentials,
@@ -28,6 +31,7 @@ class RpcClient final : public Transport {
   using Route = std::pair<Address, TrafficClass>;
   using Connections = std::list<std::shared_ptr<ClientConnection>>;
 
+  ClientConnection& open(const Route& route);
   ClientConnection& connection_for(const Route& route);
   bool make_room();
   ClientConnection* connection_to_share(const Route& route);

@@ -118,8 +118,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   void on_frame_end(const FramePrefix& prefix) override {
     auto pending_reply =
         std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(), arrival());
-    if (!request_.has_hello()) mark_replies(class_of(request_.priority()));
-    set_background(is_background(request_.priority()));
+    if (!request_.has_hello()) note_class(class_of(request_.priority()));
     service_.handle(
         request_, std::exchange(payload_, {}),
         [pending_reply = std::move(pending_reply)](const wire::Reply& reply, Bytes payload) {
@@ -130,7 +129,12 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     if (welcome_ && !going_away_ && !closed()) on_used_(*this);
   }
 
-  void mark_replies(TrafficClass traffic) {
+  // A connection is treated as the most urgent class that it has carried. TCP delivers in order, so
+  // an urgent reply would otherwise wait for earlier bytes that have a lower mark.
+  void note_class(TrafficClass traffic) {
+    if (most_urgent_ && *most_urgent_ <= traffic) return;
+    most_urgent_ = traffic;
+    set_background(traffic == TrafficClass::kBackground);
     const uint8_t mark = mark_of(traffic, marks_);
     if (std::exchange(mark_, mark) != mark) set_dscp(mark);
   }
@@ -163,6 +167,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   std::function<void()> on_gone_;
   const DscpMarks marks_;
   uint8_t mark_;
+  std::optional<TrafficClass> most_urgent_;
   bool welcome_;
   bool going_away_ = false;
   int idle_checks_ = 0;
@@ -224,7 +229,8 @@ class RpcServer final : public Listening {
         [this, number] { forget(number); });
     auto stream = make_tcp_stream(io_, descriptor, options_.mapped);
     if (options_.tls)
-      stream = make_tls_stream(io_, runtime_.counters, std::move(stream), options_.tls->start_serving());
+      stream =
+          make_tls_stream(io_, runtime_.counters, std::move(stream), options_.tls->start_serving());
     connection->attach(std::move(stream));
     connections_.emplace(number, std::move(connection));
   }

@@ -58,6 +58,9 @@ void tune(int socket, SocketOptions options) {
     set(SOL_SOCKET, SO_KEEPALIVE, 1);
     set(IPPROTO_TCP, TCP_KEEPIDLE, 20);
     set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  } else {
+    // The caller speaks first, so its last packet of TCP's handshake can carry its first bytes.
+    set(IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
   }
 }
 

@@ -66,7 +66,7 @@ TEST_F(FewConnections, NoCallFailsOrWaitsWhenAllConnectionsAreInUse) {
 TEST_F(FewConnections, ClassesShareAConnectionWhenAllAreInUse) {
   RpcClient& client = add_client(1);
   echo.holds = true;
-  for (const auto priority : {wire::WRITE, wire::PACED, wire::RESUME_BULK}) {
+  for (const auto priority : {wire::WRITE, wire::PACED, wire::REPAIR_BULK}) {
     start_from(client, address, priority);
   }
   answer_held_calls(3);

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <set>
 
+#include "io/net/limits.h"
 #include "tests/io/net/rig.h"
 
 namespace shardkeep::net {
@@ -73,22 +74,33 @@ class DscpOnTheWire : public testing::WithParamInterface<DscpMarks>, public Rig 
   DscpOnTheWire() : Rig({.dscp = GetParam()}) {}
 };
 
-TEST_P(DscpOnTheWire, EachClassHasItsMarksFromTheSynOn) {
+TEST_P(DscpOnTheWire, LongTrafficHasTheMarksOfItsClassAndTheSharedConnectionKeepsTheMostUrgent) {
   const std::string host = "127.0.46.1";
   const Capture requests(host.c_str(), false);
   const Capture replies(host.c_str(), true);
   if (!requests.is_permitted()) GTEST_SKIP() << "capturing packets needs root";
   const auto server = *loop.listen(host + ":0", echo);
+  const Address to = host + ":" + std::to_string(server->port());
+  // Echo sends no payload back, so these count as long without filling the captures.
+  std::vector<std::byte> long_read(kLongRunBytes + 1);
   for (size_t traffic = 0; traffic < kTrafficClasses; ++traffic) {
-    await(
-        start(host + ":" + std::to_string(server->port()), numbered(1, kOneOfEachClass[traffic])));
-    const Capture::Marks sent = requests.take(server->port());
-    const Capture::Marks answered = replies.take(server->port());
+    const wire::Request request = numbered(1, kOneOfEachClass[traffic]);
+    await(start(to, request, {{}, long_read}));
+    EXPECT_EQ(count("net.dials"), traffic + 1);
+    Capture::Marks sent = requests.take(server->port());
+    Capture::Marks answered = replies.take(server->port());
     const size_t outbound = std::array{0, 1, 0, 0, 4}[traffic];  // Streams ask as interactive.
     EXPECT_THAT(sent.on_syn, ElementsAre(GetParam()[outbound]));
-    EXPECT_THAT(sent.on_data, ElementsAre(GetParam()[outbound]));
     // A server learns the class from the first request, and until then uses the most urgent.
     EXPECT_THAT(answered.on_syn, ElementsAre(GetParam().front()));
+    const size_t first = is_background(request.priority()) ? traffic : 0;
+    EXPECT_THAT(sent.on_data, ElementsAre(GetParam()[first]));
+    EXPECT_THAT(answered.on_data, ElementsAre(GetParam()[first]));
+
+    await(start(to, request));
+    sent = requests.take(server->port());
+    answered = replies.take(server->port());
+    EXPECT_THAT(sent.on_data, ElementsAre(GetParam()[outbound]));
     EXPECT_THAT(answered.on_data, ElementsAre(GetParam()[traffic]));
   }
 }

@@ -34,7 +34,44 @@ TEST_F(Calls, AHeaderMayBeLongerThanTheReadAhead) {
 
 TEST_F(Calls, EachGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
   expect_exact_echoes_amid_cancellations(address);
-  EXPECT_EQ(count("net.dials"), kTrafficClasses);
+}
+
+TEST_F(Calls, ThoseOfAllClassesButRepairShareOneConnectionWhileTheyAreShortOrRare) {
+  const auto sent = pattern(kLongRunBytes / 2);
+  std::vector<std::byte> echoed(sent.size());
+  for (int round = 0; round < 3; ++round) {
+    for (const auto priority : {wire::WRITE, wire::PACED, wire::RESUME_CRITICAL, wire::RESUME_BULK})
+      ask(numbered(1, priority), {sent, echoed});
+    run_for(2 * kPauseThatEndsARun);
+  }
+  EXPECT_EQ(count("net.dials"), 1);
+  ask(numbered(1, wire::REPAIR_BULK));
+  EXPECT_EQ(count("net.dials"), 2);
+}
+
+TEST_F(Calls, LongTrafficMovesToAConnectionOfItsOwnWhereItHoldsUpNoVote) {
+  const PlainSocket server;
+  const Address to = at_port(server.listen_anywhere(8));
+  const auto piece = pattern(kLongRunBytes / 2);
+  for (int i = 0; i < 3; ++i) start(to, numbered(1, wire::WRITE), {piece, {}});
+  EXPECT_EQ(count("net.dials"), 2);
+  run_until([&] { return server.readable(); });
+  const PlainSocket first(server.take_caller());
+  run_until([&] { return server.readable(); });
+  const PlainSocket second(server.take_caller());
+
+  // Nobody reads the second connection, so these would block a vote that came behind them.
+  for (int i = 0; i < 100; ++i) start(to, numbered(1, wire::WRITE), {piece, {}});
+  wire::Request vote;
+  vote.mutable_lookup()->set_session("a vote");
+  start(to, vote);
+  std::string received;
+  run_until([&] { return (received += first.take()).find("a vote") != std::string::npos; });
+  run_for(50ms);
+  EXPECT_LT(received.size() + first.take().size(), 4 * piece.size());
+  EXPECT_TRUE(second.readable());
+  EXPECT_EQ(count("net.dials"), 2);
+  calls.clear();
 }
 
 TEST_F(Calls, TheMoreUrgentOfOneClassLeaveFirst) {
