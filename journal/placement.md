@@ -74,3 +74,35 @@ Simulated, with one rack of 20 lost, 20 nodes in each and 6,000 sessions (scale/
 
 Among 400 nodes most pairs have a connection already, so a larger cluster saves more dials. The price is that a node can hold two successive extents of a session
 more often, which rebalancing evens out like any other difference.
+
+## A session that fills its racks
+
+**A session that could fill its racks now moves to emptier ones before they are full, and `status` shows the data that
+fits.** One set of racks had a price that we had missed. A session fills its 10 or 12 data slots at the same rate, so
+those racks are full at the same moment. An extent needs nine racks with room, and what is free in fewer is of no use.
+`status` added it up all the same, and called it "free for new data".
+
+Measured on 20 local nodes, one to a rack, by appending blocks of 2 MiB until *full*, one run each, in MiB of blocks:
+
+| node | sessions | before | left free | now | `status` of the empty cluster |
+|---|---|--:|--:|--:|--:|
+| 32 MiB | one, bulk | 356 | 123 | 468 | 476 |
+| 32 MiB | one, critical | 238 | 241 | 384 | 396 |
+| 32 MiB | eight, bulk | 448 | 33 | 458 | 476 |
+| 450 MiB | one, critical | 3,548 | 3,070 | 5,470 | 5,500 |
+
+One bulk session on 26 racks stored 608 of 620, and on 14 racks 302 of 333, where the code narrows as soon as one is
+full. There are two rules, and neither acts while sessions are small beside the free memory of racks and nodes.
+
+- **The owner rolls once the extent has taken more from a node than the node has left.** It learns that from the replies
+  to its writes. Without this, one extent of 512 MiB is larger than a small cluster. The first row now takes 13 extents
+  in place of 3. Only appends count: otherwise compaction would make the small extents that it then compacts. That
+  alone did not end it: on a cluster four fifths full, moves filled nodes, and so rolled 44 times in 5 s (simulated). An
+  extent now counts as sparse only beside what the open extent's nodes can take.
+- **Placement swaps a data slot's rack for one with twice the free share,** if the session may hold more in one of its
+  racks than that rack has left.
+
+Two other options were rejected on paper. Letting full nodes take the spare slots uses the memory too, but with a narrow
+code, no spares, and no rack to repair into. Always preferring emptier racks needs no condition, but in a cache that runs
+nearly full, chance differences between nodes would change every session's racks at each roll, and the first table has
+the price of that.

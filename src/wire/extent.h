@@ -20,6 +20,9 @@ inline constexpr uint32_t kMaxExtentRecords = 1 << 16;
 // room for fields that a later version may add.
 inline constexpr size_t kMaxMarkBytes = 256;
 
+// An owner rolls an extent once it has this many bytes of blocks, unless memory is short.
+inline constexpr size_t kUsualExtentBytes = size_t{512} << 20;
+
 inline int width_of(const wire::Code& code) {
   return static_cast<int>(code.k() + 2 * code.tolerance() + code.extra_slots());
 }

@@ -36,8 +36,17 @@ def test_it_deletes_its_sessions_when_it_is_interrupted(shell, how):
 
 def test_it_deletes_its_sessions_when_they_do_not_fit(shell):
     shell.up(*SMALL)
-    assert "[full]" in shell.run("bench", "--sessions", 2, "--block-size", "256KiB", code=9)
+    flags = ("--sessions", 2, "--session-size", "64MiB", "--block-size", "256KiB")
+    assert "[full]" in shell.run("bench", *flags, code=9)
     assert shell.run("ls") == b""
+
+
+def test_without_a_size_it_takes_part_of_the_room_that_status_shows(shell):
+    shell.up(*SMALL)
+    room = shell.status()["room"]
+    assert 0 < room["critical_bytes"] < room["bulk_bytes"] < 3 * 16 * 2**20 / 2
+    phases = json.loads(shell.run("bench", "--block-size", "256KiB", "--rounds", 1, "--json"))
+    assert room["critical_bytes"] / 4 < phases["write"]["bytes"] <= room["critical_bytes"] / 2
 
 
 def test_it_refuses_sizes_that_make_no_sense(shell):

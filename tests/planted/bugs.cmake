@@ -237,7 +237,7 @@ plant(OnlyTheLastBatchIsRepaired campaign core/repair/repair_pass.cc
 plant(AnExtentTakesAnyNumberOfRecords campaign core/session/roller.cc
   [[records >= limits.extent_records]] [[false]])
 plant(AnExtentTakesAnyNumberOfBytes campaign core/session/roller.cc
-  [[extent_bytes_ >= limits.extent_bytes]] [[false]])
+  [[extent_bytes_ >= extent_bytes_limit()]] [[false]])
 plant(ASessionTakesOneBlockTooMany campaign core/session/plan.cc
   [[index >= max_blocks_]] [[index > max_blocks_]])
 plant(NodesRefuseTheLongestName campaign wire/extent.cc

@@ -417,6 +417,7 @@ TEST(Regression, SlotsThatRefusedALargeBlockAreStillOfferedASmallOne) {
   Scenario s(Shape{.racks = 9, .arena_bytes = 64 * kKiB});  // Too few for a roll around four.
   ScriptedSession a = s.create("a");
   const std::string large(15'000, 'x');
+  GatePtr in_one_extent = s.hold(requests(Request::kPrepare));
   while (a.append(large).ok()) continue;
   GatePtr stay_full = s.hold(requests(Request::kRelease) & to(s.slots(0, 4)));
   ASSERT_TRUE(a.truncate(1).ok());

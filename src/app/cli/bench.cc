@@ -8,15 +8,19 @@
 #include <future>
 #include <random>
 
+#include "app/cli/ask.h"
 #include "app/cli/bench_report.h"
 #include "app/cli/bench_session.h"
 #include "app/cli/progress.h"
+#include "app/client/credentials.h"
+#include "app/client/seeds.h"
 #include "base/hash.h"
 
 namespace shardkeep::cli {
 namespace {
 
 constexpr Duration kBenchPollPeriod = 50ms;
+constexpr uint64_t kUsualSessionBytes = 64 * kMiB;
 
 std::atomic<int> caught_signal = 0;
 
@@ -143,11 +147,31 @@ class Bench {
   std::vector<PhaseResult> results_;  // Of the phases that ran to their end.
 };
 
+// The sessions take at most half of the cluster's room. Only an administrator may ask for that, so
+// a tenant gets the usual size.
+Result<uint64_t> session_bytes_that_fit(const ClientOptions& cluster, const BenchOptions& options) {
+  const auto seeds = find_seeds(cluster.seeds);
+  if (!seeds) return seeds.error();
+  const auto credentials = find_credentials(cluster);
+  if (!credentials) return credentials.error();
+  EventLoop loop(*credentials);
+  const auto report = ask_for_report(loop, *seeds, cluster.timeout);
+  if (report.is(ErrorCode::kDenied)) return kUsualSessionBytes;
+  if (!report) return report.error();
+  return std::clamp<uint64_t>(report->room.critical_bytes / 2 / options.sessions,
+                              options.block_bytes, kUsualSessionBytes);
+}
+
 }  // namespace
 
-Status run_bench(const ClientOptions& cluster, const BenchOptions& options) {
+Status run_bench(const ClientOptions& cluster, BenchOptions options) {
   if (options.block_bytes > kMaxBlockBytes) {
     return Error{ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB"};
+  }
+  if (options.session_bytes == 0) {
+    const auto fitting = session_bytes_that_fit(cluster, options);
+    if (!fitting) return fitting.error();
+    options.session_bytes = *fitting;
   }
   if (const uint64_t blocks = options.session_bytes / options.block_bytes;
       blocks == 0 || blocks > kMaxBlocks) {

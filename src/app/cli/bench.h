@@ -8,7 +8,7 @@ namespace shardkeep::cli {
 
 struct BenchOptions {
   uint32_t sessions = 8;
-  uint64_t session_bytes = 64 * kMiB;
+  uint64_t session_bytes = 0;  // With 0, the size is chosen to fit the cluster.
   size_t block_bytes = kUsualBlockBytes;
   double critical_share = 0.125;  // Of each session's blocks. The last ones are critical.
   uint32_t rounds = 5;            // Of each phase after the writing.
@@ -17,6 +17,6 @@ struct BenchOptions {
 
 // Deletes its sessions however it ends. After SIGINT, SIGTERM or SIGHUP it then ends the process by
 // that signal. Throws if the cluster returned wrong data, for which there is no ErrorCode.
-Status run_bench(const ClientOptions& cluster, const BenchOptions& options);
+Status run_bench(const ClientOptions& cluster, BenchOptions options);
 
 }  // namespace shardkeep::cli

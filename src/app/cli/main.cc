@@ -244,7 +244,8 @@ void add_bench(CLI::App& app, Invocation& in) {
   bench.add_option("--sessions", options.sessions, "All at once, each with one call at a time")
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
-  add_size(bench, "--session-size", options.session_bytes, "Of each session (default: 64MiB)");
+  add_size(bench, "--session-size", options.session_bytes,
+           "Of each session (default: 64MiB, or less to fit the cluster)");
   add_size(bench, "--block-size", options.block_bytes, "At most 16MiB (default: 2MiB)");
   bench.add_option("--critical", options.critical_share, "The share of blocks that a resume reads")
       ->check(CLI::Range(0.0, 1.0))

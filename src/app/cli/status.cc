@@ -54,8 +54,9 @@ std::string to_text(const ClusterReport& cluster) {
   text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", cluster.nodes_up,
                       cluster.nodes.size(), cluster.racks_up, cluster.racks);
   text += fmt::format(
-      "memory  {} used of {}, {} free for new data\n", format_bytes(used_bytes(cluster.memory)),
-      format_bytes(cluster.memory.capacity_bytes()), format_bytes(cluster.memory.free_bytes()));
+      "memory  {} used of {}, with room for about {} of bulk blocks or {} of critical ones\n",
+      format_bytes(used_bytes(cluster.memory)), format_bytes(cluster.memory.capacity_bytes()),
+      format_bytes(cluster.room.bulk_bytes), format_bytes(cluster.room.critical_bytes));
   if (const auto code = code_for(cluster.settings, cluster.racks_up)) {
     text += fmt::format("code    critical {}+{}, bulk {}+{}, for a tolerance of {}\n", code->k(),
                         code->critical_parity(), code->k(), code->bulk_parity(), code->tolerance());

@@ -131,6 +131,9 @@ inline constexpr size_t kMaxPlacementsAtOnce = 2;
 inline constexpr int kMaxIdsInRequest = 4096;
 // Placement probes this many racks beyond the code's width, so that a failed one costs no time.
 inline constexpr size_t kSpareRacks = 3;
+// For a session that could fill its racks, it looks at this many racks for emptier ones. That is
+// about twice an extent's width, so that all its slots can move at once.
+inline constexpr size_t kRacksSampledForRoom = 32;
 // It probes this many nodes in each rack and takes the emptier. Two are enough to even out memory.
 inline constexpr int kPlacementChoices = 2;
 // The second of them is awaited only briefly, because it merely improves the balance.

@@ -30,6 +30,8 @@ void Slots::note(int slot, const wire::Reply& reply) {
     case wire::Reply::OK:
       gone_[slot] = false;
       denied_[slot] = false;
+      if (reply.free_bytes() > 0)
+        least_free_bytes_ = std::min(least_free_bytes_, reply.free_bytes());
       break;
     default:
       break;

@@ -1,6 +1,7 @@
 // What a writer knows of the holders of an open extent: which are gone, full or silent.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <vector>
 
@@ -37,6 +38,10 @@ class Slots {
   bool is_at_quota() const;
   // Some slot is full, or was until just now and has yet to be asked again.
   bool is_short_of_room() const;
+  // How many of these bytes of blocks fit in the least free memory that a Put has reported.
+  size_t bytes_that_fit(size_t bytes) const {
+    return std::min(bytes, std::min(bytes, least_free_bytes_) * extent_.code().k());
+  }
   void forget_who_is_full() { full_until_.assign(size(), Time::min()); }
 
   bool is_any_late();
@@ -54,6 +59,7 @@ class Slots {
   SlotMask gone_;
   SlotMask denied_;
   std::vector<Time> full_until_;
+  uint64_t least_free_bytes_ = UINT64_MAX;
   std::string why_full_;
   Time quota_refused_at_ = Time::min();
 };

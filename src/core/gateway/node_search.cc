@@ -6,16 +6,10 @@
 
 #include "core/catalog/tuning.h"
 #include "core/placement/code.h"
+#include "core/placement/room.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
-namespace {
-
-bool has_room(uint64_t free_bytes, uint64_t capacity_bytes) {
-  return free_bytes > std::min<uint64_t>(capacity_bytes / 64, 16 * kMiB);
-}
-
-}  // namespace
 
 NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manifest,
                        Constraints constraints, std::function<void(Outcome)> done)
@@ -75,17 +69,57 @@ void NodeSearch::step() {
     return end({.refusal = refusal(usable)});
   }
 
-  const auto plan = choose_racks(*ctx_.topology, rack_fitness, manifest_, *code, kSpareRacks);
+  auto plan = choose_racks(*ctx_.topology, rack_fitness, manifest_, *code, kSpareRacks);
   for (const size_t rack : plan) probe_rack(rack);
   if (first_wave_ == 0) first_wave_ = probed_;
 
+  const auto has_choice = [this](size_t rack) { return choice_in(rack).has_value(); };
+  if (!std::all_of(plan.begin(), plan.begin() + width_of(*code), has_choice) ||
+      (could_fill_a_rack(plan, *code) && !even_out(plan, *code))) {
+    return step_after(std::max(kWaitForSecondChoice, (now() - began_) / 16));
+  }
   Outcome outcome{.code = *code, .probe_timeout = probe_timeout()};
   for (int slot = 0; slot < width_of(*code); ++slot) {
-    const auto node = choice_in(plan[slot]);
-    if (!node) return step_after(std::max(kWaitForSecondChoice, (now() - began_) / 16));
-    outcome.nodes.push_back(*node);
+    outcome.nodes.push_back(choice_in(plan[slot]).value_or(NodeId{}));
   }
   end(std::move(outcome));
+}
+
+// Of the node that would be chosen. Nothing if that is not known, or if the node is not a good one.
+std::optional<double> NodeSearch::free_share_of(size_t rack) const {
+  const auto node = choice_in(rack);
+  if (!node || fitness_of(racks()[rack], *node) != Fitness::kGood) return std::nullopt;
+  return probes_[rack].nodes.at(*node).free_share;
+}
+
+// Whether one of its racks may have less free memory than the session holds there. A session that
+// kept its racks would then fill them, and the other racks might be too few for an extent. Smaller
+// sessions do keep their racks, so that few of them are hurt when several racks fail.
+bool NodeSearch::could_fill_a_rack(const std::vector<size_t>& plan, const wire::Code& code) const {
+  const double held = static_cast<double>(kUsualExtentBytes) * manifest_.extents_size() / code.k();
+  return std::any_of(plan.begin(), plan.begin() + code.k() + code.critical_parity(),
+                     [&](auto rack) {
+                       const auto share = free_share_of(rack);
+                       return share && *share * racks()[rack].capacity_bytes < held;
+                     });
+}
+
+// Probes a sample of other racks, and moves slots to much emptier ones. Returns false, and is to be
+// called again, while answers are awaited.
+bool NodeSearch::even_out(std::vector<size_t>& plan, const wire::Code& code) {
+  for (size_t i = 0; i < std::min(kRacksSampledForRoom, racks().size()); ++i) {
+    const size_t rack = (salt_ % racks().size() + i) % racks().size();
+    if (std::ranges::count(plan, rack) > 0 || fitness_of(rack) != Fitness::kGood) continue;
+    plan.push_back(rack);
+    probe_rack(rack);
+  }
+  std::vector<std::optional<double>> free_share(racks().size());
+  for (const size_t rack : plan) {
+    if (!choice_in(rack) && fitness_of(rack) == Fitness::kGood) return false;
+    free_share[rack] = free_share_of(rack);
+  }
+  favour_emptier_racks(*ctx_.topology, code, free_share, plan);
+  return true;
 }
 
 void NodeSearch::fall_back_to_full_nodes() {
@@ -198,6 +232,8 @@ void NodeSearch::on_reply(NodeId node, Probe& probe, uint64_t capacity_bytes,
     probe.state = Probe::State::kFull;
   } else {
     probe.state = Probe::State::kHasRoom;
+    probe.free_share = static_cast<double>(reply.free_bytes()) /
+                       static_cast<double>(std::max<uint64_t>(capacity_bytes, 1));
     probe.placement_score =
         placement_score(reply.free_bytes(), capacity_bytes, ctx_.runtime.random);
   }

@@ -49,6 +49,7 @@ class NodeSearch : public Operation {
     State state = State::kWaiting;
     Time asked;
     Time silent_since;
+    double free_share = 0;
     double placement_score = 0;
     Pending call;
   };
@@ -60,6 +61,9 @@ class NodeSearch : public Operation {
 
   void keep_surviving_holders();
   void step();
+  std::optional<double> free_share_of(size_t rack) const;
+  bool could_fill_a_rack(const std::vector<size_t>& plan, const wire::Code& code) const;
+  bool even_out(std::vector<size_t>& plan, const wire::Code& code);
   void fall_back_to_full_nodes();
   void step_after(Duration delay);
   Fitness fitness_of(const Rack& rack, NodeId node) const;

@@ -205,7 +205,9 @@ Answer Holder::store(const wire::Put& request, const Bytes& payload) {
   const Purpose purpose = is_truncation(header) ? Purpose::kControl : Purpose::kNewData;
   if (!store_.put(key, header, payload, request.checksum(), purpose)) return full();
   runtime_.counters.add("holder.stored_bytes", payload.size());
-  return plain(Reply::OK);
+  Answer answer;
+  answer.reply.set_free_bytes(store_.free_bytes());
+  return answer;
 }
 
 Answer Holder::get(const wire::Get& request, wire::Priority priority) {

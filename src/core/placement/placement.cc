@@ -153,6 +153,37 @@ std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitne
   return racks;
 }
 
+void favour_emptier_racks(const Topology& topology, const wire::Code& code,
+                          std::span<const std::optional<double>> free_share,
+                          std::vector<size_t>& racks) {
+  const size_t width = width_of(code);
+  const auto zone_at = [&](size_t slot) { return topology.racks()[racks[slot]].zone; };
+  const auto may_swap = [&](size_t slot, size_t other) {
+    if (other < width - code.extra_slots() || zone_at(slot) == zone_at(other)) return true;
+    uint32_t in_zone = 0;
+    for (size_t i = 0; i < width; ++i) in_zone += i != other && zone_at(i) == zone_at(other);
+    return in_zone < std::max(code.bulk_parity(), 1U);
+  };
+  // First the slots of every block, and then those that only critical blocks use.
+  size_t begin = 0;
+  for (const size_t end : {code.k() + code.bulk_parity(), code.k() + code.critical_parity()}) {
+    std::vector<std::pair<double, size_t>> fullest_first;
+    for (size_t slot = begin; slot < end; ++slot) {
+      if (const auto share = free_share[racks[slot]]) fullest_first.emplace_back(*share, slot);
+    }
+    std::ranges::sort(fullest_first);
+    for (const auto& [share, slot] : fullest_first) {
+      std::pair best(2 * share, slot);
+      for (size_t other = end; other < racks.size(); ++other) {
+        const double others = free_share[racks[other]].value_or(0);
+        if (others > best.first && may_swap(slot, other)) best = {others, other};
+      }
+      std::swap(racks[slot], racks[best.second]);
+    }
+    begin = end;
+  }
+}
+
 std::vector<NodeId> candidates_in(const Rack& rack, const FitnessOf& fitness_of, uint64_t salt) {
   std::vector<std::tuple<Fitness, double, NodeId>> ranked;
   for (const Rack::Node& node : rack.nodes) {

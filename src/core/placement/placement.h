@@ -29,6 +29,14 @@ std::vector<size_t> choose_racks(const Topology& topology, std::span<const Fitne
                                  const wire::Manifest& manifest, const wire::Code& code,
                                  size_t spares = 0);
 
+// Changes a result of `choose_racks` so that the slots that usually hold fragments are not in racks
+// that have less than half the free share of a rack that would hold fewer, or none. `free_share`
+// has one entry for each rack, which is empty if the rack is to be left as it is. Zones stay within
+// their limit.
+void favour_emptier_racks(const Topology& topology, const wire::Code& code,
+                          std::span<const std::optional<double>> free_share,
+                          std::vector<size_t>& racks);
+
 // Returns the nodes of a rack that are not kOut. Good nodes come first. Otherwise the order is a
 // shuffle by `salt`, weighted by capacity. The caller should ask the first two for their free
 // memory, and take the one with the higher `placement_score`.

@@ -216,6 +216,8 @@ void Compactor::probe(const UsageByPosition& usage, const std::vector<uint64_t>&
 std::vector<const wire::Extent*> Compactor::due_extents(const UsageByPosition& usage,
                                                         size_t slack) const {
   const Limits& limits = context_.limits;
+  // While memory is short, extents are smaller, and moving one would only fill another.
+  const size_t full_bytes = writer_.owner().slots().bytes_that_fit(limits.extent_bytes);
   size_t sparse = 0;
   size_t dead = 0;
   std::vector<const wire::Extent*> extents;
@@ -226,7 +228,7 @@ std::vector<const wire::Extent*> Compactor::due_extents(const UsageByPosition& u
     if (own.records() == 0) continue;  // It has nothing to move, and goes after the next roll.
     const size_t records = length_of(extent.mark());
     dead += records - std::min(records, own.records());
-    const bool is_sparse = own.bytes * kSparseBelowOneIn < limits.extent_bytes &&
+    const bool is_sparse = own.bytes * kSparseBelowOneIn < full_bytes &&
                            own.records() * kSparseBelowOneIn < limits.extent_records;
     if (is_sparse) ++sparse;
     if (is_sparse || own.records() * 2 < records) extents.push_back(&extent);

@@ -14,7 +14,7 @@ namespace shardkeep {
 // The bounds on what a client holds, and on what it lets a session grow to.
 struct Limits {
   // An extent is rolled once it reaches any of these.
-  size_t extent_bytes = 512 * kMiB;
+  size_t extent_bytes = kUsualExtentBytes;
   uint32_t extent_records = 4096;
   // If an extent cannot be rolled, writes wait once it has this many records. Truncations may go
   // on to twice as many, which is all that nodes take.

@@ -16,6 +16,11 @@ Roller::Roller(Context& context, const Log& log, Owner& owner, std::function<voi
   on_open();
 }
 
+void Roller::on_record(const Change& change) {
+  extent_bytes_ += change.data.size();
+  is_growing_ = change.kind == Change::Kind::kAppend;
+}
+
 void Roller::on_acknowledged() {
   found_full_.clear();
   why_no_successor_.clear();
@@ -41,6 +46,14 @@ bool Roller::must_seal_truncation() const {
          log_.mark().blocks() < open_extent(log_.manifest()).mark().blocks();
 }
 
+// A growing session leaves an extent that has taken more from a node than the node has left, so
+// that placement can turn to emptier racks before these are full. Compaction must not cause such
+// rolls, because each leaves one more small extent to compact.
+size_t Roller::extent_bytes_limit() const {
+  const size_t usual = context_.limits.extent_bytes;
+  return is_growing_ ? owner_.slots().bytes_that_fit(usual) : usual;
+}
+
 bool Roller::is_due() const {
   const Limits& limits = context_.limits;
   const Time now = context_.runtime.clock.now();
@@ -50,7 +63,7 @@ bool Roller::is_due() const {
   // The bytes include records in flight, which a roll sends again. So that it always makes
   // progress, an extent is left for its size only once it has a record.
   const uint32_t records = length_of(owner_.proposed());
-  return (records > 0 && extent_bytes_ >= limits.extent_bytes) ||
+  return (records > 0 && extent_bytes_ >= extent_bytes_limit()) ||
          records >= limits.extent_records || owner_.slots().unfit(bad_after_).any();
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "core/session/change.h"
 #include "core/session/owner.h"
 #include "core/session/successor.h"
 
@@ -16,7 +17,7 @@ class Roller {
   // `on_full` runs when a write is stuck and the cluster has no room for a new extent.
   Roller(Context& context, const Log& log, Owner& owner, std::function<void(Error)> on_full);
 
-  void on_record(size_t bytes) { extent_bytes_ += bytes; }
+  void on_record(const Change& change);
   void on_acknowledged();
   void on_interrupted();
   void on_open();
@@ -40,6 +41,7 @@ class Roller {
  private:
   bool is_due() const;
   bool is_affordable(bool is_due);
+  size_t extent_bytes_limit() const;
   void prepare();
   void on_prepared(Result<SuccessorSearch> result);
   std::vector<NodeId> nodes_to_avoid();
@@ -52,6 +54,7 @@ class Roller {
   std::function<void(Error)> on_full_;
   const Duration bad_after_;
   size_t extent_bytes_ = 0;
+  bool is_growing_ = false;  // The latest record was an append.
   bool stuck_ = false;
   bool drained_ = true;
   Time last_prepared_ = Time::min();

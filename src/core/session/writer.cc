@@ -225,7 +225,7 @@ void Writer::send(Write write, Plan plan) {
   const ByteView data = write.change.data;
   record_bytes_ += data.size();
   context_.pipeline_bytes += data.size();
-  roller_.on_record(data.size());
+  roller_.on_record(write.change);
 
   Record& record = records_.emplace_back(Record{
       std::move(write), std::move(plan), ExtentId{extent.id()}, context_.runtime.clock.now()});

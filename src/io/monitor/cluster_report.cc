@@ -52,6 +52,23 @@ std::vector<std::string> alarms_of(const std::vector<ClusterReport::Node>& nodes
   return alarms;
 }
 
+Room room_of(const ClusterReport& cluster) {
+  const auto& drained = cluster.settings.repair().drained();
+  std::map<std::string, uint64_t> by_rack;
+  for (const auto& [member, state, report] : cluster.nodes) {
+    const wire::MemoryUse& memory = report.memory();
+    if (state == "up" && has_room(memory.free_bytes(), memory.capacity_bytes()) &&
+        std::ranges::count(drained, member.name()) + std::ranges::count(drained, member.rack()) ==
+            0) {
+      by_rack[member.rack()] += memory.free_bytes();
+    }
+  }
+  std::vector<uint64_t> free_by_rack;
+  free_by_rack.reserve(by_rack.size());
+  for (const auto& [rack, free_bytes] : by_rack) free_by_rack.push_back(free_bytes);
+  return estimate_room(cluster.settings, free_by_rack);
+}
+
 void sum_up(ClusterReport& cluster) {
   std::set<std::string> racks;
   std::set<std::string> racks_up;
@@ -66,6 +83,7 @@ void sum_up(ClusterReport& cluster) {
   cluster.alarms = alarms_of(cluster.nodes);
   cluster.racks = static_cast<int>(racks.size());
   cluster.racks_up = static_cast<int>(racks_up.size());
+  cluster.room = room_of(cluster);
   cluster.flapping_racks = flapping_racks_of(cluster);
 
   if (const int needed = fewest_racks(cluster.settings); cluster.racks_up < needed) {

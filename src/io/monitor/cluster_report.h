@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/placement/room.h"
 #include "wire/transport.h"
 
 namespace shardkeep {
@@ -24,6 +25,7 @@ struct ClusterReport {
   int racks = 0;
   int racks_up = 0;        // With at least one node that is.
   wire::MemoryUse memory;  // Summed over the nodes that answered.
+  Room room;
   std::vector<std::string> flapping_racks;
   std::vector<std::string> alarms;
 };

@@ -84,6 +84,8 @@ json::object summary_of(const ClusterReport& cluster) {
           {"racks_up", cluster.racks_up},
           {"flapping_racks", json::value_from(cluster.flapping_racks)},
           {"memory", to_json(cluster.memory)},
+          {"room", json::object{{"bulk_bytes", cluster.room.bulk_bytes},
+                                {"critical_bytes", cluster.room.critical_bytes}}},
           {"repair", to_json(totals, cluster.settings.repair())},
           {"eviction", eviction_json(totals, cluster.settings.repair())},
           {"alarms", json::value_from(cluster.alarms)}};

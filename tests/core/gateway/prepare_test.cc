@@ -86,6 +86,15 @@ TEST_F(Prepare, ASurvivorThatIsFullOrSilentGivesWayToANeighbour) {
   EXPECT_EQ(racks_changed(first, next), 0);
 }
 
+TEST_F(Prepare, ASessionLeavesAFullerRackOnlyIfItCouldFillIt) {
+  start(20);
+  const wire::Extent first = create();
+  node(first.slots(4).holder().node()).free_bytes = 100 * kMiB;
+  EXPECT_EQ(racks_changed(first, successor(1)), 0);
+  node(first.slots(4).holder().node()).free_bytes = 50 * kMiB;
+  EXPECT_NE(successor(1).slots(4).holder().rack(), first.slots(4).holder().rack());
+}
+
 TEST_F(Prepare, ACrowdIsPlacedAFewAtATimeAndEverybodyIsAnswered) {
   start(20);
   for (size_t i = 1; i < nodes.size(); ++i) nodes[i]->process.pause();

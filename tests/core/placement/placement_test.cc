@@ -4,9 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "core/placement/code.h"
+#include "core/placement/room.h"
 #include "wire/extent.h"
 
 namespace shardkeep {
@@ -52,6 +54,20 @@ TEST(Code, SettingsThatBreakThePromiseOrTheWidthAreInvalid) {
   settings.set_critical_parity(0);
   settings.set_max_k(27);
   EXPECT_FALSE(validate(settings));
+}
+
+TEST(Room, IsWhatTheRacksCanTakeTogether) {
+  const auto room_in = [](int racks, uint64_t free_bytes, int larger_racks = 0) {
+    std::vector<uint64_t> free_by_rack(racks, free_bytes);
+    free_by_rack.insert(free_by_rack.end(), larger_racks, 1000 * free_bytes);
+    return estimate_room({}, free_by_rack);
+  };
+  EXPECT_NEAR(room_in(200, 1500).bulk_bytes, 240'000, 2400);
+  EXPECT_NEAR(room_in(200, 1500).critical_bytes, 200'000, 2000);
+  EXPECT_NEAR(room_in(9, 1000).bulk_bytes, 5400, 100);  // The code is 3+2.
+  EXPECT_EQ(room_in(8, 1000).bulk_bytes, 0);
+  EXPECT_LT(room_in(19, 1000, 1).bulk_bytes, 20'000);  // A block has one fragment in a rack.
+  EXPECT_EQ(room_in(20, 0).bulk_bytes, 0);
 }
 
 struct Placement : testing::Test {
@@ -122,6 +138,24 @@ struct Placement : testing::Test {
   std::optional<Topology> topology;
   std::vector<Fitness> rack_fitness;
 };
+
+TEST_F(Placement, TheFullestRacksGiveWayToMuchEmptierOnesWithinTheLimitOfAZone) {
+  build(40, 5);
+  const std::vector<size_t> usual = choose_racks(*topology, rack_fitness, new_session(), code, 25);
+  std::vector<std::optional<double>> free_share(40, 0.5);
+  std::vector<size_t> racks = usual;
+  free_share[usual[3]] = 0.3;
+  favour_emptier_racks(*topology, code, free_share, racks);
+  EXPECT_EQ(racks, usual);
+
+  for (int slot = 0; slot < 15; ++slot) free_share[usual[slot]] = 0.1;
+  favour_emptier_racks(*topology, code, free_share, racks);
+  std::map<size_t, int> in_zone;
+  for (int slot = 0; slot < 15; ++slot) {
+    EXPECT_EQ(free_share[racks[slot]], slot < 12 ? 0.5 : 0.1) << slot;
+    EXPECT_LE(++in_zone[topology->racks()[racks[slot]].zone], 2);
+  }
+}
 
 TEST_F(Placement, ASlotKeepsItsRackAndALostRackIsReplacedForGood) {
   build(200);
