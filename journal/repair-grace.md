@@ -46,3 +46,34 @@ Against flap-network's *before*, which has the same load, its reads are at 1.06 
 - **The penalty is by node**, not by rack. A rack that flaps earns it on every node, and a single machine that
   flaps needs no second mechanism.
 - **The drain comes at the third outage**, if they are within a few minutes. Two may be one repair of a switch.
+
+## Why flap-power once failed, and why repair's span grew
+
+**Neither was slower or repeated repair.** One real run of flap-power had failed, and its report was not kept. In the
+flaps, repair's span was 28 to 180 times the wire time, where 0.1.0 had 3 to 4. We listed when `repair.bytes_rebuilt`
+moved, in 20 simulated runs (seeds 5 to 24) and four real ones, all at `c66b8df`. There are two causes.
+
+**The span now includes the grace.** It runs from the first rebuilt byte to the last. Since `7275f4d`, nobody waits for
+a silent node that holds only a spare slot, so the few fragments that a hedge had put there are rebuilt after 3 s. All
+the rest follows when the rack returns empty, after 15 s. In 16 of the simulated runs, at most 1 MiB came early, and the
+span was 14.5 to 16.3 s. In the other four it was 2.8 to 3.3 s, or 3.6 to 4.0 times the wire time. The main burst took
+2.3 to 3.3 s in all of them, and they rebuilt 0.89 to 0.94 of what had failed. We left this as it is.
+
+**A slow start set off balancing, whose copies count as rebuilt.** A node takes a member that joins more than 10 s after
+its own start for added memory, and evens out its sessions for the next ten minutes. It did so even if the cluster was
+still empty. Simulated nodes all start at once, so only real runs show it. These ran with `--quick` on a busy machine,
+which is why only the counts matter:
+
+| seed | the start took | balancings | rebuilt / failed | span / wire |
+|---|---|--:|--:|--:|
+| 11 | 8.2 s | 0 | 0.89 | 25 |
+| 13 | 8.3 s | 0 | 0.88 | 33 |
+| 12 | 16.1 s | 7 | 1.03 | 34 |
+| 12 | a drain and an undrain of one node made every node balance | 68 | **1.84** | 323 |
+
+The last run was starved of processors, and its bytes include what the short drain copied. It shows that balancing can
+break the bound of 1.1 and stretch the span over the whole run. That this is what happened in the lost run is likely,
+and not proven: `read_during` is the other candidate, which the last three of these runs missed too.
+
+A node that holds no slot now ignores new members, since later sessions are placed on them anyway. Test:
+`Fleet.ANodeThatJoinsAnEmptyClusterSetsOffNoBalancingOfLaterSessions`.

@@ -87,8 +87,11 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     schedule_pass_now(ours->second);
   }
   const size_t members = ctx_.membership.member_list().by_name().size();
-  if (std::exchange(members_, members) < members && ctx_.now() - started_ > kMemberListSettleTime)
+  // While a new cluster starts, there are no sessions yet that the latecomers could have missed.
+  if (std::exchange(members_, members) < members && !ctx_.store.sessions().empty() &&
+      ctx_.now() - started_ > kMemberListSettleTime) {
     on_memory_added();
+  }
   // A node that has joined or returned may be what a blocked session lacked.
   for (auto& [session, managed] : managed_) {
     if (!managed.repair_state.blocked_reason.empty())

@@ -261,6 +261,16 @@ TEST_F(Fleet, ADrainThatHasNowhereToGoSaysSoAndAnUnknownNameIsRefused) {
   expect_intact("s");
 }
 
+TEST_F(Fleet, ANodeThatJoinsAnEmptyClusterSetsOffNoBalancingOfLaterSessions) {
+  start({.racks = 20, .arena_bytes = 256 * kKiB});
+  run_for(15s);
+  cluster().add_node("late");
+  run_for(5s);
+  for (int i = 0; i < 5; ++i) leave("s" + std::to_string(i), 0, 8);
+  run_for(2min);
+  EXPECT_EQ(count("repair.balancings"), 0);
+}
+
 TEST_F(Fleet, NewNodesAndNewRacksTakeTheirShareAndThenNothingMoves) {
   start({.racks = 15, .arena_bytes = 256 * kKiB});
   for (int i = 0; i < 50; ++i) leave("s" + std::to_string(i), 0, 8);
