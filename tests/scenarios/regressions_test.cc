@@ -443,8 +443,9 @@ TEST(Regression, AFullClusterCanBeTruncatedAfterItRefusedDemotionsAndEmptyBlocks
   while (a.append(std::string(800, 'x'), kCritical).ok()) ++blocks;
   uint32_t demoted = 0;
   while (demoted < blocks && a.demote(demoted).ok()) ++demoted;
-  while (a.append("").ok()) continue;
-  EXPECT_EQ(a.append("").outcome(), "full");
+  std::string outcome = "ok";
+  while (outcome == "ok") outcome = a.append("").outcome();
+  EXPECT_EQ(outcome, "full");
 
   ScriptedSession b = *s.resume("b");
   EXPECT_EQ(b.truncate(0).outcome(), "ok");
