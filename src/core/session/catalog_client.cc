@@ -59,9 +59,10 @@ class CatalogClient::HedgedRequest : public Operation {
     return catalog_client_.peers_.at(catalog_client_.gateways_[gateway]);
   }
 
+  // Skips the silent ones. If all are silent, it takes them in turn.
   size_t next_gateway(Time now) {
     const size_t count = catalog_client_.gateways_.size();
-    for (size_t skipped = 0; skipped + 1 < count; ++skipped, ++next_) {
+    for (size_t skipped = 0; skipped < count; ++skipped, ++next_) {
       if (peer(next_ % count).health(now) != PeerHealth::kSilent) break;
     }
     return next_++ % count;

@@ -55,6 +55,19 @@ TEST_F(ManyRequests, AllFollowTheOneThatFindsAQuickerGateway) {
   EXPECT_EQ(answered, kRequests);
 }
 
+TEST_F(ManyRequests, GatewaysThatAllCountAsSilentAreAskedInTurn) {
+  const sim::GatePtr held = world.network().isolate({&client.host()});
+  questions.push_back(catalog_client->lookup("s", Freshness::kLinearizable, [](const auto&) {}));
+  world.run_for(5s);
+  held->drop();
+  world.run_for(20s);
+  std::set<const sim::Host*> asked;
+  for (const sim::PacketPtr& packet : held->held()) {
+    if (sim::requests(wire::Request::kLookup)(*packet)) asked.insert(packet->to);
+  }
+  EXPECT_EQ(asked.size(), nodes.size());
+}
+
 // All answer pings. They are given their behaviours in the order in which they are first asked.
 struct OddGateways : testing::Test {
   struct Behaviour {
