@@ -175,7 +175,10 @@ void RepairPass::note_plan() {
     repair_state_.bytes_left = plan_.bytes_left;
     repair_state_.busy = plan_.has_work || plan_.unsure;
     repair_state_.changes_scanned = changes_;
-    if (!repair_state_.busy) repair_state_.changes_repaired = changes_;
+    // A pass that waits for a node, or has nowhere to put fragments, has no work either.
+    const bool is_held_up =
+        plan_.grace_ends || (!plan_.blocked_reason.empty() && table.counts().degraded > 0);
+    if (!repair_state_.busy && !is_held_up) repair_state_.changes_repaired = changes_;
     if (!repair_state_.busy && repair_state_.staggered_start <= began_)
       repair_state_.staggered_start.reset();
     repair_state_.waiting = plan_.grace_ends.has_value();

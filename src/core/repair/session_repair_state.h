@@ -28,7 +28,7 @@ struct SessionRepairState {
   SessionId session{};
 
   // How often its holders have changed. The other two are that count at the start of the last full
-  // scan, and of the last one that found nothing to do.
+  // scan, and of the last one that found nothing to do or to wait for.
   uint64_t changes = 1;
   uint64_t changes_scanned = 0;
   uint64_t changes_repaired = 0;

@@ -68,6 +68,33 @@ TEST_F(Readiness, NorDoesReplacingEveryMachineOrLosingEveryWitness) {
   expect_all_intact();
 }
 
+TEST_F(Readiness, NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair) {
+  start();
+  leave("s", 1, 1);
+  holders("s")[0]->stop_cleanly();
+  GatePtr slow = cluster().network().hold(requests(wire::Request::kRestore));
+  ASSERT_TRUE(cluster().world().run_until([&] { return !slow->held().empty(); }, 5min));
+  EXPECT_FALSE(may_stop(""));
+  slow.reset();
+  EXPECT_TRUE(within(1min, [&] { return may_stop(""); }));
+}
+
+TEST_F(Readiness, NorWhileARepairThatHadNoRacksIsCatchingUp) {
+  start({.racks = 14});
+  leave("s", 8, 0);
+  const std::vector<Node*> first = holders("s");
+  for (int slot = 0; slot < 3; ++slot) first[slot]->power_off();
+  run_for(10min);
+  GatePtr slow = cluster().network().hold(requests(wire::Request::kRestore));
+  for (int slot = 0; slot < 3; ++slot) cluster().add_node(first[slot]->rack());
+  ASSERT_TRUE(cluster().world().run_until([&] { return !slow->held().empty(); }, 5min));
+  // One block is rebuilt, so that repair no longer counts as stuck.
+  slow->release(
+      [one = slow->held().front()](const Packet& packet) { return &packet == one.get(); });
+  for (int i = 0; i < 10; ++i, run_for(100ms)) slow->break_off();
+  EXPECT_FALSE(within(2s, [&] { return may_stop(""); }));
+}
+
 TEST_F(Readiness, WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile) {
   start();
   leave("s", 1, 1);
