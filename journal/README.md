@@ -73,6 +73,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
 - [campaigns](campaigns.md): what the long fault campaigns and the audits showed.
+- [simulated-operator](simulated-operator.md): maintenance in the simulator, and the defects that it finds.
 - [million-seeds](million-seeds.md): the ranges of seeds that were run, what they found, and what is left.
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.

@@ -146,3 +146,5 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - On real processes: one lost block, or one missing header, stopped compaction for good, until the session was *full* ([losses](life-after-a-loss.md)). Tests: the `AfterALoss` suite.
 - Likewise: a node remembered only in its cache that a forced recovery had sealed an extent. After a restore of etcd the extent was open again, and the session silently shorter. Test: `Recover.ByForceIsNotUndoneInSilenceByARestoreOfEtcd`.
 - Likewise: an owner that woke after a recovery dropped an extent which a lost truncation had emptied. By reading, its releases and a steward's change of holders could do the same harm. Test: `Recover.IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt`.
+- By the simulated operator: the next node could be stopped just as the grace for the last one ended, before anything had been rebuilt. A pass that only waited had counted as one that found the session repaired, and so had one that lacked racks. Tests: `Readiness.NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair`, `Readiness.NorWhileARepairThatHadNoRacksIsCatchingUp`.
+- By the simulated operator: after nodes had changed their addresses, a write timed out although one gateway was alive. When all gateways counted as silent, the client asked the same one every time. Test: `ManyRequests.GatewaysThatAllCountAsSilentAreAskedInTurn`.

@@ -6,7 +6,6 @@
 #include "sim/campaign/redundancy.h"
 #include "sim/campaign/rest_check.h"
 #include "sim/cluster/script.h"
-#include "sim/world/random.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -236,25 +235,7 @@ void ConvergenceCheck::remove(Session& session, bool force) {
   if (removed.is(ErrorCode::kLost) && !force) remove(session, true);
 }
 
-// None of this goes into the fault ledger, so it excuses no loss.
-void ConvergenceCheck::reboot_in_turn() {
-  World& world = cluster_.world();
-  world.counters().add("audit.reboots_in_turn");
-  for (Node& node : cluster_.nodes()) {
-    if (!node.is_up() || ctx_.verdict.failed()) continue;
-    world.trace().say("FAULT {} is rebooted", node.name());
-    node.crash();
-    node.lose_witness();
-    if (chance(world.random(), 0.7)) node.wipe();
-    node.start();
-    if (!run_until([&] { return node.is_caught_up(); }, kTimeToRepair)) {
-      return ctx_.verdict.violation("a rebooted node does not get ready");
-    }
-  }
-}
-
 void ConvergenceCheck::at_end(Mortals& mortals) {
-  if (config_.reboots_in_turn && !is_short_of_memory()) reboot_in_turn();
   for (Session& session : workload_.sessions()) {
     // Before the resume, which would clear up after a dead writer.
     if (const Result<TrackedHandlePtr> observer = get_handle(session, false)) {

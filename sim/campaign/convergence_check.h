@@ -19,6 +19,8 @@ class ConvergenceCheck {
   bool run_until(const std::function<bool()>& done, Duration limit);
   // The same, but it tests only now and then, and less often as time goes by.
   bool holds_within(Duration limit, const std::function<bool()>& test);
+  // Whether some node is more than half full, which excuses repair that does not finish.
+  bool is_short_of_memory();
 
  private:
   using Session = Workload::Session;
@@ -31,7 +33,6 @@ class ConvergenceCheck {
   void try_owner(Session& session, const TrackedHandlePtr& owner);
   std::string overfull_extent(Session& session, const TrackedHandlePtr& owner);
   bool has_lost_blocks(Session& session, const TrackedHandlePtr& handle);
-  void reboot_in_turn();
   Result<TrackedHandlePtr> await_report(Session& session, bool as_owner, Error loss);
   void salvage(Session& session);
   void recover(Session& session, uint32_t salvaged_blocks);
@@ -43,7 +44,6 @@ class ConvergenceCheck {
   Result<TrackedHandlePtr> get_handle(Session& session, bool as_owner);
   // `problem` is empty once all is well.
   void await(Duration limit, const std::function<std::string()>& problem);
-  bool is_short_of_memory();
 
   OracleContext& ctx_;
   Cluster& cluster_;

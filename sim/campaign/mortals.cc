@@ -93,15 +93,22 @@ void Mortals::check(const Session& session) {
 
 std::string Mortals::overdue() {
   for (Session& session : sessions_) {
-    const std::optional<wire::Manifest> manifest = cluster_.manifest(session.name);
-    if (!manifest) continue;
-    if (is_reported(cluster_, session.name) && may_have_remains(*manifest)) {
-      session.is_given_up = true;
-      client_.remove(session.name, {.force = true}, kCallTimeout, [](const Status&) {});
-    }
+    if (!cluster_.manifest(session.name)) continue;
+    remove_if_lost(session);
     return session.name + " has not expired";
   }
   return "";
+}
+
+void Mortals::remove_the_lost() {
+  for (Session& session : sessions_) remove_if_lost(session);
+}
+
+void Mortals::remove_if_lost(Session& session) {
+  const std::optional<wire::Manifest> manifest = cluster_.manifest(session.name);
+  if (!manifest || !is_reported(cluster_, session.name) || !may_have_remains(*manifest)) return;
+  session.is_given_up = true;
+  client_.remove(session.name, {.force = true}, kCallTimeout, [](const Status&) {});
 }
 
 bool Mortals::may_have_remains(const wire::Manifest& manifest) {

@@ -20,6 +20,7 @@ class Mortals {
   // Empty, or a session that should have expired and has not. It removes those that never will:
   // they are reported as lost, and some node may still have a part of them.
   std::string overdue();
+  void remove_the_lost();  // By the same rule.
 
  private:
   struct Session {
@@ -37,6 +38,7 @@ class Mortals {
   void note_use(Session& session, Duration began);
   void on_commit(const KvTxn& txn);
   void check(const Session& session);
+  void remove_if_lost(Session& session);
   bool may_have_remains(const wire::Manifest& manifest);
 
   OracleContext& ctx_;

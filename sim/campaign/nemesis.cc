@@ -45,11 +45,11 @@ std::string names_of(const std::vector<Host*>& hosts) {
 
 }  // namespace
 
-Nemesis::Nemesis(Cluster& cluster, const SeedConfig& config, FaultLedger& ledger)
+Nemesis::Nemesis(Cluster& cluster, const SeedConfig& config, FaultLedger& ledger, Operator& op)
     : cluster_(cluster),
       config_(config),
       ledger_(ledger),
-      operator_(cluster, ledger),
+      operator_(op),
       trace_(cluster.world().trace()),
       random_(cluster.world().random().next()) {
   cluster.network().tap([this](const Packet& packet) { inject_at_critical_step(packet); });

@@ -13,7 +13,7 @@ namespace shardkeep::sim {
 
 class Nemesis {
  public:
-  Nemesis(Cluster& cluster, const SeedConfig& config, FaultLedger& ledger);
+  Nemesis(Cluster& cluster, const SeedConfig& config, FaultLedger& ledger, Operator& op);
 
   void start();
   // Heals everything at once.
@@ -71,7 +71,7 @@ class Nemesis {
   Cluster& cluster_;
   const SeedConfig& config_;
   FaultLedger& ledger_;
-  Operator operator_;
+  Operator& operator_;
   Trace& trace_;
   Random random_;
   Pending next_fault_;  // Null while stopped.

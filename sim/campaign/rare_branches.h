@@ -7,7 +7,6 @@
 namespace shardkeep::sim {
 
 inline constexpr std::array kRareBranches{
-    "audit.reboots_in_turn",
     "audit.recoveries",
     "audit.rests_while_stuck",
     "audit.salvages",
@@ -43,6 +42,16 @@ inline constexpr std::array kRareBranches{
     "membership.refuted",
     "nemesis.restarts_of_all",
     "nemesis.rollbacks_of_all",
+    "operator.changes_of_address",
+    "operator.changes_of_arena",
+    "operator.drains",
+    "operator.gave_up",
+    "operator.misconfigurations",
+    "operator.moves",
+    "operator.reboots",
+    "operator.renames",
+    "operator.replacements",
+    "operator.resizes",
     "owner.fenced",
     "owner.retakes",
     "owner.rolls",

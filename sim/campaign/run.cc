@@ -1,6 +1,7 @@
 #include "sim/campaign/run.h"
 
 #include "sim/campaign/convergence_check.h"
+#include "sim/campaign/maintenance.h"
 #include "sim/campaign/nemesis.h"
 #include "sim/campaign/redundancy.h"
 
@@ -43,7 +44,8 @@ RunResult run_seed(uint64_t seed, std::ostream* trace) {
       ctx.verdict.violation("two slots of an extent are in one rack");
   });
   Workload workload(ctx, config);
-  Nemesis nemesis(cluster, config, ctx.ledger);
+  Operator op(cluster, ctx.ledger);
+  Nemesis nemesis(cluster, config, ctx.ledger, op);
   Mortals mortals(ctx, config);
   ConvergenceCheck convergence(ctx, config, workload);
   for (int round = 0; round < config.rounds && !ctx.verdict.failed(); ++round) {
@@ -57,6 +59,7 @@ RunResult run_seed(uint64_t seed, std::ostream* trace) {
     nemesis.stop();
     convergence.after_round();
   }
+  Maintenance(ctx, config, op, workload, mortals, convergence).run();
   convergence.at_end(mortals);
 
   RunResult result{ctx.verdict.violation()};

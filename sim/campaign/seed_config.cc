@@ -148,7 +148,34 @@ void draw_eviction(Random& random, SeedConfig& config) {
   config.shape.server.founding.mutable_repair()->set_min_idle_ms(min_idle / 1ms);
 }
 
+void draw_procedure(Random& random, SeedConfig& config) {
+  config.maintains_under_load = chance(random, 0.5);
+  config.asks_ok_to_stop = chance(random, 0.5);
+  if (config.procedure || !chance(random, 0.3)) return;
+  config.procedure = static_cast<Procedure>(between(random, static_cast<int>(Procedure::kReplace),
+                                                    static_cast<int>(Procedure::kMisconfigure)));
+  if (config.procedure != Procedure::kResize || config.evictable_share > 0) return;
+  // The sessions fit easily at first, and not at all in the smallest arenas.
+  config.shape.arena_bytes = 4 * kMiB;
+  config.shape.small_nodes = 0;
+  config.max_blocks = 24;
+  config.max_block_bytes = 40'000;
+}
+
 }  // namespace
+
+const char* name_of(Procedure procedure) {
+  constexpr std::array kNames{"operator.reboots",
+                              "operator.replacements",
+                              "operator.drains",
+                              "operator.changes_of_arena",
+                              "operator.resizes",
+                              "operator.renames",
+                              "operator.moves",
+                              "operator.changes_of_address",
+                              "operator.misconfigurations"};
+  return kNames.at(static_cast<size_t>(procedure));
+}
 
 SeedConfig draw_config(uint64_t seed) {
   Random random(~seed);
@@ -164,11 +191,12 @@ SeedConfig draw_config(uint64_t seed) {
   draw_pipelines(random, config);
   // With few records to a batch, a steward takes a session in many.
   config.shape.server.repair_batch_records = one_of(random, {1, 10, 16'384});
-  config.reboots_in_turn = chance(random, 0.15);
+  if (chance(random, 0.15)) config.procedure = Procedure::kReboot;
   draw_long_full_etcd(random, config);
   draw_extremes(random, config);
   config.shape.limits.headers_without_outline = one_of(random, {0, 0, 2, 8});
   draw_eviction(random, config);
+  draw_procedure(random, config);
   return config;
 }
 
@@ -177,12 +205,13 @@ std::string describe(const SeedConfig& config) {
   return fmt::format(
       "{} racks of {} with {} KiB each, {}, {} etcd members; {} clients, {} sessions, extents of "
       "{} "
-      "records; {} rounds of {}, in which {} racks may lose votes and {} lose memory",
+      "records; {} rounds of {}, in which {} racks may lose votes and {} lose memory; {}",
       shape.racks, shape.nodes_per_rack, shape.arena_bytes / kKiB,
       shape.server.founding.ShortDebugString(), shape.etcd_members, config.clients, config.sessions,
       shape.limits.extent_records, config.rounds,
       std::chrono::duration_cast<std::chrono::seconds>(config.round_length),
-      config.racks_to_restart, config.racks_to_destroy);
+      config.racks_to_restart, config.racks_to_destroy,
+      config.procedure ? name_of(*config.procedure) : "no maintenance");
 }
 
 }  // namespace shardkeep::sim

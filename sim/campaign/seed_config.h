@@ -2,6 +2,7 @@
 // actions, because a run with a little of everything seldom explores any of them deeply.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,22 @@ enum class Action : uint8_t {
   kPipeline,  // Several writes of any kind at once, of which some are made to fail.
 };
 
+// What the operator does to one node or rack after another (maintenance.h).
+enum class Procedure : uint8_t {
+  kReboot,
+  kReplace,      // By machines with new names, which start before or after the old ones stop.
+  kDrain,        // And then replace.
+  kChangeArena,  // And then go back to the old one.
+  kResize,
+  kRename,  // And then restart.
+  kMove,    // To another rack.
+  kChangeAddress,
+  kMisconfigure,
+};
+
+// It is also the name of a counter.
+const char* name_of(Procedure procedure);
+
 struct SeedConfig {
   Shape shape;
   NetworkConditions conditions;
@@ -68,11 +85,14 @@ struct SeedConfig {
   std::vector<Fault> faults;  // One is listed several times to make it more likely.
   Duration fault_gap{};
   Duration longest_fault{};
-  bool reboots_in_turn = false;      // At the end, each node as soon as the last one is ready.
   double targeted_fault_chance = 0;  // Of a fault at a critical step of the protocol.
   // How many racks may lose memory, and how many may lose their votes, in one round.
   size_t racks_to_destroy = 0;
   size_t racks_to_restart = 0;
+
+  std::optional<Procedure> procedure;  // After the last round.
+  bool maintains_under_load = false;
+  bool asks_ok_to_stop = false;  // Instead of waiting for `/readyz`.
 
   int clients = 1;
   int sessions = 1;

@@ -10,26 +10,36 @@ Node::Node(World& world, Etcd& etcd, NodeIdentity identity, ServerSettings setti
            size_t arena_bytes)
     : world_(world),
       etcd_(etcd),
-      host_(world.network().host(identity.name, identity.rack)),
+      host_(&world.network().host(identity.name, identity.rack)),
       identity_(std::move(identity)),
       settings_(std::move(settings)),
       memory_(arena_bytes) {
-  identity_.address = host_.address;
+  identity_.address = host_->address;
   identity_.node = world_.random().id<NodeId>();
 }
 
 Node::~Node() { crash(); }
 
 void Node::start(int64_t skew_ppm) {
+  const Status started = try_start(skew_ppm);
+  check(started.ok(), started ? "" : started.error().message);
+}
+
+Status Node::try_start(int64_t skew_ppm) {
   check(!is_up(), "a node that starts is down");
   world_.trace().say("{} starts as {}", name(), raw(id()));
-  process_ = &world_.spawn(name(), skew_ppm);
+  process_ = &world_.spawn(host_->name, skew_ppm);
   etcd_members_ = etcd_.connect_to_all(*process_);
   auto server = Server::open(process_->runtime(), process_->transport(), pointers_to(etcd_members_),
                              settings_, identity_, disk_, memory_, witness_);
-  check(server.ok(), server ? "" : server.error().message);
+  if (!server) {
+    world_.trace().say("{} refuses to start: {}", name(), server.error().message);
+    process_->kill();
+    return server.error();
+  }
   server_ = *std::move(server);
   process_->listen(*server_);
+  return Ok{};
 }
 
 bool Node::is_caught_up() const {
@@ -51,7 +61,7 @@ void Node::stop_cleanly() {
 }
 
 void Node::power_off() {
-  power_cut_ = world_.network().isolate({&host_});
+  power_cut_ = world_.network().isolate({host_});
   crash();
   wipe();
   lose_witness();
@@ -68,6 +78,20 @@ void Node::wipe() { set_memory(Memory(memory_.size())); }
 void Node::set_memory(Memory memory) {
   check(!is_up(), "memory is exchanged while the node is down");
   memory_ = std::move(memory);
+}
+
+void Node::change_arena() {
+  other_memory_.resize(memory_.size());
+  set_memory(std::exchange(other_memory_, memory_));
+  std::swap(witness_, other_witness_);
+}
+
+void Node::change_host(const std::string& name, const std::string& rack) {
+  check(!is_up(), "a node is moved while it is down");
+  host_ = &world_.network().host(name, rack);
+  world_.network().move(*host_, rack);
+  identity_.address = host_->address;
+  identity_.rack = rack;
 }
 
 void Node::replace_identity() {

@@ -22,6 +22,8 @@ class Node {
 
   // With whatever is in its memory.
   void start(int64_t skew_ppm = 0);
+  // The same, for a node that may refuse its flags.
+  Status try_start(int64_t skew_ppm = 0);
   // The process dies; the memory and its witness stay.
   void crash();
   // The process ends once it has left its stop notice, or has given up on that.
@@ -35,6 +37,10 @@ class Node {
   void set_memory(Memory memory);
   void lose_witness() { witness_ = {}; }  // As when a container is made anew around the arena.
   void replace_identity();                // Another machine takes its name and its address.
+  // Changes `--arena` to a second file, or back. The other file and its witness stay as they are.
+  void change_arena();
+  // A new name for the host means a new address.
+  void change_host(const std::string& name, const std::string& rack);
 
   ByteSpan memory() { return memory_; }
   Memory copy_memory() const { return memory_; }
@@ -45,24 +51,28 @@ class Node {
   bool is_caught_up() const;
   Server& server() { return *server_; }
   Process& process() { return *process_; }  // Of its latest run.
-  Host& host() const { return host_; }
+  Host& host() const { return *host_; }
   NodeId id() const { return identity_.node; }
   // Of its latest run, or zero if the witness has been lost since.
   Incarnation incarnation() const { return witness_.incarnation(); }
   const std::string& name() const { return identity_.name; }
   const std::string& rack() const { return identity_.rack; }
   const std::string& zone() const { return identity_.zone; }
-  ServerSettings& settings() { return settings_; }  // For its next run.
+  // For its next run.
+  ServerSettings& settings() { return settings_; }
+  NodeIdentity& flags() { return identity_; }
 
  private:
   World& world_;
   Etcd& etcd_;
-  Host& host_;
+  Host* host_;
   NodeIdentity identity_;
   ServerSettings settings_;
   IdentityStore disk_;
   Memory memory_;
   Witness witness_;
+  Memory other_memory_;
+  Witness other_witness_;
   Process* process_ = nullptr;
   std::vector<std::unique_ptr<Kv>> etcd_members_;
   std::unique_ptr<Server> server_;

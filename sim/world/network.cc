@@ -92,11 +92,14 @@ Host& Network::host(const std::string& name, const std::string& rack) {
   host.index = hosts_.size() - 1;
   host.name = name;
   host.address = address_of(name);
-  const std::string& rack_name = rack.empty() ? name : rack;
-  host.rack = &racks_[rack_name];
-  host.rack->name = rack_name;
+  move(host, rack.empty() ? name : rack);
   by_address_[host.address] = &host;
   return host;
+}
+
+void Network::move(Host& host, const std::string& rack) {
+  host.rack = &racks_[rack];
+  host.rack->name = rack;
 }
 
 Host* Network::find(const Address& address) {

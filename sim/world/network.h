@@ -89,6 +89,7 @@ class Network {
 
   // Creates the host on first use. Without a rack's name, the host gets a rack of its own.
   Host& host(const std::string& name, const std::string& rack = "");
+  void move(Host& host, const std::string& rack);
   Host* find(const Address& address);
   std::deque<Host>& hosts() { return hosts_; }
   NetworkConditions& conditions() { return conditions_; }

@@ -10,7 +10,7 @@ set_tests_properties(Planted.EveryBugStillApplies PROPERTIES
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS ../scenarios/*.cc ../core/repair/*.cc)
 add_library(planted_scenarios OBJECT EXCLUDE_FROM_ALL ${scenario_sources})
-target_link_libraries(planted_scenarios PUBLIC sim_campaign sk_monitor GTest::gmock_main)
+target_link_libraries(planted_scenarios PUBLIC sim_campaign GTest::gmock_main)
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
 target_link_libraries(planted_campaign PUBLIC sim_campaign CLI11::CLI11)
 

@@ -282,3 +282,15 @@ plant(AProcessNeverBlamesItself AClientThatIsCutOffBlamesItselfAndGoesOnWhenTheP
   core/flow/peers.cc [[return are_most_late_ || now < blamed_until_;]] [[return false;]])
 plant(ABacklogIsServedInOrder ALargeBatchIsServedAndANewCallDoesNotWaitForIt
   core/flow/backlog.cc [[queue.back() : queue.front()]] [[queue.front() : queue.front()]])
+
+# What the operator finds
+plant(ANodeThatIsMerelyDownIsNoReasonToWait campaign core/repair/safety.cc
+  [[return state.waiting ? kInGrace : kUnderRepair;]] [[return state.waiting ? nullptr : kUnderRepair;]])
+plant(ARepairWithoutRoomIsNoReasonToWait campaign core/repair/safety.cc
+  [[if (is_stuck) return state.blocked_reason.c_str();]] [[if (is_stuck) return nullptr;]])
+plant(AGraceCountsAsARepair NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair
+  core/repair/repair_pass.cc [[ && !is_held_up]] [[]])
+plant(ASilentNodeIsEmpty campaign io/monitor/repair_totals.cc [[drain->second.silent_nodes +=]] [[]])
+plant(ANodeMayChangeItsRack campaign core/server/identity.cc [[compare("rack", record.rack, identity.rack);]] [[]])
+plant(ANodeMayChangeItsCluster campaign core/server/identity.cc
+  [[compare("cluster", record.cluster, identity.cluster);]] [[]])

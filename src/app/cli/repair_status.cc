@@ -41,12 +41,13 @@ std::string progress_of(const RepairTotals& totals, const wire::RepairSettings& 
 }
 
 std::string progress_of(const RepairTotals::Drain& drain) {
+  if (drain.is_empty()) return "empty";
   if (drain.nodes == 0) return "no node or rack has this name";
   if (drain.silent_nodes > 0) {
     return fmt::format("unknown, because {} of {} nodes do not answer", drain.silent_nodes,
                        drain.nodes);
   }
-  return drain.slots_left == 0 ? "empty" : fmt::format("{} slots left", drain.slots_left);
+  return fmt::format("{} slots left", drain.slots_left);
 }
 
 std::string eviction_of(const RepairTotals& totals, const wire::RepairSettings& settings) {

@@ -14,6 +14,8 @@ struct RepairTotals {
     int nodes = 0;
     int silent_nodes = 0;  // What these hold is unknown.
     uint64_t slots_left = 0;
+
+    bool is_empty() const { return nodes > 0 && silent_nodes == 0 && slots_left == 0; }
   };
 
   explicit RepairTotals(const ClusterReport& cluster);

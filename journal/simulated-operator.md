@@ -1,0 +1,45 @@
+# An operator in the simulator
+
+The campaign now has [an operator](../docs/testing/simulator.md#the-operator), who obeys only the documented signals and
+whose acts excuse no loss. On the old code it finds all six defects of maintenance that had been found by hand, and it
+has found three more since. All figures are simulated.
+
+## The problem
+
+A million seeds had passed over defects that cost every session on real processes, such as replacing machines in turn.
+The nemesis could not find them. It stays within a budget of racks, and whatever it does counts as an excuse, whereas an
+operator touches every rack and is entitled to lose nothing. The only such procedure was a reboot in turn.
+
+## On the old code
+
+These are seeds 1 to 2,000 on the system of `c66b8df`, with `/readyz` as the only signal, since there was no other.
+
+| procedure | seeds | failed | the defect |
+|---|--:|--:|---|
+| reboot, as before | 234 | 0 | |
+| replace under new names | 45 | 37 | a new node was ready at once |
+| change the arena, and go back | 56 | 41 | the old witness said that no repair was needed |
+| resize | 61 | 6 | ready while repair had no room |
+| drain | 59 | 37 | 36 times a frozen node was called empty, and once the drain never ended |
+| rename | 55 | 55 | a node never got ready |
+| move to another rack | 47 | 42 | two slots of an extent in one rack |
+| wrong cluster | 56 | 52 | the node founded a new cluster |
+| change the address | 40 | 0 | |
+
+Planted bugs bring five of the six back. The rename has none, because it now has two cures and a planted bug changes one line.
+
+## What else it found
+
+[Bugs](bugs.md) has each with its test: the drain that never ended, a "safe to stop" at the end of a grace, and a client
+that kept asking one dead gateway. The second was in the new definition of safety, and lost bulk blocks in 3 of 58 seeds
+that replaced machines.
+
+## Choices
+
+- **After the faults, and not among them.** With both at once, a loss could be either's fault, and the ledger would have
+  to excuse it. So maintenance on a cluster that is still failing is left to scenarios.
+- **One signal in each seed.** An operator who waits for both would hide a defect in either.
+- **`status` is compared with the arenas.** Switching one rack off too early loses nothing, so only a direct check sees it.
+- **The operator follows advice.** The first version only waited, and 9 of 6,000 seeds waited for ever behind a session that
+  faults beyond the tolerance had left without a majority. It now forgets dead nodes, and deletes lost sessions that hold
+  up a drain, so those ways out are tested too.
