@@ -2,7 +2,7 @@
 
 The campaign now has [an operator](../docs/testing/simulator.md#the-operator), who obeys only the documented signals and
 whose acts excuse no loss. On the old code it finds all six defects of maintenance that had been found by hand, and it
-has found three more since. All figures are simulated.
+has found four more since. All figures are simulated.
 
 ## The problem
 
@@ -30,8 +30,8 @@ Planted bugs bring five of the six back. The rename has none, because it now has
 
 ## What else it found
 
-[Bugs](bugs.md) has each with its test: the drain that never ended, a "safe to stop" at the end of a grace, and a client
-that kept asking one dead gateway. The second was in the new definition of safety, and lost bulk blocks in 3 of 58 seeds
+[Bugs](bugs.md) has each with its test: the drain that never ended, a "safe to stop" at the end of a grace, a client
+that kept asking one dead gateway, and a refusal that outlasted its documented way out. The second was in the new definition of safety, and lost bulk blocks in 3 of 58 seeds
 that replaced machines.
 
 ## Choices

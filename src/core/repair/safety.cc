@@ -50,6 +50,15 @@ const char* why_short(const RepairContext& ctx, const SessionRepairState& state,
   return state.waiting ? kInGrace : kUnderRepair;
 }
 
+// Nodes that were forgotten or replaced never answer, so a scan cannot tell that they are gone.
+bool may_regain_a_majority(const wire::Extent& open, const Membership& membership) {
+  const auto may_vote = [&](const wire::Slot& slot) {
+    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    return known && known->member().incarnation() == slot.holder().incarnation();
+  };
+  return std::ranges::count_if(open.slots(), may_vote) >= majority_of(open);
+}
+
 // An older node answers with its whole report, which does not tell sessions apart.
 wire::Safety from_older_version(const wire::NodeReport& report, uint64_t view) {
   const wire::RepairReport& repair = report.repair();
@@ -227,13 +236,16 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
                   : add_unchecked(manifest.name(), safety);
   }
   if (state->end == LogEndState::kLost) return;
+  if (state->end == LogEndState::kUnreachable) {
+    safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
+    if (!may_regain_a_majority(open, ctx.membership)) return;
+  }
 
   if (const char* why = why_short(ctx, *state, has_votes)) {
     safety.set_short_sessions(safety.short_sessions() + 1);
     name_session(manifest.name(), why, safety);
   }
-  if (state->end == LogEndState::kUnreachable)
-    return safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
+  if (state->end == LogEndState::kUnreachable) return;
   lower_margin(votes - majority_of(open), safety);
   if (state->incremental_pass_at != Time::max()) lower_margin(margin_of_a_new_block, safety);
   for (int margin = 0; margin < kMaxSlots; ++margin) {

@@ -95,6 +95,21 @@ TEST_F(Readiness, NorWhileARepairThatHadNoRacksIsCatchingUp) {
   EXPECT_FALSE(within(2s, [&] { return may_stop(""); }));
 }
 
+TEST_F(Readiness, ASessionWithoutAMajorityHoldsNothingUpOnceItsDeadNodesAreForgotten) {
+  start({.racks = 24});
+  leave("s", 1, 0);
+  std::vector<Node*> dead = holders("s");
+  dead.resize(8);
+  for (Node* node : dead) node->power_off();
+  run_for(1min);
+  EXPECT_FALSE(may_stop(""));
+  for (const Node* node : dead) {
+    ASSERT_EQ(steer([&](wire::Steer& s) { s.set_forget(node->name()); }).status(), wire::Reply::OK);
+  }
+  EXPECT_TRUE(within(2min, [&] { return may_stop(""); }));
+  EXPECT_EQ(ask_to_stop("").unreachable_sessions(), 1) << "`status` must not call it readable";
+}
+
 TEST_F(Readiness, WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile) {
   start();
   leave("s", 1, 1);
