@@ -34,6 +34,9 @@ Planted bugs bring five of the six back. The rename has none, because it now has
 that kept asking one dead gateway, and a refusal that outlasted its documented way out. The second was in the new definition of safety, and lost bulk blocks in 3 of 58 seeds
 that replaced machines.
 
+It also showed that the documents' advice to start a new rack before draining the old one was wrong below 14 racks. New
+extents took a wider code that used both, and the drain was stuck for good. The advice is now the other way round.
+
 ## Choices
 
 - **After the faults, and not among them.** With both at once, a loss could be either's fault, and the ledger would have
