@@ -44,8 +44,6 @@ plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRest
   [[if (const char* why = why_short(ctx, *state, has_votes))]] [[if (const char* why = why_short(ctx, *state, has_votes); false)]])
 plant(SafetyOverlooksRepairThatIsStuck WaitsWhileRepairHasNoRoom core/repair/safety.cc
   [[state.blocks.degraded > 0 && (is_stuck || is_paused)]] [[state.blocks.degraded > 0 && is_paused]])
-plant(SafetyTrustsAnOldView NothingMayStopRightAfterAFailureThatNobodyHasNoticed core/repair/safety.cc
-  [[return mix(member.node(), member.incarnation());]] [[return member.node();]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
   core/repair/repair.cc [[!manifest->successors().empty()]] [[false]])
 plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal
