@@ -37,6 +37,22 @@ bursts and for quotas. Under the second, the fullest node sets the pace for all 
 One node that chooses for the whole cluster would give the exact order. It was not built: it would need every session's
 idle time, from 4,000 nodes, and eviction would stop whenever it did.
 
+## A reader's use
+
+A shared system prompt is read by every request and written by none, so it would be the first to go. [The tier for
+vLLM](vllm.md) therefore needs a use that is no write and no resume. These options were reasoned:
+
+| option | |
+|---|---|
+| The reader tells the steward | It is only a hint. A steward that is cut off would evict a session that is in use |
+| The reader takes a new ballot and keeps the owner | It needs no change to the nodes. But the readers of one prompt would refuse each other, and hold up its owner and repair's rolls |
+| A counter in the mark | A count that reached only the steward can be written again much later, and the steward would see no change |
+| **Each slot of a majority notes the time** | Chosen. It rides on the round that an opening makes anyway, and readers never meet |
+
+The time is stored with the vote. If it were only in memory, a restart of any of a session's nodes would have to count as a
+use of every session, and not just of those that are touched. The model has two planted bugs: an evictor that does not ask
+about touches, and a touch that arrives between the evictor's two rounds and ignores its promise.
+
 ## On real processes
 
 Measured once, on loopback and a busy machine. Eight writers offered 20 nodes of 128 MiB 4.5 times their memory in a

@@ -46,11 +46,12 @@ inline answer_fenced(me) {
   assert(rivals & ~bit_of(me))
 }
 
-/* A session is not evicted if a write or a resume has succeeded that was called after the evictor's
-   clock started. Time is left out: the evictor may act at any later moment. A search with an evictor
-   has no other deleter. */
+/* A session is not evicted if a write, a resume or a touch has succeeded that was called after the
+   evictor's clock started. Time is left out: the evictor may act at any later moment. A search with an
+   evictor has no other deleter. */
 bool idle_clock_runs, used_since;
-byte called_since;  /* Writes, and resumes by their handles. */
+byte called_since;  /* The touch, writes, and resumes by their handles. */
+#define TOUCH bit_of(0)
 #define RESUME_BY(me) bit_of(4 + (me))
 inline begin_use(use) {
   called_since = called_since | (idle_clock_runs -> (use) : 0)

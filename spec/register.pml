@@ -19,6 +19,7 @@
 byte  promised[EXTENTS * W];
 short held[EXTENTS * W];      /* 0 until the slot has accepted a mark. */
 bool  gone[EXTENTS * W];      /* Answers WRONG_INCARNATION or NO_SLOT. */
+bool  touched[EXTENTS * W];   /* By a reader, since the evictor's clock started. */
 byte  heard_by[EXTENTS * W];  /* The processes whose current round has reached the slot. */
 
 /* The manifest: its open extent, and the last one that it names, which may be a successor. */
@@ -36,13 +37,14 @@ short late_mark;
 
 /* Slots are interchangeable, so keeping them sorted saves the search most of its states. */
 hidden int i, j, spare;
-#define key(x) ((held[x] << 12) | (promised[x] << 9) | (gone[x] << 8) | heard_by[x])
+#define key(x) ((touched[x] << 28) | (held[x] << 12) | \
+                (promised[x] << 9) | (gone[x] << 8) | heard_by[x])
 #define swap(array) spare = array[j]; array[j] = array[j + 1]; array[j + 1] = spare
 inline sort_slots(e) {
   for (i : 1 .. W - 1) {
     for (j : at(e, 0) .. at(e, W - 2)) {
       if
-      :: key(j) > key(j + 1) -> swap(promised); swap(held); swap(gone); swap(heard_by)
+      :: key(j) > key(j + 1) -> swap(promised); swap(held); swap(gone); swap(touched); swap(heard_by)
       :: else
       fi
     }
@@ -57,7 +59,7 @@ inline leave_first_extent() {
     in_first_extent = in_first_extent & ~bit_of(_pid);
     for (j : 0 .. W - 1) {
       if
-      :: !in_first_extent -> promised[j] = 0; held[j] = 0; gone[j] = true
+      :: !in_first_extent -> promised[j] = 0; held[j] = 0; gone[j] = true; touched[j] = false
       :: else
       fi
     };
@@ -111,10 +113,13 @@ inline peek_at(s) {
   d_step { unheard(s) -> mark = higher(mark, held[here(s)]); hear(s) }
 }
 
+byte evictor;    /* Its process, and whether its latest promises have reported a touch. */
+bool saw_touch;
 inline promise_at(s) {
   d_step {
     unheard(s) && would_promise(here(s), ballot) ->
-    promised[here(s)] = ballot; mark = higher(mark, held[here(s)]); hear(s)
+    promised[here(s)] = ballot; mark = higher(mark, held[here(s)]);
+    saw_touch = saw_touch || (touched[here(s)] && _pid == evictor); hear(s)
   }
 }
 

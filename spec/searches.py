@@ -27,6 +27,7 @@ def reader(reads: int) -> str:
 STEWARD = "Closer(false)"
 DELETER = "Closer(true)"
 EVICTOR = "Evictor()"
+TOUCHER = "Toucher()"
 
 
 def session(name: str, *cast: str, **bounds: int) -> Search:
@@ -73,6 +74,24 @@ EVICT_READ = session(
     TAKEOVERS=1,
     SWEEPS=1,
 )
+EVICT_TOUCH = session("an eviction meets a touch", TOUCHER, EVICTOR, EXTENTS=1, LATE=1)
+TOUCH_WRITE = session(
+    "a touch meets an eviction and a write",
+    owner(1, (1,)),
+    TOUCHER,
+    EVICTOR,
+    EXTENTS=1,
+    TAKEOVERS=1,
+    BALLOTS=1,
+)
+TOUCH_ROLL = session(
+    "a touch meets an eviction and a roll",
+    owner(1, rolls=True),
+    TOUCHER,
+    EVICTOR,
+    TAKEOVERS=1,
+    BALLOTS=1,
+)
 DROP = session("an empty extent is dropped", owner(1, (1,)), owner(2), STEWARD, SWEEPS=1)
 RESTART = session("a node restarts", owner(1, (1,), 1), owner(2, (2,)), EXTENTS=1, RESTARTS=1)
 EVEN = session("an even number of slots", owner(1, (1,)), owner(2, (2,)), STEWARD, W=4)
@@ -117,6 +136,8 @@ QUICK = [
     EVICT,
     EVICT_ROLL,
     EVICT_READ,
+    EVICT_TOUCH,
+    TOUCH_WRITE,
     DROP,
     RESTART,
     EVEN,
@@ -167,6 +188,8 @@ PLANTED = [
     EVICT.planted("BUG_EVICTION_DOES_NOT_COMPARE", "an eviction does not compare the mark"),
     EVICT.planted("BUG_EVICTION_COMPARES_BALLOT_ONLY", "an eviction overlooks a write"),
     EVICT.planted("BUG_EVICTION_COMPARES_LENGTH_ONLY", "an eviction overlooks a resume"),
+    EVICT_TOUCH.planted("BUG_EVICTION_IGNORES_TOUCHES", "an eviction overlooks a touch"),
+    EVICT_TOUCH.planted("BUG_TOUCH_IGNORES_PROMISES", "a touch slips between an eviction's rounds"),
     ROLL.planted("BUG_CLOSES_WITHOUT_RESERVING", "a closed mark names an extent that etcd lacks"),
     FOLLOW.planted("BUG_FOLLOWS_ONE_SLOTS_MARK", "an owner follows a closed mark on one slot"),
     TRIM.planted("BUG_TRIM_LISTS_AT_ONCE", "a trim lists its own slot after the lower ones"),
@@ -186,6 +209,7 @@ PLANTED = [
 ]
 
 LARGE = [
+    TOUCH_ROLL,
     session("five slots", owner(1, (1,), 1), owner(2, (2,)), STEWARD, W=5),
     session(
         "three extents",

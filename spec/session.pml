@@ -272,16 +272,21 @@ done:
 }
 
 /* R12. A node notes the mark in its own slot, which need not be the chosen one, and starts a clock.
-   At any later time it deletes the session if R5 finds the same ballot and length. Otherwise it
-   writes the mark back as it is. Expiry is the same, but starts from a chosen mark. */
+   At any later time it deletes the session if R5 finds the same ballot and length, and no slot
+   reports a touch since then. Otherwise it writes the mark back as it is. Expiry is the same, but
+   starts from a chosen mark. */
+#define is_unchanged \
+  (ballot_of(mark) == ballot_of(idle) && length(log_of(mark)) == length(log_of(idle)))
 #if defined(BUG_EVICTION_DOES_NOT_COMPARE)
 #define is_idle true
 #elif defined(BUG_EVICTION_COMPARES_LENGTH_ONLY)
 #define is_idle (length(log_of(mark)) == length(log_of(idle)))
 #elif defined(BUG_EVICTION_COMPARES_BALLOT_ONLY)
 #define is_idle (ballot_of(mark) == ballot_of(idle))
+#elif defined(BUG_EVICTION_IGNORES_TOUCHES)
+#define is_idle is_unchanged
 #else
-#define is_idle (ballot_of(mark) == ballot_of(idle) && length(log_of(mark)) == length(log_of(idle)))
+#define is_idle (is_unchanged && !saw_touch)
 #endif
 #define note_slot(s) idle = higher(start[extent], held[here(s)])
 proctype Evictor() {
@@ -290,11 +295,14 @@ proctype Evictor() {
   atomic {
     read_stale_manifest(); rivals = rivals | 1;
     if ANY_SLOT(note_slot) fi;
-    idle_clock_runs = true
+    idle_clock_runs = true; evictor = _pid
   }
 again:
   promise_round();
-  mark = with_ballot(mark, (!closed(mark) && is_idle -> DELETES : ending_of(mark)), owner_of(mark));
+  atomic {
+    mark = with_ballot(mark, (!closed(mark) && is_idle -> DELETES : ending_of(mark)), owner_of(mark));
+    saw_touch = false
+  }
   accept_round();
   atomic {
     if
@@ -342,6 +350,55 @@ chosen:
     :: reads -> goto next_read
     :: else -> leave_first_extent(); extent = 0
     fi
+  }
+}
+
+/* R12. A reader that opens the session with a touch. It leaves the mark alone if its majority agree
+   on it, and have promised nothing higher. `ballot` is the highest promise that it has heard of. */
+inline touch_at(s) {
+  d_step {
+    unheard(s) ->
+    touched[here(s)] = idle_clock_runs;
+    ballot = (promised[here(s)] > ballot -> promised[here(s)] : ballot);
+    agree = agree && (heard == 0 || rank(higher(start[extent], held[here(s)])) == rank(mark));
+    mark = higher(mark, held[here(s)]); hear(s)
+  }
+}
+
+proctype Toucher() {
+  ROUND_STATE;
+  bool agree;
+  atomic { begin_use(TOUCH); read_stale_manifest() }
+look:
+  atomic { mark = start[extent]; ballot = 0; agree = true }
+  do
+  ANY_SLOT(touch_at)
+  :: atomic { heard == MAJORITY -> d_step { end_round() }; break }
+  od;
+  if
+#ifndef BUG_TOUCH_IGNORES_PROMISES
+  :: ballot > ballot_of(mark) -> if :: goto look :: goto take_over fi
+#endif
+  :: else -> if :: agree -> goto chosen :: else fi
+  fi;
+write_back:
+  accept_round();
+  if
+  :: atomic { ok -> ok = false; goto chosen }
+  :: !ok -> goto look
+  :: !ok
+  fi;
+take_over:
+  promise_round();
+  atomic { mark = with_ballot(mark, ending_of(mark), owner_of(mark)); goto write_back }
+chosen:
+  atomic {
+    if
+    :: ending_of(mark) == DELETES -> finish_deletion()
+    :: ending_of(mark) == ROLLS -> take_for_final(); extent++; leave_first_extent(); goto look
+    :: else -> observe(log_of(mark)); answer_uses(TOUCH)
+    fi;
+    leave_first_extent(); extent = 0; ballot = 0; mark = 0; agree = false
   }
 }
 

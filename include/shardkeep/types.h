@@ -29,11 +29,11 @@ struct CreateOptions {
   // again when a truncation brings it back.
   uint32_t critical_first = 0;
   uint32_t critical_last = 0;
-  // The session is deleted once nobody has written to it or resumed it for this long. The deletion
-  // may be late, but is never early. Zero keeps the session for ever.
+  // The session is deleted once nobody has written, resumed or touched it for this long. The
+  // deletion may be late, but is never early. Zero keeps the session for ever.
   std::chrono::milliseconds ttl{0};
   // The cluster may delete the whole session when memory runs short, the longest idle first. It
-  // never does so soon after a write or a resume: by default, within a minute.
+  // never does so soon after such a use: by default, within a minute.
   bool evictable = false;
   Timeout timeout;
 };
@@ -42,6 +42,9 @@ struct OpenOptions {
   // Opens the session even if the end of its log is lost, at the latest state that any surviving
   // node remembers. Acknowledged writes may be missing from that state.
   bool salvage = false;
+  // Counts the opening as a use, which keeps the session from expiry and eviction as a resume does.
+  // A salvage never counts.
+  bool touch = false;
   Timeout timeout;
 };
 

@@ -132,10 +132,12 @@ Call take_over(BoundClient& client, const std::string& name, TimeoutMs timeout) 
       client->take_over_async(name, timeout_of(timeout), call.ending<Session>(to_session)));
 }
 
-Call open(BoundClient& client, const std::string& name, bool salvage, TimeoutMs timeout) {
+Call open(BoundClient& client, const std::string& name, bool salvage, bool touch,
+          TimeoutMs timeout) {
   Call call;
-  return call.started(client->open_async(name, {.salvage = salvage, .timeout = timeout_of(timeout)},
-                                         call.ending<Session>(to_session)));
+  return call.started(
+      client->open_async(name, {.salvage = salvage, .touch = touch, .timeout = timeout_of(timeout)},
+                         call.ending<Session>(to_session)));
 }
 
 Call sessions(BoundClient& client, const std::string& prefix, TimeoutMs timeout) {

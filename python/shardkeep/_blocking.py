@@ -65,7 +65,7 @@ class Client(ClientBase):
         """Makes an empty session and owns it. Raises Exists if the name is taken.
 
         The first `critical_first` and the newest `critical_last` blocks are critical automatically.
-        With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
+        With `ttl`, it is deleted once nobody has written, resumed or touched it for that long.
         If it is `evictable`, it may be deleted whole when it is idle and memory runs short.
         """
         options = critical_first, critical_last, ttl, evictable, timeout
@@ -75,12 +75,20 @@ class Client(ClientBase):
         """Becomes the session's owner. From then on the old owner can neither write nor read."""
         return self._adopt(Session(wait(lambda: self._take_over(name, timeout))))
 
-    def open(self, name: str, *, salvage: bool = False, timeout: Seconds | None = None) -> Session:
+    def open(
+        self,
+        name: str,
+        *,
+        salvage: bool = False,
+        touch: bool = False,
+        timeout: Seconds | None = None,
+    ) -> Session:
         """A read-only handle, which fences nobody.
 
         `salvage` opens even a session whose end is lost. Acknowledged writes may then be missing.
+        `touch` counts the opening as a use, which keeps the session from expiry and eviction.
         """
-        return self._adopt(Session(wait(lambda: self._observe(name, salvage, timeout))))
+        return self._adopt(Session(wait(lambda: self._observe(name, salvage, touch, timeout))))
 
     def sessions(self, prefix: str = "", *, timeout: Seconds | None = None) -> list[str]:
         """The names that start with `prefix`, sorted."""

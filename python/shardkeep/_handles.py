@@ -105,9 +105,12 @@ class ClientBase:
     def _resume(self, name: str, timeout: Seconds | None) -> Call[Any]:
         return self._native.resume(check.text(name, "name"), check.timeout(timeout))
 
-    def _observe(self, name: str, salvage: bool, timeout: Seconds | None) -> Call[Any]:
+    def _observe(self, name: str, salvage: bool, touch: bool, timeout: Seconds | None) -> Call[Any]:
         return self._native.open(
-            check.text(name, "name"), check.flag(salvage, "salvage"), check.timeout(timeout)
+            check.text(name, "name"),
+            check.flag(salvage, "salvage"),
+            check.flag(touch, "touch"),
+            check.timeout(timeout),
         )
 
     def _list(self, prefix: str, timeout: Seconds | None) -> Call[list[str]]:

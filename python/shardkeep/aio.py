@@ -87,7 +87,7 @@ class Client(ClientBase):
         """Makes an empty session and owns it. Raises Exists if the name is taken.
 
         The first `critical_first` and the newest `critical_last` blocks are critical automatically.
-        With `ttl`, it is deleted once nobody has written to it or resumed it for that long.
+        With `ttl`, it is deleted once nobody has written, resumed or touched it for that long.
         If it is `evictable`, it may be deleted whole when it is idle and memory runs short.
         """
         return Opening(
@@ -100,12 +100,20 @@ class Client(ClientBase):
         """Becomes the session's owner. From then on the old owner can neither write nor read."""
         return Opening(self._session(self._resume, name, timeout))
 
-    def open(self, name: str, *, salvage: bool = False, timeout: Seconds | None = None) -> Opening:
+    def open(
+        self,
+        name: str,
+        *,
+        salvage: bool = False,
+        touch: bool = False,
+        timeout: Seconds | None = None,
+    ) -> Opening:
         """A read-only handle, which fences nobody.
 
         `salvage` opens even a session whose end is lost. Acknowledged writes may then be missing.
+        `touch` counts the opening as a use, which keeps the session from expiry and eviction.
         """
-        return Opening(self._session(self._observe, name, salvage, timeout))
+        return Opening(self._session(self._observe, name, salvage, touch, timeout))
 
     async def sessions(self, prefix: str = "", *, timeout: Seconds | None = None) -> list[str]:
         """The names that start with `prefix`, sorted."""

@@ -296,7 +296,7 @@ Result<TrackedHandlePtr> ConvergenceCheck::get_handle(Session& session, bool as_
     };
     Client& client = cluster_.client("auditor");
     as_owner ? session.oracle.resume(client, kCallTimeout, keep)
-             : session.oracle.open(client, kCallTimeout, keep);
+             : session.oracle.open(client, false, kCallTimeout, keep);
   });
   if (status) return tracked;
   if (!status.is(ErrorCode::kNotFound) && !status.is(ErrorCode::kLost)) {

@@ -1,4 +1,4 @@
-// Notices evictions on the network, and checks that none comes too soon after a write or a resume.
+// Notices evictions on the network, and checks that none comes too soon after a use.
 //
 // An eviction begins when a node sends a deletion mark for an evictable session that no client has
 // tried to delete. Other sessions are not watched, so that for them the oracle takes an eviction
@@ -21,7 +21,7 @@ class EvictionWatch {
 
   // `begun` runs at most once for each session of that name. The eviction may still be called off.
   void on_eviction(const std::string& name, std::function<void()> begun);
-  // For a create, a write or a resume that has succeeded.
+  // For a create, a write, a resume or a touch that has succeeded.
   void note_use(const Handle& handle, Duration began);
   // A node whose clock runs fast may be early by as much.
   void allow_skew(int64_t ppm) { max_skew_ppm_ = ppm; }

@@ -51,6 +51,12 @@ void Mortals::create() {
 
 void Mortals::use(Session& session) {
   const Duration began = cluster_.world().now();
+  if (chance(random_, 0.3)) {
+    return client_.open(session.name, {.touch = true}, kCallTimeout,
+                        [this, &session, began](const Result<HandlePtr>& opened) {
+                          if (opened) note_use(session, began);
+                        });
+  }
   const HandlePtr handle = session.handle.lock();
   if (handle && chance(random_, 0.7)) {
     handle->change({.kind = Change::Kind::kAppend, .data = kBlock}, kCallTimeout,

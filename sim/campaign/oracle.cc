@@ -113,11 +113,13 @@ void Oracle::resume(Client& client, Duration timeout, ThenWithHandle then) {
   });
 }
 
-void Oracle::open(Client& client, Duration timeout, ThenWithHandle then) {
-  const CallPtr call = begin(client, nullptr, model_.begin_read(), "open");
-  client.open(name_, {}, timeout, [=, this](Result<HandlePtr> handle) {
+void Oracle::open(Client& client, bool touch, Duration timeout, ThenWithHandle then) {
+  const CallPtr call =
+      begin(client, nullptr, model_.begin_read(), touch ? "open and touch" : "open");
+  client.open(name_, {.touch = touch}, timeout, [=, this](Result<HandlePtr> handle) {
     call->note_answer(handle);
     handle ? check_view(*call, **handle) : check_error(*call, handle.error());
+    if (handle && touch) ctx_.evictions.note_use(**handle, call->since);
     adopt(*call, std::move(handle), false, then);
   });
 }

@@ -60,7 +60,7 @@ class Oracle {
   void create(Client& client, CriticalWindow window, bool evictable, Duration timeout,
               ThenWithHandle then);
   void resume(Client& client, Duration timeout, ThenWithHandle then);
-  void open(Client& client, Duration timeout, ThenWithHandle then);
+  void open(Client& client, bool touch, Duration timeout, ThenWithHandle then);
   void remove(Client& client, bool force, Duration timeout, Then then);
 
   void write(const TrackedHandlePtr& tracked, Edit change, Duration timeout, Then then);

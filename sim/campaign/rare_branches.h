@@ -39,6 +39,7 @@ inline constexpr std::array kRareBranches{
     "mark.no_majority",
     "mark.reader_write_backs",
     "mark.refusals",
+    "mark.touches_overtaking",
     "membership.refuted",
     "nemesis.restarts_of_all",
     "nemesis.rollbacks_of_all",

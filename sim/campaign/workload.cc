@@ -72,7 +72,8 @@ void Workload::act(Session& session, Action action) {
     const bool evictable = config_.evictable_share > 0 && chance(random_, config_.evictable_share);
     oracle.create(client, window, evictable, draw_timeout(), keep(session));
   } else if (action == Action::kOpen) {
-    oracle.open(client, draw_timeout(), keep(session));
+    const bool touch = chance(random_, 0.5);
+    oracle.open(client, touch, draw_timeout(), keep(session));
   } else if (action == Action::kRemove && may_add_doubt) {
     oracle.remove(client, false, draw_timeout(), nullptr);
   } else if (action == Action::kTurn) {

@@ -44,7 +44,7 @@ void Client::resume(const std::string& name, Duration timeout, Callback<HandlePt
 void Client::open(const std::string& name, const OpenOptions& options, Duration timeout,
                   Callback<HandlePtr> done) {
   run(keeping(std::move(done)),
-      [&](auto end) { return open_session(*context_, name, options.salvage, timeout, end); });
+      [&](auto end) { return open_session(*context_, name, options, timeout, end); });
 }
 
 void Client::remove(const std::string& name, const RemoveOptions& options, Duration timeout,

@@ -76,7 +76,8 @@ class Task final : public Clock, public Transport {
         return resume_session(context_, kSession, kDeadline, opened);
       case kStream:
       case kSalvage:
-        return open_session(context_, kSession, kind == kSalvage, kDeadline, opened);
+        return open_session(context_, kSession, {.salvage = kind == kSalvage, .touch = true},
+                            kDeadline, opened);
       case kDelete:
         return delete_session(context_, kSession, false, kDeadline, ended);
       default:

@@ -173,9 +173,13 @@ plant(AFreedVersionReadsLost campaign core/session/reader.cc
 plant(EverySessionIsEvictable campaign core/repair/idle_sessions.cc
   [[read && read->manifest->evictable()]] [[read]])
 plant(AnEvictionDoesNotWait campaign core/repair/idle_sessions.cc
-  [[ctx_.now() - idle.since >= with_clock_slack(min_idle_ms(ctx_.settings()))]] [[true]])
+  [[ctx_.now() - idle.since >= least_time()]] [[true]])
 plant(AnEvictionDoesNotLookAgain AWriteJustBeforeTheStewardClosesSavesTheSession
-  core/repair/manifest_changes.cc [[, .only_if_still = idle_]] [[]])
+  core/repair/manifest_changes.cc [[.only_if_still = std::move(idle),]] [[]])
+plant(AnEvictionOverlooksATouch ATouchThatTheStewardMissedSavesTheSessionOverARestartOfTheOthers
+  core/repair/manifest_changes.cc [[idle_for - kTouchSpread]] [[0 * idle_for]])
+plant(ATouchIgnoresAnEvictionInProgress ATouchBetweenTheStewardsTwoRoundsEitherFailsOrSavesTheSession
+  core/session/log_end.cc [[raw(tally.promised) > tally.highest.ballot()]] [[false]])
 plant(AFullNodeEvictsWithoutAskingOthers FullNodesAmongEmptyOnesEvictNothing core/repair/evictor.cc
   [[std::min(in_cluster, bytes_lacking(ctx_))]] [[bytes_lacking(ctx_)]])
 plant(AStewardDoesNotCorrectIdleTimes

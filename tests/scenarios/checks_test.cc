@@ -32,7 +32,7 @@ class Checked {
   }
   std::string open() {
     const Future<TrackedHandlePtr> handle(s.world());
-    oracle().open(s.client("b"), 10s, handle.callback());
+    oracle().open(s.client("b"), false, 10s, handle.callback());
     return handle.outcome();
   }
   std::string append(const TrackedHandlePtr& owner, uint32_t size = 100) {

@@ -326,7 +326,7 @@ void add_eviction(CLI::App& app, Invocation& in) {
   CLI::App& eviction =
       add_client_command(app, in, "eviction", "Set how soon evictable sessions may be evicted");
   add_seconds(eviction, "--min-idle", in.min_idle,
-              "How long a session is safe after a write or a resume (at first: 60)");
+              "How long a session is safe after it was used (at first: 60)");
   eviction.get_option("--min-idle")->required();
   eviction.callback([&in] {
     in.steer.set_min_idle_ms(in.min_idle.count());

@@ -92,7 +92,7 @@ Call Client::open_async(const std::string& name, OpenOptions options, Callback<S
   return launch(
       impl_, "open", unanswered(), options.timeout, as_session(impl_, std::move(done)),
       [name = impl_->full_name(name), options](Context& context, Duration timeout, auto end) {
-        return open_session(context, name, options.salvage, timeout, std::move(end));
+        return open_session(context, name, options, timeout, std::move(end));
       });
 }
 

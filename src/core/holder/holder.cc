@@ -144,6 +144,11 @@ Answer Holder::accept(const wire::Accept& request) {
 
 Answer Holder::peek(const wire::Peek& request) {
   if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
+  if (request.touch()) {
+    wire::Vote vote = vote_of(request.slot());
+    vote.set_touched_at(runtime_.clock.now().time_since_epoch() / 1ns);
+    if (!store_.set_vote(key_of(request.slot()), vote)) return full();
+  }
   return with_vote(Reply::OK, request.slot());
 }
 
@@ -280,7 +285,13 @@ const wire::Vote& Holder::vote_of(const wire::SlotRef& slot) const {
 
 Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const {
   Answer answer = plain(status);
-  *answer.reply.mutable_vote() = vote_of(slot);
+  wire::Vote& vote = *answer.reply.mutable_vote() = vote_of(slot);
+  if (vote.has_touched_at()) {
+    // An earlier process may have had another clock, so its touches count from this one's start.
+    const Time now = runtime_.clock.now();
+    const Time at{std::chrono::nanoseconds(vote.touched_at())};
+    vote.set_untouched_ms((now - (started_ <= at && at <= now ? at : started_)) / 1ms);
+  }
   return answer;
 }
 

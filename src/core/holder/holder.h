@@ -55,6 +55,7 @@ class Holder {
   Storage& store_;
   wire::Holder self_;
   PartialFragments partials_;
+  const Time started_ = runtime_.clock.now();
   Time served_critical_at_ = Time::min();
   Time served_stream_at_ = Time::min();
 };

@@ -118,6 +118,9 @@ class Round : public Operation {
   void count(const wire::Vote& vote, const wire::Mark& mark) {
     tally_.promised = std::max(tally_.promised, Ballot{vote.promised()});
     tally_.closed_before_restore |= vote.closed_before_restore();
+    if (vote.has_untouched_ms()) {
+      tally_.untouched_ms = std::min(tally_.untouched_ms, vote.untouched_ms());
+    }
     if (precedes(tally_.highest, mark)) {
       tally_.highest = mark;
       tally_.holding_highest = 0;
@@ -185,6 +188,12 @@ Pending confirm_round(Slots& slots, const wire::Mark& mark, TallyHandler done) {
 
 Pending peek_round(Slots& slots, TallyHandler done) {
   return std::make_unique<Round>(slots, peek_request(), Strategy::kAskAll, std::move(done));
+}
+
+Pending touch_round(Slots& slots, TallyHandler done) {
+  wire::Request request;
+  request.mutable_peek()->set_touch(true);
+  return std::make_unique<Round>(slots, std::move(request), Strategy::kAskAll, std::move(done));
 }
 
 Pending fitness_round(Slots& slots, TallyHandler done) {

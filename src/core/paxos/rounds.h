@@ -25,6 +25,7 @@ struct Tally {
   int holding_highest = 0;             // How many of those slots hold exactly that mark.
   wire::Mark remembered;               // The highest mark from any node, even one without a vote.
   bool closed_before_restore = false;  // Whether any slot that counted reported this.
+  uint64_t untouched_ms = UINT64_MAX;  // Since the latest touch of any slot that counted.
 };
 
 using TallyHandler = std::function<void(const Tally&)>;
@@ -32,6 +33,9 @@ using TallyHandler = std::function<void(const Tally&)>;
 [[nodiscard]] Pending promise_round(Slots& slots, Ballot ballot, TallyHandler done);
 [[nodiscard]] Pending accept_round(Slots& slots, const wire::Mark& mark, TallyHandler done);
 [[nodiscard]] Pending peek_round(Slots& slots, TallyHandler done);
+
+// Like peek_round, and each slot notes that the session is in use (R12).
+[[nodiscard]] Pending touch_round(Slots& slots, TallyHandler done);
 
 // Like peek_round, but kMajority also requires enough slots for a critical write.
 [[nodiscard]] Pending fitness_round(Slots& slots, TallyHandler done);

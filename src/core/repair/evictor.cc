@@ -140,7 +140,8 @@ void Evictor::begin_deletion(const std::string& session, const IdleSession& idle
     on_deletion(session, id, spared);
   };
   Attempt& attempt = deletions_[session];
-  attempt.step = delete_if_idle(ctx_, view_of(ctx_, *ctx_.cache.find(session)), idle.mark, end);
+  attempt.step = delete_if_idle(ctx_, view_of(ctx_, *ctx_.cache.find(session)), idle.mark,
+                                idle_.least_time(), end);
   attempt.deadline = ctx_.runtime.clock.after(kPassCatalogTimeout, [end] {
     end(Error{ErrorCode::kUnavailable, "etcd does not answer"});
   });

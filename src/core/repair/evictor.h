@@ -1,6 +1,6 @@
 // Evicts sessions when memory is short (R12). Each node that lacks memory picks the longest idle of
 // the evictable sessions that it holds, and asks their stewards to delete them. A steward does that
-// as it would expire them, so a write or a resume that comes first saves the session.
+// as it would expire them, so a use that comes first saves the session.
 //
 // The asking node remembers nothing of its requests. A session stays at the head of its list until
 // it has been freed, so each round counts it again, and picks no other in its place. For the same
@@ -19,6 +19,7 @@ class Evictor {
   explicit Evictor(RepairContext& ctx);
 
   void on_accept(const std::string& session) { idle_.on_accept(session); }
+  void on_touch(const std::string& session) { idle_.on_touch(session); }
 
   // Call this when no new extent could be placed for a tenant, whose sessions have this prefix. If
   // `at_quota`, the cluster itself may have room. Returns whether memory is being freed, so that

@@ -25,6 +25,11 @@ void IdleSessions::on_accept(const std::string& session) {
   if (idle && !idle->is_deleted) note_mark(*ctx_.cache.find(session)->manifest, *idle);
 }
 
+void IdleSessions::on_touch(const std::string& session) {
+  IdleSession* idle = find(session);
+  if (idle && !idle->is_deleted) idle->since = ctx_.now();
+}
+
 // An owner's reads send its mark again, unchanged, and so do not count as a use.
 void IdleSessions::note_mark(const wire::Manifest& manifest, IdleSession& idle) {
   const wire::Extent& extent = open_extent(manifest);
@@ -51,8 +56,10 @@ IdleSession* IdleSessions::find(const std::string& session) {
   return found == sessions_.end() ? nullptr : &found->second;
 }
 
+Duration IdleSessions::least_time() const { return with_clock_slack(min_idle_ms(ctx_.settings())); }
+
 bool IdleSessions::is_old_enough(const IdleSession& idle) const {
-  return ctx_.now() - idle.since >= with_clock_slack(min_idle_ms(ctx_.settings()));
+  return ctx_.now() - idle.since >= least_time();
 }
 
 std::vector<std::string> IdleSessions::eviction_order(const std::string& prefix) const {

@@ -2,8 +2,9 @@
 //
 // Every write and every resume changes the mark of the open extent. So a node that has seen the
 // same mark since some time knows that the session has been idle since then, unless it has missed a
-// later mark. The deletion finds that out, because it compares the mark again. Nothing is stored: a
-// node that restarts counts from its start.
+// later mark. The deletion finds that out, because it compares the mark again. A reader's touch
+// leaves the mark alone, and the deletion asks the slots about it. Nothing is stored here: a node
+// that restarts counts from its start.
 #pragma once
 
 #include <algorithm>
@@ -31,13 +32,15 @@ class IdleSessions {
   explicit IdleSessions(RepairContext& ctx) : ctx_(ctx) {}
 
   // Call these when the session's cached manifest has changed, and when one of its slots here has
-  // accepted a mark.
+  // accepted a mark or has been touched.
   void on_manifest(const std::string& session);
   void on_accept(const std::string& session);
+  void on_touch(const std::string& session);
 
   bool empty() const { return sessions_.empty(); }
   IdleSession* find(const std::string& session);
-  // Whether it has been idle for the operator's minimum.
+  // The operator's minimum, and whether a session has been idle for that long.
+  Duration least_time() const;
   bool is_old_enough(const IdleSession& idle) const;
   // The sessions with this prefix that may be evicted now, the longest idle first. Those that are
   // deleted already, and about to be freed, go ahead of them.

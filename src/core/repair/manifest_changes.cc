@@ -7,6 +7,7 @@
 #include "core/repair/free_memory.h"
 #include "core/repair/slot_assignment.h"
 #include "core/repair/steps.h"
+#include "core/repair/time_to_live.h"
 #include "core/repair/tuning.h"
 #include "core/session/log_end.h"
 #include "core/session/successor.h"
@@ -160,8 +161,8 @@ class Roll : public Operation {
 // extent is closed until its manifest is deleted.
 class DeleteIfIdle : public Operation {
  public:
-  DeleteIfIdle(RepairContext& ctx, wire::SessionView view, wire::Mark idle, Callback<Ok> done)
-      : ctx_(ctx), view_(std::move(view)), idle_(std::move(idle)), done_(std::move(done)) {
+  DeleteIfIdle(RepairContext& ctx, wire::SessionView view, Intent intent, Callback<Ok> done)
+      : ctx_(ctx), view_(std::move(view)), intent_(std::move(intent)), done_(std::move(done)) {
     step_ = ctx.client.catalog_client.reload(
         view_.manifest(), Freshness::kWritable,
         [this](auto now) { now ? close() : finish(done_, now.error()); });
@@ -169,8 +170,7 @@ class DeleteIfIdle : public Operation {
 
  private:
   void close() {
-    const Intent intent{.kind = Intent::Kind::kDelete, .only_if_still = idle_};
-    step_ = find_log_end(ctx_.client, view_, intent, [this](const Result<LogEnd>& spared) {
+    step_ = find_log_end(ctx_.client, view_, intent_, [this](const Result<LogEnd>& spared) {
       if (!spared) return finish(done_, spared.error());
       learn(ctx_, spared->view);
       finish(done_, Ok{});
@@ -179,7 +179,7 @@ class DeleteIfIdle : public Operation {
 
   RepairContext& ctx_;
   const wire::SessionView view_;
-  const wire::Mark idle_;
+  const Intent intent_;
   Callback<Ok> done_;
   Pending step_;
 };
@@ -234,8 +234,11 @@ Pending roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeI
 }
 
 Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
-                       Callback<Ok> done) {
-  return std::make_unique<DeleteIfIdle>(ctx, std::move(view), std::move(idle), std::move(done));
+                       Duration idle_for, Callback<Ok> done) {
+  const Intent intent{.kind = Intent::Kind::kDelete,
+                      .only_if_still = std::move(idle),
+                      .untouched_for = idle_for - kTouchSpread};
+  return std::make_unique<DeleteIfIdle>(ctx, std::move(view), intent, std::move(done));
 }
 
 wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read) {

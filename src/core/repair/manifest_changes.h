@@ -22,9 +22,10 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
                            const std::vector<NodeId>& avoid, Callback<Ok> done);
 
 // Deletes the session and ends with kNotFound, or succeeds if it has been used since the mark
-// `idle` of the view's open extent. Both expiry and eviction end this way.
+// `idle` of the view's open extent, or touched within `idle_for`, which is `with_clock_slack`. Both
+// expiry and eviction end this way.
 [[nodiscard]] Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
-                                     Callback<Ok> done);
+                                     Duration idle_for, Callback<Ok> done);
 
 // These convert the cache's form of a manifest to a client's, and back.
 wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read);

@@ -9,6 +9,7 @@ namespace {
 const wire::SlotRef* slot_written_by(const wire::Request& request) {
   if (request.has_put()) return &request.put().slot();
   if (request.has_accept()) return &request.accept().slot();
+  if (request.peek().touch()) return &request.peek().slot();
   return request.has_promise() ? &request.promise().slot() : nullptr;
 }
 
@@ -144,6 +145,7 @@ void Repair::observe(const wire::Request& request, const Answer& answer) {
   if (request.has_put()) damage_reporter_.on_put(key);
   const std::string& session = ctx_.store.find(key)->state.session();
   if (request.has_accept()) evictor_.on_accept(session);
+  if (request.has_peek()) evictor_.on_touch(session);
   steward_.observe(session, request);
 }
 

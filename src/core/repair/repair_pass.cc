@@ -135,11 +135,13 @@ void RepairPass::on_scanned() {
 }
 
 void RepairPass::expire() {
-  change_manifest(delete_if_idle(ctx_, scan_->view(), scan_->mark(), [this](const Status& spared) {
-    if (spared) ctx_.runtime.counters.add("repair.expiries_called_off");
-    if (spared.is(ErrorCode::kNotFound)) ctx_.runtime.counters.add("repair.expiries");
-    on_changed(spared);
-  }));
+  const Duration ttl = *time_to_live(scan_->view().manifest());
+  change_manifest(
+      delete_if_idle(ctx_, scan_->view(), scan_->mark(), ttl, [this](const Status& spared) {
+        if (spared) ctx_.runtime.counters.add("repair.expiries_called_off");
+        if (spared.is(ErrorCode::kNotFound)) ctx_.runtime.counters.add("repair.expiries");
+        on_changed(spared);
+      }));
 }
 
 void RepairPass::note_mark() {

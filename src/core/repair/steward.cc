@@ -132,6 +132,10 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
     repair_state.contested_at = now;
     return;
   }
+  if (request.peek().touch()) {
+    repair_state.used_at = now;
+    return;
+  }
   // An owner's reads send its mark again, unchanged.
   const wire::Accept& accept = request.accept();
   if (request.has_accept() && repair_state.knows(ExtentId{accept.slot().extent()}, accept.mark()) &&

@@ -9,11 +9,15 @@
 
 namespace shardkeep::repair {
 
-// A promised time, with some slack for clocks that run at different rates.
+// A touch reaches some slots later than the steward. If they judged by its time exactly, they would
+// call off most deletions.
+inline constexpr Duration kTouchSpread = 100ms;
+
+// A promised time, with some slack for that, and for clocks that run at different rates.
 inline Duration with_clock_slack(uint64_t ms) {
   constexpr uint64_t kLongestMs = uint64_t{1} << 41;  // 70 years. A Time holds no more than 290.
   ms = std::min(ms, kLongestMs);
-  return std::chrono::milliseconds(ms + ms / 64 + 100);
+  return std::chrono::milliseconds(ms + ms / 64) + kTouchSpread;
 }
 
 // Empty if the session never expires.
@@ -22,7 +26,7 @@ inline std::optional<Duration> time_to_live(const wire::Manifest& manifest) {
   return with_clock_slack(manifest.ttl_ms());
 }
 
-// How long an evictable session is safe after a write or a resume.
+// How long an evictable session is safe after a use.
 inline uint64_t min_idle_ms(const wire::RepairSettings& settings) {
   constexpr uint64_t kDefaultMs = 60'000;
   return settings.min_idle_ms() == 0 ? kDefaultMs : settings.min_idle_ms();

@@ -33,10 +33,10 @@ Pending Handle::start(const wire::SessionView& view, Intent intent, Headers head
   auto on_caught_up = [this, intent, done = std::move(done)](const Status& status) {
     if (status && intent.kind == Intent::Kind::kClaim) become_owner(intent.handle);
     if (status && intent.kind == Intent::Kind::kSalvage) log_.freeze();
-    if (status && intent.kind == Intent::Kind::kObserve) {
-      observer_.emplace(context_.runtime.clock, [this, intent](Callback<Ok> observed) {
-        return catch_up(context_, log_, lister_, log_.view(), intent, Headers::kAll,
-                        std::move(observed));
+    if (status && (intent.kind == Intent::Kind::kObserve || intent.kind == Intent::Kind::kTouch)) {
+      observer_.emplace(context_.runtime.clock, [this](Callback<Ok> observed) {
+        return catch_up(context_, log_, lister_, log_.view(), {Intent::Kind::kObserve},
+                        Headers::kAll, std::move(observed));
       });
     }
     done(status);

@@ -50,7 +50,8 @@ class FindLogEnd : public Operation {
 
  private:
   bool only_reads() const {
-    return intent_.kind == Kind::kObserve || intent_.kind == Kind::kSalvage;
+    return intent_.kind == Kind::kObserve || intent_.kind == Kind::kTouch ||
+           intent_.kind == Kind::kSalvage;
   }
 
   void adopt(wire::SessionView view) {
@@ -66,6 +67,8 @@ class FindLogEnd : public Operation {
       step_ = salvage_round(*slots_, on_peek);
     } else if (intent_.kind == Kind::kObserve) {
       step_ = peek_round(*slots_, on_peek);
+    } else if (intent_.kind == Kind::kTouch) {
+      step_ = touch_round(*slots_, on_peek);
     } else {
       take_ballot();
     }
@@ -74,9 +77,24 @@ class FindLogEnd : public Operation {
   void on_peeked(const Tally& tally) {
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
     if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
+    if (intent_.kind == Kind::kTouch && raw(tally.promised) > tally.highest.ballot()) {
+      return outlast(tally.promised);
+    }
     if (tally.holding_highest >= majority_of(slots_->extent())) return on_chosen(tally.highest);
     count("mark.reader_write_backs");
     write(tally.highest);
+  }
+
+  // A proposer is between its two rounds. It may be an evictor that had its promises before the
+  // touch, so the touch must see its outcome, or overtake it. It is given time to finish first, or
+  // the many readers of one session would keep overtaking each other.
+  void outlast(Ballot rival) {
+    if (rival <= promised_) {
+      count("mark.touches_overtaking");
+      return take_ballot();
+    }
+    promised_ = rival;
+    after_backoff([this] { begin(); });
   }
 
   void take_ballot() {
@@ -96,21 +114,23 @@ class FindLogEnd : public Operation {
     if (intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)) {
       return end(fenced_error());
     }
-    if (!mark.closed()) apply_intent(mark);
+    if (!mark.closed()) apply_intent(mark, tally);
     mark.set_ballot(raw(ballot));
     write(mark);
   }
 
-  void apply_intent(wire::Mark& mark) const {
+  void apply_intent(wire::Mark& mark, const Tally& promises) const {
     if (intent_.kind == Kind::kClaim) mark.set_owner(raw(intent_.handle));
     if (intent_.kind == Kind::kRoll) *mark.mutable_successor() = intent_.successor;
-    if (intent_.kind == Kind::kDelete && !is_spared(mark)) mark.set_deletion(true);
+    if (intent_.kind == Kind::kDelete && !is_spared(promises)) mark.set_deletion(true);
     mark.set_closed(mark.has_successor() || mark.deletion() || intent_.kind == Kind::kAbandon);
   }
 
   // Every resume writes a new ballot. The owner would not do, because of two resumes that compete
   // the one that had the session first may win it back.
-  bool is_spared(const wire::Mark& mark) const {
+  bool is_spared(const Tally& promises) const {
+    if (promises.untouched_ms < static_cast<uint64_t>(intent_.untouched_for / 1ms)) return true;
+    const wire::Mark& mark = promises.highest;
     const std::optional<wire::Mark>& idle = intent_.only_if_still;
     return idle && (mark.ballot() != idle->ballot() || length_of(mark) != length_of(*idle));
   }

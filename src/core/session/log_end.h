@@ -16,6 +16,8 @@ struct Intent {
   enum class Kind : uint8_t {
     // Reads the mark, and takes a ballot only if it must, so that the owner is not disturbed.
     kObserve,
+    // As kObserve, and counts as a use of the session (R12).
+    kTouch,
     // As kObserve, but without a majority it settles for the highest mark that any node remembers.
     kSalvage,
     // Takes a new ballot without changing the owner, so that no record outside the mark can enter
@@ -40,8 +42,9 @@ struct Intent {
   Ballot own{};               // With kRetake: the one under which `handle` has been writing.
   wire::Successor successor;  // With kRoll.
   // With kDelete: the session is spared if it has been written or resumed since this mark of the
-  // view's open extent.
+  // view's open extent, or touched within `untouched_for`.
   std::optional<wire::Mark> only_if_still;
+  Duration untouched_for{};
 };
 
 // Keeps trying until it is cancelled, or ends with an error. kNotFound means that the session was

@@ -226,9 +226,11 @@ Pending resume_session(Context& context, const std::string& name, Duration timeo
   return std::make_unique<Open>(context, name, intent, headers, timeout, std::move(done));
 }
 
-Pending open_session(Context& context, const std::string& name, bool salvage, Duration timeout,
-                     HandleCallback done) {
-  const Intent intent{salvage ? Intent::Kind::kSalvage : Intent::Kind::kObserve};
+Pending open_session(Context& context, const std::string& name, const OpenOptions& options,
+                     Duration timeout, HandleCallback done) {
+  const Intent intent{options.salvage ? Intent::Kind::kSalvage
+                      : options.touch ? Intent::Kind::kTouch
+                                      : Intent::Kind::kObserve};
   return std::make_unique<Open>(context, name, intent, Headers::kAll, timeout, std::move(done));
 }
 

@@ -16,8 +16,9 @@ using HandleCallback = Callback<std::unique_ptr<Handle>>;
                                      HandleCallback done);
 [[nodiscard]] Pending resume_session(Context& context, const std::string& name, Duration timeout,
                                      HandleCallback done, Headers headers = Headers::kAll);
-[[nodiscard]] Pending open_session(Context& context, const std::string& name, bool salvage,
-                                   Duration timeout, HandleCallback done);
+[[nodiscard]] Pending open_session(Context& context, const std::string& name,
+                                   const OpenOptions& options, Duration timeout,
+                                   HandleCallback done);
 [[nodiscard]] Pending delete_session(Context& context, const std::string& name, bool force,
                                      Duration timeout, Callback<Ok> done);
 [[nodiscard]] Pending list_sessions(Context& context, const std::string& prefix, Duration timeout,

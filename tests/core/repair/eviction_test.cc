@@ -55,6 +55,9 @@ class Eviction : public RepairTest {
     const size_t memory = cluster().nodes().size() * cluster().shape().arena_bytes;
     return static_cast<int>(memory / (kBlocks * kLargeBlockBytes * kBulkCopies / 8));
   }
+  Future<ScriptedSession> touch(const std::string& session) {
+    return ScriptedSession::open(cluster().client("reader"), session, {.touch = true});
+  }
   bool exists(const std::string& session) { return cluster().manifest(session).has_value(); }
 
   // Leaves "old" idle for long enough, in a cluster that is full and in which the requests to evict
@@ -126,6 +129,55 @@ TEST_F(Eviction, AWriteOrAResumeSendsASessionToTheBackOfTheLineAndAReadDoesNot) 
   EXPECT_LE(lasted_s["unused"], lasted_s["written"]);
   EXPECT_LE(lasted_s["written"], lasted_s["resumed"]);
   EXPECT_LT(lasted_s["read"], lasted_s["resumed"]);
+}
+
+TEST_F(Eviction, ASessionThatReadersTouchOutlastsNewerOnesAndItsOwnerIsNotDisturbed) {
+  start({.racks = 14, .arena_bytes = 512 * kKiB});
+  ScriptedSession touched = store("touched");
+  store("opened").close();
+  for (int i = 0; i < 2 * sessions_that_fit(); ++i) {
+    offer(1, 1s);
+    if (i % 15 != 0) continue;  // So it is often old enough, and only its place in the line helps.
+    ASSERT_TRUE(touch("touched").ok());
+    ScriptedSession::open(cluster().client("reader"), "opened").outcome();
+  }
+  EXPECT_FALSE(exists("opened"));
+  EXPECT_EQ(append(touched), "ok");
+  EXPECT_EQ(count("eviction.called_off") + count("owner.retakes"), 0);
+}
+
+TEST_F(Eviction, ATouchThatTheStewardMissedSavesTheSessionOverARestartOfTheOthers) {
+  start();
+  GatePtr asked;
+  make_pressure_on_old(asked);
+  Node& unaware = steward("old");
+  const GatePtr missed =
+      cluster().network().hold(from(cluster().client("reader").host()) & to(unaware.host()));
+  ASSERT_TRUE(touch("old").ok());
+  for (Node& node : cluster().nodes()) {
+    if (&node == &unaware) continue;
+    node.crash();
+    node.start();
+    run_for(100ms);
+  }
+  asked = nullptr;
+  EXPECT_TRUE(within(kMinIdle / 2, [&] { return count("eviction.called_off") == 1; }));
+  expect_intact("old");
+  EXPECT_TRUE(within(3 * kMinIdle, [&] { return !exists("old"); }));
+}
+
+TEST_F(Eviction, ATouchBetweenTheStewardsTwoRoundsEitherFailsOrSavesTheSession) {
+  start();
+  GatePtr asked;
+  make_pressure_on_old(asked);
+  GatePtr closing = cluster().network().hold(requests(Request::kAccept) &
+                                             ~from(cluster().client("reader").host()));
+  asked = nullptr;
+  ASSERT_TRUE(within(1s, [&] { return !closing->held().empty(); }));
+  const std::string outcome = touch("old").outcome();
+  closing = nullptr;
+  run_for(kMinIdle - 1s);
+  EXPECT_EQ(outcome, exists("old") ? "ok" : "not_found");
 }
 
 TEST_F(Eviction, AClusterOfYoungSessionsIsFullUntilTheyAreOldEnough) {

@@ -205,6 +205,17 @@ TEST_F(Freeing, ASessionExpiresOnlyAfterItsTimeToLiveWithNoWriteAndNoResume) {
   EXPECT_EQ(fragment_bytes(), kCriticalCopies * kFragmentBytes);
 }
 
+TEST_F(Freeing, ATouchRestartsTheTimeToLiveAndTheReadsAfterItDoNot) {
+  start();
+  fill("s", 1, 0, {.ttl = 20s});
+  run_for(10s);
+  ScriptedSession reader = *ScriptedSession::open(cluster().client("reader"), "s", {.touch = true});
+  run_for(19s);
+  EXPECT_TRUE(reader.read(0).ok());
+  run_for(5s);
+  EXPECT_FALSE(cluster().manifest("s"));
+}
+
 TEST_F(Freeing, AWriteJustBeforeTheStewardClosesCallsTheExpiryOff) {
   start();
   ScriptedSession owner = fill("s", 1, 0, {.ttl = 5s});
