@@ -26,6 +26,14 @@ tries one such extent again for each roll.
 A gap needs no record of its own. Its extent's mark states the lowest block that it changes, which says both which
 blocks it may hide and when it hides none.
 
+While a gap does hide a block, every resume used to wait 3 s for it, even though all its holders had answered. A listing
+now ends once they have, and a linearizable read shows that they are still the holders. It still waits for a silent
+holder: a resume that did not would describe blocks as lost, and allow their names again, on a cluster that is only slow.
+
+The first version asked that no outline name a missing record. The simulator's new long-lived session (`survivor.h`)
+refuted that in 15 seeds of 1,500: a header can survive while the link to its run does not, and then stays unseen however
+often it is fetched. It is now enough that the holder has sent it.
+
 ## Ending a vote (reasoned)
 
 A closed mark could have been stored in place of the old one. But the node would have had to invent a ballot for it, and

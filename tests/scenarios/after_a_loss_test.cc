@@ -13,9 +13,10 @@ constexpr int kRounds = 30;
 constexpr int kMostExtents =
     kRounds / (kRecords / kSparseBelowOneIn) + kCompactionOverdueFactor * kSparse + 2;
 
-Shape small_shape() {
-  Shape shape{.racks = 5, .limits = {.extent_records = kRecords, .sparse_extents = kSparse}};
+Shape small_shape(int racks) {
+  Shape shape{.racks = racks, .limits = {.extent_records = kRecords, .sparse_extents = kSparse}};
   shape.server.founding.set_tolerance(1);
+  shape.server.founding.set_max_k(3);
   return shape;
 }
 
@@ -75,7 +76,8 @@ struct Life {
   int extents() { return s.manifest(kName)->extents_size(); }
 
   Handles handles;
-  Scenario s{small_shape()};
+  int racks = 5;
+  Scenario s{small_shape(racks)};
   ScriptedSession a = s.create("a");
   std::vector<std::string> expected;
 };
@@ -124,6 +126,49 @@ TEST(AfterALoss, CompactionGoesOnAroundAGapAndUncoversNoOlderBytes) {
     EXPECT_LE(life.extents(), kMostExtents + 2);
     EXPECT_EQ((*life.s.resume("b")).blocks(), life.expected);
   });
+}
+
+TEST(AfterALoss, ABlockComesBackWithItsHoldersAndItsExtentIsThenEmptied) {
+  Life life{.handles = Handles::kOne, .racks = 8};
+  life.seal_extent_after([&] { ASSERT_TRUE(life.a.append(life.expected.emplace_back("x")).ok()); });
+  const std::vector<Node*> holders = holders_of(life.s, life.s.manifest(kName)->extents(0));
+  for (int slot = 0; slot < 2; ++slot) holders[slot]->crash();
+  life.s.wait(5s);
+  ASSERT_EQ(life.a.read(0).outcome(), "lost");
+  life.work_for_long();
+  ASSERT_EQ(life.s.manifest(kName)->extents(0).position(), 0);
+
+  for (int slot = 0; slot < 2; ++slot) holders[slot]->start();
+  life.s.wait(5s);
+  life.work_for_long();
+  EXPECT_GT(life.s.manifest(kName)->extents(0).position(), 0);
+  EXPECT_EQ(life.a.blocks(), life.expected);
+}
+
+TEST(AfterALoss, ABlockComesBackWithItsHeaders) {
+  Life life{Handles::kOne};
+  life.seal_extent_after([&] { ASSERT_TRUE(life.a.append(life.expected.emplace_back("x")).ok()); });
+  const uint64_t hidden = life.s.manifest(kName)->extents(0).id();
+  GatePtr unlisted = life.s.hold(requests(Request::kList) & [hidden](const Packet& packet) {
+    return packet.request->list().slot().extent() == hidden;
+  });
+  life.resume_in_a_new_process();
+  ASSERT_EQ(life.a.read(0).outcome(), "lost");
+  life.work_for_long();
+  unlisted.reset();
+  EXPECT_EQ((*life.s.resume("b")).blocks(), life.expected);
+}
+
+TEST(AfterALoss, AResumeWaitsForMissingHeadersOnlyWhileAHolderIsSilent) {
+  Life life{Handles::kOne};
+  lose_an_overwrite(life);
+  World& world = life.s.world();
+  EXPECT_EQ(world.count("table.gaps_left"), 0);
+
+  Node& holder = *holders_of(life.s, life.s.manifest(kName)->extents(1)).back();
+  GatePtr silent = life.s.hold(requests(Request::kList) & to(holder.host()));
+  life.resume_in_a_new_process();
+  EXPECT_EQ(world.count("table.gaps_left"), 1);
 }
 
 TEST(AfterALoss, AGapIsDroppedOnceTheOverwritesOfItsBlocksAreSealed) {

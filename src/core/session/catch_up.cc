@@ -26,7 +26,8 @@ class FillGaps : public Operation {
       return;
     }
     watch_ = lister.watch([this] {
-      if (is_complete()) end(GapsFilled{.complete = true});
+      if (is_complete()) return end(GapsFilled{.complete = true});
+      if (looked_up_ && !check_ && lister_.has_heard_all(holders_known_at_)) check_holders();
     });
     ask();
   }
@@ -35,6 +36,24 @@ class FillGaps : public Operation {
   bool is_complete() const {
     if (!scope_) return log_.last_gap() <= tolerated_;
     return std::ranges::all_of(*scope_, [&](ExtentId id) { return log_.unseen(id).empty(); });
+  }
+
+  // Every holder has answered without the missing headers. There is then nothing to wait for,
+  // provided that they are still the holders.
+  void check_holders() {
+    const auto on_view = [this](const Result<wire::SessionView>& view) {
+      const Pending finished = std::move(check_);
+      const Time asked_since = std::exchange(holders_known_at_, now());
+      if (!view) return;
+      log_.update_holders(*view);
+      if (std::exchange(holders_revision_, view->revision()) == view->revision() &&
+          (log_.is_frozen() || has_same_extents(view->manifest(), log_.manifest())) &&
+          lister_.has_heard_all(asked_since)) {
+        context_.runtime.counters.add("table.gaps_confirmed");
+        end(GapsFilled{.complete = is_complete()});
+      }
+    };
+    check_ = context_.catalog_client.reload(log_.manifest(), Freshness::kLinearizable, on_view);
   }
 
   // Time is counted in ticks, so that a pause of this process is not taken for the slots' silence.
@@ -88,6 +107,7 @@ class FillGaps : public Operation {
     watch_ = nullptr;
     timer_ = nullptr;
     reload_ = nullptr;
+    check_ = nullptr;
     finish(done_, std::move(result));
   }
 
@@ -104,6 +124,10 @@ class FillGaps : public Operation {
   Pending watch_;
   Pending timer_;
   Pending reload_;
+  // The holders that are asked from this time on are those of this revision of the manifest.
+  Time holders_known_at_ = now();
+  int64_t holders_revision_ = log_.newest_revision();
+  Pending check_;
 };
 
 class CatchUp : public Operation {

@@ -7,9 +7,10 @@
 namespace shardkeep {
 
 // Lists headers until the log has no gap after `tolerated`, or none in the extents of `scope`, and
-// reports whether it got there. It gives up when the slots have been silent for long enough (R11),
-// or at once if the manifest has changed, in which case it returns the new view. A listing that
-// stalls takes on all extents, so that the waits for silent slots do not follow one another.
+// reports whether it got there. It gives up when all holders have answered or have been silent for
+// long enough (R11), or at once if the manifest has changed, in which case it returns the new view.
+// A listing that stalls takes on all extents, so that the waits for silent slots do not follow one
+// another.
 struct GapsFilled {
   bool complete = false;
   std::optional<wire::SessionView> newer_view;

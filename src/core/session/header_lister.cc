@@ -93,6 +93,18 @@ std::vector<Address> HeaderLister::awaited(Time since) {
   return addresses;
 }
 
+bool HeaderLister::has_heard_all(Time since) {
+  if (!awaited(since).empty()) return false;
+  for (const wire::Extent& extent : log_.manifest().extents()) {
+    const ExtentId id{extent.id()};
+    if (log_.unseen(id).empty()) continue;
+    for (const Source& source : sources_of(log_.view(), extent)) {
+      if (extents_[id].holders[source].has_failed) return false;
+    }
+  }
+  return true;
+}
+
 void HeaderLister::ask_for_outlines(const wire::SessionView& view, const wire::Extent& extent,
                                     wire::Priority priority) {
   const ExtentId id{extent.id()};
@@ -116,7 +128,8 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
       holder.outlined_as_of = asked;
     }
     // A node without the slot has answered too: its listing is empty.
-    if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_SLOT) return;
+    holder.has_failed = reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_SLOT;
+    if (holder.has_failed) return;
     wire::Listing& listing = *reply.mutable_listing();
     if (listing.next() > from) ask_for_outline(extent, source, listing.next(), priority);
     holder.offered = holder.offered.below(from);
@@ -166,6 +179,7 @@ void HeaderLister::ask_for_page(ExtentId extent, const Source& source, const Ran
     const Pending finished = std::move(*page);
     holder.pages.erase(page);
     --state.pages_awaited;
+    holder.has_failed |= reply.status() != wire::Reply::OK;
     if (reply.status() == wire::Reply::OK) {
       const uint32_t next = reply.listing().next();
       const RangeSet rest = numbers.without({0, next});

@@ -38,6 +38,8 @@ class HeaderLister {
   // The holders that may yet close a gap: they have not outlined their records since `since`, or
   // have offered a missing one.
   std::vector<Address> awaited(Time since);
+  // Whether none is awaited, and none has answered with an error.
+  bool has_heard_all(Time since);
   bool has_asked_about(ExtentId extent) const { return extents_.contains(extent); }
 
   // Calls `on_news` after each listing that the log has learned, until the Pending is destroyed.
@@ -52,6 +54,7 @@ class HeaderLister {
     Time outlined_as_of = Time::min();  // When the last outline that ended was asked for.
     RangeSet offered;  // Its outline, less the numbers that it has been asked for since.
     std::list<Pending> pages;
+    bool has_failed = false;  // Its last outline, or a page since.
   };
   struct ExtentState {
     std::map<Source, Holder> holders;
