@@ -114,12 +114,16 @@ WITNESS = Search("a node is killed at any store, and is rolled back", "witness.p
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {})
 TWO_ATTEMPTS = Search("a roll took two attempts", "recovery.pml", {"TWO_ATTEMPTS": 1})
+DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml", {})
+RESTORE = Search("etcd is restored after a forced recovery", "restoring.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
 
 QUICK = [
     EXPIRY,
     RECOVERY,
     TWO_ATTEMPTS,
+    DROPS,
+    RESTORE,
     PUBLISH,
     ROLL,
     STEWARDED,
@@ -160,6 +164,10 @@ PLANTED = [
     RECOVERY.planted("BUG_RECOVERY_KEEPS_THE_OWNER", "a recovery names the old owner"),
     TWO_ATTEMPTS.planted("BUG_FOLLOWS_ANY_REMEMBERED_MARK", "a recovery ignores the entrance"),
     TWO_ATTEMPTS.planted("BUG_FOLLOWS_INTO_AN_EMPTY_SUCCESSOR", "a recovery follows without proof"),
+    DROPS.planted("BUG_DROPS_A_GAP_THAT_HIDES_A_BLOCK", "a gap that hides a block is dropped"),
+    DROPS.planted("BUG_A_GAP_HAS_WRITTEN_NOTHING", "a gap is dropped before the next roll"),
+    DROPS.planted("BUG_DROP_IGNORES_RECOVERIES", "a drop from before a recovery applies after it"),
+    RESTORE.planted("BUG_ONLY_THE_CACHE_ENDS_A_VOTE", "a restart forgets a forced recovery"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
     PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
     PUBLISH.planted("BUG_LOOKS_BEFORE_REGISTERING", "publishing follows a node's last look"),
