@@ -4,9 +4,12 @@
 #include "sim/campaign/maintenance.h"
 #include "sim/campaign/nemesis.h"
 #include "sim/campaign/redundancy.h"
+#include "sim/campaign/survivor.h"
 
 namespace shardkeep::sim {
 namespace {
+
+constexpr uint64_t kSeedsPerSurvivor = 16;
 
 void furnish(Cluster& cluster, const SeedConfig& config) {
   for (int i = 0; i < config.clients; ++i) cluster.client(fmt::format("client-{}", i));
@@ -23,9 +26,7 @@ void trace_manifests(Cluster& cluster) {
   });
 }
 
-}  // namespace
-
-RunResult run_seed(uint64_t seed, std::ostream* trace) {
+RunResult run_faults(uint64_t seed, std::ostream* trace) {
   const SeedConfig config = draw_config(seed);
   Cluster cluster(config.shape, seed);
   World& world = cluster.world();
@@ -68,6 +69,16 @@ RunResult run_seed(uint64_t seed, std::ostream* trace) {
   result.counters["sim.events"] = world.scheduler().events_run();
   result.counters["sim.seconds"] = world.now() / 1s;
   return result;
+}
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed, std::ostream* trace) {
+  RunResult result = run_faults(seed, trace);
+  if (!result.violation.empty() || seed % kSeedsPerSurvivor != 0) return result;
+  RunResult survived = run_survivor(seed, trace);
+  survived.counters.merge(result.counters);
+  return survived;
 }
 
 }  // namespace shardkeep::sim

@@ -128,15 +128,27 @@ plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/
 plant(ARecoveryIntoASuccessorIsNotCounted
   TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem core/gateway/gateway.cc
   [[if (seal.recovers())]] [[if (false)]])
-plant(ADropOutlivesARecovery IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt core/gateway/gateway.cc
+plant(ADropOutlivesARecovery campaign core/gateway/gateway.cc
   [[if (manifest.recoveries() != drop.recoveries()) return EditAction::kLeave;]] [[]])
-plant(AReleaseOutlivesARecovery IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt
+plant(ARetirementOutlivesARecovery AHolderIsNotRetiredForACopyThatWasMadeBeforeARecovery
+  core/repair/manifest_changes.cc [[latest.recoveries() != before.recoveries()]] [[false]])
+plant(AReleaseOutlivesARecovery campaign
   core/holder/recovery_fence.cc [[manifest->recoveries() > release.recoveries()]] [[false]])
-plant(ARecoveredExtentsSlotsGoOnVoting ByForceIsNotUndoneInSilenceByARestoreOfEtcd
+plant(ARecoveredExtentsSlotsGoOnVoting campaign
   core/holder/recovery_fence.cc [[vote.set_ended(true);]] [[]])
 
 # R9
-plant(AGapThatHidesABlockIsDropped CompactionGoesOnAroundAGapAndUncoversNoOlderBytes
+plant(ALostBlockStopsCompaction campaign core/session/compactor.cc
+  [[if (seems_readable(*extent, usage.at(extent->position()))) continue;]] [[continue;]])
+plant(AGapStopsCompaction campaign core/session/compactor.cc
+  [[  // etcd cannot drop an extent]] [[  if (log_.last_gap()) return rest(false);  //]])
+plant(AResumeWaitsForHeadersThatNobodyHas campaign core/session/catch_up.cc
+  [[if (looked_up_ && !check_]] [[if (false]])
+plant(AGapIsConfirmedWithoutASilentHolder AResumeWaitsForMissingHeadersOnlyWhileAHolderIsSilent
+  core/session/header_lister.cc [[if (!awaited(since).empty()) return false;]] [[]])
+plant(AnExtentIsPassedOverForGood ABlockComesBackWithItsHoldersAndItsExtentIsThenEmptied
+  core/session/compactor.cc [[  probe(usage, passed_over);]] [[]])
+plant(AGapThatHidesABlockIsDropped ABlockComesBackWithItsHeaders
   core/session/compactor.cc [[own.is_uncertain ||]] [[]])
 plant(AGapIsDroppedBeforeTheOverwritesAreSealed AGapIsDroppedOnceTheOverwritesOfItsBlocksAreSealed
   core/session/log.cc [[if (last_gap_in(extent)) return {]] [[if (false) return {]])

@@ -98,6 +98,36 @@ TEST_F(Freeing, ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment) {
   EXPECT_EQ(copies("s"), before);
 }
 
+// The copy has left out what was superseded then, which the recovery may have made live again.
+TEST_F(Freeing, AHolderIsNotRetiredForACopyThatWasMadeBeforeARecovery) {
+  start();
+  leave("s", 1, 1);
+  KvWrite last_swap;
+  cluster().etcd().tap([&](const KvTxn& txn) {
+    for (const KvWrite& write : txn.writes) {
+      if (write.key.ends_with("/sessions/s")) last_swap = write;
+    }
+  });
+  const auto is_moving = [&] { return manifest("s").extents(0).slots(0).has_incoming(); };
+  holders("s")[0]->power_off();
+  ASSERT_TRUE(cluster().world().run_until(is_moving, 10min));
+  GatePtr retirement = cluster().network().hold(etcd_writes(last_swap.key));
+  ASSERT_TRUE(within(1min, [&] { return !retirement->held().empty(); }));
+
+  GatePtr next_pass = cluster().network().hold(requests(Request::kPeek) | requests(Request::kList));
+  wire::Manifest recovered = manifest("s");
+  recovered.set_recoveries(1);
+  wire::Stored stored;
+  ASSERT_TRUE(stored.ParseFromString(*last_swap.value));
+  stored.set_value(recovered.SerializeAsString());
+  cluster().etcd().commit({.writes = {{last_swap.key, stored.SerializeAsString()}}});
+  retirement.reset();
+  run_for(100ms);
+  EXPECT_TRUE(is_moving());
+  next_pass.reset();
+  EXPECT_TRUE(within(1min, [&] { return is_whole("s"); }));
+}
+
 TEST_F(Freeing, ATrimCountsOnlyTheFragmentsThatAreThereAfterItsSlotWasStamped) {
   start();
   steer([](wire::Steer& s) { s.set_paused(true); });
