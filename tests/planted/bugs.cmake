@@ -63,8 +63,8 @@ plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne core/paxos/m
 plant(AResumerDoesNotWriteTheMarkBack campaign core/session/log_end.cc
   [[    write(mark);]] [[    on_chosen(mark);]])
 plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent
-  core/session/log_end.cc [[if (!mark.closed()) apply_intent(mark);]]
-  [[mark.clear_sequel(), apply_intent(mark);]])
+  core/session/log_end.cc [[if (!mark.closed()) apply_intent(mark, tally);]]
+  [[mark.clear_sequel(), apply_intent(mark, tally);]])
 
 # R6
 plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/owner.cc
