@@ -69,7 +69,7 @@ class RecordingClient:
 
         async def action(call, result):
             session = await getattr(self._client, op)(name, **options)
-            result["table"] = [[block.size, block.critical] for block in session.list()]
+            result["table"] = [[block.size, block.critical] for block in await session.list()]
             taken.append(Handle(self, session, call, is_owner=op != "open"))
 
         await self.call(op, name, action, expect=expect, **options)
@@ -176,10 +176,10 @@ class Handle:
 
         async def action(call, result):
             blocks = result["blocks"] = []
-            table = self.session.list()
+            table = await self.session.list()
             async for index, data in getattr(self.session, which)(skip_lost=True):
                 blocks.append([index, None if data is None else digest(data)])
-            if self.is_owner and table == self.session.list():
+            if self.is_owner and table == await self.session.list():
                 result["listed"] = [b.index for b in table if b.critical or which == "blocks"]
 
         return self._call("scan", action, which=which, expect=expect)

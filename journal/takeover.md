@@ -47,7 +47,9 @@ whether those are the first, the last or pinned, and a resume lists only that an
 1,200 blocks. The manifest is still read whole, at about 550 bytes for an extent.
 
 The price is in the API. `info`, `list` and `find` may have to wait, so `list` can now fail, and nothing can wait in a
-callback. `resume_async` and asyncio's resume therefore still list everything, and the early form has a name of its own.
+callback. At first `resume_async` and asyncio's resume therefore still listed everything, and the early form had a name of
+its own. That made one word mean two things and left asyncio the slowest, so now every resume ends early, and asyncio
+awaits those three calls. Letting them raise until the listing has ended would have failed only on long sessions.
 Writes wait for the whole listing, because names must be unique. That also keeps compaction going for handles that live
 for one turn.
 

@@ -52,11 +52,9 @@ class Client {
   // Takes ownership of an existing session. Once this returns, the previous owner is fenced: its
   // reads and writes fail with kFenced.
   //
-  // `resume` returns once the first critical blocks can be read, and lists the rest of a long
-  // session in the background (see Session::await_listing). `take_over_async` is its asynchronous
-  // form. `resume_async` also waits for the listing, so that its callback can describe any block.
+  // It ends once the first critical blocks can be read, and lists the rest of a long session in the
+  // background (see Session::await_listing).
   Result<Session> resume(const std::string& name, Timeout timeout = {});
-  Call take_over_async(const std::string& name, Timeout timeout, Callback<Session> done);
   Call resume_async(const std::string& name, Timeout timeout, Callback<Session> done);
 
   // Opens a read-only handle. The session's owner keeps its ownership.

@@ -120,8 +120,8 @@ class Session {
   Status refresh(Timeout timeout = {});
   Call refresh_async(Timeout timeout, Callback<Ok> done);
 
-  // Waits until the handle has the header of every block. Only a handle from `resume` or
-  // `take_over_async` can lack some, for about a microsecond for each block of the session. Reads,
+  // Waits until the handle has the header of every block. Only a handle from `resume`
+  // can lack some, for about a microsecond for each block of the session. Reads,
   // streams and writes wait by themselves for the headers that they need.
   Status await_listing(Timeout timeout = {}) const;
   Call await_listing_async(Timeout timeout, Callback<Ok> done) const;

@@ -48,7 +48,12 @@ void RealBackend::resume(const std::string& name, const SessionPlan& plan, Expec
     record(call, session, time, session ? describe(*session) : mark_expected(session, expected));
     hand_over(session, call, plan, done);
   };
-  client->resume_async(name, {}, on_answer<Session>(answered));
+  // The history describes every block, so a resume counts as ended once they are listed.
+  client->resume_async(name, {}, [end = on_answer<Session>(answered)](Result<Session> session) {
+    if (!session) return end(session);
+    session->await_listing_async(
+        {}, [end, session](const Status& listed) { listed ? end(session) : end(listed.error()); });
+  });
 }
 
 void RealBackend::remove(const std::string& name, Expected expected, std::function<void()> done) {

@@ -126,12 +126,6 @@ Call resume(BoundClient& client, const std::string& name, TimeoutMs timeout) {
       client->resume_async(name, timeout_of(timeout), call.ending<Session>(to_session)));
 }
 
-Call take_over(BoundClient& client, const std::string& name, TimeoutMs timeout) {
-  Call call;
-  return call.started(
-      client->take_over_async(name, timeout_of(timeout), call.ending<Session>(to_session)));
-}
-
 Call open(BoundClient& client, const std::string& name, bool salvage, bool touch,
           TimeoutMs timeout) {
   Call call;
@@ -280,7 +274,6 @@ void bind_client(nb::module_& module) {
   nb::class_<BoundClient>(module, "Client")
       .def("create", create)
       .def("resume", resume)
-      .def("take_over", take_over)
       .def("open", open)
       .def("sessions", sessions)
       .def("remove", remove)

@@ -12,6 +12,7 @@ from ._arguments import Buffer, Seconds
 from ._errors import Error, Invalid
 from ._handles import (
     Appended,
+    BlockInfo,
     BlocksBase,
     ClientBase,
     Described,
@@ -73,7 +74,7 @@ class Client(ClientBase):
 
     def resume(self, name: str, *, timeout: Seconds | None = None) -> Session:
         """Becomes the session's owner. From then on the old owner can neither write nor read."""
-        return self._adopt(Session(wait(lambda: self._take_over(name, timeout))))
+        return self._adopt(Session(wait(lambda: self._resume(name, timeout))))
 
     def open(
         self,
@@ -104,15 +105,6 @@ class Session(SessionBase):
 
     Buffers are used in place, and must not change until the call has returned.
     """
-
-    _is_listed = False
-
-    def _listed(self, timeout: Seconds | None = None) -> _native.Session:
-        # The native calls would wait too, but without letting other threads or Ctrl-C in.
-        if not self._is_listed:
-            wait(lambda: self._await_listing(timeout))
-            self._is_listed = True
-        return self._native
 
     def __enter__(self) -> Self:
         return self
@@ -186,6 +178,7 @@ class Session(SessionBase):
 
     def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
         """The latest acknowledged write of a block."""
+        self._listed(timeout)
         with suppress(Invalid):  # The block may have grown since this handle heard of its size.
             return wait(lambda: self._read(index, timeout))
         return self.view(index, timeout=timeout).tobytes()
@@ -206,6 +199,21 @@ class Session(SessionBase):
         A block that fails does not affect the others. `timeout` is for the whole batch.
         """
         return described(wait(lambda: self._read_batch(indexes, buffers, timeout)))
+
+    def find(self, name: str, *, timeout: Seconds | None = None) -> int:
+        """The index of the block with this name. Raises NotFound if there is none."""
+        self._listed(timeout)
+        return self._find(name)
+
+    def info(self, index: int, *, timeout: Seconds | None = None) -> BlockInfo:
+        """Describes a block without reading it."""
+        self._listed(timeout)
+        return self._info(index)
+
+    def list(self, *, timeout: Seconds | None = None) -> Sequence[BlockInfo]:
+        """Describes all the blocks without reading them."""
+        self._listed(timeout)
+        return self._list()
 
     def refresh(self, *, timeout: Seconds | None = None) -> None:
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
@@ -232,6 +240,12 @@ class Session(SessionBase):
     ) -> Blocks:
         """Like `blocks`, for those that are not critical."""
         return Blocks(self, _native.Blocks.BULK, skip_lost, copy, timeout)
+
+    def _listed(self, timeout: Seconds | None) -> None:
+        """A resume ends before it knows every block. The native calls would wait with the GIL."""
+        if not self._is_listed:
+            wait(lambda: self._await_listing(timeout))
+            self._is_listed = True
 
 
 class Blocks(BlocksBase):

@@ -99,9 +99,6 @@ class ClientBase:
             check.timeout(timeout),
         )
 
-    def _take_over(self, name: str, timeout: Seconds | None) -> Call[Any]:
-        return self._native.take_over(check.text(name, "name"), check.timeout(timeout))
-
     def _resume(self, name: str, timeout: Seconds | None) -> Call[Any]:
         return self._native.resume(check.text(name, "name"), check.timeout(timeout))
 
@@ -126,6 +123,7 @@ class SessionBase:
     def __init__(self, native: _native.Session):
         self._open: _native.Session | None = native
         self._name = native.name()
+        self._is_listed = False
         self._pipeline: set[object] = set()  # The writes that asyncio is waiting for.
         self._iterators: weakref.WeakSet[BlocksBase] = weakref.WeakSet()
 
@@ -143,22 +141,6 @@ class SessionBase:
 
     def __repr__(self) -> str:
         return f"<shardkeep session {self._name!r}{'' if self._open else ', closed'}>"
-
-    def _listed(self, timeout: Seconds | None = None) -> _native.Session:
-        """The native handle, once it knows every block. With asyncio, it does from the start."""
-        return self._native
-
-    def find(self, name: str) -> int:
-        """The index of the block with this name. Raises NotFound if there is none."""
-        return self._listed().find(check.text(name, "name"))
-
-    def info(self, index: int) -> BlockInfo:
-        """Describes a block without reading it."""
-        return BlockInfo(*self._listed().info(check.count(index, "index")))
-
-    def list(self) -> Sequence[BlockInfo]:
-        """Describes all the blocks without reading them."""
-        return [BlockInfo(*info) for info in self._listed().list()]
 
     def close(self) -> None:
         """Releases the handle and ends its calls in progress. The data stays in the cluster."""
@@ -247,7 +229,7 @@ class SessionBase:
         )
 
     def _read(self, index: int, timeout: Seconds | None) -> Call[bytes]:
-        return self._listed(timeout).read(check.count(index, "index"), check.timeout(timeout))
+        return self._native.read(check.count(index, "index"), check.timeout(timeout))
 
     def _view(self, index: int, timeout: Seconds | None) -> Call[memoryview]:
         return self._native.view(check.count(index, "index"), check.timeout(timeout))
@@ -265,6 +247,15 @@ class SessionBase:
             [check.writable(buffer) for buffer in buffers],
             check.timeout(timeout),
         )
+
+    def _find(self, name: str) -> int:
+        return self._native.find(check.text(name, "name"))
+
+    def _info(self, index: int) -> BlockInfo:
+        return BlockInfo(*self._native.info(check.count(index, "index")))
+
+    def _list(self) -> list[BlockInfo]:
+        return [BlockInfo(*info) for info in self._native.list()]
 
     def _await_listing(self, timeout: Seconds | None) -> Call[None]:
         return self._native.await_listing(check.timeout(timeout))

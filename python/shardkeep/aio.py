@@ -6,7 +6,7 @@
 
 Writes take effect in the order in which they start, so those of one `gather` are a pipeline: if
 one of them fails, for any reason, so do those behind it.
-`len`, `find`, `info`, `list` and `close` do not ask the cluster, and are not awaited.
+`len` and `close` never wait for the cluster, and are not awaited.
 """
 
 from __future__ import annotations
@@ -22,6 +22,7 @@ from ._arguments import Buffer, Seconds
 from ._errors import Error, Invalid
 from ._handles import (
     Appended,
+    BlockInfo,
     BlocksBase,
     ClientBase,
     Described,
@@ -243,6 +244,7 @@ class Session(SessionBase):
 
     async def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
         """The latest acknowledged write of a block."""
+        await self._listed(timeout)
         with suppress(Invalid):  # The block may have grown since this handle heard of its size.
             return await self._waiter.wait(lambda: self._read(index, timeout))
         return (await self.view(index, timeout=timeout)).tobytes()
@@ -265,6 +267,21 @@ class Session(SessionBase):
         return described(
             await self._waiter.wait(lambda: self._read_batch(indexes, buffers, timeout))
         )
+
+    async def find(self, name: str, *, timeout: Seconds | None = None) -> int:
+        """The index of the block with this name. Raises NotFound if there is none."""
+        await self._listed(timeout)
+        return self._find(name)
+
+    async def info(self, index: int, *, timeout: Seconds | None = None) -> BlockInfo:
+        """Describes a block without reading it."""
+        await self._listed(timeout)
+        return self._info(index)
+
+    async def list(self, *, timeout: Seconds | None = None) -> Sequence[BlockInfo]:
+        """Describes all the blocks without reading them."""
+        await self._listed(timeout)
+        return self._list()
 
     async def refresh(self, *, timeout: Seconds | None = None) -> None:
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
@@ -291,6 +308,12 @@ class Session(SessionBase):
     ) -> Blocks:
         """Like `blocks`, for those that are not critical."""
         return Blocks(self, _native.Blocks.BULK, skip_lost, copy, timeout)
+
+    async def _listed(self, timeout: Seconds | None) -> None:
+        """A resume ends before it knows every block. The native calls would wait with the GIL."""
+        if not self._is_listed:
+            await self._waiter.wait(lambda: self._await_listing(timeout))
+            self._is_listed = True
 
     async def _in_pipeline(self, start: Callable[[], _native.Call[T]]) -> T:
         """Makes a write. Until its failure has been raised, those that start after it fail too."""

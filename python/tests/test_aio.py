@@ -105,7 +105,7 @@ def test_a_failed_write_of_any_kind_takes_the_rest_of_its_gather_with_it(cluster
         session = await aio.connect(cluster.seeds).create(name)
         await session.append(b"old", name="a", critical=True)
         await session.append(b"old")
-        before = session.list()
+        before = await session.list()
         for write in WRITES.values():
             for start in (lambda call: call, late, lambda call: asyncio.wait_for(call, 60)):
                 calls = (
@@ -116,7 +116,7 @@ def test_a_failed_write_of_any_kind_takes_the_rest_of_its_gather_with_it(cluster
                 ahead, failed, behind = await asyncio.gather(*calls, return_exceptions=True)
                 assert ahead is None and isinstance(failed, shardkeep.Error | TypeError)
                 assert isinstance(behind, shardkeep.Error) and "an earlier write" in str(behind)
-        assert (session.list(), await session.read(1)) == (before, b"old")
+        assert (await session.list(), await session.read(1)) == (before, b"old")
         assert await session.append(b"afresh") == 2
 
     asyncio.run(main())
@@ -193,5 +193,19 @@ def test_two_tasks_cannot_wait_for_one_iterator(cluster, name):
         first, second = await asyncio.gather(anext(blocks), anext(blocks), return_exceptions=True)
         assert first == (0, b"a") and isinstance(second, shardkeep.Invalid)
         assert await anext(blocks) == (1, b"b")
+
+    asyncio.run(main())
+
+
+def test_a_long_session_is_described_whole_straight_after_a_resume(cluster, session):
+    session.extend(bytes(9000), block_bytes=1)
+    session.write(5000, b"named", name="middle")
+
+    async def main():
+        async with aio.connect(cluster.seeds) as client, client.resume(session.name) as resumed:
+            found, info, blocks = await asyncio.gather(
+                resumed.find("middle"), resumed.info(5000), resumed.list()
+            )
+            assert (found, info.size, len(blocks)) == (5000, 5, 9000)
 
     asyncio.run(main())

@@ -72,13 +72,15 @@ class ChunkLog:
     The engine's thread may ask `key in log`. Everything else is for the store's own thread.
     """
 
-    def __init__(self, session: aio.Session, rows: Rows, outcomes: Outcomes):
+    def __init__(
+        self, session: aio.Session, blocks: Sequence[BlockInfo], rows: Rows, outcomes: Outcomes
+    ):
         self.session = session
         #: After a failed write the session's end is uncertain, until it is resumed again.
         self.has_failed_write = False
         self._rows = rows
         self._outcomes = outcomes
-        blocks, parts = session.list(), rows.parts
+        parts = rows.parts
         # The key at each place, or None where the blocks there are unusable.
         self._keys = [rows.key_of(blocks[at : at + parts]) for at in range(0, len(blocks), parts)]
         self._places = {key: place for place, key in enumerate(self._keys) if key is not None}

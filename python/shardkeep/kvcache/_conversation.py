@@ -29,8 +29,10 @@ class Shared:
     evictable: bool
     ttl: Seconds | None
 
-    def log_of(self, session: aio.Session) -> ChunkLog:
-        return ChunkLog(session, self.rows, self.outcomes)
+    async def log_of(self, session: aio.Session, deadline: float) -> ChunkLog:
+        return ChunkLog(
+            session, await session.list(timeout=seconds_until(deadline)), self.rows, self.outcomes
+        )
 
 
 class Conversation:
@@ -87,7 +89,7 @@ class Conversation:
                 await client.delete(self.name, force=True, timeout=seconds_until(deadline))
                 self._is_absent = True
             raise
-        self.log = self._shared.log_of(session)
+        self.log = await self._shared.log_of(session, deadline)
         return "ok"
 
     async def _create(self, deadline: float) -> None:
@@ -95,4 +97,4 @@ class Conversation:
         session = await shared.client.create(
             self.name, evictable=shared.evictable, ttl=shared.ttl, timeout=seconds_until(deadline)
         )
-        self.log = shared.log_of(session)
+        self.log = await shared.log_of(session, deadline)

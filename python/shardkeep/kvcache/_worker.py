@@ -96,7 +96,7 @@ class Worker:
 
     async def _open_parent(self, request: Request, name: str, deadline: float) -> str:
         session = await self._shared.client.open(name, timeout=seconds_until(deadline))
-        request.parent = self._shared.log_of(session)
+        request.parent = await self._shared.log_of(session, deadline)
         return "ok"
 
     async def _attempt(self, call: str, opening: Awaitable[str]) -> None:

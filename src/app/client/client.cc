@@ -45,15 +45,6 @@ HandleCallback as_session(const Engine& client, Callback<Session> done) {
   };
 }
 
-Call launch_resume(const Engine& client, const std::string& name, Headers headers, Timeout timeout,
-                   Callback<Session> done) {
-  return launch(
-      client, "resume", unanswered(), timeout, as_session(client, std::move(done)),
-      [name = client->full_name(name), headers](Context& context, Duration limit, auto end) {
-        return resume_session(context, name, limit, std::move(end), headers);
-      });
-}
-
 }  // namespace
 
 Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -80,12 +71,11 @@ Call Client::create_async(const std::string& name, CreateOptions options, Callba
       });
 }
 
-Call Client::take_over_async(const std::string& name, Timeout timeout, Callback<Session> done) {
-  return launch_resume(impl_, name, Headers::kFirstStep, timeout, std::move(done));
-}
-
 Call Client::resume_async(const std::string& name, Timeout timeout, Callback<Session> done) {
-  return launch_resume(impl_, name, Headers::kAll, timeout, std::move(done));
+  return launch(impl_, "resume", unanswered(), timeout, as_session(impl_, std::move(done)),
+                [name = impl_->full_name(name)](Context& context, Duration limit, auto end) {
+                  return resume_session(context, name, limit, std::move(end), Headers::kFirstStep);
+                });
 }
 
 Call Client::open_async(const std::string& name, OpenOptions options, Callback<Session> done) {
@@ -133,7 +123,7 @@ Result<Session> Client::create(const std::string& name, CreateOptions options) {
 }
 
 Result<Session> Client::resume(const std::string& name, Timeout timeout) {
-  return impl_->wait<Session>([&](auto done) { take_over_async(name, timeout, done); });
+  return impl_->wait<Session>([&](auto done) { resume_async(name, timeout, done); });
 }
 
 Result<Session> Client::open(const std::string& name, OpenOptions options) {

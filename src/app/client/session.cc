@@ -273,8 +273,8 @@ Status Session::await_listing(Timeout timeout) const {
   if (client.is_own_thread() && impl_->handle->is_listed()) return Ok{};
   if (client.is_own_thread()) {
     return Error{ErrorCode::kInvalid,
-                 "the session is still being listed, and a callback cannot wait for that: use "
-                 "`resume_async`, or call `await_listing` first"};
+                 "the session is still being listed, and a callback cannot wait for that: call "
+                 "`await_listing_async` first"};
   }
   if (impl_->is_known_listed) return Ok{};
   Status outcome = client.wait<Ok>([&](auto done) { await_listing_async(timeout, done); });
