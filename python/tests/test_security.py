@@ -1,6 +1,5 @@
 import json
 import subprocess
-import textwrap
 import time
 
 import pytest
@@ -62,38 +61,36 @@ def test_a_token_is_never_sent_in_the_clear():
         shardkeep.connect("127.0.0.1:1", token="sk1..0.0.0")
 
 
-SHAKING_HANDS = """
-import os, signal, sys, threading, time, shardkeep
-
-def list_sessions():
-    with shardkeep.connect(sys.argv[1], tls=sys.argv[2], token=sys.argv[3]) as client:
-        client.sessions()
-
-def shake_hands():
-    while True:
-        list_sessions()
-
-for _ in range(12):
-    threading.Thread(target=shake_hands, daemon=True).start()
-"""
-
-
-@pytest.fixture
-def amid_handshakes(secure, script):
-    seeds, tls = secure
-    token = run("token", tls, "--tenant=alice").strip()
-    return lambda source: script(SHAKING_HANDS + textwrap.dedent(source), seeds, tls, token)
-
-
-def test_a_process_may_exit_in_the_middle_of_handshakes(amid_handshakes):
-    for _ in range(15):
-        amid_handshakes("time.sleep(0.1)")
-
-
-def test_a_process_may_fork_in_the_middle_of_handshakes(amid_handshakes):
+def test_a_process_may_exit_while_its_client_keeps_shaking_hands(secure, script, tmp_path):
+    """The client trusts another authority, so it tries again for as long as the process lasts."""
     source = """
-        import warnings
+        import ctypes
+        libc = ctypes.CDLL(None)
+        libc.__cxa_atexit(libc.sleep, 2, None)  # This runs after OpenSSL's own exit handler.
+        import sys, threading, time, shardkeep
+        client = shardkeep.connect(sys.argv[1], tls=sys.argv[2])
+        threading.Thread(target=client.sessions, daemon=True).start()
+        time.sleep(0.1)
+    """
+    run("certs", tmp_path / "other")
+    script(source, secure[0], tmp_path / "other")
+
+
+def test_a_process_may_fork_in_the_middle_of_handshakes(secure, script):
+    source = """
+        import os, signal, sys, threading, warnings, shardkeep
         warnings.simplefilter("ignore")  # Later Pythons warn of a fork among threads.
+
+        def list_sessions():
+            with shardkeep.connect(sys.argv[1], tls=sys.argv[2], token=sys.argv[3]) as client:
+                client.sessions()
+
+        def shake_hands():
+            while True:
+                list_sessions()
+
+        for _ in range(12):
+            threading.Thread(target=shake_hands, daemon=True).start()
         for _ in range(150):
             if os.fork() == 0:
                 signal.alarm(60)
@@ -101,4 +98,5 @@ def test_a_process_may_fork_in_the_middle_of_handshakes(amid_handshakes):
                 os._exit(0)
             assert os.wait()[1] == 0
     """
-    amid_handshakes(source)
+    seeds, tls = secure
+    script(source, seeds, tls, run("token", tls, "--tenant=alice").strip())
