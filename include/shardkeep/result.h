@@ -89,7 +89,17 @@ class Call {
 
 // The outcome of a batch: one result for each of its blocks, in the order in which they were given.
 template <typename T>
-using Results = std::vector<Result<T>>;
+struct [[nodiscard]] Results : std::vector<Result<T>> {
+  using std::vector<Result<T>>::vector;
+
+  // The first error, if any block has failed.
+  Status status() const {
+    for (const Result<T>& result : *this) {
+      if (!result) return result.error();
+    }
+    return Ok{};
+  }
+};
 
 template <typename T>
 using BatchCallback = std::function<void(Results<T>)>;

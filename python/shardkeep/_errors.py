@@ -1,10 +1,16 @@
 """What calls raise, besides TypeError for an argument of the wrong type."""
 
 from collections.abc import Sequence
+from typing import Any
 
 
 class Error(Exception):
-    """The base of all of shardkeep's errors."""
+    """The base of all of shardkeep's errors.
+
+    If a batch raised it, `results` has the value or the error of each of the batch's blocks.
+    """
+
+    results: Sequence[Any] = ()
 
 
 class Lost(Error):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import os
 import weakref
 from collections.abc import Iterable, Sequence
@@ -26,13 +27,26 @@ class BlockInfo(NamedTuple):
     name: str
 
 
-# The outcome of a batch has one entry for each block: its value, or the error that it met.
+# The outcome of a batch has one entry for each block. Only `return_errors` lets one be an error.
 Appended: TypeAlias = list[int | Error]
 Described: TypeAlias = list[BlockInfo | Error]
 
 
 def described(results: Iterable[Any]) -> Described:
     return [result if isinstance(result, Error) else BlockInfo(*result) for result in results]
+
+
+def checked(results: list[T], return_errors: bool) -> list[T]:
+    """Raises a batch's first error, unless the caller will look for errors itself."""
+    for result in () if return_errors else results:
+        if isinstance(result, Error):
+            error = copy.copy(result)  # The original is in `results`, which would make a cycle.
+            error.results = results
+            try:
+                raise error
+            finally:
+                del error
+    return results
 
 
 def connect_native(

@@ -28,6 +28,7 @@ from ._handles import (
     Described,
     SessionBase,
     T,
+    checked,
     connect_native,
     described,
 )
@@ -194,15 +195,18 @@ class Session(SessionBase):
         *,
         names: Iterable[str | None] | None = None,
         critical: bool | None = None,
+        return_errors: bool = False,
         timeout: Seconds | None = None,
     ) -> Appended:
-        """Appends a block from each buffer, and returns for each its index or its Error.
+        """Appends a block from each buffer, and returns their indexes.
 
-        If one fails, so do all behind it. `timeout` is for the whole batch.
+        If one fails, so do all behind it, and its Error is raised. With `return_errors`, errors
+        take the place of indexes instead. `timeout` is for the whole batch.
         """
-        return await self._in_pipeline(
+        results = await self._in_pipeline(
             lambda: self._append_batch(buffers, names, critical, timeout)
         )
+        return checked(results, return_errors)
 
     async def extend(
         self,
@@ -258,15 +262,20 @@ class Session(SessionBase):
         return await self._waiter.wait(lambda: self._read_into(index, buffer, timeout))
 
     async def read_batch(
-        self, indexes: Iterable[int], buffers: Iterable[Buffer], *, timeout: Seconds | None = None
+        self,
+        indexes: Iterable[int],
+        buffers: Iterable[Buffer],
+        *,
+        return_errors: bool = False,
+        timeout: Seconds | None = None,
     ) -> Described:
-        """Reads each block into the start of its buffer, and returns its BlockInfo or its Error.
+        """Reads each block into the start of its buffer, and returns a BlockInfo for each.
 
-        A block that fails does not affect the others. `timeout` is for the whole batch.
+        A block that fails does not affect the others, but its Error is raised at the end. With
+        `return_errors`, it takes the place of the BlockInfo. `timeout` is for the whole batch.
         """
-        return described(
-            await self._waiter.wait(lambda: self._read_batch(indexes, buffers, timeout))
-        )
+        results = await self._waiter.wait(lambda: self._read_batch(indexes, buffers, timeout))
+        return checked(described(results), return_errors)
 
     async def find(self, name: str, *, timeout: Seconds | None = None) -> int:
         """The index of the block with this name. Raises NotFound if there is none."""

@@ -79,6 +79,7 @@ TEST_F(Batches, AFailedReadLeavesNoDataAndAffectsNoOther) {
   blocks[0].index = 99;
   blocks[1].into = blocks[1].into.first(10);
   const Results<BlockInfo> read = session.read_batch(blocks);
+  EXPECT_FALSE(read.status());
   ASSERT_THAT(read, ElementsAre(FailsWith(ErrorCode::kNotFound), FailsWith(ErrorCode::kInvalid),
                                 Succeeds()));
   EXPECT_TRUE(same(buffers[0], Content(buffers[0].size())));

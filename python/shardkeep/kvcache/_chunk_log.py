@@ -101,6 +101,7 @@ class ChunkLog:
         results = await self.session.read_batch(
             [place * parts + part for place in places for part in range(parts)],
             self._rows.buffers(chunks),
+            return_errors=True,
             timeout=seconds_until(deadline),
         )
         loaded = []
@@ -157,6 +158,7 @@ class ChunkLog:
         parts = self._rows.parts
         results = await self.session.append_batch(
             self._rows.buffers(chunks),
+            return_errors=True,
             names=[name for chunk in chunks for name in self._rows.names(chunk.key)],
             critical=True,  # An engine cannot use the chunks that follow a missing one.
             timeout=seconds_until(deadline),

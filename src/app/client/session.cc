@@ -109,8 +109,7 @@ Call launch_batch(const Shared& session, const char* kind, Timeout timeout, Batc
       [kept, start = std::move(start)](Handle& handle, Duration limit, Callback<Ok> end) {
         start(handle, limit, [kept, end = std::move(end)](Results<T> results) {
           *kept = std::move(results);
-          const auto failed = std::ranges::find(*kept, false, &Result<T>::ok);
-          end(failed == kept->end() ? Status(Ok{}) : failed->error());
+          end(kept->status());
         });
       });
 }
