@@ -68,6 +68,35 @@ nb::object to_view(const Block& block) {
   return nb::ndarray<nb::memview, uint8_t>(block.data.data(), {block.data.size()}, owner).cast();
 }
 
+// A view of a tensor's bytes, whatever the type of its elements.
+template <typename Byte, typename Tensor>
+nb::object view_of(const Tensor& tensor) {
+  const int device = tensor.device_type();
+  if (device != nb::device::cpu::value && device != nb::device::cuda_host::value &&
+      device != nb::device::rocm_host::value) {
+    throw Error{ErrorCode::kInvalid, "the tensor is on a device: copy it to the host first"};
+  }
+  if (tensor.size() == 0) return to_view(Block{});
+  int64_t stride = 1;
+  for (size_t axis = tensor.ndim(); axis-- > 0; stride *= tensor.shape_ptr()[axis]) {
+    if (tensor.shape(axis) > 1 && tensor.stride(axis) != stride) {
+      throw Error{ErrorCode::kInvalid, "the tensor must be contiguous: see Tensor.contiguous"};
+    }
+  }
+  const size_t bytes = (tensor.size() * tensor.dtype().bits * tensor.dtype().lanes + 7) / 8;
+  const nb::capsule owner(new Tensor(tensor),
+                          [](void* held) noexcept { delete static_cast<Tensor*>(held); });
+  return nb::ndarray<nb::memview, Byte>(static_cast<Byte*>(tensor.data()), {bytes}, owner).cast();
+}
+
+nb::object tensor_bytes(nb::handle capsule) {
+  if (nb::ndarray<> tensor; nb::try_cast(capsule, tensor, false)) return view_of<uint8_t>(tensor);
+  if (nb::ndarray<nb::ro> tensor; nb::try_cast(capsule, tensor, false)) {
+    return view_of<const uint8_t>(tensor);
+  }
+  throw Error{ErrorCode::kInvalid, "__dlpack__ did not give a tensor"};
+}
+
 nb::object to_item(const std::optional<Block>& block) {
   if (!block) return nb::none();
   return nb::make_tuple(block->info.index, to_view(*block));
@@ -330,6 +359,7 @@ NB_MODULE(_native, module) {
                                uint64_t key) { call.notify_at_end(shared.notifier, key); })
       .def("result", &Call::result)
       .def("cancel", &Call::cancel);
+  module.def("tensor_bytes", tensor_bytes);
   bind_client(module);
   bind_session(module);
 }

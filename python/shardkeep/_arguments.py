@@ -9,8 +9,9 @@ from datetime import timedelta
 from typing import Any, TypeAlias
 
 from ._errors import Invalid
+from ._native import tensor_bytes
 
-# Whatever has the buffer protocol. Python 3.11 has no type for that.
+# Whatever has the buffer protocol or DLPack. Python 3.11 has no type for that.
 Buffer: TypeAlias = Any
 Seconds: TypeAlias = float | timedelta
 
@@ -82,12 +83,24 @@ def seeds(value: str | Sequence[str] | None) -> str:
     return text(value or "", "seeds")
 
 
+def _view_of(value: Buffer) -> memoryview:
+    try:
+        return memoryview(value)
+    except (TypeError, ValueError, BufferError):  # The buffer protocol has no bfloat16, for one.
+        if not hasattr(value, "__dlpack__"):
+            raise
+    try:
+        return tensor_bytes(value.__dlpack__(max_version=(1, 0), copy=False))
+    except TypeError:  # It predates these arguments.
+        return tensor_bytes(value.__dlpack__())
+
+
 def readable(value: Buffer) -> memoryview:
     try:
-        view = memoryview(value)
+        view = _view_of(value)
     except TypeError:
-        raise _wrong_type("the data", "bytes, an array or another buffer", value) from None
-    except (ValueError, BufferError) as error:
+        raise _wrong_type("the data", "bytes, a tensor or another buffer", value) from None
+    except (ValueError, BufferError, RuntimeError) as error:
         raise Invalid(f"the buffer cannot be used: {error}") from error
     if not view.c_contiguous:
         raise Invalid("the buffer must be contiguous: see numpy.ascontiguousarray")
