@@ -135,6 +135,19 @@ struct StreamOptions {
   // How much the stream may read ahead of `next`.
   size_t read_ahead_bytes = size_t{64} << 20;
   Timeout timeout;  // Applies to each block.
+  // Only blocks from `first` up to, but not including, `end` are yielded.
+  uint32_t first = 0;
+  uint32_t end = kMaxBlocks;
+};
+
+struct RestoreOptions {
+  // The blocks from `first` up to, but not including, `end`, or else up to the session's end.
+  uint32_t first = 0;
+  std::optional<uint32_t> end = {};
+  // Runs for each block, in order, once it is verified and in the buffer at `offset`. The library
+  // does not touch those bytes again. It runs on the client's thread, so it must return quickly.
+  std::function<void(const BlockInfo&, size_t offset)> on_block = {};
+  Timeout timeout = {};  // Applies to each block.
 };
 
 }  // namespace shardkeep

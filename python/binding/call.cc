@@ -62,10 +62,25 @@ bool Call::has_ended() const {
   return state.ended;
 }
 
-void Call::notify_at_end(std::shared_ptr<Notifier> notifier, uint64_t key) {
+std::function<void(const BlockInfo&, size_t)> Call::reporting() {
+  return [state = *state_](const BlockInfo& block, size_t offset) {
+    const std::lock_guard lock(state->mutex);
+    state->arrivals.emplace_back(block.index, offset, offset + block.size);
+    if (state->notifier && state->arrivals.size() == 1) state->notifier->notify(state->key);
+  };
+}
+
+std::vector<Call::Arrival> Call::take_arrivals() {
   State& state = **state_;
   const std::lock_guard lock(state.mutex);
-  if (state.ended) return notifier->notify(key);
+  return std::exchange(state.arrivals, {});
+}
+
+void Call::notify(std::shared_ptr<Notifier> notifier, uint64_t key) {
+  State& state = **state_;
+  const std::lock_guard lock(state.mutex);
+  if (state.ended || !state.arrivals.empty()) notifier->notify(key);
+  if (state.ended) return;
   state.notifier = std::move(notifier);
   state.key = key;
 }

@@ -13,6 +13,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "process_bound.h"
@@ -78,8 +79,15 @@ class Call {
     };
   }
 
+  // The callback with which a restore reports its blocks, and those that it has reported since they
+  // were last taken. Each is its index, and where it begins and ends in the buffer.
+  using Arrival = std::tuple<uint32_t, size_t, size_t>;
+  std::function<void(const BlockInfo&, size_t)> reporting();
+  std::vector<Arrival> take_arrivals();
+
   bool has_ended() const;
-  void notify_at_end(std::shared_ptr<Notifier> notifier, uint64_t key);
+  // It is notified at the end, and when there are arrivals to take.
+  void notify(std::shared_ptr<Notifier> notifier, uint64_t key);
   // After the end: returns the value or throws the Error, as often as it is asked.
   nb::object result() const;
   // Ends the call and gives the buffers back. It waits for the client's thread, not the cluster.
@@ -94,6 +102,7 @@ class Call {
     std::condition_variable changed;
     bool ended = false;
     Outcome outcome;
+    std::vector<Arrival> arrivals;
     std::shared_ptr<Notifier> notifier;
     uint64_t key = 0;
   };

@@ -5,6 +5,7 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
+#include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
 #include "call.h"
@@ -268,6 +269,15 @@ Call read_batch(BoundSession& session, const std::vector<uint32_t>& indexes,
                                                 ending_batch<BlockInfo>(call, to_info)));
 }
 
+Call restore(BoundSession& session, nb::handle buffer, uint32_t first, std::optional<uint32_t> end,
+             bool reports, TimeoutMs timeout) {
+  Call call;
+  RestoreOptions options{first, end, reports ? call.reporting() : nullptr, timeout_of(timeout)};
+  return call.started(
+      session->restore_async(call.borrow(buffer, true), std::move(options),
+                             call.ending<size_t>([](size_t bytes) { return nb::int_(bytes); })));
+}
+
 Call refresh(BoundSession& session, TimeoutMs timeout) {
   Call call;
   return call.started(session->refresh_async(timeout_of(timeout), call.ending<Ok>(to_none)));
@@ -329,6 +339,7 @@ void bind_session(nb::module_& module) {
       .def("view", view)
       .def("read_into", read_into)
       .def("read_batch", read_batch)
+      .def("restore", restore)
       .def("refresh", refresh)
       .def("stream", stream)
       .def("await_listing", await_listing)
@@ -355,8 +366,9 @@ NB_MODULE(_native, module) {
       .def("take", [](SharedNotifier& shared) { return shared.notifier->take(); });
   nb::class_<Call>(module, "Call")
       .def("has_ended", &Call::has_ended)
-      .def("notify_at_end", [](Call& call, SharedNotifier& shared,
-                               uint64_t key) { call.notify_at_end(shared.notifier, key); })
+      .def("notify", [](Call& call, SharedNotifier& shared,
+                        uint64_t key) { call.notify(shared.notifier, key); })
+      .def("take_arrivals", &Call::take_arrivals)
       .def("result", &Call::result)
       .def("cancel", &Call::cancel);
   module.def("tensor_bytes", tensor_bytes);

@@ -21,7 +21,7 @@ from ._handles import (
     connect_native,
     described,
 )
-from ._waiting import wait
+from ._waiting import OnBlock, wait
 
 
 def connect(
@@ -210,6 +210,23 @@ class Session(SessionBase):
         """
         results = wait(lambda: self._read_batch(indexes, buffers, timeout))
         return checked(described(results), return_errors)
+
+    def restore(
+        self,
+        buffer: Buffer,
+        *,
+        first: int = 0,
+        end: int | None = None,
+        on_block: OnBlock | None = None,
+        timeout: Seconds | None = None,
+    ) -> int:
+        """Reads the blocks from `first` up to `end` into one buffer, and returns their total size.
+
+        It is the reverse of `extend`. `on_block(index, start, stop)` is called in this thread, in
+        order, once `buffer`'s bytes from `start` to `stop` hold a block, while later ones are read.
+        After a failure the buffer holds only the blocks before it. `timeout` is for each block.
+        """
+        return wait(lambda: self._restore(buffer, first, end, on_block, timeout), on_block=on_block)
 
     def find(self, name: str, *, timeout: Seconds | None = None) -> int:
         """The index of the block with this name. Raises NotFound if there is none."""

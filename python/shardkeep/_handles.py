@@ -262,6 +262,19 @@ class SessionBase:
             check.timeout(timeout),
         )
 
+    def _restore(
+        self, buffer: Buffer, first: int, end: int | None, on_block: object, timeout: Seconds | None
+    ) -> Call[int]:
+        if not (on_block is None or callable(on_block)):
+            raise TypeError("on_block must be a function")
+        return self._native.restore(
+            check.writable(buffer),
+            check.count(first, "first"),
+            None if end is None else check.count(end, "end"),
+            on_block is not None,
+            check.timeout(timeout),
+        )
+
     def _find(self, name: str) -> int:
         return self._native.find(check.text(name, "name"))
 

@@ -11,37 +11,49 @@ import asyncio
 import itertools
 import select
 from collections.abc import Callable
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 from ._native import Call, Notifier
 
 T = TypeVar("T")
+OnBlock: TypeAlias = Callable[[int, int, int], object]
 
 # A signal that went to another thread does not end the poll, but its handler waits for this one.
 _CHECK_SIGNALS_MS = 100
 
 
-def wait(start: Callable[[], Call[T]], *, kept: bool = False) -> T:
-    return _run(start, kept).result()
+def wait(start: Callable[[], Call[T]], *, kept: bool = False, on_block: OnBlock | None = None) -> T:
+    return _run(start, kept, on_block).result()
 
 
 # An error keeps the variables of the functions that raised it, and these hold a descriptor and the
 # caller's buffers. So the wait has a function of its own, which returns before the error is raised.
-def _run(start: Callable[[], Call[T]], kept: bool) -> Call[T]:
+def _run(start: Callable[[], Call[T]], kept: bool, on_block: OnBlock | None) -> Call[T]:
     call, notifier = None, Notifier()
     try:
         poll = select.poll()
         poll.register(notifier, select.POLLIN)
         call = start()
-        call.notify_at_end(notifier, 0)
-        while not call.has_ended():
+        call.notify(notifier, 0)
+        while not _catch_up(call, on_block):
             poll.poll(_CHECK_SIGNALS_MS)
+            if on_block:
+                notifier.take()
         return call
     except BaseException:
         if call is not None and not kept:
             call.cancel()
         del notifier
         raise
+
+
+def _catch_up(call: Call[T], on_block: OnBlock | None) -> bool:
+    """Reports the blocks of a restore that have arrived, and says whether the call has ended."""
+    has_ended = call.has_ended()
+    if on_block:
+        for arrival in call.take_arrivals():
+            on_block(*arrival)
+    return has_ended
 
 
 class _Listener:
@@ -66,10 +78,14 @@ class Waiter:
     def __init__(self) -> None:
         self._listeners: dict[asyncio.AbstractEventLoop, _Listener] = {}
 
-    async def wait(self, start: Callable[[], Call[T]], *, kept: bool = False) -> T:
-        return (await self._run(start, kept)).result()
+    async def wait(
+        self, start: Callable[[], Call[T]], *, kept: bool = False, on_block: OnBlock | None = None
+    ) -> T:
+        return (await self._run(start, kept, on_block)).result()
 
-    async def _run(self, start: Callable[[], Call[T]], kept: bool) -> Call[T]:
+    async def _run(
+        self, start: Callable[[], Call[T]], kept: bool, on_block: OnBlock | None
+    ) -> Call[T]:
         loop = asyncio.get_running_loop()
         if loop not in self._listeners:
             self._listeners[loop] = _Listener(loop)
@@ -78,8 +94,11 @@ class Waiter:
         listener.waiting[key] = loop.create_future()
         try:
             call = start()
-            call.notify_at_end(listener.notifier, key)
+            call.notify(listener.notifier, key)
             await listener.waiting[key]
+            while not _catch_up(call, on_block):
+                listener.waiting[key] = loop.create_future()
+                await listener.waiting[key]
             return call
         except BaseException:
             if call is not None and not kept:

@@ -32,7 +32,7 @@ from ._handles import (
     connect_native,
     described,
 )
-from ._waiting import Waiter
+from ._waiting import OnBlock, Waiter
 
 __all__ = ["Blocks", "Client", "Opening", "Session", "connect"]
 
@@ -276,6 +276,25 @@ class Session(SessionBase):
         """
         results = await self._waiter.wait(lambda: self._read_batch(indexes, buffers, timeout))
         return checked(described(results), return_errors)
+
+    async def restore(
+        self,
+        buffer: Buffer,
+        *,
+        first: int = 0,
+        end: int | None = None,
+        on_block: OnBlock | None = None,
+        timeout: Seconds | None = None,
+    ) -> int:
+        """Reads the blocks from `first` up to `end` into one buffer, and returns their total size.
+
+        It is the reverse of `extend`. `on_block(index, start, stop)` is called in this thread, in
+        order, once `buffer`'s bytes from `start` to `stop` hold a block, while later ones are read.
+        After a failure the buffer holds only the blocks before it. `timeout` is for each block.
+        """
+        return await self._waiter.wait(
+            lambda: self._restore(buffer, first, end, on_block, timeout), on_block=on_block
+        )
 
     async def find(self, name: str, *, timeout: Seconds | None = None) -> int:
         """The index of the block with this name. Raises NotFound if there is none."""

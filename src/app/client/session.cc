@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "app/client/ready_blocks.h"
+#include "app/client/restore.h"
 #include "app/client/session_impl.h"
 
 namespace shardkeep {
@@ -254,6 +255,18 @@ Call Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
                       });
 }
 
+Call Session::restore_async(ByteSpan into, RestoreOptions options, Callback<size_t> done) {
+  const Timeout timeout = options.timeout;
+  const auto restore = std::make_shared<Restore>(into, std::move(options));
+  launch(impl_, "restore", timeout, std::move(done),
+         [restore](Handle& handle, Duration limit, auto end) {
+           restore->start(handle, limit, std::move(end));
+         });
+  return Call([weak = std::weak_ptr(impl_->client), restore] {
+    if (const auto client = weak.lock()) client->post([restore] { restore->cancel(); });
+  });
+}
+
 Call Session::refresh_async(Timeout timeout, Callback<Ok> done) {
   return launch(
       impl_, "refresh", timeout, std::move(done),
@@ -321,6 +334,10 @@ Result<Block> Session::read_into(uint32_t index, ByteSpan into, Timeout timeout)
 Results<BlockInfo> Session::read_batch(std::vector<BlockToRead> blocks, Timeout timeout) {
   return wait_for_batch<BlockInfo>(
       impl_, blocks.size(), [&](auto done) { read_batch_async(std::move(blocks), timeout, done); });
+}
+
+Result<size_t> Session::restore(ByteSpan into, RestoreOptions options) {
+  return impl_->client->wait<size_t>([&](auto done) { restore_async(into, options, done); });
 }
 
 Status Session::refresh(Timeout timeout) {

@@ -26,7 +26,8 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
       reader_(reader),
       which_(which),
       options_(std::move(options)),
-      table_(table) {
+      table_(table),
+      chosen_below_(options_.first) {
   if (table != TableState::kStale) choose();
 }
 
@@ -35,7 +36,7 @@ Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions opt
 void Stream::choose() {
   const Log& log = reader_.log();
   const uint32_t certain_below = log.certain_below();
-  for (; chosen_below_ < log.table().size(); ++chosen_below_) {
+  for (; chosen_below_ < std::min(log.table().size(), options_.end); ++chosen_below_) {
     const uint32_t index = chosen_below_;
     const bool is_certain =
         index < certain_below ? log.table().version(index) : log.certain_version(index);
@@ -110,6 +111,7 @@ void Stream::read_out_of_turn() {
     const bool fits = 2 * (out_of_turn_.size() + 1) <= context_.limits.read_ahead_blocks &&
                       2 * (read_bytes_ + version.size) <= options_.read_ahead_bytes;
     if (!fits || log.table().class_of(version.index) == wire::RecordHeader::BULK) return;
+    if (version.index < options_.first || version.index >= options_.end) return;
     if (log.certain_version(version.index)) {
       start_read(out_of_turn_, log.table().info(version.index));
     }
