@@ -85,3 +85,25 @@ def test_an_unreachable_cluster_is_unavailable():
 def test_a_local_cluster_that_cannot_start_says_why():
     with pytest.raises(shardkeep.Unavailable, match="--memory"):
         shardkeep.LocalCluster(memory="1KiB")
+
+
+def test_seeds_that_all_refuse_fail_a_call_before_its_timeout():
+    with shardkeep.connect("127.0.0.1:1,127.0.0.1:2", timeout=3600) as client:
+        for call in (client.create, client.delete):
+            with pytest.raises(shardkeep.Unavailable, match="every seed refuses.*127.0.0.1:"):
+                call("s")
+
+
+def test_a_silent_seed_gets_the_whole_timeout():
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as server:
+        seeds = f"127.0.0.1:{server.getsockname()[1]},127.0.0.1:1"
+        with pytest.raises(shardkeep.Unavailable, match="no answer in time"):
+            shardkeep.connect(seeds, timeout=5).sessions()
+
+
+def test_a_cluster_that_has_answered_before_gets_the_whole_timeout(own_cluster):
+    client = own_cluster.connect()
+    client.sessions()
+    own_cluster.kill_racks(own_cluster.racks)
+    with pytest.raises(shardkeep.Unavailable, match="no answer in time"):
+        client.sessions(timeout=4)

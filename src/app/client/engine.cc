@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "app/client/seed_check.h"
 #include "io/crypto/token.h"
 
 namespace shardkeep {
@@ -41,11 +42,25 @@ void Client::Impl::cancel(uint64_t id) {
   const auto call = core_->calls.extract(id);
   if (call.empty()) return;
   call.mapped().work = nullptr;
-  call.mapped().report_cancelled();
+  call.mapped().fail(call.mapped().if_cancelled);
+}
+
+// Every call begins by asking a question, so one that no node has answered has changed nothing.
+void Client::Impl::watch_seeds() {
+  if (core_->seed_check || has_been_answered(core_->loop)) return;
+  core_->seed_check = check_seeds(core_->loop, core_->seeds, [core = core_.get()](Status seeds) {
+    const Pending finished = std::move(core->seed_check);
+    if (seeds) return;
+    for (auto& [id, call] : std::exchange(core->calls, {})) {
+      call.work = nullptr;
+      call.fail(seeds.error());
+    }
+  });
 }
 
 void Client::Impl::close() {
   core_->closed = true;
+  core_->seed_check = nullptr;
   while (!core_->calls.empty()) cancel(core_->calls.begin()->first);
   for (const auto& handle : std::exchange(core_->handles, {})) handle->close();
 }

@@ -30,11 +30,13 @@ struct Client::Impl {
   void run(uint64_t id, const Error& if_cancelled, Callback<T> done, Start start) {
     if (core_->closed) return done(Error{ErrorCode::kInvalid, "the client is closed"});
     Running& call = core_->calls[id];
-    call.report_cancelled = [done, if_cancelled] { done(if_cancelled); };
+    call.fail = done;
+    call.if_cancelled = if_cancelled;
     call.work = start([core = core_.get(), id, done = std::move(done)](Result<T> result) {
       const auto finished = core->calls.extract(id);
       done(std::move(result));
     });
+    watch_seeds();
   }
   void cancel(uint64_t id);
   // Makes `close` close this handle too.
@@ -81,19 +83,26 @@ struct Client::Impl {
  private:
   struct Running {
     Pending work;
-    std::function<void()> report_cancelled;
+    std::function<void(Error)> fail;
+    Error if_cancelled;
   };
 
   struct Core {
     Core(std::vector<Address> seeds, const Credentials& credentials, LoopOptions options)
-        : loop(credentials, options), context(loop.runtime(), loop.transport(), std::move(seeds)) {}
+        : seeds(seeds),
+          loop(credentials, options),
+          context(loop.runtime(), loop.transport(), std::move(seeds)) {}
+    const std::vector<Address> seeds;
     EventLoop loop;
     Context context;
     CallTimes call_times;
     std::map<uint64_t, Running> calls;
     std::set<std::shared_ptr<Handle>> handles;
+    Pending seed_check;
     bool closed = false;
   };
+
+  void watch_seeds();
 
   const std::chrono::milliseconds timeout_;
   const std::string prefix_;
