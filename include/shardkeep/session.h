@@ -136,6 +136,8 @@ class Session {
   // or refresh. The last three first call `await_listing` if the handle still lacks headers. Unless
   // that is so, all may be called from a callback.
   const std::string& name() const;
+  // By its creator's clock. It is empty if that client was too old to say.
+  std::optional<std::chrono::sys_seconds> created_at() const;
   uint32_t size() const;
   Result<BlockInfo> info(uint32_t index) const;
   Result<std::vector<BlockInfo>> list() const;

@@ -345,6 +345,11 @@ void bind_session(nb::module_& module) {
       .def("await_listing", await_listing)
       .def("list", list)
       .def("name", [](BoundSession& session) { return to_text(session->name()); })
+      .def("created_at",
+           [](BoundSession& session) {
+             const auto time = session->created_at();
+             return time ? std::optional(time->time_since_epoch().count()) : std::nullopt;
+           })
       .def("size", [](BoundSession& session) { return session->size(); })
       .def("info", [](BoundSession& s, uint32_t index) { return to_info(must(s->info(index))); })
       .def("find", [](BoundSession& s, const std::string& name) { return must(s->find(name)); })

@@ -146,6 +146,11 @@ class SessionBase:
         """The session's name."""
         return self._name
 
+    @property
+    def created_at(self) -> int | None:
+        """In seconds since 1970, by its creator's clock. None if that client was too old to say."""
+        return self._native.created_at()
+
     def __len__(self) -> int:
         """The number of blocks, as of this handle's last write, read or refresh."""
         return self._native.size()

@@ -1,5 +1,6 @@
 import os
 import pty
+import re
 import signal
 import subprocess
 import time
@@ -21,6 +22,9 @@ def test_files_go_in_and_come_out_the_same(shell):
     assert shell.run("get", "empty") == b""
 
     assert shell.run("ls") == b"empty\njob\n"
+    header, empty, job = (line.split() for line in shell.run("ls", "-l").decode().splitlines())
+    assert header == ["BLOCKS", "SIZE", "AGE", "NAME"] and empty[:2] == ["0", "0"]
+    assert re.fullmatch(r"[1-9]\d* [\d.]+ .iB \d+[sm] job", " ".join(job))
     rows = [line.split() for line in shell.run("ls", "job").decode().splitlines()[1:]]
     assert rows[:3] == [
         ["0", str(2 * MIB), "critical", "prompt"],

@@ -219,6 +219,8 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
   CLI::App& ls = add_client_command(app, in, "ls", "List the sessions, or the blocks of one");
   auto* session = ls.add_option("SESSION", in.session);
   ls.add_option("--prefix", in.list.prefix, "Only sessions that start with it")->excludes(session);
+  ls.add_flag("-l,--long", in.list.is_long,
+              "With each session's size and age (default: on a terminal)");
   ls.callback([&in] { in.outcome = run_ls(in.client, in.session, in.list); });
 
   CLI::App& rm = add_client_command(app, in, "rm", "Fence a session's owner, and delete it");

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <deque>
+#include <future>
 
 #include "app/cli/progress.h"
 #include "app/daemon/file.h"
@@ -16,6 +18,7 @@ namespace {
 // A file goes in chunks, and the blocks of a chunk are pipelined.
 constexpr size_t kChunkBytes = 32 * kMiB;
 constexpr size_t kMaxChunkBlocks = 1024;
+constexpr size_t kSessionsOpenedAhead = 16;
 
 using Stream = std::unique_ptr<FILE, int (*)(FILE*)>;
 
@@ -97,6 +100,43 @@ Status download_and_replace(Session& session, const GetOptions& options) {
   return done;
 }
 
+std::string format_age(std::optional<std::chrono::sys_seconds> created_at) {
+  if (!created_at) return "-";
+  const int64_t now = std::chrono::system_clock::now().time_since_epoch() / 1s;
+  const int64_t seconds = now - std::clamp<int64_t>(created_at->time_since_epoch().count(), 0, now);
+  if (seconds < 120) return fmt::format("{}s", seconds);
+  if (seconds < 7200) return fmt::format("{}m", seconds / 60);
+  if (seconds < 172'800) return fmt::format("{}h", seconds / 3600);
+  return fmt::format("{}d", seconds / 86'400);
+}
+
+void print_session(const std::string& name, const Result<Session>& session) {
+  if (session.is(ErrorCode::kNotFound)) return;  // It was deleted meanwhile.
+  const auto blocks = session ? session->list() : session.error();
+  if (!blocks) return fmt::print("{:>26}  {}\n", name_of(blocks.error().code), name);
+  uint64_t bytes = 0;
+  for (const BlockInfo& block : *blocks) bytes += block.size;
+  fmt::print("{:>8} {:>11} {:>5}  {}\n", blocks->size(), format_bytes(bytes),
+             format_age(session->created_at()), name);
+}
+
+// Only a session's own nodes know its size, so each is opened, some ahead of the one to print.
+Status print_sessions(Client& client, const std::vector<std::string>& names) {
+  fmt::print("{:>8} {:>11} {:>5}  {}\n", "BLOCKS", "SIZE", "AGE", "NAME");
+  std::deque<std::future<Result<Session>>> opening;
+  for (size_t printed = 0; printed < names.size(); ++printed) {
+    while (opening.size() < std::min(kSessionsOpenedAhead, names.size() - printed)) {
+      const auto opened = std::make_shared<std::promise<Result<Session>>>();
+      client.open_async(names[printed + opening.size()], {},
+                        [opened](auto session) { opened->set_value(std::move(session)); });
+      opening.push_back(opened->get_future());
+    }
+    print_session(names[printed], opening.front().get());
+    opening.pop_front();
+  }
+  return Ok{};
+}
+
 }  // namespace
 
 Status run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options) {
@@ -148,6 +188,7 @@ Status run_ls(const ClientOptions& cluster, const std::string& name, const ListO
   if (name.empty()) {
     const auto names = client->sessions(options.prefix);
     if (!names) return names.error();
+    if (options.is_long || isatty(STDOUT_FILENO) == 1) return print_sessions(*client, *names);
     for (const std::string& each : *names) fmt::print("{}\n", each);
     return Ok{};
   }

@@ -25,6 +25,7 @@ struct GetOptions {
 
 struct ListOptions {
   std::string prefix;
+  bool is_long = false;
 };
 
 Status run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options);

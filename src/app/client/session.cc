@@ -361,6 +361,13 @@ BlockStream Session::blocks(StreamOptions options) {
 
 const std::string& Session::name() const { return impl_->name; }
 
+std::optional<std::chrono::sys_seconds> Session::created_at() const {
+  const uint64_t seconds =
+      impl_->client->call([this] { return impl_->handle->log().manifest().created_s(); });
+  if (seconds == 0) return std::nullopt;
+  return std::chrono::sys_seconds(std::chrono::seconds(seconds));
+}
+
 uint32_t Session::size() const {
   return impl_->client->call([this] { return impl_->handle->log().table().size(); });
 }

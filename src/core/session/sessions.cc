@@ -65,6 +65,7 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
     manifest_.set_critical_first(options.critical_first);
     manifest_.set_critical_last(options.critical_last);
     manifest_.set_ttl_ms(std::max<int64_t>(0, options.ttl.count()));
+    manifest_.set_created_s(std::max<int64_t>(0, context.runtime.clock.wall_time() / 1s));
     manifest_.set_evictable(options.evictable);
     if (accepts_name(name)) prepare();
   }
