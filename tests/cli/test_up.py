@@ -127,3 +127,26 @@ def test_every_command_has_help_and_misuse_is_exit_code_2(shell):
         assert b"Usage: shardkeep " + command.encode() in shell.run(command, "--help")
         assert "--nonsense" in shell.run(command, *["x"] * 2, "--nonsense", code=2)
     assert "Usage" in shell.run(code=2)
+
+
+def test_racks_are_killed_and_restarted_with_their_memory_or_without(shell):
+    assert "shardkeep up" in shell.run("kill", "rack-00", code=3)
+    before = shell.up("--racks", 3, "--tolerance", 1)["nodes"]
+    racks = [node["rack"] for node in before]
+    shell.run("put", "s", "-", "--critical", stdin=b"kept")
+    assert "nonsense" in shell.run("kill", racks[0], "nonsense", code=3)
+    assert all(map(shell.runs, before))
+
+    shell.run("kill", *racks)
+    assert not any(map(shell.runs, before))
+    shell.run("restart", *racks)
+    assert all(map(shell.runs, shell.record()["nodes"]))
+    assert shell.run("get", "s") == b"kept"
+
+    shell.run("kill", "--wipe", before[0]["name"])
+    assert [Path(node["arena"]).exists() for node in before] == [False, True, True]
+    shell.run("restart", racks[0], racks[1])  # The second is running.
+    after = shell.record()["nodes"]
+    assert shell.run("get", "s") == b"kept"
+    shell.run("down")
+    assert not any(map(shell.runs, after))

@@ -53,6 +53,8 @@ int exit_code(ErrorCode code) {
 struct Invocation {
   ClientOptions client;
   UpOptions up{.dir = default_cluster_dir()};
+  std::vector<std::string> victims;
+  bool wipe = false;
   NodeConfig node;
   std::string config_file;
   StatusOptions status;
@@ -128,6 +130,19 @@ void add_up_and_down(CLI::App& app, Invocation& in) {
   CLI::App& down = *app.add_subcommand("down", "Stop a cluster that `up` started; its data goes");
   down.add_option("--dir", in.up.dir, "As given to `up`")->capture_default_str();
   down.callback([&in] { in.outcome = run_down(in.up.dir); });
+}
+
+void add_kill_and_restart(CLI::App& app, Invocation& in) {
+  CLI::App& kill =
+      *app.add_subcommand("kill", "Kill racks or nodes of a cluster that `up` started");
+  CLI::App& restart = *app.add_subcommand("restart", "Start such racks or nodes again");
+  for (CLI::App* command : {&kill, &restart}) {
+    command->add_option("NODE|RACK", in.victims)->required();
+    command->add_option("--dir", in.up.dir, "As given to `up`")->capture_default_str();
+  }
+  kill.add_flag("--wipe", in.wipe, "They lose their memory too, as in a power cut");
+  kill.callback([&in] { in.outcome = run_kill(in.up.dir, in.victims, in.wipe); });
+  restart.callback([&in] { in.outcome = run_restart(in.up.dir, in.victims); });
 }
 
 void add_node(CLI::App& app, Invocation& in) {
@@ -352,6 +367,7 @@ int run(int argc, char** argv) {
   app.require_subcommand(0, 1);
   Invocation in;
   add_up_and_down(app, in);
+  add_kill_and_restart(app, in);
   add_node(app, in);
   add_status(app, in);
   add_put_and_get(app, in);

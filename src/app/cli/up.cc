@@ -9,6 +9,7 @@
 #include <csignal>
 #include <fstream>
 #include <optional>
+#include <set>
 
 #include "app/cli/ask.h"
 #include "app/cli/layout.h"
@@ -16,6 +17,7 @@
 #include "app/daemon/disk.h"
 #include "io/crypto/tls.h"
 #include "io/etcd/etcd.h"
+#include "io/net/dial.h"
 
 namespace shardkeep::cli {
 namespace {
@@ -63,7 +65,7 @@ Status take_down(const LocalCluster& cluster, const fs::path& record) {
 Result<File> lock(const fs::path& dir) {
   auto folder = File::open(dir, O_RDONLY | O_DIRECTORY);
   if (!folder || folder->try_lock()) return folder;
-  return Error{ErrorCode::kExists, "another `up` or `down` is at work in " + dir.string()};
+  return Error{ErrorCode::kExists, "another command is at work in " + dir.string()};
 }
 
 // Removes what a reboot has left of an earlier cluster, but refuses if that may still hold data.
@@ -222,6 +224,46 @@ Status stay_with(const LocalCluster& cluster, const fs::path& dir, const StopSig
   return stopped;
 }
 
+// Kills the named nodes, and lets `then` deal with them while no other command is at work.
+Status kill_nodes(const fs::path& dir, const std::vector<std::string>& names,
+                  const std::function<Status(LocalCluster&, std::vector<LocalProcess*>&)>& then) {
+  if (!fs::exists(dir / kReadyFile)) {
+    return Error{ErrorCode::kNotFound,
+                 "there is no cluster in " + dir.string() + ": start one with `shardkeep up`"};
+  }
+  const auto locked = lock(dir);
+  if (!locked) return locked.error();
+  auto cluster = LocalCluster::load(dir / kReadyFile);
+  if (!cluster) return cluster.error();
+  std::set<std::string> unknown(names.begin(), names.end());
+  std::vector<LocalProcess*> nodes;
+  std::vector<Command> commands;
+  for (LocalProcess& node : cluster->nodes) {
+    if (std::ranges::count(names, node.rack) + std::ranges::count(names, node.name) == 0) continue;
+    unknown.erase(node.rack);
+    unknown.erase(node.name);
+    nodes.push_back(&node);
+    commands.push_back(node.command);
+  }
+  if (!unknown.empty()) {
+    return Error{ErrorCode::kNotFound, fmt::format("no rack or node is named '{}': `shardkeep "
+                                                   "status` lists them",
+                                                   *unknown.begin())};
+  }
+  if (auto killed = kill_and_wait(running(commands)); !killed) return killed;
+  return then(*cluster, nodes);
+}
+
+bool listens(EventLoop& loop, const Address& address) {
+  bool connected = false;
+  const Pending dial = net::dial(loop.io(), loop.runtime(), address, {}, [&](const auto& stream) {
+    connected = stream.ok();
+    loop.stop();
+  });
+  loop.run();
+  return connected;
+}
+
 }  // namespace
 
 Status run_up(UpOptions options) {
@@ -247,6 +289,40 @@ Status run_down(const std::string& dir) {
   if (auto stopped = take_down(*cluster, *record); !stopped) return stopped;
   fmt::print("The cluster in {} has stopped, and its data is gone.\n", dir);
   return Ok{};
+}
+
+Status run_kill(const std::string& dir, const std::vector<std::string>& names, bool wipe) {
+  return kill_nodes(dir, names, [&](LocalCluster&, const auto& nodes) -> Status {
+    for (const LocalProcess* node : nodes) {
+      if (wipe) fs::remove(node->arena);
+      fmt::print("killed {} in {}{}\n", node->name, node->rack,
+                 wipe ? ", and wiped its memory" : "");
+    }
+    return Ok{};
+  });
+}
+
+Status run_restart(const std::string& dir, const std::vector<std::string>& names) {
+  const StopSignals signals;
+  return kill_nodes(dir, names, [&](LocalCluster& cluster, const auto& nodes) -> Status {
+    for (LocalProcess* node : nodes) {
+      std::error_code no_log;
+      fs::rename(node->log, node->log + ".old", no_log);
+      const auto pid = spawn(node->command, node->log);
+      if (!pid) return pid.error();
+      node->pid = *pid;
+    }
+    if (auto saved = cluster.save(fs::path(dir) / kReadyFile); !saved) return saved;
+    EventLoop loop;
+    const Time deadline = Time::clock::now() + kStartTimeout;
+    for (const LocalProcess* node : nodes) {
+      auto started = await([&] { return listens(loop, node->address); }, cluster, signals, deadline,
+                           node->name + " did not start; see " + node->log);
+      if (!started) return started;
+      fmt::print("restarted {} in {}\n", node->name, node->rack);
+    }
+    return Ok{};
+  });
 }
 
 }  // namespace shardkeep::cli

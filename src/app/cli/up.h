@@ -1,8 +1,9 @@
-// `shardkeep up` and `down`: a whole cluster of separate processes on loopback.
+// `shardkeep up`, `down`, `kill` and `restart`: a whole cluster of separate processes on loopback.
 #pragma once
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "shardkeep/result.h"
 
@@ -23,5 +24,10 @@ struct UpOptions {
 Status run_up(UpOptions options);
 
 Status run_down(const std::string& dir);
+
+// These take the names of racks or nodes. A killed node keeps its arena, as after a crash, unless
+// it is wiped, as after a power cut. A restart kills the node first if it is running.
+Status run_kill(const std::string& dir, const std::vector<std::string>& names, bool wipe);
+Status run_restart(const std::string& dir, const std::vector<std::string>& names);
 
 }  // namespace shardkeep::cli
