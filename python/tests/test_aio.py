@@ -178,6 +178,7 @@ def test_a_call_that_was_given_up_starts_nothing_new(own_cluster, paused, call, 
             task.cancel() if how == "cancel" else client.close()
             (outcome,) = await asyncio.gather(task, return_exceptions=True)
             assert isinstance(outcome, asyncio.CancelledError | shardkeep.Error)
+            assert "in time" not in str(outcome)
         await asyncio.sleep(1)  # A call that had gone on would be done by now.
         owner = await other.resume("s") if call == "truncate" else session
         assert await owner.read(0) == b"kept"
