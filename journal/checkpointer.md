@@ -83,3 +83,7 @@ wrote into the next conversation. The options (reasoned):
 - **Chosen:** a pruned checkpoint leaves its digest in a block's name. For deletions, the saver remembers the last 100,000
   checkpoints that it has met, since one of those cannot be on its way. Memory alone would not do: it would fence a
   healthy run's late writes after a prune.
+
+**Two writers could fence each other three times in a row**, and the run then failed as *in doubt* although nothing was
+wrong with the cluster. The test of a stalled run met that once on a busy machine. Each retried at once, so nothing
+broke the tie. A write now pauses at random from its second retry on, and tries for up to ten seconds.

@@ -235,6 +235,22 @@ def test_a_run_goes_on_if_another_worker_took_its_session_but_no_step(worker, cl
     assert log() == ["A0", "A1", "A2"]
 
 
+def test_a_write_outlasts_a_rival_that_takes_the_session_several_times(new_client, name, log):
+    client, rival, rounds = new_client(), new_client(), iter(range(3))
+    graph(ShardkeepSaver(rival, prefix=name), "A").invoke({"log": []}, THREAD)
+    resume = client.resume
+
+    def resume_and_lose(session_name):
+        session = resume(session_name)
+        if next(rounds, None) is not None:
+            rival.resume(session_name)
+        return session
+
+    client.resume = resume_and_lose
+    graph(ShardkeepSaver(client, prefix=name), "B").invoke({"log": []}, THREAD, durability="sync")
+    assert log() == ["A0", "A1", "A2", "B3", "B4", "B5"]
+
+
 def test_the_steps_of_a_worker_whose_clock_is_behind_count(worker, log, monkeypatch):
     with monkeypatch.context() as ahead:
         ahead.setattr(checkpoint_ids, "_last_v6_timestamp", 2**60 - 10**6)

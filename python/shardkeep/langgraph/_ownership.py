@@ -4,7 +4,10 @@ A read does not change the owner. The first write resumes the session, and so fe
 Ownership only makes writes atomic. Whether a write may be made at all is decided in _lineage.py.
 """
 
+import itertools
+import random
 import threading
+import time
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
@@ -19,8 +22,13 @@ from ._thread import Thread
 T = TypeVar("T")
 
 # One try finds that the handle is out of date, the next usually succeeds, and the last allows for
-# a rival. More would only prolong a contest between two workers.
+# a rival.
 _TRIES = 3
+# Two workers that write at once fence each other until one of them pauses for long enough. So a
+# write goes on trying for this long, after random pauses that grow with the time that it has taken.
+_CONTEST_S = 10
+_LONGEST_PAUSE_S = 1
+_RANDOM = random.SystemRandom()  # Workers may have seeded the shared generator alike.
 
 
 class Hold:
@@ -58,14 +66,18 @@ class Hold:
         gets in between, the change is fenced, and the test is made again.
         """
         with self._lock:
-            for tries_left in reversed(range(_TRIES)):
+            began = time.monotonic()
+            for tries in itertools.count(1):
                 try:
                     if self._write_once(change, is_allowed):
                         return
                     break
                 except (Fenced, InDoubt):
-                    if not tries_left:
+                    spent = time.monotonic() - began
+                    if tries >= _TRIES and spent > _CONTEST_S:
                         raise
+                    if tries > 1:
+                        time.sleep(_RANDOM.uniform(0, min(spent, _LONGEST_PAUSE_S)))
         raise Fenced(
             f"'{self._name}' has moved on, or was deleted, since this run read it: "
             "invoke the graph again to go on from its latest checkpoint"
