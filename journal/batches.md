@@ -37,3 +37,19 @@ with batches of 16 KiB. The limit is therefore 16 KiB, at which such a block tak
 Writes gain little, although they take a tenth of the messages. The client's time goes into work for each block and each
 fragment: allocating, choosing slots, combining checksums and setting up the coder. On the nodes, much of it is the
 steward listing the growing session.
+
+## Restoring into one buffer is a stream that places its blocks
+
+A batch would have served too, but its timeout is for the whole call, and its blocks arrive in any order. A stream has a
+timeout for each block, and reports a growing prefix, which is what a copy to a device wants (reasoned).
+
+Measured from Python with 14 nodes on loopback, on eight cores of a busy machine, five times in turn. The figures are
+medians in MB/s, with their ranges.
+
+| blocks | `restore` | `read_batch` | a loop of `read_into` |
+|---|---|---|---|
+| 2 MiB | 6,739 (4,395 to 7,474) | 7,084 (6,736 to 7,404) | 2,469 (2,232 to 2,664) |
+| 16 KiB | 397 (309 to 444) | 346 (316 to 424) | 42 (32 to 48) |
+
+The first form took one block from the stream in each turn of the loop, and reached only 86 MB/s with the small blocks,
+where a batch reached 293. It now takes all that are ready, so that their successors start together.
