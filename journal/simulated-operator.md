@@ -46,3 +46,9 @@ extents took a wider code that used both, and the drain was stuck for good. The 
 - **The operator follows advice.** The first version only waited, and 9 of 6,000 seeds waited for ever behind a session that
   faults beyond the tolerance had left without a majority. It now forgets dead nodes, and deletes lost sessions that hold
   up a drain, so those ways out are tested too.
+
+## Fresh seeds
+
+Of 1,500 seeds from 30,000,000, one failed, and that was the check's mistake. A node had confirmed a fragment and was
+moved to another rack before its reply arrived, so the fragment was counted there. A packet now carries the rack from
+which it was sent.

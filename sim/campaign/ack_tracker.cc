@@ -37,7 +37,7 @@ void AckTracker::observe(const Packet& packet) {
         Spread& spread = by_checksum_[put.header().block().checksum()]
                                      [{ExtentId{slot.extent()}, id_of(put.header())}];
         spread.slots.insert(slot.slot());
-        spread.racks.insert(packet.from->rack);
+        spread.racks.insert(packet.from_rack);
       });
 }
 

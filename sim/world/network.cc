@@ -108,6 +108,7 @@ Host* Network::find(const Address& address) {
 }
 
 void Network::send(PacketPtr packet) {
+  packet->from_rack = packet->from->rack;
   Link* first = route_of(*packet)[0];
   if (first != nullptr && first->is_limited()) {
     first->carry(scheduler_, {packet, true, [this, packet] { forward(packet, 1); }});

@@ -10,6 +10,7 @@
 namespace shardkeep::sim {
 
 struct Host;
+struct Rack;
 
 // One whole message: a request, a reply, or something to or from etcd.
 class Packet {
@@ -26,6 +27,7 @@ class Packet {
 
   Host* from = nullptr;
   Host* to = nullptr;
+  const Rack* from_rack = nullptr;  // When it was sent. The host may be moved before it arrives.
   const wire::Request* request = nullptr;  // Set in replies too. Null in etcd's traffic.
   const wire::Reply* reply = nullptr;      // Null in a request.
 };
