@@ -52,3 +52,12 @@ extents took a wider code that used both, and the drain was stuck for good. The 
 Of 1,500 seeds from 30,000,000, one failed, and that was the check's mistake. A node had confirmed a fragment and was
 moved to another rack before its reply arrived, so the fragment was counted there. A packet now carries the rack from
 which it was sent.
+
+Of 2,900 more (400 from 30,001,500 and 2,500 from 30,002,000), three failed. They are still open, and it is not known whether the system or the check is
+at fault. They ran on `0096a63` with that cure, and without the other commits before `85b347a`.
+
+| seed | procedure | failure |
+|---|---|---|
+| 30003062 | replace, after faults beyond the tolerance | a session with a time to live does not expire |
+| 30004050 | replace | an append times out, while its client asks only gateways that have been switched off |
+| 30004331 | rename | `ok-to-stop` never allows a node that has its new name |
