@@ -1,26 +1,37 @@
-# Each target first installs the Debian packages that it needs, if any are missing.
+# The main targets. Each first installs the Debian packages that it needs, if any are missing.
 #
 #   make             build/shardkeep and the client library, optimised
 #   make demo        a local cluster loses three racks, and its sessions go on
-#   make demo-vllm   a vLLM server dies with three racks, and another goes on (installs 6 GB)
 #   make check       after an edit: the quick tests that it can affect, the style and the lint
-#   make test        everything below
-#   make test-unit   the C++ tests, the simulator, the model, and real clusters
-#   make test-python the program, the tools, the installed library and the style
-#   make test-pip    the Python package, installed by pip into build/venv
-#   make test-racks  the script that updates Kubernetes's pods rack by rack
-#   make test-asan   the C++ tests again, under AddressSanitizer and UBSan
-#   make test-tsan   those with threads again, under ThreadSanitizer
-#   make test-fuzz   each fuzzer, briefly; `make fuzz RUNS=N` gives each N inputs
-#   make lint        clang-format, clang-tidy and ruff; `make format` mends the formatting
-#   make audit       not in `make test`: checks docs/concepts/guarantees.md on a failing cluster
-#   make test-vllm   not in `make test`: real vLLM servers on a real cluster (installs 6 GB)
-#   make docs        the documentation site, in build/site; a dead link or anchor fails it
+#   make test        before a commit: test-unit and test-python, from one build
 #   make install     into PREFIX
-#   make deb         build/shardkeep_*.deb
-#   make dist        in dist/: a wheel for most Linux systems, and the source distribution
-#   make test-dist   not in `make test`: tries both in bare systems, which it downloads; needs root
-#   make test-image  not in `make test`: builds the image, and runs the chart's pods; needs root
+#   make help        this list
+#
+# The parts of `make test`:
+#   make test-unit    the C++ tests, 2,000 seeds of the simulator, and real clusters
+#   make test-python  the program, the tools, the installed library and the style
+#
+# The parts of `make test-slow`. CI runs `make test test-slow test-vllm`.
+#   make test-pip     the Python package, which `make wheel` installs in build/venv
+#   make test-planted each planted bug must be caught
+#   make test-models  Spin searches the models of the protocol
+#   make test-racks   the script that updates Kubernetes's pods rack by rack
+#   make test-asan    the C++ tests again, under AddressSanitizer and UBSan
+#   make test-tsan    those with threads again, under ThreadSanitizer
+#   make test-fuzz    each fuzzer, briefly; `make fuzz RUNS=N` gives each N inputs
+#   make lint         clang-format, clang-tidy and ruff; `make format` mends the formatting
+#   make docs         the documentation site, in build/site; a dead link or anchor fails it
+#
+# With a real vLLM, which takes 6 GB to install:
+#   make demo-vllm    a server dies with three racks, and another goes on
+#   make test-vllm    real servers on a real cluster
+#
+# For a release:
+#   make audit        checks docs/concepts/guarantees.md on a failing cluster
+#   make deb          build/shardkeep_*.deb
+#   make dist         in dist/: a wheel for most Linux systems, and the source distribution
+#   make test-dist    tries both in bare systems, which it downloads; needs root
+#   make test-image   builds the image, and runs the chart's pods; needs root
 
 PREFIX ?= /usr/local
 JOBS ?= $(shell tools/jobs)
@@ -43,23 +54,33 @@ VLLM_JOBS ?= $(shell echo $$(($$(tools/jobs 2000) / 4)))
 
 .NOTPARALLEL:
 .PHONY: audit check docs wheel demo-vllm test-vllm bench-vllm vllm-wheel vllm-packages
-.PHONY: dist test-dist test-racks test-image
+.PHONY: dist test-dist test-racks test-image test-slow test-planted test-models help
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
 .PHONY: test-fuzz fuzz deb configured everything packages test-packages
 
 all: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-library
 
+help:
+	@sed -n '/^$$/q; s/^# \?//p' Makefile
+
 demo: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-demo
 	build/shardkeep-demo
 
 # With CI set, a check that lacks its tool fails where it would otherwise be skipped.
-test: export CI = true
-test: docs test-unit test-python test-pip test-racks test-asan test-tsan test-fuzz lint
+test test-slow: export CI = true
+test: test-unit test-python
+test-slow: docs lint test-pip test-racks test-planted test-models test-asan test-tsan test-fuzz
 
 test-unit: everything
-	ctest --preset release -j $(TEST_JOBS)
+	ctest --preset release -j $(TEST_JOBS) --label-exclude '^(planted|spec)$$'
+
+test-planted: everything
+	ctest --preset release -j $(TEST_JOBS) --label-regex '^planted$$'
+
+test-models: everything
+	ctest --preset release --label-regex '^spec$$'
 
 test-python: everything
 	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests

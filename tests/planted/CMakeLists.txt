@@ -8,9 +8,11 @@ add_test(NAME Planted.EveryBugStillApplies
 set_tests_properties(Planted.EveryBugStillApplies PROPERTIES
   FIXTURES_SETUP planted RUN_SERIAL ON LABELS planted)
 
-file(GLOB scenario_sources CONFIGURE_DEPENDS ../scenarios/*.cc ../core/repair/*.cc)
-add_library(planted_scenarios OBJECT EXCLUDE_FROM_ALL ${scenario_sources})
-target_link_libraries(planted_scenarios PUBLIC sim_campaign GTest::gmock_main)
+# The scenarios are linked as their own test programs compiled them.
+add_library(planted_scenarios INTERFACE)
+target_sources(planted_scenarios INTERFACE
+  $<TARGET_OBJECTS:scenarios_test> $<TARGET_OBJECTS:repair_test>)
+target_link_libraries(planted_scenarios INTERFACE sim_campaign GTest::gmock_main)
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
 target_link_libraries(planted_campaign PUBLIC sim_campaign CLI11::CLI11)
 
