@@ -1,7 +1,4 @@
 # Micro-benchmarks, each of one part of the system.
-add_subdirectory(catalog)
-add_subdirectory(coding)
 add_subdirectory(python)
 add_subdirectory(resume)
 add_subdirectory(small)
-add_subdirectory(wire)

@@ -20,7 +20,6 @@ from lab.backends.processes import run_tool
 from lab.backends.simulated.run import read_costs, simulate_workload
 from lab.compare import cli as comparison
 from lab.report import figures
-from lab.report.plot_machines import plot_machines
 from lab.report.records import Records
 from lab.report.report import Report
 from lab.report.summary import summarize
@@ -97,9 +96,6 @@ def _parser():
     command("compare", comparison.compare, help, comparison.add_options)
     help = "play the workloads of docs/benchmarks.md, and print a line for each"
     command("figures", figures.play_all, help, figures.add_options)
-    add = command("plot-machines", _plot_machines, "draw a storm against the number of machines")
-    add("out", metavar="OUT.png")
-    add("reports", nargs="+", metavar="REPORT.json", type=Path)
     return parser
 
 
@@ -263,10 +259,6 @@ def _links(arguments):
     programs = find_condition_programs(scenario.workload, arguments.build)
     print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
     check_links(scenario, programs, arguments.storm, arguments.json)
-
-
-def _plot_machines(arguments):
-    plot_machines(arguments.out, arguments.reports)
 
 
 def _timetable(arguments):

@@ -32,8 +32,6 @@ STAGES = (
     (Run("power", "power.toml"),),
     (Run("storm-late", "storm-late.toml"), Run("trace", "trace.toml")),
 )
-# The tag `baseline` has no repair to await.
-BASELINE_STAGES = ((Run("baseline", "storm.toml", ("--quick", "--set=duration=40s")),),)
 SHORT_KEYS = {
     "blocks_lost_within_tolerance": "lost_within",
     "blocks_degraded_at_end": "degraded",
@@ -50,11 +48,10 @@ _CLEAN_UP_S = 20
 def play_all(arguments):
     deadline_s = time.monotonic() + arguments.limit_s
     arguments.out.mkdir(parents=True, exist_ok=True)
-    if not arguments.baseline:
-        find_programs()  # No compiler shall run beside a measurement.
+    find_programs()  # No compiler shall run beside a measurement.
     print(f"seed {arguments.seed}", flush=True)
     all_met = True
-    for stage in BASELINE_STAGES if arguments.baseline else STAGES:
+    for stage in STAGES:
         for lab in [Lab(run, arguments) for run in stage]:
             lab.wait(deadline_s)
             print(lab.describe(), flush=True)
@@ -65,7 +62,6 @@ def play_all(arguments):
 def add_options(add):
     add("--seed", type=int, required=True)
     add("--traces", metavar="DIR", type=Path, default=PROJECT / "traces", help="as for the lab")
-    add("--baseline", metavar="DIR", type=Path, help="instead, a short storm in that checkout")
     add("--limit-s", type=float, default=1800, help="stop whatever has not ended by then")
     add("--out", metavar="DIR", type=Path, default=PROJECT / "out" / "figures")
 
@@ -74,12 +70,11 @@ class Lab:
     """One run of tools/lab, which starts at once."""
 
     def __init__(self, run, arguments):
-        checkout = arguments.baseline or PROJECT
-        self._name, self._workload = run.name, checkout / "workloads" / run.workload
+        self._name, self._workload = run.name, PROJECT / "workloads" / run.workload
         self._json = arguments.out / f"{run.name}-{arguments.seed}.json"
         self._log = self._json.with_suffix(".log")
         self._json.unlink(missing_ok=True)
-        command = [checkout / "tools" / "lab", "run", self._workload, f"--seed={arguments.seed}"]
+        command = [PROJECT / "tools" / "lab", "run", self._workload, f"--seed={arguments.seed}"]
         command += ["--traces", arguments.traces, "--json", self._json, *run.flags]
         with open(self._log, "w") as log:
             self.process = subprocess.Popen([sys.executable, *command], stdout=log, stderr=log)

@@ -1,2 +1,0 @@
-add_executable(shardkeep-codingbench main.cc)
-target_link_libraries(shardkeep-codingbench PRIVATE sk_coding)
