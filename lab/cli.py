@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import os
+import resource
 import shlex
 import signal
 import sys
@@ -41,6 +42,8 @@ def main() -> int:
     arguments = _parser().parse_args()
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, _interrupt)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     try:
         return arguments.command(arguments) or 0
     except (LabError, checker.BadHistory, checker.NoPorcupine) as error:

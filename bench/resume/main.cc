@@ -11,10 +11,10 @@
 #include <chrono>
 #include <ctime>
 #include <future>
-#include <iostream>
 #include <vector>
 
 #include "bare_tcp.h"
+#include "bench/bench.h"
 #include "content.h"
 #include "shardkeep/client.h"
 
@@ -23,12 +23,6 @@ namespace {
 
 constexpr const char* kSession = "resumed";
 constexpr double kCriticalShare = 0.14;  // As in the storm workloads.
-
-template <typename T>
-T must(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error().message);
-  return std::move(*result);
-}
 
 // Touched beforehand, as an application's buffers would be. It lasts until the process ends.
 std::span<std::byte> allocate(size_t blocks) {
@@ -136,10 +130,5 @@ void run(const std::vector<std::string>& words) {
 }  // namespace shardkeep::bench
 
 int main(int argc, char** argv) {
-  try {
-    shardkeep::bench::run({argv + 1, argv + argc});
-  } catch (const std::exception& failure) {
-    std::cerr << "shardkeep-resumebench: " << failure.what() << std::endl;
-    return EXIT_FAILURE;
-  }
+  return shardkeep::bench::run_main(argc, argv, shardkeep::bench::run);
 }

@@ -6,19 +6,13 @@
 #include <algorithm>
 #include <chrono>
 #include <ctime>
-#include <iostream>
 #include <vector>
 
+#include "bench/bench.h"
 #include "shardkeep/client.h"
 
 namespace shardkeep::bench {
 namespace {
-
-template <typename T>
-T must(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error().message);
-  return std::move(*result);
-}
 
 template <typename Work>
 void measure(const Client& client, Work work) {
@@ -63,10 +57,5 @@ void run(const std::vector<std::string>& words) {
 }  // namespace shardkeep::bench
 
 int main(int argc, char** argv) {
-  try {
-    shardkeep::bench::run({argv + 1, argv + argc});
-  } catch (const std::exception& failure) {
-    std::cerr << "shardkeep-smallbench: " << failure.what() << std::endl;
-    return EXIT_FAILURE;
-  }
+  return shardkeep::bench::run_main(argc, argv, shardkeep::bench::run);
 }

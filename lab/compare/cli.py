@@ -3,12 +3,12 @@
 import json
 import os
 import platform
-import resource
 import secrets
 import sys
 import time
 from pathlib import Path
 
+from lab.backends.testbed import fresh_testbed
 from lab.errors import LabError
 from lab.programs import PROJECT
 from lab.scenario import units
@@ -20,7 +20,6 @@ from .mooncake_store import MooncakeStore
 from .plot import draw
 from .redis_cluster import LeanRedisCluster, RedisCluster
 from .summary import judge, summarize
-from .testbed import fresh_testbed
 from .trials import Trial, kind_of
 
 WORKLOADS = {"resume": "peers.toml", "write": "write-cost.toml", "read": "read-cost.toml"}
@@ -57,8 +56,6 @@ def _measure_and_publish(arguments, programs):
         for change in option:
             if change.partition(":")[0] not in names or "=" not in change:
                 raise LabError(f"{change} should be NAME:KEY=VALUE, for {' or '.join(names)}")
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     seeds = arguments.seeds or [secrets.randbits(31) for _ in range(arguments.repeat)]
     machine = {"cores": len(os.sched_getaffinity(0)), "kernel": platform.release()}
     machine["load_before"] = os.getloadavg()[0]

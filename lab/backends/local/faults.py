@@ -7,12 +7,10 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+from lab.backends.active_faults import ENDING, FAILING, FREEZING, ActiveFaults
 from lab.backends.processes import run_tool, wait_until
 from lab.errors import LabError
 
-_STOPPING = {"power_off", "pause"}
-_ENDING = {"kill", "rollback"}
-_FAILING = {"power_off", "kill", "rollback", "pause", "cut"}
 _RETURN_TIMEOUT_S = 120
 
 
@@ -21,7 +19,7 @@ class Faults:
         self._layout, self._seed = scenario.layout, scenario.seed
         self._network, self._cluster, self._clients = network, cluster, clients
         self._conditions, self._programs, self._run_dir = conditions, programs, run_dir
-        self._active = []
+        self.active = ActiveFaults()
         self._has_failed = set()
         self._owed = {}  # Host -> kinds undone whose effect on its memory is still to come.
         self._returning = {}  # Host -> kinds undone, to be logged once its node answers.
@@ -39,7 +37,7 @@ class Faults:
                 self._log_return(host)
             cut = {"from": [host.name for host in fault.cut_from]} if fault.kind == "cut" else {}
             self._log("fault", fault.kind, fault.node_hosts, members=fault.members, **cut)
-        self._active = self._active + [fault for fault in faults if fault.kind != "corrupt"]
+        self.active = self.active.adding(faults)
         unpowered = [host for fault in faults if fault.kind == "power_off" for host in fault.hosts]
         self._network.unplug(unpowered)
         # Stopped behind a dead port is as good as gone, and freeing their memory now would take
@@ -47,12 +45,12 @@ class Faults:
         self._clients.freeze_on(unpowered)
         for fault in faults:
             for process in self._processes_of(fault):
-                if fault.kind in _STOPPING:
+                if fault.kind in FREEZING:
                     process.signal(signal.SIGSTOP)
-                elif fault.kind in _ENDING:
+                elif fault.kind in ENDING:
                     process.kill()
         self._set_links(faults)
-        self._conditions.set(self._active)
+        self._conditions.set(self.active)
         for fault in faults:
             if fault.kind == "corrupt":
                 flags = ["--corrupt", fault.event.count, "--seed", self._seed + len(self._jobs)]
@@ -62,20 +60,17 @@ class Faults:
 
     def measure_damage(self, faults):
         """Notes what each host held when it first failed. Its return waits for that."""
-        failing = {host for fault in faults if fault.kind in _FAILING for host in fault.node_hosts}
+        failing = {host for fault in faults if fault.kind in FAILING for host in fault.node_hosts}
         for host in failing - self._has_failed:
             call = note_damage, self._cluster, self._programs, self._run_dir, host
             self._restarts[host] = self._submit(*call)
         self._has_failed |= failing
 
     def undo(self, faults):
-        active = list(self._active)
-        for fault in faults:
-            active.remove(fault)
         for host in {host for fault in faults for host in fault.hosts}:
             self.await_restart(host)
-        self._active = active
-        self._conditions.set(active)
+        self.active = self.active.without(faults)
+        self._conditions.set(self.active)
         for fault in faults:
             for host in fault.hosts:
                 self._owed.setdefault(host, set())
@@ -102,22 +97,17 @@ class Faults:
         self._closed = True
         self._pool.shutdown(cancel_futures=True)
 
-    def kinds_on(self, host) -> set[str]:
-        return {fault.kind for fault in self._active if host in fault.node_hosts}
-
-    def kinds_on_member(self, member) -> set[str]:
-        return {fault.kind for fault in self._active if member in fault.members}
-
     def can_answer(self, host) -> bool:
         """The lab's own address is never cut off."""
         restart = self._restarts.get(host)
-        return (not restart or restart.done()) and not self.kinds_on(host) & (_STOPPING | _ENDING)
+        is_held = self.active.kinds_on(host) & (FREEZING | ENDING)
+        return (not restart or restart.done()) and not is_held
 
     def failed_hosts(self) -> list:
-        return [host for host in self._layout.hosts if self.kinds_on(host) & _FAILING]
+        return [host for host in self._layout.hosts if self.active.kinds_on(host) & FAILING]
 
     def _restart(self, host):
-        if "power_off" in self.kinds_on(host):
+        if "power_off" in self.active.kinds_on(host):
             return self._log_return(host)
         owed, members = self._owed.pop(host, set()), self._layout.members_on([host])
         node = self._cluster.nodes[host]
@@ -134,15 +124,15 @@ class Faults:
             self._cluster.restore_copy(host)
         for member in members:
             process = self._cluster.members[member]
-            if _restart_host(process, self.kinds_on_member(member)):
+            if _restart_host(process, self.active.kinds_on_member(member)):
                 self._cluster.start_member(member)
-        if _restart_host(node, self.kinds_on(host)):
+        if _restart_host(node, self.active.kinds_on(host)):
             self._cluster.start_node(host)
         self._submit(self._await_return, host)
 
     def _await_return(self, host):
         def has_returned():
-            has_other_fault = self.kinds_on(host) & _FAILING
+            has_other_fault = self.active.kinds_on(host) & FAILING
             return self._closed or has_other_fault or self._cluster.serves(host)
 
         # If it never does, the fault stays in the log, and its blocks show as degraded or rebuilt.
@@ -163,20 +153,19 @@ class Faults:
 
     def _set_links(self, changed):
         if any(fault.kind == "cut" for fault in changed):
-            cuts = [fault for fault in self._active if fault.kind == "cut"]
+            cuts = self.active.cuts()
             self._network.set_cuts(
                 [(cut.hosts, cut.cut_from) for cut in cuts]
                 + [(cut.cut_from, cut.hosts) for cut in cuts if not cut.event.one_way]
             )
         slowed = {host for fault in changed if fault.kind == "slow" for host in fault.hosts}
-        powered = [host for host in slowed if "power_off" not in self.kinds_on(host)]
+        powered = [host for host in slowed if "power_off" not in self.active.kinds_on(host)]
         list(self._pool.map(self._set_link, powered))
 
     def _set_link(self, host, even_if_unslowed=True):
-        events = [f.event for f in self._active if f.kind == "slow" and host in f.hosts]
-        if events or even_if_unslowed:
-            rate = min((event.link for event in events if event.link), default=None)
-            self._network.slow_down(host, rate, max((event.loss for event in events), default=0))
+        rate, loss = self.active.slowing(host)
+        if rate or loss or even_if_unslowed:
+            self._network.slow_down(host, rate, loss)
 
     def _corrupt(self, host, flags):
         fragments = note_damage(self._cluster, self._programs, self._run_dir, host, flags)
@@ -209,7 +198,7 @@ def note_damage(cluster, programs, run_dir, host, corrupting_flags=()) -> list[l
 
 def _restart_host(process, kinds_left) -> bool:
     """Wakes the process if no fault holds it. Says whether a new one must be started instead."""
-    if kinds_left & (_STOPPING | _ENDING):
+    if kinds_left & (FREEZING | ENDING):
         return False
     if not process.killed and process.exit_code() is None:
         process.signal(signal.SIGCONT)

@@ -1,19 +1,17 @@
 """Runs a workload on this machine, from building the network to reading every block back."""
 
 import contextlib
-import resource
 import sys
-import tempfile
 import time
 from dataclasses import dataclass
-from pathlib import Path
 
 from lab.backends.clients import Clients
 from lab.backends.cluster import Cluster, check_room
 from lab.backends.inspector import Inspector
 from lab.backends.monitor import Monitor
-from lab.backends.processes import Processes, wait_until
+from lab.backends.processes import wait_until
 from lab.backends.recorders import Recorders
+from lab.backends.testbed import SHARED_MEMORY, fresh_testbed
 from lab.errors import LabError
 from lab.programs import find_condition_programs
 from lab.report.histories import surviving_sessions
@@ -25,7 +23,6 @@ from .fabric import Fabric
 from .faults import Faults
 from .loopback import Loopback
 
-_SHARED_MEMORY = "/dev/shm"
 _CALM_S = 1  # Between the preload and the timed part.
 _LEAD_S = 0.3  # A step's targets are drawn this long ahead of it.
 _STANDBY_HORIZON_S = 120
@@ -46,9 +43,7 @@ class Options:
 def run_workload(scenario, programs, run_dir, options):
     """Leaves its records in `run_dir`, and maybe this process in another network namespace."""
     scenario.timetable().forecast(Observed())  # An impossible event fails now, not in an hour.
-    check_room(scenario.workload, _SHARED_MEMORY)
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    check_room(scenario.workload, SHARED_MEMORY)
     sys.setswitchinterval(0.001)  # The monitor's thread must not make a fault late.
     with contextlib.ExitStack() as stack:
         _Run(scenario, programs, run_dir, options, stack).run()
@@ -74,12 +69,10 @@ class _Run:
         self._network = network = _network_for(scenario, helpers.delay)
         stack.callback(network.close)
         self._conditions = conditions = Conditions(network, helpers.spin)
-        disks = Path(tempfile.mkdtemp(prefix="shardkeep-lab-"))
-        arenas = Path(tempfile.mkdtemp(prefix="shardkeep-lab-", dir=_SHARED_MEMORY))
-        self._processes = processes = Processes(run_dir.logs, [disks, arenas])
-        stack.callback(processes.close)
+        testbed = stack.enter_context(fresh_testbed(run_dir.logs, network))
+        self._processes = processes = testbed.processes
         self._cluster = cluster = Cluster(
-            scenario, network, processes, programs, disks, arenas, options.node_flags
+            scenario, network, processes, programs, testbed.disk, testbed.memory, options.node_flags
         )
         stack.callback(cluster.close)
         addresses = cluster.addresses()
@@ -215,7 +208,8 @@ class _Run:
 
     def _observe(self):
         if any(event.pick == "metadata_leader" for event in self._scenario.workload.events):
-            up = [m for m in self._cluster.members if self._faults.kinds_on_member(m) <= {"slow"}]
+            kinds_on = self._faults.active.kinds_on_member
+            up = [member for member in self._cluster.members if kinds_on(member) <= {"slow"}]
             leader = self._cluster.leader(up)
             self._leader = self._leader if leader is None else leader
         return Observed(self._leader, dict(self._monitor.fragment_bytes))

@@ -6,7 +6,6 @@ It acts by the clock alone, sends no command to any other machine, and ends by i
 import contextlib
 import functools
 import json
-import resource
 import shutil
 import sys
 import tempfile
@@ -53,8 +52,6 @@ class Machine:
 
 def follow(plan, machine, programs, out):
     """What should have begun already is left out, so a machine can run it again after a reboot."""
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     if machine.injects:
         faults.check_supported(plan)
     with contextlib.ExitStack() as stack:

@@ -6,6 +6,7 @@ Faults that are sent from outside arrive late, and by different amounts on diffe
 import signal
 import threading
 
+from lab.backends.active_faults import ActiveFaults
 from lab.backends.local.fabric import replace_rules
 from lab.errors import LabError
 
@@ -33,7 +34,7 @@ class OwnFaults:
         self._clients, self._now_s = clients, now_s
         self._hosts = plan.hosts_on({rack})
         self._members = plan.scenario.layout.members_on(self._hosts)
-        self._active = []
+        self._active = ActiveFaults()
         self._is_unplugged = False
         self._closing = threading.Event()
         self.late = []  # What was not complete at its planned time.
@@ -58,7 +59,7 @@ class OwnFaults:
             self._drop_packets(False)
 
     def can_answer(self, host) -> bool:
-        return not any(host in fault.node_hosts for fault in list(self._active))
+        return not self._active.kinds_on(host)
 
     def _hits_us(self, fault):
         return any(host.rack == self._rack for host in fault.hosts)
@@ -69,7 +70,7 @@ class OwnFaults:
     # Stopped processes behind a silent port are as good as gone. They are killed when the power
     # returns, as on one machine.
     def _begin(self, fault):
-        self._active.append(fault)
+        self._active = self._active.adding([fault])
         if fault.kind == "power_off":
             self._drop_packets(True)
         for process in self._processes_of(fault):
@@ -81,7 +82,7 @@ class OwnFaults:
                 process.signal(signal.SIGCONT)
         else:
             self._reboot(fault)
-        self._active.remove(fault)
+        self._active = self._active.without([fault])
 
     def _reboot(self, fault):
         processes = self._processes_of(fault)

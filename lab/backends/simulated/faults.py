@@ -1,19 +1,19 @@
 """Brings simulated hosts to the state that their faults call for together, and writes the log."""
 
-_FAILING = {"power_off", "kill", "rollback", "pause", "cut"}
+from lab.backends.active_faults import ENDING, FAILING, FREEZING, ActiveFaults
 
 
 def _process_state(kinds):
-    if kinds & {"kill", "rollback"}:
+    if kinds & ENDING:
         return "stopped"
-    return "frozen" if kinds & {"pause", "power_off"} else "running"
+    return "frozen" if kinds & FREEZING else "running"
 
 
 class SimulatedFaults:
     def __init__(self, scenario, simulator, run_dir):
         self._layout, self._link = scenario.layout, scenario.workload.cluster.link
         self._execute, self._run_dir = simulator.execute, run_dir
-        self._active = []
+        self._active = ActiveFaults()
         self._failed_ever = set()
         self._to_roll_back = set()
 
@@ -21,8 +21,8 @@ class SimulatedFaults:
         return host in self._failed_ever
 
     def apply(self, step, now_ns):
+        self._active = self._active.without(step.undone)
         for fault in step.undone:
-            self._active.remove(fault)
             self._log("undone", fault, now_ns)
         self._set_states(step.undone)
         for fault in step.begun:
@@ -31,7 +31,7 @@ class SimulatedFaults:
                 self._note_damage(fault, host, now_ns)
             if fault.kind == "rollback":
                 self._to_roll_back.update(fault.node_hosts)
-        self._active += [fault for fault in step.begun if fault.kind != "corrupt"]
+        self._active = self._active.adding(step.begun)
         self._set_states(step.begun)
 
     def _log(self, key, fault, now_ns):
@@ -41,7 +41,7 @@ class SimulatedFaults:
     def _note_damage(self, fault, host, now_ns):
         if corrupt := fault.kind == "corrupt":
             damage = self._execute("corrupt", host=host.index, count=fault.event.count)
-        elif fault.kind in _FAILING and host not in self._failed_ever:
+        elif fault.kind in FAILING and host not in self._failed_ever:
             self._failed_ever.add(host)
             damage = self._execute("measure_damage", host=host.index)
         else:
@@ -58,7 +58,7 @@ class SimulatedFaults:
     def _set_states(self, changed):
         if not changed:
             return
-        cuts = [(fault.hosts, fault.cut_from) for fault in self._active if fault.kind == "cut"]
+        cuts = [(fault.hosts, fault.cut_from) for fault in self._active.cuts()]
         self._execute(
             "set_faults",
             hosts=[self._state(host) for host in sorted({h for f in changed for h in f.hosts})],
@@ -66,14 +66,14 @@ class SimulatedFaults:
             delay_s=sum(fault.event.round_trip_s for fault in self._active),
             spinning_threads_per_core=sum(fault.event.threads_per_core for fault in self._active),
             members=[
-                _process_state({fault.kind for fault in self._active if member in fault.members})
+                _process_state(self._active.kinds_on_member(member))
                 for member in range(len(self._layout.member_hosts))
             ],
         )
 
     def _state(self, host):
-        kinds = {fault.kind for fault in self._active if host in fault.node_hosts}
-        slow = [f.event for f in self._active if f.kind == "slow" and host in f.hosts]
+        kinds = self._active.kinds_on(host)
+        rate, loss = self._active.slowing(host)
         node = _process_state(kinds)
         roll_back = host in self._to_roll_back and node != "stopped"
         if roll_back:
@@ -82,8 +82,8 @@ class SimulatedFaults:
             "host": host.index,
             "powered": "power_off" not in kinds,
             "node": node,
-            "failed": bool(kinds & _FAILING),
+            "failed": bool(kinds & FAILING),
             "roll_back": roll_back,
-            "link": min((event.link for event in slow if event.link), default=self._link or 0),
-            "loss": max((event.loss for event in slow), default=0),
+            "link": rate or self._link or 0,
+            "loss": loss,
         }
