@@ -1,7 +1,8 @@
 # The journal
 
-Why shardkeep is as it is: each decision, with the options that lost and their numbers. An entry's figures
-are those of the day when it was written; [the benchmarks](../docs/benchmarks.md) have the current ones.
+Why shardkeep is as it is: one entry for each decision, which opens with the outcome, and then gives the options that
+lost and their numbers. An entry's figures are those of the day when it was written;
+[the benchmarks](../docs/benchmarks.md) have the current ones.
 
 ## The protocol
 
@@ -14,6 +15,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [code-width](code-width.md): eight data fragments, and four parities for critical blocks.
 - [first-write](first-write.md): a fifteenth slot, so that a storm on fast links waits for no roll.
 - [placement](placement.md): a session keeps to one set of racks, so that losses fall together.
+- [lost-verdicts](lost-verdicts.md): when a silent holder may be given up for dead.
 - [creates](creates.md): a create that lost to a rival is not in doubt.
 - [pipelines](pipelines.md): a failed write of any kind fails those behind it, and why the simulator had missed a hole.
 
@@ -23,17 +25,13 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [crawling](crawling.md): a slow node learns that from its callers, and tells the others.
 - [others-latency](others-latency.md): what a failure, a roll and repair cost working sessions, traced call by call.
 - [lateness](lateness.md): one verdict, one budget and nothing sent twice, so that overload ends when its cause does.
-- [flow-control](flow-control.md): a fixed number of bytes in the queues, measured one way. It replaces the next two.
-- [window-law](window-law.md): the window is steered by each sample, and flows have weights.
-- [windows](windows.md): priorities over links that have none.
-- [transport](transport.md): Asio for readiness, and our own reads and writes.
-- [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages saved.
+- [flow-control](flow-control.md): a fixed number of bytes in the queues, against a delay for each class and a fixed credit.
+- [shedding](shedding.md): refusing late reads, so that twice the capacity does not collapse a client.
+- [transport](transport.md): Asio for readiness, and our own reads and writes, against io_uring.
+- [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages and larger buffers saved.
 - [batches](batches.md): small blocks share messages, which speeds reads more than writes.
 - [zero-copy](zero-copy.md): copying, against `MSG_ZEROCOPY`, `splice` and `sendfile`.
-- [io-threads](io-threads.md): epoll against io_uring, and how many threads.
-- [stream-threads](stream-threads.md): a fast stream gets two more threads (since replaced).
-- [worker-threads](worker-threads.md): threads share the work on bytes, and nothing else.
-- [busy-reader](busy-reader.md): a reader that is limited by its cores keeps its backlog in its own sockets.
+- [threads](threads.md): threads share the work on bytes, and nothing else.
 - [coding-kernels](coding-kernels.md): one loop codes and checksums.
 
 ## Nodes and the catalog
@@ -44,6 +42,7 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [safe-to-stop](safe-to-stop.md): whether a node may stop is a fact about the sessions, and not about the last node.
 - [membership](membership.md): etcd keeps the list, and nodes tell each other the news.
 - [etcd-client](etcd-client.md): telling a frozen member from a busy one.
+- [fleet](fleet.md): turns by the size of the damage, so that 4,000 nodes do not bury etcd.
 - [full-etcd](full-etcd.md): noticing an etcd that refuses writes, and keeping tenants from filling it.
 - [collection](collection.md): freeing whole holdings, and only on proof.
 
@@ -65,8 +64,8 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread.
 - [steady-status](steady-status.md): an estimate of repair's time that does not jump, and a count of losses that does not dip.
 - [packaging](packaging.md): one wheel for most systems, and a chart that updates rack by rack.
-- [security](security.md): a guard in front of the node, and what TLS costs.
-- [handshakes](handshakes.md): most of that cost was the host's choice of key exchange.
+- [security](security.md): a guard in front of the node, with tokens and quotas.
+- [handshakes](handshakes.md): most of TLS's cost was the host's choice of key exchange.
 - [connections](connections.md): idle ones make room, and a server asks its clients to close theirs.
 
 ## Testing and measuring
@@ -77,22 +76,17 @@ are those of the day when it was written; [the benchmarks](../docs/benchmarks.md
 - [million-seeds](million-seeds.md): the ranges of seeds that were run, what they found, and what is left.
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.
-- [fleet](fleet.md): simulating 4,000 nodes: how etcd collapsed in them, and what 25 Gbit/s broke.
-- [lab-simulator](lab-simulator.md): one generator and one core for real and simulated runs, and how well the storms agree.
-- [calibration](calibration.md): costs with which simulated resumes agree with real ones on fast links and busy machines.
+- [fleet-simulator](fleet-simulator.md): 4,000 nodes with sizes in place of bytes, and how well it agrees with real runs.
 - [checker](checker.md): checking histories without a search.
-- [lab](lab.md): shaped links that do not flatter.
-- [network-conditions](network-conditions.md): delay without netem, priorities, and 0.1.0 on every workload.
+- [lab](lab.md): shaped links that do not flatter, delay without netem, and priorities.
 - [real-machines](real-machines.md): runs without a coordinator, and what 200 machines showed.
-- [lost-verdicts](lost-verdicts.md): when a silent holder may be given up for dead.
-- [real-fleet](real-fleet.md): 4,000 nodes on 200 machines, two of which collapsed.
-- [real-racks](real-racks.md): the new data path on 25 machines, and what broke on 20 racks of 20 nodes.
+- [real-fleet](real-fleet.md): from 25 machines to 4,000 nodes on 200, two of which collapsed.
+- [suites](suites.md): `make test` is what one build can run.
 - [documents](documents.md): a site whose links, examples and reference are tested.
 - [names](names.md): standard terms, layered folders and tuning headers, and the proof that no behaviour changed.
-- [baseline](baseline.md): the first complete storm, against which later ones are measured.
 
 ## Logs of runs
 
-- [performance-runs](performance-runs.md): the workloads on one machine, up to 0.1.0.
+- [performance-runs](performance-runs.md): the workloads on one machine, from the baseline to 0.1.0.
 - [comparison-runs](comparison-runs.md): beside Redis Cluster and Mooncake Store.
 - [scaling-runs](scaling-runs.md): up to 200 real machines, and 4,000 simulated nodes.

@@ -1,5 +1,8 @@
 # The arena's layout
 
+**The arena holds only facts that prove themselves: entries from one end, fragments from the other, and no state of an
+allocator.** So a crash leaves nothing to repair.
+
 A node must hold fragments of 0 to 16 MiB in one piece, survive SIGKILL at any instruction, and spend at
 most 2.7% on top of the payload (the code costs 1.285 bytes a byte, and the target is 1.32). The simulator
 opens thousands of arenas, so opening must not touch the memory. [docs/internals/arena.md](../docs/internals/arena.md) has

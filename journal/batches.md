@@ -1,12 +1,10 @@
 # Small blocks share messages
 
-## The problem
+**A flow merges the small requests that it begins together, up to 16 KiB.** That makes small reads about 1.5 times as fast, and does little for writes.
 
 A block of any size took 8 requests to read and 10 to 12 to write, each with a reply. For a block of 100 bytes, that is
 13 bytes of data in each message. The transport already put many frames into one system call, so what could be saved was
 the work for each message, and its header on the wire.
-
-## Where to merge
 
 | | |
 |---|---|
@@ -16,8 +14,6 @@ the work for each message, and its header on the wire.
 
 A node takes a batch apart at its front door and serves each part as a request of its own. So access rules, quotas and
 repair see only Gets and Puts, and a part's reply is passed on whole, whatever fields it gains later.
-
-## Measured
 
 `bench/small/run.py`, one client over loopback, two alternating runs each on a busy machine. Batches had up to 64 KiB.
 

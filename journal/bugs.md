@@ -1,5 +1,7 @@
 # Bugs that the fault tests found
 
+Each line says what went wrong, how it was cured, and which test now fails without the cure.
+
 - After etcd was restored to just before a session's creation, one node's audit brought the revision back up, and another freed its slot. A proof must now explain the last change that the node heard of ([collection](collection.md)). Test: `ServerTest.FreesNothingWhenEtcdLosesAChangeThatTheNodeOnlyHeardOf`.
 - After etcd was restored from a snapshot, a session that had rolled since opened without error and lacked its later writes ([collection](collection.md)). Test: `test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter`.
 - By reading: a swap that started from a remembered manifest could overwrite another one that a restored etcd had given the same revision, with no alarm ([collection](collection.md#a-swap-that-straddles-a-restore)). Test: `ASwapDoesNotOverwriteAnotherValueThatARestoredEtcdGaveTheSameRevision`.
@@ -8,7 +10,7 @@
 - storm-late.toml: calls failed as *unavailable*, because readers and its own host's writers buried a crawling node that some sessions could not do without ([crawling](crawling.md)). Test: `test_no_call_fails_when_sessions_cannot_do_without_a_crawling_node`.
 - On five machines with a tolerance of 2, losing two racks made *critical* blocks read lost. A bulk record had two copies, so its header went with them, and the gap could have been an overwrite (R9). A bulk record now always has more fragments than the tolerance. Test: `FewRacks.KeepThePromiseOfTheirTolerance/5Tolerating2`.
 - A nearly full cluster never answered *full*: nodes with less room than a fragment still looked usable to the gateway, so the owner rolled until its deadline. The owner now names the nodes that refused the write. Test: `BadInput.AFullClusterRefusesAppendsKeepsItsDataAndCanBeEmptied`.
-- 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `build/shardkeep-catalogbench`, run by hand because it needs the whole machine.
+- 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `bench/catalog` of commit c66b8df, run by hand because it needs the whole machine.
 - The rolls of a power event made four requests to etcd of each one, and look-ups waited 15 s behind them. Only partly cured ([etcd client](etcd-client.md)). Tests: `ACallThatWaitsInABusyEtcdIsNotSentAgain`, `ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain`.
 - A full cluster could not be truncated after many demotions or empty blocks, because every record without a payload could use the truncations' reserve. Refusing them sooner was not enough: each took the hole that the last vote had left, so the next vote extended the table, by the slivers that nobody counted. Tests: `Regression.AFullClusterCanBeTruncatedAfterItRefusedDemotionsAndEmptyBlocks`, `Store.TheVotesThatCommitRecordsDoNotPushTheTableIntoItsReserve`.
 - On [real machines](real-machines.md) the checker took headers that repair had copied, and fragments that it added once a paused holder was back, for a lost block's holders. Tests: `test_a_header_that_came_alone_is_no_freed_fragment`, `test_a_look_after_a_holder_has_returned_does_not_add_holders`.
@@ -52,7 +54,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 ## In repair
 
 - A review: one idle session of 600,000 tiny blocks held its steward's node for a second ([long sessions](long-sessions.md)). Tests: `LongSession.*`.
-- [The second hour's soak](campaigns.md#the-repair-that-crawled): on busy machines repair all but stopped for blocks that still had a margin. Test: `Order.BlocksThatHaveAMarginAreRebuiltOnMachinesThatAreLateWithEveryPacket`.
+- [The second hour's soak](campaigns.md#soaks): on busy machines repair all but stopped for blocks that still had a margin. Test: `Order.BlocksThatHaveAMarginAreRebuiltOnMachinesThatAreLateWithEveryPacket`.
 - A rack that kept flapping was only partly drained, since its own nodes never see it go down ([repair](repair.md)). Test: `Fleet.ARackWhoseNetworkKeepsFlappingIsDrainedOnceByCopying`.
 - With nodes stalled at random: after a hedged write, `status` counted in a block's margin the fragments that the same visit had trimmed, for up to ten minutes. Test: `Freeing.AHedgedWriteIsTrimmedToItsN`.
 - Not fixed: with the same stalls, one new session in about 200 kept surplus fragments for over 90 s. Probably its writes came before its steward took charge and a hedge landed after the first look, which leaves it to the routine visit, ten minutes later.
@@ -68,7 +70,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The lab itself ended a soak with "File exists": a host that got its power back answered a stray packet before its neighbours were set. Test: `test_a_host_comes_back_while_others_keep_sending_to_it`.
 - The checker, in `test_sessions_resume_through_a_storm`: a read said *lost*, rightly, while an overwrite of that block was still waiting for a roll, and was judged by the holders of the new version. Test: `test_a_block_may_be_lost_until_its_overwrite_is_acknowledged`.
 - Trying the procedure for a lost block: a session whose open extent was lost, and whose new steward had never seen its length, counted no lost block, so nobody was paged. Test: `test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_ends`.
-- Lab, overload.toml: at twice the capacity, writes hedged one another until a third of the links' work was wasted ([security](security.md)). Test: `test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak`.
+- Lab, overload.toml: at twice the capacity, writes hedged one another until a third of the links' work was wasted ([shedding](shedding.md)). Test: `test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak`.
 - A review, not a test: a question that met a slow gateway went back to the favourite, even if that had just failed it. With a dead or refusing favourite and a next gateway cut off from etcd, it never reached a third; and one node with old keys could supply all three denials, which ends an owner's handle. Tests: `OddGateways.*`.
 - 4,000 creates at once on a busy machine threw away more extents than they kept, since every node seemed late and every gateway slow ([real machines](real-machines.md)). Tests: `Prepare.WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated`, `ManyRequests.*`.
 - `test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_share` failed once in about 180 runs, with 1.21 times the quota in use. A critical write makes do without the slot whose share is used up, and repair, which no quota stops, then adds that fragment: 15 shares became 20. A write that meets a quota now needs all its fragments.
@@ -113,15 +115,11 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The same campaign: a session's holders had read that it did not exist, and missed the hint of its creation. So no steward held up `/readyz`, and reboots in turn took its majority. Test: `Readiness.WaitsForASessionWhoseHoldersWereNotToldOfItsCreation`.
 - The same campaign: once the manifest had gained an extent, a salvaged handle's read of a block behind a gap asked etcd in a loop until its deadline, and never said *lost*. Test: `Recover.LeavesASalvagedHandleSayingWhichBlocksAreLost`.
 - The fuzzer of replies: a false number of members in a view overflowed the time that an owner waits before it rolls. Test: `Fuzz.replies`.
-- The same campaign's other failures were the check's mistake. A create that had ended in doubt committed late, while nodes were rebooted in turn, so an empty session began without a majority. The reboots now begin once etcd's late writes have landed.
 - Seed 723797, and 16 of 100,000 more: a create committed many seconds late, when nodes of its extent had rebooted and reported ready. The session began without their votes, or without a majority. A new extent now enters a manifest only if none of its nodes has registered since ([stale-extents](stale-extents.md)). Tests: `Readiness.ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect`, `Readiness.NorDoesALateReservation`.
-- Seeds 10040538 and 10065324: the holders had missed the hint of a seal or a create, so nobody took itself for the steward, and rebooted nodes were ready while the open extent lacked their votes. A node that holds a slot ahead of its copy of the manifest now reads that again before it answers ([stale-extents](stale-extents.md)). Test: `Readiness.WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal`.
+- Seeds 10040538 and 10065324: the holders had missed the hint of a seal or a create, so nobody took itself for the steward, and rebooted nodes were ready while the open extent lacked their votes. A node that holds a slot ahead of its copy of the manifest now reads that again before it answers ([stale-extents](stale-extents.md)). Tests: `Readiness.WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal`, `Readiness.WaitsForASessionWhoseHoldersHaveNotHeardThatItExists`.
 - Seed 10090948 was the mistake of the check after healing. It overwrote a block whose header the handle had not seen, gave no name, and expected the old one. The workload has always named such a block, and now the check does too.
 - Seeds 10026129 and 10042774: a session was rolled 25 times a second for minutes. Its stewards disagreed about which nodes were flapping, and each roll handed it to another. Only an extent that has records is now left for that reason. Test: `Fleet.StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver`.
-- Seeds 10040538 and 10065324: the holders had missed the hint of a create or a seal, so nobody took itself for the steward, and rebooted nodes were ready while the open extent lacked their votes. A node that holds a slot ahead of its copy of the manifest now reads that again before it answers ([stale-extents](stale-extents.md)). Test: `Readiness.WaitsForASessionWhoseHoldersHaveNotHeardThatItExists`.
-- Seed 10041180: on full nodes the closed marks of earlier rolls, each with its successor, had used up the reserve for votes. The next one fitted on a minority only, so no reader could write it back. A full node now drops the successor from its vote once the extent is sealed. Test: `Regression.TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes`.
 - Seeds 10041180 and 11151662: on full nodes the closed marks of earlier rolls, each with its successor, had used up the reserve for votes. The next one fitted on a minority only, so no reader could write it back. A full node now drops the successor from its vote once the extent is sealed, and the smallest arenas keep 4 KiB for votes, where they kept less than one such mark. Test: `Regression.TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes`.
-- Seed 10090948 was the mistake of the check after healing. It overwrote a block whose header the handle had not seen, gave no name, and expected the old one. The workload has always named such a block, and now the check does too.
 - Seed 11055103: a write was answered *fenced*, which is definite, although the next owner had read it. That owner had dropped the write's extent, so the old one did not find its record in the manifest and queued it again. Such a write now fails only as *in doubt*. Test: `Roll.AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt`.
 - Seeds 11098200 and 11126586: on a slow link a write never ended. Its own bytes made a roll due, the roll gave up waiting for it after 200 ms, and it began again in the next extent. An extent is now rolled for its size only once it has a record. Test: `Roll.ASlowWriteThatFillsAnExtentIsNotSentAgainToOneAfterAnother`.
 - Seed 11037876: `recover` failed at once because its gateway had not yet heard of a node that was back. It now tries for 3 s, as a create does. Test: `Recover.WaitsAMomentForARackThatIsStillComingBack`.
@@ -132,7 +130,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 11192557: a steward crashed in an incremental pass, because the owner had meanwhile dropped every extent of its last batch. Test: `Freeing.AnIncrementalScanOutlivesTheDropOfTheExtentsInItsLastBatch`.
 - Seed 20645740: a resume that had backed off tried only once after each pause, with a ballot that was out of date by then, so later resumes starved it. It now tries twice, as a new one does. Test: `Resume.ThatHasBackedOffIsNotStarvedByLaterOnesWhoseClockIsAhead`.
 - Seed 20034280: a write that could not leave its full nodes, because too few racks were up for a new extent, blamed etcd. It now gives the reason for which the roll failed. Test: `Advice.AWriteThatCannotLeaveFullNodesForLackOfRacksDoesNotBlameEtcd`.
-- On 400 busy nodes, late placements started over and made each other later, and the cores stayed full after the load had ended ([real racks](real-racks.md)). A gateway now places two extents at once. Test: `Prepare.ACrowdIsPlacedAFewAtATimeAndEverybodyIsAnswered`.
+- On 400 busy nodes, late placements started over and made each other later, and the cores stayed full after the load had ended ([real fleet](real-fleet.md)). A gateway now places two extents at once. Test: `Prepare.ACrowdIsPlacedAFewAtATimeAndEverybodyIsAnswered`.
 - Under overload a read was answered *lost* although its last holder had just answered, or was only starved ([lost-verdicts](lost-verdicts.md)). Tests: the `Verdict` suite.
 - By the model of recovery: `recover` closed only the successors that were reserved when it began, so an owner in a later one had writes acknowledged after a resume ([model](model.md)). Test: `Recover.FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecoveryBegan`.
 - By review: a resume that began with a stale manifest counted as listed while the headers of the extent that had just been rolled were still on their way. `list` then gave empty blocks, and a name could be taken twice. Test: `ListingSteps.AWriteWaitsForTheNamesInAnExtentThatAStaleManifestCallsOpen`.

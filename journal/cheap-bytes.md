@@ -1,18 +1,17 @@
-# Making bytes cheap: fewer messages, and the same pages
+# Making bytes cheap
 
-Unless they say otherwise, the figures here and in [zero-copy.md](zero-copy.md) and [io-threads.md](io-threads.md)
-are from an idle virtual machine with 32 AMD EPYC cores, in three alternating rounds of
+**Reads are confirmed by a bare majority, releases go in batches, a write codes and checksums in one pass, and a busy reader keeps its
+backlog in its own sockets.** Huge pages lost three times. The bytes themselves cost most, and the aims against Redis were still missed at
+182940c.
+
+**The problem.** `perf` put 55 to 60% of the time in the kernel. A read was 8 Gets and 14 marks, and an overwrite 10 Puts, 14 marks and 14
+releases, each of which woke a thread.
+
+## Fewer messages
+
+Unless they say otherwise, figures here and in [zero-copy](zero-copy.md) are from an idle machine with 32 EPYC cores, in three alternating rounds of
 
     tools/lab compare --systems shardkeep --tests write read --set write:duration=3s --set read:duration=3s
-
-## The problem
-
-`perf` on write-cost and read-cost (on a busy Xeon) put 55 to 60% of the time in the kernel. Copying and
-zeroing pages for packets was 19% of writes and 29% of reads, waking threads 9 to 11%, and checksums and coding
-12% and 9%. Counting messages showed why there were so many wake-ups: a read was 8 Gets and 14 marks, each
-of which was written to the arena again, and an overwrite was 10 Puts, 14 marks and 14 releases.
-
-## What was tried
 
 | CPU s/GiB | write | read |
 |---|---|---|
@@ -33,13 +32,7 @@ are what is dear.
 
 ## A second round, on a Xeon
 
-That machine's host was busy, and the same build gave 2.7 and 3.6 s/GiB a quarter of an hour apart. So variants
-ran *side by side*, four labs at once, in three rounds; of two lists of figures, compare the first with the first.
-
-    tools/lab run workloads/write-cost.toml --quick --seed 1 --set duration=6s \
-      --set cluster.node_memory=192MiB --set group.0.sessions=4          # or read-cost.toml
-
-`perf record -g` of the full workloads, by system call:
+That machine was busy, so variants ran side by side in three rounds. Of two lists of figures, compare the first with the first.
 
 | share of the CPU | write | read |
 |---|--:|--:|
@@ -58,27 +51,68 @@ ran *side by side*, four labs at once, in three rounds; of two lists of figures,
 | no window for writes (one round) | 3.18 | 3.11 | the window stays |
 | huge pages under the arena, again (reads) | 1.33, 1.57, 1.41 | 1.29, 1.48, 1.34 | dropped again: 3 to 6% |
 
-- **One pass.** A write used to go over the block three times: for its checksum, for parity, and for the fragments'
-  checksums. Now 16 KiB of every fragment is encoded and summed while it is in the cache, and the block's checksum is
-  combined from the fragments'. The bytes on the wire and in the arena are the same. The simulated storm did not notice:
-  resume p99 went from 1.16, 1.38 and 1.09 times the wire time to 1.17, 1.38 and 1.07 (seeds 1 to 3).
-  **On an idle EPYC it showed no gain**: 3.45 to 3.68 s/GiB before and 3.47 to 3.75 after.
-- **Marks to a majority** cut a write from 30 messages to 26. I expected 10%. But small messages share wake-ups, and
-  waiting for a given 8 is slower than waiting for any 8 of 14.
-- **The window for writes was suspected** of a run in which writes fell from 6.5 to 4.4 GiB/s and the slowest resume rose
-  from 130 to 276 ms. It was not that: one build with it gave 6.5 GiB/s, the next 4.9 with less CPU a byte, and the slowest
-  resume was 163 and 177 ms with it, 173 and 306 without.
+The single pass showed no gain on an idle EPYC: 3.45 to 3.68 s/GiB before and 3.47 to 3.75 after. Marks to a majority cut a write from 30
+messages to 26, and I expected 10%. But small messages share wake-ups, and waiting for a given 8 is slower than waiting for any 8 of 14.
 
-## Haste that cost a quarter
+**Haste cost a quarter.** Hedging after 3 ms, tuned in the simulator, raised real reads from 1.15 to 1.43 s/GiB. Real nodes wait for a core,
+lost to the hedge and went on probation, so readers decoded from parity. Ignoring hedges that win within 15 ms gave 1.14.
 
-Hedging after 3 ms on a fast link, tuned in the simulator, raised real reads from 1.15 to 1.43 s/GiB. The simulator's
-nodes never wait for a core. Real ones do, lost to the hedge and went on probation, for four times as long each time,
-so readers decoded from parity for seconds. Now a hedge that wins within 15 ms is no evidence against the holder: 1.14.
-The hedge itself still leaves after 3 ms.
+## A reader that is limited by its cores
 
-## What is left
+One cold client on four cores should read at 0.8 of bare TCP's rate over loopback, and reached 0.56. Profiles and counters showed why:
 
-[docs/testing/comparison.md](../docs/testing/comparison.md) has the ratios to Redis, which depend on the processor; on the EPYC both aims are missed,
-and on the Xeon that for reads under two seeds of three.
-Not tried: a coder that uses GFNI (Debian's ISA-L 2.30 has none; coding is 4% of a write), and a read's mark inside its Gets.
-The largest known saving, 11% of a write, is [refused for safety](zero-copy.md).
+- **A healthy stream decoded a sixth to a quarter of its pieces.** A holder was passed over if it had a piece for longer than the mean
+  round trip. But most of that time the piece lay in the reader's own socket.
+- **The reader saw a queue of 1 ms on loopback.** TCP had tuned the receive buffers to less than the window, so the rest waited at the
+  senders. On loopback the reader's acknowledgements then ran the senders' TCP on the reader's cores.
+- **The client's own thread was full while its workers were idle for a fifth of the time.** It made 0.7 system calls for each piece to send
+  requests, and each woke a node. On a virtual machine that wake-up alone was 27% of the thread's time.
+- **A single block took 16 pieces and not 8.** A window grew only while it was full, so it stopped at one block, and a piece is a sixteenth of it.
+
+On an idle machine with 32 Zen 3 cores, reading 4 GiB. Each figure is the median of three runs in Gbit/s, with the range. Bare TCP reached 82 to 94.
+
+| | healthy | two racks dead | |
+|---|--:|--:|---|
+| Before | 52 (43 to 53) | | on 3.8 cores |
+| A holder lags only beyond the reader's own wait | 48 (39 to 56) | 39 (38 to 47) | Kept: 3.2 cores, and 2% decoded |
+| and receive buffers of 3 MiB | 54 (49 to 60) | | The window grows until they overflow again |
+| and buffers of 8 MiB | 65 (64 to 73) | 52 (52 to 53) | The window grows to 55 MiB |
+| or buffers of 3 MiB, with at most 8 MiB unread | 64 (62 to 66) | 48 (47 to 52) | The window is 13 MiB. Both were kept |
+| A second call: buffers of 8 MiB, and that bound | 61 (55 to 62) | | |
+| and requests in bursts of 4 MiB, with 16 MiB unread | 67 (53 to 75) | | Kept as a delay, which cannot stall |
+| or workers that spin for 50 µs | 63 (61 to 69) | | Dropped: 3.6 cores in place of 3.2 |
+| or a fourth worker, and no jobs for the client's thread | 51 (48 to 59) | | Dropped |
+
+The gain from the bursts is within the spread, but they cut the system calls for requests from 0.7 to 0.25 for each piece. Never passing over
+a holder was as good on loopback, but took the simulated `storm-kv` from 1.07, 1.14 and 1.10 times the wire time to 1.08, 1.14 and 1.18.
+Counting the reader's own wait as a queue would starve a process that always waits for a core (reasoned). The buffers are enlarged through
+`SO_RCVLOWAT`, because most systems limit `SO_RCVBUF` to 208 KiB, and it turns the kernel's tuning off.
+
+In CPU s/GiB, on the same machine:
+
+| | read | write | |
+|---|--:|--:|---|
+| Before | 1.68, 1.82 | 4.35 | |
+| A window may grow when half of it is used | 1.66, 1.70 | 4.00 | Kept |
+| and huge pages under the arena | 1.76, 1.76 | 4.17 | Dropped for [the third time](cheap-bytes.md), although a profile on Zen 5 had promised 9% |
+| and one wake-up for a payload, by `SO_RCVLOWAT` | 1.71, 1.70 | 4.00 | Dropped |
+| No worker threads (a second call) | 1.59 | 3.72 | Not kept: one fast stream needs them |
+
+A profile of reads then had no large item left. The kernel's one copy, our checksum and the benchmark's comparison are 23% of the time, waking
+threads 19%, `sendfile` and TCP 25%, and our own code about 18%. The largest known saving, 11% of a write, is [refused for safety](zero-copy.md).
+
+## The result
+
+The two commits took turns under `bench/resume/run.py` and `tools/lab compare`. They also differ by later changes to the window and to writes.
+
+| | 1b830e7 | 182940c | target | |
+|---|--:|--:|--:|---|
+| Healthy, as a share of bare TCP's 93 to 117 Gbit/s | 0.52, 0.55, 0.51 | 0.73, 0.69, 0.75 | 0.8 | **missed** |
+| Two racks dead | 0.55, 0.45, 0.51 | 0.51, 0.87, 0.64 | 0.8 | **missed** |
+| Takeover, ms | 9.2, 8.4, 8.4 | 7.4, 8.2, 7.5 | 10 | met |
+| Writing, Gbit/s | 34, 36, 31 | 37, 32, 35 | 30 | met |
+| CPU for a byte read, over lean Redis's | | 1.47, 1.36, 1.31 | 0.8 | **missed** |
+| CPU for a byte written, likewise | | 0.58, 0.59, 0.68 | 0.5 | **missed** |
+
+The 0.87 is probably a run whose dead racks held no data fragment. shardkeep moves two to four times as many bytes a second as Redis, so its
+CPU time is measured on a fuller machine.

@@ -1,5 +1,8 @@
 # The LangGraph checkpointer keeps its index in block names
 
+**The index lives in the names of blocks, so it costs no read and outlives a lost block.** Everything is written
+critical, and demoted once no checkpoint needs it.
+
 **The problem.** LangGraph wants a small database for each thread: checkpoints by namespace and id, the writes
 of tasks, values that checkpoints share. A session is a list of blocks without transactions. And three racks
 may take any bulk block, which must never stop a thread, nor set it back unnoticed.

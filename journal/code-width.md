@@ -1,5 +1,7 @@
 # k = 8, four critical parities, and one set of racks
 
+**A block has eight data fragments, and a critical one has four parities.** That costs 1.31 bytes a byte, and survives three dead racks and a frozen node.
+
 storm.toml on real processes with the fault at 8 s and `--quick`, at 8a4189a, with
 `--node-flag='--max-k 4'` and so on. Seeds 11 and 12; a third ran while other work stalled the machine. Even
 these are noisy: read differences of under 0.15 as none.

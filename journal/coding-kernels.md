@@ -1,15 +1,14 @@
 # One loop codes and checksums
 
+**`src/coding` has two loops of its own that code and checksum together, for AVX2 and for AVX-512 with GFNI.** ISA-L remains for other
+processors and for the matrices, and a test holds all three to a bit-by-bit definition.
+
 **Problem.** Debian 12 has ISA-L 2.30. It does not use GFNI, and it codes and checksums in separate loops, which we made
 take turns on ranges of 16 KiB. Its CRC uses VPCLMULQDQ only together with AVX-512. Decoding also inverted a matrix for
 every row, and went over its output again for the checksum.
 
-No packaged library does both jobs in one loop, so `src/coding` has two loops of its own, and keeps ISA-L for other
-processors and for the matrices. A test holds all three to a bit-by-bit definition. Each thread keeps the tables that it
-has used.
-
-`shardkeep-codingbench` gives GB of a block for each second of one core, with the checksums. The Xeon was busy, and the
-EPYC idle. The first figure is for a block in the cache, and the second for blocks from memory.
+No packaged library does both jobs in one loop. `bench/coding` of commit c66b8df gave these GB of a block for each second of one core, in the
+cache and from memory. The Xeon was busy, and the EPYC idle.
 
 | | checksum | encode 8+2 | encode 8+4 | decode 2 |
 |---|---|---|---|---|

@@ -1,5 +1,7 @@
 # Freeing whole holdings
 
+**A node learns of garbage by a hint, with a slow sweep behind it, and frees only on a proof from etcd.**
+
 An owner frees single fragments itself. Whole holdings become garbage through the manifest: a session is
 deleted, an extent is dropped or never published, or repair retires a holder. The node may be down at that
 moment, so it has to find out by itself, and R13 allows it to free only on proof. A full fleet has 4,000

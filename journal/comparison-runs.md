@@ -1,16 +1,11 @@
 # Runs of the comparison
 
-shardkeep, Redis Cluster and Mooncake Store, measured up to 0.1.0. [The method](../docs/testing/comparison.md) has each system's settings.
-[Later figures for CPU time](busy-reader.md#the-result) miss both of their targets.
+**On a shared Xeon, 0.1.0 resumed three or more times as fast as Redis Cluster and Mooncake Store, in a third of their memory or less. Its reads
+cost about as much CPU as Redis's, or more.** [The method](../docs/testing/comparison.md) has each system's settings, and [later
+figures for CPU time](cheap-bytes.md#the-result) miss both of their targets.
 
-## Three seeds on a shared machine
-
-Commit `8497e1f` on a virtual machine with 32 Xeon cores, under three fresh seeds, a system at a time:
-
-    tools/lab compare --seeds 294028 --systems shardkeep      # or: redis redis-lean; mooncake. And 625514, 918011
-
-Builds and tests ran beside it at a lower priority, and the host was shared: a system's CPU per GiB varied by up to a third between
-seeds. No run was repeated or left out. Each figure is the worst of the seeds.
+Commit `8497e1f` on 32 shared Xeon cores, with `tools/lab compare --seeds 294028 625514 918011`. Each figure is the worst of the seeds, between
+which a system's CPU per GiB varied by up to a third.
 
 | | slowest resume, ms | its reads alone, ms | write GiB/s | write CPU s/GiB | read GiB/s | read CPU s/GiB | memory per byte |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -34,13 +29,8 @@ Seed by seed, each target is held against whichever peer or layout of Redis is b
 | one client's cores | 3.27 | 3.20 | 3.01 | ≤ 4 | met |
 | idle node, % of a core | 0.50 | 0.40 | 0.60 | ≤ 1 | met |
 
-So reads cost about what Redis's do, and not reliably less. (Given all three seeds at once, the tool compares each system's worst,
-and finds 0.94.) All systems run flat out, so shardkeep's CPU is measured with about 18 cores busy, and the lean
-cluster's with 7.
-
-## The release, on a busy machine, misses four
-
-`92c0a66` on the same Xeon, while two soaks took about a third of its cores at a higher priority. A third seed was stopped after its resumes (573 ms).
+The release, `92c0a66`, missed four targets on the same machine while soaks took a third of its cores. Short runs in turn with `24634cb` suggest
+the machine rather than the code.
 
 | seed | 831356 | 490280 | target | |
 |---|--:|--:|--:|---|
@@ -52,15 +42,7 @@ cluster's with 7.
 | memory per byte | 1.29 | 1.29 | ≤ 1.32 | met |
 | one client's Gbit/s, on so many cores | 41, 3.0 | 46, 3.1 | ≥ 25, ≤ 4 | met |
 
-Short runs of `24634cb` and `92c0a66` in turn, just afterwards, suggest the machine rather than the code: 6.5 and 3.6 GB/s of writes against 3.9 and 4.8,
-and 9.0 GB/s of reads against 13.6. The generator now also takes a checksum of each write, which counts as shardkeep's CPU.
-
-## On another processor, three targets are missed
-
-On an otherwise idle machine with 32 AMD EPYC cores, `780058f` and `b56f218` took turns, three times each:
-
-    tools/lab compare --seeds 1 --systems shardkeep redis-lean --tests write read stream \
-      --set write:duration=6s --set read:duration=6s
+The processor matters too. On an idle machine with 32 EPYC cores, `780058f` and `b56f218` took turns, three times each:
 
 | | `780058f` | `b56f218` | lean Redis | |
 |---|--:|--:|--:|---|
@@ -70,6 +52,3 @@ On an otherwise idle machine with 32 AMD EPYC cores, `780058f` and `b56f218` too
 | read GiB/s | 12.4 to 15.9 | 14.4 to 16.0 | 6.5 to 6.9 | |
 | one client's Gbit/s | 16.9 to 17.5 | 21.6 to 22.1 | | **missed** |
 | on so many cores | 2.1 | 3.1 to 3.2 | | |
-
-Only the stream clearly gained from [the work between those commits](cheap-bytes.md). That the CPU ratios are better
-in the first tables is mostly the machine's doing.

@@ -1,5 +1,7 @@
 # An owner confirms a read by sending its mark again
 
+**Reads and writes share one kind of round: the owner sends its mark again, and chooses the version afterwards.**
+
 **Problem.** R10 as first written has the owner ask a majority whether they have promised a higher ballot.
 That fences, but it is not linearizable next to read-only handles. The owner sends a mark with version 2;
 a read-only handle finds it on one slot, writes it back, and returns version 2; the owner, which has not

@@ -1,14 +1,11 @@
 # Bounding connections
 
-## The problem
+**A node keeps 512 outgoing connections and closes the one that has been idle longest, and a server asks its clients to close theirs.** Dials
+to silent or refusing peers are limited in total, since a limit for each peer grows with the cluster.
 
 A node of the [simulated fleet](scaling-runs.md) held 5,700 connections, before each class of traffic had its own. A connection
 was closed only after 3 to 6 idle minutes. A node that ran out of descriptors stopped accepting, and its own calls failed as if
 their peers were down. The client library lives in a process that may have only the usual 1,024.
-
-Gossip is not the cause, since a node polls four fixed neighbours. But a node calls ever new peers to place extents, announce
-manifests, list and rebuild, so within minutes it has met much of the cluster. Clients' connections to a node grow with the
-sessions that it holds, and not with the cluster.
 
 ## The options
 
@@ -29,7 +26,7 @@ twice over. On average it then has as many from other nodes, whatever the size o
 ## Dialling a dead host
 
 A dial opened eight sockets in its 2 s, in case a SYN was lost, and every process kept dialling each dead peer. That was 1,000 to 1,600 sockets a second on each of
-[20 real machines](real-racks.md). The kernel repeats a SYN after a second, so sockets after that added nothing, and a dial now opens five. After one has timed out,
+[20 real machines](real-fleet.md). The kernel repeats a SYN after a second, so sockets after that added nothing, and a dial now opens five. After one has timed out,
 the next to that peer opens two. A returning host then gets a SYN within 0.5 s, where it was 0.4 s. Failing calls at once for a while would cost less still, but would
 hide the return for that long.
 

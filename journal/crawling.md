@@ -1,5 +1,8 @@
 # A crawling node: let it say so
 
+**A node learns from its callers' complaints that it is slow, and then serves only those who have no other source.** That ended the failed calls.
+It cannot help a block whose only remaining fragments lie behind that link.
+
 **Problem.** storm-late.toml takes a zone away and slows one node to 10 Mbit. Calls failed as *unavailable*:
 7 in one measured run, and 8 on average in the simulator, on every seed. A trace of the crawler's link
 (simulated, seed 2) showed a collapse: its queue grew to 15 s, and under a tenth of what it sent was still

@@ -1,5 +1,7 @@
 # A create that lost to a rival is not in doubt
 
+**A resent create that meets a rival asks the name's grave, and can then say *exists* for certain.**
+
 **The problem.** A create's request is hedged and resent. If a later copy is refused, an earlier one may have made the
 session, and somebody may have deleted it since. Trying again would then create it twice, which the simulator once saw
 ([bugs](bugs.md)). The first cure called every resent create *in doubt* if it met a rival or a deletion. But two workers that

@@ -1,5 +1,7 @@
 # Documents that are tested
 
+**The documents are a site whose links, names, examples and reference are tested against the code.**
+
 **The problem.** The documents of 0.1.0 were 15 flat pages, three of which were logs of runs. The README had 1,213 words
 and quoted figures of several commits. Only its example and the names of the alerts were checked against the code, so a
 renamed file or test left a page wrong without anybody noticing.

@@ -1,5 +1,8 @@
 # The etcd client: hedge what is cheap, and scout for the rest
 
+**Cheap reads are hedged. Whatever needs the leader is sent once, while scouts look for a reason to send it again.** With gRPC and rolls spread over time,
+seven real members carry 4,000 nodes through a power event. `shardkeep-catalogbench`, which measured that, is in commit c66b8df.
+
 A resume waits for one look-up, and sometimes for one swap, at the moment when up to three of etcd's
 seven members have died without a word. A frozen member returns no error, so only time can tell it
 from a busy one, and the two call for opposite cures: ask others, or ask less.

@@ -1,5 +1,8 @@
 # Evicting idle sessions
 
+**Nodes that lack memory choose idle sessions, stewards delete them whole as an expiry does, and writers wait
+meanwhile.**
+
 **The problem.** An inference server stores a KV cache for every conversation, and never learns that one has ended. With
 R12 as it was, such a cluster fills up and then refuses every write. A time to live is a poor cure: a short one wastes
 memory, and a long one still fills it.

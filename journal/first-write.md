@@ -1,5 +1,8 @@
 # A resume's first write: one more slot, and nothing for the dead
 
+**From 19 racks on, an extent has a fifteenth slot, and a resumer sends nothing to a slot that has not answered.** At 5 Gbit that took the simulated resume
+p99 from 3.2 times the wire time to 1.2.
+
 **Problem.** A resume counts as ready when one new critical block is acknowledged. At 500 Mbit that write hides behind the longest
 read. On faster links, which the real fleet has, it *is* the tail. In storm.toml at 5 Gbit the p99 was 3.2x of wire time on average and 8x at worst
 (simulated). Traces of the slowest resumes showed two causes.
@@ -28,7 +31,7 @@ clusters still roll, and the simulator's campaign draws both kinds.
 
 **On real processes**, old (24634cb) and new (a47e215) in turn on a busy machine: storm.toml cut down to sessions of 16 to 96 MiB and their
 critical blocks, at 1 Gbit, with etcd's leader among the dead; seeds 11 to 14. The p99 went from 2.20, 2.14, 2.08 and 1.76 times the wire time to 1.48,
-1.52, 1.59 and 1.44. The median stayed near 2.3, or 270 ms, of which the first append alone takes about 190. The new version also has [shorter queues](windows.md).
+1.52, 1.59 and 1.44. The median stayed near 2.3, or 270 ms, of which the first append alone takes about 190. The new version also has [shorter queues](flow-control.md).
 
 Not built: a narrower code for that one record, which needs a second k in one extent; and acknowledging on ten fragments, which breaks the promise.
 

@@ -1,5 +1,7 @@
 # A full etcd
 
+**Every node probes etcd with a write that changes nothing, each tenant has a quota there, and compaction follows the bytes written.**
+
 **The problem.** With etcd at its quota, `shardkeep status` showed no alarm. Its check of etcd was a linearizable
 read, and a full etcd answers those. Errors said "etcd did not answer in time; check that most of its members
 are up", which sent the operator the wrong way.

@@ -1,14 +1,18 @@
 # Where TLS's time went: the key exchange
 
-With TLS the storm's slowest resume took [1.46 and 1.56 times its wire time](security.md#what-tls-costs-the-storm),
-and fencing took 350 to 470 ms. We guessed at OpenSSL 3.0's slow decoding of certificates, at round trips, and at copies.
-It was mostly none of them.
+**We name X25519 as the key exchange, and nodes greet each other with a pre-shared key.** Most of TLS's cost had been the host's choice of P-384.
 
-## The profile
+**The problem.** At 8497e1f TLS added 0.7 to 0.85 s to a storm's slowest resume. Alternating runs of `storm.toml --quick`:
 
-`perf record -a -k mono` during a short storm (below). For 0.4 s all 32 cores were busy, and 8.2 of those 12.8 core-seconds
-were in OpenSSL, much of it in generic big numbers, which neither X25519 nor P-256 uses. We had named no key exchange,
-so the host chose, and this host's `openssl.cnf` puts P-384 first. A host with OpenSSL's own default would not have shown it.
+| seed | | resume p99 over wire | p50 | median time to fence | others' worst 5 s | cores, MiB for a node | the lab's lag, p99 |
+|---|---|---|---|---|---|---|---|
+| 697509 | plain | 1.01 | 1.42 | 22 ms | 3.0 | 0.093, 35 | 3.6 ms |
+| | TLS | 1.46 | 2.12 | 354 ms | 5.5 | 0.127, 46 | 4.6 ms |
+| 207150 | plain | 1.22 | 1.34 | 27 ms | 3.6 | 0.099, 39 | 1.8 ms |
+| | TLS | 1.56 | 2.34 | 471 ms | 8.7 | 0.119, 44 | 8.4 ms |
+
+We guessed at OpenSSL's decoding of certificates, at round trips and at copies. But a profile showed 8.2 of the first 12.8 core-seconds in OpenSSL,
+much of it in generic big numbers. We had named no key exchange, and this host's `openssl.cnf` puts P-384 first.
 
 ## The options
 
@@ -49,12 +53,10 @@ batch. CPU for a call, in µs at the caller, between two event loops on loopback
 That is within the noise: in a quieter minute the second row's TLS was 81 to 95, and 77 to 95 with the changes. AES-GCM alone
 takes 50 µs for that much (`openssl speed`), so there is little to win.
 
-**Left alone.** Loading the authority costs a process 2.4 to 6 ms, once. A token is one HMAC for each connection.
-
 ## Between nodes: a pre-shared key
 
 Among thousands of nodes, most calls between two of them need a new connection: placement probes, hints, and the sources of a rebuild.
-On [400 real nodes](real-racks.md), OpenSSL and its allocations took a third of all processor time during repair. The same loop, on
+On [400 real nodes](real-fleet.md), OpenSSL and its allocations took a third of all processor time during repair. The same loop, on
 another day:
 
 | µs | caller | server |
@@ -70,13 +72,7 @@ size would have helped, because peers are drawn at random.
 
 ## The storm, before and after
 
-```sh
-tools/lab run workloads/storm.toml --quick --seed $seed --tls --set duration=4s --set event.2.read=critical \
-  --set event.0.at=1.5s --set event.1.at=1.5s --set event.2.at=1.5s \
-  --set cluster.node_memory=448MiB --set group.working.size=16MiB
-```
-
-Before, after and plain in turn, with and without this one change. Other work ran beside it at a lower priority, with load averages of 38 to 80.
+Short storms with `--tls`, before and after this one change, and plain, in turn on a busy machine:
 
 | seeds 697509, 207150, 440236 | TLS before | TLS after | plain |
 |---|---|---|---|
@@ -88,17 +84,5 @@ Before, after and plain in turn, with and without this one change. Other work ra
 | others' worst 5 s, p99, ms | 312, 593, 624 | 333, 1,714, 2,012 | 1,013, 222, 275 |
 | the lab's lag, p99, ms | 10.7, 12.4, 36.6 | 3.1, 7.1, 5.0 | 4.1, 4.0, 3.5 |
 
-The worst 5 s say little in so short a run. Reads of 1 to 3 s came in all three columns, and most of those that succeeded ended
-just after the paused node woke; whether the p99 is one of them depends on their number.
-
-An earlier round, whose inspector did not match its lab and two of whose runs before the change were cut short, gave
-a p99 of 1.06, 1.23 and 1.05 after it, a p50 of 1.64, 1.66 and 1.62, and fences of 97, 154 and 92 ms.
-
-One run had the storm's own sizes and read everything (seed 207150, `--quick`, the events at 8 s of 23, as busy a machine).
-It **missed three bounds**: p99 1.34, p50 1.71, and the whole state 1.30. Its median fence took 104 ms.
-
-## What remains
-
-OpenSSL now takes 2.6 core-seconds of the first 0.4 s, and about three cores while the bytes flow. A fence is still
-55 to 90 ms slower than without TLS. A client's 15 handshakes explain 10 ms of that; the cores are still all but full for 0.2 s,
-so the rest is probably a wait for one, which separate machines would not have. That was not measured.
+The worst 5 s say little in so short a run. One run at the storm's own sizes still **missed three bounds**: p99 1.34, p50 1.71, and the whole
+state 1.30. A fence remains 55 to 90 ms slower than without TLS, of which a client's 15 handshakes explain 10. The rest is probably a wait for a core.

@@ -1,5 +1,7 @@
 # The session's length is part of the mark
 
+**Every mark carries the session's length, so the latest record for each index is the answer, in whatever order headers arrive.**
+
 **Problem.** The starting design has truncations as records that must be "carried forward" when their
 extent is dropped, or the truncated blocks come back. That is a second mechanism beside compaction, and
 it makes the table depend on the order in which headers are applied, while listings arrive from 14 slots

@@ -1,11 +1,13 @@
 # A long session in short steps
 
+**A steward goes through a session in batches of extents, from the newest to the oldest.** With 600,000 blocks, that took a node's longest turn from 892 ms to 8.5.
+
 A review found that one idle session of 600,000 tiny blocks stalled its steward's only thread for 1.3 s. Nothing
 showed it, so nodes now export `longest_turn_seconds`: the most processor time that one event took.
 
 ## Figures
 
-Measured with `tools/long-session` on 16 real nodes, one run each. The machine was busy, so the times of the
+Measured with `tools/long-session` of commit c66b8df on 16 real nodes, one run each. The machine was busy, so the times of the
 stages decide nothing. A turn is counted in processor time, which other processes inflate less. Each turn is the
 longest of the last minute or two, and each heap the largest of any node, of which about 30 MiB is its own index.
 

@@ -1,9 +1,12 @@
 # When a silent holder may be given up for dead
 
+**A read says *lost* only about holders that are *presumed dead*: down, while no suspicion of any member has been refuted for 2 s.** An overloaded
+cluster therefore answers *unavailable*, for as long as it stays overloaded.
+
 ## The problem
 
 On 20 racks of 20 real nodes with saturated cores, reads were answered *lost* within the tolerance: one on machines of eight cores, and up to 64 on
-four (real-racks.md). Every such block had lost two holders, and so needed all eight of the others.
+four (real-fleet.md). Every such block had lost two holders, and so needed all eight of the others.
 
 The one on eight cores was traced in its history. It began 2.7 s after the fault and ended *lost* 8.4 s later. A second read of the same block, by the
 same handle, **succeeded 10 ms after that**, and repair had named two new holders 2 s before. So the missing holder was alive, and had answered at

@@ -1,5 +1,7 @@
 # Membership: etcd keeps the register, and nodes tell each other the news
 
+**Nodes gossip who is up, and etcd only orders registrations.** Among 4,000 simulated nodes, all know of three dead racks within 3.9 s.
+
 Every node needs the member list, and a hint within about four seconds that a member has gone
 silent. The fleet is 4,000 nodes that may all start at once, and the event that kills racks may also
 freeze three of etcd's seven members and its leader.

@@ -1,5 +1,8 @@
 # A million seeds
 
+**None of a million seeds gave a wrong, stale or reordered byte.** 23 failed in other ways, of which eleven were false
+alarms.
+
 All figures are simulated. A seed takes about 0.13 s of one core. The ranges ran on rented machines, each on the code with the
 cures for the range before it. A seed means the same run only for the same code, so every cure has a scenario, which
 [bugs](bugs.md) names.

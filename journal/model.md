@@ -1,14 +1,12 @@
 # Model checking the protocol
 
+**Spin confirms the takeover, the roll and the token. It found a flaw in the rule for trimming, and one in recovery.** Many small searches, each aimed at one
+race, proved far cheaper than one large one.
+
 **The problem.** The implementation takes shortcuts that the rules, as first written, did not allow: a
 read is confirmed by sending the mark again, one slot's vote can fence an owner, a steward closes in its
 write-back round, an empty extent is dropped as it is sealed. And the clean-stop token and the freeing of
 fragments had only been argued by hand. `spec/README.md` says what is modelled.
-
-## What it found
-
-The takeover and the roll hold with all those shortcuts, on the conditions listed in `spec/README.md`. So
-does the token.
 
 The trimming rule did not. It said: free slot j's fragment if n lower slots were just confirmed to hold
 the record and nobody has listed slot j since. Spin's counterexample: slot 0 is moved to a new node, which

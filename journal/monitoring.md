@@ -1,6 +1,6 @@
 # Monitoring on the node's own thread
 
-A node has one thread and no lock, and we wanted metrics and a status page without changing that.
+**A node serves its metrics and the status page from its own loop, and collects the cluster's report only while somebody watches.** So it still has no lock.
 
 **Metrics.** prometheus-cpp's own server brings threads, which would need atomic counters on the data
 path or a hand-over for each scrape. We use only its registry and serialiser, fill them from the node's

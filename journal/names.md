@@ -1,5 +1,7 @@
 # Names, layout and tuning that a newcomer can read
 
+**The code uses the field's own words, in layered folders, with its timeouts in `tuning.h`.** The simulator's traces show that the change altered no behaviour.
+
 **The problem.** The code of 0.1.0 had a private vocabulary. Repair had a `Workshop`, a `Dossier` and an `Errand`, and
 `Visit` named three unrelated classes. The folders of `src/` stood side by side, so nothing showed which of them may use
 a socket. Constants were spread over 135 files, often without a reason, and `kPatience` was defined seven times with

@@ -1,5 +1,7 @@
 # Sessions with no holder
 
+**One node sweeps all manifests at a fixed pace, reports sessions that have no holder, and expires them only on proof.**
+
 **The problem.** After every node had lost its memory, `status` said "repair idle" and counted no lost block, and
 sessions with a time to live stayed in etcd for ever. A session's steward is one of its holders, and a node
 learns of a session only by holding a slot of it. So nobody looked. The same happened to one session whose

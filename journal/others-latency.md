@@ -1,8 +1,10 @@
 # What a failure costs other sessions
 
-Sessions that a failure does not touch should keep their latency. In 0.1.0 they did not: in `power-fast.toml` their reads'
-p99 was 3 times the usual during repair, and their appends' 5 times. We sorted the calls by the time since the fault, and
-traced the messages of the slowest in the fleet simulator.
+**A dead holder is found by probes within a round trip or two, an owner follows a steward's roll without a ballot, and repair is a node's idle
+work.** Working sessions still feel the 0.2 s in which the dead hosts' sessions resume.
+
+In 0.1.0, `power-fast.toml` had their reads' p99 at 3 times the usual during repair, and their appends' at 5 times. We traced the slowest calls
+in the fleet simulator.
 
 ## The instant of the failure
 
@@ -25,11 +27,8 @@ The first attempt failed because pieces wait behind each other, so a resume in t
 10 ms and more. The price of the second is more hedges on slow links, where reads fetched up to 0.8% more than they needed, against 0.6%.
 The calls that remain slow begin within 0.14 s of the fault, while the dead hosts' twelve sessions resume and fill the links.
 
-### One verdict, and two ways to be late
-
-Slowness was then judged in seven places. Three of them said what *overdue* already said: a writer's own doubt about a node that it had
-never heard from, a writer's pings after a hedge, and a reader's pings to the same rack in other extents. We removed them, and made
-*overdue* one of a node's verdicts. We also tried to do without two more, and kept both (simulated, means of 3 to 12 seeds):
+Slowness was then judged in seven places. We removed three that said what *overdue* already said, and tried to do without two more, but kept
+both (simulated, means of 3 to 12 seeds). [Lateness](lateness.md) continues that story.
 
 - Without passing over a holder that merely lags, storm-kv's resumes took 1.14 times the wire time in place of 1.10.
 - Without *overdue*, reads' p99 in the second after three racks froze was 2.15 times the usual in place of 1.35.
@@ -54,8 +53,6 @@ An owner that met the steward's promise slept for 20 ms, and then took a ballot 
 append took 31 ms. Now it reads the slots until the closed mark is on a majority, and the same append takes 9 ms, of which
 half is sending the record again. We considered confirming reads by those same rounds, which would let them through even
 while a steward is stalled. That would add a rule to the protocol to save at most 20 ms in a rare case, so we did not.
-
-A lost block, an etcd without a majority, and restarts in turn held up no other call. `tests/scenarios/latency_test.cc` keeps it so.
 
 ## Repair's work on a node
 
@@ -82,10 +79,9 @@ limit of a half helps on busy hosts is reasoned, and these runs cannot show it. 
 We also tried making resumes' streams give way to other requests on a node. In two pairs of runs, others' median read in a
 small storm fell by about 12%, and the resumes took 5 to 12% longer. That was within the noise and costs the main job, so we removed it.
 
-## What is still missed
+## What was still missed
 
-**`power-fast.toml` misses all three bounds on latency.** These figures are from real processes on an idle machine of 32 cores, in one
-shortened run with the present settings of repair.
+**`power-fast.toml` missed all three bounds on latency.** Measured on an idle machine of 32 cores, in one shortened run:
 
 | Calls that were due | Reads' p50 and p99, ms | Appends' p50 and p99, ms |
 |---|--:|--:|
@@ -95,20 +91,13 @@ shortened run with the present settings of repair.
 | In the first 0.75 s of repair | 4.9, 29 | 9.7, 31 |
 | In the rest of repair | 4.7, 15 | 7.8, 18 |
 
-The dead nodes themselves cost almost nothing. The resumes' 0.2 s hold 4% of the period's calls, so they decide its p99, which is 3.7 to 3.9
-times the usual. It was 1.8 to 2.3 times before [the law's](window-law.md) allowance for a late thread and the larger receive buffers
-came in. With another seed it was 3.1, and 2.6 without that allowance. Repair alone would miss the bound of 1.2 as well. The simulator, in which every process has a core, gives 1.55.
+The dead nodes themselves cost almost nothing. The resumes' 0.2 s hold 4% of the period's calls, so they decide its p99, which is 3.7 to 3.9 times
+the usual. It was 1.8 to 2.3 before [the allowance for a late thread](flow-control.md#a-late-thread) and the larger receive buffers. With another
+seed it was 3.1, and 2.6 without that allowance.
 
 A read pays for any queue five times, because its idle connections begin in TCP's slow start. Without that, the simulated ratio fell
 from 2.4 to 1.6 under an earlier form of the law. Linux has no option for it on a single socket, short of using BBR, so
 [the guide to tuning](../docs/operating/tuning.md) recommends the setting for the whole host. The lab keeps the default.
 
-0.1.0 stalled for 2 s at the start of repair on 28 real machines with TLS. We could not reproduce that stall with the
-present code on one machine.
-
-In `power.toml`, reads kept their bound in all four measured runs (three of which tried slightly different settings), at 1.01 to 1.16. Appends kept theirs of 1.5 in three, with a seed that was also used for
-choosing the settings. With a fresh seed they had 1.63. That p99 is nearly the maximum of about 150 calls, and the slowest was due while the sessions resumed.
-
-In the audit's scene `bystanders` on an idle machine, reads' p99 in the worst 5 s was 1.0, 1.1 and 0.9 times the usual for restarts, the
-outage of etcd and the loss of three racks. Its client is in Python, and the usual p99 is 10 ms, so it shows stalls and not small
-changes. On a machine with a load of 45, the loss of three racks broke its bound of 2, with 2.7.
+In `power.toml`, reads kept their bound in four measured runs, at 1.01 to 1.16. Appends kept theirs of 1.5 with the seed that had chosen the
+settings, and had 1.63 with a fresh one.

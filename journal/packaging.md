@@ -1,5 +1,7 @@
 # One wheel, an image and a chart
 
+**One wheel, built on Debian 12, serves every system with glibc 2.34, and a script updates the chart's pods rack by rack.**
+
 Everybody had to compile, for 10 to 15 minutes on two cores, and only on Debian 12. Inference hosts mostly run something
 else.
 
@@ -65,7 +67,7 @@ after `systemctl` has returned. It now says to wait. The commands for the kernel
 
 ## Slow start after idle
 
-An earlier simulation of a storm ([windows](windows.md)) found too little gain in `tcp_slow_start_after_idle = 0`. But it
+An earlier simulation of a storm ([flow-control](flow-control.md)) found too little gain in `tcp_slow_start_after_idle = 0`. But it
 looked at the tail, and the gain is in the median. Measured in the lab on a busy machine, with the setting written into
 each host's namespace: 15 racks, each a zone, on 10 Gbit/s; 8 sessions that each read 2 MB/s and append 0.5 MB/s; 25 s. The
 ranges are over the seeds 1 to 3, in milliseconds.

@@ -1,5 +1,7 @@
 # One rule for every failure in a pipeline
 
+**A failed write of any kind fails those behind it.**
+
 **The problem.** The promise was that a failed write fails those behind it. A test from outside gathered an
 overwrite with a name that was taken and an append, and the append landed. Reading every path on which a write can end
 showed four causes:

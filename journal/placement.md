@@ -1,5 +1,8 @@
 # Placement: one set of racks for a session
 
+**A session keeps to one set of racks.** Three dead racks then damage 5.6 of 60,000 sessions, against 48 with a set for
+each extent (simulated).
+
 Three racks failing together is one more than a bulk block survives. Some blocks will be lost, and
 placement decides only whose. A session that loses one block is about as hurt as one that loses
 all, so losses should fall together.
@@ -61,7 +64,7 @@ the same node. (Reasoned; the balance of memory in a large fleet has not been me
 ## After a failure, the survivors stay
 
 Every roll used to draw new nodes in the session's racks. That spreads a large session, but a failure rolls a fifth of all sessions at once, and each then
-needed new connections: from its gateway to 36 candidates, from its owner to 15 holders, and from a new steward to 29. On [real machines](real-racks.md)
+needed new connections: from its gateway to 36 candidates, from its owner to 15 holders, and from a new steward to 29. On [real machines](real-fleet.md)
 those handshakes were a large part of what filled the cores. So a roll that a failure causes now asks the surviving holders first, and draws only for the slots
 that failed. A survivor that is full or late gives way to a neighbour. A roll of a full extent still draws all its nodes.
 

@@ -1,5 +1,8 @@
 # The Python binding waits on a file descriptor
 
+**The binding only starts calls, and Python waits for them on an eventfd.** So the client's thread never touches the
+interpreter.
+
 **The problem.** A call must let go of the GIL, end on Ctrl-C, work under asyncio, and not crash an
 interpreter that forks or exits around it.
 
@@ -19,7 +22,7 @@ a deadline already withdraw a write or leave it in doubt, and give buffers back,
 the rule about closing went. Only an iterator's call is kept, in the binding, because Python can be interrupted between
 any call and the assignment of its result. The descriptor is made before the call starts, since making it can fail.
 
-**Throughput** on 2 MiB blocks: `build/venv/bin/python bench/python/throughput.py build/shardkeep-throughput`.
+**Throughput** on 2 MiB blocks: `bench/python/throughput.py` of commit c66b8df.
 14 nodes on loopback, on 32 cores that other work kept at a load of about 50. Three rounds:
 
 | call | C++, MB/s | Python, MB/s | ratios |

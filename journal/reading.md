@@ -1,5 +1,8 @@
 # Reading: small pieces from whichever holders are quickest
 
+**A reader cuts fragments into rows, and chooses eight holders afresh for each row.** In a storm that took the simulated p99 from 1.8 times the
+wire time to 1.24.
+
 **Problem.** In a storm the reader's link is the limit, three racks are silently dead, and every sender's
 uplink is full too. Which holders should be asked, for how much, and when is one given up on?
 
@@ -9,10 +12,8 @@ uplink is full too. Which holders should be asked, for how much, and when is one
 2. *Whole fragments*: ask eight, and a ninth when one is late.
 3. *Pieces*: cut the fragments into rows of 16 KiB or more, and choose eight holders afresh for each row.
 
-storm.toml, as ratios to wire time. Simulated: the mean and the worst of seeds 1 to 6, with
-`tools/lab run workloads/storm.toml --sim --set duration=40s`. Measured: seeds 11 and 12, with the fault at
-8 s and `--quick`, on a machine that other work kept busy. A third seed ran while it was stalling
-(generator lag up to 210 ms) and gave 2.09, 1.50 and 2.96 for the p99; it is left out of the table.
+These are storm.toml's ratios to wire time: simulated as the mean and the worst of six seeds, and measured with two seeds on a busy machine. A third
+seed ran while the machine stalled, and gave 2.09, 1.50 and 2.96 for the p99.
 
 | | simulated p99 | p50 | full state | measured p99 | p50 | extra bytes |
 |---|---|---|---|---|---|---|
@@ -22,7 +23,7 @@ storm.toml, as ratios to wire time. Simulated: the mean and the worst of seeds 1
 
 **Chosen: pieces.** A window of 400 KiB holds fewer than two whole fragments, so one busy sender stalls the
 reader; in pieces it holds 25, spread over all holders. In fairness to the losers, the windows were tuned
-for pieces, and they might do better with larger ones, at the cost that [windows.md](windows.md) shows for
+for pieces, and they might do better with larger ones, at the cost that [flow-control](flow-control.md) shows for
 a fixed 2 MiB. k + 1 pays up to an eighth of the one resource that is short. On a fast link the pieces grow
 to whole fragments by themselves, so the extra messages are paid only where the link is slow.
 

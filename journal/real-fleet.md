@@ -1,19 +1,82 @@
-# The whole fleet on real processes: 200 racks of 20 nodes
+# The whole fleet on real processes
 
-All figures are measured, with TLS, on virtual machines of four cores and 16 GiB. Each is a rack of 20 nodes, with 300 sessions of 8 MiB and their 20 or
-more client processes. Traffic goes through a tunnel in user space, which uses the same cores, so a message costs a machine roughly 0.4 ms of processor time.
-Speeds vary between machines by up to a factor of two. Every run is listed, and each row is one run with seed 1.
-[Earlier runs](real-racks.md) on 20 racks were not clean.
+**4,000 nodes on 200 machines settled in 16 s, and repaired three racks within a minute. The run was not clean, because two overloaded machines
+collapsed.** No read returned wrong bytes in any run on the way there.
 
-```sh
-tools/lab follow workloads/scale/fleet-flap.toml --seed 1 --inject --lead 200s --settle 40s --closing 100s --skew 50ms ...
-```
+All figures are measured, with TLS and `tools/lab follow --inject`, on virtual machines of four cores. Traffic goes through a tunnel in user space,
+so a round trip takes about 2 ms, bare TCP gives about 230 MB/s, and a message costs roughly 0.4 ms of processor time. Speeds vary between machines
+by up to a factor of two. Each row is one run, and every run is listed.
+
+## 25 machines
+
+Each machine has one node. No run had a violation or a failed call. Ratios of resumes are to bare TCP, and those of reads to their p99 before the
+fault. With [the smoothed window](flow-control.md#the-law-for-the-window), a whole state missed the aim of 1.3 on mostly idle machines:
+
+| workload, seed | commit | whole state p50, p99 | others' read p99: during, worst 5 s | repair ended, s |
+|---|---|---|---|--:|
+| power, 1 | `0c0bf7b` | | 1.11, 1.40 | 16 |
+| power, 2 | `0c0bf7b` | | 1.01, 1.44 | 17 |
+| power, 3 | `0c0bf7b` | | 0.65, 1.06 | 15 |
+| storm, 1 | `0c0bf7b` | 2.9 s, 4.3 s (bare TCP was not run) | 0.92, 2.7 | 25 |
+| storm, 2 | `0c0bf7b` | **2.4, 3.4** | 1.07, 1.5 | 23 |
+| storm, 3 | `0c0bf7b` | **2.3, 4.5** | 1.18, 2.1 | 27 |
+| storm, 2 | `535eb8e` | **2.4, 1.8** | 1.22, 4.0 | not within 25 |
+| storm, 3 | `535eb8e` | **2.7, 5.2** | 0.89, 1.9 | 25 |
+| storm, 3, with `kPieceTime` 1 ms | `0c0bf7b` | 1.6, 2.9 | 0.92, 1.6 | 23 |
+| storm, 2, with that and `kQueuedBytes` 1 MiB | `0c0bf7b` | 1.3, 1.3 | 1.28, 1.8 | 25 |
+| storm, 3, with `kQueuedBytes` 512 KiB | `535eb8e` | 1.7, 1.6 | 1.45, 1.8 | 25 |
+| storm, 2, with `kQueuedBytes` 1 MiB | `535eb8e` | 1.2, 2.6 | 0.92, 5.7 | 22 |
+
+The last four rows showed that the window was the limit, which led to [the rule for jitter](flow-control.md#jitter). The final code is the change
+of `d9403fc`, on `5a0e2e7`:
+
+| workload, seed | code | whole state p50, p99 | others' read p99: during, worst 5 s | repair ended, s |
+|---|---|---|---|--:|
+| storm, 201 | final | 1.14, 1.24 | 1.01, 2.8 | 23 |
+| storm, 202 | final | 1.15, **1.44** | 0.95, 5.1 | 24 |
+| storm, 203 | final | 1.22, **1.40** | 1.19, 2.4 | 23 |
+| power, 301 | final | | 0.92, 1.18 | 14 |
+| power, 302 | final | | 1.18, 1.47 | 15 |
+| power, 303 | final | | **1.37, 2.40** | 14 |
+| storm, 101 | first rule | **1.42, 1.45** | 1.08, 1.6 | not within 37 |
+| storm, 102 | first rule | **1.43**, 1.14 | 0.84, 1.8 | 25 |
+| storm, 103 | first rule | 1.12, 1.17 | 0.95, 1.6 | 29 |
+
+**A whole state meets the aim at the median, and misses it at the p99 on two seeds of three.** One power event of three missed the aims of 1.3 and 2,
+perhaps because a machine lost half a core to its hypervisor.
+
+When 10 ms of delay appeared under running clients, the smoothed window's reads took 569 ms at the median for 2.5 s, and were back at a new client's
+35 ms after about 5 s. The final code's took 41 ms, and were back at 29 after 3.6 s. A loss of 1% did little to either.
 
 ## 20 machines
 
-The scene does not shrink evenly, because a rack is the least that can fail. Losing one rack of 20 gives each machine as many resumes as the target does,
-and 3.5 times its repair (`--set event.0.racks=1 --set group.storm.sessions=1000 --set group.working.sessions=59000`). One rack also gets a
-grace of 45 or 90 s, so repair cannot end within a minute. Losing three gives each machine three times the resumes and twelve times the repair.
+Each is a rack of 20 nodes, with 300 sessions of 8 MiB. Losing one rack of 20 gives each machine as many resumes as the target does, and 3.5 times
+its repair (`--set event.0.racks=1 --set group.storm.sessions=1000 --set group.working.sessions=59000`). Losing three gives it three times the resumes
+and twelve times the repair. No run of the first series was clean:
+
+| run | cores | commit | racks lost | resume p50, p99, s | failed calls | wrongly *lost* under load | outcome |
+|--:|--:|---|--:|---|--:|--:|---|
+| 1 | 4 | `0c0bf7b` | | | | | 6,000 creates at once timed out. The lab now preloads one session at a time in each process |
+| 2 | 4 | `0c0bf7b` | 3 | 15.7, failed | 3,136 | 0 | etcd starved and lost its leader, and two members crashed |
+| 3 | 4 | `0c0bf7b` | 3 | | | | With flapping. Stopped when etcd had lost its leader likewise |
+| 4 | 4 | `535eb8e` | 3 | 23.6, failed | 6,403 | 13 | etcd now had priority. The cores stayed full after the load had ended |
+| 5 | 4 | `535eb8e` | 1 | 4.1, 15.9 | 688 | 6 | The cores stayed full |
+| 6 | 4 | `2ae55e9`* | 3 | 18.8, 29.6 | 101 | 64 | Repair did not end |
+| 7 | 4 | `2ae55e9`* | 1 | 4.2, 9.5 | 122 | 1 | Repair did not end |
+| 8 | 8 | `2ae55e9`* | 3 | 3.6, 9.4 | 0 | 1 | 447 blocks were still degraded after 85 s. Others' read p99 was 7.4 times the usual |
+| 9 | 8 | `2ae55e9`* | 1 | 1.0, 1.8 | 0 | 0 | No violation, and all repaired. Others' read p99 was 18 times the usual |
+
+\* That commit's change, on `6d56f5d`. The wrong *lost* answers have [their own entry](lost-verdicts.md), and so has [the dialling of dead
+nodes](connections.md). Simulated at `43f5819`, with a core for each process, scale/fleet.toml had no failed call.
+
+**etcd 3.4.23 crashes** on a nil logger when a read times out for want of a leader, unless it is started with `--logger=zap`.
+
+**Placement fed itself.** An agreement that one of 15 nodes answered late started over, with some 35 probes, and callers asked further gateways meanwhile.
+In run 4, one machine had 26,871 failed rounds for 7,371 placements. A gateway now places two extents at once, reads the manifest again for a request that has
+waited, and gives the agreement three times as long as its search took. In run 6, somewhat earlier in the run, it had 22 for 1,175. Keeping the slots that
+did agree would waste less, but was not built, since two nodes could then hold the same slot.
+
+The second series had no violation:
 
 | run | code | racks lost | resume p50, p99, s | others' read p99 before, during, ms | repair ended, s | failed calls | outcome |
 |--:|---|---|---|---|--:|--:|---|
@@ -25,7 +88,7 @@ grace of 45 or 90 s, so repair cannot end within a minute. Losing three gives ea
 | 6 | `0be0a3d` | 3 | 9.5, 13.2 | 21, over 20,000 | 127 | 149 | Nothing was left degraded |
 
 No run had a violation. Clean means also that no call failed, no block was left degraded, and every block was read back. Run 2 differs from run 1 in
-[the window's law](window-law.md) and in that [a roll keeps the surviving holders](placement.md#after-a-failure-the-survivors-stay), and the runs do not say how much each
+[the window's law](flow-control.md) and in that [a roll keeps the surviving holders](placement.md#after-a-failure-the-survivors-stay), and the runs do not say how much each
 gave. The larger pieces of run 3 saved a third of the messages and nothing in resumes, and were not kept.
 
 In run 6, three racks took bulk blocks from 13% of the sessions. Of the failed calls, 146 were reads of such blocks and 3 were streams of such sessions. They timed out because
@@ -47,9 +110,8 @@ racks lost power, a node froze and 4,002 sessions resumed. From 85 s a fourth ra
 | violations | 0 | 373, which are all explained below | missed |
 | connections of a node | bounded | 1,198 on average and at most 1,710, against 1,104 and 1,522 on 20 racks | met |
 
-No read returned wrong bytes, Porcupine found a legal order for every session, and no critical block was lost. One block was degraded at the end. The 307 sessions of
-the flapping rack resumed in 0.29 s at the median and 0.85 s at p99, apart from two that moved to a collapsed machine. The last look took 40 s, so
-the read-back ran out of time with about 89% of the blocks read, and the report counts its 3,855 open calls as errors too.
+No read returned wrong bytes, Porcupine found a legal order for every session, and no critical block was lost. One block was degraded at the end. The
+307 sessions of the flapping rack resumed in 0.29 s at the median. The read-back ran out of time with about 89% of the blocks read.
 
 **The machines were short of processor time.** They used 1.4 to 1.8 cores before the fault and 3.2 to 3.6 for the 30 s after it, when up to half a core more was stolen
 by their hosts. A cold resume opens some 50 connections, and each machine made 20 at once. Repair yields to requests within a node, but not to the other 19 nodes of
@@ -70,22 +132,8 @@ their nodes in the manifests, and the ledgers show 226 of the 227 fragments in q
 
 ### The 22 streams
 
-They had nothing to do with the collapse or the faults. **Each waited for 30 s behind another stream of its own process.** All were bulk streams of the read-back, in which a process
-reads two sessions at a time. The histories and the last look show the same for all 22:
-
-- The session was whole just before, with at least ten fragments of every block, and no holder on a lost or collapsed machine.
-- Its critical stream, which began at the same moment, ended well within about a second. Its bulk stream yielded no block at all.
-- Meanwhile one other bulk stream of the process yielded 47 to 82 blocks. That session was a large one, of 58 to 370 blocks.
-
-A process fetches blocks of equal priority in the order in which they were asked for, and a stream asks for 64 MiB ahead. With 20 readers on each machine and the cores full,
-a process got only about 1.1 MB/s. So what was ahead in the queue took longer than the 30 s that a stream may wait for one block.
+They had nothing to do with the faults. **Each waited for 30 s behind another stream of its own process.** A process fetches blocks of equal priority
+in the order in which they were asked for, a stream asks for 64 MiB ahead, and with the cores full a process got only about 1.1 MB/s.
 
 The order was left as it is. Taking turns among streams would avoid this timeout, but in a storm every session would then finish as late as the last, and that was not measured.
 Stopping the clock in the queue would let a call outlast its timeout. [The limits](../docs/limits.md#performance) now name the case. The error's message still blames the session's nodes.
-
-## What is left
-
-- A second run on 200 machines, to see whether paced dials prevent the collapse. One costs about 250 core-hours, of which 100 go to starting the machines.
-- Retransmissions come before the collapse. The shortest retransmission timeout is 20 ms, which a busy tunnel exceeds without losing anything. A longer one was not tried.
-- When all other nodes refuse connections, a placement still asks every one of them, though [few are dialled](connections.md#dialling-when-everything-refuses) now.
-- Throughput per machine with every machine reading flat out was not measured again.

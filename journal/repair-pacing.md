@@ -1,5 +1,8 @@
 # Pacing repair: a window, a fixed rate, or nothing
 
+**Repair is paced by a window that yields to other traffic.** A fixed rate suits only one network, and no setting met
+all three bounds.
+
 After three racks fail, repair should end within 6 times its wire time, and leave the other sessions' read
 p99 within 1.2 times, and their append p99 within 1.5 times, what it was.
 
@@ -68,7 +71,7 @@ larger share of *during*.
 
 ## On busy machines
 
-[A soak](campaigns.md#the-repair-that-crawled) showed that blocks with a margin of one cannot wait for a quiet machine either. Delay alone
+[A soak](campaigns.md#soaks) showed that blocks with a margin of one cannot wait for a quiet machine either. Delay alone
 reproduces it. Simulated: 20 nodes on idle links, of which one loses 26 MB of fragments, while each host adds up to so much to every
 packet (`extra_delay`). The times are until 95% is rebuilt, one run each; without delay it takes 1 s. The last column is
 the mean `read_during` of `tools/lab run workloads/storm.toml --sim`, seeds 1 to 24.
@@ -86,8 +89,8 @@ whose own link is slower than about 10 Mbit: repair can fill it. None of this ha
 
 ## With weighted flows
 
-Under [the present law](window-law.md), repair is a flow of weight 1/8, and its work on a node is idle work. It may take 1.2 times as
-long as in [0.1.0](network-conditions.md), which is 4.2 times the wire time in `power.toml` and 8.5 in `power-fast.toml`.
+Under [the present law](flow-control.md), repair is a flow of weight 1/8, and its work on a node is idle work. It may take 1.2 times as
+long as in [0.1.0](lab.md), which is 4.2 times the wire time in `power.toml` and 8.5 in `power-fast.toml`.
 
 On fast links the nodes' threads were the limit. **Measured** on real processes and an idle machine, with one shortened run of
 `power-fast.toml` for each line. The first line is from just before the law's last change.

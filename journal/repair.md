@@ -1,5 +1,8 @@
 # Stewards that look afresh, and nodes that pull
 
+**A steward looks, takes one step and looks again, and the nodes pull what they lack.** So recovering from an
+interruption is the normal path.
+
 Repair has to survive being interrupted anywhere, by the very failures that it is for, and must cost
 almost nothing at 60,000 sessions when there is nothing to do. [docs/internals/repair.md](../docs/internals/repair.md) says
 what it does. Pacing and grace have entries of their own: [pacing](repair-pacing.md), [grace](repair-grace.md).
@@ -49,7 +52,7 @@ That first form of help was planned for each extent by itself, in bytes, and too
 busy: repair's rate fell by half towards its end. Now the steward chooses the reader as it sends each order, and a
 helper uses its own fragment. Simulated power.toml (60 s, seeds 1 to 8, the window yielding at 0.75 ms) went from
 5.9 times the wire time (5.5 to 6.2) to 4.4 (4.1 to 4.8), and others' read p99 from 1.28 to 1.32 times what it was.
-Real processes agree on the time: [journal/scaling-runs.md](scaling-runs.md#how-well-the-model-agrees).
+Real processes agree on the time: [journal/scaling-runs.md](scaling-runs.md#the-full-fleet-simulated).
 
 ## What went wrong
 

@@ -1,5 +1,8 @@
 # A roll that etcd cannot leave half done
 
+**etcd reserves the next extent first, the closed mark names it, and etcd is told afterwards.** So no state of etcd stops a read, a resume or a write, at the
+price of a second write to etcd for each roll.
+
 ## The problem
 
 In 0.1.0 a roll closed the open extent and then published the next one in etcd. Between those two steps

@@ -1,5 +1,8 @@
 # Sessions that are resumed for every turn
 
+**A mark names only the last run, so its size is constant, and a new owner does overdue housekeeping before its first write.** A million turns leave the
+manifest no larger than 4,000 do.
+
 ## The problem
 
 A stateless worker resumes a session, writes once and closes the handle. After 6,000 such turns the manifest

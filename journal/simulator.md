@@ -1,5 +1,7 @@
 # The simulator judges answers, not internals
 
+**The simulator keeps, call by call, every order of changes that explains the answers so far.** It looks inside the system only for what answers cannot show.
+
 **Problem.** Spin checks the rules, not the code, and a run of the lab takes a minute and cannot be
 repeated. The code needed millions of interleavings that can be replayed, and a judge that does not
 believe what the code believes. [docs/testing/simulator.md](../docs/testing/simulator.md) says what came of it.

@@ -1,5 +1,7 @@
 # An extent that has lost votes before it is used
 
+**An extent is published only if none of its nodes has registered again since it agreed.**
+
 ## The problem
 
 Nodes agree to an extent, and then a write to etcd publishes it. That write can commit many seconds later. Meanwhile

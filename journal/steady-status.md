@@ -1,5 +1,7 @@
 # A steady estimate, and a count of lost blocks that does not dip
 
+**The rate of repair comes from the ages of its bytes, and a steward tells the holders what is lost.** The estimate is now steady, but optimistic by a factor of about two.
+
 An operator who watched `status` during a failure saw it estimate 539 s for a repair of 60 s, and saw the count of lost
 blocks fall while nothing had come back.
 

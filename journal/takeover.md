@@ -1,5 +1,8 @@
 # Taking over in three round trips
 
+**A resume gets outlines from all slots, and then each header from the first slot that has it.** That took a takeover of
+8 GiB from 31 ms to about 9.
+
 ## The problem
 
 A cold client needed 20 to 64 ms over loopback to take over a session of 8 GiB, 31 ms in the median, before it asked for

@@ -1,5 +1,8 @@
 # A witness outside the arena
 
+**A node proves that its arena is unbroken by a digest in a System V shared memory segment.** So it keeps its votes over
+a crash, without etcd.
+
 ## The problem
 
 In 0.1.0 every start was a new incarnation, unless a clean stop had left a one-time token in the arena and

@@ -1,5 +1,7 @@
 # Copying against zero-copy sends
 
+**Nodes send from the arena with `sendfile`, clients copy, and both receive in place.**
+
 A send copies into fresh kernel pages, which this kernel zeroes first: 16% of a read's CPU in a profile.
 The machine and the command are in [cheap-bytes.md](cheap-bytes.md). Commit 860f013 has the two losers,
 chosen by `SHARDKEEP_SEND=zerocopy` or `splice`.

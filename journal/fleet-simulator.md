@@ -1,0 +1,140 @@
+# The fleet simulator
+
+**`lab/fleet` runs the production core with sizes in place of bytes, on the real runs' own generator.** Its resumes agree with real ones within 20% on
+one machine and on 20. On 200 machines, and for other sessions' tails after a failure, it is off by a factor of two.
+
+## Making it fit
+
+fleet.toml has 68 million blocks, 700 million fragments, and 3 million calls a second before any fault.
+The [correctness simulator](simulator.md) has one thread and real bytes, so lab/fleet is a second world
+around the same core.
+
+| problem | answer |
+|---|---|
+| 170 TiB of fragments | buffers are sizes, and a checksum is a length: linked in place of `coding/` and the pool |
+| the index alone would be 28 GB | a store of its own, which works preloaded records out when asked. It implements `Storage`, as the real one does. (At first its header hid the real one by include order, so the store's users were compiled twice) |
+| some 60 nodes cache each manifest: 60 GB | they share one copy (`core/catalog/share.h`) |
+| hours of CPU | racks in shards, which run side by side for one network latency at a time. A seed gives the same result on any number of threads |
+| 8 million calls in the report | a sample of the reads and appends |
+
+The latency between racks was raised from 100 to 250 µs, so that threads wait less for each other. That took a calm second from 6.2 s to 4.6, and
+flatters ratios of read latencies. A full run takes about 11,500 s of processor time, mostly waiting for memory. mimalloc and tcmalloc changed nothing.
+
+A message costs 2.5 µs at each end and a payload byte 0.31 ns, from the measured [transport](transport.md). Checksums are from ISA-L's 35 GB/s, and
+coding, parsing and dialling are estimates. etcd's 200 µs a look-up and 190 µs a write are from the measured [4,000 clients](etcd-client.md), and the
+model takes 300 for a write, for slack.
+
+## One generator, and a seam for the store
+
+At first the simulator had its own copy of the traffic generator, which had drifted from the real one, and it hid a header of the store.
+
+| option | |
+|---|---|
+| run the public client in the simulator | it owns a thread and real bytes |
+| share the history too, as JSON objects | a fleet makes 3 million calls a second, and records a sample of them |
+| **share the drivers, on a `Backend` that makes and records the calls** | chosen. Where the copies differed, the real one's behaviour stands |
+
+| option | |
+|---|---|
+| a template parameter | would spread through `core/holder/`, `core/repair/` and `core/server/` |
+| the real index on a fake arena | 28 GB for the fleet's index alone |
+| **an interface, `Storage`** | chosen. A call costs one indirect jump. A holding walks its own records, so a listing needs no further look-up |
+
+With these and the conditions below, 100 nodes took 24.4 s of CPU against 23.4 (one run each).
+
+## The conditions
+
+**Priorities.** A link computes a message's time when the message reaches it, which is cheap but cannot foresee a more urgent one.
+Real queues with an event for each frame would multiply the events. So a link counts the time that it has promised to more urgent
+queues, and a waiting message moves back by as much as that count has grown.
+
+**Queue.** Drops are not modelled. What follows a drop depends on the congestion control and on which frame of a burst is hit, so
+any model of it at the level of messages would have been fitted to one workload. Overflows are counted instead: storm-shallow has 440,000 to
+510,000, and storm-busy, with the same load and queues of 20 ms, has 22 to 277.
+
+**Busy.** The first idea was that a process owns one slice in every three, which would make most wake-ups wait. A thread that slept
+for 1 to 4 ms beside two spinning threads on one core showed otherwise (measured, on a busy machine):
+
+| work after each wake-up | median wait | p90 | p99 | mean |
+|---|--:|--:|--:|--:|
+| 0.02 ms | 0.07 ms | 0.09 | 3.6 | 0.17 |
+| 0.3 ms | 0.07 ms | 3.3 | 8.2 | 0.73 |
+
+It mostly runs at once, and pays for the CPU that it has used with a rare wait of about 4 ms. The model does that.
+
+## Agreement on slow links
+
+Simulated with seeds 1 to 3 / measured at `fdd2ae1`, mostly in one run. Bold is where they clearly differ.
+
+| workload | takes | resume p99 over wire | whole state over wire | others' reads, worst 5 s |
+|---|--:|--:|--:|--:|
+| storm | 9 to 13 s | 1.10 to 1.30 / 0.96 to 1.17 | 1.11 to 1.20 / 0.80 to 1.15 | 2.8 to 3.6x / 2.7 to 4.8x |
+| storm-kv | 3 s | 1.12 to 1.23 / 1.05 to 1.19 | the same | 7.4 to 9.8x / 8 to 11x |
+| storm-priorities | 3 to 5 s | as storm-kv, since nothing is marked | | |
+| storm-fast | 3 to 5 s | **1.25 to 1.31 / 1.48 to 1.58** | 1.21 to 1.23 / 1.05 to 1.25 | 2.5 to 2.6x / 2.1 to 2.4x |
+| storm-shallow | 5 to 6 s | 1.07 to 1.09 / 1.19 | 1.01 to 1.06 / 1.16 | 3.2 to 3.8x / |
+| storm-busy | 5 to 7 s | 1.13 to 1.23 / 1.19 | **1.07 to 1.10 / 1.39** | 3.1 to 5.1x / 4x |
+| storm-far | 10 to 13 s | 1.84 to 1.97 / | 2.2 to 2.5 / | 2.6 to 5.5x / |
+| storm-late | 11 to 13 s | 0.93 to 1.19 / 1.10 | 1.7 to 3.0 / 1.9 | **3 to 23x / 42x** |
+| trace | 6 to 8 s | **1.8 to 3.5 / 6.0** | 1.21 to 1.33 / 1.10 | |
+| power-fast | 4 to 5 s | 1.13 to 1.42 / 1.4 | | during repair, 2.3 to 2.7x / 2.9x |
+
+It misses appends behind a shallow buffer (45 to 54 ms against 245 measured), and the collapse of 0.1.0's reads under a new delay. It foresaw the gain
+of a connection for each class: others' worst 5 s fell from 142–178 ms to 24–29 simulated, and from 174–237 to 44–48 measured.
+
+## Calibration
+
+Where the processor decides, the model had resumes at half of their real time. The aim was 25%. It lacked these:
+
+| Real behaviour | Model |
+|---|---|
+| A busy client spreads its work on bytes over threads | The same rule for adding a thread, and that work is divided by their number |
+| Repair gets at most half of a node's thread, and gives way to requests | The same shares |
+| Processes share a machine's cores | Work takes the first free core of its machine |
+| A new connection costs round trips, and a node keeps only 512 | Both are modelled |
+| A thread is sometimes held up for milliseconds | One wake-up in fifty waits |
+
+No one set of costs fits both a lab whose switches run on the senders' cores and machines behind a tunnel, and neither is the customer's fleet. So there are three.
+The usual ones, in `lab/fleet/costs.h`, come from [micro-benchmarks](#making-it-fit) and give each process its own cores. The two in `lab/fleet/costs/` were
+**fitted by hand**, in eight attempts for one and two for the other, to the runs marked *fitted* below. Only the other runs test them.
+
+Each cell is measured / simulated, in ms unless it says otherwise, and is of one run. Bold is more than 25% off. The simulator ran the code of `a4cbb0d`.
+
+One idle machine with fast links, under `--costs lab/fleet/costs/one-machine.toml`. The fitted runs are of `fd40f1d`, and the others of `e9470a4`.
+
+| | storm-fast 1, fitted | storm-fast 2, fitted | power-fast 1, fitted | storm-fast 11 | storm-fast 12 |
+|---|--:|--:|--:|--:|--:|
+| Resume p50 | 113 / 105 | 86 / 100 | 188 / 200 | | |
+| Resume p99 | 372 / 316 | 312 / 305 | 219 / 205 | 379 / 310 | 338 / 315 |
+| Full state p99 | 1,835 / 1,675 | 1,847 / 1,653 | | 1.34 / 1.13 of wire | 1.29 / 1.20 of wire |
+| Repair ended, s | | 9.3 / 7.5 | 7.2 / 6.3 | | |
+| Read p50 before | 2.2 / 2.4 | **1.9 / 2.4** | 3.1 / 3.0 | | |
+| Read p99 before | 5.9 / 5.4 | 5.0 / 5.3 | 7.2 / 6.2 | 7.3 / 5.5 | 5.7 / 5.5 |
+| Append p99 before | 12.6 / 11.9 | 10.5 / 11.2 | **14.3 / 10.7** | 12.0 / 11.8 | 12.6 / 12.0 |
+| Read p99 during repair | | **9.0 / 5.6** | **16.6 / 10.5** | | |
+| Read p99 in the worst 5 s | **13.1 / 6.2** | **15.7 / 7.5** | **20.0 / 11.4** | **13.0 / 6.6** | **14.5 / 7.8** |
+
+[20 machines](real-fleet.md#20-machines), under `--costs lab/fleet/costs/virtual-machines.toml` and with uplinks of 2,500 Mbit:
+
+| | one rack lost, fitted | three racks lost |
+|---|--:|--:|
+| Resume p50 | 1,841 / 1,932 | 9,464 / 8,740 |
+| Resume p99 | 2,642 / 2,155 | 13,180 / 10,710 |
+| Full state p50 | 2,504 / 2,406 | 13,790 / 12,940 |
+| Repair began, s | 4.0 / 4.0 | 11 / 13 |
+| Repair ended, s | 100 / 98 | **127 / 66** |
+| Read p50 before | 5.6 / 6.3 | 5.5 / 6.3 |
+| Read p99 before | 17 / 21 | 21 / 21 |
+| Append p50 before | **9.5 / 14.6** | **9.4 / 14.8** |
+| Read p99 during repair | **441 / 176** | **191 / 388** |
+| Read p99 in the worst 5 s | 1,042 / 1,236 | |
+| Failed calls | 0 / 0 | **149 / 0** |
+
+200 machines, with the same costs and the code of `182940c`, cut to 12 s:
+
+| Resume p50 | Resume p99 | Full state p50 | Read p50 before | Read p99 before | Connections of a node |
+|--:|--:|--:|--:|--:|--:|
+| **2,855 / 1,449** | **4,655 / 2,102** | **5,135 / 2,014** | **11.9 / 6.9** | **69 / 21** | 1,198 / 1,147 |
+
+The real machines' reads took twice as long as among 20, even before the fault, and the model has nothing that would cause that. We did not trace the
+misses. Likely causes are that it drops no packets, and charges a steward's planning nothing.
