@@ -53,6 +53,15 @@ queues](flow-control.md#the-first-design-a-delay-for-each-class-010) and [the fi
 The tail is shorter than the baseline's under every seed. **Against `24634cb` these runs show no gain.** The simulator had suggested 0.03, which
 three runs cannot show.
 
+The next [flow control](flow-control.md), at `bc83c9d`, against 0.1.0's programs (`fdd2ae1`, under the lab of `83b3dad`), in shortened runs with
+seeds 637237, 375084 and 600274 on an idle machine:
+
+| 0.1.0, then `bc83c9d` | resume p99 | others' worst 5 s |
+|---|---|---|
+| storm | 1.29, 1.15, 1.26; 1.25, 1.21, 1.23 | 2.55, 3.35, 3.04; 2.86, 2.86, 4.50 |
+| storm-kv, the first seed | 1.17; 1.12 | 8.89; 2.10 |
+| storm-fast | 1.88, 1.63, 2.31; 1.72, 1.81, 1.46 | 2.45, 3.20, 3.47; 2.04, 1.69, 1.98 |
+
 ## 0.1.0 on every workload
 
 Measured: the programs of `fdd2ae1`, seed 1, one run each, on an otherwise idle virtual machine with 32 EPYC cores.
