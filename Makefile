@@ -9,10 +9,11 @@
 #
 # The parts of `make test`:
 #   make test-unit    the C++ tests, 2,000 seeds of the simulator, and real clusters
-#   make test-python  the program, the tools, the installed library and the style
+#   make test-python  the program, the checkers, the installed library and the style
 #
 # The parts of `make test-slow`. CI runs `make test test-slow test-vllm`.
 #   make test-pip     the Python package, which `make wheel` installs in build/venv
+#   make test-lab     the lab, with short runs of real clusters under faults
 #   make test-planted each planted bug must be caught
 #   make test-models  Spin searches the models of the protocol
 #   make test-racks   the script that updates Kubernetes's pods rack by rack
@@ -54,7 +55,7 @@ VLLM_JOBS ?= $(shell echo $$(($$(tools/jobs 2000) / 4)))
 
 .NOTPARALLEL:
 .PHONY: audit check docs wheel demo-vllm test-vllm bench-vllm vllm-wheel vllm-packages
-.PHONY: dist test-dist test-racks test-image test-slow test-planted test-models help
+.PHONY: dist test-dist test-racks test-image test-slow test-planted test-models test-lab help
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
 .PHONY: test-fuzz fuzz deb configured everything packages test-packages
 
@@ -71,7 +72,8 @@ demo: configured
 # With CI set, a check that lacks its tool fails where it would otherwise be skipped.
 test test-slow: export CI = true
 test: test-unit test-python
-test-slow: docs lint test-pip test-racks test-planted test-models test-asan test-tsan test-fuzz
+test-slow: docs lint test-pip test-lab test-racks test-planted test-models
+test-slow: test-asan test-tsan test-fuzz
 
 test-unit: everything
 	ctest --preset release -j $(TEST_JOBS) --label-exclude '^(planted|spec)$$'
@@ -83,7 +85,10 @@ test-models: everything
 	ctest --preset release --label-regex '^spec$$'
 
 test-python: everything
-	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests
+	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests --ignore tests/lab
+
+test-lab: everything
+	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests/lab
 
 # pip keeps its objects in build/wheel, so only the first run compiles them all.
 wheel: test-packages build/venv/requirements.txt

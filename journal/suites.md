@@ -1,11 +1,13 @@
 # `make test` is what one build can run
 
-**`make test` compiles the code once and runs the tests of that build. Whatever needs another build or a long search is in
+**`make test` compiles the code once and runs the tests of that build. Whatever needs another build or a long run is in
 `make test-slow`, and CI runs both.** Before, `make test` compiled `src/` five times and took 26 minutes on eight cores.
 
 By ninja's log on a busy machine, the build with all tests takes about 1,800 s of processor time, of which `src/` is 850.
 The wheel's own build takes 800 more. So on eight cores one build is about four minutes (estimated), and there is no room
-for a second in ten. These options were weighed by reasoning:
+for a second in ten. The C++ tests take about 800 s in sum, and so do the Python tests, which is under two minutes each.
+The lab's tests would add 750 s, so they are in the slow part too. The whole, about eight minutes, has not been timed on
+eight quiet cores. These options were weighed by reasoning:
 
 | Option | |
 |---|---|
