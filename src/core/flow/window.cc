@@ -24,10 +24,15 @@ size_t Window::timely_bytes() const {
 }
 
 size_t Window::next_piece_bytes(size_t left_bytes) const {
-  size_t wanted = bytes() / kPiecesPerWindow;
+  // Small pieces keep a slow link's queue short. On a link that has once been fast they only cost
+  // processor time, which is what an overloaded host lacks.
+  double least = kQueuedBytes;
   if (weight_ < 1) {
-    wanted = std::max(wanted, static_cast<size_t>(usual_bytes_per_s_ * seconds(kLeastPieceTime)));
+    least = usual_bytes_per_s_ * seconds(kLeastPieceTime);
+  } else if (best_bytes_per_s_ > 0 && !getenv("A")) {
+    least = std::min(least, best_bytes_per_s_ * seconds(kLeastPieceTime));
   }
+  const size_t wanted = std::max(bytes() / kPiecesPerWindow, static_cast<size_t>(least));
   const size_t usual = std::bit_floor(std::clamp(wanted, kSmallestPieceBytes, kLargestPieceBytes));
   return left_bytes < usual * 3 / 2 ? left_bytes : usual;
 }
@@ -62,7 +67,8 @@ void Window::adjust(const Sample& sample) {
   const auto in_flight = static_cast<double>(
       sample.window_bytes < sample.bytes ? sample.window_bytes : sample.arrived_meanwhile_bytes);
   const double bytes_per_s = in_flight / seconds(sample.round_trip);
-  usual_bytes_per_s_ += (bytes_per_s - usual_bytes_per_s_) / 16;
+  usual_bytes_per_s_ += (bytes_per_s - usual_bytes_per_s_) / (best_bytes_per_s_ > 0 ? 16 : 1);
+  best_bytes_per_s_ = std::max(best_bytes_per_s_, usual_bytes_per_s_);
   path_bytes_ = bytes_per_s * seconds(sample.path_round_trip);
   const double wanted = wanted_queue_bytes(sample, bytes_per_s);
   const double queued = bytes_per_s * seconds(sample.queueing);

@@ -52,9 +52,10 @@ class Window {
   double bytes_;
   double path_bytes_ = 0;
   double usual_bytes_per_s_ = 0;
-  size_t unqueued_bytes_ = 0;  // Arrived since a piece last met half of the wanted queue.
-  Duration long_unread_{};     // Smoothed.
-  Duration jitter_{};          // The smoothed change of delay.
+  double best_bytes_per_s_ = 0;  // The highest that the usual rate has been.
+  size_t unqueued_bytes_ = 0;    // Arrived since a piece last met half of the wanted queue.
+  Duration long_unread_{};       // Smoothed.
+  Duration jitter_{};            // The smoothed change of delay.
 };
 
 }  // namespace shardkeep
