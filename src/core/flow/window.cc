@@ -25,13 +25,11 @@ size_t Window::timely_bytes() const {
 
 size_t Window::next_piece_bytes(size_t left_bytes) const {
   // Small pieces keep a slow link's queue short. On a link that has once been fast they only cost
-  // processor time, which is what an overloaded host lacks.
-  double least = kQueuedBytes;
-  if (weight_ < 1) {
-    least = usual_bytes_per_s_ * seconds(kLeastPieceTime);
-  } else if (best_bytes_per_s_ > 0 && !getenv("A")) {
-    least = std::min(least, best_bytes_per_s_ * seconds(kLeastPieceTime));
-  }
+  // processor time, which is what an overloaded host lacks. Nor is a small fragment cut on a guess.
+  if (best_bytes_per_s_ == 0 && weight_ >= 1 && left_bytes <= kQueuedBytes) return left_bytes;
+  const double least =
+      weight_ < 1 ? usual_bytes_per_s_ * seconds(kLeastPieceTime)
+                  : std::min<double>(kQueuedBytes, best_bytes_per_s_ * seconds(kLeastPieceTime));
   const size_t wanted = std::max(bytes() / kPiecesPerWindow, static_cast<size_t>(least));
   const size_t usual = std::bit_floor(std::clamp(wanted, kSmallestPieceBytes, kLargestPieceBytes));
   return left_bytes < usual * 3 / 2 ? left_bytes : usual;
