@@ -75,13 +75,13 @@ class Peer::Call : public Operation, public OrderedCall {
     if (!caller_->call) return;
     end();
     caller_->on_reply = nullptr;
-    if (may_stay_out_) peer_.keep(std::move(call_));
+    may_stay_out_ ? peer_.keep(std::move(call_)) : peer_.on_call_withdrawn();
   }
 
   void fail_as_lost() {
     end();
     call_ = nullptr;
-    if (peer_.prompt_calls_ == 0) peer_.waiting_since_.reset();
+    peer_.on_call_withdrawn();
     wire::Reply reply = reply_of(wire::Reply::UNAVAILABLE);
     if (caller_->on_reply) finish(caller_->on_reply, reply);
   }
@@ -176,6 +176,11 @@ void Peer::on_unattended_reply() {
   if (++unattended_answers_ < unattended_.size()) return;
   unattended_answers_ = 0;
   unattended_.clear();
+}
+
+// A peer that is asked nothing any more owes no answer.
+void Peer::on_call_withdrawn() {
+  if (prompt_calls_ == 0 && !probed_at_ && !unreachable_) waiting_since_.reset();
 }
 
 void Peer::begin_waiting(Time now) {
@@ -312,9 +317,10 @@ bool Peers::blames_itself() {
   return are_most_late_ || now < blamed_until_;
 }
 
+// No reaction takes more than half of what is left, so dear ones cannot crowd out pings.
 bool Peers::may_react(int messages, Duration waited) {
-  if (waited >= kPatience || spend(messages * (blames_itself() ? kStrainFactor : 1), 0))
-    return true;
+  const int cost = messages * (blames_itself() ? kStrainFactor : 1);
+  if (waited >= kPatience || spend(cost, cost)) return true;
   runtime_.counters.add("peer.reactions_put_off");
   return false;
 }

@@ -81,6 +81,7 @@ class Peer {
 
   bool is_overdue(Time now) const;
   void begin_waiting(Time now);
+  void on_call_withdrawn();
   void on_reply(const wire::Reply& reply, Time sent);
   void keep(Pending call);
   void send_ping(wire::Priority priority);

@@ -65,7 +65,7 @@ bool Sources::is_usable(Holder& holder, Time now) {
   return holder.has == Has::kProbably && holder.peer->health(now) != PeerHealth::kSilent;
 }
 
-// A holder that is late has a ping on its way, and is asked once it has answered that. One that has
+// A holder that is late still owes an answer, and is asked once it has given that. One that has
 // said no is asked again, because repair may have rebuilt its fragment.
 void Sources::search(Time now) {
   if (!searching_since_) peers_.runtime().counters.add("read.searches");
