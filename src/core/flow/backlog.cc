@@ -23,6 +23,11 @@ bool Backlog::add(Call& call, bool is_critical, Time now) {
   return true;
 }
 
+bool Backlog::is_all_old(Time now) const {
+  const auto& queue = critical_.empty() ? bulk_ : critical_;
+  return !queue.empty() && now - queue.back().since_ > flow::kLongestQueueing;
+}
+
 void Backlog::start_next(Time now) {
   auto& queue = critical_.empty() ? bulk_ : critical_;
   Call& next = now - queue.front().since_ > flow::kLongestQueueing ? queue.back() : queue.front();

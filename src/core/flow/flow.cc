@@ -4,6 +4,7 @@
 
 namespace shardkeep {
 namespace {
+#define ENV(n, d) ([] { static const unsigned v = getenv(n) ? atoi(getenv(n)) : d; return v; }())
 
 using namespace flow;
 
@@ -85,12 +86,13 @@ bool Flow::enqueue(Backlog::Call& call, bool critical) {
 // The window does not see a queue in the holders themselves, which the second bound keeps short.
 bool Flow::has_room() const {
   return due_bytes_ < window_.bytes() &&
-         (due_.size() < kPiecesPerWindow || due_bytes_ < window_.timely_bytes());
+         (due_.size() < (direction_ == Direction::kOut ? ENV("WF", 16) : 16) || due_bytes_ < window_.timely_bytes() / ENV("T", 1));
 }
 
 // A call that waits for silent holders takes no room in the window. If the fault is ours, further
 // calls would only join those.
 bool Flow::takes_a_call() {
+  if ((ENV("ALL", 0) || backlog_.is_all_old(now())) && due_bytes_ >= ENV("FL", 1) && rtt_.mean() > 1ms * ENV("Y", 50)) return false;
   return wanting_.empty() && (backlog_.in_progress() < kPiecesPerWindow || !peers_.blames_itself());
 }
 

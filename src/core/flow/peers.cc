@@ -132,7 +132,7 @@ void Peer::ping() {
 }
 
 void Peer::ping_if_affordable(Duration waited) {
-  if (probed_at_ || peers_.may_react(1, waited)) ping();
+  if (probed_at_ || peers_.may_react(kPingCost, waited)) ping();
 }
 
 // TCP delivers the ping or breaks the connection, so another is of use only if this one was lost
@@ -240,7 +240,7 @@ bool Peer::has_failed(Time since, Time now) {
 
 void Peer::suspect_slow(wire::Priority priority, Time since) {
   const Time now = peers_.runtime_.clock.now();
-  if ((slow_probe_ && now < slow_until_) || !peers_.may_react(1, {})) return;
+  if ((slow_probe_ && now < slow_until_) || !peers_.may_react(kPingCost, {})) return;
   peers_.runtime_.counters.add("peer.found_slow");
   slow_until_ = now + kWatchedAfterLastUse;
   slow_probe_ =
@@ -326,7 +326,7 @@ bool Peers::may_react(int messages, Duration waited) {
 }
 
 bool Peers::may_speculate(int messages) {
-  return !blames_itself() && spend(messages, kBudgetMessages / 2.0);
+  return !blames_itself() && spend(messages, 8 * messages);
 }
 
 bool Peers::spend(int messages, double keep) {
@@ -341,7 +341,7 @@ void Peers::ping_peers_in_use(Time unless_heard_since) {
     peer->in_use_ = false;
     const bool is_recent = now - peer->last_wanted_ <= kWatchedAfterLastUse;
     const bool is_unknown = peer->last_heard_ < unless_heard_since && !peer->probed_at_;
-    if (is_recent && is_unknown && may_speculate(1)) peer->ping();
+    if (is_recent && is_unknown && may_speculate(kPingCost)) peer->ping();
   }
 }
 

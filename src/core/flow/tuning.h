@@ -95,6 +95,8 @@ inline constexpr int kBudgetMessages = 512;
 // While a process blames itself, reactions cost this many times as much. A slow answer earns as
 // many times less.
 inline constexpr int kStrainFactor = 16;
+// A ping costs more than its answer earns, so that pings cannot sustain each other.
+inline constexpr int kPingCost = 4;
 // A hedge for a holder that may well deliver costs this many messages, so such hedges add about 3%
 // to the bytes.
 inline constexpr int kDoubtfulHedgeCost = 32;
