@@ -23,7 +23,7 @@ bool Backlog::add(Call& call, bool is_critical, Time now) {
   return true;
 }
 
-bool Backlog::is_all_old(Time now) const {
+bool Backlog::is_all_late(Time now) const {
   const auto& queue = critical_.empty() ? bulk_ : critical_;
   return !queue.empty() && now - queue.back().since_ > flow::kLongestQueueing;
 }

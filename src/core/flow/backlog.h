@@ -35,7 +35,8 @@ class Backlog {
       : on_call_ended_(std::move(on_call_ended)) {}
 
   bool empty() const { return critical_.empty() && bulk_.empty(); }
-  bool is_all_old(Time now) const;
+  // Whether even the call that is next has waited too long to be timely.
+  bool is_all_late(Time now) const;
   size_t in_progress() const { return in_progress_; }
 
   // Each class has its own bound, so that bulk calls cannot crowd out critical ones.

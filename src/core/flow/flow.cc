@@ -4,7 +4,6 @@
 
 namespace shardkeep {
 namespace {
-#define ENV(n, d) ([] { static const unsigned v = getenv(n) ? atoi(getenv(n)) : d; return v; }())
 
 using namespace flow;
 
@@ -51,14 +50,14 @@ void Flow::Flight::leave() {
   flow_.pump_soon();
 }
 
-Flow::Flow(Peers& peers, Direction direction, double weight)
-    : peers_(peers), direction_(direction), window_(weight) {}
+Flow::Flow(Peers& peers, Direction direction, double weight, Duration longest_wait)
+    : peers_(peers), direction_(direction), longest_wait_(longest_wait), window_(weight) {}
 
 Flows::Flows(Peers& peers)
-    : paced_(peers, Flow::Direction::kIn, kInteractiveWeight),
-      writes_(peers, Flow::Direction::kOut, kWriteWeight),
-      streams_(peers, Flow::Direction::kIn, 1),
-      background_(peers, Flow::Direction::kIn, kRepairWeight) {}
+    : paced_(peers, Flow::Direction::kIn, kInteractiveWeight, kLongestCallQueueing),
+      writes_(peers, Flow::Direction::kOut, kWriteWeight, kLongestCallQueueing),
+      streams_(peers, Flow::Direction::kIn, 1, kLongestQueueing),
+      background_(peers, Flow::Direction::kIn, kRepairWeight, kLongestQueueing) {}
 
 Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_since) {
   return {priority, waiting_since.value_or(now()), next_ticket_++};
@@ -86,14 +85,17 @@ bool Flow::enqueue(Backlog::Call& call, bool critical) {
 // The window does not see a queue in the holders themselves, which the second bound keeps short.
 bool Flow::has_room() const {
   return due_bytes_ < window_.bytes() &&
-         (due_.size() < (direction_ == Direction::kOut ? ENV("WF", 16) : 16) || due_bytes_ < window_.timely_bytes() / ENV("T", 1));
+         (due_.size() < kPiecesPerWindow || due_bytes_ < window_.bytes_moved_in(path_ + longest_wait_));
 }
 
-// A call that waits for silent holders takes no room in the window. If the fault is ours, further
-// calls would only join those.
 bool Flow::takes_a_call() {
-  if ((ENV("ALL", 0) || backlog_.is_all_old(now())) && due_bytes_ >= ENV("FL", 1) && rtt_.mean() > 1ms * ENV("Y", 50)) return false;
-  return wanting_.empty() && (backlog_.in_progress() < kPiecesPerWindow || !peers_.blames_itself());
+  if (!wanting_.empty()) return false;
+  // Calls that are late already get only what new calls and writes leave of the holders' time.
+  if (backlog_.is_all_late(now()) && !due_.empty() && rtt_.mean() > path_ + longest_wait_) {
+    return false;
+  }
+  // A call that waits for silent holders takes no room. If the fault is ours, more would join it.
+  return backlog_.in_progress() < kPiecesPerWindow || !peers_.blames_itself();
 }
 
 Flow::Pace Flow::pace_of(const Peer& peer) const {
@@ -152,6 +154,7 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
           flight.priority_ == wire::RESUME_CRITICAL || flight.priority_ == wire::RESUME_BULK,
       .yields = yields(flight, now)};
   window_.adjust(sample);
+  path_ = sample.path_round_trip;
   paused_ = sample.yields ? window_.pause_after(sample) : 0s;
   if (paused_ == 0s) return;
   pause_ = peers_.runtime().clock.after(paused_, [this] {

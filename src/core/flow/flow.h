@@ -78,7 +78,8 @@ class Flow {
   };
 
   enum class Direction : uint8_t { kIn, kOut };
-  Flow(Peers& peers, Direction direction, double weight);
+  // It keeps no more in flight than makes its pieces wait for `longest_wait`, wherever they do.
+  Flow(Peers& peers, Direction direction, double weight, Duration longest_wait);
 
   Peers& peers() { return peers_; }
   const Window& window() const { return window_; }
@@ -117,7 +118,9 @@ class Flow {
 
   Peers& peers_;
   const Direction direction_;
+  const Duration longest_wait_;
   Window window_;
+  Duration path_{};  // The round trip of the latest piece's path, were it empty.
   RttEstimator rtt_;
   RttEstimator unread_;     // How long pieces wait in this host before they are read.
   double usual_bytes_ = 0;  // Of the pieces that `rtt_` has measured.

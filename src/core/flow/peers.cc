@@ -326,7 +326,7 @@ bool Peers::may_react(int messages, Duration waited) {
 }
 
 bool Peers::may_speculate(int messages) {
-  return !blames_itself() && spend(messages, 8 * messages);
+  return !blames_itself() && spend(messages, kSpeculationReserve * messages);
 }
 
 bool Peers::spend(int messages, double keep) {

@@ -142,7 +142,7 @@ class Peers {
   // Whether a caller that has waited this long for something late may send this many messages
   // because of it. If so, they have been paid for. If not, it should ask again later.
   bool may_react(int messages, Duration waited);
-  // The same for messages that nothing depends on. They leave half of the budget to those above.
+  // The same for messages that nothing depends on. They leave most of the budget to those above.
   bool may_speculate(int messages);
 
   // Nodes fail together, by rack or by power feed. So when one has gone quiet, the others are asked

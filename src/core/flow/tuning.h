@@ -30,6 +30,8 @@ inline constexpr size_t kMostAbsenceBytes = 2 * kMiB;
 // A wait of up to this long, wherever it is, counts as timely. A flow keeps no more in flight than
 // it moves in this time, so that a backlog stays in the process, where it can be reordered.
 inline constexpr Duration kLongestQueueing = 100ms;
+// A single read or write takes several round trips, so its pieces may wait for only a part of that.
+inline constexpr Duration kLongestCallQueueing = kLongestQueueing / 4;
 
 // The weights of the flows other than streams, which have 1. A write with less would take too long
 // beside the many flows of repair, and with more it would slow reads. A bulk stream yields while
@@ -57,8 +59,8 @@ inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
 inline constexpr size_t kPiecesPerWindow = 16;
 inline constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
-// Repair's window is small even on a fast link, where its messages would then cost more of the
-// nodes' time than its bytes. So its pieces are at least what it moves in this time.
+// A small window on a fast link would make messages cost more of the hosts' time than their bytes.
+// So pieces are at least what the flow moves in this time, up to 64 KiB except for repair's.
 inline constexpr Duration kLeastPieceTime = 500us;
 
 // A path's delay is the least that was seen in the last one or two of these periods. A path that
@@ -95,6 +97,8 @@ inline constexpr int kBudgetMessages = 512;
 // While a process blames itself, reactions cost this many times as much. A slow answer earns as
 // many times less.
 inline constexpr int kStrainFactor = 16;
+// A reaction that nothing depends on must leave this many times its cost in the budget.
+inline constexpr int kSpeculationReserve = 8;
 // A ping costs more than its answer earns, so that pings cannot sustain each other.
 inline constexpr int kPingCost = 4;
 // A hedge for a holder that may well deliver costs this many messages, so such hedges add about 3%

@@ -18,9 +18,8 @@ Window::Window(double weight) : weight_(weight), bytes_(first_bytes()) {}
 
 double Window::first_bytes() const { return weight_ * kQueuedBytes; }
 
-size_t Window::timely_bytes() const {
-  const double bytes = path_bytes_ + usual_bytes_per_s_ * seconds(kLongestQueueing);
-  return static_cast<size_t>(std::max(bytes, first_bytes()));
+size_t Window::bytes_moved_in(Duration time) const {
+  return static_cast<size_t>(std::max(usual_bytes_per_s_ * seconds(time), first_bytes()));
 }
 
 size_t Window::next_piece_bytes(size_t left_bytes) const {

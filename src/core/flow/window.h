@@ -31,8 +31,8 @@ class Window {
   explicit Window(double weight);
 
   size_t bytes() const { return static_cast<size_t>(bytes_); }
-  // What the flow moves in a round trip of its empty path and the longest timely wait.
-  size_t timely_bytes() const;
+  // At the flow's usual rate, and at least a new flow's window.
+  size_t bytes_moved_in(Duration time) const;
   // How much of what is left of a fragment should go as one piece. That is little on slow links, so
   // that queues stay short, and much on fast or long ones, to save CPU.
   size_t next_piece_bytes(size_t left_bytes) const;
