@@ -85,7 +85,8 @@ bool Flow::enqueue(Backlog::Call& call, bool critical) {
 // The window does not see a queue in the holders themselves, which the second bound keeps short.
 bool Flow::has_room() const {
   return due_bytes_ < window_.bytes() &&
-         (due_.size() < kPiecesPerWindow || due_bytes_ < window_.bytes_moved_in(path_ + longest_wait_));
+         (due_.size() < kPiecesPerWindow ||
+          due_bytes_ < window_.bytes_moved_in(path_ + longest_wait_));
 }
 
 bool Flow::takes_a_call() {
@@ -208,7 +209,7 @@ bool Flow::is_draining(Time now) {
   const bool is_time = now - empty_at_ >= kBaseDelayPeriod;
   if (!due_.empty()) return is_time;
   if (is_time && window_used_at_ > now - rtt_.timeout()) {
-    for (Peer* peer : used_) peer->ping_if_affordable({});
+    for (Peer* peer : used_) peer->ping();
   }
   used_.clear();
   empty_at_ = now;
@@ -243,7 +244,8 @@ bool Flow::is_left_behind(const Flight& flight, Time now) const {
 bool Flow::deserves_hedge(const Flight& flight, Time now) {
   const PeerHealth health = flight.peer_.health(now);
   const Duration waited = now - flight.asked_;
-  if (health == PeerHealth::kSilent || waited > kMostSilence) {
+  const bool is_long_overdue = health == PeerHealth::kOverdue && waited > 2 * timeout_of(flight);
+  if (health == PeerHealth::kSilent || is_long_overdue || waited > kMostSilence) {
     return peers_.may_react(1, waited);
   }
   if (health == PeerHealth::kOverdue && waited > peers_.probe_timeout()) {

@@ -387,7 +387,7 @@ TEST_F(Rebuild, IsNotNeededAfterHoldersRestartBetweenThePiecesOfAWrite) {
   steer([](wire::Steer& steer) { steer.set_paused(true); });
   GatePtr later_pieces = cluster().network().hold(
       requests(Request::kPut) & [](const Packet& p) { return p.request->put().offset() > 0; });
-  const auto appended = owner.append(text_of("block", 8 * 32 * kKiB));
+  const auto appended = owner.append(text_of("block", 8 * 96 * kKiB));
   ASSERT_TRUE(cluster().world().run_until([&] { return !later_pieces->held().empty(); }));
   run_for(1ms);
   for (Node* holder : holders("s")) {
