@@ -147,6 +147,7 @@ void Peer::send_ping(wire::Priority priority) {
   keep(peers_.transport_.call(address_, ping_request(priority), {}, [=, this](wire::Reply& reply) {
     next_ping_ = now + kPingPeriod;
     on_reply(reply, now);
+    if (!unreachable_ && !is_background(priority)) peers_.rtt_.add(last_heard_ - now);
     if (!unreachable_) fail_lost_calls(priority, now - lost_after_);
     on_unattended_reply();
   }));

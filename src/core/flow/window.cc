@@ -22,14 +22,22 @@ size_t Window::bytes_moved_in(Duration time) const {
   return static_cast<size_t>(std::max(usual_bytes_per_s_ * seconds(time), first_bytes()));
 }
 
+// Small pieces keep a slow link's queue short. On a link that has once been fast they only cost
+// processor time, which is what an overloaded host lacks.
+double Window::least_piece_bytes() const {
+  if (weight_ >= 1) {
+    return std::min<double>(kQueuedBytes, best_bytes_per_s_ * seconds(kLeastPieceTime));
+  }
+  // Much jitter looks like a queue, and leaves repair with one piece in each round trip.
+  const double against_jitter = jitter_ > kMostJitter ? kQueuedBytes : 0;
+  return std::max(against_jitter, usual_bytes_per_s_ * seconds(kLeastPieceTime));
+}
+
 size_t Window::next_piece_bytes(size_t left_bytes) const {
-  // Small pieces keep a slow link's queue short. On a link that has once been fast they only cost
-  // processor time, which is what an overloaded host lacks. Nor is a small fragment cut on a guess.
+  // A small fragment is not cut on a guess.
   if (best_bytes_per_s_ == 0 && weight_ >= 1 && left_bytes <= kQueuedBytes) return left_bytes;
-  const double least =
-      weight_ < 1 ? usual_bytes_per_s_ * seconds(kLeastPieceTime)
-                  : std::min<double>(kQueuedBytes, best_bytes_per_s_ * seconds(kLeastPieceTime));
-  const size_t wanted = std::max(bytes() / kPiecesPerWindow, static_cast<size_t>(least));
+  const size_t wanted =
+      std::max(bytes() / kPiecesPerWindow, static_cast<size_t>(least_piece_bytes()));
   const size_t usual = std::bit_floor(std::clamp(wanted, kSmallestPieceBytes, kLargestPieceBytes));
   return left_bytes < usual * 3 / 2 ? left_bytes : usual;
 }

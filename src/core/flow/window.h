@@ -46,6 +46,7 @@ class Window {
 
  private:
   double first_bytes() const;
+  double least_piece_bytes() const;
   double wanted_queue_bytes(const Sample& sample, double bytes_per_s) const;
 
   const double weight_;
