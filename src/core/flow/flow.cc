@@ -57,7 +57,9 @@ Flows::Flows(Peers& peers)
     : paced_(peers, Flow::Direction::kIn, kInteractiveWeight, kLongestCallQueueing),
       writes_(peers, Flow::Direction::kOut, kWriteWeight, kLongestCallQueueing),
       streams_(peers, Flow::Direction::kIn, 1, kLongestQueueing),
-      background_(peers, Flow::Direction::kIn, kRepairWeight, kLongestQueueing) {}
+      background_(peers, Flow::Direction::kIn, kRepairWeight, kLongestQueueing) {
+  writes_.share_holders_with(paced_);
+}
 
 Flow::Ticket Flow::ticket(wire::Priority priority, std::optional<Time> waiting_since) {
   return {priority, waiting_since.value_or(now()), next_ticket_++};
@@ -84,8 +86,9 @@ bool Flow::enqueue(Backlog::Call& call, bool critical) {
 
 // The window does not see a queue in the holders themselves, which the second bound keeps short.
 bool Flow::has_room() const {
+  const bool has_rival = sibling_ && !sibling_->backlog_.empty();
   return due_bytes_ < window_.bytes() &&
-         (due_.size() < kPiecesPerWindow ||
+         (due_.size() < (has_rival ? kPiecesBesideBacklog : kPiecesPerWindow) ||
           due_bytes_ < window_.bytes_moved_in(path_ + longest_wait_));
 }
 
@@ -209,7 +212,7 @@ bool Flow::is_draining(Time now) {
   const bool is_time = now - empty_at_ >= kBaseDelayPeriod;
   if (!due_.empty()) return is_time;
   if (is_time && window_used_at_ > now - rtt_.timeout()) {
-    for (Peer* peer : used_) peer->ping();
+    for (Peer* peer : used_) peer->ping_if_affordable({});
   }
   used_.clear();
   empty_at_ = now;

@@ -81,6 +81,9 @@ class Flow {
   // It keeps no more in flight than makes its pieces wait for `longest_wait`, wherever they do.
   Flow(Peers& peers, Direction direction, double weight, Duration longest_wait);
 
+  // While that flow has a backlog and the holders are slow, this one keeps less in flight.
+  void share_holders_with(const Flow& sibling) { sibling_ = &sibling; }
+
   Peers& peers() { return peers_; }
   const Window& window() const { return window_; }
   Pace pace_of(const Peer& peer) const;
@@ -119,6 +122,7 @@ class Flow {
   Peers& peers_;
   const Direction direction_;
   const Duration longest_wait_;
+  const Flow* sibling_ = nullptr;
   Window window_;
   Duration path_{};  // The round trip of the latest piece's path, were it empty.
   RttEstimator rtt_;

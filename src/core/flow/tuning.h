@@ -59,6 +59,9 @@ inline constexpr size_t kLargestWindowBytes = 64 * kMiB;
 inline constexpr size_t kPiecesPerWindow = 16;
 inline constexpr size_t kSmallestPieceBytes = 16 * kKiB;
 inline constexpr size_t kLargestPieceBytes = 512 * kKiB;
+// A write costs the holders about three reads. So while reads are waiting for slow holders, writes
+// keep only this many pieces in flight, or they would take most of the holders' time.
+inline constexpr size_t kPiecesBesideBacklog = kPiecesPerWindow / 4;
 // A small window on a fast link would make messages cost more of the hosts' time than their bytes.
 // So pieces are at least what the flow moves in this time, up to 64 KiB except for repair's.
 inline constexpr Duration kLeastPieceTime = 500us;
