@@ -59,7 +59,7 @@ lost and their numbers. An entry's figures are those of the day when it was writ
 ## Using and running it
 
 - [python-binding](python-binding.md): waiting on a file descriptor, for Ctrl-C, asyncio and fork.
-- [vllm](vllm.md): a tier that takes a conversation over for each request, and turns every failure into a miss.
+- [vllm](vllm.md): a tier that finds a prompt's KV cache by its hashes, with no index, and turns every failure into a miss.
 - [checkpointer](checkpointer.md): LangGraph's index lives in block names.
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread.
 - [steady-status](steady-status.md): an estimate of repair's time that does not jump, and a count of losses that does not dip.

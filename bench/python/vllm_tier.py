@@ -46,9 +46,9 @@ def make_tier(seeds, chunks):
 
 
 def tier_rate(tier, keys, is_load):
-    request = ReqContext(os.urandom(8).hex(), {"session_id": "bench"})
+    request = ReqContext(os.urandom(8).hex())
     for position, key in enumerate(keys, 1):
-        request.set_offload_key_position(key, position)
+        request.set_offload_key_position(key, 16 * position)
     tier.on_new_request(request)
     while tier.lookup(keys[0], request) is LookupResult.RETRY:
         time.sleep(0.001)
@@ -74,7 +74,7 @@ def measure(program, chunks, bursts):
         for order in itertools.islice(itertools.cycle(itertools.permutations(rates)), bursts + 1):
             for way in order:
                 if way == "tier":
-                    keys = [os.urandom(36) for _ in range(chunks)]
+                    keys = [os.urandom(32) + bytes(4) for _ in range(chunks)]
                     rates[way].append([tier_rate(tier, keys, load) for load in (False, True)])
                     client.delete(*client.sessions("vllm/"))
                 else:

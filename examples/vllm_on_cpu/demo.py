@@ -18,13 +18,13 @@ KILLED_AFTER_TOKENS = 30
 def interrupted_conversation(cluster, first):
     """Returns the prompt of the second turn, and the part of its answer that arrived."""
     prompt = tokens("a long document", PROMPT_TOKENS)
-    answer = first.generate(prompt, ANSWER_TOKENS, session="agent-42")
+    answer = first.generate(prompt, ANSWER_TOKENS)
     stored = first.settle()["store", "ok"]
     print(f"Turn 1: the first server read {len(prompt):,} tokens, and stored {stored} chunks.")
 
     prompt += answer.tokens + tokens("a question", 20)
     received = []
-    with closing(first.stream(prompt, ANSWER_TOKENS, session="agent-42")) as events:
+    with closing(first.stream(prompt, ANSWER_TOKENS)) as events:
         while len(received) < KILLED_AFTER_TOKENS:
             received += tokens_of(next(events))
         racks = cluster.racks[:3]
@@ -39,7 +39,7 @@ def main():
     print("Making a tiny model, and starting 14 racks and two vLLM servers. This takes a minute.")
     with (
         tempfile.TemporaryDirectory() as model,
-        shardkeep.LocalCluster(racks=14) as cluster,  # So the session has a slot in every rack.
+        shardkeep.LocalCluster(racks=14) as cluster,  # So each session has a slot in every rack.
         Server(make_model(model), cluster.seeds, max_tokens=16_384, timeout=60) as first,
         Server(model, cluster.seeds, max_tokens=16_384, timeout=60) as second,
     ):
@@ -47,7 +47,7 @@ def main():
             server.wait()
             server.recompute(tokens("a warm-up", 200), 1)
         prompt, received = interrupted_conversation(cluster, first)
-        rest = second.generate(prompt + received, ANSWER_TOKENS - len(received), session="agent-42")
+        rest = second.generate(prompt + received, ANSWER_TOKENS - len(received))
         loaded = second.settle()["load", "ok"]
         print(f"The second server loaded {loaded} chunks, or {rest.cached:,} tokens, and went on.")
         undisturbed = second.recompute(prompt, ANSWER_TOKENS)

@@ -139,7 +139,7 @@ class Server:
                 time.sleep(0.2)
         raise RuntimeError(f"vLLM did not start:\n{self.log()}")
 
-    def stream(self, prompt, count, session=None, parent=None, salt=None):
+    def stream(self, prompt, count, salt=None, stores=True):
         """Yields the server's events. Closing the iterator aborts the request."""
         body = {
             "prompt": prompt,
@@ -150,7 +150,7 @@ class Server:
             "stream": True,
             "stream_options": {"include_usage": True},
             "cache_salt": salt,
-            "kv_transfer_params": {"session_id": session, "parent_session_id": parent},
+            "kv_transfer_params": None if stores else {"max_offload_tokens": 0},
         }
         with self._request("POST", "/v1/completions", json.dumps(body)) as response:
             for line in response:
@@ -167,8 +167,8 @@ class Server:
         )
 
     def recompute(self, prompt, count):
-        """An undisturbed run. It has no session, and its salt keeps it apart from every cache."""
-        answer = self.generate(prompt, count, salt=uuid.uuid4().hex)
+        """An undisturbed run. Its salt keeps it apart from every cache, and it stores nothing."""
+        answer = self.generate(prompt, count, salt=uuid.uuid4().hex, stores=False)
         assert answer.cached == 0
         return answer
 

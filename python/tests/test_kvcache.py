@@ -1,23 +1,26 @@
-"""The engine-neutral store, driven as an engine would drive it."""
+"""The engine-neutral store, driven as an engine would drive it.
 
-import hashlib
+A text stands for tokens, with one chunk for each letter.
+"""
+
 import itertools
 import random
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import faults
 import pytest
 import shardkeep
 from shardkeep import aio
-from shardkeep.kvcache import Chunk, KvStore, Lookup, fingerprint
+from shardkeep.kvcache import Chunk, Key, KvStore, Lookup, fingerprint
 
 ROWS = 16
 
 
-def chain(text):
-    """One chunk for each letter. Its key depends on the letters before it too."""
-    return [hashlib.sha256(text[: end + 1].encode()).digest() for end in range(len(text))]
+def chunks_of(text, group=0):
+    """The text so far serves as its own hash."""
+    return [Chunk(Key(text[: at + 1].encode(), group), at + 1, at) for at in range(len(text))]
 
 
 def until(condition):
@@ -29,15 +32,15 @@ def until(condition):
 
 
 class Engine:
-    def __init__(self, cluster, prefix, row_bytes=64 << 10, model="m", timeout=100, **options):
+    def __init__(self, client, prefix="", row_bytes=64 << 10, model="m", timeout=100, **options):
         self.row_bytes, self.buffer = row_bytes, bytearray(ROWS * row_bytes)
         options |= {"model": model, "prefix": prefix, "timeout": timeout}
-        self.store = KvStore(aio.connect(cluster.seeds), self.buffer, row_bytes, **options)
+        self.store = KvStore(client, self.buffer, row_bytes, **options)
         self.numbers = itertools.count()
         self.counted = Counter()
 
     def content(self, key):
-        return random.Random(key).randbytes(self.row_bytes)
+        return random.Random(repr(key)).randbytes(self.row_bytes)
 
     def row(self, number):
         return memoryview(self.buffer)[number * self.row_bytes :][: self.row_bytes]
@@ -46,41 +49,45 @@ class Engine:
         self.counted += self.store.outcomes()
         return self.counted
 
-    def begin(self, session="chat", parent=None):
-        """Returns the request, once the store can answer its lookups."""
+    def arrive(self, prompt):
         request = f"request-{next(self.numbers)}"
-        self.store.begin(request, session, parent)
-        until(lambda: self.store.lookup(request, b"?") != Lookup.RETRY)
+        self.store.begin(request, {chunk.key.prefix: chunk.end for chunk in chunks_of(prompt)})
         return request
 
-    def hits(self, request, text):
-        return [key for key in chain(text) if self.store.lookup(request, key) == Lookup.HIT]
+    def begin(self, prompt):
+        """Returns the request, once the store can answer its lookups."""
+        request = self.arrive(prompt)
+        until(lambda: self.store.lookup(request, Key(b"?")) != Lookup.RETRY)
+        return request
 
-    def load(self, request, text):
+    def hits(self, request, text, group=0):
+        chunks = chunks_of(text, group)
+        return [chunk for chunk in chunks if self.store.lookup(request, chunk.key) == Lookup.HIT]
+
+    def load(self, request, text, group=0):
         """Returns the places of the chunks that came, having checked their bytes."""
-        keys = chain(text)
         self.buffer[:] = bytes(len(self.buffer))
-        chunks = [Chunk(key, keys.index(key)) for key in self.hits(request, text)]
+        chunks = self.hits(request, text, group)
         self.store.load(next(self.numbers), request, chunks)
         (job,) = until(self.store.finished)
         assert job.ok == (len(job.keys) == len(chunks))
-        assert all(self.row(keys.index(key)) == self.content(key) for key in job.keys)
-        return sorted(map(keys.index, job.keys))
+        came = [chunk for chunk in chunks if chunk.key in job.keys]
+        assert all(self.row(chunk.row) == self.content(chunk.key) for chunk in came)
+        return [chunk.row for chunk in came]
 
-    def save(self, request, text, places=None):
-        keys = chain(text)
-        chunks = [Chunk(keys[place], place) for place in places or range(len(keys))]
-        for key, row in chunks:
-            self.row(row)[:] = self.content(key)
-        self.store.store(next(self.numbers), request, chunks, lambda: keys)
+    def save(self, request, text, places=None, group=0):
+        chunks = [chunks_of(text, group)[place] for place in places or range(len(text))]
+        for chunk in chunks:
+            self.row(chunk.row)[:] = self.content(chunk.key)
+        self.store.store(next(self.numbers), request, chunks[::-1])
         (job,) = until(self.store.finished)
         return job.ok
 
-    def turn(self, text, **ids):
+    def turn(self, prompt, answer=""):
         """A whole request. Returns how many chunks it loaded."""
-        request = self.begin(**ids)
-        loaded = self.load(request, text)
-        self.save(request, text)
+        request = self.begin(prompt)
+        loaded = self.load(request, prompt)
+        self.save(request, prompt + answer)
         self.store.end(request)
         return len(loaded)
 
@@ -90,7 +97,7 @@ def engine(cluster, name):
     engines = []
 
     def make(cluster=cluster, **options):
-        engines.append(Engine(cluster, name, **options))
+        engines.append(Engine(aio.connect(cluster.seeds), name, **options))
         return engines[-1]
 
     yield make
@@ -101,49 +108,104 @@ def engine(cluster, name):
 
 
 @pytest.fixture
-def holds(client, name):
-    def check(text, session="chat"):
-        blocks = client.open(f"{name}{session}/m").list()
-        return [(b.name, b.critical) for b in blocks] == [(key.hex(), True) for key in chain(text)]
+def stored(client, name):
+    def text_of(digits):
+        return bytes.fromhex(digits).decode()
 
-    return check
+    def letters_in(session):
+        blocks = client.open(session).list()
+        assert all(block.critical for block in blocks)
+        return "".join(text_of(block.name.split(".")[0])[-1] for block in blocks)
+
+    def describe():
+        """For the text that names each session, the letters that it holds."""
+        return {text_of(s.split("/")[1]): letters_in(s) for s in client.sessions(f"{name}m/")}
+
+    return describe
 
 
-def test_a_conversation_moves_back_and_forth_and_each_chunk_is_stored_once(engine, holds):
+def branch(name, text):
+    return f"{name}m/{text.encode().hex()}"
+
+
+def test_a_conversation_moves_back_and_forth_and_each_chunk_is_stored_once(engine, stored):
     a, b = engine(), engine()
-    assert [a.turn("ab"), b.turn("abc"), a.turn("abcde"), b.turn("abcdef")] == [0, 2, 3, 5]
-    assert holds("abcdef")
-    assert (a.outcomes() + b.outcomes())["store", "ok"] == 6
+    assert [a.turn("a", "b"), b.turn("abc"), a.turn("abcd", "e"), b.turn("abcdef")] == [0, 2, 3, 5]
+    assert stored() == {"a": "abcdef"}
 
 
-def test_a_prompt_that_diverges_frees_the_tail_and_a_shorter_one_does_not(engine, holds):
-    a = engine()
-    a.turn("abcde")
-    assert a.turn("abc") == 3 and holds("abcde")
-    assert a.turn("abX") == 2 and holds("abX")
-    assert a.outcomes()["free", "ok"] == 3
+def test_prompts_that_diverge_share_their_prefix_and_all_stay(engine, stored):
+    a, texts = engine(), ["abcd", "abXY", "abXZ", "aQ", "ab"]
+    assert [a.turn(text) for text in texts] == [0, 2, 3, 1, 2]
+    assert stored() == {"a": "abcd", "abX": "XY", "abXZ": "Z", "aQ": "Q"}
+    assert [a.turn(text) for text in texts] == [4, 4, 4, 2, 2]
 
 
-def test_chunks_that_are_not_offered_again_stay_while_the_prompt_has_them(engine, holds):
+def test_a_session_ends_with_its_stretch_and_the_loss_of_one_costs_no_other(
+    engine, stored, client, name
+):
+    a = engine(stretch_tokens=3)
+    assert [a.turn("ab", "cde"), a.turn("abcdefg"), a.turn("abcdX")] == [0, 5, 4]
+    whole = {"a": "abc", "abcd": "def", "abcdX": "X", "abcdefg": "g"}
+    assert stored() == whole
+    client.delete(branch(name, "a"))
+    assert a.turn("abcdefg") == 4 and stored() == whole
+
+
+def test_a_request_that_adds_nothing_to_a_session_fences_nobody(engine, client, name):
     a = engine()
     a.turn("abc")
-    assert a.save(a.begin(), "abcd", places=[3]) and holds("abcd")
+    with client.resume(branch(name, "a")) as owner:
+        assert [a.turn("abc"), a.turn("abX")] == [3, 2]
+        owner.refresh()
 
 
-def test_a_chunk_that_lay_behind_the_stale_tail_is_written_again(engine, holds):
+def test_a_prompt_replaces_an_answer_that_it_has_left_out(engine, stored):
     a = engine()
-    request = a.begin()
-    assert a.save(request, "abc", places=[0, 2]) and a.save(request, "abc", places=[1])
-    request = a.begin()
-    assert a.save(request, "abX", places=[0, 1]) and a.save(request, "abX", places=[2])
-    assert holds("abX")
+    assert [a.turn("ab", "12"), a.turn("abcd", "34"), a.turn("abcd3e", "5")] == [0, 2, 5]
+    assert stored() == {"a": "abcd3e5"}
 
 
-def test_of_concurrent_requests_only_the_newest_stores(engine, holds):
+def test_an_answer_replaces_no_other_nor_does_a_prompt_replace_one_that_was_taken_up(
+    engine, stored
+):
     a = engine()
-    older, newer = a.begin(), a.begin()
-    assert a.save(newer, "ab") and not a.save(older, "aX") and a.save(newer, "abc", places=[2])
-    assert holds("abc")
+    assert [a.turn("a", "12"), a.turn("a", "34"), a.turn("a12b"), a.turn("aX")] == [0, 1, 3, 1]
+    assert stored() == {"a": "a12b", "a3": "34", "aX": "X"}
+
+
+def test_chunks_may_come_out_of_order_and_a_group_may_have_few(engine, stored):
+    a = engine()
+    request = a.begin("abcd")
+    assert a.save(request, "abcd", places=[1, 3]) and a.save(request, "abcd", places=[0, 2])
+    assert a.save(request, "abcd", places=[3], group=1)
+    request = a.begin("abX")
+    assert a.save(request, "abX") and a.save(request, "abX", places=[1, 2], group=1)
+    assert stored() == {"a": "bdacdb", "abX": "XX"}
+    for text, window in [("abcd", [1, 3]), ("abX", [1, 2])]:
+        request = a.begin(text)
+        assert len(a.load(request, text)) == len(text) and a.load(request, text, 1) == window
+
+
+def test_two_requests_that_extend_one_prefix_in_turns_both_keep_their_chunks(engine, stored):
+    a, b = engine(), engine()
+    a.turn("ab")
+    ours, theirs = a.begin("ab"), b.begin("ab")
+    for place in (2, 3):
+        assert a.save(ours, "ab12", places=[place]) and b.save(theirs, "ab34", places=[place])
+    assert a.outcomes()["store", "raced"] > 0
+    assert stored() == {"a": "ab12", "ab3": "34"}
+
+
+def test_many_requests_that_store_at_once_store_each_chunk_once(engine, stored):
+    texts = ["abcdef", "abcdef", "abcdef", "abcdXY", "abcdXY", "abcdXZ", "abQRST", "abQRSU"]
+    engines = [engine(stretch_tokens=4) for _ in texts]
+    requests = list(map(Engine.begin, engines, texts))
+    with ThreadPoolExecutor(len(texts)) as pool:
+        assert all(pool.map(Engine.save, engines, requests, texts))
+    distinct = {chunk.key for text in texts for chunk in chunks_of(text)}
+    assert len("".join(stored().values())) == len(distinct)
+    assert [engines[0].turn(text) for text in texts] == [6] * len(texts)
 
 
 def test_a_chunk_may_exceed_the_largest_block(engine):
@@ -151,89 +213,64 @@ def test_a_chunk_may_exceed_the_largest_block(engine):
     assert [engine(row_bytes=size).turn(text) for text in ("a", "aX", "ab", "ab")] == [0, 1, 1, 2]
 
 
-def test_a_child_starts_from_its_parent_without_fencing_it_and_then_stands_alone(engine, holds):
+def test_a_chunk_that_is_replaced_after_the_lookup_is_a_miss(engine):
     a, b = engine(), engine()
-    parent = a.begin()
-    a.save(parent, "abc")
-    assert b.turn("abX", session="child", parent="chat") == 2
-    assert b.turn("abY", session=None, parent="chat") == 2
-    assert a.save(parent, "abcd")
-    assert holds("abcd") and holds("abX", "child")
-
-
-def test_a_chunk_that_the_parent_replaces_after_the_lookup_is_a_miss(engine):
-    a, b = engine(), engine()
-    a.turn("abc")
-    child = b.begin("child", parent="chat")
+    a.turn("a", "bc")
+    request = b.begin("abc")
     a.turn("aXY")
-    assert b.load(child, "abc") == [0]
+    assert b.load(request, "abc") == [0]
     assert b.outcomes()["load", "replaced"] == 2
 
 
-@pytest.mark.parametrize("session", [None, "", 42, ["a"], "x" * 300, "\ud800"])
-def test_a_request_without_a_usable_id_is_not_stored(engine, client, name, session):
-    a = engine()
-    assert [a.turn("ab", session=session), a.turn("ab", session=session)] == [0, 0]
-    assert client.sessions(name) == []
-    assert a.outcomes()["resume", "invalid"] == (0 if session is None else 2)
-
-
-def test_another_models_chunks_are_misses_and_are_left_alone(engine, holds):
+def test_another_models_chunks_are_misses_and_are_left_alone(engine, stored):
     engine().turn("ab")
-    other = engine(model="other")
-    assert other.turn("abc") == 0 and holds("ab")
-    assert other.outcomes()["resume", "not_found"] == 1
+    assert engine(model="other").turn("abc") == 0 and stored() == {"a": "ab"}
 
 
-def test_blocks_that_are_no_chunks_are_misses_and_are_replaced(engine, client, name, holds):
-    with client.create(f"{name}chat/m") as session:
-        session.append_batch([b"short", b"", b"x"], names=[chain("a")[0].hex(), None, "no hex"])
+def test_blocks_that_are_no_chunks_are_misses_and_are_replaced(engine, client, name, stored):
+    with client.create(branch(name, "a")) as session:
+        session.append_batch([b"short", b"", b"x"], names=["61.0.0", None, "no.hex.0"])
+    assert engine().turn("ab") == 0 and stored() == {"a": "ab"}
+
+
+def test_a_session_that_is_evicted_under_a_request_starts_again(engine, client, name, stored):
     a = engine()
-    assert a.turn("ab") == 0 and holds("ab")
-    assert a.outcomes()["index", "unusable"] == 3
+    request = a.begin("ab")
+    a.save(request, "ab")
+    client.delete(branch(name, "a"))
+    assert a.save(request, "abc") and stored() == {"a": "abc"}
 
 
-def test_a_fenced_request_misses_and_the_next_takes_the_session_back(engine, holds):
-    a, b = engine(), engine()
+def test_a_prefix_that_is_only_read_outlives_a_newer_one(engine, client, name):
+    a, began = engine(ttl=2), [time.monotonic()]
     a.turn("ab")
-    fenced = a.begin()
-    b.turn("abc")
-    assert a.load(fenced, "ab") == [] and a.hits(fenced, "ab") == []
-    assert not a.save(fenced, "abX") and holds("abc")
-    assert (a.outcomes()["load", "fenced"], a.outcomes()["store", "fenced"]) == (2, 1)
-    assert a.turn("abcd") == 3 and holds("abcd")
-
-
-def test_a_request_notices_that_the_handle_of_one_still_running_is_fenced(engine):
-    a, b = engine(), engine()
-    a.save(a.begin(), "ab")
-    b.turn("abc")
-    assert a.turn("abc") == 3
-
-
-def test_a_session_that_was_deleted_or_evicted_starts_again(engine, client, name, holds):
-    a = engine()
-    a.save(a.begin(), "ab")
-    client.delete(f"{name}chat/m")
-    assert a.turn("abc") == 0 and holds("abc")
+    a.turn("XY")
+    while branch(name, "X") in (left := client.sessions(name)):
+        began.append(time.monotonic())
+        a.store.end(a.begin("ab"))
+        time.sleep(0.1)
+    began += [time.monotonic()] * 2
+    has_stalled = any(end - begin >= 2 for begin, end in zip(began, began[2:]))
+    assert left == [branch(name, "a")] or has_stalled
 
 
 def test_a_lost_chunk_is_a_miss_and_is_written_again(engine, own_cluster):
     a = engine(own_cluster)
     a.turn("abcd")
-    faults.lose(own_cluster, a.content(chain("ab")[1]))
-    request = a.begin()
-    assert a.load(request, "abcd") == [0, 2, 3] and a.hits(request, "abcd") == []
+    a.turn("abcX")
+    faults.lose(own_cluster, a.content(Key(b"ab")))
+    request = a.begin("abcX")
+    assert a.load(request, "abcX") == [0, 2, 3] and a.hits(request, "abcX") == []
     assert a.outcomes()["load", "lost"] == 1
-    assert a.save(request, "abcd")
-    assert engine(own_cluster).turn("abcd") == 4
+    assert a.save(request, "abcX")
+    assert engine(own_cluster).turn("abcX") == 4
 
 
 def test_a_full_cluster_fails_stores_and_still_serves_loads(engine, own_cluster):
     a = engine(own_cluster, row_bytes=1 << 20, evictable=False)
     a.turn("ab")
     faults.fill(own_cluster.connect())
-    request = a.begin()
+    request = a.begin("abcdefgh")
     assert a.load(request, "abcdefgh") == [0, 1]
     assert not a.save(request, "abcdefgh")
     assert a.outcomes()["store", "full"] > 0
@@ -242,15 +279,15 @@ def test_a_full_cluster_fails_stores_and_still_serves_loads(engine, own_cluster)
 def test_on_a_dead_cluster_everything_ends_and_only_the_first_request_waits(engine, own_cluster):
     a = engine(own_cluster, timeout=2)
     until(lambda: a.turn("ab") == 2)
-    opened = until(lambda: a.hits(request := a.begin(), "ab") and request)
+    opened = until(lambda: a.hits(request := a.begin("ab"), "ab") and request)
     with faults.frozen(own_cluster):
         assert a.load(opened, "ab") == [] and not a.save(opened, "abc")
         a.outcomes().clear()
-        assert a.turn("ab", session="other") == 0
-        assert a.outcomes()["resume", "unavailable"] > 0
+        assert a.turn("XY") == 0
+        assert a.outcomes()["open", "unavailable"] > 0
         a.outcomes().clear()
-        a.store.begin("next", "chat")
-        assert [a.store.lookup("next", key) for key in chain("ab")] == [Lookup.MISS] * 2
+        request = a.arrive("ab")
+        assert [a.store.lookup(request, c.key) for c in chunks_of("ab")] == [Lookup.MISS] * 2
         assert a.outcomes()["lookup", "unavailable"] == 1
     until(lambda: a.turn("ab") == 2)
 
@@ -258,7 +295,7 @@ def test_on_a_dead_cluster_everything_ends_and_only_the_first_request_waits(engi
 def test_after_its_deadline_a_request_is_offered_nothing(engine):
     engine().turn("ab")
     a = engine(timeout=1)
-    request = until(lambda: a.hits(request := a.begin(), "ab") and request)
+    request = until(lambda: a.hits(request := a.begin("ab"), "ab") and request)
     until(lambda: not a.hits(request, "ab"))
     assert a.outcomes()["lookup", "unavailable"] > 0
 
@@ -266,10 +303,10 @@ def test_after_its_deadline_a_request_is_offered_nothing(engine):
 def test_no_call_waits_for_the_cluster(engine, own_cluster):
     a = engine(own_cluster, timeout=3600)
     with faults.frozen(own_cluster):
-        a.store.begin("request", "chat", "parent")
-        assert a.store.lookup("request", b"key") == Lookup.RETRY
-        a.store.store(1, "request", [Chunk(b"key", 0)], list)
-        a.store.end("request")
+        request = a.arrive("a")
+        assert a.store.lookup(request, Key(b"a")) == Lookup.RETRY
+        a.store.store(1, request, chunks_of("a"))
+        a.store.end(request)
         assert a.store.finished() == []
     a.store.drain()
     assert [job.job for job in a.store.finished()] == [1]
@@ -280,7 +317,7 @@ def test_a_session_whose_end_is_lost_is_replaced(engine, own_cluster, wipe):
     a.turn("ab")
     wipe()
     until(lambda: a.turn("abc") == 3)
-    assert a.outcomes()["resume", "lost"] > 0
+    assert a.outcomes()["open", "lost"] > 0
 
 
 def test_a_fingerprint_follows_the_weights_the_revision_and_the_layout(tmp_path):

@@ -5,6 +5,7 @@ import time
 import pytest
 import shardkeep
 from shardkeep._local_cluster import PROGRAM
+from test_kvcache import Engine
 
 
 def run(*words):
@@ -27,7 +28,7 @@ def secure(tmp_path):
 def connect(secure):
     """Makes clients of a secure cluster, from the flags of `shardkeep token`."""
     seeds, tls = secure
-    return lambda *bearer: shardkeep.connect(
+    return lambda *bearer, api=shardkeep: api.connect(
         seeds, token=run("token", tls, *bearer) if bearer else None, tls=tls / "ca.pem"
     )
 
@@ -42,6 +43,14 @@ def test_a_token_opens_the_sessions_of_its_tenant_and_no_others(connect):
         with pytest.raises(shardkeep.Denied):
             nobody.resume("alice/s")
         assert session.read(0) == b"secret"
+
+
+def test_tenants_do_not_share_a_kv_cache_although_their_prompts_are_the_same(connect):
+    tenants = ("alice", "bob", "alice")
+    engines = [Engine(connect(f"--tenant={tenant}", api=shardkeep.aio)) for tenant in tenants]
+    assert [engine.turn("ab") for engine in engines] == [0, 0, 2]
+    for engine in engines:
+        engine.store.close()
 
 
 def test_a_token_that_expires_in_mid_session_makes_nothing_look_lost(connect):

@@ -88,15 +88,10 @@ class Scheduler:
     def between_steps(self):
         time.sleep(0.001)
 
-    def turn(self, text, session="chat", parent=None, own_field=None):
+    def turn(self, text):
         """A whole request. Returns how many chunks it reused, having checked their bytes."""
         keys = keys_of(text)
-        request = make(
-            base.ReqContext,
-            req_id=uuid.uuid4().hex,
-            kv_transfer_params=session and {"session_id": session, "parent_session_id": parent},
-            session_id=own_field,
-        )
+        request = base.ReqContext(uuid.uuid4().hex)
         request._offload_key_positions.update({key: 16 * (i + 1) for i, key in enumerate(keys)})
         self.manager.on_new_request(request)
         found = self.step_until(lambda: self.prefix(keys, request))
@@ -150,28 +145,17 @@ def scheduler(cluster):
         each.manager.shutdown()
 
 
-def stored(cluster, session="chat"):
+def stored(cluster):
+    """How many chunks each session has."""
     with cluster.connect() as client:
-        (name,) = client.sessions(f"vllm/{session}/")
-        return [bytes.fromhex(block.name) for block in client.open(name).list()]
+        return sorted(len(client.open(name)) for name in client.sessions("vllm/"))
 
 
-def test_a_conversation_moves_between_servers_diverges_and_has_a_child(scheduler, cluster):
+def test_a_conversation_moves_between_servers_and_diverges(scheduler, cluster):
     a, b = scheduler(), scheduler()
     assert [a.turn("abc"), b.turn("abcde"), a.turn("abcdef"), b.turn("abX")] == [0, 3, 5, 2]
-    assert stored(cluster) == keys_of("abX")
-    assert scheduler().turn("abXY", session="child", parent="chat") == 3
-    assert stored(cluster, "child") == keys_of("abXY")
-
-
-def test_a_request_without_an_id_is_not_stored(scheduler, cluster):
-    assert scheduler().turn("abc", session=None) == 0
-    assert cluster.connect().sessions() == []
-
-
-@pytest.mark.skipif(IS_0_32, reason="this release does not pass the field on to its tiers")
-def test_the_id_may_be_in_the_requests_own_field(scheduler):
-    assert [scheduler().turn("abc", session=None, own_field="chat") for _ in "12"] == [0, 3]
+    assert scheduler().turn("abXY") == 3
+    assert stored(cluster) == [2, 6]
 
 
 def test_another_revision_of_the_model_misses(scheduler):
@@ -201,11 +185,12 @@ def test_a_conversation_larger_than_the_host_buffer_does_not_spin(scheduler):
 
 
 def test_a_conversation_is_evictable_unless_the_settings_say_otherwise(scheduler, cluster):
-    scheduler(evictable=False).turn("abc", session="kept")
-    scheduler().turn("abc")
-    (name,) = cluster.connect().sessions("vllm/chat/")
+    scheduler().turn("XY")
+    (name,) = cluster.connect().sessions("vllm/")
+    scheduler(evictable=False).turn("abc")
+    scheduler().turn("XY")
     faults.evict(cluster, name)
-    assert stored(cluster, "kept") == keys_of("abc")
+    assert stored(cluster) == [3]
 
 
 def test_a_dead_cluster_is_a_miss(scheduler, cluster):
@@ -213,7 +198,7 @@ def test_a_dead_cluster_is_a_miss(scheduler, cluster):
     cluster.kill_racks(cluster.racks)
     b = scheduler(timeout=1)
     assert b.turn("abc") == 0
-    assert b.outcomes()["resume", "unavailable"] == 1
+    assert b.outcomes()["open", "unavailable"] == 1
     b.manager.reset_cache()
 
 

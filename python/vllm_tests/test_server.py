@@ -49,25 +49,26 @@ def site(request, tmp_path_factory):
 
 
 class Chat:
-    """A conversation, whose tokens depend on nothing but its id."""
+    """A conversation, whose tokens depend on nothing but its title. No request names it."""
 
-    def __init__(self, site, session):
-        self.site, self.session = site, session
-        self.prompt = tokens(session, PROMPT_TOKENS)
-        self.reusable = 0  # How much of the prompt the last turn left in the session.
+    def __init__(self, site, title):
+        self.site, self.title = site, title
+        self.prompt = tokens(title, PROMPT_TOKENS)
+        self._earlier = set(site.client.sessions())
+        self.reusable = 0  # How much of the prompt the last turn left in the cluster.
         self.counted = None  # What the tier counted during the last turn.
 
     def turn(self, server, **options):
         """Checks the answer, adds it to the prompt, and returns how many tokens were reused."""
         before = server.settle()
-        answer = server.generate(self.prompt, ANSWER_TOKENS, **{"session": self.session} | options)
+        answer = server.generate(self.prompt, ANSWER_TOKENS, **options)
         self.counted = server.settle() - before
         assert answer.tokens == server.recompute(self.prompt, ANSWER_TOKENS).tokens
         # The last token of an answer is never computed. Of a sliding window, vLLM keeps only the
         # one that ends with the prompt.
         computed = len(self.prompt) - 1 + (ANSWER_TOKENS if self.site.attention == "full" else 0)
         self.reusable = computed - computed % CHUNK_TOKENS
-        self.prompt += answer.tokens + tokens(f"{self.session} {computed}", 2 * CHUNK_TOKENS)
+        self.prompt += answer.tokens + tokens(f"{self.title} {computed}", 2 * CHUNK_TOKENS)
         return answer.cached
 
     def resume_on(self, server, **options):
@@ -76,8 +77,11 @@ class Chat:
         assert self.counted["load", "ok"] > 0
 
     def stored_name(self):
-        (name,) = self.site.client.sessions(f"vllm/{self.session}/")
+        (name,) = self.stored_names()
         return name
+
+    def stored_names(self):
+        return set(self.site.client.sessions()) - self._earlier
 
     def blocks(self):
         with self.site.client.open(self.stored_name()) as session:
@@ -94,7 +98,7 @@ def test_a_conversation_moves_back_and_forth_between_two_live_servers(site, chat
     stored = chat.counted["store", "ok"]
     for server in (site.b, site.a, site.b, site.a):
         chat.resume_on(server)
-        assert {outcome for _, outcome in chat.counted} == {"ok"}
+        assert {outcome for _, outcome in chat.counted} <= {"ok", "not_found"}
         stored += chat.counted["store", "ok"]
     assert [block.critical for block in chat.blocks()] == [True] * stored
 
@@ -103,18 +107,18 @@ def test_a_conversation_moves_back_and_forth_between_two_live_servers(site, chat
 def test_a_corrupted_chunk_changes_the_tokens(site, chat, index):
     """This shows that the other tests would notice a wrong chunk."""
     prompt = chat.prompt[: 5 * CHUNK_TOKENS + 10]
-    right = site.a.generate(prompt, ANSWER_TOKENS, session=chat.session)
+    right = site.a.generate(prompt, ANSWER_TOKENS)
     site.a.settle()
     with site.client.resume(chat.stored_name()) as session:
         block = session.list()[0 if index == "first" else -1]
         session.write(block.index, bytes(block.size))
-    wrong = site.b.generate(prompt, ANSWER_TOKENS, session=chat.session)
+    wrong = site.b.generate(prompt, ANSWER_TOKENS)
     assert wrong.cached == 5 * CHUNK_TOKENS and wrong.tokens != right.tokens
 
 
 def test_concurrent_conversations_cross_between_the_servers(site, chat):
     def converse(number):
-        other = Chat(site, f"{chat.session}-{number}")
+        other = Chat(site, f"{chat.title}-{number}")
         first, second = (site.a, site.b) if number % 2 else (site.b, site.a)
         assert other.turn(first) == 0
         other.resume_on(second)
@@ -123,53 +127,48 @@ def test_concurrent_conversations_cross_between_the_servers(site, chat):
         list(pool.map(converse, range(6)))
 
 
-def test_a_prompt_that_diverges_frees_the_stale_tail(site, chat):
+def test_a_prompt_that_diverges_shares_the_prefix_and_both_can_go_on(site, chat):
     chat.turn(site.a)
-    shared, common = chat.prompt[: PROMPT_TOKENS + ANSWER_TOKENS], chat.blocks()
+    twin = Chat(site, f"{chat.title} twin")
+    twin.prompt = chat.prompt[: PROMPT_TOKENS + ANSWER_TOKENS] + twin.prompt[: 2 * CHUNK_TOKENS]
+    twin.reusable, common = 6 * CHUNK_TOKENS, {block.name for block in chat.blocks()}
     chat.turn(site.a)
-    stale = chat.blocks()[len(common) :]
-
-    chat.prompt = shared + tokens("another question", 2 * CHUNK_TOKENS)
-    chat.reusable = len(shared) - len(shared) % CHUNK_TOKENS
+    twin.resume_on(site.b)
+    assert not common & {block.name for block in twin.blocks()}
     chat.resume_on(site.b)
-    assert chat.counted["free", "ok"] > 0
-    names = {block.name for block in chat.blocks()}
-    assert names >= {block.name for block in common}
-    assert stale[-1].name not in names and len(names) == len(common) + len(stale)
-    chat.resume_on(site.a)
+    twin.resume_on(site.a)
 
 
-def test_a_sub_agent_starts_from_its_parent_and_then_needs_it_no_more(site, chat):
+def test_two_servers_extend_one_prefix_at_once(site, chat):
+    """Two of the four prompts are the same, so their servers also race for the same chunks."""
     chat.turn(site.a)
-    child = Chat(site, f"{chat.session}-child")
-    child.prompt, child.reusable = list(chat.prompt), chat.reusable
-    with site.client.resume(chat.stored_name()) as owner:
-        child.resume_on(site.b, parent=chat.session)
-        owner.refresh()  # It was not fenced.
-    assert chat.blocks()[0].name == child.blocks()[0].name
+    servers, forks = [site.a, site.b] * 2, [Chat(site, f"{chat.title} {n}") for n in "0012"]
+    for fork in forks:
+        fork.prompt = chat.prompt + fork.prompt[: 2 * CHUNK_TOKENS]
+    with ThreadPoolExecutor(len(forks)) as pool:
+        assert min(pool.map(Chat.turn, forks, servers)) >= chat.reusable
+    names = [b.name for name in chat.stored_names() for b in site.client.open(name).list()]
+    assert len(names) == len(set(names))
+    for fork, server in zip(forks[1:], [site.a, site.b, site.a]):
+        server.forget()
+        fork.resume_on(server)
+
+
+def test_a_prefix_that_only_the_server_still_has_is_stored_again(site, chat):
+    chat.turn(site.a)
     site.client.delete(chat.stored_name())
-    site.a.forget()
-    child.resume_on(site.a)
-
-
-def test_a_prefix_that_a_server_already_has_is_stored_all_the_same(site, chat):
-    sessions, prompt = site.client.sessions(), list(chat.prompt)
-    assert chat.turn(site.a, session=None) == 0
-    assert site.client.sessions() == sessions and not chat.counted
-
-    chat.prompt = prompt
     assert chat.turn(site.a) > 0
     chat.resume_on(site.b)
 
 
-def test_another_models_data_is_a_miss(site, chat):
+def test_another_models_data_is_a_miss_and_so_is_that_of_another_salt(site, chat):
     prompt = list(chat.prompt)
-    chat.turn(site.a)
-    twin = Chat(site, chat.session)
-    assert twin.prompt == prompt and twin.turn(site.other) == 0
-    assert twin.counted["resume", "not_found"] == 1
+    chat.turn(site.a, salt="ours")
+    twin = Chat(site, chat.title)
+    assert twin.prompt == prompt and twin.turn(site.other, salt="ours") == 0
     assert twin.prompt != chat.prompt
-    chat.resume_on(site.b)
+    assert [site.b.generate(prompt, 1, salt=salt).cached for salt in ("theirs", None)] == [0, 0]
+    chat.resume_on(site.b, salt="ours")
 
 
 def test_a_lost_block_is_a_miss_and_is_written_again(site, chat):
@@ -184,21 +183,19 @@ def test_a_lost_block_is_a_miss_and_is_written_again(site, chat):
     chat.resume_on(site.a)
 
 
-def test_a_request_that_is_fenced_goes_on_without_storing(site, chat):
+def test_a_request_that_is_fenced_takes_the_session_back(site, chat):
     chat.turn(site.a)
     before, received = site.b.settle(), []
-    with closing(site.b.stream(chat.prompt, 3000, session=chat.session)) as events:
-        received += tokens_of(next(events))
-        site.client.resume(chat.stored_name())
+    with closing(site.b.stream(chat.prompt, 3000)) as events:
         for event in events:
             received += tokens_of(event)
-            if (
-                len(received) >= 2 * CHUNK_TOKENS
-                and (site.b.outcomes() - before)["store", "fenced"]
-            ):
+            if (site.b.outcomes() - before)["store", "raced"]:
                 break
-    assert (site.b.settle() - before)["store", "fenced"] > 0
-    checked = 2 * CHUNK_TOKENS
+            site.client.resume(chat.stored_name()).close()
+    counted = site.b.settle() - before
+    assert counted["store", "raced"] > 0
+    assert {outcome for call, outcome in counted if call == "store"} == {"ok", "raced"}
+    checked = min(len(received), 2 * CHUNK_TOKENS)
     assert received[:checked] == site.b.recompute(chat.prompt, checked).tokens
 
 
@@ -220,7 +217,6 @@ def test_an_evicted_conversation_is_a_miss_and_is_stored_again(site, chat):
     faults.evict(site.cluster, chat.stored_name())
     empty(site)
     assert chat.turn(site.b) == 0
-    assert chat.counted["resume", "not_found"] == 1
     chat.resume_on(site.a)
 
 
@@ -239,13 +235,11 @@ def empty(site):
 def test_a_server_is_killed_in_mid_answer_together_with_three_racks(site, chat):
     chat.turn(site.a)
     undisturbed = site.b.recompute(chat.prompt, ANSWER_TOKENS).tokens
-    with closing(site.a.stream(chat.prompt, 3000, session=chat.session)) as events:
+    with closing(site.a.stream(chat.prompt, 3000)) as events:
         received = tokens_of(next(events))[:5]
         site.a.kill()
         site.cluster.kill_racks(site.cluster.racks[:3])
-    rest = site.b.generate(
-        chat.prompt + received, ANSWER_TOKENS - len(received), session=chat.session
-    )
+    rest = site.b.generate(chat.prompt + received, ANSWER_TOKENS - len(received))
     assert received + rest.tokens == undisturbed
     assert rest.cached >= chat.reusable
 
@@ -258,8 +252,8 @@ def test_a_dead_cluster_is_a_miss_whether_it_is_silent_or_refuses(site, chat):
         site.b.generate([3], 8)
         assert site.b.deferred_requests() == 1  # Another request was served while it waited.
         assert turn.result() == 0
-        assert chat.counted["resume", "unavailable"] == 1
+        assert chat.counted["open", "unavailable"] > 0
     site.cluster.kill_racks(site.cluster.racks)
-    later = tokens(f"{chat.session} later", PROMPT_TOKENS)
-    answer = site.b.generate(later, ANSWER_TOKENS, session=chat.session)
+    later = tokens(f"{chat.title} later", PROMPT_TOKENS)
+    answer = site.b.generate(later, ANSWER_TOKENS)
     assert answer.cached == 0 and answer.tokens == site.b.recompute(later, ANSWER_TOKENS).tokens

@@ -7,7 +7,7 @@ import enum
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections.abc import Coroutine, Mapping, Sequence
 from concurrent import futures
 from typing import Any, NamedTuple, TypeVar
 
@@ -15,10 +15,10 @@ from .. import _arguments as check
 from .. import aio
 from .._arguments import Buffer, Seconds
 from .._errors import Invalid
-from ._chunk_log import Chunk, Rows, seconds_until
-from ._conversation import Shared
+from ._branch import Chunk, Key, Rows, seconds_until
 from ._outcomes import Outcomes
-from ._worker import Request, Worker
+from ._request import Request
+from ._stretch import Shared
 
 T = TypeVar("T")
 
@@ -26,7 +26,7 @@ T = TypeVar("T")
 class Lookup(enum.Enum):
     HIT = enum.auto()
     MISS = enum.auto()
-    RETRY = enum.auto()  # The session is being opened, so ask again later.
+    RETRY = enum.auto()  # The sessions are being opened, so ask again later.
 
 
 class Finished(NamedTuple):
@@ -34,18 +34,19 @@ class Finished(NamedTuple):
 
     job: int
     ok: bool
-    keys: list[bytes]  # Those that are now in their rows, or in the session.
+    keys: list[Key]  # Those that are now in their rows, or in the cluster.
     seconds: float
 
 
 class KvStore:
-    """Moves chunks between the rows of an engine's buffer and its conversations' sessions.
+    """Moves chunks between the rows of an engine's buffer and a cluster.
 
     Call it from one thread at a time. Only `drain` and `close` wait, and only the constructor
     raises: every failure becomes a miss or an unfinished transfer, and is counted.
 
     `model` is a `fingerprint`. `timeout` bounds how long a request waits for its prefix, and how
-    long a store holds its rows. The store takes `client` over, and closes it.
+    long a store holds its rows. A session holds at most `stretch_tokens`, on which all stores of a
+    model should agree. The store takes `client` over, and closes it.
     """
 
     def __init__(
@@ -59,38 +60,40 @@ class KvStore:
         timeout: Seconds = 10,
         evictable: bool = True,
         ttl: Seconds | None = None,
+        stretch_tokens: int = 32_768,
     ):
-        self._model, self._prefix = check.text(model, "model"), check.text(prefix, "prefix")
+        namespace = f"{check.text(prefix, 'prefix')}{check.text(model, 'model')}/"
         self._timeout_s = check.milliseconds(timeout, "timeout") / 1000
-        if not self._timeout_s:
-            raise Invalid("timeout must be positive")
+        if not self._timeout_s or stretch_tokens <= 0:
+            raise Invalid("timeout and stretch_tokens must be positive")
         check.milliseconds(ttl or 0, "ttl")
-        self._outcomes = Outcomes()
-        rows = Rows(buffer, row_bytes)
-        self._shared = Shared(client, rows, self._outcomes, check.flag(evictable, "evictable"), ttl)
+        options = {"evictable": check.flag(evictable, "evictable"), "ttl": ttl}
+        rows, self._outcomes = Rows(buffer, row_bytes), Outcomes()
+        self._shared = Shared(client, rows, self._outcomes, namespace, stretch_tokens, options)
         self._requests: dict[str, Request] = {}
         self._jobs: dict[int, futures.Future[Finished]] = {}
         self._running: set[futures.Future[Any]] = set()
-        self._worker = Worker(self._shared)
+        # Set while the last search for a prompt timed out. Requests then do not wait for theirs, or
+        # each of them would spend its whole timeout on a dead cluster.
+        self._is_unreachable = False
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="kvstore", daemon=True)
         self._thread.start()
 
-    def begin(self, request_id: str, session_id: object, parent_id: object = None) -> bool:
-        """Starts to take the conversation over, and returns whether the request will be stored.
+    def begin(self, request_id: str, prompt: Mapping[bytes, int]) -> None:
+        """Starts to search for the prompt's chunks, which keeps them from eviction.
 
-        The request may also load from the conversation `parent_id`, whose owner keeps it. Either
-        id may be None.
+        `prompt` has the prefix of each chunk's key, and how many tokens that is a hash of.
         """
-        name, parent = self._session_name(session_id), self._session_name(parent_id)
-        if name or parent:
-            request = self._requests[request_id] = Request()
-            request.opening = self._start(
-                self._worker.open(request, name, parent, self._deadline())
-            )
-        return name is not None
+        request = self._requests[request_id] = Request(self._shared, prompt, self._deadline())
 
-    def lookup(self, request_id: str, key: bytes) -> Lookup:
+        async def search() -> None:
+            if prompt:
+                self._is_unreachable = not await request.open()
+
+        request.opening = self._start(search())
+
+    def lookup(self, request_id: str, key: Key) -> Lookup:
         """Says whether `load` could fetch this chunk for the request.
 
         A request is offered each chunk once, and none after its deadline. So an engine that asks
@@ -99,11 +102,10 @@ class KvStore:
         request = self._requests.get(request_id)
         if request is None or key in request.tried:
             return Lookup.MISS
-        request.load_deadline = request.load_deadline or self._deadline()
         is_open = request.opening.done()
-        if is_open and not request.log_with(key):
+        if is_open and key not in request.found:
             return Lookup.MISS
-        if seconds_until(request.load_deadline) and (is_open or not self._worker.is_unreachable):
+        if seconds_until(request.deadline) and (is_open or not self._is_unreachable):
             return Lookup.HIT if is_open else Lookup.RETRY
         if not request.has_given_up:
             request.has_given_up = True
@@ -111,33 +113,22 @@ class KvStore:
         return Lookup.MISS
 
     def load(self, job: int, request_id: str, chunks: Sequence[Chunk]) -> None:
-        """Starts to read chunks into their rows. `finished` reports the job."""
+        """Starts to read chunks that were hits into their rows. `finished` reports the job."""
         request = self._requests.get(request_id)
         if request is None:
             return self.skip(job, ok=not chunks)
         request.tried.update(chunk.key for chunk in chunks)
-        deadline = request.load_deadline or self._deadline()
-        self._submit(job, "load", request, chunks, self._worker.load(request, chunks, deadline))
+        self._submit(job, "load", request, chunks, request.load(chunks))
 
-    def store(
-        self,
-        job: int,
-        request_id: str,
-        chunks: Sequence[Chunk],
-        prompt: Callable[[], Iterable[bytes]],
-    ) -> None:
-        """Starts to write the chunks that the session lacks. `finished` reports the job.
+    def store(self, job: int, request_id: str, chunks: Sequence[Chunk]) -> None:
+        """Starts to write the chunks that the cluster lacks. `finished` reports the job.
 
-        Give the chunks in the order of their tokens. `prompt` is called once for each request, and
-        yields the keys of all its tokens so far, whether they will be stored or not.
+        Offer all of a request's chunks, also those that the engine had in its own caches.
         """
         request = self._requests.get(request_id)
         if request is None:
             return self.skip(job, ok=True)
-        keys = [chunk.key for chunk in chunks] + ([] if request.has_stored else list(prompt()))
-        request.has_stored = True
-        work = self._worker.store(request, chunks, keys, self._deadline())
-        self._submit(job, "store", request, chunks, work)
+        self._submit(job, "store", request, chunks, request.store(chunks, self._deadline()))
 
     def skip(self, job: int, *, ok: bool) -> None:
         """Reports a job that has nothing to move."""
@@ -147,7 +138,7 @@ class KvStore:
     def end(self, request_id: str) -> None:
         """Forgets the request. Its jobs go on."""
         if request := self._requests.pop(request_id, None):
-            self._start(self._worker.release(request))
+            self._start(request.release())
 
     def finished(self) -> list[Finished]:
         """The jobs that have ended since the last call."""
@@ -176,13 +167,6 @@ class KvStore:
     def _deadline(self) -> float:
         return time.monotonic() + self._timeout_s
 
-    def _session_name(self, conversation: object) -> str | None:
-        if isinstance(conversation, str) and conversation:
-            return f"{self._prefix}{conversation}/{self._model}"
-        if conversation is not None:
-            self._outcomes.add_failure("resume", Invalid("a session's id is a non-empty string"))
-        return None
-
     def _start(self, work: Coroutine[Any, Any, T]) -> futures.Future[T]:
         future = asyncio.run_coroutine_threadsafe(work, self._loop)
         self._running.add(future)
@@ -195,7 +179,7 @@ class KvStore:
         call: str,
         request: Request,
         chunks: Sequence[Chunk],
-        work: Coroutine[Any, Any, list[bytes]],
+        work: Coroutine[Any, Any, list[Key]],
     ) -> None:
         async def run(began: float) -> Finished:
             keys = []

@@ -4,17 +4,18 @@
 from __future__ import annotations
 
 from abc import abstractmethod
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import asdict
 from typing import Any
 
 import vllm
 from vllm.distributed.kv_transfer.kv_connector.v1.offloading.metrics import OffloadingConnectorStats
+from vllm.v1.kv_offload import base
 from vllm.v1.kv_offload.base import Locality, LookupResult, OffloadingCounterMetadata
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager
 
 from .. import aio
-from ..kvcache import Chunk, KvStore, Lookup, fingerprint
+from ..kvcache import Chunk, Key, KvStore, Lookup, fingerprint
 
 _METRIC = "vllm:shardkeep_outcomes"
 _ANSWERS = {
@@ -42,6 +43,7 @@ class TierBase(SecondaryTierManager):
     ):
         super().__init__(**of_vllm)
         self.locality = Locality.REMOTE
+        self._arrived: set[str] = set()  # Requests that have not begun, as their keys come later.
         config = self._offloading_spec.config
         layout = _layout(config, self.block_size_bytes, self._max_model_len())
         # There is no setting for the token, because vLLM logs its settings. SHARDKEEP_TOKEN has it.
@@ -61,35 +63,37 @@ class TierBase(SecondaryTierManager):
         """The server's `--max-model-len`."""
 
     @abstractmethod
-    def _keys_of(self, req_context: Any) -> Iterable[bytes]:
-        """The keys of all the request's chunks."""
+    def _ends_of(self, req_context: Any) -> Any:
+        """For the key of each of the request's chunks, the token at which it ends."""
 
-    def _begin(self, req_context: Any, default_id: str | None = None) -> bool:
-        given = req_context.kv_transfer_params
-        given = given if isinstance(given, dict) else {}
-        return self._store.begin(
-            req_context.req_id, given.get("session_id", default_id), given.get("parent_session_id")
-        )
+    def _begun(self, req_context: Any) -> str:
+        """The request's id. The first call begins the request."""
+        request: str = req_context.req_id
+        if request in self._arrived:
+            self._arrived.remove(request)
+            ends = self._ends_of(req_context).items()
+            self._store.begin(request, {base.get_offload_block_hash(k): end for k, end in ends})
+        return request
 
     def lookup(self, key: bytes, req_context: Any) -> Any:
-        return _ANSWERS[self._store.lookup(req_context.req_id, key)]
+        return _ANSWERS[self._store.lookup(self._begun(req_context), _key(key))]
 
     def submit_load(self, job_metadata: Any) -> None:
         job = job_metadata
         self._store.load(job.job_id, job.req_context.req_id, _chunks_of(job))
 
     def submit_store(self, job_metadata: Any) -> None:
-        job, request = job_metadata, job_metadata.req_context
-        self._store.store(
-            job.job_id, request.req_id, _chunks_of(job), lambda: self._keys_of(request)
-        )
+        job = job_metadata
+        # A key has no position if the request's tokens have been replaced since.
+        chunks = [chunk for chunk in _chunks_of(job) if chunk.end]
+        self._store.store(job.job_id, self._begun(job.req_context), chunks)
 
     def get_finished_jobs(self) -> list[Any]:
         return [
             JobResult(
                 job.job,
                 success=job.ok,
-                successful_keys=None if job.ok else job.keys,
+                successful_keys=None if job.ok else [base.make_offload_key(*k) for k in job.keys],
                 transfer_time=job.seconds,
                 transfer_bytes=len(job.keys) * self.block_size_bytes,
             )
@@ -97,6 +101,7 @@ class TierBase(SecondaryTierManager):
         ]
 
     def on_request_finished(self, req_context: Any) -> None:
+        self._arrived.discard(req_context.req_id)
         self._store.end(req_context.req_id)
 
     def drain_jobs(self) -> None:
@@ -117,11 +122,14 @@ class TierBase(SecondaryTierManager):
         return stats
 
 
+def _key(key: bytes) -> Key:
+    return Key(base.get_offload_block_hash(key), base.get_offload_group_idx(key))
+
+
 def _chunks_of(job: Any) -> list[Chunk]:
-    """The job's chunks in the order of their tokens. vLLM gives them in any order."""
-    position = job.req_context.get_offload_key_position
-    chunks = [Chunk(key, int(row)) for key, row in zip(job.keys, job.chunk_ids)]
-    return sorted(chunks, key=lambda chunk: position(chunk.key) or 0)
+    end_of = job.req_context.get_offload_key_position
+    listed = zip(job.keys, job.chunk_ids)
+    return [Chunk(_key(key), end_of(key) or 0, int(row)) for key, row in listed]
 
 
 def _layout(config: Any, row_bytes: int, max_model_len: int) -> dict[str, object]:

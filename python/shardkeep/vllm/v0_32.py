@@ -2,7 +2,6 @@
 """The adapter for vLLM 0.32."""
 
 import traceback
-from collections.abc import Iterable
 from typing import Any
 
 from vllm.v1.kv_offload.base import OffloadPolicy, RequestOffloadingContext
@@ -13,10 +12,9 @@ from ._tier import TierBase
 
 class ShardkeepTier(TierBase):
     def on_new_request(self, req_context: Any) -> Any:
-        if not self._begin(req_context):
-            return RequestOffloadingContext()
-        # By default vLLM would not offer the chunks that it found in its own caches, and the
-        # session would have holes.
+        self._arrived.add(req_context.req_id)
+        # By default vLLM would not offer the chunks that it found in its own caches, although the
+        # cluster may have evicted them.
         return RequestOffloadingContext(policy=OffloadPolicy.REQUEST_LEVEL)
 
     def _max_model_len(self) -> int:
@@ -26,5 +24,5 @@ class ShardkeepTier(TierBase):
                 return int(config.model_config.max_model_len)
         raise Invalid("the tier for vLLM 0.32 must be constructed by its offloading connector")
 
-    def _keys_of(self, req_context: Any) -> Iterable[bytes]:
-        return list(req_context._offload_key_positions)  # This release has no accessor for them.
+    def _ends_of(self, req_context: Any) -> Any:
+        return req_context._offload_key_positions  # This release has no accessor for all of them.

@@ -1,7 +1,6 @@
 # mypy: disable-error-code="import-not-found"
 """The adapter for vLLM 0.36."""
 
-from collections.abc import Iterable
 from typing import Any
 
 from vllm.v1.kv_offload.base import OffloadPolicy
@@ -12,10 +11,9 @@ from ._tier import TierBase
 
 class ShardkeepTier(TierBase):
     def on_new_request(self, req_context: Any) -> Any:
-        if not self._begin(req_context, req_context.session_id):
-            return SecondaryTierRequestContext(receives_stores=False)
-        # By default vLLM would not offer the chunks that it found in its own caches, and the
-        # session would have holes.
+        self._arrived.add(req_context.req_id)
+        # By default vLLM would not offer the chunks that it found in its own caches, although the
+        # cluster may have evicted them.
         return SecondaryTierRequestContext(policy=OffloadPolicy.REQUEST_LEVEL)
 
     def submit_load(self, job_metadata: Any) -> None:
@@ -29,5 +27,6 @@ class ShardkeepTier(TierBase):
     def _max_model_len(self) -> int:
         return int(self._offloading_spec.config.model.max_model_len)
 
-    def _keys_of(self, req_context: Any) -> Iterable[bytes]:
-        return list(req_context.get_prefix_keys(None))
+    def _ends_of(self, req_context: Any) -> Any:
+        keys = req_context.get_prefix_keys(None)
+        return {key: req_context.get_offload_key_position(key) for key in keys}
