@@ -125,7 +125,8 @@ class Process::Message final : public Task {
   Host* callee;
   CallId id;
   Process* server = nullptr;
-  bool dialled = false;  // It is the first on its connection.
+  bool dialled = false;    // It caused a new connection.
+  TrafficClass traffic{};  // Of its connection.
   Time connected_at{};
   bool is_reply = false;
   bool refused = false;
@@ -160,6 +161,7 @@ class Process::Call final : public Operation {
 
   void leave_connection() {
     transfer = nullptr;
+    if (run) std::exchange(run, nullptr)->end_call(process_.now());
     if (connection) --std::exchange(connection, nullptr)->open_calls;
   }
 
@@ -168,6 +170,7 @@ class Process::Call final : public Operation {
   ReplyHandler on_reply;
   std::unique_ptr<Message> unsent;
   Connection* connection = nullptr;
+  net::Run* run = nullptr;
   Pending transfer;
 
  private:
@@ -231,12 +234,11 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   }
   serialize(request, message.header);
   message.payload_bytes = buffers.payload.size();
-  const TrafficClass traffic = class_of(request.priority());
+  const size_t bytes = std::max(buffers.payload.size(), buffers.receive_buffer.size());
+  choose_connection(*call, message, class_of(request.priority()), bytes);
+  const TrafficClass traffic = message.traffic;
   message.queue = queue_for(outbound_class(traffic));
   message.is_idle_work = traffic == TrafficClass::kBackground;
-  call->connection =
-      connect(message, kConnectionsPerPeer * callee->index + connection_for(request));
-  const size_t bytes = std::max(buffers.payload.size(), buffers.receive_buffer.size());
   if (bytes == 0 || callee == &host_) {
     send_request(std::move(owned));
     return call;
@@ -277,6 +279,22 @@ void Process::send_for_free(Host& to, std::shared_ptr<const wire::Request> reque
               std::make_unique<FreeRequest>(*to.node, std::move(request)));
 }
 
+// As RpcClient::call does.
+void Process::choose_connection(Call& call, Message& message, TrafficClass traffic, size_t bytes) {
+  const size_t number = connection_for(*message.callee, traffic);
+  const Connection* own = connections_.find(number);
+  const bool is_open = own != nullptr;
+  const bool shares =
+      net::begins_on_shared_connection(traffic) && !(is_open && own->established_at <= now());
+  message.traffic = shares ? TrafficClass::kInteractive : traffic;
+  call.connection = connect(message, connection_for(*message.callee, message.traffic));
+  message.connected_at = call.connection->established_at;
+  if (!shares) return;
+  call.run = &call.connection->runs[static_cast<size_t>(traffic)];
+  call.run->begin_call(now(), bytes);
+  if (call.run->has_become_long() && !is_open) --connect(message, number)->open_calls;
+}
+
 Connection* Process::connect(Message& message, size_t number) {
   const auto [connection, is_new] = connections_.begin_call(number);
   if (is_new) {
@@ -285,8 +303,7 @@ Connection* Process::connect(Message& message, size_t number) {
     const Duration one_way = costs.latency + network_.added_latency(host_, *message.callee, now());
     connection->established_at = now() + costs.handshake_round_trips * 2 * one_way;
   }
-  message.dialled = is_new;
-  message.connected_at = connection->established_at;
+  message.dialled = message.dialled || is_new;
   return connection;
 }
 
@@ -314,8 +331,8 @@ void Process::on_request(Message& message) {
   if (message.payload_bytes > 0)
     payload = service_->receive_buffer_for(request, message.payload_bytes);
   auto respond = [this, &caller = message.caller, &callers_host = message.callers_host,
-                  id = message.id, traffic = class_of(request.priority()),
-                  ahead_bytes = message.ahead_bytes, arrived = message.tail(),
+                  id = message.id, traffic = message.traffic, ahead_bytes = message.ahead_bytes,
+                  arrived = message.tail(),
                   ahead_time = message.ahead_time](const wire::Reply& reply, const Bytes& bytes) {
     auto owned = std::make_unique<Message>(caller, callers_host, &host_, id);
     Message& answer = *owned;

@@ -88,6 +88,7 @@ class Process final : public Clock, public Transport {
   void wake();
   void charge(Duration serial, Duration on_bytes = {});
   void charge_for_receiving(const Message& message);
+  void choose_connection(Call& call, Message& message, TrafficClass traffic, size_t bytes);
   Connection* connect(Message& message, size_t number);
   void send_request(std::unique_ptr<Message> message);
   void on_request(Message& message);

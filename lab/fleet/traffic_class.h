@@ -8,8 +8,8 @@ namespace shardkeep::fleet {
 
 inline constexpr size_t kConnectionsPerPeer = kTrafficClasses;
 
-inline size_t connection_for(const wire::Request& request) {
-  return static_cast<size_t>(class_of(request.priority()));
+inline size_t connection_for(const Host& callee, TrafficClass traffic) {
+  return kConnectionsPerPeer * callee.index + static_cast<size_t>(traffic);
 }
 
 inline Queue queue_for(TrafficClass traffic) {

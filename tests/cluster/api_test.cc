@@ -165,6 +165,16 @@ TEST_F(Api, OneClientServesManyThreadsAndSessionsOverSharedConnections) {
   EXPECT_LE(client.counters().at("net.dials"), 3 * cluster->nodes().size());
 }
 
+TEST_F(Api, AShortResumeWithAnAppendOpensAtMostOneConnectionToANode) {
+  Session first = start();
+  append_mixed(first, 4);
+  Client client = cluster->connect();
+  Session session = must(client.resume(first.name()));
+  for (uint64_t i = 0; i < 4; ++i) must(session.read(i));
+  must(session.append(content(9, 100 * kKiB)));
+  EXPECT_LE(client.counters().at("net.dials"), cluster->nodes().size());
+}
+
 TEST_F(Api, ACallEndsAtItsDeadlineAndTheHandleGoesOnAfterwards) {
   Session session = start();
   append_mixed(session, 2);

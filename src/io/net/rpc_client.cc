@@ -7,6 +7,7 @@
 #include "io/net/connection.h"
 #include "io/net/dial.h"
 #include "io/net/limits.h"
+#include "io/net/run.h"
 #include "io/net/tls_stream.h"
 #include "wire/reply.h"
 
@@ -16,26 +17,6 @@ namespace {
 // The limit on open files belongs to the process, so its loops count together.
 std::atomic<size_t> clients_in_process = 0;
 std::atomic<size_t> connections_in_process = 0;
-
-// The calls of one class on one connection since they last paused.
-class Run {
- public:
-  void begin_call(Time now, size_t bytes) {
-    if (open_calls_++ == 0 && now - last_end_ > kPauseThatEndsARun) bytes_ = 0;
-    bytes_ += bytes;
-  }
-  void end_call(Time now) {
-    --open_calls_;
-    last_end_ = now;
-  }
-  // It then counts afresh, so a connection that fails to open is not tried again for every call.
-  bool has_become_long() { return bytes_ > kLongRunBytes && std::exchange(bytes_, 0) > 0; }
-
- private:
-  size_t bytes_ = 0;
-  size_t open_calls_ = 0;
-  Time last_end_{};
-};
 
 }  // namespace
 
@@ -251,7 +232,7 @@ RpcClient::~RpcClient() { --clients_in_process; }
 Pending RpcClient::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                         ReplyHandler on_reply) {
   const Route own{to, class_of(request.priority())};
-  if (own.second == TrafficClass::kInteractive || own.second == TrafficClass::kBackground) {
+  if (!begins_on_shared_connection(own.second)) {
     return connection_for(own).start(request, std::move(buffers), std::move(on_reply));
   }
   if (const auto found = routes_.find(own);

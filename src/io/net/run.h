@@ -1,0 +1,34 @@
+// Decides when a class of traffic leaves the connection that all classes share.
+#pragma once
+
+#include "io/net/limits.h"
+#include "wire/traffic_class.h"
+
+namespace shardkeep::net {
+
+// The shared connection is the interactive class's, and the background class always has its own.
+inline bool begins_on_shared_connection(TrafficClass traffic) {
+  return traffic != TrafficClass::kInteractive && traffic != TrafficClass::kBackground;
+}
+
+// The calls of one class on one connection since they last paused.
+class Run {
+ public:
+  void begin_call(Time now, size_t bytes) {
+    if (open_calls_++ == 0 && now - last_end_ > kPauseThatEndsARun) bytes_ = 0;
+    bytes_ += bytes;
+  }
+  void end_call(Time now) {
+    --open_calls_;
+    last_end_ = now;
+  }
+  // It then counts afresh, so a connection that fails to open is not tried again for every call.
+  bool has_become_long() { return bytes_ > kLongRunBytes && std::exchange(bytes_, 0) > 0; }
+
+ private:
+  size_t bytes_ = 0;
+  size_t open_calls_ = 0;
+  Time last_end_{};
+};
+
+}  // namespace shardkeep::net
