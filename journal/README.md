@@ -31,6 +31,8 @@ lost and their numbers. An entry's figures are those of the day when it was writ
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages and larger buffers saved.
 - [batches](batches.md): small blocks share messages, which speeds reads more than writes.
 - [zero-copy](zero-copy.md): copying, against `MSG_ZEROCOPY`, `splice` and `sendfile`.
+- [shared-connections](shared-connections.md): one connection to a peer, until traffic is long.
+- [tls-records](tls-records.md): our own TLS records, a faster cipher, and a node's workers.
 - [threads](threads.md): threads share the work on bytes, and nothing else.
 - [coding-kernels](coding-kernels.md): one loop codes and checksums.
 

@@ -1,6 +1,6 @@
 # Where TLS's time went: the key exchange
 
-**We name X25519 as the key exchange, and nodes greet each other with a pre-shared key.** Most of TLS's cost had been the host's choice of P-384.
+**We name X25519 as the key exchange, nodes greet each other with a pre-shared key, and a client reuses a ticket from its first node.** Most of TLS's cost had been the host's choice of P-384.
 
 **The problem.** At 8497e1f TLS added 0.7 to 0.85 s to a storm's slowest resume. Alternating runs of `storm.toml --quick`:
 
@@ -35,7 +35,7 @@ the host's list, as our list of ciphers already did. P-384 is the stronger curve
 P-256 certificates, so a connection is as strong as it was. Where OpenSSL has the post-quantum hybrid, that goes
 first, lest our list take it away; we had no such OpenSSL to try.
 
-**Tickets: no.** A cold client meets each node for the first time, so all nodes would have to share a ticket key: one more secret to
+**Tickets: not [at first](#a-ticket-after-all).** A cold client meets each node for the first time, so all nodes would have to share a ticket key: one more secret to
 rotate, and a way past the check of a certificate. It would save a client 0.3 to 0.5 ms for each node, or 4 to 7 ms of a fence
 (reasoned, for 14 nodes). Without a fresh key exchange it would save more, and lose forward secrecy.
 
@@ -69,6 +69,16 @@ The objections to tickets do not apply. The key is derived from `node.key`, so t
 the check of certificates too, since a node offers and accepts it only while its own certificate passes that check. Nodes with different keys, as
 during a rotation, fall back on certificates within the same round trip. Keeping more connections open was the other option, but no bound short of the cluster's
 size would have helped, because peers are drawn at random.
+
+## A ticket after all
+
+A cold resume on a busy machine spent about half of its processor time on connections, so the objections to tickets were looked at again.
+The nodes derive the tickets' key from `node.key`, so there is no new secret. A client offers its ticket only while the certificates that it verified for it
+are valid and its authorities are unchanged, and a ticket never earns another, so no check is escaped. The key exchange stays. A key derived from the client's token
+would need no first handshake, but would let one holder of a token pose as a node to the others.
+
+With [one connection to a node](shared-connections.md) and [cheaper records](tls-records.md), and in the same build as the changes to [lateness](lateness.md), a cold resume of 2 MiB
+took 50 ms of processor time where it had taken 122, and 774 packets for 1,271 (one run each, in turn, on a busy machine). The ticket's own share of that was not measured.
 
 ## The storm, before and after
 

@@ -1,6 +1,6 @@
 # One connection to a peer, until traffic is long
 
-**Outcome.** All calls to a peer share one connection. A class gets its own after 512 KiB without a pause of 100 ms, and
+**All calls to a peer share one connection.** A class gets its own after 512 KiB without a pause of 100 ms, and
 repair always has its own. A cold resume of 2 MiB with one append opens 17 connections where it opened 46.
 
 **Problem.** Each class had its own connection, so a resume made three handshakes with each node to move a few hundred

@@ -71,4 +71,4 @@ Two loops that share nothing would be much like two nodes in its place, so that 
 | 2 | 2.69 | 6.0 | 1.18 | 14.1 |
 
 Two cost 8 and 22% more CPU, and the rates are within the noise. A session spreads over at least eight nodes, so a client's thread fills
-up long before a node's.
+up long before a node's. But in a storm every node serves as much as a client reads, so a node [now has workers too](tls-records.md).

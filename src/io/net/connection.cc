@@ -162,17 +162,19 @@ bool Connection::has_output() const {
 void Connection::write_for_a_turn() {
   write_deferred_ = transfer_ != nullptr;
   if (write_deferred_) return;
+  if (std::exchange(waits_for_room_, false)) queue_.note_full_socket();
   for (size_t bytes = 0; has_output() && !is_full_ && error_ == 0 && bytes < kTurnBytes;) {
     pieces_ = stream_->takes_bytes() ? queue_.next_batch() : SendQueue::Pieces();
     const size_t batch_bytes = size_of({pieces_.data(), pieces_.size()});
     bytes += batch_bytes;
     write_deferred_ = !transfer(Direction::kOut, batch_bytes, [this] {
+      queue_.restamp_batch(runtime_.clock.now());
       outcome_ = stream_->write({pieces_.data(), pieces_.size()});
     });
     if (write_deferred_) return;
   }
   if (error_ != 0) return fail(stream_->describe(error_));
-  is_full_ = false;
+  waits_for_room_ = std::exchange(is_full_, false);
   write_scheduled_ = has_output();
   if (write_scheduled_) stream_->when_writable(later(&Connection::write_for_a_turn));
   resume_reading();

@@ -90,6 +90,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed_ = false;
   bool read_paused_ = false;
   bool write_scheduled_ = false;
+  bool waits_for_room_ = false;
 
   // What the last transfers found. The stream must be waited for before it is tried again.
   bool is_drained_ = false;

@@ -52,7 +52,7 @@ class Dial final : public Operation {
       if (alive.expired()) return;
       if (const int error = connect_error(socket)) return on_failure(describe_errno(error));
       enlarge_receive_buffer(socket);
-      end(make_tcp_stream(io_, socket.release()));
+      end(make_tcp_stream(std::move(socket)));
     });
   }
 

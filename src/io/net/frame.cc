@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "io/net/limits.h"
+#include "wire/transport.h"
 
 namespace shardkeep::net {
 namespace {
@@ -13,12 +14,35 @@ std::array<uint8_t, 4> magic_of(FrameKind kind) {
   return {'S', 'K', kWireVersion, static_cast<uint8_t>(kind)};
 }
 
+// Writes a field of a protobuf, whose tag takes two bytes and whose value is padded to nine.
+constexpr size_t kStampBytes = sizeof(ReplyStamps) / 2;
+void write_stamp(int field, Time time, char* to) {
+  const auto write_varint = [&to](uint64_t value, size_t bytes) {
+    for (; bytes > 0; --bytes, value >>= 7) {
+      *to++ = static_cast<char>((value & 0x7f) | (bytes > 1 ? 0x80 : 0));
+    }
+  };
+  write_varint(field << 3, 2);
+  write_varint(stamp_of(time), kStampBytes - 2);
+}
+
 }  // namespace
+
+ReplyStamps reply_stamps(Time request_arrived, Time sent) {
+  ReplyStamps stamps;
+  write_stamp(wire::Reply::kRequestArrivedNsFieldNumber, request_arrived, stamps.data());
+  write_stamp(wire::Reply::kSentNsFieldNumber, sent, &stamps[kStampBytes]);
+  return stamps;
+}
+
+void restamp(Frame& reply, Time sent) {
+  write_stamp(wire::Reply::kSentNsFieldNumber, sent, &reply.head[reply.head.size() - kStampBytes]);
+}
 
 std::optional<Frame> make_frame(FrameKind kind, uint64_t call_id,
                                 const google::protobuf::MessageLite& header, ByteView payload,
-                                const google::protobuf::MessageLite* more) {
-  const size_t header_bytes = header.ByteSizeLong() + (more ? more->ByteSizeLong() : 0);
+                                std::string_view more) {
+  const size_t header_bytes = header.ByteSizeLong() + more.size();
   if (header_bytes > kMaxHeaderBytes || payload.size() > kMaxPayloadBytes) return std::nullopt;
 
   Frame frame{.head = std::string(kPrefixBytes + header_bytes, '\0'), .payload = payload};
@@ -28,7 +52,7 @@ std::optional<Frame> make_frame(FrameKind kind, uint64_t call_id,
   boost::endian::store_little_u32(out + 8, payload.size());
   boost::endian::store_little_u64(out + 12, call_id);
   uint8_t* end = header.SerializeWithCachedSizesToArray(out + kPrefixBytes);
-  if (more) more->SerializeWithCachedSizesToArray(end);
+  std::ranges::copy(more, end);
   return frame;
 }
 

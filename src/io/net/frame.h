@@ -7,11 +7,13 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
 
 #include "base/bytes.h"
+#include "base/runtime.h"
 
 namespace shardkeep::net {
 
@@ -34,15 +36,22 @@ struct Frame {
   std::string head;  // The prefix and the header.
   ByteView payload;
   std::shared_ptr<void> payload_owner;  // Empty while the payload is the caller's own memory.
+  bool is_stamped = false;              // The head ends with `reply_stamps`.
 
   size_t size() const { return head.size() + payload.size(); }
 };
 
-// Returns nothing if the header or the payload is too large. The fields of `more` are added to the
-// header's, which spares a copy of it.
+// Returns nothing if the header or the payload is too large. The fields that are serialized in
+// `more` are added to the header's, which spares a copy of it.
 std::optional<Frame> make_frame(FrameKind kind, uint64_t call_id,
                                 const google::protobuf::MessageLite& header, ByteView payload,
-                                const google::protobuf::MessageLite* more = nullptr);
+                                std::string_view more = {});
+
+// The serialized time stamps of a reply. They have a fixed size, so that `restamp` can change
+// `sent_ns` in a frame that ends with them.
+using ReplyStamps = std::array<char, 22>;
+ReplyStamps reply_stamps(Time request_arrived, Time sent);
+void restamp(Frame& reply, Time sent);
 
 // Returns nothing unless the bytes start a frame of this kind, of our version and of a permitted
 // size.

@@ -149,14 +149,14 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   void send_reply(uint64_t call_id, wire::Priority priority, Time arrived, const wire::Reply& reply,
                   Bytes payload) {
     if (closed()) return;
-    wire::Reply stamps;
-    stamps.set_request_arrived_ns(stamp_of(arrived));
-    stamps.set_sent_ns(stamp_of(runtime().clock.now()));
-    auto frame = make_frame(FrameKind::kReply, call_id, reply, payload.span, &stamps);
+    const ReplyStamps stamps = reply_stamps(arrived, runtime().clock.now());
+    auto frame =
+        make_frame(FrameKind::kReply, call_id, reply, payload.span, {stamps.data(), stamps.size()});
     if (!frame) {
       const auto refusal = reply_of(wire::Reply::INVALID, "the reply is too large to send");
       return send_reply(call_id, priority, arrived, refusal, {});
     }
+    frame->is_stamped = true;
     frame->payload_owner = std::move(payload.owner);
     send(priority, std::move(*frame));
   }
@@ -227,7 +227,7 @@ class RpcServer final : public Listening {
     auto connection = std::make_shared<ServerConnection>(
         io_, runtime_, options_, [this](ServerConnection& used) { on_used(used); },
         [this, number] { forget(number); });
-    auto stream = make_tcp_stream(io_, descriptor, options_.mapped);
+    auto stream = make_tcp_stream(Socket(io_, descriptor), options_.mapped);
     if (options_.tls)
       stream =
           make_tls_stream(io_, runtime_.counters, std::move(stream), options_.tls->start_serving());

@@ -70,6 +70,15 @@ void SendQueue::advance(size_t bytes) {
   }
 }
 
+void SendQueue::restamp_batch(Time now) {
+  bool has_begun = sent_bytes_ > 0;
+  for (auto& [number, frame] : batch_) {
+    if (!std::exchange(has_begun, false) && frame.is_stamped && number > last_number_held_up_) {
+      restamp(frame, now);
+    }
+  }
+}
+
 SendQueue::Lane* SendQueue::next_lane() {
   Lane* most_urgent = nullptr;
   for (Lane& lane : lanes_) {

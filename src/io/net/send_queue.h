@@ -37,6 +37,12 @@ class SendQueue {
   Pieces next_batch();
   void advance(size_t bytes);
 
+  // Flow control takes the time since a reply's stamp for a wait in the network. So `restamp_batch`
+  // renews the stamps as the batch leaves, which takes out any wait for a thread. Frames that were
+  // queued when `note_full_socket` was called did wait for the network, and keep theirs.
+  void restamp_batch(Time now);
+  void note_full_socket() { last_number_held_up_ = last_number_; }
+
   bool empty() const { return frames_ == 0; }
   size_t frames() const { return frames_; }
   size_t bytes() const { return bytes_; }
@@ -56,6 +62,7 @@ class SendQueue {
   Batch batch_;            // Frames that can no longer be overtaken.
   size_t sent_bytes_ = 0;  // How much of the batch's first frame has been sent.
   uint64_t last_number_ = 0;
+  uint64_t last_number_held_up_ = 0;
   size_t frames_ = 0;
   size_t bytes_ = 0;
 };

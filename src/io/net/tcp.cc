@@ -91,8 +91,7 @@ std::optional<std::chrono::system_clock::time_point> time_stamp_in(msghdr& messa
 
 class TcpStream final : public ByteStream {
  public:
-  TcpStream(boost::asio::io_context& io, int descriptor, MappedFile mapped)
-      : socket_(io, descriptor), mapped_(mapped) {}
+  TcpStream(Socket socket, MappedFile mapped) : socket_(std::move(socket)), mapped_(mapped) {}
 
   Transfer read(std::span<iovec> into) override {
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
@@ -202,9 +201,8 @@ uint16_t local_port(Socket& socket) {
   return endpoint.port();
 }
 
-std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor,
-                                            MappedFile mapped) {
-  return std::make_unique<TcpStream>(io, descriptor, mapped);
+std::unique_ptr<ByteStream> make_tcp_stream(Socket socket, MappedFile mapped) {
+  return std::make_unique<TcpStream>(std::move(socket), mapped);
 }
 
 std::string describe_errno(int error) { return std::generic_category().message(error); }

@@ -36,9 +36,8 @@ void enlarge_receive_buffer(Socket& socket);
 Result<Socket> start_listening(boost::asio::io_context& io, const Endpoint& at, uint8_t dscp);
 uint16_t local_port(Socket& socket);
 
-// Takes over a connected, non-blocking descriptor.
-std::unique_ptr<ByteStream> make_tcp_stream(boost::asio::io_context& io, int descriptor,
-                                            MappedFile mapped = {});
+// The socket must be connected and non-blocking.
+std::unique_ptr<ByteStream> make_tcp_stream(Socket socket, MappedFile mapped = {});
 
 std::string describe_errno(int error);
 

@@ -75,12 +75,11 @@ class TlsStream final : public ByteStream {
     Cursor room(into);
     const size_t offered = room.left();
     keep(opened_, room.fill(opened_));
-    for (bool is_drained = false; room.left() > 0 && error_ == 0;) {
-      if (is_drained && !has_whole_record()) break;
+    while (room.left() > 0 && error_ == 0 && (!is_drained_ || has_whole_record())) {
       const size_t left = room.left();
       ByteSpan input = scratch().first(unopened_.size());
       std::ranges::copy(unopened_, input.begin());
-      if (!has_whole_record()) is_drained = !receive(input, room.left());
+      if (!has_whole_record()) is_drained_ = !receive(input, room.left());
       if (!keys_) input = shake_hands(input);
       keep(unopened_, keys_ ? open_records(input, room) : input);
       if (room.left() == left) break;
@@ -108,6 +107,7 @@ class TlsStream final : public ByteStream {
   bool holds_output() const override { return !unsent_.empty(); }
 
   void when_readable(std::function<void()> ready) override {
+    is_drained_ = false;
     if (opened_.empty() && !has_whole_record() && error_ == 0) {
       return inner_->when_readable(std::move(ready));
     }
@@ -253,6 +253,7 @@ class TlsStream final : public ByteStream {
   Leftover opened_;
   std::unique_ptr<TlsHandshake> handshake_;
   std::optional<TlsHandshake::Outcome> keys_;
+  bool is_drained_ = false;  // The socket had no more, so it is not asked again before a wait.
   bool must_update_key_ = false;
   int error_ = 0;
   std::string complaint_;

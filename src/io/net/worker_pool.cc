@@ -52,7 +52,8 @@ Pending WorkerPool::run(size_t bytes, std::function<void()> work, std::function<
   auto job = std::make_unique<Job>(*this, std::move(work), std::move(done));
   Lock lock(mutex_);
   queued_.push_back(*job);
-  if (awake_workers_ >= wanted_workers_) {
+  // Waking a worker costs a good part of a job, so one job may always wait for the loop's thread.
+  if (awake_workers_ >= wanted_workers_ || queued_.size() <= waking_workers_ + 1) {
     post_turn(lock);
   } else {
     ++awake_workers_;
@@ -69,14 +70,14 @@ void WorkerPool::measure_load() {
   const Time now = clock_.now();
   const Duration elapsed = now - measured_at_;
   if (elapsed < kLoadPeriod) return;
-  const double busy_threads = (processor_time() - processor_time_) / (elapsed * limits_.busy_share);
+  const Duration before = std::exchange(processor_time_, processor_time());
+  const double busy_threads = (processor_time_ - before) / (elapsed * limits_.busy_share);
   const auto periods = static_cast<size_t>(elapsed / kLoadPeriod);
   wanted_workers_ =
       std::max(static_cast<size_t>(std::clamp<double>(busy_threads, 0, limits_.most_threads - 1)),
                wanted_workers_ - std::min(wanted_workers_, periods));
   start_workers();
   measured_at_ = now;
-  processor_time_ = processor_time();
 }
 
 Duration WorkerPool::processor_time() {

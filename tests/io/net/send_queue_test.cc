@@ -26,6 +26,28 @@ TEST(SendQueue, NoClassStarves) {
   EXPECT_EQ(drain(queue).find('b'), kOvertakingFactor);
 }
 
+TEST(SendQueue, AReplyIsStampedAsItLeavesUnlessItHasWaitedForTheNetwork) {
+  SendQueue queue;
+  const ReplyStamps stamps = reply_stamps(time_of(5), time_of(7));
+  Frame frame =
+      *make_frame(FrameKind::kReply, 1, wire::Reply(), {}, {stamps.data(), stamps.size()});
+  frame.is_stamped = true;
+  queue.push(wire::PACED, frame);
+  queue.note_full_socket();
+  queue.push(wire::PACED, frame);
+  queue.next_batch();
+  const uint64_t much_later = uint64_t{1} << 60;
+  queue.restamp_batch(time_of(much_later));
+
+  const std::string sent = drain(queue);
+  wire::Reply reply;
+  ASSERT_TRUE(reply.ParseFromString(sent.substr(kPrefixBytes, stamps.size())));
+  EXPECT_EQ(reply.sent_ns(), 7);
+  ASSERT_TRUE(reply.ParseFromString(sent.substr(frame.size() + kPrefixBytes)));
+  EXPECT_EQ(reply.sent_ns(), much_later);
+  EXPECT_EQ(reply.request_arrived_ns(), 5);
+}
+
 TEST(SendQueue, APriorityOutOfRangeComesLast) {
   SendQueue queue;
   queue.push(wire::Priority(-5), {.head = "a"});

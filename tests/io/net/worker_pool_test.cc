@@ -64,6 +64,7 @@ TEST_F(Workers, CancellingWaitsForWorkThatHasBegunAndReportsNothing) {
         ended = true;
       },
       [] { FAIL(); });
+  const Pending second = run([] {});  // A lone job would wait for the loop.
   begun.get_future().wait();
   job = nullptr;
   EXPECT_TRUE(ended);
@@ -93,6 +94,15 @@ TEST_F(Workers, EachCallGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
   const uint64_t shared_before = count("threads.shared_jobs");
   expect_exact_echoes_amid_cancellations(address);
   EXPECT_GT(count("threads.shared_jobs"), shared_before);
+}
+
+TEST_F(Workers, AReplysWaitForAThreadIsNotStampedAsAWaitInTheNetwork) {
+  echo.holds = true;
+  Call& call = start(address, numbered(1));
+  run_until([&] { return !echo.held.empty(); });
+  echo.held.front()({}, {});
+  const Time before_its_turn = now();
+  EXPECT_GE(time_of(await(call).sent_ns()), before_its_turn);
 }
 
 TEST_F(Workers, APayloadIsShownInOrderAsItLands) {

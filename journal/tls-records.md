@@ -1,0 +1,48 @@
+# Serving bytes with TLS: our own records, VAES, and a node's workers
+
+**OpenSSL makes only the handshake.** We frame the records, Intel's IPsec-MB runs the cipher where it is faster,
+and a node uses the worker pool that a client has. A core serves 1.6 times as much.
+
+**Problem.** With TLS a node's one thread served 8 to 11 Gbit/s, against 35 in the clear. OpenSSL 3.0's AES-GCM does not use
+VAES, and each byte was copied three more times: into OpenSSL's record, out of it, and again after decryption.
+
+## Records
+
+| Option | |
+|---|---|
+| The kernel's TLS | The test machines' kernels lack it, as many hosts' do |
+| A provider that gives OpenSSL a faster cipher | Not built. It keeps the copies, and is as much code |
+| A newer OpenSSL | Debian 12 has none |
+| **Take the traffic secrets, as for the kernel's TLS** | Kept. The record layer of TLS 1.3 is a header, a counter and one call of the cipher |
+
+The tests hold it to the standard by talking to OpenSSL's own records, with each cipher, padding and key updates. It also
+replaces a key after 2^24 records, which OpenSSL never did. The library adds 2 MB to the wheel, and is optional.
+
+Three nodes and four streaming clients on eight cores of a busy EPYC, three runs in turn:
+
+| | Gbit/s a node | Gbit/s for each core of a node |
+|---|---|---|
+| before | 6.0, 7.1, 7.3 | 9.1, 9.8, 9.1 |
+| after | 12.7, 13.0, 13.1 | 15.6, 15.2, 14.8 |
+| after, in the clear (one run) | 16.5 | 23.5 |
+
+## Workers, which at first made it worse
+
+We expected that a node needed only to be given the pool. On a quiet machine with twelve clients it then served 15 Gbit/s on 2.3 cores, which is 6.5 for
+each. There were two causes, found by forcing workers on a node with five clients.
+
+- **A reply was stamped before it waited for a worker.** Flow control took that wait for a queue in the network, and shrank
+  the pieces from 500 to 45 KiB, each of which paid for two wake-ups. Now the stamp is renewed as the reply leaves, unless the
+  socket was full. That took a core from 8.6 to 18.2 Gbit/s (one run each).
+- **Every job woke a worker**, while the loop's thread went to sleep. Now one job may always wait for that thread. A core
+  went from 18.3, 15.5 and 18.4 Gbit/s to 20.4, 21.9 and 21.2, and a lone client from 24, 21 and 22 to 29, 26 and 25.
+
+## Small messages
+
+A call that comes now and then has a flat profile. A fifth is the switch of threads, and most of the rest is code that has left
+the cache. So its cost follows the number of wake-ups, and little else.
+
+- Link-time optimisation with `-fno-semantic-interposition` gained nothing: an occasional read took 2.9, 3.1 and 3.1 ms with it,
+  and 2.9, 3.5 and 3.2 without.
+- Asio makes one `epoll_ctl` for each wait, which is 1 to 3% of such a call. Only its private interface or a loop of our own would avoid that.
+- The meter of the longest turn is under 2%, and the counters' map under 2%. Both stay.
