@@ -5,6 +5,18 @@
 #include "io/crypto/shared_key.h"
 
 namespace shardkeep {
+namespace {
+
+uint64_t records_in(ByteView sealed) {
+  uint64_t records = 0;
+  for (; sealed.size() >= kRecordHeaderBytes; ++records) {
+    sealed =
+        sealed.subspan(record_size(sealed.first<kRecordHeaderBytes>()).value_or(sealed.size()));
+  }
+  return records;
+}
+
+}  // namespace
 
 TlsHandshake::TlsHandshake(TlsSession session, std::vector<std::byte>& output)
     : session_(std::move(session)), output_(output) {
@@ -36,7 +48,7 @@ Result<std::optional<TlsHandshake::Outcome>> TlsHandshake::advance(ByteSpan& inp
   if (serves && issue_a_ticket(session) && SSL_do_handshake(session) != 1) {
     return Error{ErrorCode::kUnavailable, take_openssl_error()};
   }
-  const uint64_t sealed_records = output_.size() > sent_bytes ? 1 : 0;
+  const uint64_t sealed_records = records_in(ByteView(output_).subspan(sent_bytes));
   const SSL_CIPHER* suite = SSL_get_current_cipher(session);
   const auto& [of_caller, of_server] = secrets_;
   return std::optional(Outcome{
