@@ -63,8 +63,8 @@ plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne core/paxos/m
 plant(AResumerDoesNotWriteTheMarkBack campaign core/session/log_end.cc
   [[    write(mark);]] [[    on_chosen(mark);]])
 plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent
-  core/session/log_end.cc [[if (!mark.closed()) apply_intent(mark, tally);]]
-  [[mark.clear_sequel(), apply_intent(mark, tally);]])
+  core/session/log_end.cc [[if (!mark.closed()) apply_action(mark, tally);]]
+  [[mark.clear_sequel(), apply_action(mark, tally);]])
 
 # R6
 plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/owner.cc
@@ -101,7 +101,7 @@ plant(ADeletionWhoseMarkWasSentFailsForSure ADeletionThatLosesItsMajorityAfterSe
 
 # R7
 plant(ADeposedOwnerTakesItsBallotBack campaign core/session/log_end.cc
-  [[intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)]] [[false]])
+  [[if (is_deposed_by(mark))]] [[if (false)]])
 
 # R8
 plant(ARecoveryKeepsTheOwner EndsEveryHandleThatMayHaveSeenAMissingWrite core/session/recover.cc
@@ -187,7 +187,7 @@ plant(EverySessionIsEvictable campaign core/repair/idle_sessions.cc
 plant(AnEvictionDoesNotWait campaign core/repair/idle_sessions.cc
   [[ctx_.now() - idle.since >= least_time()]] [[true]])
 plant(AnEvictionDoesNotLookAgain AWriteJustBeforeTheStewardClosesSavesTheSession
-  core/repair/manifest_changes.cc [[.only_if_still = std::move(idle),]] [[]])
+  core/session/log_end.cc [[return mark.ballot() != unused->mark.ballot() ||]] [[return false &&]])
 plant(AnEvictionOverlooksATouch ATouchThatTheStewardMissedSavesTheSessionOverARestartOfTheOthers
   core/repair/manifest_changes.cc [[idle_for - kTouchSpread]] [[0 * idle_for]])
 plant(ATouchIgnoresAnEvictionInProgress ATouchBetweenTheStewardsTwoRoundsEitherFailsOrSavesTheSession
@@ -237,7 +237,7 @@ plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOf
   core/repair/repair_plan.cc [[logged_.emplace_back(index, record);]]
   [[if (state_.if_live(record)) logged_.emplace_back(index, record);]])
 plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff core/session/log_end.cc
-  [[length_of(mark) != length_of(*idle)]] [[false]])
+  [[length_of(mark) != length_of(unused->mark)]] [[false]])
 plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards
   core/repair/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
 plant(AnOlderDemotionOutlivesAnOverwrite campaign core/repair/block_table.cc

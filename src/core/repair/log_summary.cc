@@ -16,7 +16,7 @@ class LearnUpToNow : public Operation {
                std::set<NodeId>& silent, Callback<wire::SessionView> done)
       : ctx_(ctx), summary_(summary), silent_(silent), done_(std::move(done)) {
     step_ = find_log_end(
-        ctx.client, std::move(view), {Intent::Kind::kObserve},
+        ctx.client, std::move(view), log_end::Observe{},
         [this](Result<LogEnd> end) { end ? on_end(*std::move(end)) : fail(end.error()); });
     deadline_ = ctx.runtime.clock.after(kLogEndTimeout, [this] { fail(outdated()); });
   }

@@ -138,8 +138,8 @@ class Roll : public Operation {
 
  private:
   void close(const wire::Successor& successor) {
-    const Intent intent{.kind = Intent::Kind::kRoll, .successor = successor};
-    step_ = find_log_end(ctx_.client, view_, intent, [this](Result<LogEnd> found) {
+    const log_end::Roll action{successor};
+    step_ = find_log_end(ctx_.client, view_, action, [this](Result<LogEnd> found) {
       if (!found) return finish(done_, found.error());
       ctx_.runtime.counters.add("repair.rolls");
       end(found->view);
@@ -161,8 +161,9 @@ class Roll : public Operation {
 // extent is closed until its manifest is deleted.
 class DeleteIfIdle : public Operation {
  public:
-  DeleteIfIdle(RepairContext& ctx, wire::SessionView view, Intent intent, Callback<Ok> done)
-      : ctx_(ctx), view_(std::move(view)), intent_(std::move(intent)), done_(std::move(done)) {
+  DeleteIfIdle(RepairContext& ctx, wire::SessionView view, log_end::DeleteIfUnused action,
+               Callback<Ok> done)
+      : ctx_(ctx), view_(std::move(view)), action_(std::move(action)), done_(std::move(done)) {
     step_ = ctx.client.catalog_client.reload(
         view_.manifest(), Freshness::kWritable,
         [this](auto now) { now ? close() : finish(done_, now.error()); });
@@ -170,7 +171,7 @@ class DeleteIfIdle : public Operation {
 
  private:
   void close() {
-    step_ = find_log_end(ctx_.client, view_, intent_, [this](const Result<LogEnd>& spared) {
+    step_ = find_log_end(ctx_.client, view_, action_, [this](const Result<LogEnd>& spared) {
       if (!spared) return finish(done_, spared.error());
       learn(ctx_, spared->view);
       finish(done_, Ok{});
@@ -179,7 +180,7 @@ class DeleteIfIdle : public Operation {
 
   RepairContext& ctx_;
   const wire::SessionView view_;
-  const Intent intent_;
+  const log_end::DeleteIfUnused action_;
   Callback<Ok> done_;
   Pending step_;
 };
@@ -235,10 +236,8 @@ Pending roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeI
 
 Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
                        Duration idle_for, Callback<Ok> done) {
-  const Intent intent{.kind = Intent::Kind::kDelete,
-                      .only_if_still = std::move(idle),
-                      .untouched_for = idle_for - kTouchSpread};
-  return std::make_unique<DeleteIfIdle>(ctx, std::move(view), intent, std::move(done));
+  const log_end::DeleteIfUnused action{std::move(idle), idle_for - kTouchSpread};
+  return std::make_unique<DeleteIfIdle>(ctx, std::move(view), action, std::move(done));
 }
 
 wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read) {

@@ -24,11 +24,11 @@ SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
       done_(std::move(done)),
       stamp_(ctx.runtime.random.next() | 1),
       view_(view_of(ctx, read)) {
-  const Intent intent{settle ? Intent::Kind::kSettle : Intent::Kind::kObserve};
+  const auto action = settle ? log_end::Action(log_end::Settle{}) : log_end::Observe{};
   // If the end is unknown, use the mark with which the open extent started. It is old, but was
   // chosen.
   const auto without = [this](End end) { on_end(open_extent(view_.manifest()).mark(), end); };
-  step_ = find_log_end(ctx.client, view_, intent, [this, without](Result<LogEnd> found) {
+  step_ = find_log_end(ctx.client, view_, action, [this, without](Result<LogEnd> found) {
     if (found.is(ErrorCode::kNotFound)) return conclude(found.error());
     if (!found) {
       const bool for_good = found.is(ErrorCode::kLost) && !found.error().may_return;

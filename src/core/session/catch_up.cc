@@ -133,17 +133,17 @@ class FillGaps : public Operation {
 class CatchUp : public Operation {
  public:
   CatchUp(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view,
-          Intent intent, Headers headers, Callback<Ok> done)
+          log_end::Action action, Headers headers, Callback<Ok> done)
       : context_(context),
         log_(log),
         lister_(lister),
-        intent_(intent),
+        action_(action),
         headers_(headers),
         tolerated_(log.last_gap()),
         done_(std::move(done)) {
     find_end(view);
     if (!log.manifest().extents().empty()) return;
-    if (intent.kind == Intent::Kind::kClaim) start_from_cache(view);
+    if (std::holds_alternative<log_end::Claim>(action)) start_from_cache(view);
     lister.ask_ahead(view, scope_in(view));
   }
 
@@ -162,7 +162,7 @@ class CatchUp : public Operation {
   }
 
   void find_end(wire::SessionView view) {
-    step_ = find_log_end(context_, std::move(view), intent_, [this](Result<LogEnd> end) {
+    step_ = find_log_end(context_, std::move(view), action_, [this](Result<LogEnd> end) {
       if (!end) return finish(done_, end.error());
       // The first view was stale, and the session may have been recovered since.
       if (std::exchange(is_from_cache_, false) &&
@@ -189,7 +189,7 @@ class CatchUp : public Operation {
   Context& context_;
   Log& log_;
   HeaderLister& lister_;
-  const Intent intent_;
+  const log_end::Action action_;
   const Headers headers_;
   const std::optional<LogPlace> tolerated_;
   Callback<Ok> done_;
@@ -206,8 +206,8 @@ Pending fill_gaps(Context& context, Log& log, HeaderLister& lister, ListingScope
 }
 
 Pending catch_up(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view,
-                 Intent intent, Headers headers, Callback<Ok> done) {
-  return std::make_unique<CatchUp>(context, log, lister, view, intent, headers, std::move(done));
+                 log_end::Action action, Headers headers, Callback<Ok> done) {
+  return std::make_unique<CatchUp>(context, log, lister, view, action, headers, std::move(done));
 }
 
 }  // namespace shardkeep

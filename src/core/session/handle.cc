@@ -28,20 +28,23 @@ void Handle::start_as_creator(const wire::SessionView& view, const wire::Extent&
   if (open.id() != first.id() && writer_->owner().is_open()) writer_->owner().retake();
 }
 
-Pending Handle::start(const wire::SessionView& view, Intent intent, Headers headers,
+Pending Handle::start(const wire::SessionView& view, log_end::Action action, Headers headers,
                       Callback<Ok> done) {
-  auto on_caught_up = [this, intent, done = std::move(done)](const Status& status) {
-    if (status && intent.kind == Intent::Kind::kClaim) become_owner(intent.handle);
-    if (status && intent.kind == Intent::Kind::kSalvage) log_.freeze();
-    if (status && (intent.kind == Intent::Kind::kObserve || intent.kind == Intent::Kind::kTouch)) {
+  auto on_caught_up = [this, action, done = std::move(done)](const Status& status) {
+    if (!status) return done(status);
+    if (const auto* claim = std::get_if<log_end::Claim>(&action)) {
+      become_owner(claim->handle);
+    } else if (std::holds_alternative<log_end::Salvage>(action)) {
+      log_.freeze();
+    } else {
       observer_.emplace(context_.runtime.clock, [this](Callback<Ok> observed) {
-        return catch_up(context_, log_, lister_, log_.view(), {Intent::Kind::kObserve},
-                        Headers::kAll, std::move(observed));
+        return catch_up(context_, log_, lister_, log_.view(), log_end::Observe{}, Headers::kAll,
+                        std::move(observed));
       });
     }
     done(status);
   };
-  return catch_up(context_, log_, lister_, view, intent, headers, std::move(on_caught_up));
+  return catch_up(context_, log_, lister_, view, action, headers, std::move(on_caught_up));
 }
 
 void Handle::become_owner(HandleId id) {

@@ -25,8 +25,8 @@ class Handle {
 
   // Call one of these before anything else. The functions in sessions.h do so.
   void start_as_creator(const wire::SessionView& view, const wire::Extent& first);
-  [[nodiscard]] Pending start(const wire::SessionView& view, Intent intent, Headers headers,
-                              Callback<Ok> done);
+  [[nodiscard]] Pending start(const wire::SessionView& view, log_end::Action action,
+                              Headers headers, Callback<Ok> done);
 
   // The result is the index of the block that was changed.
   void change(Change change, Duration timeout, Callback<uint32_t> done);

@@ -12,7 +12,7 @@
 namespace shardkeep {
 namespace {
 
-using Kind = Intent::Kind;
+using namespace log_end;
 using Outcome = Tally::Outcome;
 
 Error silent_end() {
@@ -39,19 +39,26 @@ Error deletion_in_doubt() {
 
 class FindLogEnd : public Operation {
  public:
-  FindLogEnd(Context& context, wire::SessionView view, Intent intent, Callback<LogEnd> done)
-      : context_(context),
-        intent_(std::move(intent)),
-        promised_(intent_.own),
-        done_(std::move(done)) {
+  FindLogEnd(Context& context, wire::SessionView view, Action action, Callback<LogEnd> done)
+      : context_(context), action_(std::move(action)), done_(std::move(done)) {
+    if (const Retake* retake = as<Retake>()) promised_ = own_ = retake->ballot;
     adopt(std::move(view));
     begin();
   }
 
  private:
-  bool only_reads() const {
-    return intent_.kind == Kind::kObserve || intent_.kind == Kind::kTouch ||
-           intent_.kind == Kind::kSalvage;
+  template <typename... Actions>
+  bool is() const {
+    return (std::holds_alternative<Actions>(action_) || ...);
+  }
+  template <typename T>
+  const T* as() const {
+    return std::get_if<T>(&action_);
+  }
+  bool deletes() const { return is<Delete, DeleteIfUnused>(); }
+  // Whether this is a Retake that has met another handle's mark.
+  bool is_deposed_by(const wire::Mark& mark) const {
+    return is<Retake>() && mark.owner() != raw(as<Retake>()->handle);
   }
 
   void adopt(wire::SessionView view) {
@@ -63,11 +70,11 @@ class FindLogEnd : public Operation {
 
   void begin() {
     const auto on_peek = [this](const Tally& tally) { on_peeked(tally); };
-    if (intent_.kind == Kind::kSalvage) {
+    if (is<Salvage>()) {
       step_ = salvage_round(*slots_, on_peek);
-    } else if (intent_.kind == Kind::kObserve) {
+    } else if (is<Observe>()) {
       step_ = peek_round(*slots_, on_peek);
-    } else if (intent_.kind == Kind::kTouch) {
+    } else if (is<Touch>()) {
       step_ = touch_round(*slots_, on_peek);
     } else {
       take_ballot();
@@ -77,7 +84,7 @@ class FindLogEnd : public Operation {
   void on_peeked(const Tally& tally) {
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
     if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
-    if (intent_.kind == Kind::kTouch && raw(tally.promised) > tally.highest.ballot()) {
+    if (is<Touch>() && raw(tally.promised) > tally.highest.ballot()) {
       return outlast(tally.promised);
     }
     if (tally.holding_highest >= majority_of(slots_->extent())) return on_chosen(tally.highest);
@@ -98,7 +105,7 @@ class FindLogEnd : public Operation {
   }
 
   void take_ballot() {
-    if (intent_.kind == Kind::kClaim) {
+    if (is<Claim>()) {
       promised_ = std::max(promised_, ballot_at(context_.runtime.clock.wall_time()));
     }
     promised_ = ballot_above(promised_, context_.runtime.random);
@@ -111,33 +118,34 @@ class FindLogEnd : public Operation {
     if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
     if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
     wire::Mark mark = tally.highest;
-    if (intent_.kind == Kind::kRetake && mark.owner() != raw(intent_.handle)) {
+    if (is_deposed_by(mark)) {
       return end(fenced_error());
     }
-    if (!mark.closed()) apply_intent(mark, tally);
+    if (!mark.closed()) apply_action(mark, tally);
     mark.set_ballot(raw(ballot));
     write(mark);
   }
 
-  void apply_intent(wire::Mark& mark, const Tally& promises) const {
-    if (intent_.kind == Kind::kClaim) mark.set_owner(raw(intent_.handle));
-    if (intent_.kind == Kind::kRoll) *mark.mutable_successor() = intent_.successor;
-    if (intent_.kind == Kind::kDelete && !is_spared(promises)) mark.set_deletion(true);
-    mark.set_closed(mark.has_successor() || mark.deletion() || intent_.kind == Kind::kAbandon);
+  void apply_action(wire::Mark& mark, const Tally& promises) const {
+    if (is<Claim>()) mark.set_owner(raw(as<Claim>()->handle));
+    if (is<Roll>()) *mark.mutable_successor() = as<Roll>()->successor;
+    if (deletes() && !is_spared(promises)) mark.set_deletion(true);
+    mark.set_closed(mark.has_successor() || mark.deletion() || is<Abandon>());
   }
 
   // Every resume writes a new ballot. The owner would not do, because of two resumes that compete
   // the one that had the session first may win it back.
   bool is_spared(const Tally& promises) const {
-    if (promises.untouched_ms < static_cast<uint64_t>(intent_.untouched_for / 1ms)) return true;
+    const DeleteIfUnused* unused = as<DeleteIfUnused>();
+    if (!unused) return false;
+    if (promises.untouched_ms < static_cast<uint64_t>(unused->untouched_for / 1ms)) return true;
     const wire::Mark& mark = promises.highest;
-    const std::optional<wire::Mark>& idle = intent_.only_if_still;
-    return idle && (mark.ballot() != idle->ballot() || length_of(mark) != length_of(*idle));
+    return mark.ballot() != unused->mark.ballot() || length_of(mark) != length_of(unused->mark);
   }
 
   void write(const wire::Mark& mark) {
     last_answered_ = now();
-    has_sent_deletion_ |= intent_.kind == Kind::kDelete && mark.deletion();
+    has_sent_deletion_ |= deletes() && mark.deletion();
     step_ = accept_round(*slots_, mark, [this, mark](const Tally& tally) {
       if (tally.outcome == Outcome::kRefused) return on_refused(tally);
       if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
@@ -153,9 +161,7 @@ class FindLogEnd : public Operation {
 
   void give_up_unless_sealed(const wire::Mark& mark) {
     step_ = nullptr;
-    reload([this, mark] {
-      intent_.kind == Kind::kSalvage ? end_salvage_at(mark) : end(forgotten_end());
-    });
+    reload([this, mark] { is<Salvage>() ? end_salvage_at(mark) : end(forgotten_end()); });
   }
 
   // The first refusal usually just reveals the current ballot. A second one means a competing
@@ -164,15 +170,15 @@ class FindLogEnd : public Operation {
   void on_refused(const Tally& tally) {
     count("mark.refusals");
     last_answered_ = now();
-    if (intent_.kind == Kind::kRetake && deposes(tally.highest, intent_.handle, intent_.own)) {
+    if (is<Retake>() && deposes(tally.highest, as<Retake>()->handle, own_)) {
       return end(fenced_error());
     }
     promised_ = std::max(promised_, tally.promised);
     if (refusals_++ > 0) {
-      if (intent_.kind == Kind::kClaim) refusals_ = 0;
+      if (is<Claim>()) refusals_ = 0;
       return after_backoff([this] { take_ballot(); });
     }
-    if (only_reads()) return after_backoff([this] { begin(); });
+    if (is<Observe, Touch, Salvage>()) return after_backoff([this] { begin(); });
     take_ballot();
   }
 
@@ -183,7 +189,7 @@ class FindLogEnd : public Operation {
     after_backoff([this] { begin(); });
     if (reload_) return;
     reload([this, tally, was_long = is_long_unanswered()] {
-      if (intent_.kind == Kind::kSalvage) return settle_for(tally.remembered);
+      if (is<Salvage>()) return settle_for(tally.remembered);
       if (tally.outcome == Outcome::kImpossible) return end(lost_end());
       if (was_long && is_long_unanswered() && most_have_failed()) end(silent_end());
     });
@@ -226,7 +232,7 @@ class FindLogEnd : public Operation {
     if (mark.deletion()) return finish_deletion();
     if (!can_follow(mark)) return give_up_unless_sealed(mark);
     // A deletion names the open extent to etcd, so etcd must know of that extent first.
-    if (context_.trusts_marks && intent_.kind != Kind::kDelete) {
+    if (context_.trusts_marks && !deletes()) {
       count("mark.followed");
       return move_to(rolled(view_, mark));
     }
@@ -278,13 +284,13 @@ class FindLogEnd : public Operation {
   void move_to(wire::SessionView view) {
     const wire::Extent& extent = open_extent(view.manifest());
     if (extent.id() != slots_->extent().id()) {
-      if (intent_.kind == Kind::kRoll || intent_.kind == Kind::kAbandon || intent_.only_if_still) {
+      if (is<Roll, Abandon, DeleteIfUnused>()) {
         return end(LogEnd{view, extent.mark()});
       }
-      if (intent_.kind == Kind::kRetake && extent.mark().owner() != raw(intent_.handle)) {
+      if (is_deposed_by(extent.mark())) {
         return end(fenced_error());
       }
-      promised_ = intent_.own = {};  // Ballots belong to one extent.
+      promised_ = own_ = {};  // Ballots belong to one extent.
       refusals_ = 0;
       retries_ = 0;
     }
@@ -310,8 +316,9 @@ class FindLogEnd : public Operation {
   }
 
   Context& context_;
-  Intent intent_;
-  Ballot promised_;
+  const Action action_;
+  Ballot own_{};  // Of a Retake, while it is in the extent where it began.
+  Ballot promised_{};
   Callback<LogEnd> done_;
   wire::SessionView view_;
   std::unique_ptr<Slots> slots_;
@@ -326,9 +333,9 @@ class FindLogEnd : public Operation {
 
 }  // namespace
 
-Pending find_log_end(Context& context, wire::SessionView view, Intent intent,
+Pending find_log_end(Context& context, wire::SessionView view, Action action,
                      Callback<LogEnd> done) {
-  return std::make_unique<FindLogEnd>(context, std::move(view), std::move(intent), std::move(done));
+  return std::make_unique<FindLogEnd>(context, std::move(view), std::move(action), std::move(done));
 }
 
 bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {

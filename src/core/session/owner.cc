@@ -123,8 +123,8 @@ void Owner::retake() {
 }
 
 void Owner::take_new_ballot() {
-  const Intent intent{Intent::Kind::kRetake, handle_, Ballot{proposed_.ballot()}};
-  step_ = find_log_end(context_, log_.view(), intent, [this](Result<LogEnd> end) {
+  const log_end::Retake action{handle_, Ballot{proposed_.ballot()}};
+  step_ = find_log_end(context_, log_.view(), action, [this](Result<LogEnd> end) {
     if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
     if (end.is(ErrorCode::kLost) && end.error().may_return) {
       // Waiting reads fail. The handle keeps trying, because the silent slots may return.

@@ -44,7 +44,7 @@ class Recover : public Operation {
   // Checks first that the end is really lost. While a majority may exist, an owner may be writing
   // to it, and a recovery could not fence that owner.
   void make_sure_it_is_lost(wire::SessionView view) {
-    step_ = find_log_end(context_, view, {Intent::Kind::kObserve}, [this, view](auto found) {
+    step_ = find_log_end(context_, view, log_end::Observe{}, [this, view](auto found) {
       if (found) {
         const bool was_lost = found->view.manifest().recoveries() != recoveries_before_;
         return end(Recovery{was_lost, found->mark.blocks()});
@@ -56,7 +56,7 @@ class Recover : public Operation {
   }
 
   void salvage(const wire::SessionView& view) {
-    step_ = find_log_end(context_, view, {Intent::Kind::kSalvage}, [this, view](auto found) {
+    step_ = find_log_end(context_, view, log_end::Salvage{}, [this, view](auto found) {
       if (!found) return end(found.error());
       const uint64_t lost = open_extent(view.manifest()).id();
       if (!found->view.has_unsealed() && open_extent(found->view.manifest()).id() != lost) {
@@ -101,7 +101,7 @@ class Recover : public Operation {
       close_successors(view, roll, index + 1);
     };
     on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; its owner may be fenced: try again"};
-    step_ = find_log_end(context_, rolled(view, closed), {Intent::Kind::kAbandon}, on_closed);
+    step_ = find_log_end(context_, rolled(view, closed), log_end::Abandon{}, on_closed);
   }
 
   // Seals the lost extent, and opens the successor that the roll names or else a new extent.
@@ -140,8 +140,8 @@ class Recover : public Operation {
 
   // The owner may be writing in the successor, where the manifest alone would not stop it.
   void take_over(const wire::SessionView& view) {
-    const Intent intent{Intent::Kind::kClaim, context_.runtime.random.id<HandleId>()};
-    step_ = find_log_end(context_, view, intent, [this, view](Result<LogEnd> found) {
+    const log_end::Claim action{context_.runtime.random.id<HandleId>()};
+    step_ = find_log_end(context_, view, action, [this, view](Result<LogEnd> found) {
       if (found) return end(Recovery{true, found->mark.blocks()});
       if (!found.is(ErrorCode::kLost)) return end(found.error());
       make_sure_it_is_lost(view);  // The successor is lost as well.

@@ -125,11 +125,11 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
 
 class Open : public MultiStepCall<std::unique_ptr<Handle>> {
  public:
-  Open(Context& context, const std::string& name, Intent intent, Headers headers, Duration timeout,
-       HandleCallback done)
+  Open(Context& context, const std::string& name, log_end::Action action, Headers headers,
+       Duration timeout, HandleCallback done)
       : MultiStepCall(context, timeout, std::move(done)),
         name_(name),
-        intent_(intent),
+        action_(action),
         headers_(headers) {
     if (accepts_name(name)) look_up(Freshness::kMaybeStale);
   }
@@ -142,7 +142,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
           blame_timeout_on(
               "too few of the session's nodes answered in time: see `shardkeep status`");
           handle_ = std::make_unique<Handle>(context_);
-          step_ = handle_->start(*view, intent_, headers_, [this](const Status& status) {
+          step_ = handle_->start(*view, action_, headers_, [this](const Status& status) {
             if (status) return end(std::move(handle_));
             // The manifest was that of a deleted session, and there may be a new one of that name.
             if (status.is(ErrorCode::kNotFound)) return look_up(Freshness::kLinearizable);
@@ -152,7 +152,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
   }
 
   const std::string name_;
-  const Intent intent_;
+  const log_end::Action action_;
   const Headers headers_;
 };
 
@@ -170,7 +170,7 @@ class Delete : public MultiStepCall<Ok> {
                       : left.error());
       };
       step_ = force ? context_.catalog_client.erase(view->manifest(), ExtentId{}, on_outcome)
-                    : find_log_end(context_, *view, {Intent::Kind::kDelete}, on_outcome);
+                    : find_log_end(context_, *view, log_end::Delete{}, on_outcome);
     });
   }
 
@@ -223,16 +223,16 @@ Pending create_session(Context& context, const std::string& name, const CreateOp
 
 Pending resume_session(Context& context, const std::string& name, Duration timeout,
                        HandleCallback done, Headers headers) {
-  const Intent intent{Intent::Kind::kClaim, context.runtime.random.id<HandleId>()};
-  return std::make_unique<Open>(context, name, intent, headers, timeout, std::move(done));
+  const log_end::Claim action{context.runtime.random.id<HandleId>()};
+  return std::make_unique<Open>(context, name, action, headers, timeout, std::move(done));
 }
 
 Pending open_session(Context& context, const std::string& name, const OpenOptions& options,
                      Duration timeout, HandleCallback done) {
-  const Intent intent{options.salvage ? Intent::Kind::kSalvage
-                      : options.touch ? Intent::Kind::kTouch
-                                      : Intent::Kind::kObserve};
-  return std::make_unique<Open>(context, name, intent, Headers::kAll, timeout, std::move(done));
+  log_end::Action action = log_end::Observe{};
+  if (options.touch) action = log_end::Touch{};
+  if (options.salvage) action = log_end::Salvage{};
+  return std::make_unique<Open>(context, name, action, Headers::kAll, timeout, std::move(done));
 }
 
 Pending delete_session(Context& context, const std::string& name, bool force, Duration timeout,
