@@ -1,6 +1,7 @@
 #include "io/crypto/tls.h"
 
 #include <gmock/gmock.h>
+#include <openssl/pem.h>
 
 #include "io/crypto/certificates.h"
 #include "io/net/limits.h"
@@ -167,6 +168,30 @@ TEST_F(TlsTest, ATicketEndsWithTheTrustInItsAuthority) {
   changing.take("ca.pem", theirs_.path / "ca.pem");
   run_for(1100ms);
   EXPECT_THAT(ask_with(client).detail(), HasSubstr("TLS: unable to get local issuer"));
+}
+
+void shorten_nodes_certificate(const Authority& authority, std::chrono::seconds left) {
+  const auto open = [&](const char* file, const char* mode) {
+    return Owned<BIO, BIO_free>(BIO_new_file((authority.path / file).c_str(), mode));
+  };
+  const Owned<EVP_PKEY, EVP_PKEY_free> key(
+      PEM_read_bio_PrivateKey(open("ca.key", "r").get(), {}, {}, {}));
+  const Owned<X509, X509_free> node(PEM_read_bio_X509(open("node.pem", "r").get(), {}, {}, {}));
+  X509_gmtime_adj(X509_getm_notAfter(node.get()), left.count());
+  ASSERT_GT(X509_sign(node.get(), key.get(), EVP_sha256()), 0);
+  ASSERT_EQ(PEM_write_bio_X509(open("node.pem", "w").get(), node.get()), 1);
+}
+
+TEST_F(TlsTest, ATicketEndsWithTheCertificateThatWasVerifiedForIt) {
+  const Credentials client = client_of(ours_);
+  std::chrono::seconds life = 1s;
+  do {  // On a busy machine the certificate may expire before its first use.
+    shorten_nodes_certificate(ours_, life *= 2);
+    serve_as(ours_);
+  } while (ask_with(client).status() != Reply::OK && life < 30s);
+  ASSERT_EQ(count("net.full_handshakes"), 1);
+  run_for(life + 100ms);
+  EXPECT_THAT(ask_with(client).detail(), HasSubstr("certificate has expired"));
 }
 
 // OpenSSL's own records on a socket, as any other program would have them.
