@@ -1,6 +1,7 @@
 # mypy: disable-error-code="import-not-found"
 """The adapter for vLLM 0.32."""
 
+import inspect
 import traceback
 from typing import Any
 
@@ -19,7 +20,7 @@ class ShardkeepTier(TierBase):
 
     def _max_model_len(self) -> int:
         # This release does not pass it on, but its connector has it while it constructs the tiers.
-        for frame, _ in traceback.walk_stack(None):
+        for frame, _ in traceback.walk_stack(inspect.currentframe()):
             if config := frame.f_locals.get("vllm_config"):
                 return int(config.model_config.max_model_len)
         raise Invalid("the tier for vLLM 0.32 must be constructed by its offloading connector")
