@@ -64,14 +64,17 @@ all earlier tokens, so this is sound. It lets a branch take chunks in any order,
 system prompt of 12,000 tokens. The script itself deletes idle sessions, by the recording's clock. The figures are counts,
 and were measured once:
 
-| 24,989 requests, branches of 32k | Hits | Ideal | Memory over the ideal's | Opens a request, and p99 | Creates a request | Writes to etcd a request |
-|---|--:|--:|--:|--:|--:|--:|
-| Kept for an hour | 96.13% | 96.13% | 1.02 | 5.8, 17 | 0.19 | 1.27 |
-| Kept within 5M tokens | 94.92% | 95.08% | 1.00 | 5.5, 17 | 0.23 | 2.18 |
+| 24,989 requests | Branches | Hits | Ideal | Memory over the ideal's | Opens a request, and p99 | Creates a request | Writes to etcd a request |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Kept for an hour | 16k | 96.13% | 96.13% | 1.00 | 9.2, 33 | 0.34 | 2.12 |
+| | **32k** | 96.13% | 96.13% | 1.02 | 5.8, 17 | 0.19 | 1.27 |
+| Kept within 5M tokens | 16k | 94.96% | 95.08% | 1.00 | 8.9, 32 | 0.43 | 3.64 |
+| | **32k** | 94.92% | 95.08% | 1.00 | 5.5, 17 | 0.23 | 2.18 |
 
-The aim was one point and 1.15 times the memory. **Branches of 32k tokens** meet it, so we took those and not 16k: each
-open is 15 more nodes to meet. The ideal store's index would take 0.95 writes a request, which is fewer than ours. Most of
-ours are not creates or deletions, but the proofs with which holders free a deleted session. Nodes batch and pace those.
+The aim was one point and 1.15 times the memory. Both lengths meet it, so we took **32k tokens,** because each open is 15
+more nodes to meet. Longer ones were not measured. The ideal store's index would take 0.95 writes a request, which is fewer
+than ours. Most of ours are not creates or deletions, but the proofs with which holders free a deleted session. Nodes batch
+and pace those.
 
 **An answer gives way to the next prompt.** The recording has only prompts, but a server stores its answers too, and a chat
 template drops the model's reasoning from the next prompt. Every turn would then begin a branch. So a prompt may cut off a
