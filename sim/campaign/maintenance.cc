@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "core/store/format.h"
 #include "core/store/storage.h"
 #include "sim/world/random.h"
@@ -49,7 +50,8 @@ void Maintenance::run() {
   convergence_.after_round();
 }
 
-// Any other procedure than a reboot spares a batch, so that clients keep one of their seeds.
+// Any other procedure than a reboot spares one of the first nodes, as the documents tell an
+// operator to keep one of the clients' seeds. A machine that was added later may be nobody's seed.
 void Maintenance::choose_batches() {
   const bool by_rack = chance(random_, 0.5);
   std::map<std::string, std::vector<Node*>> named;
@@ -57,11 +59,18 @@ void Maintenance::choose_batches() {
     if (node.is_up()) named[by_rack ? node.rack() : node.name()].push_back(&node);
   }
   for (auto& [name, nodes] : named) batches_.push_back({std::move(nodes), by_rack});
+  batches_ = some_of(random_, batches_, batches_.size());
+  if (config_.procedure == Procedure::kReboot) return;
+  const auto has_a_seed = [&](const Batch& batch) {
+    const int first_nodes = config_.shape.racks * config_.shape.nodes_per_rack;
+    return std::any_of(cluster_.nodes().begin(), cluster_.nodes().begin() + first_nodes,
+                       [&](const Node& seed) { return std::ranges::count(batch.nodes, &seed); });
+  };
+  const auto spared = std::ranges::find_if(batches_, has_a_seed);
+  check(spared != batches_.end(), "the faults leave one of the first nodes");
+  batches_.erase(spared);
   const size_t enough_to_lose_data = 2 * config_.shape.server.founding.tolerance() + 2;
-  const size_t count = config_.procedure == Procedure::kReboot
-                           ? named.size()
-                           : std::min(enough_to_lose_data, named.size() - 1);
-  batches_ = some_of(random_, batches_, count);
+  batches_.resize(std::min(enough_to_lose_data, batches_.size()));
 }
 
 void Maintenance::carry_out(Procedure procedure) {
