@@ -147,3 +147,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By the simulated operator: the next node could be stopped just as the grace for the last one ended, before anything had been rebuilt. A pass that only waited had counted as one that found the session repaired, and so had one that lacked racks. Tests: `Readiness.NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair`, `Readiness.NorWhileARepairThatHadNoRacksIsCatchingUp`.
 - By the simulated operator: after nodes had changed their addresses, a write timed out although one gateway was alive. When all gateways counted as silent, the client asked the same one every time. Test: `ManyRequests.GatewaysThatAllCountAsSilentAreAskedInTurn`.
 - By the simulated operator: a session that had lost its majority kept every node from being stopped, even after its dead nodes were forgotten, because a scan cannot tell a forgotten node from a silent one. Test: `Readiness.ASessionWithoutAMajorityHoldsNothingUpOnceItsDeadNodesAreForgotten`.
+- By the simulated operator, in reading seed 30004050: a client remembered the first 32 nodes that it met for good, so one that kept working was still stranded once those and its seeds had been replaced. It now remembers the latest. Test: `Regression.AClientThatKeepsWorkingOutlivesManyGenerationsOfMachines`.

@@ -557,5 +557,24 @@ TEST(Regression, AReaderWithAGapReachesAVerdictAfterAnExtentIsDropped) {
   EXPECT_THAT(reader.blocks(), ElementsAre("new", "a1"));
 }
 
+TEST(Regression, AClientThatKeepsWorkingOutlivesManyGenerationsOfMachines) {
+  Scenario s({.racks = 14});
+  Client& client = s.client("a");
+  int sessions = 0;
+  const auto create = [&] { return ScriptedSession::create(client, std::to_string(sessions++)); };
+  for (int generation = 0; generation < 5; ++generation) {
+    const size_t old = s.nodes().size();
+    for (int rack = 0; rack < 14; ++rack) s.add_node(fmt::format("rack-{}", rack));
+    s.wait(2s);
+    for (int i = 0; i < 8; ++i) {
+      ASSERT_TRUE(create().ok()) << "in generation " << generation;
+      ASSERT_TRUE(ScriptedSession::remove(client, std::to_string(sessions - 1)).ok());
+    }
+    for (size_t i = 0; i < old; ++i) s.nodes()[i].crash();
+    s.wait(20s);
+  }
+  EXPECT_TRUE(create().ok());
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

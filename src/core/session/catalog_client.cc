@@ -50,6 +50,7 @@ class CatalogClient::HedgedRequest : public Operation {
  private:
   struct Attempt {
     size_t gateway;
+    Peer* peer;  // A newer node may have taken its place in the list since.
     Time sent;
     Pending call;
   };
@@ -87,7 +88,7 @@ class CatalogClient::HedgedRequest : public Operation {
     const Duration grace = attempts_.empty() ? Duration{} : kGatewayGraceRoundTrips * round_trip;
     scouts_.push_back(clock_.after(grace, [this, gateway] {
       const auto will_do = [&](const Attempt& attempt) {
-        return attempt.gateway == gateway || peer(attempt.gateway).last_heard() >= attempt.sent;
+        return attempt.gateway == gateway || attempt.peer->last_heard() >= attempt.sent;
       };
       if (std::ranges::any_of(attempts_, will_do)) return;
       catalog_client_.peers_.runtime().counters.add("directory.hedges");
@@ -109,7 +110,7 @@ class CatalogClient::HedgedRequest : public Operation {
   void ask(size_t gateway, Time now) {
     ++asked_;
     if (attempts_.size() == kMaxGatewayAttempts) attempts_.pop_front();
-    const auto attempt = attempts_.insert(attempts_.end(), {gateway, now, nullptr});
+    const auto attempt = attempts_.insert(attempts_.end(), {gateway, &peer(gateway), now, nullptr});
     peer(gateway).ping();  // Distinguishes a dead gateway from one that waits for etcd.
     attempt->call = peer(gateway).call(
         request_, [this, attempt](wire::Reply& reply) { on_reply(attempt, reply); });
@@ -141,7 +142,7 @@ class CatalogClient::HedgedRequest : public Operation {
   bool needs_another(Time now) {
     bool any_alive = false;
     for (const Attempt& attempt : attempts_) {
-      Peer& gateway = peer(attempt.gateway);
+      Peer& gateway = *attempt.peer;
       if (gateway.health(now) == PeerHealth::kSilent) continue;
       if (is_cheap() && gateway.last_heard() == Time::min()) continue;
       if (now - attempt.sent < kGatewaySlowAfter * std::ssize(attempts_)) return false;
@@ -239,20 +240,21 @@ class CatalogClient::Refresh : public Operation {
 };
 
 CatalogClient::CatalogClient(Peers& peers, std::vector<Address> seeds)
-    : peers_(peers),
-      gateways_(std::move(seeds)),
-      max_gateways_(gateways_.size() + kMaxLearnedGateways) {
+    : peers_(peers), gateways_(std::move(seeds)), seeds_(gateways_.size()) {
   check(!gateways_.empty(), "a directory has a seed");
   // Seeds are often listed rack by rack, and racks fail together.
   std::ranges::shuffle(gateways_, peers.runtime().random.engine());
 }
 
+// A new node takes the place of the one that was learned longest ago, unless that one is in use, so
+// the list follows the cluster as its machines are replaced.
 void CatalogClient::learn_gateways(const wire::SessionView& view) {
   for (const auto& contact : view.contacts()) {
-    if (gateways_.size() == max_gateways_) return;
-    if (!contact.address().empty() && std::ranges::count(gateways_, contact.address()) == 0) {
-      gateways_.push_back(contact.address());
-    }
+    if (contact.address().empty() || std::ranges::count(gateways_, contact.address()) > 0) continue;
+    size_t place = seeds_ + learned_++ % kMaxLearnedGateways;
+    if (place == preferred_) place = seeds_ + learned_++ % kMaxLearnedGateways;
+    if (place == gateways_.size()) gateways_.emplace_back();
+    gateways_[place] = contact.address();
   }
 }
 

@@ -89,8 +89,9 @@ class CatalogClient {
   void learn_gateways(const wire::SessionView& view);
 
   Peers& peers_;
-  std::vector<Address> gateways_;  // The seeds, then some nodes met since, in case all seeds die.
-  size_t max_gateways_;
+  std::vector<Address> gateways_;  // The seeds, then the latest nodes met, in case all seeds die.
+  size_t seeds_;
+  size_t learned_ = 0;
   size_t preferred_ = 0;  // The last one that answered.
   // When a request may next leave a preferred gateway that is alive but slow.
   Time next_trial_at_ = Time::min();
