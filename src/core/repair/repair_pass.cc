@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/backoff.h"
 #include "core/paxos/mark.h"
 #include "core/repair/balance.h"
 #include "core/repair/manifest_changes.h"
@@ -33,19 +32,17 @@ RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
                        std::function<void()> done)
     : ctx_(ctx),
       repair_state_(repair_state),
+      schedule_(repair_state.schedule),
       began_(ctx.now()),
       changes_(repair_state.changes),
       on_tasks_(std::move(on_tasks)),
       done_(std::move(done)) {
   const Time now = began_;
-  const bool full = repair_state.next_full_pass_at() <= now;
+  const bool full = schedule_.begin_pass(now);
   const bool settle =
       repair_state.orphans_since && now - *repair_state.orphans_since >= kOrphanGrace;
   if (settle) ctx.runtime.counters.add("repair.settles");
-  if (full) repair_state.full_pass_at = Time::max();
   repair_state.busy |= full && repair_state.changes_repaired < changes_;
-  if (repair_state.quiet_at <= now) repair_state.quiet_at = Time::max();
-  repair_state.incremental_pass_at = Time::max();
   scan_.emplace(ctx, repair_state, read, full, settle,
                 [this](const Status& status) { on_batch(status); });
 }
@@ -75,8 +72,8 @@ void RepairPass::on_planned() {
     task_list_ = {};
     scan_->next_batch([this](const Status& status) { on_batch(status); });
   };
-  const bool must_wait = plan_.roll || !plan_.changes.empty() || !scan_->is_full() ||
-                         repair_state_.staggered_start > ctx_.now();
+  const bool must_wait =
+      plan_.roll || !plan_.changes.empty() || !scan_->is_full() || schedule_.turn() > ctx_.now();
   if (!task_list_.has_tasks()) return trim_batch(go_on);
   must_wait ? go_on() : run_batch(go_on);
 }
@@ -85,11 +82,10 @@ void RepairPass::on_planned() {
 void RepairPass::postpone_retirements() {
   const auto retires = [](auto& change) { return change.kind == SlotChange::Kind::kRetire; };
   if (plan_.changes.empty() || !std::ranges::all_of(plan_.changes, retires)) return;
-  std::optional<Time>& retire_at = repair_state_.retire_at;
-  if (!retire_at) retire_at = ctx_.backlog.turn_to_retire(repair_state_.session);
-  if (*retire_at <= ctx_.now()) return;
+  const Time turn = schedule_.turn_to_retire(ctx_.backlog.turn_to_retire(repair_state_.session));
+  if (turn <= ctx_.now()) return;
   ctx_.runtime.counters.add("repair.retirements_postponed");
-  repair_state_.schedule_full_pass(*retire_at);
+  schedule_.full_pass_by(turn);
   plan_.changes.clear();
 }
 
@@ -101,7 +97,7 @@ void RepairPass::trim_batch(std::function<void()> then) {
   step_ = trim(ctx_, scan_->view(), scan_->stamp(), std::move(task_list_.surpluses),
                [this, then = std::move(then)](const Status& status) {
                  // A failed trim only wastes memory, so it is retried without an alarm.
-                 if (!status) repair_state_.schedule_full_pass(ctx_.now() + kRetryTrimAfter);
+                 if (!status) schedule_.full_pass_by(ctx_.now() + kRetryTrimAfter);
                  then();
                });
 }
@@ -181,8 +177,7 @@ void RepairPass::note_plan() {
     const bool is_held_up =
         plan_.grace_ends || (!plan_.blocked_reason.empty() && table.counts().degraded > 0);
     if (!repair_state_.busy && !is_held_up) repair_state_.changes_repaired = changes_;
-    if (!repair_state_.busy && repair_state_.staggered_start <= began_)
-      repair_state_.staggered_start.reset();
+    if (!repair_state_.busy) schedule_.on_nothing_to_do(began_);
     repair_state_.waiting = plan_.grace_ends.has_value();
     if (!plan_.has_work || !plan_.blocked_reason.empty())
       repair_state_.blocked_reason = plan_.blocked_reason;
@@ -211,27 +206,26 @@ std::optional<Time> RepairPass::expiry() const {
 }
 
 void RepairPass::act() {
-  if (plan_.has_work && repair_state_.staggered_start > ctx_.now()) {
-    repair_state_.schedule_full_pass(*repair_state_.staggered_start);
+  if (plan_.has_work && schedule_.turn() > ctx_.now()) {
+    schedule_.full_pass_by(schedule_.turn());
     return end();
   }
   if (!scan_->is_full()) {
-    if (plan_.has_work && repair_state_.passes_without_progress == 0)
-      repair_state_.schedule_full_pass(ctx_.now());
+    if (plan_.has_work && !schedule_.is_retrying()) schedule_.full_pass_by(ctx_.now());
     return end();
   }
   const auto on_changed = [this](const Status& status) { this->on_changed(status); };
   if (plan_.roll) {
     const Time calm_at = repair_state_.contested_at + kYieldToResume;
     if (calm_at > ctx_.now() && !std::exchange(repair_state_.yielded, true)) {
-      repair_state_.schedule_full_pass(calm_at);
+      schedule_.full_pass_by(calm_at);
       return end();
     }
     repair_state_.yielded = false;
     return change_manifest(roll(ctx_, scan_->view(), {}, on_changed));
   }
   if (plan_.changes.empty()) return send_tasks();
-  repair_state_.retire_at.reset();
+  schedule_.on_swap();
   change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.changes, on_changed));
 }
 
@@ -250,8 +244,7 @@ void RepairPass::on_changed(const Status& status) {
   if (status || status.is(ErrorCode::kNotFound) || !scan_->is_full()) return retry_after_backoff();
   ctx_.runtime.counters.add("repair.failed_changes");
   repair_state_.blocked_reason = "its manifest cannot be changed: " + status.error().message;
-  repair_state_.passes_without_progress =
-      std::max(repair_state_.passes_without_progress, kPassesAfterSetback);
+  schedule_.on_setback();
   without_catalog_ = true;
   had_tasks_ = false;
   plan_ = {};
@@ -266,9 +259,9 @@ void RepairPass::send_tasks() {
 
 void RepairPass::end_after_tasks() {
   if (results_.done > 0) {
-    repair_state_.passes_without_progress = 0;
+    schedule_.on_progress();
     repair_state_.blocked_reason = plan_.blocked_reason;
-  } else if (results_.failed > 0 && repair_state_.passes_without_progress >= kPassesAfterSetback) {
+  } else if (results_.failed > 0 && schedule_.has_setback()) {
     repair_state_.blocked_reason = results_.met_full_node ? kNodesFull : kNoProgress;
     if (results_.met_full_node && scan_->end() == SessionScan::End::kKnown)
       return find_free_memory();
@@ -283,45 +276,43 @@ void RepairPass::find_free_memory() {
 }
 
 void RepairPass::end_at_rest() {
-  if (plan_.grace_ends) repair_state_.schedule_full_pass(*plan_.grace_ends);
+  if (plan_.grace_ends) schedule_.full_pass_by(*plan_.grace_ends);
   if (plan_.unsure || !plan_.blocked_reason.empty() ||
       scan_->end() == SessionScan::End::kUnreachable) {
-    repair_state_.passes_without_progress =
-        std::max(repair_state_.passes_without_progress, kPassesAfterSetback);
+    schedule_.on_setback();
     return retry_after_backoff();
   }
-  repair_state_.passes_without_progress = 0;
+  schedule_.on_progress();
   const bool is_well =
       !repair_state_.busy && !repair_state_.waiting && repair_state_.blocked_reason.empty();
-  is_well&& repair_state_.routine_at <= began_ && !ctx_.settings().paused() ? rebalance() : end();
+  if (is_well && schedule_.is_routine_due(began_) && !ctx_.settings().paused()) return rebalance();
+  end();
 }
 
 void RepairPass::rebalance() {
   set_deadline([this] { end(); });
   step_ = balance(ctx_, scan_->view(), plan_.loads, [this](const Result<bool>& moved) {
-    if (moved && *moved) repair_state_.routine_at = ctx_.now() + balancing_pause(ctx_);
+    if (moved && *moved) schedule_.set_routine_pass(ctx_.now() + balancing_pause(ctx_));
     end();
   });
 }
 
 void RepairPass::retry_after_backoff() {
-  const Duration backoff = kPassBackoff.delay(repair_state_.passes_without_progress++);
-  repair_state_.schedule_full_pass(ctx_.now() + ctx_.runtime.random.around(backoff));
+  schedule_.retry(ctx_.now(), ctx_.runtime.random);
   end();
 }
 
 void RepairPass::end() {
-  if (repair_state_.routine_at <= began_)
-    repair_state_.routine_at = ctx_.now() + ctx_.runtime.random.around(kRoutinePassPeriod);
+  if (schedule_.is_routine_due(began_))
+    schedule_.set_routine_pass(ctx_.now() + ctx_.runtime.random.around(kRoutinePassPeriod));
   // Whatever was already due when this pass began has been tried, and is retried after the backoff.
   const auto remind = [&](std::optional<Time> since, Duration after) {
-    if (!since || *since + after <= began_) return;
-    repair_state_.incremental_pass_at = std::min(repair_state_.incremental_pass_at, *since + after);
+    if (since && *since + after > began_) schedule_.pass_by(*since + after);
   };
   remind(repair_state_.orphans_since, kOrphanGrace);
   remind(repair_state_.reserved_since, kReservedSuccessorTimeout);
   remind(expiry(), {});
-  if (repair_state_.quiet_at != Time::max()) scan_->save_cursor();
+  if (schedule_.is_being_written()) scan_->save_cursor();
   finish(done_);
 }
 

@@ -42,6 +42,7 @@ class RepairPass : public Operation {
 
   RepairContext& ctx_;
   SessionRepairState& repair_state_;
+  PassSchedule& schedule_;  // The repair state's.
   const Time began_;
   const uint64_t changes_;  // The repair state's count, when the pass began.
   std::function<void()> on_tasks_;

@@ -247,7 +247,7 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
   }
   if (state->end == LogEndState::kUnreachable) return;
   lower_margin(votes - majority_of(open), safety);
-  if (state->incremental_pass_at != Time::max()) lower_margin(margin_of_a_new_block, safety);
+  if (state->schedule.awaits_incremental_pass()) lower_margin(margin_of_a_new_block, safety);
   for (int margin = 0; margin < kMaxSlots; ++margin) {
     if (state->blocks.by_margin[margin] > 0) return lower_margin(margin, safety);
   }

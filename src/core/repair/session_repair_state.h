@@ -6,6 +6,7 @@
 #include <string>
 
 #include "core/repair/log_summary.h"
+#include "core/repair/pass_schedule.h"
 #include "core/repair/repair_plan.h"
 
 namespace shardkeep::repair {
@@ -33,19 +34,7 @@ struct SessionRepairState {
   uint64_t changes_scanned = 0;
   uint64_t changes_repaired = 0;
 
-  // A full pass lists everything. An incremental one lists only the cursor's scope, which lets it
-  // keep up with a writer.
-  Time full_pass_at = Time::max();
-  Time incremental_pass_at = Time::max();
-  Time quiet_at = Time::max();  // A last full pass, once the writes have stopped.
-  Time routine_at = Time::max();
-  // After a failure, work starts at this staggered time, to spread the load on etcd
-  // (core/catalog/fleet_pace.h). It is kept until nothing is left to do.
-  std::optional<Time> staggered_start;
-  // When its finished moves may be ended. It is fixed once one is finished, so that further
-  // failures cannot put it off for ever.
-  std::optional<Time> retire_at;
-  int passes_without_progress = 0;
+  PassSchedule schedule;
 
   // Kept only while the session is being written.
   std::optional<ScanCursor> cursor;
@@ -69,9 +58,6 @@ struct SessionRepairState {
   bool waiting = false;
   std::string blocked_reason;
 
-  Time next_full_pass_at() const { return std::min({full_pass_at, quiet_at, routine_at}); }
-  Time next_pass_at() const { return std::min(next_full_pass_at(), incremental_pass_at); }
-  void schedule_full_pass(Time time) { full_pass_at = std::min(full_pass_at, time); }
   bool knows(ExtentId extent, const wire::Mark& other) const;
 };
 

@@ -141,8 +141,7 @@ void SessionScan::follow_demotions(std::function<void()> then) {
       if (!place || !inventory_.extents.back().runs.includes(mark_, record.id)) continue;
       uint32_t& first = next_scope_.try_emplace(place->extent, UINT32_MAX).first->second;
       first = std::min(first, place->number);
-      repair_state_.incremental_pass_at =
-          std::min(repair_state_.incremental_pass_at, ctx_.now() + kScanAfterDemotion);
+      repair_state_.schedule.pass_by(ctx_.now() + kScanAfterDemotion);
     }
   };
   step_ = in_steps(ctx_.runtime.clock, {inventory_.extents.back().size()}, work, std::move(then));

@@ -81,9 +81,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     if (ours == managed_.end()) continue;
     SessionRepairState& repair_state = ours->second.repair_state;
     ++repair_state.changes;
-    const Time staggered_start = staggered_start_of(*read.manifest);
-    repair_state.staggered_start =
-        std::min(repair_state.staggered_start.value_or(Time::max()), staggered_start);
+    repair_state.schedule.take_turn_by(turn_of(*read.manifest));
     schedule_pass_now(ours->second);
   }
   const size_t members = ctx_.membership.member_list().by_name().size();
@@ -95,7 +93,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
   // A node that has joined or returned may be what a blocked session lacked.
   for (auto& [session, managed] : managed_) {
     if (!managed.repair_state.blocked_reason.empty())
-      managed.repair_state.schedule_full_pass(ctx_.now() + kRetryBlockedAfter);
+      managed.repair_state.schedule.full_pass_by(ctx_.now() + kRetryBlockedAfter);
   }
   wake_by(ctx_.now());
 }
@@ -103,8 +101,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
 void Steward::on_memory_added() {
   balancing_until_ = ctx_.now() + kRoutinePassPeriod;
   for (auto& [session, managed] : managed_) {
-    Time& routine_at = managed.repair_state.routine_at;
-    routine_at = std::min(routine_at, ctx_.now() + balancing_pause(ctx_));
+    managed.repair_state.schedule.routine_pass_by(ctx_.now() + balancing_pause(ctx_));
   }
 }
 
@@ -142,17 +139,15 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
       !accept.mark().closed()) {
     return;
   }
-  repair_state.quiet_at = now + kQuietAfter;
-  repair_state.incremental_pass_at =
-      std::min(repair_state.incremental_pass_at, now + kScanAfterWrite);
-  wake_by(repair_state.incremental_pass_at);
+  repair_state.schedule.on_write(now);
+  wake_by(repair_state.schedule.next_pass_at());
 }
 
 wire::Reply Steward::alert(const wire::Alert& alert) {
   const auto ours = managed_.find(alert.session());
   if (ours == managed_.end() || ours->second.released) return reply_of(wire::Reply::NOT_FOUND);
   if (alert.look()) {
-    ours->second.repair_state.schedule_full_pass(ctx_.now());
+    ours->second.repair_state.schedule.full_pass_by(ctx_.now());
     wake_by(ctx_.now());
   }
   wire::Reply reply;
@@ -173,7 +168,7 @@ void Steward::tell_of_loss(const std::string& session, ManagedSession& managed) 
 
 // Damaged sessions are spread over the time that etcd needs for all of them. Those that have lost
 // more than one slot of an extent go first.
-Time Steward::staggered_start_of(const wire::Manifest& manifest) const {
+Time Steward::turn_of(const wire::Manifest& manifest) const {
   for (const wire::Extent& extent : manifest.extents()) {
     if (holders_down(extent, ctx_.membership) > 1) return ctx_.now();
   }
@@ -183,9 +178,9 @@ Time Steward::staggered_start_of(const wire::Manifest& manifest) const {
 void Steward::schedule_pass_now(ManagedSession& managed) {
   if (managed.pass && managed.pass->runs_tasks()) managed.pass = nullptr;
   managed.repair_state.busy = true;
-  managed.repair_state.passes_without_progress = 0;
-  managed.repair_state.schedule_full_pass(
-      std::max(ctx_.now(), managed.repair_state.staggered_start.value_or(Time::min())));
+  PassSchedule& schedule = managed.repair_state.schedule;
+  schedule.on_progress();
+  schedule.full_pass_by(std::max(ctx_.now(), schedule.turn()));
 }
 
 void Steward::reconsider(const std::string& session) {
@@ -211,11 +206,11 @@ void Steward::reconsider(const std::string& session) {
     // The last steward may have failed along with many others, so the start is staggered. A session
     // that has been rolled since has waited already.
     if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
-      managed.repair_state.staggered_start = staggered_start_of(*read->manifest);
+      managed.repair_state.schedule.take_turn_by(turn_of(*read->manifest));
     }
-    managed.repair_state.routine_at =
+    managed.repair_state.schedule.set_routine_pass(
         ctx_.now() +
-        (is_balancing() ? balancing_pause(ctx_) : ctx_.runtime.random.around(kRoutinePassPeriod));
+        (is_balancing() ? balancing_pause(ctx_) : ctx_.runtime.random.around(kRoutinePassPeriod)));
   }
   if (std::exchange(managed.revision, read->changed_at) == read->changed_at) return;
   // A new reservation is normally followed by its seal at once, which brings a pass of its own.
@@ -223,7 +218,7 @@ void Steward::reconsider(const std::string& session) {
   const bool is_rolling = !read->manifest->successors().empty() && !repair_state.reserved_since &&
                           repair_state.open == ExtentId{open_extent(*read->manifest).id()};
   if (is_rolling) repair_state.reserved_since = ctx_.now();
-  repair_state.schedule_full_pass(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
+  repair_state.schedule.full_pass_by(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
 }
 
 void Steward::wake_by(Time time) {
@@ -243,7 +238,7 @@ void Steward::start_passes() {
   size_t scanning = 0;
   std::vector<std::pair<Time, const std::string*>> due;
   for (const auto& [session, managed] : managed_) {
-    const Time at = managed.repair_state.next_pass_at();
+    const Time at = managed.repair_state.schedule.next_pass_at();
     if (managed.pass) {
       scanning += managed.pass->runs_tasks() ? 0 : 1;
     } else if (at <= ctx_.now()) {

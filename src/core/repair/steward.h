@@ -56,7 +56,7 @@ class Steward {
   bool is_balancing() const { return ctx_.now() < balancing_until_; }
   void on_settings();
   void reconsider(const std::string& session);
-  Time staggered_start_of(const wire::Manifest& manifest) const;
+  Time turn_of(const wire::Manifest& manifest) const;
   void schedule_pass_now(ManagedSession& managed);
   void wake_by(Time time);
   void tell_of_loss(const std::string& session, ManagedSession& managed);
