@@ -223,7 +223,11 @@ plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoN
   core/repair/slot_assignment.cc [[length_of(state_.mark) > 0 && ]] [[]])
 plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/trim.cc [[{.verify = true}]] [[{}]])
 plant(AnExpiryGoesByTheOwner AResumeExtendsTheTimeToLiveEvenIfAnEarlierOneThenWinsTheSessionBack
-  core/repair/repair_pass.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
+  core/repair/session_repair_state.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
+plant(AHedgedWriteGetsAReceipt AHedgedAppendIsStillTrimmedWithinSeconds core/session/writer.cc
+  [[result.sent == result.held && ]] [[]])
+plant(AReceiptCoversWhatTheStewardMissed OneDoesNotCoverAnEarlierAppendThatTheStewardHasMissed
+  core/repair/session_repair_state.cc [[receipts.size() != length_of(next)]] [[receipts.size() > length_of(next)]])
 plant(AMoveWeighsOnlyFragments ASessionThatIsMostlyHeadersIsNotMovedBackAndForth
   core/repair/balance.cc [[load.bytes + entry_bytes_]] [[load.bytes]])
 plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment core/holder/holder.cc

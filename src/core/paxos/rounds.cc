@@ -177,8 +177,11 @@ Pending promise_round(Slots& slots, Ballot ballot, TallyHandler done) {
   return std::make_unique<Round>(slots, std::move(request), Strategy::kAskAll, std::move(done));
 }
 
-Pending accept_round(Slots& slots, const wire::Mark& mark, TallyHandler done) {
-  return std::make_unique<Round>(slots, accept_request(mark), Strategy::kAskAll, std::move(done));
+Pending accept_round(Slots& slots, const wire::Mark& mark, TallyHandler done,
+                     std::span<const uint32_t> receipts) {
+  wire::Request request = accept_request(mark);
+  request.mutable_accept()->mutable_receipts()->Add(receipts.begin(), receipts.end());
+  return std::make_unique<Round>(slots, std::move(request), Strategy::kAskAll, std::move(done));
 }
 
 Pending confirm_round(Slots& slots, const wire::Mark& mark, TallyHandler done) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "core/flow/slots.h"
 
@@ -31,7 +32,8 @@ struct Tally {
 using TallyHandler = std::function<void(const Tally&)>;
 
 [[nodiscard]] Pending promise_round(Slots& slots, Ballot ballot, TallyHandler done);
-[[nodiscard]] Pending accept_round(Slots& slots, const wire::Mark& mark, TallyHandler done);
+[[nodiscard]] Pending accept_round(Slots& slots, const wire::Mark& mark, TallyHandler done,
+                                   std::span<const uint32_t> receipts = {});
 [[nodiscard]] Pending peek_round(Slots& slots, TallyHandler done);
 
 // Like peek_round, and each slot notes that the session is in use (R12).

@@ -17,6 +17,10 @@ void PassSchedule::on_write(Time now) {
   pass_by(now + kScanAfterWrite);
 }
 
+void PassSchedule::on_write_with_receipt(Time now) {
+  if (is_being_written()) quiet_at_ = now + kQuietAfter;
+}
+
 void PassSchedule::on_nothing_to_do(Time pass_began) {
   if (turn() <= pass_began) turn_.reset();
 }

@@ -21,6 +21,8 @@ class PassSchedule {
 
   // An incremental pass follows a write soon, and a full one once the writes have stopped.
   void on_write(Time now);
+  // A write that needs no pass only puts off the full one that earlier writes have asked for.
+  void on_write_with_receipt(Time now);
   bool awaits_incremental_pass() const { return incremental_at_ != Time::max(); }
   bool is_being_written() const { return quiet_at_ != Time::max(); }
 

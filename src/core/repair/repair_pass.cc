@@ -23,10 +23,6 @@ constexpr const char* kNoProgress =
 
 }  // namespace
 
-bool SessionRepairState::knows(ExtentId extent, const wire::Mark& other) const {
-  return extent == open && other.ballot() == mark.ballot() && length_of(other) == length_of(mark);
-}
-
 RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
                        const ManifestRead& read, std::function<void()> on_tasks,
                        std::function<void()> done)
@@ -283,9 +279,8 @@ void RepairPass::end_at_rest() {
     return retry_after_backoff();
   }
   schedule_.on_progress();
-  const bool is_well =
-      !repair_state_.busy && !repair_state_.waiting && repair_state_.blocked_reason.empty();
-  if (is_well && schedule_.is_routine_due(began_) && !ctx_.settings().paused()) return rebalance();
+  if (repair_state_.is_well() && schedule_.is_routine_due(began_) && !ctx_.settings().paused())
+    return rebalance();
   end();
 }
 

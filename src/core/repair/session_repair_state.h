@@ -39,7 +39,8 @@ struct SessionRepairState {
   // Kept only while the session is being written.
   std::optional<ScanCursor> cursor;
 
-  // The latest chosen mark, and when it was first seen to have this ballot and this length.
+  // The latest mark that a scan has found chosen, or that has followed from it by receipts, and
+  // when it was first seen to have this ballot and this length.
   ExtentId open{};
   wire::Mark mark;
   Time used_at{};
@@ -59,6 +60,10 @@ struct SessionRepairState {
   std::string blocked_reason;
 
   bool knows(ExtentId extent, const wire::Mark& other) const;
+  bool is_well() const { return !busy && !waiting && blocked_reason.empty(); }
+  // Takes over the mark and counts its new blocks, if that leaves nothing for a scan to find.
+  // Otherwise it changes nothing, and returns false. No pass may be running.
+  bool follow(const wire::Accept& accept, Time now);
 };
 
 }  // namespace shardkeep::repair

@@ -129,15 +129,17 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
     repair_state.contested_at = now;
     return;
   }
-  if (request.peek().touch()) {
-    repair_state.used_at = now;
-    return;
-  }
+  if (request.peek().touch()) repair_state.used_at = now;
+  if (!request.has_accept()) return;
   // An owner's reads send its mark again, unchanged.
   const wire::Accept& accept = request.accept();
-  if (request.has_accept() && repair_state.knows(ExtentId{accept.slot().extent()}, accept.mark()) &&
+  if (repair_state.knows(ExtentId{accept.slot().extent()}, accept.mark()) &&
       !accept.mark().closed()) {
     return;
+  }
+  if (!ours->second.pass && repair_state.follow(accept, now)) {
+    ctx_.runtime.counters.add("repair.marks_followed");
+    return repair_state.schedule.on_write_with_receipt(now);
   }
   repair_state.schedule.on_write(now);
   wake_by(repair_state.schedule.next_pass_at());

@@ -32,7 +32,7 @@ class Steward {
           std::function<void(const std::string& session)> on_handover);
 
   void on_health(const std::set<NodeId>& nodes);
-  // Takes note of a Promise, an Accept or a Put for one of the session's slots on this node.
+  // Takes note of a Promise or an Accept for one of the session's slots on this node.
   void observe(const std::string& session, const wire::Request& request);
   wire::Reply alert(const wire::Alert& alert);
 

@@ -22,7 +22,14 @@ Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
   }
 }
 
-void Owner::propose(const wire::RecordHeader& record, uint32_t blocks_after) {
+void Owner::propose(const wire::RecordHeader& record, uint32_t blocks_after, bool is_exact) {
+  if (is_exact && blocks_after > proposed_.blocks() && !record.has_demotes()) {
+    const wire::Code& code = slots_->extent().code();
+    const bool is_bulk = record.block().tier() == wire::RecordHeader::BULK;
+    receipts_.push_back(is_bulk ? code.bulk_parity() : code.critical_parity());
+  } else {
+    receipts_.clear();
+  }
   add_record(proposed_, record);
   proposed_.set_blocks(blocks_after);
   rounds_.kick();
@@ -42,8 +49,9 @@ Pending Owner::send_mark(std::function<void()> on_chosen) {
     on_chosen();
     listener_.on_chosen(std::move(truncated));
   };
-  const auto round = precedes(log_.mark(), proposed_) ? accept_round : confirm_round;
-  return round(*slots_, proposed_, std::move(on_tally));
+  if (!precedes(log_.mark(), proposed_))
+    return confirm_round(*slots_, proposed_, std::move(on_tally));
+  return accept_round(*slots_, proposed_, std::move(on_tally), std::exchange(receipts_, {}));
 }
 
 void Owner::roll(const wire::Successor& successor) {
@@ -153,6 +161,7 @@ void Owner::open() {
   rounds_.restart();
   slots_ = std::make_unique<Slots>(context_.peers, log_.view());
   proposed_ = log_.mark();
+  receipts_.clear();
   state_ = State::kOpen;
   seal();
   listener_.on_open();

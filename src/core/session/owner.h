@@ -39,7 +39,8 @@ class Owner {
   Slots& slots() { return *slots_; }
   const wire::Mark& proposed() const { return proposed_; }
   // Puts the next record into the mark. It must be on its n slots.
-  void propose(const wire::RecordHeader& record, uint32_t blocks_after);
+  // `is_exact` says that those are all that its class needs, and that no other slot was sent it.
+  void propose(const wire::RecordHeader& record, uint32_t blocks_after, bool is_exact);
   void roll(const wire::Successor& successor);
   void on_refused(const wire::Mark& seen);
   void retake();
@@ -72,6 +73,7 @@ class Owner {
   std::optional<Error> fenced_;
   std::unique_ptr<Slots> slots_;
   wire::Mark proposed_;
+  std::vector<uint32_t> receipts_;  // For the last records of `proposed_` that no round has had.
   Coalescer<Ok> rounds_;
   Pending step_;
   Pending reload_;

@@ -13,6 +13,13 @@ Spread spread_of(const Plan& plan, const wire::Code& code) {
   return plan.stored_as_critical ? critical_spread(code) : bulk_spread(code);
 }
 
+// A block that is stored as critical although it is bulk has fragments to be trimmed.
+bool is_exact(const Plan& plan, const wire::Code& code, const Scattered& result) {
+  const bool is_bulk = plan.header.block().tier() == wire::RecordHeader::BULK;
+  return result.sent == result.held && is_bulk != plan.stored_as_critical &&
+         static_cast<int>(result.held.count()) == spread_of(plan, code).target;
+}
+
 Error in_doubt(const Error& cause) {
   return {ErrorCode::kInDoubt, "the write may or may not take effect: " + cause.message};
 }
@@ -234,6 +241,7 @@ void Writer::send(Write write, Plan plan) {
               spread_of(record.plan, extent.code()), [this, &record](const Scattered& result) {
                 if (result.refusal) return owner_.on_refused(result.refusal->mark());
                 record.held = result.held;
+                record.is_exact = is_exact(record.plan, owner_.slots().extent().code(), result);
                 if (record.plan.header.has_block()) {
                   record.plan.header.mutable_block()->set_checksum(result.block_checksum);
                 }
@@ -246,7 +254,7 @@ void Writer::propose_stored() {
   for (Record& record : records_) {
     if (!record.held) return;
     if (std::exchange(record.proposed, true)) continue;
-    owner_.propose(record.plan.header, record.plan.blocks_after);
+    owner_.propose(record.plan.header, record.plan.blocks_after, record.is_exact);
   }
 }
 

@@ -132,6 +132,7 @@ class Scatter : public Operation, Flow::Consumer {
   }
 
   void send(int slot) {
+    sent_.set(slot);
     const ByteView fragment = fragments_.of(slot);
     auto& put = *request_.mutable_put();
     if (has_payload_) {
@@ -215,6 +216,7 @@ class Scatter : public Operation, Flow::Consumer {
       if (put.state == State::kLate) put.upload->lose_to_hedge();
     }
     stop();
+    result.sent = sent_;
     result.block_checksum = block_checksum_.value_or(0);
     finish(done_, result);
   }
@@ -229,6 +231,7 @@ class Scatter : public Operation, Flow::Consumer {
   const bool has_payload_;
   std::optional<uint64_t> block_checksum_;
   SlotMask encoded_;
+  SlotMask sent_;
   Pending encoding_;  // While this is set, `fragments_` and `block_checksum_` are the executor's.
   wire::Request request_;
   std::vector<Put> puts_;

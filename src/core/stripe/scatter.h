@@ -22,6 +22,7 @@ Spread bulk_spread(const wire::Code& code);
 
 struct Scattered {
   SlotMask held;
+  SlotMask sent;  // These may have a fragment, although only those that hold one have said so.
   uint64_t block_checksum = 0;  // The header went out with this: it is a by-product of encoding.
   // If set, the record was not stored, because a slot has promised a higher ballot.
   std::optional<wire::Vote> refusal;
