@@ -19,6 +19,7 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
   for (int slot = 0; slot < width(); ++slot) {
     const auto& [holder, incoming] = contents.slots[slot];
     silent[slot] = holder.is_silent() || (incoming && incoming->is_silent());
+    has_empty_holder |= !holder.is_silent() && !holder.is_listed();
     staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
   }
   if (is_open) margin = width() - static_cast<int>(silent.count()) - majority_of(extent);
@@ -34,7 +35,11 @@ void ExtentState::add(const ListedRecord& record) {
   const std::optional<LiveRecord> live = if_live(record);
   if (!live) return;
   margin = std::min(margin, live->margin);
-  is_short |= live->missing() > 0;
+  // A release leaves the header (R9). So it does not explain a record that only silent nodes and
+  // new holders lack.
+  const bool has_bare_header = (record.holders.header & ~record.holders.fragment).any();
+  may_have_met_a_release |=
+      live->missing() > 0 && (has_bare_header || has_empty_holder || live->margin < 0);
   const SlotMask needed = live->held & ~surplus_of(live->held, live->wanted, staying);
   holders_lack.fragment |= needed & ~record.holders.fragment;
   incoming_lack.fragment |= needed & ~record.incoming.fragment;

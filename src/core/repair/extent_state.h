@@ -30,12 +30,15 @@ struct ExtentState {
   const bool is_open;
   const wire::Mark& mark;
 
-  SlotMask silent;   // A node of the slot did not answer.
-  SlotMask staying;  // The holder has answered, and is neither drained nor flapping.
+  SlotMask silent;                // A node of the slot did not answer.
+  SlotMask staying;               // The holder has answered, and is neither drained nor flapping.
+  bool has_empty_holder = false;  // It has answered that it does not have its slot.
   // How many more slots may fail before a block, a header or the vote is lost.
   int margin = kMaxSlots;
-  uint32_t logged = 0;    // The number of the mark's records that were listed.
-  bool is_short = false;  // A live record has fewer fragments than its n.
+  uint32_t logged = 0;  // The number of the mark's records that were listed.
+  // A live record has fewer fragments than its n, and that may be because it was superseded or its
+  // extent dropped while the holders were being listed.
+  bool may_have_met_a_release = false;
   bool silent_may_have_a_lost_block = false;
   int most_wanted = 0;  // The highest n of a block that can be read.
   // The slots in which a node lacks a header of the log, or lacks a needed fragment that the slot's

@@ -31,6 +31,7 @@ RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
       schedule_(repair_state.schedule),
       began_(ctx.now()),
       changes_(repair_state.changes),
+      news_(repair_state.news),
       on_tasks_(std::move(on_tasks)),
       done_(std::move(done)) {
   const Time now = began_;
@@ -163,6 +164,11 @@ void RepairPass::note_mark() {
 void RepairPass::note_plan() {
   const BlockTable& table = scan_->summary().blocks;
   repair_state_.end = scan_->end();
+  const bool is_empty_and_sound = scan_->is_full() && scan_->end() == SessionScan::End::kKnown &&
+                                  length_of(scan_->mark()) == 0 && !plan_.roll && !plan_.unsure &&
+                                  !plan_.has_orphans && !plan_.grace_ends &&
+                                  plan_.blocked_reason.empty();
+  repair_state_.news_when_empty = is_empty_and_sound && plan_.has_work ? news_ : 0;
   if (scan_->is_full()) {
     repair_state_.blocks = {};
     repair_state_.untraced_blocks = 0;

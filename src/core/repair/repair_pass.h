@@ -44,7 +44,9 @@ class RepairPass : public Operation {
   SessionRepairState& repair_state_;
   PassSchedule& schedule_;  // The repair state's.
   const Time began_;
-  const uint64_t changes_;  // The repair state's count, when the pass began.
+  // The repair state's counts, when the pass began.
+  const uint64_t changes_;
+  const uint64_t news_;
   std::function<void()> on_tasks_;
   std::function<void()> done_;
   std::optional<SessionScan> scan_;

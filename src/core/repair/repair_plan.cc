@@ -57,6 +57,7 @@ class RestorePlanner {
     // Surplus fragments do not count, because this pass may free them.
     const int margin = std::min(record.margin, record.wanted - state_.k());
     scan_.blocks.count(record.header->block().index(), margin, margin >= 0 && missing > 0);
+    task_list_.live_bytes += record.header->block().size();
     plan_copies(record, index);
     if (record.margin < 0 || missing <= 0) return;
     plan_.bytes_left += missing * size_of(record);

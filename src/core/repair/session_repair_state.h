@@ -34,6 +34,12 @@ struct SessionRepairState {
   uint64_t changes_scanned = 0;
   uint64_t changes_repaired = 0;
 
+  // How often the steward has heard anything that concerns the open extent, and that count at the
+  // start of the last scan that found it empty and sound. A repair does not look at it again while
+  // the two are equal.
+  uint64_t news = 1;
+  uint64_t news_when_empty = 0;
+
   PassSchedule schedule;
 
   // Kept only while the session is being written.

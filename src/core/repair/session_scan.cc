@@ -24,6 +24,16 @@ SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
       done_(std::move(done)),
       stamp_(ctx.runtime.random.next() | 1),
       view_(view_of(ctx, read)) {
+  // A repair begins with a roll, so its further passes usually concern only sealed extents. To use
+  // the last pass's mark is as safe as to have been slow since finding it.
+  skips_open_ = full && !settle && repair_state.news_when_empty == repair_state.news &&
+                repair_state.open == ExtentId{open_extent(view_.manifest()).id()} &&
+                !repair_state.schedule.has_setback() &&
+                !repair_state.schedule.is_routine_due(ctx.now());
+  if (skips_open_) {
+    on_end(repair_state.mark, End::kKnown);
+    return;
+  }
   const auto action = settle ? log_end::Action(log_end::Settle{}) : log_end::Observe{};
   // If the end is unknown, use the mark with which the open extent started. It is old, but was
   // chosen.
@@ -63,7 +73,7 @@ void SessionScan::on_end(wire::Mark mark, End end) {
 }
 
 void SessionScan::rewind(Callback<Ok> done) {
-  unlisted_ = view_.manifest().extents_size() - (end_ == End::kKnown ? 0 : 1);
+  unlisted_ = view_.manifest().extents_size() - (end_ == End::kKnown && !skips_open_ ? 0 : 1);
   next_batch(std::move(done));
 }
 
@@ -109,7 +119,7 @@ void SessionScan::learn_batch() {
     is_learned_ |= !has_more();
     examine([this, had_gap] {
       const bool has_new_gap = summary_.blocks.has_gap() && !had_gap;
-      if (!has_new_gap && std::ranges::none_of(states_, &ExtentState::is_short)) {
+      if (!has_new_gap && std::ranges::none_of(states_, &ExtentState::may_have_met_a_release)) {
         return conclude(Ok{});
       }
       rescan(has_new_gap);

@@ -57,6 +57,7 @@ class SessionScan : public Operation {
   wire::SessionView view_;
   wire::Mark mark_;
   End end_ = End::kKnown;
+  bool skips_open_ = false;
   ScanCursor before_;  // From the last pass. Its summary has been moved to `summary_`.
   LogSummary summary_;
   std::optional<wire::SessionView> later_;  // The summary's view, if the manifest has changed.

@@ -125,6 +125,7 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
   if (ours == managed_.end()) return;
   SessionRepairState& repair_state = ours->second.repair_state;
   const Time now = ctx_.now();
+  ++repair_state.news;
   if (request.has_promise()) {
     repair_state.contested_at = now;
     return;
@@ -149,6 +150,7 @@ wire::Reply Steward::alert(const wire::Alert& alert) {
   const auto ours = managed_.find(alert.session());
   if (ours == managed_.end() || ours->second.released) return reply_of(wire::Reply::NOT_FOUND);
   if (alert.look()) {
+    ++ours->second.repair_state.news;
     ours->second.repair_state.schedule.full_pass_by(ctx_.now());
     wake_by(ctx_.now());
   }
@@ -180,6 +182,7 @@ Time Steward::turn_of(const wire::Manifest& manifest) const {
 void Steward::schedule_pass_now(ManagedSession& managed) {
   if (managed.pass && managed.pass->runs_tasks()) managed.pass = nullptr;
   managed.repair_state.busy = true;
+  ++managed.repair_state.news;
   PassSchedule& schedule = managed.repair_state.schedule;
   schedule.on_progress();
   schedule.full_pass_by(std::max(ctx_.now(), schedule.turn()));

@@ -1,5 +1,7 @@
 #include "core/repair/task_list.h"
 
+#include "core/repair/tuning.h"
+
 namespace shardkeep::repair {
 namespace {
 
@@ -24,7 +26,7 @@ RepairTask task_for(const AdoptTask& planned, const wire::Manifest& manifest) {
   return task;
 }
 
-RepairTask task_for(const RestoreTask& planned, wire::Priority priority) {
+RepairTask task_for(const RestoreTask& planned, wire::Priority priority, bool wants_help) {
   const ExtentState& state = planned.assignment->state;
   const ListedRecord record = state.contents.at(planned.record);
   RepairTask task{node_of(planned)};
@@ -44,7 +46,7 @@ RepairTask task_for(const RestoreTask& planned, wire::Priority priority) {
     if (!record.fragments()[slot]) continue;
     const auto& [holder, incoming] = state.contents.slots[slot];
     set_site(*restore.add_sources(), holder.has_fragment(record) ? holder : *incoming);
-    task.helpers[slot] = state.staying[slot] && target;
+    task.helpers[slot] = wants_help && state.staying[slot] && target;
   }
   return task;
 }
@@ -68,7 +70,8 @@ TaskSource restores_of(const TaskList& task_list) {
     for (; queue != task_list.restores.end(); ++queue, next = 0) {
       while (next < queue->second.size()) {
         const RestoreTask& planned = queue->second[next++];
-        if (!failing.contains(node_of(planned))) return task_for(planned, queue->first);
+        if (failing.contains(node_of(planned))) continue;
+        return task_for(planned, queue->first, task_list.live_bytes > kMostBytesWithoutHelp);
       }
     }
     return std::nullopt;

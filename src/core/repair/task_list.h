@@ -60,6 +60,7 @@ struct TaskList {
   std::vector<Surplus> surpluses;
   std::vector<AdoptTask> adoptions;
   std::map<wire::Priority, std::vector<RestoreTask>> restores;
+  uint64_t live_bytes = 0;  // Of the batch's blocks, damaged or not.
 
   bool has_tasks() const { return !adoptions.empty() || !restores.empty(); }
 };

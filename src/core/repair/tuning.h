@@ -111,6 +111,9 @@ inline constexpr Duration kStartTasksFor = 5s;
 // A node that needs no fragment itself does a rebuild only if it has this many fewer bytes to
 // fetch, because its help costs extra messages.
 inline constexpr size_t kBytesBeforeOthersHelp = kMiB;
+// A session of up to this size gets no such help. Each helper would connect to k nodes
+// for a block or two, which costs more than reading them.
+inline constexpr size_t kMostBytesWithoutHelp = 16 * kMiB;
 // Adopting a slot moves no data, so it needs only a short timeout.
 inline constexpr Duration kAdoptTimeout = 3s;
 

@@ -6,6 +6,7 @@
 
 #include "coding/reed_solomon.h"
 #include "core/stripe/row.h"
+#include "wire/traffic_class.h"
 
 namespace shardkeep {
 namespace {
@@ -78,8 +79,12 @@ class Gather : public Fetch, Flow::Consumer {
 
   Row& add_row() {
     const size_t left = fragment_bytes_ - next_offset_;
-    // A holder checks its whole fragment for every piece that is to be verified.
-    const size_t size = mismatches_ > 0 ? left : flow_.window().next_piece_bytes(left);
+    // A holder checks its whole fragment for every piece that is to be verified. Repair's window is
+    // small on any link, and would cut a small fragment into pieces that cost more than their
+    // bytes.
+    const bool is_whole =
+        mismatches_ > 0 || (is_background(plan_.priority) && fragment_bytes_ <= flow::kQueuedBytes);
+    const size_t size = is_whole ? left : flow_.window().next_piece_bytes(left);
     next_offset_ += size;
     return rows_.emplace_back(plan_.into, plan_.k, next_offset_ - size, size);
   }
