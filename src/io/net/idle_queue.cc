@@ -1,6 +1,7 @@
 #include "io/net/idle_queue.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include "io/net/limits.h"
 
@@ -27,6 +28,14 @@ class IdleQueue::Task final : public Operation {
   std::function<void()> work_;
 };
 
+CoreWaits read_core_waits() {
+  int64_t ran_ns = 0;
+  int64_t waited_ns = 0;
+  int64_t turns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns >> turns;
+  return {turns, std::chrono::nanoseconds(waited_ns)};
+}
+
 Pending IdleQueue::push(std::function<void()> work) {
   if (tasks_.empty()) starved_at_ = std::max(starved_at_, clock_.now() + kIdleBurst);
   return std::make_unique<Task>(tasks_, std::move(work));
@@ -39,10 +48,23 @@ void IdleQueue::run_one() {
   const Time ended = clock_.now();
   const Duration took = std::min(ended - began, kLongestIdleCharge);
   starved_at_ = ended + (kIdleLeastOneIn - 1) * took;
-  paid_until_ = std::max(paid_until_, began) + took * 100 / kIdleMostPercent;
+  paid_until_ = std::max(paid_until_, began) +
+                (is_machine_busy(ended) ? took * kIdleLeastOneIn : took * 100 / kIdleMostPercent);
   if (paid_until_ - ended > kIdleBurst) {
     rest_ = clock_.after(paid_until_ - ended, [this] { rest_ = nullptr; });
   }
+}
+
+// A thread that has to queue for a core shows that there is no free one. Every moment that it runs
+// is then taken from another thread.
+bool IdleQueue::is_machine_busy(Time now) {
+  if (now < next_look_) return is_machine_busy_;
+  next_look_ = now + kCoreWaitsPeriod;
+  const CoreWaits before = std::exchange(last_waits_, core_waits_());
+  is_machine_busy_ =
+      last_waits_.turns > before.turns &&
+      last_waits_.waited - before.waited > (last_waits_.turns - before.turns) * kLongestWakeUp;
+  return is_machine_busy_;
 }
 
 }  // namespace shardkeep::net

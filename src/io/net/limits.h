@@ -51,6 +51,10 @@ inline constexpr Duration kWorkerIdlePeriod = 1s;
 // requests wait.
 inline constexpr int kIdleLeastOneIn = 8;
 inline constexpr int kIdleMostPercent = 75;
+// Waking a free core takes less than this, even in a virtual machine. If the thread has waited
+// longer for its turns on average, the machine is busy. That is judged this often.
+inline constexpr Duration kLongestWakeUp = 200us;
+inline constexpr Duration kCoreWaitsPeriod = 10ms;
 // How far idle tasks may get ahead of their share, or behind it. A shorter rest would cost more
 // than it saves.
 inline constexpr Duration kIdleBurst = 500us;

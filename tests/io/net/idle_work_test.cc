@@ -1,6 +1,11 @@
 // The order in which an event loop runs urgent events and the work that gives way to them.
 #include <gmock/gmock.h>
 
+#include <filesystem>
+#include <thread>
+
+#include "io/net/idle_queue.h"
+#include "sim/world/world.h"
 #include "tests/io/net/rig.h"
 
 namespace shardkeep::net {
@@ -45,6 +50,36 @@ TEST_F(IdleTasks, RestForAThirdOfTheTimeThatTheyHaveWorked) {
   const Time began = now();
   run_until([&] { return second_began.has_value(); });
   EXPECT_GE(*second_began - began, 4ms);
+}
+
+// The share of a simulated second that an endless series of tasks gets, if every turn on a core
+// costs the thread this wait.
+double share_of_idle_tasks(Duration wait) {
+  constexpr Duration kTask = 100us;
+  sim::World world;
+  Clock& clock = world.spawn("node").runtime().clock;
+  CoreWaits waits;
+  IdleQueue queue(clock, [&] { return waits = {waits.turns + 1, waits.waited + wait}; });
+  Duration worked{};
+  for (const Time end = clock.now() + 1s; clock.now() < end;) {
+    const Pending task = queue.push([&] { world.run_for(kTask); });
+    while (!queue.is_ready()) world.run_for(10us);
+    queue.run_one();
+    worked += kTask;
+  }
+  return worked / 1.0s;
+}
+
+TEST(IdleTasksBesideOtherProcesses, GetTheirLeastShareWhileTheThreadQueuesForACore) {
+  EXPECT_NEAR(share_of_idle_tasks(50us), 0.75, 0.02);
+  EXPECT_NEAR(share_of_idle_tasks(2ms), 0.125, 0.02);
+}
+
+TEST(IdleTasksBesideOtherProcesses, LearnOfTheThreadsTurnsFromTheKernel) {
+  const CoreWaits before = read_core_waits();
+  if (!std::filesystem::exists("/proc/thread-self/schedstat")) GTEST_SKIP() << "no schedstat";
+  std::this_thread::sleep_for(10ms);
+  EXPECT_GT(read_core_waits().turns, before.turns);
 }
 
 // A stall of this process makes any task overdue, and then one goes first. So most rounds must do.
