@@ -62,7 +62,7 @@ class Peer::Call : public Operation, public OrderedCall {
     }
     auto handler = [&peer, caller = caller_, sent = sent, timed](wire::Reply& reply) {
       const bool attended = caller->call != nullptr;
-      if (attended) caller->call->end();
+      if (attended) caller->call->end_answered();
       peer.on_reply(reply, sent);
       if (timed && !peer.unreachable_) peer.peers_.rtt_.add(peer.last_heard_ - sent);
       if (!attended) return peer.on_unattended_reply();
@@ -91,6 +91,16 @@ class Peer::Call : public Operation, public OrderedCall {
     Call* call;
     ReplyHandler on_reply;
   };
+
+  // If the peer answers calls of this kind in good time, an older one is not merely slow. So it is
+  // no longer given the extra time that earlier losses have earned it.
+  void end_answered() {
+    const bool is_timely = peer_.peers_.runtime_.clock.now() - sent <= kLongestQueueing;
+    if (is_timely && is_linked() && peer_.ordered_calls_.front().priority == priority) {
+      peer_.lost_after_ = kSilenceBeforeLost;
+    }
+    end();
+  }
 
   void end() {
     caller_->call = nullptr;
