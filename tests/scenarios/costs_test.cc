@@ -1,4 +1,7 @@
 // What calls cost in messages, and that saving them loses nothing (journal/cheap-bytes.md).
+#include <map>
+#include <set>
+
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -147,6 +150,84 @@ TEST(Cost, QuickOverwritesShareReleasesAndEveryOneIsSent) {
   s.wait(100ms);
   EXPECT_EQ(released, kOverwrites);
   EXPECT_LT(*releases, kOverwrites / 2);
+}
+
+// The requests that are sent while it exists, apart from gossip, which goes on all the time.
+struct Traffic {
+  int messages = 0;
+  std::set<std::pair<Host*, Host*>> connections;
+  std::map<std::string, int> by_kind;
+};
+
+std::shared_ptr<Traffic> record_traffic(Scenario& s) {
+  auto traffic = std::make_shared<Traffic>();
+  s.network().tap([traffic](const Packet& packet) {
+    if (!packet.request || packet.reply || packet.request->has_gossip()) return;
+    if (packet.request->has_alert() && !packet.request->alert().look()) return;
+    ++traffic->messages;
+    traffic->connections.emplace(packet.from, packet.to);
+    ++traffic
+          ->by_kind[Request::descriptor()->FindFieldByNumber(packet.request->body_case())->name()];
+  });
+  return traffic;
+}
+
+void expect_at_most(const Traffic& traffic, int messages, size_t connections) {
+  EXPECT_LE(traffic.messages, messages) << testing::PrintToString(traffic.by_kind);
+  EXPECT_LE(traffic.connections.size(), connections);
+}
+
+// A session of 8 MiB on 24 racks, whose first quarter is critical. Its steward has finished with
+// it.
+class UsualSession : public testing::Test {
+ protected:
+  static constexpr int kBlocks = 16;
+  // Long enough for all that a call causes, down to the look after the last write.
+  static constexpr Duration kAftermath = 40s;
+
+  UsualSession() {
+    for (int i = 0; i < kBlocks; ++i) EXPECT_TRUE(owner_.append(block_).ok());
+    s_.wait(kAftermath);
+  }
+
+  Scenario s_{{.racks = 24, .arena_bytes = 4 * kMiB}};
+  ScriptedSession owner_ = s_.create("a", {.critical_first = kBlocks / 4});
+  const std::string block_ = std::string(512 * kKiB, 'x');
+};
+
+TEST_F(UsualSession, ASporadicReadTakesFewMessages) {
+  const auto traffic = record_traffic(s_);
+  EXPECT_TRUE(owner_.read(0).ok());
+  s_.wait(kAftermath);
+  expect_at_most(*traffic, 18, 12);
+}
+
+TEST_F(UsualSession, ASporadicAppendTakesFewMessagesAndNoneOfTheStewards) {
+  const auto traffic = record_traffic(s_);
+  EXPECT_TRUE(owner_.append(block_).ok());
+  s_.wait(kAftermath);
+  expect_at_most(*traffic, 27, 15);
+}
+
+TEST_F(UsualSession, AColdResumeTakesFewMessagesAndNoneOfTheStewards) {
+  const auto traffic = record_traffic(s_);
+  ScriptedSession b = *s_.resume("b");
+  std::vector<Future<std::string>> reads;
+  for (int i = 0; i < kBlocks / 4; ++i) reads.push_back(b.read(i));
+  for (const auto& read : reads) EXPECT_TRUE(read.ok());
+  EXPECT_TRUE(b.append(block_, kCritical).ok());
+  s_.wait(kAftermath);
+  expect_at_most(*traffic, 145, 18);
+}
+
+TEST_F(UsualSession, ItsRepairAfterTwoRacksFailTakesFewMessages) {
+  const std::vector<Node*> holders = s_.holders();
+  const auto traffic = record_traffic(s_);
+  holders[1]->power_off();
+  holders[13]->power_off();
+  s_.wait(kAftermath);
+  EXPECT_EQ(s_.world().count("repair.bytes_rebuilt"), kBlocks * block_.size() / 8);
+  expect_at_most(*traffic, 480, 36);
 }
 
 }  // namespace
