@@ -34,6 +34,44 @@ same thing, so etcd is asked only about sealed ones.
 A census that races with an overwrite sees a live record without fragments. Whenever something seems short,
 the steward therefore finds the mark again, and counts only what is still live.
 
+## Receipts in place of a listing
+
+After a single append, the steward used to peek at and list all 15 slots, and did so again 30 s later. That was 60
+messages for a call that takes 25. The listing only repeated what the owner had just been told by the same slots.
+
+| option | verdict (reasoned) |
+|---|---|
+| Look later, or less often | A missing twelfth fragment would wait longer |
+| Go by the steward's own slot | It knows nothing of the other slots, and a third of the stewards get no fragment |
+| The owner reports trouble only | A lost report looks like good news |
+| **The owner vouches for plain appends, in the mark's own message** | Chosen. Whatever is lost or unusual leads to a pass, as before |
+
+A Put no longer starts a pass, since it comes before its receipt. A record that never gets a mark is therefore noticed after
+its holders' 5 s, and not after 1.5 s. It is freed 30 s later in either case. Overwrites and moving windows still get their
+passes, because there is something to free.
+
+Measured with TLS on 24 racks, once each and in turn with `c66b8df`: an append to a resting session took 175 packets in place
+of 313. That includes the saving of the pings before a write.
+
+## What a small repair costs
+
+Simulated: a session of 16 blocks of 512 KiB loses two holders, one of them a spare, among nodes that have not met
+(`tests/scenarios/costs_test.cc`).
+
+| | messages | Get | List | Peek | pairs of nodes |
+|---|--:|--:|--:|--:|--:|
+| before | 785 | 332 | 161 | 146 | 113 |
+| after | 443 | 128 | 116 | 58 | 30 |
+
+Small fragments are now fetched whole, and a small session gets no helpers. The mark is found a second time only if some
+holder has a header without its fragment, which is what a release leaves. Later passes leave the empty open extent alone.
+On real processes with TLS, such a repair took 863 packets in place of 1,283, where the aim was 750.
+
+Help first depended on what was left to rebuild. The end of a large repair then fell to one node, so it now depends on the
+session's size. We did not leave out the hints after the first swap (15 messages): a new holder with an old manifest takes its
+slot for garbage, and asks etcd. Nor does a pass ask a bare majority for the mark, which would put off the discovery of dead
+slots in order to save 14.
+
 ## Who reads the block
 
 Simulated, `tools/lab run workloads/power.toml --sim --seed 1` to `3`, with the window yielding at 2 ms:
