@@ -8,6 +8,7 @@ from .outcomes import ERROR_KINDS, Outcomes, sort_outcomes
 from .percentiles import ratio, spread, worst_window
 from .ratios import empty_ratios, spread_ratios
 from .records import Span
+from .recovery import recovery_figures
 from .resources import memory_figures, node_figures, repair_figures, traffic_figures
 from .resumes import measure_resumes
 
@@ -82,6 +83,7 @@ class Report:
             "violations": verdict["violations"],
             **shared,
             "repair": self._repair,
+            **recovery_figures(self.records),
             **memory_figures(self.records),
             **traffic_figures(self.records),
             **node_figures(self.records),

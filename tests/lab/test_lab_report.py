@@ -97,6 +97,18 @@ def test_a_spread_rounds_ranks_up_and_is_all_zero_when_empty():
     assert spread([]) == {"n": 0, "p50": 0, "p99": 0, "max": 0}
 
 
+@pytest.mark.parametrize(("late_until_s", "expected_s"), [(20, 0), (24, 4), (38, None)])
+def test_recovery_counts_from_the_last_fault_and_includes_a_slowed_host(
+    script, late_until_s, expected_s
+):
+    script.fault("slow", "r0n0", 10, 20)
+    for second in range(40):
+        script.read(second + 0.5, 1500 if 10 <= second < late_until_s else 10)
+    script.read(15, 30_000, error="unavailable")
+    figures = script.figures()
+    assert (figures["timely_again_s"], figures["failed_on_any_host"]) == (expected_s, 1)
+
+
 def test_reads_are_sorted_into_phases_by_when_they_were_due_and_a_storm_is_in_none(script):
     script.fault("pause", "r7n0", 10, 30)
     script.resume(3, 12, 100, 100, all_ms=3000)
