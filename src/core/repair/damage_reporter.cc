@@ -2,7 +2,7 @@
 
 #include "core/catalog/manifests.h"
 #include "core/paxos/mark.h"
-#include "core/repair/steward.h"
+#include "core/repair/stewardship.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {

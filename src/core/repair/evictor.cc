@@ -3,7 +3,7 @@
 #include "core/holder/tuning.h"
 #include "core/repair/manifest_changes.h"
 #include "core/repair/shortage.h"
-#include "core/repair/steward.h"
+#include "core/repair/stewardship.h"
 #include "core/repair/tuning.h"
 #include "wire/reply.h"
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
-#include "core/repair/trim.h"
 #include "core/stripe/scatter.h"
 
 namespace shardkeep::repair {
@@ -71,6 +70,17 @@ std::optional<LiveRecord> ExtentState::if_live(const ListedRecord& record) const
 
 bool is_leaving(const Health& health, NodeId node) {
   return health.is_drained(node) || health.is_flapping(node);
+}
+
+SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying) {
+  SlotMask surplus;
+  int lower = 0;
+  for (int slot = 0; slot < kMaxSlots; ++slot) {
+    if (!held[slot]) continue;
+    surplus[slot] = lower >= wanted;
+    if (staying[slot]) ++lower;
+  }
+  return surplus;
 }
 
 }  // namespace shardkeep::repair

@@ -60,4 +60,7 @@ struct ExtentState {
 
 bool is_leaving(const Health& health, NodeId node);
 
+// Those of `held` that have `wanted` lower slots which are staying.
+SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying);
+
 }  // namespace shardkeep::repair

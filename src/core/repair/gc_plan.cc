@@ -1,7 +1,6 @@
 #include "core/repair/gc_plan.h"
 
 #include "core/paxos/mark.h"
-#include "core/repair/trim.h"
 
 namespace shardkeep::repair {
 namespace {

@@ -1,7 +1,7 @@
 #include "core/repair/idle_sessions.h"
 
 #include "core/paxos/mark.h"
-#include "core/repair/steward.h"
+#include "core/repair/stewardship.h"
 #include "core/repair/time_to_live.h"
 #include "wire/extent.h"
 

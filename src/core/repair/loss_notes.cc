@@ -1,6 +1,6 @@
 #include "core/repair/loss_notes.h"
 
-#include "core/repair/steward.h"
+#include "core/repair/stewardship.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/catalog/share.h"
 #include "core/paxos/mark.h"
 #include "core/repair/free_memory.h"
 #include "core/repair/slot_assignment.h"
@@ -238,23 +237,6 @@ Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark id
                        Duration idle_for, Callback<Ok> done) {
   const log_end::DeleteIfUnused action{std::move(idle), idle_for - kTouchSpread};
   return std::make_unique<DeleteIfIdle>(ctx, std::move(view), action, std::move(done));
-}
-
-wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read) {
-  wire::SessionView view;
-  *view.mutable_manifest() = *read.manifest;
-  view.set_revision(read.changed_at);
-  for (const NodeId node : nodes_of(*read.manifest)) {
-    wire::Contact& contact = *view.add_contacts();
-    contact.set_node(raw(node));
-    contact.set_address(ctx.address_of(node));
-  }
-  return view;
-}
-
-void learn(RepairContext& ctx, const wire::SessionView& view) {
-  ctx.cache.learn(view.manifest().name(),
-                  {share(view.manifest(), view.revision()), view.revision(), view.revision()});
 }
 
 }  // namespace shardkeep::repair

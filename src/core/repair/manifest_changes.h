@@ -27,8 +27,4 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
 [[nodiscard]] Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
                                      Duration idle_for, Callback<Ok> done);
 
-// These convert the cache's form of a manifest to a client's, and back.
-wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read);
-void learn(RepairContext& ctx, const wire::SessionView& view);
-
 }  // namespace shardkeep::repair

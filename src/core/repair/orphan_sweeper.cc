@@ -3,7 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "core/repair/loss_notes.h"
-#include "core/repair/steward.h"
+#include "core/repair/stewardship.h"
 #include "core/repair/time_to_live.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"

@@ -1,6 +1,6 @@
 // Does the work that stewards hand to this node: it fetches fragments, or reads blocks and rebuilds
 // them. The most urgent goes first, whichever steward it is from. Every byte is pulled by the node
-// that receives it, so all of repair is paced by the receivers' windows (core/flow/throttle.h).
+// that receives it, so all of repair is paced by the receivers' windows (core/flow/flow.h).
 #pragma once
 
 #include <map>

@@ -1,6 +1,7 @@
 #include "core/repair/repair.h"
 
 #include "core/repair/safety.h"
+#include "core/repair/stewardship.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {

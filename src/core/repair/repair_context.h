@@ -32,4 +32,8 @@ struct RepairContext {
   Peer& peer(NodeId node) const { return client.peers.at(address_of(node)); }
 };
 
+// These convert the cache's form of a manifest to a client's, and back.
+wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read);
+void learn(RepairContext& ctx, const wire::SessionView& view);
+
 }  // namespace shardkeep::repair

@@ -6,7 +6,6 @@
 #include "core/paxos/mark.h"
 #include "core/repair/gc_plan.h"
 #include "core/repair/slot_assignment.h"
-#include "core/repair/trim.h"
 
 namespace shardkeep::repair {
 namespace {

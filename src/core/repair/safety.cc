@@ -7,7 +7,7 @@
 
 #include "base/hash.h"
 #include "base/printable.h"
-#include "core/repair/steward.h"
+#include "core/repair/stewardship.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {

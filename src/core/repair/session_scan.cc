@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
-#include "core/repair/manifest_changes.h"
 #include "core/repair/steps.h"
 #include "core/repair/tuning.h"
 

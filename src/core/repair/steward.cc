@@ -2,25 +2,15 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
 #include "core/repair/balance.h"
 #include "core/repair/safety.h"
+#include "core/repair/stewardship.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
 namespace {
-
-template <typename Predicate>
-bool names_any(const wire::Manifest& manifest, Predicate matches) {
-  return std::ranges::any_of(manifest.extents(), [&](const wire::Extent& extent) {
-    return std::ranges::any_of(extent.slots(), [&](const wire::Slot& slot) {
-      return matches(NodeId{slot.holder().node()}) ||
-             (slot.has_incoming() && matches(NodeId{slot.incoming().node()}));
-    });
-  });
-}
 
 ptrdiff_t holders_down(const wire::Extent& extent, const Membership& membership) {
   return std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
@@ -29,36 +19,6 @@ ptrdiff_t holders_down(const wire::Extent& extent, const Membership& membership)
 }
 
 }  // namespace
-
-std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership) {
-  std::optional<NodeId> best;
-  std::pair<bool, uint64_t> best_rank;
-  for (const wire::Slot& slot : open_extent(manifest).slots()) {
-    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-    if (!known || !known->up) continue;
-    const std::pair rank(known->member().incarnation() == slot.holder().incarnation(),
-                         mix(manifest.id(), raw(known->id())));
-    if (!best || rank > best_rank) std::tie(best, best_rank) = std::pair(known->id(), rank);
-  }
-  return best;
-}
-
-bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership) {
-  return names_any(manifest,
-                   [&](NodeId node) { return membership.find(node) && !membership.is_up(node); });
-}
-
-int votes_of(const wire::Extent& extent, const Membership& membership) {
-  return static_cast<int>(std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
-    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-    return known && known->up && known->member().incarnation() == slot.holder().incarnation();
-  }));
-}
-
-bool has_a_majority(const wire::Manifest& manifest, const Membership& membership) {
-  const wire::Extent& open = open_extent(manifest);
-  return votes_of(open, membership) >= majority_of(open);
-}
 
 Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes,
                  std::function<void(const std::string&)> on_handover)

@@ -12,19 +12,6 @@
 
 namespace shardkeep::repair {
 
-// Chooses by rendezvous hash among the open extent's holders that are up and still have their vote,
-// because those know the manifest and see every mark. If nodes disagree, they only waste work.
-std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership);
-
-// Whether the manifest names a member that is down. Forgotten and replaced nodes do not count.
-bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership);
-
-// How many of the extent's holders are up, and still have their vote.
-int votes_of(const wire::Extent& extent, const Membership& membership);
-
-// Whether most of the open extent's holders are up, and still have their vote.
-bool has_a_majority(const wire::Manifest& manifest, const Membership& membership);
-
 class Steward {
  public:
   // `on_handover` runs for a session that has passed to another node.

@@ -123,17 +123,6 @@ class Trim : public Operation {
 
 }  // namespace
 
-SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying) {
-  SlotMask surplus;
-  int lower = 0;
-  for (int slot = 0; slot < kMaxSlots; ++slot) {
-    if (!held[slot]) continue;
-    surplus[slot] = lower >= wanted;
-    if (staying[slot]) ++lower;
-  }
-  return surplus;
-}
-
 Pending trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
              std::vector<Surplus> surpluses, Callback<Ok> done) {
   return std::make_unique<Trim>(ctx, view, stamp, std::move(surpluses), std::move(done));

@@ -11,9 +11,6 @@
 
 namespace shardkeep::repair {
 
-// Those of `held` that have `wanted` lower slots which are staying.
-SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying);
-
 // Steps 2 and 3, after the inventory with this stamp. kUnavailable if something is left to trim.
 // The view must outlive the work.
 [[nodiscard]] Pending trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,

@@ -66,7 +66,8 @@ Pending Handle::finish_listing(Callback<Ok> done) {
   if (listing_outcome_) {
     return context_.runtime.clock.after({}, [this, done] { done(*listing_outcome_); });
   }
-  return list_the_rest(context_, log_, lister_, reader_, [this, done](const Status& outcome) {
+  const auto confirm_log = [this](Callback<Ok> confirmed) { return confirm(std::move(confirmed)); };
+  return list_the_rest(context_, log_, lister_, confirm_log, [this, done](const Status& outcome) {
     writer_->hold_callers(false);
     on_listing_ended(outcome.is(ErrorCode::kNotFound) ? fenced_error() : outcome);
     done(*listing_outcome_);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/paxos/mark.h"
+#include "core/session/catch_up.h"
 #include "core/session/tuning.h"
 
 namespace shardkeep {
@@ -43,11 +44,11 @@ std::vector<const wire::Extent*> extents_left(const Log& log, const HeaderLister
 
 class ListTheRest : public Operation {
  public:
-  ListTheRest(Context& context, Log& log, HeaderLister& lister, Reader& reader, Callback<Ok> done)
+  ListTheRest(Context& context, Log& log, HeaderLister& lister, std::function<Pending(Callback<Ok>)> confirm, Callback<Ok> done)
       : context_(context),
         log_(log),
         lister_(lister),
-        reader_(reader),
+        confirm_(std::move(confirm)),
         step_records_(kSecondListingStepFactor * context.limits.records_listed_at_once),
         done_(std::move(done)),
         step_(context.runtime.clock.after({}, [this] { take_step(); })) {}
@@ -80,7 +81,7 @@ class ListTheRest : public Operation {
 
   // The resume's manifest was stale, and may have extents that the last owner has dropped.
   void forget_dropped(wire::SessionView newer) {
-    step_ = reader_.confirm([this, newer = std::move(newer)](const Status& status) {
+    step_ = confirm_([this, newer = std::move(newer)](const Status& status) {
       if (!status && !status.error().may_return) return finish(done_, status);
       if (status) log_.forget_dropped(newer);
       take_step();
@@ -90,7 +91,7 @@ class ListTheRest : public Operation {
   Context& context_;
   Log& log_;
   HeaderLister& lister_;
-  Reader& reader_;
+  std::function<Pending(Callback<Ok>)> confirm_;
   size_t step_records_;
   Callback<Ok> done_;
   Pending step_;
@@ -118,9 +119,9 @@ bool has_listing_steps_left(const Log& log, const HeaderLister& lister) {
   return !extents_left(log, lister).empty();
 }
 
-Pending list_the_rest(Context& context, Log& log, HeaderLister& lister, Reader& reader,
+Pending list_the_rest(Context& context, Log& log, HeaderLister& lister, std::function<Pending(Callback<Ok>)> confirm,
                       Callback<Ok> done) {
-  return std::make_unique<ListTheRest>(context, log, lister, reader, std::move(done));
+  return std::make_unique<ListTheRest>(context, log, lister, std::move(confirm), std::move(done));
 }
 
 }  // namespace shardkeep

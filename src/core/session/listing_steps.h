@@ -6,7 +6,6 @@
 #pragma once
 
 #include "core/session/header_lister.h"
-#include "core/session/reader.h"
 
 namespace shardkeep {
 
@@ -19,8 +18,8 @@ ListingScope first_listing_step(const Log& log, const HeaderLister& lister,
 bool has_listing_steps_left(const Log& log, const HeaderLister& lister);
 
 // Takes the remaining steps for an owner. As `catch_up` does, it succeeds even if gaps remain. It
-// has no deadline, and fails only if the handle can no longer be used.
+// has no deadline, and fails only if the handle can no longer be used. `confirm` is the owner's (R10).
 [[nodiscard]] Pending list_the_rest(Context& context, Log& log, HeaderLister& lister,
-                                    Reader& reader, Callback<Ok> done);
+                                    std::function<Pending(Callback<Ok>)> confirm, Callback<Ok> done);
 
 }  // namespace shardkeep

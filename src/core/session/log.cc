@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "core/paxos/mark.h"
-#include "core/session/log_end.h"
 #include "core/stripe/scatter.h"
 
 namespace shardkeep {

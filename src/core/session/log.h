@@ -11,7 +11,10 @@
 
 namespace shardkeep {
 
-struct LogEnd;
+struct LogEnd {
+  wire::SessionView view;
+  wire::Mark mark;  // Of the view's open extent. A majority have accepted it.
+};
 
 // The records of one extent whose headers are missing.
 struct Gap {

@@ -6,13 +6,9 @@
 #include <variant>
 
 #include "core/session/context.h"
+#include "core/session/log.h"
 
 namespace shardkeep {
-
-struct LogEnd {
-  wire::SessionView view;
-  wire::Mark mark;  // Of the view's open extent. A majority have accepted it.
-};
 
 // The operations on a log's end.
 namespace log_end {

@@ -1,0 +1,37 @@
+// What a manifest and the member list say together: who is a session's steward, and how many of its
+// holders can vote.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "core/catalog/membership.h"
+#include "wire/extent.h"
+
+namespace shardkeep::repair {
+
+// Chooses by rendezvous hash among the open extent's holders that are up and still have their vote,
+// because those know the manifest and see every mark. If nodes disagree, they only waste work.
+std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership);
+
+// Whether the manifest names a member that is down. Forgotten and replaced nodes do not count.
+bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership);
+
+// How many of the extent's holders are up, and still have their vote.
+int votes_of(const wire::Extent& extent, const Membership& membership);
+
+// Whether most of the open extent's holders are up, and still have their vote.
+bool has_a_majority(const wire::Manifest& manifest, const Membership& membership);
+
+// Whether some holder in the manifest, old or incoming, matches.
+template <typename Predicate>
+bool names_any(const wire::Manifest& manifest, Predicate matches) {
+  return std::ranges::any_of(manifest.extents(), [&](const wire::Extent& extent) {
+    return std::ranges::any_of(extent.slots(), [&](const wire::Slot& slot) {
+      return matches(NodeId{slot.holder().node()}) ||
+             (slot.has_incoming() && matches(NodeId{slot.incoming().node()}));
+    });
+  });
+}
+
+}  // namespace shardkeep::repair
