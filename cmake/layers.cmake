@@ -2,7 +2,7 @@
 # path. It may use the libraries listed after it.
 function(shardkeep_layer folder)
   get_filename_component(name ${folder} NAME)
-  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${folder}/*.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${folder}/*.cc)
   list(FILTER sources EXCLUDE REGEX "/main.cc$")
   add_library(sk_${name} STATIC ${sources})
   target_include_directories(sk_${name} PUBLIC

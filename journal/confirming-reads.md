@@ -16,7 +16,7 @@ writing the reader.
 3. Use the same Accept round that writes use, and choose the version after it.
 
 **Chosen: 3.** There is one kind of round instead of two, and concurrent reads and writes share it
-(`core/session/coalescer.h`). Fragments are fetched meanwhile, so it adds no latency unless the version changes.
+(`core/session/context/coalescer.h`). Fragments are fetched meanwhile, so it adds no latency unless the version changes.
 
 **Also decided here: which failures are definite.** The first idea was to copy the payload of a write that timed
 out and keep pushing it, which makes every timeout *in doubt*. But nobody except the owner can put a record

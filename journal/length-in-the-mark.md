@@ -18,7 +18,7 @@ of many extents in any order.
    nothing left to say.
 
 **Chosen: 3.** The table becomes a maximum per index: idempotent, and indifferent to order
-(`core/session/table.h`). It costs three bytes a mark. This changes the wording of R9, not what it promises.
+(`core/session/records/table.h`). It costs three bytes a mark. This changes the wording of R9, not what it promises.
 
 **Not done: the critical set in the mark too.** It would remove the re-recording of demotions, but a caller
 who marks every other block critical would make each mark, sent 14 times per append, as long as the

@@ -3,7 +3,7 @@
 // taken from the session's last owner.
 #pragma once
 
-#include "core/session/log.h"
+#include "core/session/records/log.h"
 #include "lab/fleet/cluster.h"
 
 namespace shardkeep::fleet {

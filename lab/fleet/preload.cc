@@ -4,7 +4,7 @@
 #include "core/paxos/mark.h"
 #include "core/placement/code.h"
 #include "core/placement/placement.h"
-#include "core/session/context.h"
+#include "core/session/context/context.h"
 #include "core/stripe/scatter.h"
 
 namespace shardkeep::fleet {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "core/session/context.h"
+#include "core/session/context/context.h"
 #include "sim/model/model.h"
 
 namespace shardkeep::sim {

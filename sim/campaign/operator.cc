@@ -1,6 +1,6 @@
 #include "sim/campaign/operator.h"
 
-#include "core/repair/safety.h"
+#include "core/repair/steward/safety.h"
 #include "io/monitor/repair_totals.h"
 #include "sim/world/random.h"
 #include "wire/reply.h"

@@ -1,8 +1,8 @@
 // Whatever passes for a manifest, a mark and a listing must be safe to build a session's table
 // from.
 #include "base/check.h"
-#include "core/session/log.h"
-#include "core/session/log_end.h"
+#include "core/session/log/log_end.h"
+#include "core/session/records/log.h"
 #include "tests/fuzz/tamper.h"
 #include "wire/extent.h"
 

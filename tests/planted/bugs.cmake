@@ -5,9 +5,9 @@ plant(ReadsSkipTheChecksum campaign core/stripe/gather.cc
   [[checksum_ == plan_.header.block().checksum()]] [[true]])
 plant(RecordsOfAnyBallotAreInTheLog campaign core/paxos/runs.cc
   [[ballot_at(chosen, record.number) == record.ballot;]] [[covers(chosen, record.number);]])
-plant(HeadersThatComeBeforeTheirLinkAreTakenOnTrust campaign core/session/log.cc
+plant(HeadersThatComeBeforeTheirLinkAreTakenOnTrust campaign core/session/records/log.cc
   [[  seen.unplaced.try_emplace(]] [[  table_.learn(extent, header, held), seen.unplaced.try_emplace(]])
-plant(AWithdrawnNumberIsUsedAgain campaign core/session/writer.cc
+plant(AWithdrawnNumberIsUsedAgain campaign core/session/write/writer.cc
   [[if (records_.size() < in_flight && owner_.is_open()) owner_.retake();]] [[]])
 
 # R2
@@ -15,22 +15,22 @@ plant(EveryPartOfABatchCountsAsStored campaign core/flow/batcher.cc
   [[own.set_sent_ns(whole.sent_ns());]] [[own.set_status(wire::Reply::OK);]])
 plant(AFragmentWithLostPiecesCountsAsStored IsNotNeededAfterHoldersRestartBetweenThePiecesOfAWrite
   core/stripe/upload.cc [[reply.set_status(wire::Reply::UNAVAILABLE);]] [[]])
-plant(CriticalBlocksAreSpreadLikeBulk campaign core/session/plan.cc
+plant(CriticalBlocksAreSpreadLikeBulk campaign core/session/write/plan.cc
   [[plan.stored_as_critical = tier != kBulk ||]] [[plan.stored_as_critical =]])
 plant(AnOverwriteOfACriticalBlockIsSpreadLikeBulk AnAdoptedOverwriteOfACriticalBlockOutlivesThreeRacks
-  core/session/plan.cc [[|| may_replace_critical;]] [[;]])
+  core/session/write/plan.cc [[|| may_replace_critical;]] [[;]])
 plant(HalfIsAMajority campaign core/paxos/rounds.cc
   [[++granted_ == needed_]] [[++granted_ == needed_ - 1]])
-plant(AWriteWhoseMarkWasSentFailsForSure campaign core/session/writer.cc
+plant(AWriteWhoseMarkWasSentFailsForSure campaign core/session/write/writer.cc
   [[record.proposed || record.write.may_be_in_log ? in_doubt(error) : error]] [[error]])
 
 # Pipelines
-plant(OnlyAFailedAppendFailsItsPipeline campaign core/session/writer.cc
+plant(OnlyAFailedAppendFailsItsPipeline campaign core/session/write/writer.cc
   [[return fail_queued(0, last_failure_);]]
   [[return fail_queued(write.change.kind == Change::Kind::kAppend ? 0 : queue_.size(), last_failure_);]])
-plant(AWriteRefusedOnArrivalLeavesAHole campaign core/session/writer.cc
+plant(AWriteRefusedOnArrivalLeavesAHole campaign core/session/write/writer.cc
   [[if (timeout) note_failure(*change.refusal);]] [[]])
-plant(APipelineGoesOnOnceItsFailureIsTold campaign core/session/writer.cc
+plant(APipelineGoesOnOnceItsFailureIsTold campaign core/session/write/writer.cc
   [[change.failures_known.value_or(*failures_reported_)]] [[*failures_reported_]])
 
 # R3 and R4
@@ -39,10 +39,10 @@ plant(AnyIncarnationVotes campaign core/holder/holder.cc
 plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
   [[ && (found == digest_ || found == next_digest_)]] [[]])
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
-plant(ANodeIsReadyBeforeItsRepair campaign core/repair/readiness.cc [[if (is_safe(*held_up_by_))]] [[]])
-plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/safety.cc
+plant(ANodeIsReadyBeforeItsRepair campaign core/repair/steward/readiness.cc [[if (is_safe(*held_up_by_))]] [[]])
+plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward/safety.cc
   [[if (const char* why = why_short(ctx, *state, has_votes))]] [[if (const char* why = why_short(ctx, *state, has_votes); false)]])
-plant(SafetyOverlooksRepairThatIsStuck WaitsWhileRepairHasNoRoom core/repair/safety.cc
+plant(SafetyOverlooksRepairThatIsStuck WaitsWhileRepairHasNoRoom core/repair/steward/safety.cc
   [[state.blocks.degraded > 0 && (is_stuck || is_paused)]] [[state.blocks.degraded > 0 && is_paused]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
   core/repair/repair.cc [[!manifest->successors().empty()]] [[false]])
@@ -51,7 +51,7 @@ plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOf
 plant(AnExtentIsPublishedWithoutItsVotes ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect
   core/gateway/gateway.cc [[KvCondition::Is::kBelow, since + 1]] [[KvCondition::Is::kBelow, since + 1'000'000]])
 plant(ReadinessCountsOnAStoppedHolder DoesNotCountOnAStoppedHolderForFragmentsThatWereWrittenWithoutIt
-  core/repair/safety.cc [[const bool is_stuck =]] [[if (state.waiting) return nullptr; const bool is_stuck =]])
+  core/repair/steward/safety.cc [[const bool is_stuck =]] [[if (state.waiting) return nullptr; const bool is_stuck =]])
 plant(TheWitnessMissesARemoval campaign core/store/format.cc
   [[witness.prepare(entry_digest(arena, place));]] [[]])
 
@@ -60,47 +60,47 @@ plant(SlotsAcceptBelowTheirPromise campaign core/paxos/mark.cc
   [[if (mark.ballot() < vote.promised()) return false;]] [[]])
 plant(ALateMarkReplacesALongerOne ALateMarkDoesNotReplaceALongerOne core/paxos/mark.cc
   [[if (!vote.has_mark() || precedes(vote.mark(), mark))]] [[]])
-plant(AResumerDoesNotWriteTheMarkBack campaign core/session/log_end.cc
+plant(AResumerDoesNotWriteTheMarkBack campaign core/session/log/log_end.cc
   [[    write(mark);]] [[    on_chosen(mark);]])
 plant(AResumerTakesAClosedExtentForOpen AResumerWithAStaleManifestFollowsTheOwnerIntoTheNextExtent
-  core/session/log_end.cc [[if (!mark.closed()) apply_action(mark, tally);]]
+  core/session/log/log_end.cc [[if (!mark.closed()) apply_action(mark, tally);]]
   [[mark.clear_sequel(), apply_action(mark, tally);]])
 
 # R6
-plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/owner.cc
+plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/write/owner.cc
   [[if (seen.closed()) return find_final_mark();]]
   [[if (seen.has_successor()) return follow(rolled(log_.view(), seen));
   if (seen.closed()) return find_final_mark();]])
 plant(AFullNodeKeepsEverySuccessor TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes
   core/holder/garbage_collector.cc [[vote.mutable_mark()->clear_successor();]] [[]])
 plant(ADroppedExtentProvesThatAWriteFailed AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt
-  core/session/writer.cc [[record.write.may_be_in_log |= ]] [[]])
+  core/session/write/writer.cc [[record.write.may_be_in_log |= ]] [[]])
 plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
   core/gateway/gateway.cc
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])
 plant(AResumerWaitsForTheSeal EverybodyGoesOnInTheSuccessorWhileEtcdCannotRecordTheRoll
-  core/session/log_end.cc
+  core/session/log/log_end.cc
   [[context_.trusts_marks && ]] [[false && ]])
-plant(AWriteWaitsForTheReservation campaign core/session/roller.cc
+plant(AWriteWaitsForTheReservation campaign core/session/write/roller.cc
   [[[this] { is_checking_ = false; });]] [[nullptr);]])
-plant(TheOwnerRollsWithoutClosing campaign core/session/owner.cc
+plant(TheOwnerRollsWithoutClosing campaign core/session/write/owner.cc
   [[  step_ = send_mark([this] {
     step_ = context_.runtime.clock.after({}, [this] { follow(rolled(log_.view(), proposed_)); });
   });]]
   [[  step_ = context_.runtime.clock.after({}, [this] { follow(rolled(log_.view(), proposed_)); });]])
 plant(ASuccessorIsNotChecked ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
-  core/session/successor.cc [[tally.outcome == Tally::Outcome::kMajority]] [[true]])
+  core/session/log/successor.cc [[tally.outcome == Tally::Outcome::kMajority]] [[true]])
 plant(OnlyLongLivedHandlesCompact KeepTheManifestAtASteadySizeHoweverManyThereAre
-  core/session/compactor.cc [[if (!victim) return false;]] [[return false;]])
+  core/session/write/compactor.cc [[if (!victim) return false;]] [[return false;]])
 plant(ADropUncoversAnEarlierRecord ABlockHasNoOlderBytesThanTheRecoveredLogSays
-  core/session/compactor.cc [[return !blocks.empty() &&]] [[return false &&]])
+  core/session/write/compactor.cc [[return !blocks.empty() &&]] [[return false &&]])
 plant(ATruncationOfAFullManifestIsNotSealed ATruncationShortensAFullManifestOfOverwrites
-  core/session/roller.cc [[if (must_seal_truncation()) return true;]] [[]])
+  core/session/write/roller.cc [[if (must_seal_truncation()) return true;]] [[]])
 plant(ADeletionWhoseMarkWasSentFailsForSure ADeletionThatLosesItsMajorityAfterSendingItsMarkIsInDoubt
-  core/session/log_end.cc [[has_sent_deletion_ && result]] [[false && result]])
+  core/session/log/log_end.cc [[has_sent_deletion_ && result]] [[false && result]])
 
 # R7
-plant(ADeposedOwnerTakesItsBallotBack campaign core/session/log_end.cc
+plant(ADeposedOwnerTakesItsBallotBack campaign core/session/log/log_end.cc
   [[if (is_deposed_by(mark))]] [[if (false)]])
 
 # R8
@@ -117,12 +117,12 @@ plant(ARecoveryLeavesTheOwnerInTheSuccessor
   TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem core/session/recover.cc
   [[was_recovered ? take_over]] [[false ? take_over]])
 plant(ASalvageFollowsAnyRememberedMark NothingIsKeptThatFollowsAMissingOverwrite
-  core/session/log_end.cc [[continues(tally.remembered, mark) ?]] [[true ?]])
+  core/session/log/log_end.cc [[continues(tally.remembered, mark) ?]] [[true ?]])
 plant(AnEmptySuccessorIsTakenForProof
   AFirstWriteToTheSuccessorDuringTheRecoveryIsNotKeptAfterAMissingOne core/paxos/roll.cc
   [[length_of(in_successor) > 0 &&]] [[length_of(in_successor) == 0 ||]])
 plant(AnAbandonedSuccessorSetsTheLength ASealThatOvertakesTheRecoveryKeepsTheSessionsLength
-  core/session/log_end.cc [[if (length_of(mark) == 0) mark.set_blocks]] [[if (false) mark.set_blocks]])
+  core/session/log/log_end.cc [[if (length_of(mark) == 0) mark.set_blocks]] [[if (false) mark.set_blocks]])
 plant(AReaderOutlivesARecovery EndsEveryHandleThatMayHaveSeenAMissingWrite core/gateway/gateway.cc
   [[  manifest.set_recoveries(manifest.recoveries() + 1);]] [[]])
 plant(ARecoveryIntoASuccessorIsNotCounted
@@ -131,46 +131,46 @@ plant(ARecoveryIntoASuccessorIsNotCounted
 plant(ADropOutlivesARecovery campaign core/gateway/gateway.cc
   [[if (manifest.recoveries() != drop.recoveries()) return EditAction::kLeave;]] [[]])
 plant(ARetirementOutlivesARecovery AHolderIsNotRetiredForACopyThatWasMadeBeforeARecovery
-  core/repair/manifest_changes.cc [[latest.recoveries() != before.recoveries()]] [[false]])
+  core/repair/rebuild/manifest_changes.cc [[latest.recoveries() != before.recoveries()]] [[false]])
 plant(AReleaseOutlivesARecovery campaign
   core/holder/recovery_fence.cc [[manifest->recoveries() > release.recoveries()]] [[false]])
 plant(ARecoveredExtentsSlotsGoOnVoting campaign
   core/holder/recovery_fence.cc [[vote.set_ended(true);]] [[]])
 
 # R9
-plant(ALostBlockStopsCompaction campaign core/session/compactor.cc
+plant(ALostBlockStopsCompaction campaign core/session/write/compactor.cc
   [[if (seems_readable(*extent, usage.at(extent->position()))) continue;]] [[continue;]])
-plant(AGapStopsCompaction campaign core/session/compactor.cc
+plant(AGapStopsCompaction campaign core/session/write/compactor.cc
   [[  // etcd cannot drop an extent]] [[  if (log_.last_gap()) return rest(false);  //]])
-plant(AResumeWaitsForHeadersThatNobodyHas campaign core/session/catch_up.cc
+plant(AResumeWaitsForHeadersThatNobodyHas campaign core/session/log/catch_up.cc
   [[if (looked_up_ && !check_]] [[if (false]])
 plant(AGapIsConfirmedWithoutASilentHolder AResumeWaitsForMissingHeadersOnlyWhileAHolderIsSilent
-  core/session/header_lister.cc [[if (!awaited(since).empty()) return false;]] [[]])
+  core/session/log/header_lister.cc [[if (!awaited(since).empty()) return false;]] [[]])
 plant(AnExtentIsPassedOverForGood ABlockComesBackWithItsHoldersAndItsExtentIsThenEmptied
-  core/session/compactor.cc [[  probe(usage, passed_over);]] [[]])
+  core/session/write/compactor.cc [[  probe(usage, passed_over);]] [[]])
 plant(AGapThatHidesABlockIsDropped ABlockComesBackWithItsHeaders
-  core/session/compactor.cc [[own.is_uncertain ||]] [[]])
+  core/session/write/compactor.cc [[own.is_uncertain ||]] [[]])
 plant(AGapIsDroppedBeforeTheOverwritesAreSealed AGapIsDroppedOnceTheOverwritesOfItsBlocksAreSealed
-  core/session/log.cc [[if (last_gap_in(extent)) return {]] [[if (false) return {]])
-plant(GapsAreIgnored campaign core/session/log.cc
+  core/session/records/log.cc [[if (last_gap_in(extent)) return {]] [[if (false) return {]])
+plant(GapsAreIgnored campaign core/session/records/log.cc
   [[if (last_gap_in(extent) >= version->place) return nullptr;]] [[]])
 plant(AMarkForgetsWhatEarlierRecordsChanged ReadsWhatAnExtentThatIsNotListedYetHasChanged
   core/paxos/mark.cc [[length_of(mark) == 0 ? UINT32_MAX : mark.unchanged_below()]] [[UINT32_MAX]])
-plant(AResumeDoesNotWaitForAnExtentThatWasJustRolled campaign core/session/listing_steps.cc
+plant(AResumeDoesNotWaitForAnExtentThatWasJustRolled campaign core/session/log/listing_steps.cc
   [[if (lister.has_asked_about(ExtentId{extent.id()})) scope]] [[if (false) scope]])
-plant(AnOutlineCountsAsItsHeaders campaign core/session/log.cc
+plant(AnOutlineCountsAsItsHeaders campaign core/session/records/log.cc
   [[seen.listed.set(slot);]] [[seen.numbers.add(numbers_in(listing.outline().headers()));]])
 plant(OnlyTheFirstSlotIsAskedForAHeader TurnsToAnotherSlotIfOneFallsSilentAfterItsOutline
-  core/session/header_lister.cc [[  state.asked = {};]] [[]])
+  core/session/log/header_lister.cc [[  state.asked = {};]] [[]])
 plant(ACachedLogOutlivesARecovery TakesAMissingWriteFromAClientThatRemembersItsClosedHandlesLog
-  core/session/log_cache.cc [[has_same_extents(log->manifest(), manifest) ? log : nullptr]] [[log]])
-plant(ADemotionOutlivesAnOverwrite campaign core/session/table.cc
+  core/session/records/log_cache.cc [[has_same_extents(log->manifest(), manifest) ? log : nullptr]] [[log]])
+plant(ADemotionOutlivesAnOverwrite campaign core/session/records/table.cc
   [[current && last->second < current->place]] [[false]])
 
 # R10
 plant(OwnersReadWithoutConfirming campaign core/session/handle.cc
   [[if (writer_) return writer_->owner().confirm(std::move(done));]] [[]])
-plant(ReadersDoNotWriteTheMarkBack campaign core/session/log_end.cc
+plant(ReadersDoNotWriteTheMarkBack campaign core/session/log/log_end.cc
   [[tally.holding_highest >= majority_of(slots_->extent())]] [[true]])
 
 # R11
@@ -178,24 +178,24 @@ plant(AHolderStaysGivenUpUntilTheNextTick AHolderThatHasJustAnsweredIsNotCounted
   core/flow/peers.cc [[health(now) != PeerHealth::kSilent || ignored_ < kSilenceBeforeLost]] [[false]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
-plant(AFreedVersionReadsLost campaign core/session/reader.cc
+plant(AFreedVersionReadsLost campaign core/session/read/reader.cc
   [[is_still_wanted() ? make_sure_it_is_lost() : try_again();]] [[end(lost(false));]])
 
 # R12
-plant(EverySessionIsEvictable campaign core/repair/idle_sessions.cc
+plant(EverySessionIsEvictable campaign core/repair/eviction/idle_sessions.cc
   [[read && read->manifest->evictable()]] [[read]])
-plant(AnEvictionDoesNotWait campaign core/repair/idle_sessions.cc
+plant(AnEvictionDoesNotWait campaign core/repair/eviction/idle_sessions.cc
   [[ctx_.now() - idle.since >= least_time()]] [[true]])
 plant(AnEvictionDoesNotLookAgain AWriteJustBeforeTheStewardClosesSavesTheSession
-  core/session/log_end.cc [[return mark.ballot() != unused->mark.ballot() ||]] [[return false &&]])
+  core/session/log/log_end.cc [[return mark.ballot() != unused->mark.ballot() ||]] [[return false &&]])
 plant(AnEvictionOverlooksATouch ATouchThatTheStewardMissedSavesTheSessionOverARestartOfTheOthers
-  core/repair/manifest_changes.cc [[idle_for - kTouchSpread]] [[0 * idle_for]])
+  core/repair/rebuild/manifest_changes.cc [[idle_for - kTouchSpread]] [[0 * idle_for]])
 plant(ATouchIgnoresAnEvictionInProgress ATouchBetweenTheStewardsTwoRoundsEitherFailsOrSavesTheSession
-  core/session/log_end.cc [[raw(tally.promised) > tally.highest.ballot()]] [[false]])
-plant(AFullNodeEvictsWithoutAskingOthers FullNodesAmongEmptyOnesEvictNothing core/repair/evictor.cc
+  core/session/log/log_end.cc [[raw(tally.promised) > tally.highest.ballot()]] [[false]])
+plant(AFullNodeEvictsWithoutAskingOthers FullNodesAmongEmptyOnesEvictNothing core/repair/eviction/evictor.cc
   [[std::min(in_cluster, bytes_lacking(ctx_))]] [[bytes_lacking(ctx_)]])
 plant(AStewardDoesNotCorrectIdleTimes
-  ANodeThatHoldsOnlySealedExtentsLearnsFromTheStewardWhichSessionsAreBusy core/repair/evictor.cc
+  ANodeThatHoldsOnlySealedExtentsLearnsFromTheStewardWhichSessionsAreBusy core/repair/eviction/evictor.cc
   [[|| idle_ms < expected_ms]] [[]])
 
 # R13
@@ -203,7 +203,7 @@ plant(AnUnpublishedExtentIsFreedEarly campaign core/holder/garbage_collector.cc
   [[return state.position() <= open_extent(*read.manifest).position();]] [[return true;]])
 plant(DeletedSessionsKeepTheirMemory campaign core/holder/garbage_collector.cc
   [[return state.position() > 0 || snapshot.used || snapshot.overdue;]] [[return state.position() > 0;]])
-plant(RecordsInDoubtAreReleased campaign core/session/writer.cc
+plant(RecordsInDoubtAreReleased campaign core/session/write/writer.cc
   [[ && !records_.back().proposed) drop_last_record();]] [[) drop_last_record();]])
 
 # R14
@@ -211,87 +211,87 @@ plant(ARivalProvesThatACreateFailed ACreateWhoseSessionWasDeletedAndReplacedIsIn
   [[*deleted ? conflict : reply_of(Reply::EXISTS)]] [[reply_of(Reply::EXISTS)]])
 
 # Repair
-plant(AStewardFreesWhatNoMarkNamesYet campaign core/repair/gc_plan.cc
+plant(AStewardFreesWhatNoMarkNamesYet campaign core/repair/plan/gc_plan.cc
   [[state.contents.runs.excludes_for_good(state.mark, record.id)]] [[!state.includes(record.id)]])
-plant(AStewardKeepsSupersededFragments campaign core/repair/gc_plan.cc
+plant(AStewardKeepsSupersededFragments campaign core/repair/plan/gc_plan.cc
   [[garbage.superseded.push_back(record);]] [[]])
-plant(AStewardRepairsOnlyUpToThePromise campaign core/repair/extent_state.cc
+plant(AStewardRepairsOnlyUpToThePromise campaign core/repair/scan/extent_state.cc
   [[bulk_spread(code)).target]] [[bulk_spread(code)).least]])
-plant(AStewardLeavesARestartedSlotAlone campaign core/repair/slot_assignment.cc
+plant(AStewardLeavesARestartedSlotAlone campaign core/repair/plan/slot_assignment.cc
   [[const bool must = !votes || ]] [[const bool must = holder.is_silent() || ]])
 plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver
-  core/repair/slot_assignment.cc [[length_of(state_.mark) > 0 && ]] [[]])
-plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/trim.cc [[{.verify = true}]] [[{}]])
+  core/repair/plan/slot_assignment.cc [[length_of(state_.mark) > 0 && ]] [[]])
+plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/rebuild/trim.cc [[{.verify = true}]] [[{}]])
 plant(AnExpiryGoesByTheOwner AResumeExtendsTheTimeToLiveEvenIfAnEarlierOneThenWinsTheSessionBack
-  core/repair/session_repair_state.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
-plant(AHedgedWriteGetsAReceipt AHedgedAppendIsStillTrimmedWithinSeconds core/session/writer.cc
+  core/repair/steward/session_repair_state.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
+plant(AHedgedWriteGetsAReceipt AHedgedAppendIsStillTrimmedWithinSeconds core/session/write/writer.cc
   [[result.sent == result.held && ]] [[]])
 plant(AReceiptCoversWhatTheStewardMissed OneDoesNotCoverAnEarlierAppendThatTheStewardHasMissed
-  core/repair/session_repair_state.cc [[receipts.size() != length_of(next)]] [[receipts.size() > length_of(next)]])
+  core/repair/steward/session_repair_state.cc [[receipts.size() != length_of(next)]] [[receipts.size() > length_of(next)]])
 plant(AMoveWeighsOnlyFragments ASessionThatIsMostlyHeadersIsNotMovedBackAndForth
-  core/repair/balance.cc [[load.bytes + entry_bytes_]] [[load.bytes]])
+  core/repair/rebuild/balance.cc [[load.bytes + entry_bytes_]] [[load.bytes]])
 plant(ATrimIgnoresTheStamp ALateTrimIsRefusedOnceAnotherInventoryHasCountedOnTheFragment core/holder/holder.cc
   [[request.stamp() != store_.find(key)->stamp]] [[false]])
 plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuiltFragment
   core/holder/garbage_collector.cc [[cache_.learn(session, proof);]]
   [[for (const HoldingSnapshot& c : snapshots) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
-plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/slot_assignment.cc
+plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/plan/slot_assignment.cc
   [[!holder.is_silent() || !state_.needs_silent_nodes()]] [[true]])
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
-  core/repair/repair_plan.cc [[logged_.emplace_back(index, record);]]
+  core/repair/plan/repair_plan.cc [[logged_.emplace_back(index, record);]]
   [[if (state_.if_live(record)) logged_.emplace_back(index, record);]])
-plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff core/session/log_end.cc
+plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff core/session/log/log_end.cc
   [[length_of(mark) != length_of(unused->mark)]] [[false]])
 plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards
-  core/repair/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
-plant(AnOlderDemotionOutlivesAnOverwrite campaign core/repair/block_table.cc
+  core/repair/rebuild/rebuilder.cc [[request.priority(), wire::REPAIR_NO_MARGIN,]] [[request.priority(), wire::MAINTENANCE,]])
+plant(AnOlderDemotionOutlivesAnOverwrite campaign core/repair/scan/block_table.cc
   [[if (!demoted.has_record) demoted.bulk = true;]] [[demoted.bulk = true;]])
-plant(AnOlderRecordReplacesANewerOne campaign core/repair/block_table.cc
+plant(AnOlderRecordReplacesANewerOne campaign core/repair/scan/block_table.cc
   [[if (entry.has_record) return;]] [[]])
-plant(OnlyTheLastBatchIsRepaired campaign core/repair/repair_pass.cc
+plant(OnlyTheLastBatchIsRepaired campaign core/repair/steward/repair_pass.cc
   [[must_wait ? go_on() : run_batch(go_on);]] [[go_on();]])
 
 # Limits
-plant(AnExtentTakesAnyNumberOfRecords campaign core/session/roller.cc
+plant(AnExtentTakesAnyNumberOfRecords campaign core/session/write/roller.cc
   [[records >= limits.extent_records]] [[false]])
-plant(AnExtentTakesAnyNumberOfBytes campaign core/session/roller.cc
+plant(AnExtentTakesAnyNumberOfBytes campaign core/session/write/roller.cc
   [[extent_bytes_ >= extent_bytes_limit()]] [[false]])
-plant(ASessionTakesOneBlockTooMany campaign core/session/plan.cc
+plant(ASessionTakesOneBlockTooMany campaign core/session/write/plan.cc
   [[index >= max_blocks_]] [[index > max_blocks_]])
 plant(NodesRefuseTheLongestName campaign wire/extent.cc
   [[block.name().size() <= kMaxNameBytes]] [[block.name().size() < kMaxNameBytes]])
 
 # Coming to rest
-plant(AStuckSlotMovesToAnyNode campaign core/repair/balance.cc
+plant(AStuckSlotMovesToAnyNode campaign core/repair/rebuild/balance.cc
   [[if (on_target.largest_bytes < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
-plant(AMoveIgnoresWhatTheSlotLacks IsKeptIfNoOtherNodeCouldTakeWhatItLacks core/repair/balance.cc
+plant(AMoveIgnoresWhatTheSlotLacks IsKeptIfNoOtherNodeCouldTakeWhatItLacks core/repair/rebuild/balance.cc
   [[if (on_target.largest_bytes < load.largest_missing) return 0;]] [[if (!full_.empty()) return 1;]])
 
 # Bounded work
 plant(AStewardListsAWholeSessionAtOnce IsLookedAtRepairedAndDeletedInShortStepsAndLittleMemory
-  core/repair/session_scan.cc [[records > ctx_.batch_records]] [[false]])
+  core/repair/steward/session_scan.cc [[records > ctx_.batch_records]] [[false]])
 plant(AStewardTakesAnExtentInOneStep TakesNoLongerStepsWithOneHugeExtentAndTheLongestNames
-  core/repair/steps.cc [[std::min(begin + kRecordsPerStep, sizes_[list])]] [[sizes_.at(list)]])
+  core/repair/context/steps.cc [[std::min(begin + kRecordsPerStep, sizes_[list])]] [[sizes_.at(list)]])
 plant(AHoldingIsFreedInOneStep TakesNoLongerStepsWithOneHugeExtentAndTheLongestNames
   core/holder/garbage_collector.cc [[if (records > left) {]] [[if (false) {]])
 plant(AnyChangeOfTheManifestEndsALook IsRepairedWhileItsOwnerKeepsChangingTheManifest
-  core/repair/session_scan.cc [[later_ && !is_batch_as_in(later_->manifest())]] [[later_]])
+  core/repair/steward/session_scan.cc [[later_ && !is_batch_as_in(later_->manifest())]] [[later_]])
 
 # Sessions with no holder
 plant(NobodyReportsASessionWithNoHolder campaign core/repair/repair.cc [[orphans_.report(report);]] [[]])
-plant(ASessionWithNoHolderNeverExpires campaign core/repair/orphan_sweeper.cc
+plant(ASessionWithNoHolderNeverExpires campaign core/repair/detect/orphan_sweeper.cc
   [[met_a_ttl_ |= ttl.has_value();]] [[]])
-plant(ASessionWithNoHolderExpiresAtOnce campaign core/repair/orphan_sweeper.cc
+plant(ASessionWithNoHolderExpiresAtOnce campaign core/repair/detect/orphan_sweeper.cc
   [[ctx_.now() < *suspect().idle_since + *ttl]] [[false]])
 plant(ANodeThatIsDownHasLostItsSlots ASessionWhoseHoldersAreAllDownIsReportedAndKept
-  core/repair/total_loss.cc [[if (is_gone_for_good(node)) return;]]
+  core/repair/detect/total_loss.cc [[if (is_gone_for_good(node)) return;]]
   [[if (!ctx_.membership.is_up(node)) return;]])
-plant(AnExpiryOverlooksASuccessor ASessionThatMayGoOnInASuccessorIsKept core/repair/total_loss.cc
+plant(AnExpiryOverlooksASuccessor ASessionThatMayGoOnInASuccessorIsKept core/repair/detect/total_loss.cc
   [[extents_.push_back(&successor);]] [[;]])
 
 # Pacing
 plant(EveryNewStewardWaitsForATurn ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward
-  core/repair/steward.cc [[holders_down(open_extent(*read->manifest), ctx_.membership) > 0]] [[true]])
+  core/repair/steward/steward.cc [[holders_down(open_extent(*read->manifest), ctx_.membership) > 0]] [[true]])
 
 # Lateness
 plant(ReactionsToLatenessCostNothing AClientThatIsCutOffBlamesItselfAndGoesOnWhenThePartitionHeals
@@ -302,12 +302,12 @@ plant(ABacklogIsServedInOrder ALargeBatchIsServedAndANewCallDoesNotWaitForIt
   core/flow/backlog.cc [[queue.back() : queue.front()]] [[queue.front() : queue.front()]])
 
 # What the operator finds
-plant(ANodeThatIsMerelyDownIsNoReasonToWait campaign core/repair/safety.cc
+plant(ANodeThatIsMerelyDownIsNoReasonToWait campaign core/repair/steward/safety.cc
   [[return state.waiting ? kInGrace : kUnderRepair;]] [[return state.waiting ? nullptr : kUnderRepair;]])
-plant(ARepairWithoutRoomIsNoReasonToWait campaign core/repair/safety.cc
+plant(ARepairWithoutRoomIsNoReasonToWait campaign core/repair/steward/safety.cc
   [[if (is_stuck) return state.blocked_reason.c_str();]] [[if (is_stuck) return nullptr;]])
 plant(AGraceCountsAsARepair NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair
-  core/repair/repair_pass.cc [[ && !is_held_up]] [[]])
+  core/repair/steward/repair_pass.cc [[ && !is_held_up]] [[]])
 plant(ASilentNodeIsEmpty campaign io/monitor/repair_totals.cc [[drain->second.silent_nodes +=]] [[]])
 plant(ANodeMayChangeItsRack campaign core/server/identity.cc [[compare("rack", record.rack, identity.rack);]] [[]])
 plant(ANodeMayChangeItsCluster campaign core/server/identity.cc

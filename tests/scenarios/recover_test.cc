@@ -1,6 +1,6 @@
 // Recovering a session whose end is lost.
 #include "core/paxos/roll.h"
-#include "core/repair/steward.h"
+#include "core/repair/steward/steward.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {

@@ -23,6 +23,25 @@ LAYERS = [
 ]
 LEVEL = {folder: level for level, line in enumerate(LAYERS) for folder in line}
 
+# The two largest folders have parts. Each is listed with the headers that others may include, from
+# the bottom up. A part includes only earlier ones, and the folder's own files may include any.
+PARTS = {
+    "core/session/records": {"table", "log", "log_cache"},
+    "core/session/context": {"context", "catalog_client", "coalescer"},
+    "core/session/log": {"log_end", "successor", "catch_up", "listing_steps"},
+    "core/session/read": {"reader", "stream", "batch_read"},
+    "core/session/write": {"writer", "change", "compactor", "outbox"},
+    "core/repair/context": {
+        *("repair_context", "stewardship", "steps", "time_to_live", "free_memory")
+    },
+    "core/repair/detect": {"damage_reporter", "loss_notes", "orphan_sweeper", "scrubber"},
+    "core/repair/scan": {"log_summary", "extent_state"},
+    "core/repair/plan": {"repair_plan", "slot_assignment", "task_list"},
+    "core/repair/rebuild": {"rebuilder", "repair_tasks", "manifest_changes", "trim", "balance"},
+    "core/repair/steward": {"steward", "safety", "readiness"},
+    "core/repair/eviction": {"evictor"},
+}
+
 IO_OR_CHANCE = re.compile(
     r"#include <(boost/(asio|beast)|sys/|netinet/|unistd|fcntl|fstream|filesystem|thread|future)"
     r"|_clock::now|::clock::now|clock_gettime|random_device|\brand\(|\bgetenv\(|std::j?thread"
@@ -36,12 +55,25 @@ def sources(*folders):
     return files
 
 
-def folder_of(path):
+def part_of(path):
     return path.parent.relative_to(ROOT / "src").as_posix()
 
 
+def layer_of(folder):
+    return folder.rpartition("/")[0] if folder in PARTS else folder
+
+
+def folder_of(path):
+    return layer_of(part_of(path))
+
+
+def headers(path):
+    """The folder and the name of each of the project's headers that it includes."""
+    return re.findall(r'^#include "([\w/]+)/(\w+)', path.read_text(), re.MULTILINE)
+
+
 def includes(path):
-    return re.findall(r'^#include "([\w/]+)/', path.read_text(), re.MULTILINE)
+    return [layer_of(folder) for folder, _ in headers(path)]
 
 
 def test_every_folder_has_its_place_in_the_layers():
@@ -57,6 +89,23 @@ def test_includes_point_only_downwards():
         and LEVEL.get(other, len(LEVEL)) >= LEVEL[folder_of(path)]
     ]
     assert upwards == []
+
+
+def test_a_part_is_used_only_through_its_headers_and_only_by_later_parts():
+    order = list(PARTS)
+
+    def is_allowed(user, folder, name):
+        if folder not in PARTS:
+            return user not in PARTS or folder != layer_of(user) or name == "tuning"
+        is_later = user not in PARTS or order.index(user) > order.index(folder)
+        return user == folder or (is_later and name in PARTS[folder])
+
+    assert [
+        f"{path} includes {folder}/{name}.h"
+        for path in sources("src")
+        for folder, name in headers(path)
+        if not is_allowed(part_of(path), folder, name)
+    ] == []
 
 
 def test_the_public_headers_stand_alone():

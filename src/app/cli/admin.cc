@@ -5,8 +5,8 @@
 #include "app/cli/ask.h"
 #include "app/client/credentials.h"
 #include "app/client/seeds.h"
-#include "core/repair/safety.h"
-#include "core/session/catalog_client.h"
+#include "core/repair/steward/safety.h"
+#include "core/session/context/catalog_client.h"
 
 namespace shardkeep::cli {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "app/cli/progress.h"
 #include "base/printable.h"
-#include "core/repair/time_to_live.h"
+#include "core/repair/context/time_to_live.h"
 #include "io/monitor/repair_totals.h"
 
 namespace shardkeep::cli {

@@ -13,7 +13,7 @@
 #include "app/client/credentials.h"
 #include "app/client/seeds.h"
 #include "core/placement/code.h"
-#include "core/repair/safety.h"
+#include "core/repair/steward/safety.h"
 #include "io/monitor/repair_totals.h"
 #include "io/monitor/report_json.h"
 

@@ -1,7 +1,7 @@
 #include "core/repair/repair.h"
 
-#include "core/repair/safety.h"
-#include "core/repair/stewardship.h"
+#include "core/repair/context/stewardship.h"
+#include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {

@@ -2,13 +2,13 @@
 #pragma once
 
 #include "core/repair/admin_service.h"
-#include "core/repair/damage_reporter.h"
-#include "core/repair/evictor.h"
-#include "core/repair/loss_notes.h"
-#include "core/repair/orphan_sweeper.h"
-#include "core/repair/rebuilder.h"
-#include "core/repair/scrubber.h"
-#include "core/repair/steward.h"
+#include "core/repair/detect/damage_reporter.h"
+#include "core/repair/detect/loss_notes.h"
+#include "core/repair/detect/orphan_sweeper.h"
+#include "core/repair/detect/scrubber.h"
+#include "core/repair/eviction/evictor.h"
+#include "core/repair/rebuild/rebuilder.h"
+#include "core/repair/steward/steward.h"
 
 namespace shardkeep::repair {
 

@@ -12,8 +12,8 @@
 #include "core/holder/holder.h"
 #include "core/holder/manifest_cache.h"
 #include "core/holder/recovery_fence.h"
-#include "core/repair/readiness.h"
 #include "core/repair/repair.h"
+#include "core/repair/steward/readiness.h"
 
 namespace shardkeep {
 

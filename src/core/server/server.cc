@@ -5,7 +5,7 @@
 #include "core/catalog/stop_notice.h"
 #include "core/catalog/tuning.h"
 #include "core/placement/code.h"
-#include "core/repair/safety.h"
+#include "core/repair/steward/safety.h"
 #include "core/server/roles.h"
 #include "core/store/store.h"
 #include "wire/batch.h"

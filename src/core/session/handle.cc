@@ -1,10 +1,10 @@
 #include "core/session/handle.h"
 
-#include "core/session/batch_read.h"
-#include "core/session/compactor.h"
-#include "core/session/listing_steps.h"
-#include "core/session/stream.h"
-#include "core/session/writer.h"
+#include "core/session/log/listing_steps.h"
+#include "core/session/read/batch_read.h"
+#include "core/session/read/stream.h"
+#include "core/session/write/compactor.h"
+#include "core/session/write/writer.h"
 
 namespace shardkeep {
 namespace {

@@ -6,9 +6,9 @@
 #include <map>
 #include <memory>
 
-#include "core/session/change.h"
-#include "core/session/outbox.h"
-#include "core/session/reader.h"
+#include "core/session/read/reader.h"
+#include "core/session/write/change.h"
+#include "core/session/write/outbox.h"
 
 namespace shardkeep {
 

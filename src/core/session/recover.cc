@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/paxos/roll.h"
-#include "core/session/log_end.h"
+#include "core/session/log/log_end.h"
 #include "core/session/tuning.h"
 #include "wire/extent.h"
 

@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "core/session/context.h"
+#include "core/session/context/context.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "core/placement/code.h"
-#include "core/repair/safety.h"
+#include "core/repair/steward/safety.h"
 #include "io/monitor/limits.h"
 
 namespace shardkeep {

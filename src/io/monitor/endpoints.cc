@@ -4,7 +4,7 @@
 #include <boost/json/value.hpp>
 #include <vector>
 
-#include "core/repair/safety.h"
+#include "core/repair/steward/safety.h"
 #include "io/monitor/http_server.h"
 #include "io/monitor/limits.h"
 #include "io/monitor/metrics.h"

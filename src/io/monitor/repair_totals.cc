@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/printable.h"
-#include "core/repair/safety.h"
+#include "core/repair/steward/safety.h"
 #include "io/monitor/limits.h"
 
 namespace shardkeep {

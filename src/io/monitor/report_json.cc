@@ -6,8 +6,8 @@
 
 #include "base/printable.h"
 #include "core/placement/code.h"
-#include "core/repair/safety.h"
-#include "core/repair/time_to_live.h"
+#include "core/repair/context/time_to_live.h"
+#include "core/repair/steward/safety.h"
 #include "io/monitor/repair_totals.h"
 
 namespace shardkeep {

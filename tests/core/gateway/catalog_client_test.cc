@@ -1,5 +1,5 @@
 // How a client with many requests treats gateways that are alive, but do not answer them.
-#include "core/session/catalog_client.h"
+#include "core/session/context/catalog_client.h"
 
 #include <deque>
 

@@ -1,5 +1,5 @@
 // When it is safe to stop a node, and when one that has started reports that the next may stop.
-#include "core/repair/safety.h"
+#include "core/repair/steward/safety.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {

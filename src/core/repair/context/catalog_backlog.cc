@@ -1,0 +1,48 @@
+#include "core/repair/context/catalog_backlog.h"
+
+#include <algorithm>
+
+#include "core/catalog/fleet_pace.h"
+#include "wire/extent.h"
+
+namespace shardkeep::repair {
+
+void CatalogBacklog::on_health(const std::set<NodeId>& nodes) {
+  int64_t failed_or_returned = 0;
+  Time since = clock_.now();
+  for (const NodeId node : nodes) {
+    if (membership_.is_up(node) ? down_.erase(node) == 0 : !down_.insert(node).second) continue;
+    ++failed_or_returned;
+    since = std::min(since, health_.down_since(node).value_or(since));
+  }
+  std::erase_if(down_, [&](NodeId node) { return !membership_.find(node); });
+  if (failed_or_returned == 0) return;
+
+  int64_t sessions = 0;
+  int width = 1;
+  for (const auto& [session, read] : cache_.by_session()) {
+    if (!read.manifest) continue;
+    const auto& slots = open_extent(*read.manifest).slots();
+    sessions += std::ranges::count(slots, membership_.self().node(),
+                                   [](const wire::Slot& slot) { return slot.holder().node(); });
+    width = std::max(width, slots.size());
+  }
+  const Duration for_one_node = sessions * kWritesBeforeRebuild * kCatalogTimePerWrite;
+  if (ends_ < since) begins_ = ends_ = since;
+  // However many nodes fail, no more sessions are damaged than there are.
+  const auto members = static_cast<int64_t>(membership_.member_list().by_name().size());
+  const Duration for_all_sessions = members * for_one_node / width;
+  ends_ = std::min(ends_ + failed_or_returned * for_one_node, clock_.now() + for_all_sessions);
+  begins_ = std::max(begins_, ends_ - for_all_sessions);
+}
+
+Time CatalogBacklog::turn_to_rebuild(SessionId session) const {
+  const Time now = clock_.now();
+  return now + place_within(std::max(ends_, now) - now, raw(session));
+}
+
+Time CatalogBacklog::turn_to_retire(SessionId session) const {
+  return ends_ + place_within((ends_ - begins_) / kWritesBeforeRebuild, raw(session));
+}
+
+}  // namespace shardkeep::repair

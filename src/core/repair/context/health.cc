@@ -1,0 +1,218 @@
+#include "core/repair/context/health.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/catalog/fleet_pace.h"
+#include "core/catalog/stop_notice.h"
+#include "core/placement/code.h"
+#include "core/repair/tuning.h"
+
+namespace shardkeep::repair {
+
+Health::Health(Runtime runtime, Catalog& catalog, Membership& membership,
+               std::function<void(const std::set<NodeId>&)> on_change)
+    : runtime_(runtime),
+      catalog_(catalog),
+      membership_(membership),
+      on_change_(std::move(on_change)),
+      topology_(membership.member_list()),
+      subscription_(
+          membership.on_member_change([this](const KnownMember& member) { on_member(member); })) {}
+
+void Health::on_member(const KnownMember& member) {
+  if (member.replaced) {
+    outages_[member.id()] = {now(), Cause::kPermanent};
+  } else if (member.up) {
+    outages_.erase(member.id());
+  } else {
+    outages_.try_emplace(member.id(),
+                         Outage{.since = now(), .registered_at = member.rumour.registered_at()});
+  }
+  banned_until_.erase(member.id());
+  changed_.insert(member.id());
+  settle_soon();
+}
+
+// Only a failure sends every node to etcd, so other news does not wait longer in a larger fleet.
+void Health::settle_soon() {
+  if (step_) return;
+  step_ = runtime_.clock.after(kHealthBatchDelay, [this] {
+    const auto is_new = [](const auto& entry) { return entry.second.cause == Cause::kNotKnownYet; };
+    if (std::ranges::none_of(outages_, is_new)) return settle();
+    const Duration pause = failure_batch_delay(membership_.member_list().by_name().size());
+    step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { find_causes(); });
+  });
+}
+
+void Health::find_causes() {
+  std::vector<NodeId> nodes;
+  std::vector<Revision> registrations;
+  for (const auto& [node, outage] : outages_) {
+    if (outage.cause != Cause::kNotKnownYet) continue;
+    nodes.push_back(node);
+    registrations.push_back(outage.registered_at);
+    if (nodes.size() == Catalog::kMaxKeysPerGet) break;
+  }
+  if (nodes.empty()) return settle();
+  step_ = find_stop_notices(catalog_, nodes, [this, nodes, registrations](const auto& notices) {
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      const bool stopped = notices && (*notices)[i] > registrations[i];
+      if (!stopped) penalise(nodes[i]);
+      const auto outage = outages_.find(nodes[i]);
+      if (outage == outages_.end() || outage->second.cause != Cause::kNotKnownYet) continue;
+      outage->second.cause = stopped ? Cause::kCleanStop : Cause::kSudden;
+    }
+    find_causes();
+  });
+}
+
+void Health::settle() {
+  step_ = nullptr;
+  std::erase_if(outages_, [&](const auto& entry) {
+    return !membership_.find(entry.first) && now() - entry.second.since > kForgetReplacedNodeAfter;
+  });
+  std::erase_if(penalties_, [&](const auto& entry) { return penalty_of(entry.first) < 0.1; });
+  const auto flaps = [&](const auto& entry) {
+    return entry.second.flapping && penalty_of(entry.first) >= kPoorPenalty;
+  };
+  many_flap_ = is_too_many(std::ranges::count_if(penalties_, flaps), kFlappersOneIn);
+  // A node that has been replaced is no sign that this one is cut off.
+  const auto is_fresh = [&](const auto& entry) {
+    return is_recent(entry.second) && membership_.find(entry.first);
+  };
+  most_seem_down_ = is_too_many(std::ranges::count_if(outages_, is_fresh), 2);
+  if (!most_seem_down_) give_up_on_racks();
+  on_change_(std::exchange(changed_, {}));
+}
+
+// Ends the grace of nodes in racks that failed together. They have probably lost power, and with it
+// their memory.
+void Health::give_up_on_racks() {
+  if (outages_.size() < kRacksInPowerFailure) return;
+  std::vector<NodeId> in_failed_racks;
+  size_t failed_racks = 0;
+  const auto topology = topology_.get();
+  for (const Rack& rack : topology->racks()) {
+    std::vector<NodeId> down;
+    for (const Rack::Node& node : rack.nodes) {
+      const auto outage = outages_.find(node.id);
+      if (outage != outages_.end() && is_recent(outage->second)) down.push_back(node.id);
+    }
+    if (2 * down.size() <= rack.nodes.size()) continue;
+    ++failed_racks;
+    in_failed_racks.insert(in_failed_racks.end(), down.begin(), down.end());
+  }
+  if (failed_racks < kRacksInPowerFailure) return;
+  for (const NodeId node : in_failed_racks) {
+    if (std::exchange(outages_.at(node).cause, Cause::kPermanent) != Cause::kPermanent) {
+      changed_.insert(node);
+    }
+  }
+}
+
+bool Health::is_recent(const Outage& outage) const {
+  return outage.cause >= Cause::kSudden && now() - outage.since < kGrace;
+}
+
+bool Health::is_too_many(size_t nodes, size_t one_in) const {
+  return nodes * one_in > membership_.member_list().by_name().size();
+}
+
+std::optional<Time> Health::down_since(NodeId node) const {
+  const auto outage = outages_.find(node);
+  return outage == outages_.end() ? std::nullopt : std::optional(outage->second.since);
+}
+
+std::optional<Time> Health::grace_ends(NodeId node, int margin) {
+  if (membership_.is_up(node)) return std::nullopt;
+  // A node that is not in the list at all has been replaced, or has only just joined.
+  const Outage& outage = outages_.try_emplace(node, Outage{now(), Cause::kSudden}).first->second;
+  if (outage.cause == Cause::kNotKnownYet) return std::nullopt;
+  if (membership_.settings().repair().eager()) return outage.since;
+  if (outage.cause == Cause::kCleanStop) return outage.since + kGraceAfterCleanStop;
+  // If most nodes seem down, it is more likely that this node is cut off.
+  if (most_seem_down_) return outage.since + kGraceWithMarginToSpare;
+  if (outage.cause == Cause::kPermanent || margin <= 0) return outage.since;
+  return outage.since + (margin == 1 ? kGrace : kGraceWithMarginToSpare);
+}
+
+void Health::penalise(NodeId node) {
+  const double before = penalty_of(node);
+  Penalty& penalty = penalties_[node];
+  const bool flapped = penalty.flapping && before >= kPoorPenalty;
+  penalty = {std::min(before + 1, kMaxPenalty), now(), flapped || before + 1 >= kFlappingPenalty};
+}
+
+double Health::penalty_of(NodeId node) const {
+  const auto found = penalties_.find(node);
+  if (found == penalties_.end() || membership_.settings().repair().eager()) return 0;
+  const std::chrono::duration<double> age = now() - found->second.as_of;
+  return found->second.points * std::exp2(-age / kPenaltyHalfLife);
+}
+
+std::optional<wire::Penalty> Health::penalty(NodeId node) const {
+  if (penalty_of(node) < kPoorPenalty) return std::nullopt;
+  wire::Penalty penalty;
+  penalty.set_node(raw(node));
+  penalty.set_points(penalty_of(node));
+  penalty.set_flapping(penalties_.at(node).flapping);
+  return penalty;
+}
+
+void Health::hear(const wire::Penalty& penalty) {
+  const NodeId node{penalty.node()};
+  const double points = std::min(penalty.points(), kMaxPenalty);
+  // Several nodes report each outage, so only a clearly higher penalty is taken.
+  if (!membership_.find(node) || !(points >= penalty_of(node) + kPoorPenalty / 2)) return;
+  penalties_[node] = {points, now(), penalty.flapping()};
+  changed_.insert(node);
+  settle_soon();
+}
+
+bool Health::is_flapping(NodeId node) const {
+  return !many_flap_ && penalty_of(node) >= kPoorPenalty && penalties_.at(node).flapping;
+}
+
+std::set<std::string> Health::flapping_racks() const {
+  std::set<std::string> racks;
+  for (const auto& [node, penalty] : penalties_) {
+    const KnownMember* known = membership_.find(node);
+    if (known && is_flapping(node)) racks.insert(known->member().rack());
+    if (racks.size() == kMaxRacksReported) break;
+  }
+  return racks;
+}
+
+bool Health::is_drained(NodeId node) const { return membership_.is_drained(node); }
+
+Fitness Health::fitness(NodeId node) const {
+  if (is_drained(node)) return Fitness::kOut;
+  return penalty_of(node) >= kPoorPenalty ? Fitness::kPoor : Fitness::kGood;
+}
+
+void Health::ban(NodeId node) {
+  if (membership_.find(node)) banned_until_[node] = now() + kBannedFor;
+}
+
+bool Health::is_banned(NodeId node) const {
+  const auto found = banned_until_.find(node);
+  return found != banned_until_.end() && now() < found->second;
+}
+
+Fitness Health::fitness_for_repair(NodeId node) const {
+  return membership_.is_up(node) && !is_banned(node) ? fitness(node) : Fitness::kOut;
+}
+
+bool Health::has_racks_for_an_extent() {
+  const FitnessOf fitness_of = [this](const Rack&, NodeId node) {
+    return membership_.is_up(node) ? fitness(node) : Fitness::kOut;
+  };
+  const auto topology = topology_.get();
+  const auto usable = std::ranges::count_if(topology->racks(), [&](const Rack& rack) {
+    return best_fitness(rack, fitness_of) != Fitness::kOut;
+  });
+  return usable >= fewest_racks(membership_.settings());
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,39 @@
+// What the parts of repair in one node share.
+#pragma once
+
+#include "core/holder/manifest_cache.h"
+#include "core/repair/context/catalog_backlog.h"
+#include "core/repair/context/health.h"
+#include "core/session/context/context.h"
+
+namespace shardkeep::repair {
+
+// It must outlive those parts.
+struct RepairContext {
+  Runtime& runtime;
+  Context& client;  // A steward talks to slots and to the catalog as any client does.
+  Membership& membership;
+  Manifests& manifests;
+  ManifestCache& cache;
+  Storage& store;
+  Health& health;
+  const CatalogBacklog& backlog;
+  uint32_t batch_records;  // See ServerSettings.
+
+  Time now() const { return runtime.clock.now(); }
+  NodeId self() const { return NodeId{membership.self().node()}; }
+  const wire::RepairSettings& settings() const { return membership.settings().repair(); }
+
+  // Empty if the node is not a member. Calls to that are UNREACHABLE.
+  Address address_of(NodeId node) const {
+    const KnownMember* known = membership.find(node);
+    return known ? known->member().address() : Address();
+  }
+  Peer& peer(NodeId node) const { return client.peers.at(address_of(node)); }
+};
+
+// These convert the cache's form of a manifest to a client's, and back.
+wire::SessionView view_of(const RepairContext& ctx, const ManifestRead& read);
+void learn(RepairContext& ctx, const wire::SessionView& view);
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,37 @@
+#include "core/repair/context/stewardship.h"
+
+#include "base/hash.h"
+
+namespace shardkeep::repair {
+
+std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership) {
+  std::optional<NodeId> best;
+  std::pair<bool, uint64_t> best_rank;
+  for (const wire::Slot& slot : open_extent(manifest).slots()) {
+    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    if (!known || !known->up) continue;
+    const std::pair rank(known->member().incarnation() == slot.holder().incarnation(),
+                         mix(manifest.id(), raw(known->id())));
+    if (!best || rank > best_rank) std::tie(best, best_rank) = std::pair(known->id(), rank);
+  }
+  return best;
+}
+
+bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership) {
+  return names_any(manifest,
+                   [&](NodeId node) { return membership.find(node) && !membership.is_up(node); });
+}
+
+int votes_of(const wire::Extent& extent, const Membership& membership) {
+  return static_cast<int>(std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
+    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    return known && known->up && known->member().incarnation() == slot.holder().incarnation();
+  }));
+}
+
+bool has_a_majority(const wire::Manifest& manifest, const Membership& membership) {
+  const wire::Extent& open = open_extent(manifest);
+  return votes_of(open, membership) >= majority_of(open);
+}
+
+}  // namespace shardkeep::repair

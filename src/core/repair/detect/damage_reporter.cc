@@ -1,0 +1,61 @@
+#include "core/repair/detect/damage_reporter.h"
+
+#include "core/catalog/manifests.h"
+#include "core/paxos/mark.h"
+#include "core/repair/context/stewardship.h"
+#include "core/repair/tuning.h"
+
+namespace shardkeep::repair {
+
+DamageReporter::DamageReporter(RepairContext& ctx) : ctx_(ctx) {
+  timer_ =
+      ctx.runtime.clock.after(ctx.runtime.random.around(kDamageReportPeriod), [this] { tick(); });
+}
+
+void DamageReporter::tick() {
+  timer_ = ctx_.runtime.clock.after(kDamageReportPeriod, [this] { tick(); });
+  for (const std::string& session : ctx_.store.take_damaged()) raise(session);
+  find_orphans();
+  for (auto at = alerts_.begin(); at != alerts_.end();) {
+    at = send(at->first, at->second) ? std::next(at) : alerts_.erase(at);
+  }
+}
+
+void DamageReporter::raise(const std::string& session) {
+  ctx_.runtime.counters.add("repair.alerts");
+  alerts_[session] = {.look = true};
+}
+
+void DamageReporter::find_orphans() {
+  std::erase_if(last_put_, [&](const auto& entry) {
+    if (ctx_.now() - entry.second < kMarkExpectedWithin) return false;
+    const HoldingView* holding = ctx_.store.find(entry.first);
+    const auto last = holding ? holding->last_record() : std::nullopt;
+    if (last && !includes(holding->state.vote().mark().last_run(), *last)) {
+      raise(holding->state.session());
+    }
+    return true;
+  });
+}
+
+// Returns whether the alert is still needed.
+bool DamageReporter::send(const std::string& session, Alert& alert) {
+  const ManifestRead* read = ctx_.cache.find(session);
+  if (!ctx_.store.sessions().contains(session)) return false;
+  if (!read || !read->manifest || ctx_.now() < alert.next_try) return true;
+  const std::optional<NodeId> steward = steward_of(*read->manifest, ctx_.membership);
+  if (!steward) return true;
+  Peer& peer = ctx_.peer(*steward);
+  if (alert.tries > 0) peer.tell(hint_of(read->manifest->name(), *read));
+  alert.next_try =
+      ctx_.now() + kDamageReportPeriod * (1 << std::min(alert.tries++, kMaxDamageReportDoublings));
+  wire::Request request;
+  request.mutable_alert()->set_session(session);
+  request.mutable_alert()->set_look(alert.look);
+  alert.call = peer.call(request, [this, session](const wire::Reply& reply) {
+    if (reply.status() == wire::Reply::OK) alerts_.erase(std::string(session));
+  });
+  return true;
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,39 @@
+// A holder's part in repair. It tells a session's steward what only a holder can see: a fragment
+// that it has dropped as corrupt, or a record for which no mark has followed.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "core/repair/context/repair_context.h"
+
+namespace shardkeep::repair {
+
+class DamageReporter {
+ public:
+  explicit DamageReporter(RepairContext& ctx);
+
+  void on_put(HoldingKey key) { last_put_[key] = ctx_.now(); }
+  // Alerts the session's new steward, in case it has missed the hint about the manifest.
+  void hand_over(const std::string& session) { alerts_[session]; }
+
+ private:
+  struct Alert {
+    bool look = false;
+    int tries = 0;
+    Time next_try{};
+    Pending call;
+  };
+
+  void tick();
+  void raise(const std::string& session);
+  void find_orphans();
+  bool send(const std::string& session, Alert& alert);
+
+  RepairContext& ctx_;
+  std::map<HoldingKey, Time> last_put_;
+  std::map<std::string, Alert> alerts_;  // Only of sessions that are held here.
+  Pending timer_;
+};
+
+}  // namespace shardkeep::repair

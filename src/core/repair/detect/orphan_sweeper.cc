@@ -1,0 +1,202 @@
+#include "core/repair/detect/orphan_sweeper.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include "core/repair/context/stewardship.h"
+#include "core/repair/context/time_to_live.h"
+#include "core/repair/detect/loss_notes.h"
+#include "core/repair/tuning.h"
+#include "wire/extent.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr const char* kAllWiped =
+    "the nodes of its open extent lost their memory or are gone, so nothing repairs it: open it "
+    "with `salvage`, or delete it with `force`";
+constexpr const char* kAllDown =
+    "no node of its open extent is up with its memory, so nothing repairs it: bring back those "
+    "that are down, or `shardkeep forget` them";
+
+// This goes by the member list, so it is only a hint.
+bool seems_to_have_its_vote(const wire::Slot& slot, const Membership& membership) {
+  const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+  return known && known->member().incarnation() == slot.holder().incarnation();
+}
+
+bool seems_to_have_a_majority(const wire::Extent& open, const Membership& membership) {
+  return std::ranges::count_if(open.slots(), [&](const wire::Slot& slot) {
+           return seems_to_have_its_vote(slot, membership);
+         }) >= majority_of(open);
+}
+
+bool has_a_voter_up(const wire::Extent& open, const Membership& membership) {
+  return std::ranges::any_of(open.slots(), [&](const wire::Slot& slot) {
+    return seems_to_have_its_vote(slot, membership) &&
+           membership.is_up(NodeId{slot.holder().node()});
+  });
+}
+
+}  // namespace
+
+OrphanSweeper::OrphanSweeper(RepairContext& ctx, Catalog& catalog) : ctx_(ctx), catalog_(catalog) {
+  then(&OrphanSweeper::begin_sweep, kOrphanSweepPause);
+}
+
+void OrphanSweeper::then(Step step, Duration pause) {
+  step_ = ctx_.runtime.clock.after(pause, [this, step] { (this->*step)(); });
+}
+
+// The first member that is up does the sweep, but only if it sees most members up. A node that is
+// cut off sees itself as the first, and every session as lost.
+bool OrphanSweeper::is_our_job() const {
+  if (!ctx_.membership.ready()) return false;
+  size_t members = 0;
+  size_t up = 0;
+  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
+    if (known.replaced) continue;
+    ++members;
+    if (known.up && ++up == 1 && known.id() != ctx_.self()) return false;
+  }
+  return 2 * up > members;
+}
+
+void OrphanSweeper::begin_sweep() {
+  if (!is_our_job()) {
+    suspects_.clear();
+    return then(&OrphanSweeper::begin_sweep, kOrphanSweepPause);
+  }
+  listed_up_to_.clear();
+  if (!std::exchange(met_a_ttl_, false)) return list_names();
+  step_ = read_registered_nodes(catalog_, ctx_.membership, [this](auto registered) {
+    if (registered) registered_ = *std::move(registered);
+    list_names();
+  });
+}
+
+void OrphanSweeper::list_names() {
+  step_ = ctx_.manifests.list("", listed_up_to_, [this](const Result<wire::Names>& page) {
+    if (!page) return then(&OrphanSweeper::list_names, kOrphanSweepPause);
+    names_.assign(page->names().begin(), page->names().end());
+    has_more_names_ = page->more() && !names_.empty();
+    // Suspects that this page skips have been deleted.
+    const auto last = has_more_names_ ? suspects_.upper_bound(names_.back()) : suspects_.end();
+    for (auto at = suspects_.upper_bound(listed_up_to_); at != last;) {
+      at = std::ranges::binary_search(names_, at->first) ? std::next(at) : suspects_.erase(at);
+    }
+    if (has_more_names_) listed_up_to_ = names_.back();
+    read_manifests();
+  });
+}
+
+void OrphanSweeper::read_manifests() {
+  if (names_.empty()) return has_more_names_ && is_our_job() ? list_names() : end_sweep();
+  const auto last = names_.begin() + std::min<ptrdiff_t>(std::ssize(names_), kOrphanSweepBatch);
+  const std::vector<std::string> names(names_.begin(), last);
+  names_.erase(names_.begin(), last);
+  step_ = ctx_.manifests.get_many(names, Consistency::kAnyCopy, [this](const auto& reads) {
+    // Skip these until the next sweep, so that one damaged manifest does not hide all after it.
+    if (!reads) return then(&OrphanSweeper::read_manifests, kOrphanSweepTimeout);
+    reads_.assign(reads->begin(), reads->end());
+    examine_next();
+  });
+}
+
+void OrphanSweeper::end_sweep() {
+  registered_.reset();
+  read_ = {};
+  ctx_.runtime.counters.add("repair.orphan_sweeps");
+  const auto members = std::ssize(ctx_.membership.member_list().by_name());
+  then(&OrphanSweeper::begin_sweep, kOrphanSweepPause + kOrphanSweepPausePerMember * members);
+}
+
+void OrphanSweeper::examine_next() {
+  while (!reads_.empty()) {
+    read_ = std::move(reads_.front());
+    reads_.pop_front();
+    if (!read_.manifest) continue;
+    const wire::Extent& open = open_extent(manifest());
+    if (seems_to_have_a_majority(open, ctx_.membership) && has_a_voter_up(open, ctx_.membership)) {
+      suspects_.erase(manifest().name());
+      continue;
+    }
+    Suspect& known = suspects_[manifest().name()];
+    known.id = SessionId{manifest().id()};
+    if (std::exchange(known.changed_at, read_.changed_at) != read_.changed_at) {
+      known.idle_since.reset();
+    }
+    return find_steward();
+  }
+  then(&OrphanSweeper::read_manifests, kOrphanSweepBatchPause);
+}
+
+// Asks the expected steward, because that node may have forgotten the session.
+void OrphanSweeper::find_steward() {
+  const std::optional<NodeId> steward = steward_of(manifest(), ctx_.membership);
+  if (!steward) return on_steward(false);
+  wire::Request request;
+  request.mutable_alert()->set_session(manifest().name());
+  step_ = ctx_.peer(*steward).call(
+      request, [this](const wire::Reply& reply) { on_steward(reply.status() == wire::Reply::OK); });
+  deadline_ = ctx_.runtime.clock.after(kOrphanSweepTimeout, [this] { on_steward(false); });
+}
+
+void OrphanSweeper::on_steward(bool found) {
+  deadline_ = nullptr;
+  const wire::Extent& open = open_extent(manifest());
+  // The manifest has the length only as of the last roll. Report at least one block, so that the
+  // alarm fires.
+  suspect().lost_blocks = found ? 0 : std::max(open.mark().blocks(), 1U);
+  suspect().may_return = has_a_holder_down(manifest(), ctx_.membership);
+
+  const std::optional<Duration> ttl = time_to_live(manifest());
+  met_a_ttl_ |= ttl.has_value();
+  if (!ttl || !registered_ || (suspect().idle_since && ctx_.now() < *suspect().idle_since + *ttl)) {
+    return examine_next();
+  }
+  step_ = prove_total_loss(ctx_, read_, *registered_, [this](bool proven) { on_proof(proven); });
+}
+
+// The first proof starts the time to live. A second one follows at its end, because a forgotten
+// node may have come back.
+void OrphanSweeper::on_proof(bool proven) {
+  std::optional<Time>& idle_since = suspect().idle_since;
+  if (proven && idle_since) return expire();
+  idle_since = proven ? std::optional(ctx_.now()) : std::nullopt;
+  examine_next();
+}
+
+// Deletes the manifest only if it is unchanged, because the proofs used a copy that may be stale.
+// Expiries go one at a time, so they do not need the pacing of background calls.
+void OrphanSweeper::expire() {
+  const auto edit = [proven = read_.manifest](const wire::Manifest& latest) {
+    const bool is_same = google::protobuf::util::MessageDifferencer::Equals(latest, *proven);
+    return is_same ? Manifests::EditAction::kDelete : Manifests::EditAction::kLeave;
+  };
+  step_ = ctx_.manifests.update(manifest().name(), SessionId{manifest().id()}, edit,
+                                Urgency::kForeground, [this](const auto& outcome) {
+                                  if (outcome && outcome->applied) {
+                                    ctx_.runtime.counters.add("repair.orphans_expired");
+                                    suspects_.erase(manifest().name());
+                                  }
+                                  then(&OrphanSweeper::examine_next, kPauseAfterExpiry);
+                                });
+}
+
+void OrphanSweeper::report(wire::RepairReport& report) const {
+  for (const auto& [session, known] : suspects_) {
+    if (known.lost_blocks == 0) continue;
+    add_loss(report, known.id, known.lost_blocks);
+    report.set_sessions(report.sessions() + 1);
+    report.set_troubled_sessions(report.troubled_sessions() + 1);
+    report.set_lost_blocks(report.lost_blocks() + known.lost_blocks);
+    if (report.troubles_size() >= kMaxTroubles) continue;
+    auto& trouble = *report.add_troubles();
+    trouble.set_session(session);
+    trouble.set_lost_blocks(known.lost_blocks);
+    trouble.set_why(known.may_return ? kAllDown : kAllWiped);
+    trouble.set_may_return(known.may_return);
+  }
+}
+
+}  // namespace shardkeep::repair

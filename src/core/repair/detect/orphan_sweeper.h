@@ -1,0 +1,65 @@
+// Finds sessions that have no steward. A steward is one of a session's own holders, so when those
+// lose their memory or are down, only etcd knows of the session. The first member that is up
+// therefore reads all manifests, slowly and repeatedly. It reports such sessions as lost, and
+// expires those of which nothing is left. spec/expiry.pml models the expiry.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "core/repair/detect/total_loss.h"
+
+namespace shardkeep::repair {
+
+class OrphanSweeper {
+ public:
+  OrphanSweeper(RepairContext& ctx, Catalog& catalog);
+
+  void report(wire::RepairReport& report) const;
+
+ private:
+  // A session whose open extent seems to have lost its majority, or has no voter that is up.
+  struct Suspect {
+    SessionId id{};
+    Revision changed_at = 0;   // Of the manifest that the rest is about.
+    uint32_t lost_blocks = 0;  // 0 if it has a steward, which reports it.
+    bool may_return = false;
+    std::optional<Time> idle_since;  // When its loss was proven. Nobody can have used it since.
+  };
+  using Step = void (OrphanSweeper::*)();
+
+  bool is_our_job() const;
+  void begin_sweep();
+  void list_names();
+  void read_manifests();
+  void end_sweep();
+  void examine_next();
+  void find_steward();
+  void on_steward(bool found);
+  void on_proof(bool proven);
+  void expire();
+  void then(Step step, Duration pause);
+
+  const wire::Manifest& manifest() const { return *read_.manifest; }
+  Suspect& suspect() { return suspects_.at(manifest().name()); }
+
+  RepairContext& ctx_;
+  Catalog& catalog_;
+  std::map<std::string, Suspect> suspects_;  // At most one for each session in etcd.
+  // Some suspect has a time to live, so the next sweep reads the member records.
+  bool met_a_ttl_ = false;
+
+  // The sweep that is under way.
+  std::optional<RegisteredNodes> registered_;
+  std::string listed_up_to_;
+  bool has_more_names_ = false;
+  std::deque<std::string> names_;
+  std::deque<ManifestRead> reads_;
+  ManifestRead read_;  // The manifest that is being examined.
+  Pending step_;
+  Pending deadline_;
+};
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,110 @@
+#include "core/repair/detect/total_loss.h"
+
+#include "core/catalog/registrar.h"
+#include "core/repair/tuning.h"
+#include "wire/extent.h"
+
+namespace shardkeep::repair {
+namespace {
+
+// Checks the extents one at a time, the latest first.
+class TotalLoss : public Operation {
+ public:
+  TotalLoss(RepairContext& ctx, ManifestRead read, const RegisteredNodes& registered,
+            std::function<void(bool)> done)
+      : ctx_(ctx), read_(std::move(read)), registered_(registered), done_(std::move(done)) {
+    for (const wire::Extent& extent : read_.manifest->extents()) extents_.push_back(&extent);
+    // The owner may have rolled to one of these without telling etcd (R6).
+    for (const auto& successor : read_.manifest->successors()) extents_.push_back(&successor);
+    ask_the_slots();
+  }
+
+ private:
+  const wire::Extent& extent() const { return *extents_.back(); }
+
+  void ask_the_slots() {
+    calls_.clear();
+    replies_ = 0;
+    unaccounted_.assign(extent().slots_size(), 0);
+    for (int slot = 0; slot < extent().slots_size(); ++slot) {
+      const wire::Slot& named = extent().slots(slot);
+      ask(slot, NodeId{named.holder().node()});
+      if (named.has_incoming()) ask(slot, NodeId{named.incoming().node()});
+    }
+    timer_ =
+        ctx_.runtime.clock.after(calls_.empty() ? 0s : kTotalLossReplyTimeout, [this] { judge(); });
+  }
+
+  // This node's member list may lag, so absence from it proves nothing. The member records in etcd,
+  // read no earlier than the manifest, include every member that the manifest names.
+  bool is_gone_for_good(NodeId node) const {
+    return !ctx_.membership.find(node) && !registered_.nodes.contains(node) &&
+           registered_.as_of >= read_.changed_at;
+  }
+
+  void ask(int slot, NodeId node) {
+    if (is_gone_for_good(node)) return;
+    ++unaccounted_[slot];
+    if (!ctx_.membership.is_up(node)) return;
+    wire::Request request;
+    *request.mutable_peek()->mutable_slot() = slot_ref(extent(), slot);
+    calls_.push_back(ctx_.peer(node).call(request, [this, slot, node](const wire::Reply& reply) {
+      // Another node may be listening at that address by now.
+      if (reply.status() == wire::Reply::NO_SLOT && reply.agreed().node() == raw(node)) {
+        --unaccounted_[slot];
+      }
+      if (++replies_ == calls_.size()) judge();
+    }));
+  }
+
+  void judge() {
+    const auto left = std::ranges::count_if(unaccounted_, [](int nodes) { return nodes > 0; });
+    const bool is_open = !extent().mark().closed();
+    if (left >= extent().code().k() || (is_open && left >= majority_of(extent())))
+      return end(false);
+    extents_.pop_back();
+    extents_.empty() ? end(true) : ask_the_slots();
+  }
+
+  void end(bool proven) {
+    calls_.clear();
+    timer_ = nullptr;
+    finish(done_, proven);
+  }
+
+  RepairContext& ctx_;
+  const ManifestRead read_;
+  const RegisteredNodes& registered_;
+  std::function<void(bool)> done_;
+  std::vector<const wire::Extent*> extents_;  // Those not yet proven lost.
+  std::vector<int> unaccounted_;              // By slot: how many of its nodes may still have it.
+  std::vector<Pending> calls_;
+  size_t replies_ = 0;
+  Pending timer_;
+};
+
+}  // namespace
+
+// The member records in etcd do not show that a node has taken another's address, or that a
+// forgotten node has returned. So the member list decides for the nodes that it knows.
+Pending read_registered_nodes(Catalog& catalog, const Membership& membership,
+                              Callback<RegisteredNodes> done) {
+  return read_member_records(catalog, [&membership, done](const Result<MemberRecords>& all) {
+    if (!all) return done(all.error());
+    RegisteredNodes registered{.as_of = all->as_of};
+    for (const wire::Member& member : all->members) {
+      const NodeId node{member.node()};
+      const KnownMember* known = membership.member_list().find_name(member.name());
+      const bool is_gone = known && known->id() == node ? known->replaced : member.forgotten();
+      if (!is_gone) registered.nodes.insert(node);
+    }
+    done(std::move(registered));
+  });
+}
+
+Pending prove_total_loss(RepairContext& ctx, ManifestRead read, const RegisteredNodes& registered,
+                         std::function<void(bool)> done) {
+  return std::make_unique<TotalLoss>(ctx, std::move(read), registered, std::move(done));
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,68 @@
+#include "core/repair/plan/gc_plan.h"
+
+#include "core/paxos/mark.h"
+
+namespace shardkeep::repair {
+namespace {
+
+struct Garbage {
+  std::vector<ListedRecord> abandoned;
+  std::vector<ListedRecord> superseded;
+};
+
+void release(RepairContext& ctx, const ExtentState& state, const NodeInventory& contents,
+             const Garbage& garbage, uint32_t recoveries) {
+  wire::Request request;
+  wire::Release& release = *request.mutable_release();
+  release.set_recoveries(recoveries);
+  for (const ListedRecord& record : garbage.abandoned) {
+    if (contents.has_header(record)) *release.add_abandoned() = record_ref(record.id);
+  }
+  for (const ListedRecord& record : garbage.superseded) {
+    if (contents.has_fragment(record)) *release.add_superseded() = record_ref(record.id);
+  }
+  if (release.abandoned().empty() && release.superseded().empty()) return;
+  release.mutable_slot()->set_extent(raw(state.id));
+  release.mutable_slot()->set_slot(contents.slot);
+  ctx.peer(contents.node).tell(request);
+  ctx.runtime.counters.add("repair.releases");
+}
+
+void note_surplus(const ExtentState& state, const LiveRecord& record, TaskList& task_list) {
+  SlotMask slots = surplus_of(record.held, record.wanted, state.staying);
+  for (int slot = 0; slot < state.width() && slots.any(); ++slot) {
+    if (state.contents.slots[slot].incoming) slots.reset(slot);
+  }
+  if (slots.any()) {
+    task_list.surpluses.push_back({state.id, record.id, record.wanted, slots, state.staying});
+  }
+}
+
+}  // namespace
+
+void plan_gc(RepairContext& ctx, const ScanResult& scan, const ExtentState& state, const Step& step,
+             RepairPlan& plan, TaskList& task_list) {
+  Garbage garbage;
+  for (size_t index = step.begin; index < step.end; ++index) {
+    const ListedRecord record = state.contents.at(index);
+    if (state.contents.runs.excludes_for_good(state.mark, record.id)) {
+      garbage.abandoned.push_back(record);
+    } else if (!state.includes(record.id)) {
+      plan.has_orphans |= record.id.number >= length_of(state.mark) && record.headers().any();
+    } else if (state.blocks.has_gap()) {
+      continue;  // Only a table without gaps shows what is superseded.
+    } else if (const auto live = state.if_live(record)) {
+      note_surplus(state, *live, task_list);
+    } else if (record.header->has_block() && record.fragments().any()) {
+      garbage.superseded.push_back(record);
+    }
+  }
+  if (!scan.may_free || (garbage.abandoned.empty() && garbage.superseded.empty())) return;
+  const uint32_t recoveries = scan.manifest.recoveries();
+  for (const auto& [holder, incoming] : state.contents.slots) {
+    release(ctx, state, holder, garbage, recoveries);
+    if (incoming) release(ctx, state, *incoming, garbage, recoveries);
+  }
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,182 @@
+#include "core/repair/plan/repair_plan.h"
+
+#include <algorithm>
+
+#include "coding/reed_solomon.h"
+#include "core/paxos/mark.h"
+#include "core/repair/plan/gc_plan.h"
+#include "core/repair/plan/slot_assignment.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr const char* kNoSlots =
+    "too few of an extent's slots are on nodes that are up and have room: add racks or memory, or "
+    "bring nodes back";
+
+// Finds what the targets of one extent lack, for the records of one step.
+class RestorePlanner {
+ public:
+  RestorePlanner(RepairContext& ctx, const ScanResult& scan, const SlotAssignment& assignment,
+                 RepairPlan& plan, TaskList& task_list)
+      : ctx_(ctx),
+        scan_(scan),
+        state_(assignment.state),
+        assignment_(assignment),
+        plan_(plan),
+        task_list_(task_list) {}
+
+  void run(const Step& step) {
+    for (size_t index = step.begin; index < step.end; ++index) {
+      const ListedRecord record = state_.contents.at(index);
+      weigh(record);
+      if (!state_.includes(record.id)) continue;
+      logged_.emplace_back(index, record);
+      if (const auto live = state_.if_live(record)) plan_block(*live, index);
+    }
+    for (const NodeInventory* target : assignment_.targets) {
+      if (target) plan_headers(*target, step.begin == 0);
+    }
+    for (int slot = 0; slot < state_.width(); ++slot) {
+      if (loads_[slot].records == 0) continue;
+      plan_.loads[state_.contents.slots[slot].holder.node] += loads_[slot];
+    }
+  }
+
+ private:
+  void weigh(const ListedRecord& record) {
+    for (int slot = 0; slot < state_.width(); ++slot) {
+      if (!record.holders.fragment[slot]) continue;
+      loads_[slot] += {.records = 1, .bytes = size_of(record), .in_open_extent = state_.is_open};
+    }
+  }
+
+  void plan_block(const LiveRecord& record, size_t index) {
+    const int missing = record.missing();
+    // Surplus fragments do not count, because this pass may free them.
+    const int margin = std::min(record.margin, record.wanted - state_.k());
+    scan_.blocks.count(record.header->block().index(), margin, margin >= 0 && missing > 0);
+    task_list_.live_bytes += record.header->block().size();
+    plan_copies(record, index);
+    if (record.margin < 0 || missing <= 0) return;
+    plan_.bytes_left += missing * size_of(record);
+    // A spare slot seldom has a fragment, so only the others are worth waiting for.
+    const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
+    const SlotMask awaited = assignment_.awaited & usual_slots & ~record.held;
+    plan_rebuild(record, index, missing - static_cast<int>(awaited.count()));
+  }
+
+  // A slot that changes holder gets every header, superseded or not (R9). The others get the
+  // headers that have too few copies.
+  void plan_headers(const NodeInventory& target, bool is_first_step) {
+    const wire::Code& code = state_.extent.code();
+    const size_t enough = std::max(code.k() + code.bulk_parity(), code.tolerance() + 1);
+    const bool changes_holder = state_.contents.slots[target.slot].incoming || !target.is_listed();
+    AdoptTask task{&assignment_, target.slot};
+    for (const auto& [index, record] : logged_) {
+      if (target.has_header(record)) continue;
+      if (changes_holder || record.headers().count() + assignment_.awaited.count() < enough) {
+        task.records.push_back(index);
+      }
+    }
+    if (!task.records.empty() || (is_first_step && !target.is_listed())) {
+      task_list_.adoptions.push_back(std::move(task));
+    }
+  }
+
+  // A fragment that a live holder has is copied without decoding, even if its block is lost.
+  void plan_copies(const LiveRecord& record, size_t index) {
+    for (int slot = 0; slot < state_.width(); ++slot) {
+      const NodeInventory* target = assignment_.targets[slot];
+      if (!target || !record.held[slot] || target->has_fragment(record)) continue;
+      if (surplus_of(record.held, record.wanted, state_.staying)[slot]) continue;
+      plan_.bytes_left += size_of(record);
+      add_restore(index, slot, wire::MAINTENANCE);
+    }
+  }
+
+  void plan_rebuild(const LiveRecord& record, size_t index, int count) {
+    RestoreTask* task = nullptr;
+    for (const int slot : slots_to_fill()) {
+      if (count <= 0) return;
+      if (record.held[slot]) continue;
+      --count;
+      loads_[slot] += {.records = 1,
+                       .missing_bytes = size_of(record),
+                       .largest_missing = size_of(record),
+                       .in_open_extent = state_.is_open};
+      if (task) {
+        task->others.set(slot);
+      } else {
+        task = &add_restore(index, slot, priority_of(record));
+      }
+    }
+    if (count > 0 && plan_.blocked_reason.empty()) plan_.blocked_reason = kNoSlots;
+  }
+
+  // Low slots come first, because reads from them need no decoding, and trimming keeps them.
+  const std::vector<int>& slots_to_fill() {
+    if (slots_to_fill_) return *slots_to_fill_;
+    std::vector<int>& slots = slots_to_fill_.emplace();
+    for (const NodeInventory* target : assignment_.targets) {
+      if (target && !ctx_.health.is_banned(target->node)) slots.push_back(target->slot);
+    }
+    std::ranges::stable_sort(
+        slots, {}, [&](int slot) { return ctx_.health.fitness(assignment_.targets[slot]->node); });
+    return slots;
+  }
+
+  wire::Priority priority_of(const LiveRecord& record) const {
+    if (record.margin == 0) return wire::REPAIR_NO_MARGIN;
+    if (!record.critical) return wire::REPAIR_BULK;
+    const wire::Extent& open = open_extent(scan_.manifest);
+    const bool resumed = open.after_resume() || open.mark().owner() != scan_.mark.owner();
+    return resumed ? wire::REPAIR_RESUMED : wire::REPAIR_CRITICAL;
+  }
+
+  RestoreTask& add_restore(size_t index, int slot, wire::Priority priority) {
+    return task_list_.restores[ctx_.settings().unpaced() ? wire::REPAIR_BULK : priority]
+        .emplace_back(RestoreTask{&assignment_, slot, static_cast<uint32_t>(index)});
+  }
+
+  uint64_t size_of(const ListedRecord& record) const {
+    return fragment_size(record.header->block().size(), state_.k());
+  }
+
+  RepairContext& ctx_;
+  const ScanResult& scan_;
+  const ExtentState& state_;
+  const SlotAssignment& assignment_;
+  RepairPlan& plan_;
+  TaskList& task_list_;
+  std::vector<std::pair<uint32_t, ListedRecord>> logged_;  // With their indexes.
+  std::optional<std::vector<int>> slots_to_fill_;
+  std::array<Load, kMaxSlots> loads_;  // By slot.
+};
+
+}  // namespace
+
+Load& Load::operator+=(const Load& other) {
+  records += other.records;
+  bytes += other.bytes;
+  missing_bytes += other.missing_bytes;
+  largest_missing = std::max(largest_missing, other.largest_missing);
+  in_open_extent |= other.in_open_extent;
+  return *this;
+}
+
+Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
+                   TaskList& task_list, std::function<void()> done) {
+  std::vector<size_t> sizes;
+  for (const ExtentState& state : scan.extents) sizes.push_back(state.contents.size());
+  const auto work = [&, scan](const Step& step) {
+    const ExtentState& state = scan.extents[step.list];
+    if (step.begin == 0) task_list.assignments.push_back(assign_slots(ctx, scan, state, plan));
+    plan_gc(ctx, scan, state, step, plan, task_list);
+    RestorePlanner(ctx, scan, task_list.assignments.back(), plan, task_list).run(step);
+    plan.has_work |= plan.roll || !plan.changes.empty() || task_list.has_tasks();
+  };
+  return in_steps(ctx.runtime.clock, std::move(sizes), work, std::move(done));
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,74 @@
+// What a steward finds wrong with a session, and the steps that it will take.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/placement/placement.h"
+#include "core/repair/plan/task_list.h"
+
+namespace shardkeep::repair {
+
+// A change to one slot of a sealed extent (R13).
+struct SlotChange {
+  enum class Kind : uint8_t {
+    kBegin,    // Names an incoming holder.
+    kRetire,   // The incoming holder becomes the holder.
+    kCancel,   // The incoming holder is removed.
+    kReverse,  // As kRetire, but the old holder is still named.
+  };
+
+  Kind kind = Kind::kBegin;
+  ExtentId extent{};
+  int slot = 0;
+  Fitness worst = Fitness::kPoor;  // With kBegin: the least fitness to accept.
+  Incarnation incarnation{};       // With kRetire: the incarnation that has the copy.
+};
+
+// The fragments of one session that a holder has, and those that it is to rebuild.
+struct Load {
+  uint64_t records = 0;  // Of both kinds.
+  uint64_t bytes = 0;
+  uint64_t missing_bytes = 0;
+  uint64_t largest_missing = 0;
+  bool in_open_extent = false;
+
+  Load& operator+=(const Load& other);
+};
+using Loads = std::map<NodeId, Load>;
+
+// The part of the plan that concerns the whole session. It grows batch by batch, and stores nothing
+// for each record.
+struct RepairPlan {
+  bool roll = false;
+  std::vector<SlotChange> changes;
+  bool has_work = false;  // Either of those, or tasks in some batch.
+
+  Loads loads;
+  uint64_t bytes_left = 0;
+  bool has_orphans = false;  // Some records are outside the log, but may still enter it.
+  bool unsure = false;       // A holder is silent, but not known to be down.
+  std::optional<Time> grace_ends;
+  std::string blocked_reason;  // In words, for an operator.
+};
+
+// One batch of a scan.
+struct ScanResult {
+  const wire::Manifest& manifest;
+  // Chosen before the inventory began. Later records were still being written while it was taken.
+  const wire::Mark& mark;
+  const std::vector<ExtentState>& extents;
+  // At that mark or a later one. It says which records are live, and their classes.
+  BlockTable& blocks;
+  // Without the catalog, redundancy can still be restored on the extents' spare slots.
+  bool may_swap = true;
+  bool may_free = true;
+};
+
+// Adds the batch to the repair plan and to the table's counts, and fills in its task list. The only
+// messages that it sends are releases.
+[[nodiscard]] Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
+                                 TaskList& task_list, std::function<void()> done);
+
+}  // namespace shardkeep::repair

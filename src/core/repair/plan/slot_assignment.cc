@@ -1,0 +1,181 @@
+#include "core/repair/plan/slot_assignment.h"
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+
+namespace shardkeep::repair {
+namespace {
+
+using Kind = SlotChange::Kind;
+
+constexpr const char* kNoRack =
+    "no free rack has a node that is up and has room to take over a slot: add racks or memory, or "
+    "bring nodes back";
+constexpr const char* kNoRacksToRoll =
+    "too few racks are up for a new extent, so the open one cannot be moved: add racks or bring "
+    "nodes back";
+
+class SlotAssigner {
+ public:
+  SlotAssigner(RepairContext& ctx, const ScanResult& scan, const ExtentState& state,
+               RepairPlan& plan)
+      : ctx_(ctx),
+        health_(ctx.health),
+        scan_(scan),
+        state_(state),
+        plan_(plan),
+        assignment_{state} {
+    assignment_.targets.resize(state.width());
+  }
+
+  SlotAssignment assignment() && {
+    for (int slot = 0; slot < state_.width(); ++slot) {
+      const auto& [holder, incoming] = state_.contents.slots[slot];
+      if (incoming) {
+        assign_moving(slot, holder, *incoming);
+      } else {
+        assign_settled(slot, holder);
+      }
+    }
+    return std::move(assignment_);
+  }
+
+ private:
+  void assign_settled(int slot, const NodeInventory& holder) {
+    if (holder.is_silent() && is_worth_waiting_for(holder)) {
+      assignment_.awaited.set(slot);
+      return;
+    }
+    const bool replaced = state_.is_open ? rolls_for(slot, holder) : moves(slot, holder);
+    if (replaced) {
+      assignment_.awaited.set(slot);
+    } else if (holder.is_listed() || (!holder.is_silent() && !state_.is_open)) {
+      assignment_.targets[slot] = &holder;
+    }
+  }
+
+  bool is_worth_waiting_for(const NodeInventory& silent) {
+    const std::optional<Time> ends = health_.grace_ends(silent.node, state_.margin);
+    if (!ends) {
+      plan_.unsure = true;
+      return true;
+    }
+    if (*ends <= ctx_.now() || health_.is_drained(silent.node)) return false;
+    plan_.grace_ends = std::min(*ends, plan_.grace_ends.value_or(*ends));
+    return true;
+  }
+
+  bool has_replacement(int slot, Fitness worst) {
+    return !replacements_for(ctx_, scan_.manifest, state_.extent, slot, worst, 0).empty();
+  }
+
+  bool rolls_for(int slot, const NodeInventory& holder) {
+    const bool votes = holder.is_listed() &&
+                       raw(holder.incarnation) == state_.extent.slots(slot).holder().incarnation();
+    const bool must = !votes || health_.is_drained(holder.node);
+    // Nodes may disagree about who is flapping, and a roll can change the steward. If an empty
+    // extent were left for that reason, two stewards could undo each other's rolls without end.
+    const bool should = length_of(state_.mark) > 0 && health_.is_flapping(holder.node);
+    if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
+    if (!health_.has_racks_for_an_extent()) {
+      plan_.blocked_reason = kNoRacksToRoll;
+      return false;
+    }
+    plan_.roll = scan_.may_swap;
+    return plan_.roll;
+  }
+
+  // A node that came back empty takes its slot again, unless it is likely to fail again.
+  bool moves(int slot, const NodeInventory& holder) {
+    const bool must = holder.is_silent() || health_.is_drained(holder.node);
+    const bool should =
+        health_.is_flapping(holder.node) ||
+        (!holder.is_listed() && health_.fitness_for_repair(holder.node) != Fitness::kGood);
+    if (!must && !should) return false;
+    const Fitness worst = must ? Fitness::kPoor : Fitness::kGood;
+    if (!has_replacement(slot, worst)) {
+      if (must) plan_.blocked_reason = kNoRack;
+      return false;
+    }
+    return change({.kind = Kind::kBegin, .slot = slot, .worst = worst});
+  }
+
+  void assign_moving(int slot, const NodeInventory& holder, const NodeInventory& incoming) {
+    const bool goes_on = is_leaving(health_, holder.node) || state_.extent.slots(slot).balances();
+    const bool holder_will_do = holder.is_listed() && !goes_on;
+    if (incoming.is_silent() && !holder_will_do && is_worth_waiting_for(incoming)) {
+      assignment_.awaited.set(slot);
+    } else if (!incoming.is_listed()) {
+      if (holder.is_listed()) assignment_.targets[slot] = &holder;
+      const bool may_go = !incoming.is_silent() || !state_.needs_silent_nodes() ||
+                          (holder.is_silent() && is_short_of_slots());
+      if (may_go && end_move(slot, Kind::kCancel)) assignment_.awaited.set(slot);
+    } else if (holder.is_listed() && (!goes_on || health_.is_banned(incoming.node)) &&
+               !state_.holders_lack.fragment[slot]) {
+      assignment_.targets[slot] = &holder;
+      if (!state_.holders_lack.header[slot]) end_move(slot, Kind::kCancel);
+    } else {
+      assignment_.targets[slot] = &incoming;
+      if (!has_caught_up(slot, holder)) return;
+      if (!holder.is_silent() || !state_.needs_silent_nodes()) {
+        end_move(slot, Kind::kRetire);
+      } else if (!state_.extent.slots(slot).reversed()) {
+        end_move(slot, Kind::kReverse);
+      }
+    }
+  }
+
+  // Whether readable blocks need more slots than answer. A silent holder is then given up, even
+  // though it might bring back a lost block.
+  bool is_short_of_slots() const {
+    const auto answering =
+        std::ranges::count_if(state_.contents.slots, [](const SlotInventory& slot) {
+          return !slot.holder.is_silent() || (slot.incoming && !slot.incoming->is_silent());
+        });
+    return state_.most_wanted > answering;
+  }
+
+  bool has_caught_up(int slot, const NodeInventory& holder) const {
+    if (state_.incoming_lack.header[slot]) return false;
+    return !(holder.is_silent() ? state_.incoming_could_add : state_.incoming_lack.fragment)[slot];
+  }
+
+  bool end_move(int slot, Kind kind) {
+    const Incarnation incarnation = state_.contents.slots[slot].incoming->incarnation;
+    return state_.is_whole_inventory() &&
+           change({.kind = kind, .slot = slot, .incarnation = incarnation});
+  }
+
+  bool change(SlotChange change) {
+    change.extent = state_.id;
+    if (scan_.may_swap) plan_.changes.push_back(change);
+    return scan_.may_swap;
+  }
+
+  RepairContext& ctx_;
+  Health& health_;
+  const ScanResult& scan_;
+  const ExtentState& state_;
+  RepairPlan& plan_;
+  SlotAssignment assignment_;
+};
+
+}  // namespace
+
+SlotAssignment assign_slots(RepairContext& ctx, const ScanResult& scan, const ExtentState& state,
+                            RepairPlan& plan) {
+  return SlotAssigner(ctx, scan, state, plan).assignment();
+}
+
+std::vector<NodeId> replacements_for(RepairContext& ctx, const wire::Manifest& manifest,
+                                     const wire::Extent& extent, int slot, Fitness worst,
+                                     uint64_t salt) {
+  const FitnessOf fitness_of = [&](const Rack&, NodeId node) {
+    const Fitness fitness = ctx.health.fitness_for_repair(node);
+    return fitness <= worst ? fitness : Fitness::kOut;
+  };
+  return choose_replacement(*ctx.health.topology(), fitness_of, manifest, extent, slot, salt);
+}
+
+}  // namespace shardkeep::repair

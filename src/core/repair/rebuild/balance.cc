@@ -1,0 +1,204 @@
+#include "core/repair/rebuild/balance.h"
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+#include "core/repair/context/free_memory.h"
+#include "core/repair/rebuild/manifest_changes.h"
+#include "core/repair/tuning.h"
+
+namespace shardkeep::repair {
+namespace {
+
+// An upper bound on what a record's entries take in an arena, with the longest name and rounding.
+constexpr uint64_t kRecordOverheadBytes = 512;
+
+// The most that one slot of each extent takes besides its fragments. Every header moves with its
+// slot, and if that were left out, a move could leave the target fuller than the source was.
+uint64_t entry_bytes_of(const wire::Manifest& manifest, const Loads& loads) {
+  uint64_t entries = manifest.extents_size();
+  for (const wire::Extent& extent : manifest.extents()) entries += length_of(extent.mark());
+  // The manifest does not have the length of the open extent.
+  for (const auto& [node, load] : loads) entries = std::max<uint64_t>(entries, load.records);
+  return entries * kRecordOverheadBytes;
+}
+
+class Balance : public Operation {
+ public:
+  Balance(RepairContext& ctx, wire::SessionView view, const Loads& loads, std::set<NodeId> full,
+          Callback<bool> done)
+      : ctx_(ctx),
+        topology_(ctx.health.topology()),
+        view_(std::move(view)),
+        full_(std::move(full)),
+        entry_bytes_(entry_bytes_of(view_.manifest(), loads)),
+        done_(std::move(done)),
+        loads_(loads) {
+    if (!full_.empty()) std::erase_if(loads_, [&](auto& of) { return !full_.contains(of.first); });
+    std::set<NodeId> nodes = targets_ = draw_targets();
+    for (const auto& [node, load] : loads_) nodes.insert(node);
+    step_ = ask_free_memory(
+        ctx, nodes, [this](const FreeMemoryByNode& free_memory) { on_free_memory(free_memory); });
+  }
+
+ private:
+  std::set<NodeId> draw_targets() {
+    std::set<NodeId> nodes;
+    Random& random = ctx_.runtime.random;
+    for (int i = 0; i < kBalanceCandidates && !loads_.empty(); ++i) {
+      const Rack& rack = topology_->racks()[random.below(topology_->racks().size())];
+      const NodeId node = rack.nodes[random.below(rack.nodes.size())].id;
+      if (ctx_.health.fitness_for_repair(node) == Fitness::kGood) nodes.insert(node);
+    }
+    return nodes;
+  }
+
+  void on_free_memory(const FreeMemoryByNode& free_memory) {
+    double best_gap = 0;
+    for (const auto& [source_id, load] : loads_) {
+      for (const NodeId target_id : targets_) {
+        const KnownMember* source = ctx_.membership.find(source_id);
+        const KnownMember* target = ctx_.membership.find(target_id);
+        if (!source || !target || !free_memory.contains(source_id) ||
+            !free_memory.contains(target_id))
+          continue;
+        const double gap = gain_of(load, source->member(), free_memory.at(source_id),
+                                   target->member(), free_memory.at(target_id));
+        if (gap <= best_gap || !may_move(source->member(), target->member())) continue;
+        best_gap = gap;
+        source_ = source->member();
+        target_ = target->member();
+      }
+    }
+    if (best_gap == 0) return finish(done_, false);
+    if (!loads_.at(NodeId{source_.node()}).in_open_extent) return begin_moves();
+    step_ = roll(ctx_, view_, {}, [this](const Status& status) {
+      status&& refresh() ? begin_moves() : finish(done_, false);
+    });
+  }
+
+  // Positive if the move is worth making. Moves cannot go on for ever: either the target can take
+  // all that is missing, which ends the shortage, or it is emptier than the source.
+  double gain_of(const Load& load, const wire::Member& source, FreeMemory on_source,
+                 const wire::Member& target, FreeMemory on_target) const {
+    if (on_target.largest_bytes < load.largest_missing) return 0;
+    const uint64_t needed = load.bytes + load.missing_bytes + load.records * kRecordOverheadBytes;
+    const bool ends_a_shortage = !full_.empty() && on_target.largest_bytes >= needed;
+    const uint64_t moved = load.bytes + entry_bytes_;
+    const double left =
+        ends_a_shortage ? 1 : fill_of(source, static_cast<double>(on_source.bytes + moved));
+    const double taken = fill_of(target, static_cast<double>(on_target.bytes) -
+                                             static_cast<double>(moved + load.missing_bytes));
+    return left * (1 - kBalanceGapOfSource) - kBalanceGapOfCapacity - taken;
+  }
+
+  static double fill_of(const wire::Member& member, double free_bytes) {
+    return 1 - free_bytes / static_cast<double>(std::max<uint64_t>(member.capacity_bytes(), 1));
+  }
+
+  // A move must stay within the rack, or go to a rack that the session does not use yet and whose
+  // zone may take another slot.
+  bool may_move(const wire::Member& source, const wire::Member& target) const {
+    if (source.rack() == target.rack()) return true;
+    const auto zone_of = [&](const std::string& rack) {
+      const auto index = topology_->index_of(rack);
+      return index ? topology_->racks()[*index].zone : SIZE_MAX;
+    };
+    return std::ranges::all_of(view_.manifest().extents(), [&](const wire::Extent& extent) {
+      uint32_t in_zone = 0;
+      for (const wire::Slot& slot : extent.slots()) {
+        const std::string& rack = slot.holder().rack();
+        if (rack == target.rack()) return false;
+        if (rack != source.rack() && zone_of(rack) == zone_of(target.rack())) ++in_zone;
+      }
+      return in_zone < std::max(extent.code().bulk_parity(), 1U);
+    });
+  }
+
+  // A session keeps one set of racks, so it leaves a rack with all its extents at once.
+  void begin_moves() {
+    const bool changes_rack = source_.rack() != target_.rack();
+    wire::Manifest after = view_.manifest();
+    for (wire::Extent& extent : *after.mutable_extents()) {
+      for (wire::Slot& slot : *extent.mutable_slots()) {
+        if (!extent.mark().closed() || slot.has_incoming()) continue;
+        const bool on_source = slot.holder().node() == source_.node();
+        if (!on_source && !(changes_rack && slot.holder().rack() == source_.rack())) continue;
+        name_incoming(slot, on_source ? target_ : neighbour_of_target(), ctx_.runtime.random);
+        slot.set_balances(true);
+      }
+    }
+    ctx_.runtime.counters.add("repair.balancings");
+    step_ = swap_slots(ctx_, view_.manifest(), after, [=, this](const Status& status) {
+      if (!status || !changes_rack || !refresh()) return finish(done_, status.ok());
+      step_ = roll(ctx_, view_, nodes_in(source_.rack(), Fitness::kOut),
+                   [this](const Status&) { finish(done_, true); });
+    });
+  }
+
+  const wire::Member& neighbour_of_target() {
+    const std::vector<NodeId> nodes = nodes_in(target_.rack(), Fitness::kGood);
+    if (nodes.empty()) return target_;
+    return ctx_.membership.find(nodes[ctx_.runtime.random.below(nodes.size())])->member();
+  }
+
+  std::vector<NodeId> nodes_in(const std::string& rack, Fitness worst) const {
+    std::vector<NodeId> nodes;
+    const auto index = topology_->index_of(rack);
+    if (!index) return nodes;
+    for (const Rack::Node& node : topology_->racks()[*index].nodes) {
+      if (ctx_.health.fitness_for_repair(node.id) <= worst) nodes.push_back(node.id);
+    }
+    return nodes;
+  }
+
+  bool refresh() {
+    const ManifestRead* read = ctx_.cache.find(view_.manifest().name());
+    if (!read || !read->manifest || read->manifest->id() != view_.manifest().id()) return false;
+    view_ = view_of(ctx_, *read);
+    return true;
+  }
+
+  RepairContext& ctx_;
+  const std::shared_ptr<const Topology> topology_;
+  wire::SessionView view_;
+  const std::set<NodeId> full_;  // If this is not empty, only these nodes are sources.
+  const uint64_t entry_bytes_;
+  Callback<bool> done_;
+  Loads loads_;
+  std::set<NodeId> targets_;
+  wire::Member source_;
+  wire::Member target_;
+  Pending step_;
+};
+
+}  // namespace
+
+Duration balancing_pause(RepairContext& ctx) {
+  const auto members = std::ssize(ctx.membership.member_list().by_name());
+  return ctx.runtime.random.around(std::max(kMinBalancePause, kBalancePausePerMember * members));
+}
+
+Pending balance(RepairContext& ctx, wire::SessionView view, const Loads& loads,
+                Callback<bool> done) {
+  return std::make_unique<Balance>(ctx, std::move(view), loads, std::set<NodeId>{},
+                                   std::move(done));
+}
+
+Pending leave_full_nodes(RepairContext& ctx, wire::SessionView view, const Loads& loads,
+                         Callback<bool> done) {
+  std::set<NodeId> full;
+  bool is_settled = true;
+  for (const wire::Extent& extent : view.manifest().extents()) {
+    for (const wire::Slot& slot : extent.slots()) {
+      is_settled &= !slot.has_incoming();
+      const NodeId node{slot.holder().node()};
+      const bool lacks = loads.contains(node) && loads.at(node).missing_bytes > 0;
+      if (lacks && ctx.health.is_banned(node)) full.insert(node);
+    }
+  }
+  if (full.empty() || !is_settled) return ctx.runtime.clock.after({}, [done] { done(false); });
+  return std::make_unique<Balance>(ctx, std::move(view), loads, std::move(full), std::move(done));
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,242 @@
+#include "core/repair/rebuild/manifest_changes.h"
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+#include "core/repair/context/free_memory.h"
+#include "core/repair/context/steps.h"
+#include "core/repair/context/time_to_live.h"
+#include "core/repair/plan/slot_assignment.h"
+#include "core/repair/tuning.h"
+#include "core/session/log/log_end.h"
+#include "core/session/log/successor.h"
+
+namespace shardkeep::repair {
+namespace {
+
+using Kind = SlotChange::Kind;
+using EditAction = Manifests::EditAction;
+
+wire::Extent* extent_in(wire::Manifest& manifest, uint64_t id) {
+  auto& extents = *manifest.mutable_extents();
+  const auto found = std::ranges::find(extents, id, &wire::Extent::id);
+  return found == extents.end() ? nullptr : &*found;
+}
+
+void end_move(wire::Slot& slot, const SlotChange& change) {
+  slot = unreversed(slot);
+  if (change.kind != Kind::kCancel) {
+    slot.mutable_holder()->Swap(slot.mutable_incoming());
+    slot.mutable_holder()->set_incarnation(raw(change.incarnation));
+  }
+  slot.set_reversed(change.kind == Kind::kReverse);
+  if (slot.reversed()) return;
+  slot.clear_incoming();
+  slot.clear_move();
+  slot.clear_balances();
+}
+
+class ChangeSlots : public Operation {
+ public:
+  ChangeSlots(RepairContext& ctx, wire::Manifest manifest, std::vector<SlotChange> changes,
+              Callback<Ok> done)
+      : ctx_(ctx),
+        before_(std::move(manifest)),
+        after_(before_),
+        changes_(std::move(changes)),
+        done_(std::move(done)) {
+    for (const SlotChange& change : changes_) {
+      if (change.kind != Kind::kBegin) end_move(slot_of(change), change);
+    }
+    // Each nomination goes through the whole manifest, so each is a step of its own.
+    step_ = in_steps(
+        ctx.runtime.clock, std::vector<size_t>(changes_.size()),
+        [this](const Step& step) { candidates_.push_back(nominate(changes_[step.list])); },
+        [this] {
+          std::set<NodeId> nodes;
+          for (const auto& candidates : candidates_)
+            nodes.insert(candidates.begin(), candidates.end());
+          step_ = ask_free_memory(ctx_, nodes, [this](const FreeMemoryByNode& free_memory) {
+            on_free_memory(free_memory);
+          });
+        });
+  }
+
+ private:
+  wire::Slot& slot_of(const SlotChange& change) {
+    return *extent_in(after_, raw(change.extent))->mutable_slots(change.slot);
+  }
+
+  // The first candidate is entered at once, so that the next slot's candidates come from another
+  // rack.
+  std::vector<NodeId> nominate(const SlotChange& change) {
+    if (change.kind != Kind::kBegin) return {};
+    std::vector<NodeId> nodes =
+        replacements_for(ctx_, after_, *find_extent(after_, change.extent), change.slot,
+                         change.worst, ctx_.runtime.random.next());
+    nodes.resize(std::min(nodes.size(), kReplacementChoices));
+    if (!nodes.empty()) {
+      name_incoming(slot_of(change), ctx_.membership.find(nodes[0])->member(), ctx_.runtime.random);
+    }
+    return nodes;
+  }
+
+  void on_free_memory(const FreeMemoryByNode& free_memory) {
+    for (size_t i = 0; i < changes_.size(); ++i) {
+      if (candidates_[i].empty()) continue;
+      wire::Slot& slot = slot_of(changes_[i]);
+      if (const wire::Member* best = best_of(candidates_[i], free_memory)) {
+        name_incoming(slot, *best, ctx_.runtime.random);
+      } else {
+        end_move(slot, {.kind = Kind::kCancel});
+      }
+    }
+    step_ = swap_slots(ctx_, before_, after_, std::move(done_));
+  }
+
+  // A node that is full for new data still qualifies, because it may have its reserve for repair
+  // (R12).
+  const wire::Member* best_of(const std::vector<NodeId>& nodes,
+                              const FreeMemoryByNode& free_memory) {
+    const wire::Member* best = nullptr;
+    std::pair<Fitness, double> best_cost;
+    for (const NodeId node : nodes) {
+      const KnownMember* known = ctx_.membership.find(node);
+      if (!known || !free_memory.contains(node)) {
+        ctx_.health.ban(node);
+        continue;
+      }
+      const std::pair cost(ctx_.health.fitness(node),
+                           -placement_score(free_memory.at(node).bytes,
+                                            known->member().capacity_bytes(), ctx_.runtime.random));
+      if (!best || cost < best_cost) std::tie(best, best_cost) = std::pair(&known->member(), cost);
+    }
+    return best;
+  }
+
+  RepairContext& ctx_;
+  const wire::Manifest before_;
+  wire::Manifest after_;
+  const std::vector<SlotChange> changes_;
+  Callback<Ok> done_;
+  std::vector<std::vector<NodeId>> candidates_;  // By change.
+  Pending step_;
+};
+
+class Roll : public Operation {
+ public:
+  Roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeId>& avoid,
+       Callback<Ok> done)
+      : ctx_(ctx), view_(std::move(view)), done_(std::move(done)) {
+    const BannedNodes banned{.avoid = avoid, .even_if_full = true};
+    step_ = find_successor(ctx.client, view_, banned, [this](Result<SuccessorSearch> found) {
+      if (!found) return finish(done_, found.error());
+      found->successor ? close(*found->successor) : end(*found->moved_on);
+    });
+  }
+
+ private:
+  void close(const wire::Successor& successor) {
+    const log_end::Roll action{successor};
+    step_ = find_log_end(ctx_.client, view_, action, [this](Result<LogEnd> found) {
+      if (!found) return finish(done_, found.error());
+      ctx_.runtime.counters.add("repair.rolls");
+      end(found->view);
+    });
+  }
+
+  void end(const wire::SessionView& view) {
+    learn(ctx_, view);
+    finish(done_, Ok{});
+  }
+
+  RepairContext& ctx_;
+  const wire::SessionView view_;
+  Callback<Ok> done_;
+  Pending step_;
+};
+
+// Checks first that etcd takes writes, because the session is unusable from the moment that its
+// extent is closed until its manifest is deleted.
+class DeleteIfIdle : public Operation {
+ public:
+  DeleteIfIdle(RepairContext& ctx, wire::SessionView view, log_end::DeleteIfUnused action,
+               Callback<Ok> done)
+      : ctx_(ctx), view_(std::move(view)), action_(std::move(action)), done_(std::move(done)) {
+    step_ = ctx.client.catalog_client.reload(
+        view_.manifest(), Freshness::kWritable,
+        [this](auto now) { now ? close() : finish(done_, now.error()); });
+  }
+
+ private:
+  void close() {
+    step_ = find_log_end(ctx_.client, view_, action_, [this](const Result<LogEnd>& spared) {
+      if (!spared) return finish(done_, spared.error());
+      learn(ctx_, spared->view);
+      finish(done_, Ok{});
+    });
+  }
+
+  RepairContext& ctx_;
+  const wire::SessionView view_;
+  const log_end::DeleteIfUnused action_;
+  Callback<Ok> done_;
+  Pending step_;
+};
+
+}  // namespace
+
+Pending change_slots(RepairContext& ctx, wire::Manifest manifest, std::vector<SlotChange> changes,
+                     Callback<Ok> done) {
+  return std::make_unique<ChangeSlots>(ctx, std::move(manifest), std::move(changes),
+                                       std::move(done));
+}
+
+Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire::Manifest& after,
+                   Callback<Ok> done) {
+  const auto edit = [before, after](wire::Manifest& latest) {
+    // A copy leaves out superseded fragments, which a recovery may have made live again (R8).
+    if (latest.recoveries() != before.recoveries()) return EditAction::kLeave;
+    EditAction verdict = EditAction::kLeave;
+    for (int i = 0; i < before.extents_size(); ++i) {
+      wire::Extent* extent = extent_in(latest, before.extents(i).id());
+      if (extent && have_same_slots(*extent, before.extents(i)) &&
+          !have_same_slots(*extent, after.extents(i))) {
+        *extent->mutable_slots() = after.extents(i).slots();
+        verdict = EditAction::kSwap;
+      }
+    }
+    return verdict;
+  };
+  return ctx.manifests.update(before.name(), SessionId{before.id()}, edit, Urgency::kBackground,
+                              [&ctx, name = before.name(), done](const auto& outcome) {
+                                if (!outcome) return done(outcome.error());
+                                if (outcome->applied) ctx.runtime.counters.add("repair.swaps");
+                                ctx.cache.learn(name, outcome->now);
+                                done(Ok{});
+                              });
+}
+
+bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {
+  const auto fields = [](const wire::Slot& slot) { return slot.SerializeAsString(); };
+  return std::ranges::equal(a.slots(), b.slots(), {}, fields, fields);
+}
+
+void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random) {
+  slot.mutable_incoming()->set_node(member.node());
+  slot.mutable_incoming()->set_rack(member.rack());
+  slot.set_move(random.next());
+}
+
+Pending roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeId>& avoid,
+             Callback<Ok> done) {
+  return std::make_unique<Roll>(ctx, std::move(view), avoid, std::move(done));
+}
+
+Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,
+                       Duration idle_for, Callback<Ok> done) {
+  const log_end::DeleteIfUnused action{std::move(idle), idle_for - kTouchSpread};
+  return std::make_unique<DeleteIfIdle>(ctx, std::move(view), action, std::move(done));
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,259 @@
+#include "core/repair/rebuild/rebuilder.h"
+
+#include <algorithm>
+
+#include "coding/checksum.h"
+#include "coding/reed_solomon.h"
+#include "core/repair/tuning.h"
+#include "wire/reply.h"
+
+namespace shardkeep::repair {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+using wire::Reply;
+
+bool is_copy(const wire::Restore& restore) {
+  return restore.sources_size() == 1 && restore.sources(0).slot() == restore.slot() &&
+         restore.others().empty();
+}
+
+bool is_sound(const wire::Restore& restore) {
+  SlotMask slots;
+  const auto is_new = [&](uint32_t slot) {
+    return slot < kMaxSlots && !slots[slot] && slots.set(slot).any();
+  };
+  if (restore.k() < 1 || restore.k() > kMaxSlots || !is_storable(restore.header())) return false;
+  if (!std::ranges::all_of(restore.sources(), is_new, &wire::Restore::Site::slot)) return false;
+  slots.reset();
+  return is_new(restore.slot()) &&
+         std::ranges::all_of(restore.others(), is_new, &wire::Restore::Site::slot);
+}
+
+size_t fragment_bytes(const wire::Restore& restore) {
+  return fragment_size(restore.header().block().size(), static_cast<int>(restore.k()));
+}
+
+}  // namespace
+
+Rebuilder::FragmentName Rebuilder::Job::name() const {
+  return {id_of(restore.header()), {ExtentId{restore.extent()}, restore.slot()}};
+}
+
+Rebuilder::Rebuilder(RepairContext& ctx)
+    : ctx_(ctx), subscription_(ctx.membership.on_settings_change([this] { on_settings(); })) {}
+
+void Rebuilder::on_settings() {
+  next_start_ = Time::min();
+  forget_rate();
+  while (ctx_.settings().paused() && !jobs_.empty()) {
+    end(jobs_.begin()->second, Reply::UNAVAILABLE);
+  }
+  pump_after({});
+}
+
+void Rebuilder::handle(const wire::Request& request, Responder respond) {
+  const wire::Restore& restore = request.restore();
+  if (!is_sound(restore)) return respond(reply_of(Reply::INVALID), {});
+  if (ctx_.settings().paused() || jobs_.size() >= kMaxRebuildJobs) {
+    return respond(reply_of(Reply::UNAVAILABLE), {});
+  }
+  const auto priority = std::clamp(request.priority(), wire::REPAIR_NO_MARGIN, wire::MAINTENANCE);
+  Job job{{priority, !is_copy(restore), ++jobs_taken_}, restore, std::move(respond)};
+
+  // A steward that has started over, or its successor, may ask again for a job that is under way.
+  if (const auto twin = by_name_.find(job.name()); twin != by_name_.end()) {
+    if (twin->second->stage != Stage::kQueued) {
+      return std::exchange(twin->second->respond, job.respond)(reply_of(Reply::UNAVAILABLE), {});
+    }
+    end(*twin->second, Reply::UNAVAILABLE);
+  }
+  const QueueKey queue_key = job.queue_key;
+  Job& queued = jobs_[queue_key] = std::move(job);
+  by_name_[queued.name()] = &queued;
+  enter(queued, Stage::kQueued);
+  pump_after({});
+}
+
+void Rebuilder::enter(Job& job, Stage stage) {
+  job.stage = stage;
+  job.deadline = ctx_.runtime.clock.after(
+      stage == Stage::kFetching ? kRebuildFetchTimeout : kRebuildWaitTimeout,
+      [this, &job] { end(job, Reply::UNAVAILABLE); });
+}
+
+void Rebuilder::pump_after(Duration delay) {
+  Clock& clock = ctx_.runtime.clock;
+  const auto pump = [this] { this->pump(); };
+  pump_ = delay > Duration{} ? clock.after(delay, pump) : clock.when_idle(pump);
+}
+
+// Copies never wait for jobs that decode, so two nodes that forward fragments to each other cannot
+// deadlock.
+void Rebuilder::pump() {
+  const size_t at_once = ctx_.settings().unpaced() ? kFetchesAtOnceUnpaced : kFetchesAtOnce;
+  const size_t forwarding = std::ranges::count(
+      jobs_, Stage::kForwarding, [](const auto& entry) { return entry.second.stage; });
+  size_t fetching = 0;
+  for (auto next = jobs_.begin(); next != jobs_.end() && fetching < at_once;) {
+    Job& job = (next++)->second;
+    if (job.stage == Stage::kForwarding) continue;
+    if (job.stage == Stage::kQueued) {
+      if (job.decodes() && forwarding >= kMaxJobsForwarding) continue;
+      if (next_start_ > ctx_.now()) return pump_after(next_start_ - ctx_.now());
+      start(job);
+    }
+    ++fetching;
+  }
+}
+
+void Rebuilder::start(Job& job) {
+  const auto [id, key] = job.name();
+  if (!ctx_.store.find(key)) return end(job, Reply::NO_SLOT);
+  job.lacks_own = !ctx_.store.verify(key, id);
+  if (!job.lacks_own && job.restore.others().empty()) return end(job, Reply::OK);
+  const size_t size = fragment_bytes(job.restore);
+  if (job.lacks_own && size > 0) {
+    job.fragment = ctx_.store.receive_buffer(size, Purpose::kRepair);
+    if (job.fragment.size() < size) return end(job, Reply::FULL);
+  }
+
+  if (const uint64_t cap = ctx_.settings().cap_bytes_per_s(); cap > 0) {
+    const auto bytes = static_cast<double>(job.decodes() ? size * job.restore.k() : size);
+    const Seconds takes(bytes / static_cast<double>(cap));
+    next_start_ = ctx_.now() + std::chrono::duration_cast<Duration>(takes);
+  }
+  enter(job, Stage::kFetching);
+  job.decodes() ? rebuild(job) : copy(job);
+}
+
+// The source first verifies its fragment and returns the checksum. The rest is an ordinary read.
+void Rebuilder::copy(Job& job) {
+  wire::Request request;
+  request.set_priority(job.priority());
+  wire::Get& get = *request.mutable_get();
+  get.mutable_slot()->set_extent(job.restore.extent());
+  get.mutable_slot()->set_slot(job.restore.slot());
+  get.set_number(job.restore.header().number());
+  get.set_ballot(job.restore.header().ballot());
+  get.set_verify(true);
+  const Address source = ctx_.address_of(NodeId{job.restore.sources(0).node()});
+  const auto on_reply = [this, &job, source](const Reply& reply) {
+    if (reply.status() != Reply::OK) return end(job, Reply::NO_FRAGMENT);
+    GatherPlan plan{.k = 1,
+                    .header = job.restore.header(),
+                    .sources = {{0, source}},
+                    .into = job.fragment.span,
+                    .first_slot = static_cast<int>(job.restore.slot())};
+    plan.header.mutable_block()->set_checksum(reply.checksum());
+    fetch(job, std::move(plan), [this, &job] { end(job, keep(job)); });
+  };
+  job.steps[job.restore.slot()] = ctx_.client.peers.at(source).call(request, on_reply);
+  job.steps[kMaxSlots] = ctx_.runtime.clock.after(flow::kSilenceBeforeLost,
+                                                  [this, &job] { end(job, Reply::NO_FRAGMENT); });
+}
+
+void Rebuilder::rebuild(Job& job) {
+  job.block = ctx_.runtime.buffers.take(job.restore.header().block().size());
+  GatherPlan plan{.k = static_cast<int>(job.restore.k()),
+                  .header = job.restore.header(),
+                  .into = job.block.span};
+  for (const auto& site : job.restore.sources()) {
+    plan.sources.push_back({static_cast<int>(site.slot()), ctx_.address_of(NodeId{site.node()})});
+    if (NodeId{site.node()} == ctx_.self()) plan.own_slot = static_cast<int>(site.slot());
+  }
+  fetch(job, std::move(plan), [this, &job] {
+    ctx_.runtime.counters.add("repair.bytes_decoded", job.block.size());
+    encode(job);
+    const Reply::Status status = job.lacks_own ? keep(job) : Reply::OK;
+    if (status != Reply::OK || job.offers.empty()) return end(job, status);
+    enter(job, Stage::kForwarding);
+    job.steps.clear();
+    for (const auto& site : job.restore.others()) forward_fragment(job, site);
+    pump_after({});
+  });
+}
+
+void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
+  plan.extent = ExtentId{job.restore.extent()};
+  plan.priority = job.priority();
+  plan.likely.set();
+  if (ctx_.settings().unpaced()) job.own_flows = std::make_unique<Flows>(ctx_.client.peers);
+  Flow& flow = (job.own_flows ? *job.own_flows : ctx_.client.flows).of(plan.priority);
+  const auto on_fetched = [this, &job, then = std::move(then)](const Status& status) {
+    status ? then() : end(job, Reply::NO_FRAGMENT);
+  };
+  job.steps.erase(kMaxSlots);
+  job.steps[job.restore.slot()] = gather(flow, std::move(plan), on_fetched);
+}
+
+// The block has passed its checksum, so the fragments encoded here equal the writer's.
+void Rebuilder::encode(Job& job) {
+  const Bytes block = std::move(job.block);
+  Fragments fragments(block.span, static_cast<int>(job.restore.k()), ctx_.runtime.buffers);
+  const int own = static_cast<int>(job.restore.slot());
+  std::vector<int> slots;
+  if (job.lacks_own) slots.push_back(own);
+  for (const auto& site : job.restore.others()) slots.push_back(static_cast<int>(site.slot()));
+  fragments.prepare(slots);
+  for (const int slot : slots) {
+    if (slot == own) {
+      copy_bytes(fragments.of(slot), job.fragment.span);
+    } else {
+      job.offers[slot] = ctx_.runtime.buffers.copy(fragments.of(slot));
+    }
+  }
+}
+
+Reply::Status Rebuilder::keep(Job& job) {
+  const auto [id, key] = job.name();
+  const Bytes fragment = std::move(job.fragment);
+  if (!ctx_.store.find(key)) return Reply::NO_SLOT;
+  const uint64_t sum = fragment_checksum(key.extent, static_cast<int>(key.slot), id, fragment.span);
+  if (!ctx_.store.put(key, job.restore.header(), fragment, sum, Purpose::kRepair))
+    return Reply::FULL;
+  ctx_.runtime.counters.add("repair.bytes_rebuilt", fragment.size());
+  recent_.add(ctx_.now(), fragment.size());
+  return Reply::OK;
+}
+
+void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
+  wire::Request request;
+  request.set_priority(job.priority());
+  wire::Restore& restore = *request.mutable_restore() = job.restore;
+  restore.set_slot(site.slot());
+  restore.clear_others();
+  restore.clear_sources();
+  restore.add_sources()->set_slot(site.slot());
+  restore.mutable_sources(0)->set_node(raw(ctx_.self()));
+  job.steps[site.slot()] =
+      ctx_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
+        if (reply.status() == Reply::FULL) job.result.add_full(site.node());
+        job.has_helped |= reply.status() == Reply::OK;
+        job.offers.erase(site.slot());
+        if (job.offers.empty())
+          end(job, job.lacks_own || job.has_helped ? Reply::OK : Reply::UNAVAILABLE);
+      });
+}
+
+std::optional<Answer> Rebuilder::answer(const wire::Get& get) const {
+  const ExtentId extent{get.slot().extent()};
+  const RecordId id{get.number(), Ballot{get.ballot()}};
+  for (auto at = by_name_.lower_bound({id, {extent, 0}});
+       at != by_name_.end() && at->first.first == id && at->first.second.extent == extent; ++at) {
+    const auto offer = at->second->offers.find(get.slot().slot());
+    if (offer != at->second->offers.end()) return piece_of(offer->second, get);
+  }
+  return std::nullopt;
+}
+
+void Rebuilder::end(Job& job, Reply::Status status) {
+  by_name_.erase(job.name());
+  const auto ended = jobs_.extract(job.queue_key);
+  Reply reply = reply_of(status);
+  *reply.mutable_restored() = job.result;
+  job.respond(reply, {});
+  pump_after({});
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,79 @@
+// Does the work that stewards hand to this node: it fetches fragments, or reads blocks and rebuilds
+// them. The most urgent goes first, whichever steward it is from. Every byte is pulled by the node
+// that receives it, so all of repair is paced by the receivers' windows (core/flow/flow.h).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "core/holder/holder.h"
+#include "core/repair/context/repair_context.h"
+#include "core/repair/rebuild/recent_bytes.h"
+#include "core/stripe/gather.h"
+
+namespace shardkeep::repair {
+
+class Rebuilder {
+ public:
+  explicit Rebuilder(RepairContext& ctx);
+
+  void handle(const wire::Request& request, Responder respond);
+  // Serves a fragment that was rebuilt here and waits to be fetched by its holder.
+  std::optional<Answer> answer(const wire::Get& get) const;
+
+  // A node that fails or returns starts another repair, of which the earlier rate says nothing.
+  void forget_rate() { recent_ = {}; }
+  void report(wire::RepairReport& report) const { recent_.report(ctx_.now(), report); }
+
+ private:
+  using FragmentName = std::pair<RecordId, HoldingKey>;
+  // The order of jobs. Copies go before rebuilds, because a node that has rebuilt the fragment may
+  // be waiting.
+  using QueueKey = std::tuple<wire::Priority, bool, uint64_t>;
+  enum class Stage : uint8_t { kQueued, kFetching, kForwarding };
+
+  struct Job {
+    QueueKey queue_key;
+    wire::Restore restore;
+    Responder respond;
+    Stage stage = Stage::kQueued;
+    bool lacks_own = false;
+    bool has_helped = false;  // Another node has got its fragment.
+    Bytes fragment;
+    Bytes block;
+    std::map<uint32_t, Bytes> offers;  // By slot.
+    wire::Restored result;
+    std::unique_ptr<Flows> own_flows;
+    std::map<uint32_t, Pending> steps;  // By slot.
+    Pending deadline;
+
+    wire::Priority priority() const { return std::get<0>(queue_key); }
+    bool decodes() const { return std::get<1>(queue_key); }
+    FragmentName name() const;
+  };
+
+  void on_settings();
+  void enter(Job& job, Stage stage);
+  void pump_after(Duration delay);
+  void pump();
+  void start(Job& job);
+  void copy(Job& job);
+  void rebuild(Job& job);
+  void fetch(Job& job, GatherPlan plan, std::function<void()> then);
+  void encode(Job& job);
+  wire::Reply::Status keep(Job& job);
+  void forward_fragment(Job& job, const wire::Restore::Site& site);
+  void end(Job& job, wire::Reply::Status status);
+
+  RepairContext& ctx_;
+  std::map<QueueKey, Job> jobs_;
+  std::map<FragmentName, Job*> by_name_;
+  uint64_t jobs_taken_ = 0;
+  Time next_start_ = Time::min();  // Enforces the operator's cap on the rate.
+  RecentBytes recent_;
+  Pending pump_;
+  Pending subscription_;
+};
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,137 @@
+#include "core/repair/rebuild/repair_tasks.h"
+
+#include "coding/reed_solomon.h"
+#include "core/repair/rebuild/rebuilder.h"
+#include "core/repair/tuning.h"
+#include "wire/reply.h"
+
+namespace shardkeep::repair {
+namespace {
+
+using Site = wire::Restore::Site;
+
+size_t bytes_to_read(const RepairTask& task) {
+  return task.request.restore().header().block().size();
+}
+
+uint64_t bytes_to_write(const RepairTask& task) {
+  if (!task.request.has_restore()) return 0;
+  const wire::Restore& restore = task.request.restore();
+  return fragment_size(bytes_to_read(task), static_cast<int>(restore.k())) *
+         (1 + restore.others_size());
+}
+
+// The node that had the task still lacks its fragment, and will fetch it from `reader`.
+void pass_on(RepairTask& task, Site reader) {
+  wire::Restore& restore = *task.request.mutable_restore();
+  auto& others = *restore.mutable_others();
+  const auto own = std::ranges::find(others, reader.slot(), &Site::slot);
+  Site& former = own == others.end() ? *others.Add() : *own;
+  former.set_slot(restore.slot());
+  former.set_node(raw(task.node));
+  restore.set_slot(reader.slot());
+  task.node = NodeId{reader.node()};
+}
+
+class RunTasks : public Operation {
+ public:
+  RunTasks(RepairContext& ctx, TaskSource tasks, std::function<void(uint64_t)> on_written,
+           std::function<void(RepairTaskResults)> done)
+      : ctx_(ctx),
+        tasks_(std::move(tasks)),
+        on_written_(std::move(on_written)),
+        done_(std::move(done)),
+        last_start_(ctx.now() + kStartTasksFor) {
+    start_more();
+  }
+
+ private:
+  struct Call {
+    NodeId node;
+    size_t bytes_to_read;
+    uint64_t bytes_to_write;
+    Pending call;
+    Pending deadline;
+  };
+
+  void start_more() {
+    while (calls_.size() < kTasksAtOnce && ctx_.now() <= last_start_) {
+      std::optional<RepairTask> next = tasks_(failing_);
+      if (!next) break;
+      const size_t number = next_++;
+      RepairTask& task = *next;
+      const uint64_t bytes = bytes_to_write(task);  // A helper that takes it over writes nothing.
+      if (const Site* reader = idler_reader(task)) pass_on(task, *reader);
+      const auto& [node, request, helpers] = task;
+      unread_bytes_[node] += bytes_to_read(task);
+      const Duration timeout = request.has_restore() ? kRestoreTimeout : kAdoptTimeout;
+      calls_[number] = {
+          node, bytes_to_read(task), bytes,
+          ctx_.peer(node).call(request, [=, this](auto& reply) { on_reply(number, reply); }),
+          ctx_.runtime.clock.after(
+              timeout, [=, this] { on_reply(number, reply_of(wire::Reply::UNREACHABLE)); })};
+    }
+    if (!calls_.empty()) return;
+    ending_ = ctx_.runtime.clock.after({}, [this] { finish(done_, results_); });
+  }
+
+  // Chooses the node with the fewest bytes left to read. Reading the block is most of the work, and
+  // any of its holders can do it. Choosing as late as possible lets all nodes finish together.
+  const Site* idler_reader(const RepairTask& task) {
+    const Site* best = nullptr;
+    size_t least_bytes = unread_bytes_[task.node];
+    const auto consider = [&](const Site& site, size_t handicap_bytes) {
+      const size_t bytes = unread_bytes_[NodeId{site.node()}] + handicap_bytes;
+      if (bytes >= least_bytes || failing_.contains(NodeId{site.node()})) return;
+      best = &site;
+      least_bytes = bytes;
+    };
+    for (const Site& site : task.request.restore().others()) consider(site, 0);
+    for (const Site& site : task.request.restore().sources()) {
+      if (task.helpers[site.slot()]) consider(site, kBytesBeforeOthersHelp);
+    }
+    return best;
+  }
+
+  void on_reply(size_t number, const wire::Reply& reply) {
+    const auto finished = calls_.extract(number);
+    const NodeId node = finished.mapped().node;
+    unread_bytes_[node] -= finished.mapped().bytes_to_read;
+    ++(reply.status() == wire::Reply::OK ? results_.done : results_.failed);
+    if (reply.status() == wire::Reply::OK) on_written_(finished.mapped().bytes_to_write);
+    // Any failure but a lack of sources is likely to hit the node's other tasks too.
+    if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_FRAGMENT) {
+      failing_.insert(node);
+    }
+    if (reply.status() == wire::Reply::FULL) on_full(node);
+    for (const uint64_t other : reply.restored().full()) on_full(NodeId{other});
+    start_more();
+  }
+
+  void on_full(NodeId node) {
+    ctx_.health.ban(node);
+    failing_.insert(node);
+    results_.met_full_node = true;
+  }
+
+  RepairContext& ctx_;
+  TaskSource tasks_;
+  std::function<void(uint64_t)> on_written_;
+  std::function<void(RepairTaskResults)> done_;
+  const Time last_start_;
+  size_t next_ = 0;
+  std::map<size_t, Call> calls_;
+  std::map<NodeId, size_t> unread_bytes_;  // Of the calls in flight.
+  std::set<NodeId> failing_;
+  RepairTaskResults results_;
+  Pending ending_;
+};
+
+}  // namespace
+
+Pending run_tasks(RepairContext& ctx, TaskSource tasks, std::function<void(uint64_t)> on_written,
+                  std::function<void(RepairTaskResults)> done) {
+  return std::make_unique<RunTasks>(ctx, std::move(tasks), std::move(on_written), std::move(done));
+}
+
+}  // namespace shardkeep::repair

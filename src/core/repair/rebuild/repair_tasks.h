@@ -1,0 +1,22 @@
+// Sends a batch's tasks to the nodes, and counts their outcomes.
+#pragma once
+
+#include "core/repair/plan/task_list.h"
+
+namespace shardkeep::repair {
+
+struct RepairTaskResults {
+  size_t done = 0;
+  size_t failed = 0;
+  bool met_full_node = false;
+};
+
+// Sends the requests in their order, a few at a time, and bans nodes that turn out to be full.
+// After some seconds it starts no more, since the inventory behind them is getting old. The nodes
+// queue the work of all stewards by priority, and fetch at their own pace. `on_written` gets the
+// bytes of the fragments of each task that succeeds.
+[[nodiscard]] Pending run_tasks(RepairContext& ctx, TaskSource tasks,
+                                std::function<void(uint64_t)> on_written,
+                                std::function<void(RepairTaskResults)> done);
+
+}  // namespace shardkeep::repair

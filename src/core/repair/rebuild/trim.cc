@@ -1,0 +1,131 @@
+#include "core/repair/rebuild/trim.h"
+
+#include <algorithm>
+
+#include "core/paxos/rounds.h"
+#include "core/repair/context/steps.h"
+#include "core/repair/tuning.h"
+
+namespace shardkeep::repair {
+namespace {
+
+class Trim : public Operation {
+ public:
+  Trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
+       std::vector<Surplus> surpluses, Callback<Ok> done)
+      : ctx_(ctx),
+        view_(view),
+        stamp_(stamp),
+        surpluses_(std::move(surpluses)),
+        done_(std::move(done)) {
+    InventoryScope scope;
+    for (const Surplus& surplus : surpluses_) {
+      uint32_t& from = scope.try_emplace(surplus.extent, UINT32_MAX).first->second;
+      from = std::min(from, surplus.record.number);
+    }
+    step_ = take_inventory(
+        ctx, view_.manifest(), scope, {.verify = true}, silent_, [this](Inventory inventory) {
+          inventory_ = std::move(inventory);
+          inventory_.extents.front().extent.mark().closed() ? ask_catalog() : ask_slots();
+        });
+  }
+
+ private:
+  // Holders change only once an extent is sealed, which takes a closed mark on a majority. Asking
+  // the slots keeps etcd out of the usual case: a moving critical window causes a trim with every
+  // append.
+  void ask_slots() {
+    slots_.emplace(ctx_.client.peers, view_);
+    step_ = peek_round(*slots_, [this](const Tally& tally) {
+      tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? release() : give_up();
+    });
+  }
+
+  void ask_catalog() {
+    const std::string& name = view_.manifest().name();
+    step_ = ctx_.manifests.get(name, Consistency::kProven, [this, &name](const auto& read) {
+      if (read) ctx_.cache.learn(name, *read);
+      read && read->changed_at == view_.revision() ? release() : give_up();
+    });
+  }
+
+  void release() {
+    step_ = in_steps(
+        ctx_.runtime.clock, {surpluses_.size()}, [this](const Step& step) { release(step); },
+        [this] {
+          has_sent_all_ = true;
+          step_ = ctx_.runtime.clock.after(kTrimTimeout, [this] { give_up(); });
+          end_if_answered();
+        });
+  }
+
+  void release(const Step& step) {
+    std::map<std::pair<ExtentId, int>, wire::Request> requests;
+    for (size_t i = step.begin; i < step.end; ++i) {
+      const Surplus& surplus = surpluses_[i];
+      const auto record = contents_of(surplus.extent).find(surplus.record);
+      const SlotMask held = record ? record->holders.fragment : SlotMask();
+      const SlotMask spare = surplus.slots & surplus_of(held, surplus.wanted, surplus.staying);
+      for (int slot = 0; slot < kMaxSlots; ++slot) {
+        if (!spare[slot]) continue;
+        *requests[{surplus.extent, slot}].mutable_release()->add_surplus() =
+            record_ref(surplus.record);
+      }
+    }
+    for (auto& [place, request] : requests) send(place.first, place.second, request);
+  }
+
+  const ExtentInventory& contents_of(ExtentId extent) const {
+    return *std::ranges::find(inventory_.extents, raw(extent),
+                              [](const ExtentInventory& contents) { return contents.extent.id(); });
+  }
+
+  void send(ExtentId extent, int slot, wire::Request& request) {
+    wire::Release& release = *request.mutable_release();
+    release.mutable_slot()->set_extent(raw(extent));
+    release.mutable_slot()->set_slot(slot);
+    release.set_stamp(stamp_);
+    release.set_recoveries(view_.manifest().recoveries());
+    ctx_.runtime.counters.add("repair.trims", release.surplus_size());
+    const NodeId node = contents_of(extent).slots[slot].holder.node;
+    calls_.push_back(ctx_.peer(node).call(request, [this](const wire::Reply& reply) {
+      if (reply.status() != wire::Reply::OK) return give_up();
+      ++answers_;
+      end_if_answered();
+    }));
+  }
+
+  void end_if_answered() {
+    if (has_sent_all_ && answers_ == calls_.size()) end(Ok{});
+  }
+
+  void give_up() { end(Error{ErrorCode::kUnavailable, "the trim could not be confirmed"}); }
+
+  void end(Status status) {
+    step_ = nullptr;
+    calls_.clear();
+    finish(done_, std::move(status));
+  }
+
+  RepairContext& ctx_;
+  const wire::SessionView& view_;
+  const uint64_t stamp_;
+  const std::vector<Surplus> surpluses_;
+  Callback<Ok> done_;
+  std::set<NodeId> silent_;
+  Inventory inventory_;
+  std::optional<Slots> slots_;
+  std::vector<Pending> calls_;
+  size_t answers_ = 0;
+  bool has_sent_all_ = false;
+  Pending step_;
+};
+
+}  // namespace
+
+Pending trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
+             std::vector<Surplus> surpluses, Callback<Ok> done) {
+  return std::make_unique<Trim>(ctx, view, stamp, std::move(surpluses), std::move(done));
+}
+
+}  // namespace shardkeep::repair

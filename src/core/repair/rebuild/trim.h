@@ -1,0 +1,19 @@
+// Frees fragments beyond a record's n, which demotions and hedged writes leave. Each step is one
+// that spec/freeing.pml shows to be needed, in this order:
+//  1. An inventory stamps the slot. If another steward lists it afterwards, and may be counting on
+//     it, the stamp changes and the slot refuses the trim.
+//  2. Only then do n lower slots verify their fragments. Going by the slots' order, two stewards
+//     never free each other's n.
+//  3. Those are shown to be the holders still, not retired ones that have yet to notice.
+#pragma once
+
+#include "core/repair/plan/task_list.h"
+
+namespace shardkeep::repair {
+
+// Steps 2 and 3, after the inventory with this stamp. kUnavailable if something is left to trim.
+// The view must outlive the work.
+[[nodiscard]] Pending trim(RepairContext& ctx, const wire::SessionView& view, uint64_t stamp,
+                           std::vector<Surplus> surpluses, Callback<Ok> done);
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,82 @@
+#include "core/repair/scan/block_table.h"
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace shardkeep::repair {
+
+void BlockTable::resize(uint32_t blocks) {
+  if (std::exchange(size_, blocks) <= blocks) return;
+  entries_.for_each(blocks, [this](uint32_t /*index*/, const Entry& entry) {
+    add_to_counts(entry, -1);
+    if (entry.certain) --certain_blocks_;
+  });
+  entries_.erase_from(blocks);
+}
+
+void BlockTable::learn_older(ExtentId extent, const wire::RecordHeader& header) {
+  if (header.has_demotes() && header.demotes() < size_) {
+    Entry& demoted = entries_[header.demotes()];
+    if (!demoted.has_record) demoted.bulk = true;
+  }
+  if (!header.has_block() || header.block().index() >= size_) return;
+  Entry& entry = entries_[header.block().index()];
+  if (entry.has_record) return;
+  set_record(entry, extent, header.number(), !has_gap_);
+  if (header.block().tier() == wire::RecordHeader::BULK) entry.bulk = true;
+}
+
+void BlockTable::learn_newer(ExtentId extent, const wire::RecordHeader& header) {
+  if (header.has_block() && header.block().index() < size_) {
+    Entry& entry = entries_[header.block().index()];
+    set_record(entry, extent, header.number(), true);
+    entry.bulk = header.block().tier() == wire::RecordHeader::BULK;
+  }
+  if (header.has_demotes() && header.demotes() < size_) entries_[header.demotes()].bulk = true;
+}
+
+// Records arrive extent by extent, so an extent is added to `extents_` once, or a few times if it
+// is the open one.
+void BlockTable::set_record(Entry& entry, ExtentId extent, uint32_t number, bool certain) {
+  if (extents_.empty() || extents_.back() != extent) extents_.push_back(extent);
+  check(extents_.size() <= UINT16_MAX, "a table does not outlive so many extents");
+  if (certain && !entry.certain) ++certain_blocks_;
+  entry.number = number;
+  entry.extent = static_cast<uint16_t>(extents_.size() - 1);
+  entry.has_record = true;
+  entry.certain = certain;
+}
+
+std::optional<BlockTable::Place> BlockTable::place_of(uint32_t index) const {
+  const Entry* entry = entries_.find(index);
+  if (!entry || !entry->has_record) return std::nullopt;
+  return Place{extents_[entry->extent], entry->number};
+}
+
+bool BlockTable::is_live(ExtentId extent, const wire::RecordHeader& header) const {
+  const auto place = header.has_block() ? place_of(header.block().index()) : std::nullopt;
+  return place && place->extent == extent && place->number == header.number();
+}
+
+bool BlockTable::is_critical(uint32_t index) const {
+  const Entry* entry = entries_.find(index);
+  return entry && entry->has_record && !entry->bulk;
+}
+
+void BlockTable::count(uint32_t index, int margin, bool degraded) {
+  Entry& entry = entries_[index];
+  add_to_counts(entry, -1);
+  entry.counted = entry.certain;
+  entry.margin = static_cast<int8_t>(margin);
+  entry.degraded = degraded;
+  add_to_counts(entry, 1);
+}
+
+void BlockTable::add_to_counts(const Entry& entry, int times) {
+  if (!entry.counted) return;
+  (entry.margin < 0 ? counts_.lost : counts_.by_margin.at(entry.margin)) += times;
+  if (entry.degraded) counts_.degraded += times;
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,86 @@
+#include "core/repair/scan/extent_state.h"
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+#include "core/stripe/scatter.h"
+
+namespace shardkeep::repair {
+
+ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
+                         const wire::Mark& mark, const BlockTable& blocks)
+    : extent(contents.extent),
+      contents(contents),
+      blocks(blocks),
+      id{extent.id()},
+      is_open(!extent.mark().closed()),
+      mark(mark) {
+  for (int slot = 0; slot < width(); ++slot) {
+    const auto& [holder, incoming] = contents.slots[slot];
+    silent[slot] = holder.is_silent() || (incoming && incoming->is_silent());
+    has_empty_holder |= !holder.is_silent() && !holder.is_listed();
+    staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
+  }
+  if (is_open) margin = width() - static_cast<int>(silent.count()) - majority_of(extent);
+}
+
+void ExtentState::add(const ListedRecord& record) {
+  if (!includes(record.id)) return;
+  ++logged;
+  margin = std::min(margin, static_cast<int>(record.headers().count()) - 1);
+  holders_lack.header |= ~record.holders.header;
+  incoming_lack.header |= ~record.incoming.header;
+
+  const std::optional<LiveRecord> live = if_live(record);
+  if (!live) return;
+  margin = std::min(margin, live->margin);
+  // A release leaves the header (R9). So it does not explain a record that only silent nodes and
+  // new holders lack.
+  const bool has_bare_header = (record.holders.header & ~record.holders.fragment).any();
+  may_have_met_a_release |=
+      live->missing() > 0 && (has_bare_header || has_empty_holder || live->margin < 0);
+  const SlotMask needed = live->held & ~surplus_of(live->held, live->wanted, staying);
+  holders_lack.fragment |= needed & ~record.holders.fragment;
+  incoming_lack.fragment |= needed & ~record.incoming.fragment;
+  if (live->margin < 0) {
+    silent_may_have_a_lost_block |= static_cast<int>((live->held | silent).count()) >= k();
+    return;
+  }
+  most_wanted = std::max(most_wanted, live->wanted);
+  if (live->missing() > 0) incoming_could_add |= ~record.incoming.fragment;
+}
+
+bool ExtentState::needs_silent_nodes() const {
+  return contents.from + logged < length_of(mark) || silent_may_have_a_lost_block;
+}
+
+std::optional<LiveRecord> ExtentState::if_live(const ListedRecord& record) const {
+  if (!blocks.is_live(id, *record.header)) return std::nullopt;
+  const wire::RecordHeader::Block& block = record.header->block();
+  LiveRecord live{record};
+  live.critical = blocks.is_critical(block.index());
+  const wire::Code& code = extent.code();
+  live.wanted = (live.critical ? critical_spread(code) : bulk_spread(code)).target;
+  live.held = record.fragments();
+  live.margin = static_cast<int>(live.held.count()) - k();
+  // An empty block has no fragments, so its header is enough.
+  if (block.size() == 0) live.margin = std::max(live.margin, 0);
+  return live;
+}
+
+bool is_leaving(const Health& health, NodeId node) {
+  return health.is_drained(node) || health.is_flapping(node);
+}
+
+SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying) {
+  SlotMask surplus;
+  int lower = 0;
+  for (int slot = 0; slot < kMaxSlots; ++slot) {
+    if (!held[slot]) continue;
+    surplus[slot] = lower >= wanted;
+    if (staying[slot]) ++lower;
+  }
+  return surplus;
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,66 @@
+// One extent as an inventory found it, which is the input to a repair plan. The facts are gathered
+// record by record, so that deciding what to do with the slots needs no loop over the records.
+#pragma once
+
+#include "core/repair/scan/block_table.h"
+#include "core/repair/scan/inventory.h"
+
+namespace shardkeep::repair {
+
+struct LiveRecord : ListedRecord {
+  bool critical = false;
+  int wanted = 0;  // The n of its class.
+  int margin = 0;
+  SlotMask held;  // By either node of the slot.
+
+  int missing() const { return wanted - static_cast<int>(held.count()); }
+};
+
+struct ExtentState {
+  // `mark` was chosen before the inventory began, and `blocks` is at that mark or a later one.
+  ExtentState(const Health& health, const ExtentInventory& contents, const wire::Mark& mark,
+              const BlockTable& blocks);
+  // Must be called once for each record of the inventory.
+  void add(const ListedRecord& record);
+
+  const wire::Extent& extent;
+  const ExtentInventory& contents;
+  const BlockTable& blocks;
+  const ExtentId id;
+  const bool is_open;
+  const wire::Mark& mark;
+
+  SlotMask silent;                // A node of the slot did not answer.
+  SlotMask staying;               // The holder has answered, and is neither drained nor flapping.
+  bool has_empty_holder = false;  // It has answered that it does not have its slot.
+  // How many more slots may fail before a block, a header or the vote is lost.
+  int margin = kMaxSlots;
+  uint32_t logged = 0;  // The number of the mark's records that were listed.
+  // A live record has fewer fragments than its n, and that may be because it was superseded or its
+  // extent dropped while the holders were being listed.
+  bool may_have_met_a_release = false;
+  bool silent_may_have_a_lost_block = false;
+  int most_wanted = 0;  // The highest n of a block that can be read.
+  // The slots in which a node lacks a header of the log, or lacks a needed fragment that the slot's
+  // other node has.
+  ListedRecord::Slots holders_lack;
+  ListedRecord::Slots incoming_lack;
+  // The incoming holder lacks its fragment of a readable block that has fewer than n.
+  SlotMask incoming_could_add;
+
+  bool includes(RecordId record) const { return contents.runs.includes(mark, record); }
+  int width() const { return extent.slots_size(); }
+  int k() const { return static_cast<int>(extent.code().k()); }
+  bool is_whole_inventory() const { return contents.from == 0; }
+  // Whether something is lost of which silent nodes may still have enough to bring it back.
+  bool needs_silent_nodes() const;
+  // Empty unless the record, which is in the log, is the latest for its block.
+  std::optional<LiveRecord> if_live(const ListedRecord& record) const;
+};
+
+bool is_leaving(const Health& health, NodeId node);
+
+// Those of `held` that have `wanted` lower slots which are staying.
+SlotMask surplus_of(SlotMask held, int wanted, SlotMask staying);
+
+}  // namespace shardkeep::repair

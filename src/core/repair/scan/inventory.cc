@@ -1,0 +1,255 @@
+#include "core/repair/scan/inventory.h"
+
+#include <algorithm>
+#include <list>
+
+#include "core/repair/tuning.h"
+#include "wire/extent.h"
+
+namespace shardkeep::repair {
+namespace {
+
+bool comes_before(const ListedRecord& record, RecordId id) { return record.id < id; }
+
+ListedRecord keep(wire::RecordHeader& header, google::protobuf::Arena& arena) {
+  using google::protobuf::Arena;
+  ListedRecord record{id_of(header)};
+  if (const std::string& name = header.block().name(); !name.empty()) {
+    char* kept = Arena::CreateArray<char>(&arena, name.size());
+    record.name = {kept, name.copy(kept, name.size())};
+    header.mutable_block()->clear_name();
+  }
+  record.header = &(*Arena::CreateMessage<wire::RecordHeader>(&arena) = header);
+  return record;
+}
+
+class TakeInventory : public Operation {
+ public:
+  TakeInventory(RepairContext& ctx, const wire::Manifest& manifest, const InventoryScope& scope,
+                ListingOptions listing, std::set<NodeId>& silent,
+                std::function<void(Inventory)> done)
+      : ctx_(ctx),
+        listing_(listing),
+        silent_(silent),
+        passed_over_(silent),
+        done_(std::move(done)) {
+    google::protobuf::ArenaOptions options;
+    options.max_block_size = 64 * kKiB;
+    inventory_.headers = std::make_unique<google::protobuf::Arena>(options);
+    for (const wire::Extent& extent : manifest.extents()) {
+      const auto from = scope.find(ExtentId{extent.id()});
+      if (from != scope.end()) inventory_.extents.emplace_back(extent, from->second);
+    }
+    unasked_ = inventory_.extents.size();
+    if (unasked_ > 0) ask_about_the_next(manifest);
+    tick_after(is_complete() ? Duration{} : kInventoryTick);
+  }
+
+ private:
+  struct ListRequest {
+    ExtentInventory& extent;
+    NodeInventory& contents;
+    Duration waited{};
+    Pending call;
+  };
+  using RequestAt = std::list<ListRequest>::iterator;
+
+  void ask_about_the_next(const wire::Manifest& manifest) {
+    ask_about(manifest, inventory_.extents[--unasked_]);
+    if (is_complete()) tick_after({});
+    if (unasked_ == 0) return;
+    pause_ = ctx_.runtime.clock.after(kPauseBetweenListings,
+                                      [&, this] { ask_about_the_next(manifest); });
+  }
+
+  bool is_complete() const { return requests_.empty() && unasked_ == 0; }
+
+  void ask_about(const wire::Manifest& manifest, ExtentInventory& extent) {
+    for (auto& [holder, incoming] : extent.slots) {
+      if (!passed_over_.contains(holder.node)) list(add(extent, holder), extent.from);
+      if (!incoming || passed_over_.contains(incoming->node)) continue;
+      // Have the node adopt the slot first. Until then it may free as garbage what it lists.
+      const RequestAt asked = add(extent, *incoming);
+      call(asked, adopt_request(manifest, extent.extent, holder.slot),
+           [=, this](const wire::Reply& reply) {
+             if (reply.status() == wire::Reply::OK) return list(asked, asked->extent.from);
+             if (reply.status() == wire::Reply::FULL) ctx_.health.ban(asked->contents.node);
+             close(asked, reply.status() == wire::Reply::FULL ? NodeInventory::Answer::kEmpty
+                                                              : NodeInventory::Answer::kSilent);
+           });
+    }
+  }
+
+  RequestAt add(ExtentInventory& extent, NodeInventory& contents) {
+    return requests_.insert(requests_.end(), {extent, contents});
+  }
+
+  void call(RequestAt asked, const wire::Request& request, ReplyHandler on_reply) {
+    asked->waited = {};
+    asked->call = ctx_.peer(asked->contents.node).call(request, std::move(on_reply));
+  }
+
+  void list(RequestAt asked, uint32_t from) {
+    wire::Request request;
+    request.set_priority(wire::PACED);
+    wire::List& list = *request.mutable_list();
+    list.mutable_slot()->set_extent(asked->extent.extent.id());
+    list.mutable_slot()->set_slot(asked->contents.slot);
+    list.set_from(from);
+    list.set_stamp(listing_.stamp);
+    list.set_verify(listing_.verify);
+    call(asked, request, [=, this](wire::Reply& reply) {
+      if (reply.status() == wire::Reply::NO_SLOT)
+        return close(asked, NodeInventory::Answer::kEmpty);
+      if (reply.status() != wire::Reply::OK) return close(asked, NodeInventory::Answer::kSilent);
+      asked->contents.incarnation = Incarnation{reply.listing().incarnation()};
+      asked->extent.add(asked->contents, *reply.mutable_listing(), *inventory_.headers);
+      const uint32_t next = reply.listing().next();
+      next > from ? this->list(asked, next) : close(asked, NodeInventory::Answer::kListed);
+    });
+  }
+
+  void close(RequestAt asked, NodeInventory::Answer answer) {
+    asked->extent.conclude(asked->contents, answer);
+    if (answer == NodeInventory::Answer::kSilent) silent_.insert(asked->contents.node);
+    requests_.erase(asked);
+    if (is_complete()) tick_after({});
+  }
+
+  // Time is counted in ticks, so that a pause of this process is not taken for the holders'
+  // silence.
+  void tick_after(Duration delay) {
+    timer_ = ctx_.runtime.clock.after(delay, [this] {
+      for (auto next = requests_.begin(); next != requests_.end();) {
+        const RequestAt asked = next++;
+        asked->waited += kInventoryTick;
+        if (is_overdue(*asked)) close(asked, NodeInventory::Answer::kSilent);
+      }
+      if (!is_complete()) return tick_after(kInventoryTick);
+      timer_ = nullptr;
+      finish(done_, std::move(inventory_));
+    });
+  }
+
+  // A node that the member list has as down gets less time, because an answer is unlikely and the
+  // repair is urgent. One that answers other calls may be too busy for listings.
+  bool is_overdue(const ListRequest& asked) const {
+    const NodeId node = asked.contents.node;
+    Peer& peer = ctx_.peer(node);
+    if (asked.waited >= flow::kPatience) return true;
+    if (!ctx_.membership.is_up(node)) return peer.is_silent_for(flow::kPingPeriod, ctx_.now());
+    return peer.has_failed(ctx_.now() - asked.waited, ctx_.now());
+  }
+
+  RepairContext& ctx_;
+  const ListingOptions listing_;
+  std::set<NodeId>& silent_;
+  const std::set<NodeId> passed_over_;
+  std::function<void(Inventory)> done_;
+  Inventory inventory_;
+  // How many extents, at the front of the list, have not been asked about yet.
+  size_t unasked_ = 0;
+  std::list<ListRequest> requests_;
+  Pending timer_;
+  Pending pause_;
+};
+
+}  // namespace
+
+void ListedRecord::copy_header_to(wire::RecordHeader& whole) const {
+  whole = *header;
+  if (!name.empty()) whole.mutable_block()->set_name(std::string(name));
+}
+
+ExtentInventory::ExtentInventory(const wire::Extent& extent, uint32_t from)
+    : extent(extent), from(from), slots(extent.slots_size()) {
+  for (int slot = 0; slot < extent.slots_size(); ++slot) {
+    const wire::Slot& named = extent.slots(slot);
+    slots[slot].holder = {NodeId{named.holder().node()}, slot};
+    if (!named.has_incoming()) continue;
+    slots[slot].incoming = NodeInventory{NodeId{named.incoming().node()}, slot, true};
+    if (named.reversed()) std::swap(slots[slot].holder.node, slots[slot].incoming->node);
+  }
+}
+
+ListedRecord ExtentInventory::at(size_t index) const {
+  const auto only = [](ListedRecord::Slots slots, SlotMask listed) {
+    return ListedRecord::Slots{slots.header & listed, slots.fragment & listed};
+  };
+  const ListedRecord& record = records_[index];
+  return {record.id, record.header, record.name, only(record.holders, listed_holders_),
+          only(record.incoming, listed_incoming_)};
+}
+
+std::optional<ListedRecord> ExtentInventory::find(RecordId id) const {
+  const auto found = std::lower_bound(records_.begin(), records_.end(), id, comes_before);
+  if (found == records_.end() || found->id != id) return std::nullopt;
+  return at(found - records_.begin());
+}
+
+// All slots list nearly the same records in the same order, so there is rarely a need to search,
+// and new records belong at the end or near it.
+void ExtentInventory::add(const NodeInventory& contents, wire::Listing& page,
+                          google::protobuf::Arena& headers) {
+  std::vector<ListedRecord> added;
+  auto next = records_.begin();
+  std::optional<RecordId> last;
+  for (auto& entry : *page.mutable_entries()) {
+    const RecordId id = id_of(entry.header());
+    if (!is_well_formed(entry.header()) || id.number < from || id <= last) continue;
+    last = id;
+    runs.learn(entry.header());
+    if (next != records_.end() && next->id < id) {
+      next = std::lower_bound(next, records_.end(), id, comes_before);
+    }
+    const bool is_known = next != records_.end() && next->id == id;
+    if (!is_known) added.push_back(keep(*entry.mutable_header(), headers));
+    ListedRecord& record = is_known ? *next++ : added.back();
+    ListedRecord::Slots& side = contents.is_incoming ? record.incoming : record.holders;
+    side.header.set(contents.slot);
+    side.fragment.set(contents.slot, entry.held());
+  }
+  if (added.empty()) return;
+  const auto first_added = records_.insert(records_.end(), added.begin(), added.end());
+  std::inplace_merge(std::lower_bound(records_.begin(), first_added, added[0].id, comes_before),
+                     first_added, records_.end(),
+                     [](const ListedRecord& a, const ListedRecord& b) { return a.id < b.id; });
+}
+
+void ExtentInventory::conclude(NodeInventory& contents, NodeInventory::Answer answer) {
+  contents.answer = answer;
+  (contents.is_incoming ? listed_incoming_ : listed_holders_)
+      .set(contents.slot, contents.is_listed());
+}
+
+std::vector<size_t> Inventory::sizes() const {
+  std::vector<size_t> sizes;
+  sizes.reserve(extents.size());
+  for (const ExtentInventory& contents : extents) sizes.push_back(contents.size());
+  return sizes;
+}
+
+Pending take_inventory(RepairContext& ctx, const wire::Manifest& manifest,
+                       const InventoryScope& scope, ListingOptions options,
+                       std::set<NodeId>& silent, std::function<void(Inventory)> done) {
+  return std::make_unique<TakeInventory>(ctx, manifest, scope, options, silent, std::move(done));
+}
+
+wire::Slot unreversed(wire::Slot slot) {
+  if (slot.reversed() && slot.has_incoming()) slot.mutable_holder()->Swap(slot.mutable_incoming());
+  slot.clear_reversed();
+  return slot;
+}
+
+wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot) {
+  wire::Request request;
+  wire::Agree& adopted = *request.mutable_adopt()->mutable_slot();
+  adopted.set_extent(extent.id());
+  adopted.set_slot(slot);
+  adopted.set_session(manifest.name());
+  adopted.set_session_id(manifest.id());
+  adopted.set_position(extent.position());
+  return request;
+}
+
+}  // namespace shardkeep::repair

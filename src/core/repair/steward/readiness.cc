@@ -1,0 +1,95 @@
+#include "core/repair/steward/readiness.h"
+
+#include <algorithm>
+
+#include "core/repair/steward/safety.h"
+#include "core/repair/tuning.h"
+#include "wire/reply.h"
+
+namespace shardkeep::repair {
+namespace {
+
+wire::Safety no_answer_from(const std::string& node) {
+  wire::Safety safety;
+  safety.add_silent_nodes(node);
+  return safety;
+}
+
+}  // namespace
+
+Readiness::Readiness(Runtime runtime, Transport& transport, const Membership& membership)
+    : runtime_(runtime),
+      transport_(transport),
+      membership_(membership),
+      held_up_by_(no_answer_from("the other nodes")),
+      timer_(runtime_.clock.after(kReadinessPause, [this] { ask(); })) {}
+
+void Readiness::ask() {
+  const auto give_up = [this] { on_answer(reply_of(wire::Reply::UNAVAILABLE)); };
+  const auto& members = membership_.member_list().by_name();
+  const auto first = std::ranges::find_if(members, [](auto& entry) { return entry.second.up; });
+  if (!membership_.ready() || first == members.end()) return give_up();
+  const wire::Member& judge = asks_itself_ ? membership_.self() : first->second.member();
+  wire::Request request;
+  request.mutable_ok_to_stop();
+  call_ = transport_.call(judge.address(), request, {}, [this](const wire::Reply& reply) {
+    // An older node does not know the request.
+    asks_itself_ = reply.status() == wire::Reply::INVALID;
+    on_answer(reply);
+  });
+  timer_ = runtime_.clock.after(kReadinessTimeout, give_up);
+}
+
+void Readiness::on_answer(const wire::Reply& reply) {
+  if (reply.has_safety()) {
+    held_up_by_ = reply.safety();
+    // The others may agree on a cluster in which this node is down, or has not restarted.
+    if (reply.safety().view() != view_of(membership_))
+      held_up_by_->add_lagging_nodes(membership_.self().name());
+  }
+  call_ = nullptr;
+  timer_ = nullptr;
+  if (is_safe(*held_up_by_)) return held_up_by_.reset();
+  const Duration pause =
+      kReadinessPause + kReadinessPausePerMember * std::ssize(membership_.member_list().by_name());
+  timer_ = runtime_.clock.after(runtime_.random.around(pause), [this] { ask(); });
+}
+
+void Readiness::handle(const wire::OkToStop& request, Responder respond) {
+  const std::string& name = request.name();
+  if (!membership_.ready()) {
+    return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is still learning the members"),
+                   {});
+  }
+  if (!name.empty() && nodes_called(name, membership_).empty()) {
+    return respond(reply_of(wire::Reply::NOT_FOUND,
+                            "no node or rack has that name; `shardkeep status` lists them"),
+                   {});
+  }
+  auto question = std::ranges::find(questions_, name, &Question::name);
+  if (question == questions_.end() ? questions_.size() == kMaxSurveysWaiting
+                                   : question->askers.size() == kMaxAskersOfASurvey) {
+    return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is busy; ask another"), {});
+  }
+  if (question == questions_.end()) question = questions_.insert(question, {name, {}});
+  question->askers.push_back(std::move(respond));
+  if (!survey_) survey_next();
+}
+
+// The pause after each survey bounds their cost, however many ask.
+void Readiness::survey_next() {
+  survey_ = nullptr;
+  if (questions_.empty()) return;
+  Question question = std::move(questions_.front());
+  questions_.pop_front();
+  survey_ = survey_safety(runtime_, transport_, membership_.list(), question.name,
+                          [this, askers = std::move(question.askers)](wire::Safety safety) {
+                            wire::Reply reply;
+                            *reply.mutable_safety() = std::move(safety);
+                            for (const Responder& respond : askers) respond(reply, {});
+                            survey_ =
+                                runtime_.clock.after(kReadinessPause, [this] { survey_next(); });
+                          });
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,320 @@
+#include "core/repair/steward/repair_pass.h"
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+#include "core/repair/context/time_to_live.h"
+#include "core/repair/rebuild/balance.h"
+#include "core/repair/rebuild/manifest_changes.h"
+#include "core/repair/rebuild/trim.h"
+#include "core/repair/tuning.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr const char* kEndLost =
+    "most nodes of its open extent lost their memory or their votes, so the end of its log is "
+    "unknown: open it with `salvage`, `shardkeep recover` it, or delete it with `force`";
+constexpr const char* kEndUnreachable =
+    "most nodes of its open extent do not answer: bring them back";
+constexpr const char* kNodesFull = "nodes are too full to take its fragments: free or add memory";
+constexpr const char* kNoProgress =
+    "nodes keep failing to rebuild its fragments: check the network between them";
+
+}  // namespace
+
+RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
+                       const ManifestRead& read, std::function<void()> on_tasks,
+                       std::function<void()> done)
+    : ctx_(ctx),
+      repair_state_(repair_state),
+      schedule_(repair_state.schedule),
+      began_(ctx.now()),
+      changes_(repair_state.changes),
+      news_(repair_state.news),
+      on_tasks_(std::move(on_tasks)),
+      done_(std::move(done)) {
+  const Time now = began_;
+  const bool full = schedule_.begin_pass(now);
+  const bool settle =
+      repair_state.orphans_since && now - *repair_state.orphans_since >= kOrphanGrace;
+  if (settle) ctx.runtime.counters.add("repair.settles");
+  repair_state.busy |= full && repair_state.changes_repaired < changes_;
+  scan_.emplace(ctx, repair_state, read, full, settle,
+                [this](const Status& status) { on_batch(status); });
+}
+
+void RepairPass::on_batch(const Status& status) {
+  if (!status) return retry_after_backoff();
+  ScanResult scan = scan_->scan();
+  scan.may_swap = !without_catalog_;
+  scan.may_free = scan_->end() == SessionScan::End::kKnown;  // R8.
+  step_ = plan_batch(ctx_, scan, plan_, task_list_, [this] { on_planned(); });
+}
+
+// A batch's tasks point into the batch, so they run now or are left to the next pass. They are left
+// if the manifest has to change first, because one swap serves all batches.
+void RepairPass::on_planned() {
+  if (ctx_.settings().paused()) {
+    std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
+    task_list_.restores.clear();
+  }
+  postpone_retirements();
+  had_tasks_ |= task_list_.has_tasks();
+  if (without_catalog_) plan_.blocked_reason = repair_state_.blocked_reason;
+  if (!scan_->has_more()) return without_catalog_ ? send_tasks() : on_scanned();
+
+  ctx_.runtime.counters.add("repair.further_batches");
+  const auto go_on = [this] {
+    task_list_ = {};
+    scan_->next_batch([this](const Status& status) { on_batch(status); });
+  };
+  const bool must_wait =
+      plan_.roll || !plan_.changes.empty() || !scan_->is_full() || schedule_.turn() > ctx_.now();
+  if (!task_list_.has_tasks()) return trim_batch(go_on);
+  must_wait ? go_on() : run_batch(go_on);
+}
+
+// Unless the manifest has to change anyway, finished moves wait for their turn at etcd.
+void RepairPass::postpone_retirements() {
+  const auto retires = [](auto& change) { return change.kind == SlotChange::Kind::kRetire; };
+  if (plan_.changes.empty() || !std::ranges::all_of(plan_.changes, retires)) return;
+  const Time turn = schedule_.turn_to_retire(ctx_.backlog.turn_to_retire(repair_state_.session));
+  if (turn <= ctx_.now()) return;
+  ctx_.runtime.counters.add("repair.retirements_postponed");
+  schedule_.full_pass_by(turn);
+  plan_.changes.clear();
+}
+
+void RepairPass::trim_batch(std::function<void()> then) {
+  if (task_list_.surpluses.empty() || plan_.has_work || without_catalog_ ||
+      scan_->end() != SessionScan::End::kKnown) {
+    return then();
+  }
+  step_ = trim(ctx_, scan_->view(), scan_->stamp(), std::move(task_list_.surpluses),
+               [this, then = std::move(then)](const Status& status) {
+                 // A failed trim only wastes memory, so it is retried without an alarm.
+                 if (!status) schedule_.full_pass_by(ctx_.now() + kRetryTrimAfter);
+                 then();
+               });
+}
+
+void RepairPass::run_batch(std::function<void()> then) {
+  runs_tasks_ = repair_state_.busy = true;
+  on_tasks_();
+  const auto after_restores = [this, then = std::move(then)](RepairTaskResults results) {
+    results_.done += results.done;
+    results_.failed += results.failed;
+    results_.met_full_node |= results.met_full_node;
+    if (scan_->has_more()) runs_tasks_ = false;
+    then();
+  };
+  const auto on_written = [this](uint64_t bytes) {
+    for (uint64_t* left : {&plan_.bytes_left, &repair_state_.bytes_left})
+      *left -= std::min(*left, bytes);
+  };
+  step_ = run_tasks(ctx_, adoptions_of(task_list_, scan_->view().manifest()), on_written,
+                    [this, on_written, after_restores](RepairTaskResults) {
+                      step_ = run_tasks(ctx_, restores_of(task_list_), on_written, after_restores);
+                    });
+}
+
+void RepairPass::on_scanned() {
+  ctx_.runtime.counters.add(scan_->is_full() ? "repair.full_visits" : "repair.short_visits");
+  note_mark();
+  note_plan();
+  if (expiry() && *expiry() <= ctx_.now()) return expire();
+  trim_batch([this] { act(); });
+}
+
+void RepairPass::expire() {
+  const Duration ttl = *time_to_live(scan_->view().manifest());
+  change_manifest(
+      delete_if_idle(ctx_, scan_->view(), scan_->mark(), ttl, [this](const Status& spared) {
+        if (spared) ctx_.runtime.counters.add("repair.expiries_called_off");
+        if (spared.is(ErrorCode::kNotFound)) ctx_.runtime.counters.add("repair.expiries");
+        on_changed(spared);
+      }));
+}
+
+void RepairPass::note_mark() {
+  const Time now = ctx_.now();
+  const auto since = [now](bool holds, std::optional<Time> before) {
+    return holds ? std::optional(before.value_or(now)) : std::nullopt;
+  };
+  const ExtentId open{open_extent(scan_->view().manifest()).id()};
+  if (scan_->end() == SessionScan::End::kKnown && !repair_state_.knows(open, scan_->mark())) {
+    if (std::exchange(repair_state_.open, open) != open) repair_state_.reserved_since.reset();
+    repair_state_.mark = scan_->mark();
+    repair_state_.used_at = now;
+    repair_state_.orphans_since.reset();
+  }
+  repair_state_.orphans_since = since(plan_.has_orphans, repair_state_.orphans_since);
+  const bool is_reserved = !scan_->view().manifest().successors().empty();
+  repair_state_.reserved_since = since(is_reserved, repair_state_.reserved_since);
+  // Finish a roll whose successor has been reserved for a while, because its initiator may have
+  // died.
+  if (repair_state_.reserved_since &&
+      now - *repair_state_.reserved_since >= kReservedSuccessorTimeout &&
+      scan_->end() == SessionScan::End::kKnown) {
+    plan_.roll = plan_.has_work = true;
+  }
+}
+
+void RepairPass::note_plan() {
+  const BlockTable& table = scan_->summary().blocks;
+  repair_state_.end = scan_->end();
+  const bool is_empty_and_sound = scan_->is_full() && scan_->end() == SessionScan::End::kKnown &&
+                                  length_of(scan_->mark()) == 0 && !plan_.roll && !plan_.unsure &&
+                                  !plan_.has_orphans && !plan_.grace_ends &&
+                                  plan_.blocked_reason.empty();
+  repair_state_.news_when_empty = is_empty_and_sound && plan_.has_work ? news_ : 0;
+  if (scan_->is_full()) {
+    repair_state_.blocks = {};
+    repair_state_.untraced_blocks = 0;
+    repair_state_.bytes_left = plan_.bytes_left;
+    repair_state_.busy = plan_.has_work || plan_.unsure;
+    repair_state_.changes_scanned = changes_;
+    // A pass that waits for a node, or has nowhere to put fragments, has no work either.
+    const bool is_held_up =
+        plan_.grace_ends || (!plan_.blocked_reason.empty() && table.counts().degraded > 0);
+    if (!repair_state_.busy && !is_held_up) repair_state_.changes_repaired = changes_;
+    if (!repair_state_.busy) schedule_.on_nothing_to_do(began_);
+    repair_state_.waiting = plan_.grace_ends.has_value();
+    if (!plan_.has_work || !plan_.blocked_reason.empty())
+      repair_state_.blocked_reason = plan_.blocked_reason;
+  }
+  if (scan_->end() != SessionScan::End::kKnown) {
+    const bool lost = scan_->end() == SessionScan::End::kLost;
+    repair_state_.blocked_reason = lost ? kEndLost : kEndUnreachable;
+    // The length may never have been known here. Report at least one block, so that the alarm
+    // fires.
+    const uint32_t blocks = std::max({table.size(), repair_state_.mark.blocks(), 1U});
+    if (lost) {
+      repair_state_.untraced_blocks = blocks;
+      repair_state_.lost_blocks = std::max(blocks, repair_state_.lost_blocks.value_or(0));
+    }
+    return;
+  }
+  repair_state_.blocks = table.counts();
+  repair_state_.untraced_blocks = table.untraced_blocks();
+  repair_state_.lost_blocks = table.untraced_blocks() + table.counts().lost;
+}
+
+std::optional<Time> RepairPass::expiry() const {
+  const std::optional<Duration> ttl = time_to_live(scan_->view().manifest());
+  if (!ttl || scan_->end() != SessionScan::End::kKnown) return std::nullopt;
+  return repair_state_.used_at + *ttl;
+}
+
+void RepairPass::act() {
+  if (plan_.has_work && schedule_.turn() > ctx_.now()) {
+    schedule_.full_pass_by(schedule_.turn());
+    return end();
+  }
+  if (!scan_->is_full()) {
+    if (plan_.has_work && !schedule_.is_retrying()) schedule_.full_pass_by(ctx_.now());
+    return end();
+  }
+  const auto on_changed = [this](const Status& status) { this->on_changed(status); };
+  if (plan_.roll) {
+    const Time calm_at = repair_state_.contested_at + kYieldToResume;
+    if (calm_at > ctx_.now() && !std::exchange(repair_state_.yielded, true)) {
+      schedule_.full_pass_by(calm_at);
+      return end();
+    }
+    repair_state_.yielded = false;
+    return change_manifest(roll(ctx_, scan_->view(), {}, on_changed));
+  }
+  if (plan_.changes.empty()) return send_tasks();
+  schedule_.on_swap();
+  change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.changes, on_changed));
+}
+
+void RepairPass::change_manifest(Pending change) {
+  step_ = std::move(change);
+  set_deadline([this] { on_changed(Error{ErrorCode::kUnavailable, "etcd does not answer"}); });
+}
+
+void RepairPass::set_deadline(std::function<void()> on_timeout) {
+  deadline_ = ctx_.runtime.clock.after(kPassCatalogTimeout, std::move(on_timeout));
+}
+
+void RepairPass::on_changed(const Status& status) {
+  step_ = nullptr;
+  deadline_ = nullptr;
+  if (status || status.is(ErrorCode::kNotFound) || !scan_->is_full()) return retry_after_backoff();
+  ctx_.runtime.counters.add("repair.failed_changes");
+  repair_state_.blocked_reason = "its manifest cannot be changed: " + status.error().message;
+  schedule_.on_setback();
+  without_catalog_ = true;
+  had_tasks_ = false;
+  plan_ = {};
+  task_list_ = {};
+  scan_->rewind([this](const Status& status) { on_batch(status); });
+}
+
+void RepairPass::send_tasks() {
+  if (!had_tasks_) return end_at_rest();
+  run_batch([this] { end_after_tasks(); });
+}
+
+void RepairPass::end_after_tasks() {
+  if (results_.done > 0) {
+    schedule_.on_progress();
+    repair_state_.blocked_reason = plan_.blocked_reason;
+  } else if (results_.failed > 0 && schedule_.has_setback()) {
+    repair_state_.blocked_reason = results_.met_full_node ? kNodesFull : kNoProgress;
+    if (results_.met_full_node && scan_->end() == SessionScan::End::kKnown)
+      return find_free_memory();
+  }
+  retry_after_backoff();
+}
+
+void RepairPass::find_free_memory() {
+  set_deadline([this] { retry_after_backoff(); });
+  step_ = leave_full_nodes(ctx_, scan_->view(), plan_.loads,
+                           [this](const Result<bool>&) { retry_after_backoff(); });
+}
+
+void RepairPass::end_at_rest() {
+  if (plan_.grace_ends) schedule_.full_pass_by(*plan_.grace_ends);
+  if (plan_.unsure || !plan_.blocked_reason.empty() ||
+      scan_->end() == SessionScan::End::kUnreachable) {
+    schedule_.on_setback();
+    return retry_after_backoff();
+  }
+  schedule_.on_progress();
+  if (repair_state_.is_well() && schedule_.is_routine_due(began_) && !ctx_.settings().paused())
+    return rebalance();
+  end();
+}
+
+void RepairPass::rebalance() {
+  set_deadline([this] { end(); });
+  step_ = balance(ctx_, scan_->view(), plan_.loads, [this](const Result<bool>& moved) {
+    if (moved && *moved) schedule_.set_routine_pass(ctx_.now() + balancing_pause(ctx_));
+    end();
+  });
+}
+
+void RepairPass::retry_after_backoff() {
+  schedule_.retry(ctx_.now(), ctx_.runtime.random);
+  end();
+}
+
+void RepairPass::end() {
+  if (schedule_.is_routine_due(began_))
+    schedule_.set_routine_pass(ctx_.now() + ctx_.runtime.random.around(kRoutinePassPeriod));
+  // Whatever was already due when this pass began has been tried, and is retried after the backoff.
+  const auto remind = [&](std::optional<Time> since, Duration after) {
+    if (since && *since + after > began_) schedule_.pass_by(*since + after);
+  };
+  remind(repair_state_.orphans_since, kOrphanGrace);
+  remind(repair_state_.reserved_since, kReservedSuccessorTimeout);
+  remind(expiry(), {});
+  if (schedule_.is_being_written()) scan_->save_cursor();
+  finish(done_);
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,64 @@
+// One pass of a steward over one session. It scans, frees garbage, and takes the next step: a roll,
+// a swap or some rebuilding. A repair is a series of passes, each of which starts from what the
+// holders and the manifest say. So any pass may be cut short, or be run by another steward.
+#pragma once
+
+#include "core/repair/rebuild/repair_tasks.h"
+#include "core/repair/steward/session_scan.h"
+
+namespace shardkeep::repair {
+
+class RepairPass : public Operation {
+ public:
+  // The pass records in the repair state when the next one is due. `on_tasks` runs when it starts
+  // waiting for other nodes' tasks. From then on it may be cancelled at no cost.
+  RepairPass(RepairContext& ctx, SessionRepairState& repair_state, const ManifestRead& read,
+             std::function<void()> on_tasks, std::function<void()> done);
+
+  bool runs_tasks() const { return runs_tasks_; }
+
+ private:
+  void on_batch(const Status& status);
+  void on_planned();
+  void postpone_retirements();
+  void trim_batch(std::function<void()> then);
+  void run_batch(std::function<void()> then);
+  void on_scanned();
+  void expire();
+  void note_mark();
+  void note_plan();
+  std::optional<Time> expiry() const;
+  void act();
+  void change_manifest(Pending change);
+  void set_deadline(std::function<void()> on_timeout);
+  void on_changed(const Status& status);
+  void send_tasks();
+  void end_after_tasks();
+  void end_at_rest();
+  void rebalance();
+  void find_free_memory();
+  void retry_after_backoff();
+  void end();
+
+  RepairContext& ctx_;
+  SessionRepairState& repair_state_;
+  PassSchedule& schedule_;  // The repair state's.
+  const Time began_;
+  // The repair state's counts, when the pass began.
+  const uint64_t changes_;
+  const uint64_t news_;
+  std::function<void()> on_tasks_;
+  std::function<void()> done_;
+  std::optional<SessionScan> scan_;
+  RepairPlan plan_;
+  TaskList task_list_;  // For the scan's current batch.
+  RepairTaskResults results_;
+  bool had_tasks_ = false;
+  // Set once the manifest could not be changed. The extents are then planned again, without swaps.
+  bool without_catalog_ = false;
+  bool runs_tasks_ = false;
+  Pending step_;
+  Pending deadline_;
+};
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,261 @@
+#include "core/repair/steward/safety.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/hash.h"
+#include "base/printable.h"
+#include "core/repair/context/stewardship.h"
+#include "core/repair/tuning.h"
+
+namespace shardkeep::repair {
+namespace {
+
+constexpr const char* kUnchecked = "its steward has yet to check it: ask again in a moment";
+constexpr const char* kPaused = "repair is paused: run `shardkeep repair --resume`";
+constexpr const char* kInGrace =
+    "repair waits up to 3 minutes for a node that is down: start that node, or `shardkeep drain` "
+    "it to end the wait";
+constexpr const char* kUnderRepair = "it is being repaired: wait";
+
+uint64_t digest_of(const wire::Member& member) { return mix(member.node(), member.incarnation()); }
+
+void name_session(const std::string& name, const std::string& why, wire::Safety& safety) {
+  if (safety.sessions_size() == kMaxNamedInRefusal) return;
+  wire::Safety::Session& session = *safety.add_sessions();
+  session.set_name(name);
+  session.set_why(why);
+}
+
+void lower_margin(int margin, wire::Safety& safety) {
+  const auto racks = static_cast<uint32_t>(std::max(margin, 0));
+  if (!safety.has_margin() || racks < safety.margin()) safety.set_margin(racks);
+}
+
+// Null if the session is whole.
+const char* why_short(const RepairContext& ctx, const SessionRepairState& state, bool has_votes) {
+  const bool is_stuck = !state.blocked_reason.empty();
+  const bool is_paused = ctx.settings().paused();
+  // A busy session always has a few fragments on their way, so those count only if they cannot
+  // arrive. What a failure has taken counts until a scan finds nothing more to do.
+  const bool lacks_fragments = state.blocks.degraded > 0 && (is_stuck || is_paused);
+  if (has_votes && state.end == LogEndState::kKnown && state.changes_repaired == state.changes &&
+      !state.waiting && !lacks_fragments) {
+    return nullptr;
+  }
+  if (is_stuck) return state.blocked_reason.c_str();
+  if (is_paused) return kPaused;
+  return state.waiting ? kInGrace : kUnderRepair;
+}
+
+// Nodes that were forgotten or replaced never answer, so a scan cannot tell that they are gone.
+bool may_regain_a_majority(const wire::Extent& open, const Membership& membership) {
+  const auto may_vote = [&](const wire::Slot& slot) {
+    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+    return known && known->member().incarnation() == slot.holder().incarnation();
+  };
+  return std::ranges::count_if(open.slots(), may_vote) >= majority_of(open);
+}
+
+// An older node answers with its whole report, which does not tell sessions apart.
+wire::Safety from_older_version(const wire::NodeReport& report, uint64_t view) {
+  const wire::RepairReport& repair = report.repair();
+  wire::Safety safety;
+  if (report.ready()) safety.set_view(view);
+  safety.set_short_sessions(std::max({repair.busy_sessions(), repair.waiting_sessions(),
+                                      std::min<uint64_t>(repair.degraded_blocks(), 1)}));
+  for (const auto& entry : repair.margins()) lower_margin(static_cast<int>(entry.margin()), safety);
+  return safety;
+}
+
+class Survey : public Operation {
+ public:
+  Survey(Runtime runtime, Transport& transport, const wire::Members& members,
+         const std::string& name, std::function<void(wire::Safety)> done)
+      : runtime_(runtime), transport_(transport), done_(std::move(done)) {
+    request_.mutable_node_status()->set_stopping(name);
+    for (const auto& entry : members.entries()) {
+      if (!entry.up()) continue;
+      members_.push_back(entry.member());
+      view_ ^= digest_of(entry.member());
+    }
+    begin_pass();
+  }
+
+ private:
+  void begin_pass() {
+    answers_.assign(members_.size(), std::nullopt);
+    rounds_left_ = kSurveyRounds;
+    for (size_t i = 0; i < members_.size(); ++i) to_ask_.push_back(i);
+    ask_next_batch();
+  }
+
+  void ask_next_batch() {
+    for (size_t asked = 0; asked < kSurveyBatch && !to_ask_.empty(); ++asked) {
+      const size_t i = to_ask_.back();
+      to_ask_.pop_back();
+      answers_[i].reset();
+      calls_[i] = transport_.call(members_[i].address(), request_, {},
+                                  [this, i](const wire::Reply& reply) { on_reply(i, reply); });
+    }
+    timer_ = to_ask_.empty()
+                 ? runtime_.clock.after(kSurveyReplyTimeout, [this] { end_round(); })
+                 : runtime_.clock.after(kSurveyBatchPause, [this] { ask_next_batch(); });
+  }
+
+  void on_reply(size_t i, const wire::Reply& reply) {
+    if (reply.has_safety()) answers_[i] = reply.safety();
+    if (reply.has_report()) answers_[i] = from_older_version(reply.report(), view_);
+    const auto call = calls_.extract(i);
+    if (calls_.empty() && to_ask_.empty()) end_round();
+  }
+
+  // Among many sessions, one has always just been created or rolled. So members that have yet to
+  // check something are asked again, unless the answer is no in any case.
+  void end_round() {
+    calls_.clear();
+    wire::Safety sum = sum_up();
+    if (is_safe(sum) && --passes_left_ > 0) return begin_pass();
+    const bool may_clear = !is_safe(sum) && sum.short_sessions() == 0 &&
+                           std::ranges::all_of(answers_, [](auto& a) { return a.has_value(); });
+    if (!may_clear || --rounds_left_ == 0) {
+      timer_ = nullptr;
+      return finish(done_, std::move(sum));
+    }
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if (answers_[i]->view() != view_ || !is_safe(*answers_[i])) to_ask_.push_back(i);
+    }
+    timer_ = runtime_.clock.after(kSurveyRoundPause, [this] { ask_next_batch(); });
+  }
+
+  wire::Safety sum_up() const {
+    wire::Safety sum;
+    sum.set_view(view_);
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if (!answers_[i] || answers_[i]->view() != view_) {
+        auto& names = answers_[i] ? *sum.mutable_lagging_nodes() : *sum.mutable_silent_nodes();
+        if (names.size() < kMaxNamedInRefusal) *names.Add() = members_[i].name();
+        continue;
+      }
+      const wire::Safety& part = *answers_[i];
+      sum.set_short_sessions(sum.short_sessions() + part.short_sessions());
+      sum.set_unchecked_sessions(sum.unchecked_sessions() + part.unchecked_sessions());
+      sum.set_unreachable_sessions(sum.unreachable_sessions() + part.unreachable_sessions());
+      if (part.has_margin()) lower_margin(static_cast<int>(part.margin()), sum);
+      for (const auto& session : part.sessions()) name_session(session.name(), session.why(), sum);
+    }
+    return sum;
+  }
+
+  Runtime runtime_;
+  Transport& transport_;
+  std::function<void(wire::Safety)> done_;
+  wire::Request request_;
+  std::vector<wire::Member> members_;  // Those that are up. The others' sessions have new stewards.
+  uint64_t view_ = 0;
+  int passes_left_ = kSurveyPasses;
+  int rounds_left_ = 0;
+  // These three go by a member's index.
+  std::vector<std::optional<wire::Safety>> answers_;
+  std::vector<size_t> to_ask_;
+  std::map<size_t, Pending> calls_;
+  Pending timer_;
+};
+
+}  // namespace
+
+Pending survey_safety(Runtime runtime, Transport& transport, const wire::Members& members,
+                      const std::string& name, std::function<void(wire::Safety)> done) {
+  return std::make_unique<Survey>(runtime, transport, members, name, std::move(done));
+}
+
+bool is_certain(const wire::Safety& safety) {
+  return safety.silent_nodes().empty() && safety.lagging_nodes().empty() &&
+         safety.unchecked_sessions() == 0;
+}
+
+bool is_safe(const wire::Safety& safety) {
+  return is_certain(safety) && safety.short_sessions() == 0;
+}
+
+std::string why_not_safe(const wire::Safety& safety, bool with_names) {
+  std::vector<std::string> lines;
+  const auto add_nodes = [&](const auto& names, const char* what) {
+    if (names.empty()) return;
+    lines.push_back(printable(fmt::format("{}: {}", fmt::join(names, ", "), what)));
+  };
+  add_nodes(safety.silent_nodes(),
+            "no answer, but not yet counted as down: ask again in a few seconds, and if this "
+            "lasts, start those nodes or mend the network");
+  add_nodes(safety.lagging_nodes(),
+            "not yet agreed on which nodes are up: ask again in a few seconds");
+  if (const uint64_t sessions = safety.short_sessions() + safety.unchecked_sessions()) {
+    lines.push_back(fmt::format("sessions that are not known to be whole: {}", sessions));
+  }
+  std::map<std::string, std::vector<std::string>> names_by_reason;
+  for (const auto& session : safety.sessions())
+    names_by_reason[session.why()].push_back(printable(session.name()));
+  for (const auto& [why, names] : names_by_reason) {
+    lines.push_back(with_names ? fmt::format("  {}: {}", fmt::join(names, ", "), why)
+                               : "  one of them: " + why);
+  }
+  return fmt::format("{}", fmt::join(lines, "\n"));
+}
+
+std::set<NodeId> nodes_called(const std::string& name, const Membership& membership) {
+  std::set<NodeId> nodes;
+  for (const auto& [own_name, known] : membership.member_list().by_name()) {
+    if (!known.replaced && (own_name == name || known.member().rack() == name))
+      nodes.insert(known.id());
+  }
+  return nodes;
+}
+
+// The list may still have this node's earlier incarnation, which it knows to be out of date.
+uint64_t view_of(const Membership& membership) {
+  uint64_t view = digest_of(membership.self());
+  for (const auto& [name, known] : membership.member_list().by_name()) {
+    if (known.up && known.member().node() != membership.self().node())
+      view ^= digest_of(known.member());
+  }
+  return view;
+}
+
+void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
+                   const SessionRepairState* state, wire::Safety& safety) {
+  const wire::Extent& open = open_extent(manifest);
+  const int votes = votes_of(open, ctx.membership);
+  const bool has_votes = votes == open.slots_size();
+  const auto margin_of_a_new_block = static_cast<int>(open.code().bulk_parity());
+  if (!state || state->changes_scanned < state->changes) {
+    // A session that has only ever been on nodes that still vote has all that it was given.
+    const bool is_new = has_votes && manifest.extents_size() == 1 && !(state && state->changes > 1);
+    return is_new ? lower_margin(margin_of_a_new_block, safety)
+                  : add_unchecked(manifest.name(), safety);
+  }
+  if (state->end == LogEndState::kLost) return;
+  if (state->end == LogEndState::kUnreachable) {
+    safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
+    if (!may_regain_a_majority(open, ctx.membership)) return;
+  }
+
+  if (const char* why = why_short(ctx, *state, has_votes)) {
+    safety.set_short_sessions(safety.short_sessions() + 1);
+    name_session(manifest.name(), why, safety);
+  }
+  if (state->end == LogEndState::kUnreachable) return;
+  lower_margin(votes - majority_of(open), safety);
+  if (state->schedule.awaits_incremental_pass()) lower_margin(margin_of_a_new_block, safety);
+  for (int margin = 0; margin < kMaxSlots; ++margin) {
+    if (state->blocks.by_margin[margin] > 0) return lower_margin(margin, safety);
+  }
+}
+
+void add_unchecked(const std::string& session, wire::Safety& safety) {
+  safety.set_unchecked_sessions(safety.unchecked_sessions() + 1);
+  name_session(session, kUnchecked, safety);
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,49 @@
+// The one definition of "it is safe to stop this node or rack". `/readyz`, `status` and
+// `ok-to-stop` all come here, and docs/operating/maintenance.md explains it to operators.
+//
+// It is safe if every session that has a slot there is *whole*: its steward has looked at it since
+// its nodes last changed, every slot of its open extent votes, and every block that can be read
+// has all its fragments. The stop then costs each session one rack of its full tolerance.
+//
+// What is unknown is not safe. So every member that is listed as up must answer, and all must
+// agree on who is up, and in which incarnation. Lost blocks do not count, because no wait mends
+// them.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "core/catalog/membership.h"
+#include "core/repair/steward/session_repair_state.h"
+#include "wire/transport.h"
+
+namespace shardkeep::repair {
+
+// Asks every member about the sessions of which it is the steward. `name` is that of a node or a
+// rack. An empty one asks whether any node may stop.
+[[nodiscard]] Pending survey_safety(Runtime runtime, Transport& transport,
+                                    const wire::Members& members, const std::string& name,
+                                    std::function<void(wire::Safety)> done);
+
+bool is_safe(const wire::Safety& safety);
+// Whether all sessions are accounted for, so that the margin holds.
+bool is_certain(const wire::Safety& safety);
+// Why it is not safe and what to do about it, in one line for each reason. Without `with_names`,
+// the sessions are only counted.
+std::string why_not_safe(const wire::Safety& safety, bool with_names);
+
+// The rest is for one member's answer.
+
+// The node of this name, or the nodes of this rack.
+std::set<NodeId> nodes_called(const std::string& name, const Membership& membership);
+
+// A digest of the members that are up, and of their incarnations.
+uint64_t view_of(const Membership& membership);
+
+// `state` is null if the steward has yet to take the session on.
+void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
+                   const SessionRepairState* state, wire::Safety& safety);
+void add_unchecked(const std::string& session, wire::Safety& safety);
+
+}  // namespace shardkeep::repair

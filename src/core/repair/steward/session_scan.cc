@@ -1,0 +1,221 @@
+#include "core/repair/steward/session_scan.h"
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+#include "core/repair/context/steps.h"
+#include "core/repair/rebuild/manifest_changes.h"
+#include "core/repair/tuning.h"
+
+namespace shardkeep::repair {
+namespace {
+
+bool is_unchanged(const wire::Extent& extent, const wire::Extent* now) {
+  return now && now->mark().closed() == extent.mark().closed() && have_same_slots(extent, *now);
+}
+
+}  // namespace
+
+SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
+                         const ManifestRead& read, bool full, bool settle, Callback<Ok> done)
+    : ctx_(ctx),
+      repair_state_(repair_state),
+      full_(full),
+      done_(std::move(done)),
+      stamp_(ctx.runtime.random.next() | 1),
+      view_(view_of(ctx, read)) {
+  // A repair begins with a roll, so its further passes usually concern only sealed extents. To use
+  // the last pass's mark is as safe as to have been slow since finding it.
+  skips_open_ = full && !settle && repair_state.news_when_empty == repair_state.news &&
+                repair_state.open == ExtentId{open_extent(view_.manifest()).id()} &&
+                !repair_state.schedule.has_setback() &&
+                !repair_state.schedule.is_routine_due(ctx.now());
+  if (skips_open_) {
+    on_end(repair_state.mark, End::kKnown);
+    return;
+  }
+  const auto action = settle ? log_end::Action(log_end::Settle{}) : log_end::Observe{};
+  // If the end is unknown, use the mark with which the open extent started. It is old, but was
+  // chosen.
+  const auto without = [this](End end) { on_end(open_extent(view_.manifest()).mark(), end); };
+  step_ = find_log_end(ctx.client, view_, action, [this, without](Result<LogEnd> found) {
+    if (found.is(ErrorCode::kNotFound)) return conclude(found.error());
+    if (!found) {
+      const bool for_good = found.is(ErrorCode::kLost) && !found.error().may_return;
+      return without(for_good ? End::kLost : End::kUnreachable);
+    }
+    view_ = std::move(found->view);
+    learn(ctx_, view_);
+    on_end(std::move(found->mark), End::kKnown);
+  });
+  deadline_ = ctx.runtime.clock.after(kLogEndTimeout, [without] { without(End::kUnreachable); });
+}
+
+// The cursor is moved out of the repair state, so that a scan that is cut short does not leave it
+// half updated.
+void SessionScan::on_end(wire::Mark mark, End end) {
+  deadline_ = nullptr;
+  mark_ = std::move(mark);
+  end_ = end;
+  const ExtentId open{open_extent(view_.manifest()).id()};
+  std::optional<ScanCursor> last = std::exchange(repair_state_.cursor, std::nullopt);
+  full_ |= end != End::kKnown || !last || last->summary.revision != view_.revision() ||
+           last->summary.open != open || last->summary.is_cut_deeply_by(mark_);
+  if (full_) {
+    summary_.set_end(view_, mark_);
+  } else {
+    before_ = *std::move(last);
+    summary_ = std::exchange(before_.summary, {});
+  }
+  summary_.blocks.resize(mark_.blocks());
+  next_scope_ = {{open, length_of(mark_)}};
+  rewind(std::exchange(done_, nullptr));
+}
+
+void SessionScan::rewind(Callback<Ok> done) {
+  unlisted_ = view_.manifest().extents_size() - (end_ == End::kKnown && !skips_open_ ? 0 : 1);
+  next_batch(std::move(done));
+}
+
+// The owner may drop extents during a long scan. Those are skipped, once the records that replaced
+// them have been learned.
+void SessionScan::next_batch(Callback<Ok> done) {
+  done_ = std::move(done);
+  states_.clear();
+  inventory_ = {};
+  const ManifestRead* read = ctx_.cache.find(view_.manifest().name());
+  if (end_ == End::kKnown && full_ && unlisted_ < view_.manifest().extents_size() && read &&
+      read->manifest && read->manifest->id() == view_.manifest().id() &&
+      read->changed_at > latest().revision()) {
+    return catch_up(view_of(ctx_, *read), [this] { list_batch(); });
+  }
+  list_batch();
+}
+
+void SessionScan::list_batch() {
+  InventoryScope scope;
+  uint64_t records = 0;
+  for (; unlisted_ > 0; --unlisted_) {
+    const wire::Extent& extent = view_.manifest().extents(unlisted_ - 1);
+    const ExtentId id{extent.id()};
+    if (!full_ && !before_.scope.contains(id)) continue;
+    if (later_ && !find_extent(later_->manifest(), id)) continue;
+    const uint32_t from = full_ ? 0 : before_.scope.at(id);
+    const uint32_t length = length_of(mark_of(extent, mark_));
+    records += length - std::min(from, length);
+    if (scope.size() == kExtentsPerBatch || (!scope.empty() && records > ctx_.batch_records)) break;
+    scope[id] = from;
+  }
+  step_ = take_inventory(ctx_, view_.manifest(), scope, {.stamp = stamp_}, silent_,
+                         [this](Inventory inventory) {
+                           inventory_ = std::move(inventory);
+                           learn_batch();
+                         });
+}
+
+void SessionScan::learn_batch() {
+  const bool had_gap = summary_.blocks.has_gap();
+  const auto judge = [this, had_gap] {
+    is_learned_ |= !has_more();
+    examine([this, had_gap] {
+      const bool has_new_gap = summary_.blocks.has_gap() && !had_gap;
+      if (!has_new_gap && std::ranges::none_of(states_, &ExtentState::may_have_met_a_release)) {
+        return conclude(Ok{});
+      }
+      rescan(has_new_gap);
+    });
+  };
+  if (is_learned_) return judge();
+  if (full_) {
+    step_ = learn_older(ctx_, summary_, inventory_, mark_, judge);
+    return;
+  }
+  // The batch is empty if the owner has dropped its extents since the scan began.
+  if (inventory_.extents.empty() || inventory_.extents.back().extent.mark().closed())
+    return judge();
+  const ExtentInventory& newest = inventory_.extents.back();
+  step_ = learn_newer(ctx_, summary_, newest, mark_, summary_.length, [this, judge](bool whole) {
+    if (!whole) return conclude(outdated());
+    summary_.set_end(view_, mark_);
+    follow_demotions(judge);
+  });
+}
+
+// Extends the next pass back to the blocks that have been demoted to bulk, so that it trims them.
+void SessionScan::follow_demotions(std::function<void()> then) {
+  const auto work = [this](const Step& step) {
+    for (size_t i = step.begin; i < step.end; ++i) {
+      const ListedRecord record = inventory_.extents.back().at(i);
+      if (record.id.number < before_.listed_up_to || !record.header->has_demotes()) continue;
+      const auto place = summary_.blocks.place_of(record.header->demotes());
+      if (!place || !inventory_.extents.back().runs.includes(mark_, record.id)) continue;
+      uint32_t& first = next_scope_.try_emplace(place->extent, UINT32_MAX).first->second;
+      first = std::min(first, place->number);
+      repair_state_.schedule.pass_by(ctx_.now() + kScanAfterDemotion);
+    }
+  };
+  step_ = in_steps(ctx_.runtime.clock, {inventory_.extents.back().size()}, work, std::move(then));
+}
+
+void SessionScan::examine(std::function<void()> then) {
+  states_.clear();
+  const auto work = [this](const Step& step) {
+    const ExtentInventory& contents = inventory_.extents[step.list];
+    if (step.begin == 0) {
+      states_.emplace_back(ctx_.health, contents, mark_of(contents.extent, mark_), summary_.blocks);
+    }
+    for (size_t i = step.begin; i < step.end; ++i) states_.back().add(contents.at(i));
+  };
+  step_ = in_steps(ctx_.runtime.clock, inventory_.sizes(), work, std::move(then));
+}
+
+// A record that is still live at a mark chosen after the inventory cannot have been released during
+// it.
+void SessionScan::rescan(bool has_new_gap) {
+  const auto go_on = [this, has_new_gap] { has_new_gap ? check_manifest() : conclude(Ok{}); };
+  if (end_ != End::kKnown) return go_on();
+  catch_up(latest(), [this, go_on] { examine(go_on); });
+}
+
+void SessionScan::catch_up(wire::SessionView view, std::function<void()> then) {
+  step_ = learn_up_to_now(ctx_, summary_, std::move(view), silent_,
+                          [this, then = std::move(then)](Result<wire::SessionView> reached) {
+                            if (!reached) return conclude(reached.error());
+                            if (reached->revision() != view_.revision() ||
+                                raw(summary_.open) != open_extent(view_.manifest()).id()) {
+                              later_ = *std::move(reached);
+                            }
+                            then();
+                          });
+}
+
+// Reloads the manifest, because a dropped extent cannot otherwise be told from a lost one.
+void SessionScan::check_manifest() {
+  const std::string& name = view_.manifest().name();
+  step_ = ctx_.manifests.get(name, Consistency::kLinearizable, [this, &name](const auto& read) {
+    if (!read || read->changed_at == view_.revision()) return conclude(Ok{});
+    ctx_.cache.learn(name, *read);
+    conclude(read->manifest && is_batch_as_in(*read->manifest) ? Status(Ok{}) : outdated());
+  });
+}
+
+bool SessionScan::is_batch_as_in(const wire::Manifest& manifest) const {
+  return std::ranges::all_of(inventory_.extents, [&](const ExtentInventory& contents) {
+    return is_unchanged(contents.extent, find_extent(manifest, ExtentId{contents.extent.id()}));
+  });
+}
+
+void SessionScan::conclude(Status status) {
+  step_ = nullptr;
+  deadline_ = nullptr;
+  if (status && later_ && !is_batch_as_in(later_->manifest())) status = outdated();
+  failed_ = !status;
+  finish(done_, std::move(status));
+}
+
+void SessionScan::save_cursor() {
+  if (!is_learned_ || failed_ || later_ || end_ != End::kKnown) return;
+  repair_state_.cursor = {std::move(summary_), std::move(next_scope_), length_of(mark_)};
+}
+
+}  // namespace shardkeep::repair

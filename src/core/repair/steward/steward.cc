@@ -1,0 +1,280 @@
+#include "core/repair/steward/steward.h"
+
+#include <algorithm>
+
+#include "core/repair/context/stewardship.h"
+#include "core/repair/rebuild/balance.h"
+#include "core/repair/steward/safety.h"
+#include "core/repair/tuning.h"
+#include "wire/extent.h"
+#include "wire/reply.h"
+
+namespace shardkeep::repair {
+namespace {
+
+ptrdiff_t holders_down(const wire::Extent& extent, const Membership& membership) {
+  return std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
+    return !membership.is_up(NodeId{slot.holder().node()});
+  });
+}
+
+}  // namespace
+
+Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes,
+                 std::function<void(const std::string&)> on_handover)
+    : ctx_(ctx),
+      loss_notes_(loss_notes),
+      on_handover_(std::move(on_handover)),
+      started_(ctx.now()),
+      manifest_subscription_(ctx.cache.on_change([this](const std::string& session) {
+        to_reconsider_.insert(session);
+        wake_by(ctx_.now());
+      })),
+      settings_subscription_(ctx.membership.on_settings_change([this] { on_settings(); })) {}
+
+void Steward::on_health(const std::set<NodeId>& nodes) {
+  for (const auto& [session, read] : ctx_.cache.by_session()) {
+    if (!read.manifest) continue;
+    if (!names_any(*read.manifest, [&](NodeId node) { return nodes.contains(node); })) continue;
+    to_reconsider_.insert(session);
+    const auto ours = managed_.find(session);
+    if (ours == managed_.end()) continue;
+    SessionRepairState& repair_state = ours->second.repair_state;
+    ++repair_state.changes;
+    repair_state.schedule.take_turn_by(turn_of(*read.manifest));
+    schedule_pass_now(ours->second);
+  }
+  const size_t members = ctx_.membership.member_list().by_name().size();
+  // While a new cluster starts, there are no sessions yet that the latecomers could have missed.
+  if (std::exchange(members_, members) < members && !ctx_.store.sessions().empty() &&
+      ctx_.now() - started_ > kMemberListSettleTime) {
+    on_memory_added();
+  }
+  // A node that has joined or returned may be what a blocked session lacked.
+  for (auto& [session, managed] : managed_) {
+    if (!managed.repair_state.blocked_reason.empty())
+      managed.repair_state.schedule.full_pass_by(ctx_.now() + kRetryBlockedAfter);
+  }
+  wake_by(ctx_.now());
+}
+
+void Steward::on_memory_added() {
+  balancing_until_ = ctx_.now() + kRoutinePassPeriod;
+  for (auto& [session, managed] : managed_) {
+    managed.repair_state.schedule.routine_pass_by(ctx_.now() + balancing_pause(ctx_));
+  }
+}
+
+void Steward::on_settings() {
+  const int drained = ctx_.settings().drained_size();
+  if (std::exchange(drained_, drained) > drained) on_memory_added();
+  for (auto& [session, managed] : managed_) {
+    const ManifestRead* read = ctx_.cache.find(session);
+    const auto is_drained = [&](NodeId node) { return ctx_.health.is_drained(node); };
+    const SessionRepairState& repair_state = managed.repair_state;
+    if (repair_state.busy || repair_state.waiting || !repair_state.blocked_reason.empty() ||
+        (read && read->manifest && names_any(*read->manifest, is_drained))) {
+      schedule_pass_now(managed);
+    }
+  }
+  wake_by(ctx_.now());
+}
+
+void Steward::observe(const std::string& session, const wire::Request& request) {
+  const auto ours = managed_.find(session);
+  if (ours == managed_.end()) return;
+  SessionRepairState& repair_state = ours->second.repair_state;
+  const Time now = ctx_.now();
+  ++repair_state.news;
+  if (request.has_promise()) {
+    repair_state.contested_at = now;
+    return;
+  }
+  if (request.peek().touch()) repair_state.used_at = now;
+  if (!request.has_accept()) return;
+  // An owner's reads send its mark again, unchanged.
+  const wire::Accept& accept = request.accept();
+  if (repair_state.knows(ExtentId{accept.slot().extent()}, accept.mark()) &&
+      !accept.mark().closed()) {
+    return;
+  }
+  if (!ours->second.pass && repair_state.follow(accept, now)) {
+    ctx_.runtime.counters.add("repair.marks_followed");
+    return repair_state.schedule.on_write_with_receipt(now);
+  }
+  repair_state.schedule.on_write(now);
+  wake_by(repair_state.schedule.next_pass_at());
+}
+
+wire::Reply Steward::alert(const wire::Alert& alert) {
+  const auto ours = managed_.find(alert.session());
+  if (ours == managed_.end() || ours->second.released) return reply_of(wire::Reply::NOT_FOUND);
+  if (alert.look()) {
+    ++ours->second.repair_state.news;
+    ours->second.repair_state.schedule.full_pass_by(ctx_.now());
+    wake_by(ctx_.now());
+  }
+  wire::Reply reply;
+  if (const auto lost = ours->second.repair_state.lost_blocks) reply.set_lost_blocks(*lost);
+  return reply;
+}
+
+// The holders are told again when they may have changed, or have restarted and forgotten.
+void Steward::tell_of_loss(const std::string& session, ManagedSession& managed) {
+  const uint32_t lost = managed.repair_state.lost_blocks.value_or(0);
+  const std::tuple news(lost, managed.revision, managed.repair_state.changes);
+  if (std::exchange(managed.told, news) == news || lost == 0) return;
+  const ManifestRead* read = ctx_.cache.find(session);
+  if (read && read->manifest && read->manifest->id() == raw(managed.repair_state.session)) {
+    tell_holders_of_loss(ctx_, *read->manifest, lost);
+  }
+}
+
+// Damaged sessions are spread over the time that etcd needs for all of them. Those that have lost
+// more than one slot of an extent go first.
+Time Steward::turn_of(const wire::Manifest& manifest) const {
+  for (const wire::Extent& extent : manifest.extents()) {
+    if (holders_down(extent, ctx_.membership) > 1) return ctx_.now();
+  }
+  return ctx_.backlog.turn_to_rebuild(SessionId{manifest.id()});
+}
+
+void Steward::schedule_pass_now(ManagedSession& managed) {
+  if (managed.pass && managed.pass->runs_tasks()) managed.pass = nullptr;
+  managed.repair_state.busy = true;
+  ++managed.repair_state.news;
+  PassSchedule& schedule = managed.repair_state.schedule;
+  schedule.on_progress();
+  schedule.full_pass_by(std::max(ctx_.now(), schedule.turn()));
+}
+
+void Steward::reconsider(const std::string& session) {
+  const ManifestRead* read = ctx_.cache.find(session);
+  const bool exists = read && read->manifest;
+  const bool ours = exists && steward_of(*read->manifest, ctx_.membership) == ctx_.self();
+  auto found = managed_.find(session);
+  if (found != managed_.end()) {
+    ManagedSession& managed = found->second;
+    const bool same = exists && read->manifest->id() == raw(managed.repair_state.session);
+    // A running pass may be in the middle of a roll, so it finishes before the handover.
+    managed.released = same && !ours && managed.pass && !managed.pass->runs_tasks();
+    if (managed.released) return;
+    if (!same || !ours) managed_.erase(found);
+    if (same && !ours) on_handover_(session);
+  }
+  if (!ours) return;
+  const auto [entry, is_new] = managed_.try_emplace(session);
+  ManagedSession& managed = entry->second;
+  if (is_new) {
+    managed.repair_state.session = SessionId{read->manifest->id()};
+    managed.repair_state.lost_blocks = loss_notes_.lost_blocks(*read->manifest);
+    // The last steward may have failed along with many others, so the start is staggered. A session
+    // that has been rolled since has waited already.
+    if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
+      managed.repair_state.schedule.take_turn_by(turn_of(*read->manifest));
+    }
+    managed.repair_state.schedule.set_routine_pass(
+        ctx_.now() +
+        (is_balancing() ? balancing_pause(ctx_) : ctx_.runtime.random.around(kRoutinePassPeriod)));
+  }
+  if (std::exchange(managed.revision, read->changed_at) == read->changed_at) return;
+  // A new reservation is normally followed by its seal at once, which brings a pass of its own.
+  SessionRepairState& repair_state = managed.repair_state;
+  const bool is_rolling = !read->manifest->successors().empty() && !repair_state.reserved_since &&
+                          repair_state.open == ExtentId{open_extent(*read->manifest).id()};
+  if (is_rolling) repair_state.reserved_since = ctx_.now();
+  repair_state.schedule.full_pass_by(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
+}
+
+void Steward::wake_by(Time time) {
+  if (time >= wake_at_) return;
+  wake_at_ = time;
+  timer_ = ctx_.runtime.clock.after(std::max(time - ctx_.now(), Duration{}), [this] { wake(); });
+}
+
+void Steward::wake() {
+  wake_at_ = Time::max();
+  if (!ctx_.membership.ready()) return wake_by(ctx_.now() + kMembershipReadyPoll);
+  for (const std::string& session : std::exchange(to_reconsider_, {})) reconsider(session);
+  start_passes();
+}
+
+void Steward::start_passes() {
+  size_t scanning = 0;
+  std::vector<std::pair<Time, const std::string*>> due;
+  for (const auto& [session, managed] : managed_) {
+    const Time at = managed.repair_state.schedule.next_pass_at();
+    if (managed.pass) {
+      scanning += managed.pass->runs_tasks() ? 0 : 1;
+    } else if (at <= ctx_.now()) {
+      due.emplace_back(at, &session);
+    } else {
+      wake_by(at);
+    }
+  }
+  std::ranges::stable_sort(due, {}, [](const auto& entry) { return entry.first; });
+  due.resize(std::min(due.size(), kPassesAtOnce - std::min(scanning, kPassesAtOnce)));
+  for (const auto& [at, session] : due) {
+    ManagedSession& managed = managed_.at(*session);
+    const auto on_step = [this, &managed, session = *session] {
+      tell_of_loss(session, managed);
+      if (managed.released) to_reconsider_.insert(session);
+      wake_by(ctx_.now());
+    };
+    const auto on_done = [&managed, on_step] {
+      managed.pass = nullptr;
+      on_step();
+    };
+    managed.pass = std::make_unique<RepairPass>(ctx_, managed.repair_state,
+                                                *ctx_.cache.find(*session), on_step, on_done);
+  }
+}
+
+void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) const {
+  const auto is_stopping = [&](NodeId node) { return stopping.empty() || stopping.contains(node); };
+  const auto judge_one = [&](const std::string& session, const SessionRepairState* state) {
+    const ManifestRead* read = ctx_.cache.find(session);
+    if (!read || !read->manifest || !names_any(*read->manifest, is_stopping)) return;
+    if (state || steward_of(*read->manifest, ctx_.membership) == ctx_.self())
+      judge_session(ctx_, *read->manifest, state, safety);
+  };
+  for (const std::string& session : to_reconsider_) judge_one(session, nullptr);
+  for (const auto& [session, managed] : managed_) judge_one(session, &managed.repair_state);
+}
+
+void Steward::report(wire::RepairReport& report) const {
+  std::map<int, uint64_t> by_margin;
+  for (const auto& [session, managed] : managed_) {
+    if (managed.released) continue;
+    const SessionRepairState& repair_state = managed.repair_state;
+    const uint32_t lost = repair_state.lost_blocks.value_or(0);
+    add_loss(report, repair_state.session, lost);
+    for (int margin = 0; margin < kMaxSlots; ++margin) {
+      if (const uint32_t blocks = repair_state.blocks.by_margin[margin])
+        by_margin[margin] += blocks;
+    }
+    report.set_degraded_blocks(report.degraded_blocks() + repair_state.blocks.degraded);
+    report.set_sessions(report.sessions() + 1);
+    report.set_busy_sessions(report.busy_sessions() + (repair_state.busy ? 1 : 0));
+    report.set_waiting_sessions(report.waiting_sessions() + (repair_state.waiting ? 1 : 0));
+    report.set_lost_blocks(report.lost_blocks() + lost);
+    report.set_bytes_left(report.bytes_left() + repair_state.bytes_left);
+    if (lost == 0 && repair_state.blocked_reason.empty()) continue;
+    report.set_troubled_sessions(report.troubled_sessions() + 1);
+    if (report.troubles_size() == kMaxTroubles) continue;
+    auto& trouble = *report.add_troubles();
+    trouble.set_session(session);
+    trouble.set_lost_blocks(lost);
+    trouble.set_why(repair_state.blocked_reason);
+    const ManifestRead* read = ctx_.cache.find(session);
+    trouble.set_may_return(read && read->manifest &&
+                           has_a_holder_down(*read->manifest, ctx_.membership));
+  }
+  for (const auto& [margin, blocks] : by_margin) {
+    auto& entry = *report.add_margins();
+    entry.set_margin(margin);
+    entry.set_blocks(blocks);
+  }
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,68 @@
+// Decides of which sessions this node is the steward, and schedules their repair passes. A session
+// that is idle and whose holders are healthy costs one pass every few minutes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+
+#include "core/repair/detect/loss_notes.h"
+#include "core/repair/steward/repair_pass.h"
+
+namespace shardkeep::repair {
+
+class Steward {
+ public:
+  // `on_handover` runs for a session that has passed to another node.
+  Steward(RepairContext& ctx, const LossNotes& loss_notes,
+          std::function<void(const std::string& session)> on_handover);
+
+  void on_health(const std::set<NodeId>& nodes);
+  // Takes note of a Promise or an Accept for one of the session's slots on this node.
+  void observe(const std::string& session, const wire::Request& request);
+  wire::Reply alert(const wire::Alert& alert);
+
+  // Adds the sessions that name any of these nodes, or all if there are none (safety.h).
+  void judge(const std::set<NodeId>& stopping, wire::Safety& safety) const;
+
+  void report(wire::RepairReport& report) const;
+
+ private:
+  struct ManagedSession {
+    SessionRepairState repair_state;
+    Revision revision = 0;
+    std::unique_ptr<RepairPass> pass;
+    // The lost blocks, `revision` and the count of changes when the holders were last told of a
+    // loss.
+    std::tuple<uint32_t, Revision, uint64_t> told;
+    bool released = false;  // Another node is its steward now. It is dropped when the pass ends.
+  };
+
+  void on_memory_added();
+  bool is_balancing() const { return ctx_.now() < balancing_until_; }
+  void on_settings();
+  void reconsider(const std::string& session);
+  Time turn_of(const wire::Manifest& manifest) const;
+  void schedule_pass_now(ManagedSession& managed);
+  void wake_by(Time time);
+  void tell_of_loss(const std::string& session, ManagedSession& managed);
+  void wake();
+  void start_passes();
+
+  RepairContext& ctx_;
+  const LossNotes& loss_notes_;
+  std::function<void(const std::string&)> on_handover_;
+  const Time started_;
+  size_t members_ = 0;
+  int drained_ = 0;
+  Time balancing_until_ = Time::min();
+  std::map<std::string, ManagedSession> managed_;
+  std::set<std::string> to_reconsider_;
+  Time wake_at_ = Time::max();
+  Pending timer_;
+  Pending manifest_subscription_;
+  Pending settings_subscription_;
+};
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,376 @@
+#include "core/session/context/catalog_client.h"
+
+#include <algorithm>
+#include <list>
+#include <memory>
+
+#include "base/backoff.h"
+#include "base/check.h"
+#include "core/session/tuning.h"
+#include "wire/extent.h"
+
+namespace shardkeep {
+namespace {
+
+bool is_definite(const wire::Reply& reply) {
+  if (reply.has_view() && !is_well_formed(reply.view().manifest())) return false;
+  if (reply.has_prepared() && !is_well_formed(reply.prepared().extent())) return false;
+  return reply.status() != wire::Reply::UNREACHABLE && reply.status() != wire::Reply::UNAVAILABLE;
+}
+
+wire::Request lookup_request(const std::string& name, Freshness freshness) {
+  wire::Request request;
+  request.mutable_lookup()->set_session(name);
+  request.mutable_lookup()->set_linearizable(freshness != Freshness::kMaybeStale);
+  request.mutable_lookup()->set_writable(freshness == Freshness::kWritable);
+  return request;
+}
+
+}  // namespace
+
+// Asks one gateway, and another whenever all that were asked are silent, slow or have failed.
+class CatalogClient::HedgedRequest : public Operation {
+ public:
+  HedgedRequest(CatalogClient& catalog_client, wire::Request request, ReplyHandler done)
+      : catalog_client_(catalog_client),
+        clock_(catalog_client.peers_.runtime().clock),
+        request_(std::move(request)),
+        done_(std::move(done)),
+        followed_(catalog_client.preferred_),
+        next_(followed_) {
+    const Time now = clock_.now();
+    const size_t first = next_gateway(now);
+    ask(first, now);
+    if (is_cheap() && peer(first).last_heard() < now - catalog_client.peers_.silence_timeout()) {
+      send_scouts(now);
+    }
+    set_timer();
+  }
+
+ private:
+  struct Attempt {
+    size_t gateway;
+    Peer* peer;  // A newer node may have taken its place in the list since.
+    Time sent;
+    Pending call;
+  };
+
+  bool is_cheap() const { return request_.has_lookup() && !request_.lookup().linearizable(); }
+  Peer& peer(size_t gateway) {
+    return catalog_client_.peers_.at(catalog_client_.gateways_[gateway]);
+  }
+
+  // Skips the silent ones. If all are silent, it takes them in turn.
+  size_t next_gateway(Time now) {
+    const size_t count = catalog_client_.gateways_.size();
+    for (size_t skipped = 0; skipped < count; ++skipped, ++next_) {
+      if (peer(next_ % count).health(now) != PeerHealth::kSilent) break;
+    }
+    return next_++ % count;
+  }
+
+  // A cold client has no round trip to go by, and its first gateway may be dead. So it pings a few
+  // others, which costs etcd nothing, and the first answer shows how long to wait.
+  void send_scouts(Time now) {
+    wire::Request ping;
+    ping.mutable_ping();
+    const size_t count = catalog_client_.gateways_.size();
+    for (size_t i = 0; i < std::min<size_t>(kColdGatewayAttempts, count - 1); ++i) {
+      const size_t gateway = (next_ + i) % count;
+      scouts_.push_back(peer(gateway).call(ping, [this, gateway, now](const wire::Reply& reply) {
+        if (reply.status() == wire::Reply::OK) on_scout(gateway, clock_.now() - now);
+      }));
+    }
+  }
+
+  void on_scout(size_t gateway, Duration round_trip) {
+    scouts_.clear();
+    const Duration grace = attempts_.empty() ? Duration{} : kGatewayGraceRoundTrips * round_trip;
+    scouts_.push_back(clock_.after(grace, [this, gateway] {
+      const auto will_do = [&](const Attempt& attempt) {
+        return attempt.gateway == gateway || attempt.peer->last_heard() >= attempt.sent;
+      };
+      if (std::ranges::any_of(attempts_, will_do)) return;
+      catalog_client_.peers_.runtime().counters.add("directory.hedges");
+      ask(gateway, clock_.now());
+    }));
+  }
+
+  void ask_more() {
+    const Time now = clock_.now();
+    const size_t most =
+        is_cheap() ? std::min<size_t>(kColdGatewayAttempts, catalog_client_.gateways_.size()) : 1;
+    for (size_t i = 0; i < most; ++i) {
+      const size_t gateway = next_gateway(now);
+      ask(gateway, now);
+      if (peer(gateway).health(now) == PeerHealth::kGood) break;
+    }
+  }
+
+  void ask(size_t gateway, Time now) {
+    ++asked_;
+    if (attempts_.size() == kMaxGatewayAttempts) attempts_.pop_front();
+    const auto attempt = attempts_.insert(attempts_.end(), {gateway, &peer(gateway), now, nullptr});
+    peer(gateway).ping();  // Distinguishes a dead gateway from one that waits for etcd.
+    attempt->call = peer(gateway).call(
+        request_, [this, attempt](wire::Reply& reply) { on_reply(attempt, reply); });
+  }
+
+  void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
+    // A gateway that got as far as waiting for etcd has accepted the token.
+    if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
+    const bool doubted =
+        reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBeforeFailure;
+    if (doubted || !is_definite(reply)) {
+      if (!reply.detail().empty()) {
+        catalog_client_.last_failure_ = {reply.detail(), request_.body_case(), clock_.now()};
+      }
+      attempts_.erase(attempt);
+      return;
+    }
+    if (catalog_client_.last_failure_.kind == request_.body_case())
+      catalog_client_.last_failure_ = {};
+    catalog_client_.preferred_ = attempt->gateway;
+    catalog_client_.learn_gateways(reply.view());
+    attempts_.clear();
+    scouts_.clear();
+    timer_ = nullptr;
+    if (asked_ > 1) reply.set_was_resent(true);
+    finish(done_, reply);
+  }
+
+  bool needs_another(Time now) {
+    bool any_alive = false;
+    for (const Attempt& attempt : attempts_) {
+      Peer& gateway = *attempt.peer;
+      if (gateway.health(now) == PeerHealth::kSilent) continue;
+      if (is_cheap() && gateway.last_heard() == Time::min()) continue;
+      if (now - attempt.sent < kGatewaySlowAfter * std::ssize(attempts_)) return false;
+      any_alive = true;
+    }
+    return !any_alive || is_cheap() || may_try_a_quicker_one(now);
+  }
+
+  // Whether to leave a gateway that is alive but slow. If every waiting request did, they would
+  // double the load of a busy cluster. So one request tries another gateway, and the rest follow if
+  // it answers. A request never returns to a gateway that it is already waiting for, or it would
+  // make no progress.
+  bool may_try_a_quicker_one(Time now) {
+    if (std::exchange(followed_, catalog_client_.preferred_) != catalog_client_.preferred_ &&
+        std::ranges::count(attempts_, followed_, &Attempt::gateway) == 0) {
+      next_ = followed_;
+      return true;
+    }
+    if (now < catalog_client_.next_trial_at_) return false;
+    catalog_client_.next_trial_at_ = now + kGatewaySlowAfter;
+    return true;
+  }
+
+  // Another attempt takes a ping and a request. It is a reaction to lateness only if one is still
+  // out.
+  bool is_affordable(Time now) {
+    return attempts_.empty() || catalog_client_.peers_.may_react(2, now - attempts_.back().sent);
+  }
+
+  void set_timer() {
+    timer_ = clock_.after(kGatewayHedgeBackoff.delay(hedges_), [this] {
+      const Time now = clock_.now();
+      if (needs_another(now) && is_affordable(now)) {
+        catalog_client_.peers_.runtime().counters.add("directory.hedges");
+        ++hedges_;
+        ask_more();
+      }
+      set_timer();
+    });
+  }
+
+  CatalogClient& catalog_client_;
+  Clock& clock_;
+  const wire::Request request_;
+  ReplyHandler done_;
+  size_t followed_;
+  size_t next_;
+  int asked_ = 0;
+  int denials_ = 0;
+  int hedges_ = 0;
+  std::list<Attempt> attempts_;
+  std::vector<Pending> scouts_;
+  Pending timer_;
+};
+
+class CatalogClient::Refresh : public Operation {
+ public:
+  Refresh(CatalogClient& catalog_client, const wire::Manifest& known, int64_t seen_revision,
+          Callback<Refreshed> done)
+      : catalog_client_(catalog_client), seen_revision_(seen_revision), done_(std::move(done)) {
+    known_.set_name(known.name());
+    known_.set_id(known.id());
+    current_ = catalog_client.reload(known_, Freshness::kLinearizable, [this](auto view) {
+      view ? end(Refreshed{*std::move(view), Freshness::kLinearizable}) : end(view.error());
+    });
+    ask_for_a_copy_later();
+  }
+
+ private:
+  // The delay grows each time, because etcd's majority may only be busy.
+  void ask_for_a_copy_later() {
+    Runtime& runtime = catalog_client_.peers_.runtime();
+    copy_ = runtime.clock.after(runtime.random.around(++copies_ * kStaleManifestReadAfter), [this] {
+      copy_ = catalog_client_.reload(known_, Freshness::kMaybeStale, [this](auto view) {
+        if (!view || view->revision() <= seen_revision_) return ask_for_a_copy_later();
+        catalog_client_.peers_.runtime().counters.add("directory.made_do_with_a_copy");
+        end(Refreshed{*std::move(view), Freshness::kMaybeStale});
+      });
+    });
+  }
+
+  void end(Result<Refreshed> result) {
+    current_ = nullptr;
+    copy_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  CatalogClient& catalog_client_;
+  wire::Manifest known_;
+  const int64_t seen_revision_;
+  Callback<Refreshed> done_;
+  int copies_ = 0;
+  Pending current_;
+  Pending copy_;
+};
+
+CatalogClient::CatalogClient(Peers& peers, std::vector<Address> seeds)
+    : peers_(peers), gateways_(std::move(seeds)), seeds_(gateways_.size()) {
+  check(!gateways_.empty(), "a directory has a seed");
+  // Seeds are often listed rack by rack, and racks fail together.
+  std::ranges::shuffle(gateways_, peers.runtime().random.engine());
+}
+
+// A new node takes the place of the one that was learned longest ago, unless that one is in use, so
+// the list follows the cluster as its machines are replaced.
+void CatalogClient::learn_gateways(const wire::SessionView& view) {
+  for (const auto& contact : view.contacts()) {
+    if (contact.address().empty() || std::ranges::count(gateways_, contact.address()) > 0) continue;
+    size_t place = seeds_ + learned_++ % kMaxLearnedGateways;
+    if (place == preferred_) place = seeds_ + learned_++ % kMaxLearnedGateways;
+    if (place == gateways_.size()) gateways_.emplace_back();
+    gateways_[place] = contact.address();
+  }
+}
+
+std::string CatalogClient::with_last_failure(const std::string& message, Duration span) const {
+  const bool is_recent = last_failure_.at >= peers_.runtime().clock.now() - span;
+  return is_recent ? message + " (" + last_failure_.why + ")" : message;
+}
+
+Pending CatalogClient::ask(wire::Request request, ReplyHandler done) {
+  return std::make_unique<HedgedRequest>(*this, std::move(request), std::move(done));
+}
+
+Pending CatalogClient::ask_for_view(wire::Request request, uint64_t session_id,
+                                    Callback<wire::SessionView> done) {
+  return ask(std::move(request), [session_id, done = std::move(done)](wire::Reply& reply) {
+    if (reply.status() != wire::Reply::OK || !reply.has_view()) return done(error_of(reply));
+    if (session_id != 0 && reply.view().manifest().id() != session_id) {
+      return done(Error{ErrorCode::kNotFound, "the session was deleted"});
+    }
+    done(std::move(*reply.mutable_view()));
+  });
+}
+
+Pending CatalogClient::lookup(const std::string& name, Freshness freshness,
+                              Callback<wire::SessionView> done) {
+  return ask_for_view(lookup_request(name, freshness), 0, std::move(done));
+}
+
+Pending CatalogClient::reload(const wire::Manifest& known, Freshness freshness,
+                              Callback<wire::SessionView> done) {
+  return ask_for_view(lookup_request(known.name(), freshness), known.id(), std::move(done));
+}
+
+Pending CatalogClient::refresh(const wire::Manifest& known, int64_t seen_revision,
+                               Callback<Refreshed> done) {
+  return std::make_unique<Refresh>(*this, known, seen_revision, std::move(done));
+}
+
+Pending CatalogClient::prepare(const wire::Manifest& manifest, const BannedNodes& banned,
+                               Callback<Preparation> done) {
+  wire::Request request;
+  wire::Prepare& prepare = *request.mutable_prepare();
+  prepare.set_session(manifest.name());
+  prepare.set_session_id(manifest.id());
+  prepare.set_position(manifest.extents().empty() ? 0 : open_extent(manifest).position() + 1);
+  prepare.set_even_if_full(banned.even_if_full);
+  prepare.set_at_quota(banned.at_quota);
+  prepare.set_known_successors(manifest.successors_size());
+  for (const NodeId node : banned.avoid) prepare.add_avoid(raw(node));
+  for (const NodeId node : banned.full) prepare.add_full(raw(node));
+  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+    if (reply.status() == wire::Reply::OK && reply.has_prepared()) {
+      return done(Preparation{.prepared = reply.prepared()});
+    }
+    if (reply.has_view()) return done(Preparation{.view = reply.view()});
+    if (reply.making_room()) return done(Preparation{.awaits_room = true});
+    done(error_of(reply));
+  });
+}
+
+Pending CatalogClient::seal(const wire::Manifest& manifest, const wire::Roll& roll,
+                            Callback<wire::SessionView> done) {
+  wire::Request request;
+  wire::Seal& seal = *request.mutable_seal();
+  seal.set_session(manifest.name());
+  seal.set_session_id(manifest.id());
+  *seal.mutable_roll() = roll;
+  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+    if (reply.status() == wire::Reply::CONFLICT) return done(forgotten_end());
+    reply.has_view() ? done(std::move(*reply.mutable_view())) : done(error_of(reply));
+  });
+}
+
+Pending CatalogClient::erase(const wire::Manifest& manifest, ExtentId closed,
+                             Callback<wire::SessionView> done) {
+  wire::Request request;
+  request.mutable_remove()->set_session(manifest.name());
+  request.mutable_remove()->set_session_id(manifest.id());
+  request.mutable_remove()->set_closed_extent(raw(closed));
+  return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
+    if (reply.has_view()) return done(std::move(*reply.mutable_view()));
+    if (reply.status() != wire::Reply::OK) return done(error_of(reply));
+    done(Error{ErrorCode::kNotFound, "the session was deleted"});
+  });
+}
+
+Error no_room_yet() {
+  return {ErrorCode::kUnavailable, "there is no room until idle sessions have been evicted"};
+}
+
+Error forgotten_end() {
+  return {ErrorCode::kLost,
+          "the session moved on after the snapshot from which etcd was restored, so the end of its "
+          "log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
+}
+
+Error error_of(const wire::Reply& reply) {
+  const auto error = [&](ErrorCode code, const char* fallback) {
+    return Error{code, reply.detail().empty() ? fallback : reply.detail()};
+  };
+  switch (reply.status()) {
+    case wire::Reply::NOT_FOUND:
+      return error(ErrorCode::kNotFound, "there is no session of that name");
+    case wire::Reply::EXISTS:
+      return error(ErrorCode::kExists, "a session of that name exists: resume it or delete it");
+    case wire::Reply::FULL:
+      return error(ErrorCode::kFull, "the cluster is full: delete sessions or add nodes");
+    case wire::Reply::DENIED:
+      return error(ErrorCode::kDenied, "not permitted");
+    case wire::Reply::INVALID:
+      return error(ErrorCode::kInvalid, "the node rejected the request");
+    case wire::Reply::TOO_FEW_RACKS:
+      return error(ErrorCode::kUnavailable, "too few racks are up");
+    default:
+      return error(ErrorCode::kUnavailable, "the node gave an unexpected answer");
+  }
+}
+
+}  // namespace shardkeep

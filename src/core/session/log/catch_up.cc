@@ -1,0 +1,213 @@
+#include "core/session/log/catch_up.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "core/session/log/listing_steps.h"
+#include "core/session/tuning.h"
+
+namespace shardkeep {
+namespace {
+
+using flow::kSilenceBeforeLost;
+
+class FillGaps : public Operation {
+ public:
+  FillGaps(Context& context, Log& log, HeaderLister& lister, ListingScope scope,
+           std::optional<LogPlace> tolerated, Callback<GapsFilled> done)
+      : context_(context),
+        log_(log),
+        lister_(lister),
+        scope_(std::move(scope)),
+        tolerated_(tolerated),
+        done_(std::move(done)) {
+    if (is_complete()) {
+      timer_ = context.runtime.clock.after({}, [this] { end(GapsFilled{.complete = true}); });
+      return;
+    }
+    watch_ = lister.watch([this] {
+      if (is_complete()) return end(GapsFilled{.complete = true});
+      if (looked_up_ && !check_ && lister_.has_heard_all(holders_known_at_)) check_holders();
+    });
+    ask();
+  }
+
+ private:
+  bool is_complete() const {
+    if (!scope_) return log_.last_gap() <= tolerated_;
+    return std::ranges::all_of(*scope_, [&](ExtentId id) { return log_.unseen(id).empty(); });
+  }
+
+  // Every holder has answered without the missing headers. There is then nothing to wait for,
+  // provided that they are still the holders.
+  void check_holders() {
+    const auto on_view = [this](const Result<wire::SessionView>& view) {
+      const Pending finished = std::move(check_);
+      const Time asked_since = std::exchange(holders_known_at_, now());
+      if (!view) return;
+      log_.update_holders(*view);
+      if (std::exchange(holders_revision_, view->revision()) == view->revision() &&
+          (log_.is_frozen() || has_same_extents(view->manifest(), log_.manifest())) &&
+          lister_.has_heard_all(asked_since)) {
+        context_.runtime.counters.add("table.gaps_confirmed");
+        end(GapsFilled{.complete = is_complete()});
+      }
+    };
+    check_ = context_.catalog_client.reload(log_.manifest(), Freshness::kLinearizable, on_view);
+  }
+
+  // Time is counted in ticks, so that a pause of this process is not taken for the slots' silence.
+  void ask() {
+    lister_.ask_for_gaps(scope_);
+    const Duration tick = std::min(flow::kLeastSilence / 2 + waited_, kRetryHolderAfter);
+    timer_ = context_.runtime.clock.after(tick, [this, tick] {
+      // Time does not count while the catalog is silent too, because this process may be cut off.
+      if (!reload_) waited_ += tick;
+      // Repair may have moved the slots.
+      const bool is_due = waited_ >= (looked_up_ ? kSilenceBeforeLost : kRetryHolderAfter);
+      if (is_due && !reload_ && context_.peers.may_react(1, now() - began_)) reload();
+      ask();
+    });
+  }
+
+  void reload() {
+    looked_up_ = true;
+    scope_.reset();
+    const bool last_lookup = waited_ >= kSilenceBeforeLost;
+    reload_ = context_.catalog_client.refresh(
+        log_.manifest(), log_.newest_revision(), [this, last_lookup](auto refreshed) {
+          const Pending finished = std::move(reload_);
+          if (!refreshed) return end(refreshed.error());
+          wire::SessionView& view = refreshed->view;
+          log_.update_holders(view);
+          if (!log_.is_frozen() && view.revision() > log_.view().revision() &&
+              !has_same_extents(view.manifest(), log_.manifest())) {
+            return end(GapsFilled{.newer_view = std::move(view)});
+          }
+          const bool has_new_holders = std::exchange(revision_, view.revision()) != view.revision();
+          const bool proves_nothing = refreshed->freshness == Freshness::kMaybeStale;
+          if (last_lookup && (proves_nothing || has_new_holders || awaits_live_holder(view))) {
+            waited_ = kSilenceBeforeLost / 2;
+          } else if (last_lookup) {
+            context_.runtime.counters.add("table.gaps_left");
+            end(GapsFilled{.complete = is_complete()});
+          }
+        });
+  }
+
+  bool awaits_live_holder(const wire::SessionView& view) const {
+    return std::ranges::any_of(lister_.awaited(began_), [&](const Address& address) {
+      return may_still_answer(context_.peers, view, address, began_);
+    });
+  }
+
+  Time now() const { return context_.runtime.clock.now(); }
+
+  void end(Result<GapsFilled> result) {
+    watch_ = nullptr;
+    timer_ = nullptr;
+    reload_ = nullptr;
+    check_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Context& context_;
+  Log& log_;
+  HeaderLister& lister_;
+  ListingScope scope_;
+  const std::optional<LogPlace> tolerated_;
+  Callback<GapsFilled> done_;
+  const Time began_ = now();
+  Duration waited_{};
+  bool looked_up_ = false;
+  int64_t revision_ = 0;
+  Pending watch_;
+  Pending timer_;
+  Pending reload_;
+  // The holders that are asked from this time on are those of this revision of the manifest.
+  Time holders_known_at_ = now();
+  int64_t holders_revision_ = log_.newest_revision();
+  Pending check_;
+};
+
+class CatchUp : public Operation {
+ public:
+  CatchUp(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view,
+          log_end::Action action, Headers headers, Callback<Ok> done)
+      : context_(context),
+        log_(log),
+        lister_(lister),
+        action_(action),
+        headers_(headers),
+        tolerated_(log.last_gap()),
+        done_(std::move(done)) {
+    find_end(view);
+    if (!log.manifest().extents().empty()) return;
+    if (std::holds_alternative<log_end::Claim>(action)) start_from_cache(view);
+    lister.ask_ahead(view, scope_in(view));
+  }
+
+ private:
+  ListingScope scope_in(const wire::SessionView& view) const {
+    if (headers_ == Headers::kAll) return std::nullopt;
+    return first_listing_step(log_, lister_, view.manifest(), context_.limits);
+  }
+
+  void start_from_cache(const wire::SessionView& view) {
+    const std::shared_ptr<const Log> cached = context_.closed_logs.take(view.manifest());
+    if (!cached) return;
+    context_.runtime.counters.add("table.taken_from_cache");
+    log_ = cached->reopened(view);
+    is_from_cache_ = true;
+  }
+
+  void find_end(wire::SessionView view) {
+    step_ = find_log_end(context_, std::move(view), action_, [this](Result<LogEnd> end) {
+      if (!end) return finish(done_, end.error());
+      // The first view was stale, and the session may have been recovered since.
+      if (std::exchange(is_from_cache_, false) &&
+          !has_same_extents(log_.manifest(), end->view.manifest())) {
+        log_ = {};
+      }
+      // This handle may know of records that are no longer in the log.
+      if (!log_.manifest().extents().empty() &&
+          log_.manifest().recoveries() != end->view.manifest().recoveries()) {
+        return finish(done_, recovered_error());
+      }
+      log_.advance(*end);
+      lister_.release();
+      auto on_filled = [this](Result<GapsFilled> filled) {
+        if (!filled) return finish(done_, filled.error());
+        if (!filled->newer_view) return finish(done_, Ok{});
+        context_.runtime.counters.add("table.stale_manifests");
+        find_end(*std::move(filled->newer_view));
+      };
+      step_ = fill_gaps(context_, log_, lister_, scope_in(log_.view()), tolerated_, on_filled);
+    });
+  }
+
+  Context& context_;
+  Log& log_;
+  HeaderLister& lister_;
+  const log_end::Action action_;
+  const Headers headers_;
+  const std::optional<LogPlace> tolerated_;
+  Callback<Ok> done_;
+  bool is_from_cache_ = false;
+  Pending step_;
+};
+
+}  // namespace
+
+Pending fill_gaps(Context& context, Log& log, HeaderLister& lister, ListingScope scope,
+                  std::optional<LogPlace> tolerated, Callback<GapsFilled> done) {
+  return std::make_unique<FillGaps>(context, log, lister, std::move(scope), tolerated,
+                                    std::move(done));
+}
+
+Pending catch_up(Context& context, Log& log, HeaderLister& lister, const wire::SessionView& view,
+                 log_end::Action action, Headers headers, Callback<Ok> done) {
+  return std::make_unique<CatchUp>(context, log, lister, view, action, headers, std::move(done));
+}
+
+}  // namespace shardkeep

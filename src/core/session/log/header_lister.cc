@@ -1,0 +1,205 @@
+#include "core/session/log/header_lister.h"
+
+#include <memory>
+
+#include "core/paxos/mark.h"
+#include "core/session/tuning.h"
+
+namespace shardkeep {
+namespace {
+
+wire::Request list_request(ExtentId extent, const Source& source, wire::Priority priority) {
+  wire::Request request;
+  request.set_priority(priority);
+  request.mutable_list()->mutable_slot()->set_extent(raw(extent));
+  request.mutable_list()->mutable_slot()->set_slot(source.slot);
+  return request;
+}
+
+}  // namespace
+
+class HeaderLister::Watch : public Operation {
+ public:
+  Watch(HeaderLister& lister, std::function<void()> on_listing)
+      : lister_(lister), on_listing_(std::move(on_listing)) {
+    lister.watches_.push_back(this);
+  }
+  ~Watch() override { std::erase(lister_.watches_, this); }
+
+  void notify() { timer_ = lister_.context_.runtime.clock.after({}, on_listing_); }
+
+ private:
+  HeaderLister& lister_;
+  std::function<void()> on_listing_;
+  Pending timer_;
+};
+
+Pending HeaderLister::watch(std::function<void()> on_listing) {
+  return std::make_unique<Watch>(*this, std::move(on_listing));
+}
+
+// The priority is that of the reads that will follow, so this opens the connections that they use.
+void HeaderLister::ask_ahead(const wire::SessionView& view, const ListingScope& scope) {
+  held_back_.emplace();
+  for (const wire::Extent& extent : view.manifest().extents()) {
+    if (scope && !scope->contains(ExtentId{extent.id()})) continue;
+    const bool is_known = extent.mark().closed() &&
+                          log_.first_unseen(ExtentId{extent.id()}) >= length_of(extent.mark());
+    if (!is_known) ask_for_outlines(view, extent, wire::RESUME_CRITICAL);
+  }
+}
+
+void HeaderLister::release() {
+  if (!held_back_) return;
+  for (const Answer& answer : *held_back_) log_.learn(answer.extent, answer.slot, answer.listing);
+  held_back_.reset();
+}
+
+void HeaderLister::ask_for_gaps(const ListingScope& scope) {
+  std::erase_if(extents_,
+                [&](const auto& entry) { return !find_extent(log_.manifest(), entry.first); });
+  for (const wire::Extent& extent : log_.manifest().extents()) {
+    const ExtentId id{extent.id()};
+    if ((scope && !scope->contains(id)) || log_.unseen(id).empty()) continue;
+    if (scope && !has_asked_about(id)) {
+      ask_for_outlines(log_.view(), extent, wire::RESUME_CRITICAL);
+      continue;
+    }
+    ExtentState& state = extents_[id];
+    const Duration waited = now() - std::max(last_progress_, state.last_asked);
+    if (state.pages_awaited > 0 && waited <= context_.peers.silence_timeout()) continue;
+    if (!state.holders.empty() && !context_.peers.may_react(extent.slots_size(), waited)) continue;
+    if (state.pages_awaited > 0) context_.runtime.counters.add("table.pages_hedged");
+    state.last_asked = now();
+    const size_t awaited_before = state.pages_awaited;
+    begin_attempt(id, wire::CONTROL);
+    if (state.pages_awaited == awaited_before) ask_for_outlines(log_.view(), extent, wire::CONTROL);
+  }
+}
+
+std::vector<Address> HeaderLister::awaited(Time since) {
+  std::vector<Address> addresses;
+  for (const wire::Extent& extent : log_.manifest().extents()) {
+    const RangeSet unseen = log_.unseen(ExtentId{extent.id()});
+    if (unseen.empty()) continue;
+    for (const Source& source : sources_of(log_.view(), extent)) {
+      const Holder& holder = extents_[ExtentId{extent.id()}].holders[source];
+      if (holder.outlined_as_of < since || !holder.pages.empty() ||
+          unseen.without(holder.offered) != unseen) {
+        addresses.push_back(source.address);
+      }
+    }
+  }
+  return addresses;
+}
+
+bool HeaderLister::has_heard_all(Time since) {
+  if (!awaited(since).empty()) return false;
+  for (const wire::Extent& extent : log_.manifest().extents()) {
+    const ExtentId id{extent.id()};
+    if (log_.unseen(id).empty()) continue;
+    for (const Source& source : sources_of(log_.view(), extent)) {
+      if (extents_[id].holders[source].has_failed) return false;
+    }
+  }
+  return true;
+}
+
+void HeaderLister::ask_for_outlines(const wire::SessionView& view, const wire::Extent& extent,
+                                    wire::Priority priority) {
+  const ExtentId id{extent.id()};
+  extents_[id].last_asked = now();
+  for (const Source& source : sources_of(view, extent)) {
+    if (!extents_[id].holders[source].outline) {
+      ask_for_outline(id, source, log_.first_unseen(id), priority);
+    }
+  }
+}
+
+void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32_t from,
+                                   wire::Priority priority) {
+  wire::Request request = list_request(extent, source, priority);
+  request.mutable_list()->set_from(from);
+  request.mutable_list()->set_outline_beyond(context_.limits.headers_without_outline);
+  Holder& holder = extents_[extent].holders[source];
+  auto on_reply = [=, this, &holder, asked = now()](wire::Reply& reply) {
+    const Pending finished = std::move(holder.outline);
+    if (reply.status() != wire::Reply::UNREACHABLE && reply.listing().next() <= from) {
+      holder.outlined_as_of = asked;
+    }
+    // A node without the slot has answered too: its listing is empty.
+    holder.has_failed = reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_SLOT;
+    if (holder.has_failed) return;
+    wire::Listing& listing = *reply.mutable_listing();
+    if (listing.next() > from) ask_for_outline(extent, source, listing.next(), priority);
+    holder.offered = holder.offered.below(from);
+    holder.offered.add(numbers_in(listing.outline().headers()));
+    learn(extent, source.slot, listing);
+    ask_for_headers(extent, source, priority);
+  };
+  holder.outline = context_.peers.at(source.address).call(request, std::move(on_reply));
+}
+
+// A holder that still owes a page is passed over, as it may be the reason for this attempt.
+void HeaderLister::begin_attempt(ExtentId extent, wire::Priority priority) {
+  ExtentState& state = extents_[extent];
+  state.asked = {};
+  for (const auto& [source, holder] : state.holders) {
+    if (holder.pages.empty()) ask_for_headers(extent, source, priority);
+  }
+}
+
+// All pages are asked for at once, so that a long extent takes no more round trips than a short
+// one.
+void HeaderLister::ask_for_headers(ExtentId extent, const Source& source, wire::Priority priority) {
+  ExtentState& state = extents_[extent];
+  Holder& holder = state.holders[source];
+  RangeSet wanted = holder.offered.without(state.asked);
+  if (!held_back_) wanted = wanted.without(wanted.without(log_.unseen(extent)));
+  while (!wanted.empty() && holder.pages.size() < kMaxPagesFromOneSlot) {
+    const RangeSet page = wanted.lowest(kHeadersPerPage);
+    wanted = wanted.without(page);
+    holder.offered = holder.offered.without(page);
+    state.asked.add(page);
+    ask_for_page(extent, source, page, priority);
+  }
+}
+
+void HeaderLister::ask_for_page(ExtentId extent, const Source& source, const RangeSet& numbers,
+                                wire::Priority priority) {
+  context_.runtime.counters.add("table.pages");
+  wire::Request request = list_request(extent, source, priority);
+  *request.mutable_list()->mutable_only() = ranges_of(numbers);
+  ExtentState& state = extents_[extent];
+  Holder& holder = state.holders[source];
+  const auto page = holder.pages.emplace(holder.pages.end());
+  state.last_asked = now();
+  ++state.pages_awaited;
+  auto on_reply = [=, this, &state, &holder](wire::Reply& reply) {
+    const Pending finished = std::move(*page);
+    holder.pages.erase(page);
+    --state.pages_awaited;
+    holder.has_failed |= reply.status() != wire::Reply::OK;
+    if (reply.status() == wire::Reply::OK) {
+      const uint32_t next = reply.listing().next();
+      const RangeSet rest = numbers.without({0, next});
+      if (next > numbers.ranges().front().start && !rest.empty()) {
+        ask_for_page(extent, source, rest, priority);
+      }
+      const RangeSet unseen = log_.unseen(extent);
+      learn(extent, source.slot, *reply.mutable_listing());
+      if (held_back_ || log_.unseen(extent) != unseen) last_progress_ = now();
+    }
+    // The holder may have failed, or had a record of that number which is not the one in the log.
+    if (state.pages_awaited == 0 && !held_back_) begin_attempt(extent, priority);
+  };
+  *page = context_.peers.at(source.address).call(request, std::move(on_reply));
+}
+
+void HeaderLister::learn(ExtentId extent, int slot, wire::Listing& listing) {
+  if (held_back_) return held_back_->push_back({extent, slot, std::move(listing)});
+  log_.learn(extent, slot, listing);
+  for (Watch* watch : watches_) watch->notify();
+}
+
+}  // namespace shardkeep

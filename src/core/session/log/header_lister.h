@@ -1,0 +1,93 @@
+// Lists the slots of a session, and feeds what they have into its Log.
+//
+// Ten or more slots have each header, and one copy is enough. So every slot is first asked only for
+// an outline: the numbers of its records. Each header is then fetched from the first slot whose
+// outline has it. The outlines also show which holders are alive and which have a fragment, so no
+// request for headers or fragments has to wait for a dead node to time out.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "core/session/context/context.h"
+#include "core/session/records/log.h"
+#include "core/stripe/sources.h"
+
+namespace shardkeep {
+
+// The extents that a listing is about. Nothing stands for all of them.
+using ListingScope = std::optional<std::set<ExtentId>>;
+
+// It lives as long as its Log, because an outline that comes after the table is complete still says
+// where fragments are.
+class HeaderLister {
+ public:
+  HeaderLister(Context& context, Log& log) : context_(context), log_(log) {}
+
+  // Lists while the end of the log is still being found, which takes two round trips as well. The
+  // answers are kept from the log until `release`.
+  void ask_ahead(const wire::SessionView& view, const ListingScope& scope);
+  void release();
+
+  // Asks about the records that the log has not seen, except where answers are on their way.
+  void ask_for_gaps(const ListingScope& scope);
+  // The holders that may yet close a gap: they have not outlined their records since `since`, or
+  // have offered a missing one.
+  std::vector<Address> awaited(Time since);
+  // Whether none is awaited, and none has answered with an error.
+  bool has_heard_all(Time since);
+  bool has_asked_about(ExtentId extent) const { return extents_.contains(extent); }
+
+  // Calls `on_news` after each listing that the log has learned, until the Pending is destroyed.
+  // The callback may destroy it.
+  [[nodiscard]] Pending watch(std::function<void()> on_listing);
+
+ private:
+  class Watch;
+
+  struct Holder {
+    Pending outline;
+    Time outlined_as_of = Time::min();  // When the last outline that ended was asked for.
+    RangeSet offered;  // Its outline, less the numbers that it has been asked for since.
+    std::list<Pending> pages;
+    bool has_failed = false;  // Its last outline, or a page since.
+  };
+  struct ExtentState {
+    std::map<Source, Holder> holders;
+    // The numbers that some holder has been asked for in this attempt. The next attempt asks other
+    // holders for those that are still missing.
+    RangeSet asked;
+    size_t pages_awaited = 0;
+    Time last_asked{};
+  };
+  struct Answer {
+    ExtentId extent;
+    int slot;
+    wire::Listing listing;
+  };
+
+  void ask_for_outlines(const wire::SessionView& view, const wire::Extent& extent,
+                        wire::Priority priority);
+  void ask_for_outline(ExtentId extent, const Source& source, uint32_t from,
+                       wire::Priority priority);
+  void begin_attempt(ExtentId extent, wire::Priority priority);
+  void ask_for_headers(ExtentId extent, const Source& source, wire::Priority priority);
+  void ask_for_page(ExtentId extent, const Source& source, const RangeSet& numbers,
+                    wire::Priority priority);
+  void learn(ExtentId extent, int slot, wire::Listing& listing);
+  Time now() const { return context_.runtime.clock.now(); }
+
+  Context& context_;
+  Log& log_;
+  std::map<ExtentId, ExtentState> extents_;
+  // When a page last brought news. While pages keep doing so, the others are only queued.
+  Time last_progress_{};
+  std::optional<std::vector<Answer>> held_back_;
+  std::vector<Watch*> watches_;
+};
+
+}  // namespace shardkeep

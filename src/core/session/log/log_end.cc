@@ -1,0 +1,353 @@
+#include "core/session/log/log_end.h"
+
+#include <memory>
+
+#include "base/backoff.h"
+#include "core/paxos/mark.h"
+#include "core/paxos/roll.h"
+#include "core/paxos/rounds.h"
+#include "core/session/tuning.h"
+#include "core/stripe/sources.h"
+
+namespace shardkeep {
+namespace {
+
+using namespace log_end;
+using Outcome = Tally::Outcome;
+
+Error silent_end() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "most nodes of the session's open extent do not answer, so the end of its log is "
+              "unknown for now; wait and try again, as the session comes back if they return with "
+              "their memory (see `shardkeep status`)",
+          .may_return = true};
+}
+
+Error lost_end() {
+  return {
+      ErrorCode::kLost,
+      "most nodes of the session's open extent lost their memory or their votes, so the end of "
+      "its log is unknown; open it with `salvage` to read what is left, or `shardkeep recover` it"};
+}
+
+Error deletion_in_doubt() {
+  return {ErrorCode::kInDoubt,
+          "most of the session's nodes stopped answering while it was being deleted, so it may yet "
+          "be deleted; try again"};
+}
+
+class FindLogEnd : public Operation {
+ public:
+  FindLogEnd(Context& context, wire::SessionView view, Action action, Callback<LogEnd> done)
+      : context_(context), action_(std::move(action)), done_(std::move(done)) {
+    if (const Retake* retake = as<Retake>()) promised_ = own_ = retake->ballot;
+    adopt(std::move(view));
+    begin();
+  }
+
+ private:
+  template <typename... Actions>
+  bool is() const {
+    return (std::holds_alternative<Actions>(action_) || ...);
+  }
+  template <typename T>
+  const T* as() const {
+    return std::get_if<T>(&action_);
+  }
+  bool deletes() const { return is<Delete, DeleteIfUnused>(); }
+  // Whether this is a Retake that has met another handle's mark.
+  bool is_deposed_by(const wire::Mark& mark) const {
+    return is<Retake>() && mark.owner() != raw(as<Retake>()->handle);
+  }
+
+  void adopt(wire::SessionView view) {
+    step_ = nullptr;
+    last_answered_ = now();
+    view_ = std::move(view);
+    slots_ = std::make_unique<Slots>(context_.peers, view_);
+  }
+
+  void begin() {
+    const auto on_peek = [this](const Tally& tally) { on_peeked(tally); };
+    if (is<Salvage>()) {
+      step_ = salvage_round(*slots_, on_peek);
+    } else if (is<Observe>()) {
+      step_ = peek_round(*slots_, on_peek);
+    } else if (is<Touch>()) {
+      step_ = touch_round(*slots_, on_peek);
+    } else {
+      take_ballot();
+    }
+  }
+
+  void on_peeked(const Tally& tally) {
+    if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+    if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
+    if (is<Touch>() && raw(tally.promised) > tally.highest.ballot()) {
+      return outlast(tally.promised);
+    }
+    if (tally.holding_highest >= majority_of(slots_->extent())) return on_chosen(tally.highest);
+    count("mark.reader_write_backs");
+    write(tally.highest);
+  }
+
+  // A proposer is between its two rounds. It may be an evictor that had its promises before the
+  // touch, so the touch must see its outcome, or overtake it. It is given time to finish first, or
+  // the many readers of one session would keep overtaking each other.
+  void outlast(Ballot rival) {
+    if (rival <= promised_) {
+      count("mark.touches_overtaking");
+      return take_ballot();
+    }
+    promised_ = rival;
+    after_backoff([this] { begin(); });
+  }
+
+  void take_ballot() {
+    if (is<Claim>()) {
+      promised_ = std::max(promised_, ballot_at(context_.runtime.clock.wall_time()));
+    }
+    promised_ = ballot_above(promised_, context_.runtime.random);
+    step_ = promise_round(*slots_, promised_,
+                          [this, ballot = promised_](const Tally& t) { on_promised(ballot, t); });
+  }
+
+  void on_promised(Ballot ballot, const Tally& tally) {
+    if (tally.outcome == Outcome::kRefused) return on_refused(tally);
+    if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+    if (may_go_on_unseen(tally)) return give_up_unless_sealed(tally.highest);
+    wire::Mark mark = tally.highest;
+    if (is_deposed_by(mark)) {
+      return end(fenced_error());
+    }
+    if (!mark.closed()) apply_action(mark, tally);
+    mark.set_ballot(raw(ballot));
+    write(mark);
+  }
+
+  void apply_action(wire::Mark& mark, const Tally& promises) const {
+    if (is<Claim>()) mark.set_owner(raw(as<Claim>()->handle));
+    if (is<Roll>()) *mark.mutable_successor() = as<Roll>()->successor;
+    if (deletes() && !is_spared(promises)) mark.set_deletion(true);
+    mark.set_closed(mark.has_successor() || mark.deletion() || is<Abandon>());
+  }
+
+  // Every resume writes a new ballot. The owner would not do, because of two resumes that compete
+  // the one that had the session first may win it back.
+  bool is_spared(const Tally& promises) const {
+    const DeleteIfUnused* unused = as<DeleteIfUnused>();
+    if (!unused) return false;
+    if (promises.untouched_ms < static_cast<uint64_t>(unused->untouched_for / 1ms)) return true;
+    const wire::Mark& mark = promises.highest;
+    return mark.ballot() != unused->mark.ballot() || length_of(mark) != length_of(unused->mark);
+  }
+
+  void write(const wire::Mark& mark) {
+    last_answered_ = now();
+    has_sent_deletion_ |= deletes() && mark.deletion();
+    step_ = accept_round(*slots_, mark, [this, mark](const Tally& tally) {
+      if (tally.outcome == Outcome::kRefused) return on_refused(tally);
+      if (tally.outcome != Outcome::kMajority) return on_no_majority(tally);
+      on_chosen(mark);
+    });
+  }
+
+  // A successor is used only after a majority hold the closed mark, so every majority includes a
+  // slot that reports it.
+  static bool may_go_on_unseen(const Tally& tally) {
+    return tally.closed_before_restore && tally.highest.closed();
+  }
+
+  void give_up_unless_sealed(const wire::Mark& mark) {
+    step_ = nullptr;
+    reload([this, mark] { is<Salvage>() ? end_salvage_at(mark) : end(forgotten_end()); });
+  }
+
+  // The first refusal usually just reveals the current ballot. A second one means a competing
+  // proposer, so it backs off. The ballot that it saw may be out of date after that pause, so a
+  // resume then counts from the start. Otherwise later resumes could starve it.
+  void on_refused(const Tally& tally) {
+    count("mark.refusals");
+    last_answered_ = now();
+    if (is<Retake>() && deposes(tally.highest, as<Retake>()->handle, own_)) {
+      return end(fenced_error());
+    }
+    promised_ = std::max(promised_, tally.promised);
+    if (refusals_++ > 0) {
+      if (is<Claim>()) refusals_ = 0;
+      return after_backoff([this] { take_ballot(); });
+    }
+    if (is<Observe, Touch, Salvage>()) return after_backoff([this] { begin(); });
+    take_ballot();
+  }
+
+  // Reloads the manifest, which may be stale (R8). The rounds continue meanwhile, because etcd may
+  // be down.
+  void on_no_majority(const Tally& tally) {
+    count("mark.no_majority");
+    after_backoff([this] { begin(); });
+    if (reload_) return;
+    reload([this, tally, was_long = is_long_unanswered()] {
+      if (is<Salvage>()) return settle_for(tally.remembered);
+      if (tally.outcome == Outcome::kImpossible) return end(lost_end());
+      if (was_long && is_long_unanswered() && most_have_failed()) end(silent_end());
+    });
+  }
+
+  bool most_have_failed() {
+    int present = 0;
+    for (const Source& source : sources_of(view_, slots_->extent())) {
+      present += !slots_->is_gone(source.slot) &&
+                 may_still_answer(context_.peers, view_, source.address, last_answered_);
+    }
+    return present < majority_of(slots_->extent());
+  }
+
+  Time now() const { return context_.runtime.clock.now(); }
+  bool is_long_unanswered() const { return now() - last_answered_ >= flow::kSilenceBeforeLost; }
+
+  // A remembered mark may be from an attempt to roll that failed. A later attempt may have closed
+  // the extent after other records and named the same successor, so that is asked first (R8).
+  void settle_for(const wire::Mark& mark) {
+    if (!can_follow(mark)) return end_salvage_at(mark);
+    step_ = nullptr;
+    successor_ = std::make_unique<Slots>(context_.peers, rolled(view_, mark));
+    step_ = salvage_round(*successor_, [this, mark](const Tally& tally) {
+      continues(tally.remembered, mark) ? move_to(rolled(view_, mark)) : end_salvage_at(mark);
+    });
+  }
+
+  // A recovery that closes an empty successor knows only the remembered length of the session. If
+  // the real roll is sealed after all, the mark with which the extent started has the right one.
+  void end_salvage_at(wire::Mark mark) {
+    if (length_of(mark) == 0) mark.set_blocks(slots_->extent().mark().blocks());
+    end(LogEnd{view_, mark});
+  }
+
+  void on_chosen(const wire::Mark& mark) {
+    if (!mark.closed()) return end(LogEnd{view_, mark});
+    count("mark.found_closed");
+    reload_ = nullptr;
+    if (mark.deletion()) return finish_deletion();
+    if (!can_follow(mark)) return give_up_unless_sealed(mark);
+    // A deletion names the open extent to etcd, so etcd must know of that extent first.
+    if (context_.trusts_marks && !deletes()) {
+      count("mark.followed");
+      return move_to(rolled(view_, mark));
+    }
+    step_ = context_.catalog_client.seal(view_.manifest(), roll_of(view_, mark),
+                                         [this](Result<wire::SessionView> view) {
+                                           view ? move_to(*std::move(view)) : end(view.error());
+                                         });
+  }
+
+  bool can_follow(const wire::Mark& mark) const {
+    return mark.has_successor() &&
+           !find_extent(view_.manifest(), ExtentId{mark.successor().extent().id()});
+  }
+
+  // "Not found" is reported only once etcd agrees. Otherwise a create that follows could fail with
+  // "exists".
+  void finish_deletion() {
+    step_ = context_.catalog_client.erase(
+        view_.manifest(), ExtentId{slots_->extent().id()}, [this](Result<wire::SessionView> view) {
+          if (!view) return end(view.error());
+          after_backoff([this, newer = *view] { move_to(newer); });
+        });
+  }
+
+  // Runs `if_same` only if a linearizable read of the manifest has nothing new to try.
+  void reload(std::function<void()> if_same, int64_t seen_revision = 0) {
+    reload_ = context_.catalog_client.refresh(
+        view_.manifest(), std::max(seen_revision, view_.revision()),
+        [this, if_same = std::move(if_same)](Result<Refreshed> refreshed) {
+          const Pending finished = std::move(reload_);
+          if (!refreshed) return end(refreshed.error());
+          wire::SessionView& view = refreshed->view;
+          const wire::Extent& open = open_extent(view.manifest());
+          // etcd may not have recorded yet the roll that led to this extent.
+          const bool is_behind = open.position() < slots_->extent().position();
+          if (!is_behind && open.id() != slots_->extent().id()) return move_to(std::move(view));
+          if (refreshed->freshness == Freshness::kMaybeStale) {
+            return reload(if_same, view.revision());
+          }
+          if (sources_of(view, slots_->extent()) != sources_of(view_, slots_->extent())) {
+            *view_.mutable_contacts() = view.contacts();
+            return move_to(is_behind ? view_ : std::move(view));
+          }
+          *view_.mutable_contacts() = view.contacts();
+          if_same();
+        });
+  }
+
+  void move_to(wire::SessionView view) {
+    const wire::Extent& extent = open_extent(view.manifest());
+    if (extent.id() != slots_->extent().id()) {
+      if (is<Roll, Abandon, DeleteIfUnused>()) {
+        return end(LogEnd{view, extent.mark()});
+      }
+      if (is_deposed_by(extent.mark())) {
+        return end(fenced_error());
+      }
+      promised_ = own_ = {};  // Ballots belong to one extent.
+      refusals_ = 0;
+      retries_ = 0;
+    }
+    reload_ = nullptr;
+    adopt(std::move(view));
+    begin();
+  }
+
+  void after_backoff(std::function<void()> then) {
+    const Duration delay = context_.runtime.random.around(kRoundBackoff.delay(retries_++));
+    step_ = context_.runtime.clock.after(delay, std::move(then));
+  }
+
+  void count(std::string_view event) { context_.runtime.counters.add(event); }
+
+  void end(Result<LogEnd> result) {
+    step_ = nullptr;
+    reload_ = nullptr;
+    // The outcome is open, because whoever finds the mark on a returning slot finishes the
+    // deletion.
+    if (has_sent_deletion_ && result.is(ErrorCode::kLost)) result = deletion_in_doubt();
+    finish(done_, std::move(result));
+  }
+
+  Context& context_;
+  const Action action_;
+  Ballot own_{};  // Of a Retake, while it is in the extent where it began.
+  Ballot promised_{};
+  Callback<LogEnd> done_;
+  wire::SessionView view_;
+  std::unique_ptr<Slots> slots_;
+  std::unique_ptr<Slots> successor_;  // The one that a remembered mark names.
+  bool has_sent_deletion_ = false;
+  int refusals_ = 0;
+  Time last_answered_{};  // By a majority.
+  int retries_ = 0;
+  Pending step_;
+  Pending reload_;
+};
+
+}  // namespace
+
+Pending find_log_end(Context& context, wire::SessionView view, Action action,
+                     Callback<LogEnd> done) {
+  return std::make_unique<FindLogEnd>(context, std::move(view), std::move(action), std::move(done));
+}
+
+bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot) {
+  return seen.ballot() > raw(ballot) && seen.owner() != raw(handle);
+}
+
+Error recovered_error() {
+  return {ErrorCode::kFenced, "the session was recovered and may lack writes: open it again"};
+}
+
+Error fenced_error() {
+  return {ErrorCode::kFenced, "the session was resumed elsewhere or deleted; this handle is done"};
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,70 @@
+// Finds where a session's log ends: R5, R8, and the read-only half of R10. It follows closed marks
+// and the manifest to the extent that is really open, and finishes a deletion that a mark has
+// decided.
+#pragma once
+
+#include <variant>
+
+#include "core/session/context/context.h"
+#include "core/session/records/log.h"
+
+namespace shardkeep {
+
+// The operations on a log's end.
+namespace log_end {
+
+// Reads the mark, and takes a ballot only if it must, so that the owner is not disturbed.
+struct Observe {};
+// As Observe, and counts as a use of the session (R12).
+struct Touch {};
+// As Observe, but without a majority it settles for the highest mark that any node remembers.
+struct Salvage {};
+// Takes a new ballot without changing the owner, so that no record outside the mark can enter it.
+struct Settle {};
+// As Settle, but ends with kFenced unless `handle` is still the owner (R7).
+struct Retake {
+  HandleId handle{};
+  Ballot ballot{};  // The one under which it has been writing.
+};
+// Makes `handle` the owner.
+struct Claim {
+  HandleId handle{};
+};
+// Closes the view's open extent, and ends as soon as it knows a later one. The result's mark is
+// then the one with which that extent started.
+struct Roll {
+  wire::Successor successor;
+};
+// Closes the open extent for good and removes the session from etcd. Success is kNotFound.
+struct Delete {};
+// As Delete, but it spares a session that has been written or resumed since `mark`, which is of the
+// view's open extent, or touched within `untouched_for`.
+struct DeleteIfUnused {
+  wire::Mark mark;
+  Duration untouched_for{};
+};
+// Closes the view's open extent without a successor, and ends with kLost. It ends as Roll does if
+// etcd has moved on from that extent, or has passed it over.
+struct Abandon {};
+
+using Action = std::variant<Observe, Touch, Salvage, Settle, Retake, Claim, Roll, Delete,
+                            DeleteIfUnused, Abandon>;
+
+}  // namespace log_end
+
+// Keeps trying until it is cancelled, or ends with an error. kNotFound means that the session was
+// deleted, and kFenced that it has another owner. kLost means that the open extent can never have a
+// majority again, or has had none for a few seconds while the catalog answers (except for Retake),
+// or that a restored catalog may have forgotten its successor. A deletion whose mark has been sent
+// ends with kInDoubt in place of kLost.
+[[nodiscard]] Pending find_log_end(Context& context, wire::SessionView view, log_end::Action action,
+                                   Callback<LogEnd> done);
+
+// Whether a mark that a slot reports proves that the holder of `ballot` has been replaced. Its own
+// mark was chosen, so any higher one that names another handle comes from a later resume.
+bool deposes(const wire::Mark& seen, HandleId handle, Ballot ballot);
+
+Error fenced_error();
+Error recovered_error();
+
+}  // namespace shardkeep

@@ -1,0 +1,296 @@
+#include "core/session/read/reader.h"
+
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "core/stripe/gather.h"
+
+namespace shardkeep {
+
+// One read. It fetches the fragments while the log is being confirmed, and returns the version that
+// the table names after that. This is nearly always the version that it has been fetching.
+class Reader::Read : public Fetch, Backlog::Call {
+ public:
+  Read(Reader& reader, ReadRequest request, Callback<Block> done)
+      : reader_(reader),
+        log_(reader.log_),
+        request_(std::move(request)),
+        waiting_since_(request_.waiting_since.value_or(reader.context_.runtime.clock.now())),
+        done_(std::move(done)) {
+    if (!request_.longest_wait) {
+      begin();
+      return;
+    }
+    const Table& table = log_.table();
+    const bool is_critical =
+        request_.index < table.size() && table.class_of(request_.index) != wire::RecordHeader::BULK;
+    const bool is_taken = reader.context_.flows.of(request_.priority).enqueue(*this, is_critical);
+    if (is_taken && !is_waiting()) return;
+    step_ = reader.context_.runtime.clock.after(is_taken ? *request_.longest_wait : Duration{},
+                                                [this] { refuse(); });
+  }
+
+  void hurry() override {
+    waiting_since_ = Time::min();
+    if (gather_) gather_->hurry();
+  }
+
+ private:
+  void on_turn() override { begin(); }
+
+  void begin() {
+    if (const Version* version = log_.certain_version(request_.index)) fetch(*version);
+    if (request_.confirmed) {
+      step_ = reader_.context_.runtime.clock.after({}, [this] { on_confirmed(); });
+    } else {
+      confirm([this] { on_confirmed(); });
+    }
+  }
+
+  void refuse() {
+    leave_queue();
+    reader_.context_.runtime.counters.add("read.shed");
+    end(Error{.code = ErrorCode::kUnavailable,
+              .message = "this process is overloaded: it asks for reads faster than they can be "
+                         "served, so ask for fewer at a time",
+              .overloaded = true});
+  }
+
+  void confirm(std::function<void()> then) {
+    confirmed_ = false;
+    step_ = reader_.confirm([this, then = std::move(then)](const Status& status) {
+      status ? then() : end(status.error());
+    });
+  }
+
+  void on_confirmed() {
+    if (request_.index >= log_.table().size()) {
+      return end(no_such_block(request_.index, log_.table().size()));
+    }
+    const Version* version = log_.certain_version(request_.index);
+    if (!version) return resolve_gaps();
+    confirmed_ = true;
+    if (!is_under_way(*version) && !is_going_well(*version)) fetch(*version);
+    if (fetched_) on_fetched();
+  }
+
+  std::vector<Source> sources_for(const Version& version) const {
+    const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
+    return extent ? sources_of(log_.view(), *extent) : std::vector<Source>{};
+  }
+
+  bool is_under_way(const Version& version) const {
+    if (!version_ || version_->place != version.place) return false;
+    return (fetched_ && fetched_->ok()) || sources_ == sources_for(version);
+  }
+
+  // Such a fetch is not restarted just because repair has named other holders.
+  bool is_going_well(const Version& version) const {
+    return version_ && version_->place == version.place && !fetched_ && !is_short_;
+  }
+
+  void fetch(const Version& version) {
+    is_short_ = false;
+    fetching_since_ = reader_.context_.runtime.clock.now();
+    gather_ = nullptr;
+    reload_ = nullptr;
+    fetched_.reset();
+    version_ = version;
+    sources_ = sources_for(version);
+    const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
+    if (!extent) {
+      fetched_ = Error{ErrorCode::kLost, "its extent is gone"};
+    } else if (const Status placed = place_block(); !placed) {
+      fetched_ = placed;
+    } else {
+      start_gather(*extent, version);
+    }
+  }
+
+  Status place_block() {
+    block_ = {.info = log_.table().info(request_.index)};
+    if (!request_.place) {
+      Bytes bytes = reader_.context_.runtime.buffers.take(block_.info.size);
+      block_.data = bytes.span;
+      block_.owner = std::move(bytes.owner);
+      return Ok{};
+    }
+    const ByteSpan memory = request_.place(block_.info);
+    if (memory.size() < block_.info.size) {
+      return Error{ErrorCode::kInvalid,
+                   fmt::format("block {} has {} bytes, and the buffer has room for only {}",
+                               request_.index, block_.info.size, memory.size())};
+    }
+    block_.data = memory.first(block_.info.size);
+    return Ok{};
+  }
+
+  void start_gather(const wire::Extent& extent, const Version& version) {
+    GatherPlan plan{.extent = version.extent,
+                    .k = static_cast<int>(extent.code().k()),
+                    .header = version.header(),
+                    .sources = sources_,
+                    .likely = log_.likely_holders(version),
+                    .priority = request_.priority,
+                    .waiting_since = waiting_since_,
+                    .into = block_.data,
+                    .on_short = [this] { find_new_holders(); }};
+    Context& context = reader_.context_;
+    auto on_gathered = [this](Status status) {
+      reload_ = nullptr;
+      fetched_ = std::move(status);
+      if (!*fetched_) note_failed_holders();
+      if (confirmed_) on_fetched();
+    };
+    gather_ = gather(context.flows.of(request_.priority), std::move(plan), on_gathered);
+  }
+
+  // Reloads the mark and the holders without waiting for the old holders to time out. The version
+  // may have been superseded and freed, or repair may have moved its fragments.
+  void find_new_holders() {
+    is_short_ = true;
+    if (confirmed_) confirm([this] { on_confirmed(); });
+    reload_ = reader_.holders_.join([this](const Result<Freshness>& status) {
+      if (status.is(ErrorCode::kDenied)) return end(status.error());
+      if (status && confirmed_) confirm([this] { on_confirmed(); });
+    });
+  }
+
+  void on_fetched() {
+    if (fetched_->ok()) return end(std::move(block_));
+    if (!fetched_->is(ErrorCode::kLost)) return end(fetched_->error());
+    // Check the mark first, because that needs no catalog and usually explains the failure.
+    confirm([this] { is_still_wanted() ? make_sure_it_is_lost() : try_again(); });
+  }
+
+  // The block is lost only if the manifest and the mark, read again, name the same record and
+  // holders (R11).
+  void make_sure_it_is_lost() {
+    step_ = reader_.holders_.join([this](const Result<Freshness>& reloaded) {
+      confirm([this, reloaded] {
+        if (!reloaded) return end(reloaded.error());
+        if (!is_still_wanted()) return try_again();
+        if (*reloaded == Freshness::kMaybeStale) return make_sure_it_is_lost();
+        const bool may_return = fetched_->error().may_return;
+        if (!may_return || !has_doubts()) return end(lost(may_return));
+        reader_.context_.runtime.counters.add("read.verdicts_doubted");
+        version_.reset();
+        try_again();
+      });
+    });
+  }
+
+  // Whether a holder that timed out has answered since, or answers other nodes. Then it was only
+  // slow, or this process was cut off.
+  bool has_doubts() const {
+    return std::ranges::any_of(failed_holders_, [&](const Address& address) {
+      return may_still_answer(reader_.context_.peers, log_.view(), address, fetching_since_);
+    });
+  }
+
+  void note_failed_holders() {
+    Context& context = reader_.context_;
+    failed_holders_.clear();
+    for (const Source& source : sources_) {
+      Peer& peer = context.peers.at(source.address);
+      if (peer.has_failed(fetching_since_, context.runtime.clock.now())) {
+        failed_holders_.push_back(source.address);
+      }
+    }
+  }
+
+  bool is_still_wanted() const {
+    const Version* version = log_.certain_version(request_.index);
+    return version && is_under_way(*version);
+  }
+
+  void try_again() {
+    reader_.context_.runtime.counters.add("read.versions_moved");
+    on_confirmed();
+  }
+
+  void resolve_gaps() {
+    gather_ = nullptr;
+    reload_ = nullptr;
+    version_.reset();
+    step_ = reader_.gaps_.join([this](const Result<GapsFilled>& filled) {
+      confirm([this, filled, gap = log_.last_gap()] {
+        if (!filled) return end(filled.error());
+        if (filled->newer_view) reader_.log_.forget_dropped(*filled->newer_view);
+        const bool settled = !filled->newer_view && log_.last_gap() == gap;
+        const bool exists = request_.index < log_.table().size();
+        if (settled && exists && !log_.certain_version(request_.index)) return end(lost(true));
+        on_confirmed();
+      });
+    });
+  }
+
+  Error lost(bool may_return) {
+    reader_.context_.runtime.counters.add("read.lost");
+    const char* planner = may_return ? "; it comes back if enough of its silent holders do" : "";
+    return {ErrorCode::kLost,
+            fmt::format("block {} is lost: more of its holders have failed than its class "
+                        "tolerates{}",
+                        request_.index, planner),
+            {request_.index},
+            may_return};
+  }
+
+  void end(Result<Block> result) {
+    gather_ = nullptr;
+    reload_ = nullptr;
+    step_ = nullptr;
+    // Whatever arrived is unverified or unconfirmed, and must not be taken for the block.
+    if (!result && request_.place) std::ranges::fill(block_.data, std::byte{0});
+    finish(done_, std::move(result));
+  }
+
+  Reader& reader_;
+  const Log& log_;
+  const ReadRequest request_;
+  // Kept when the read restarts, or a block that is often overwritten would never reach the front
+  // of the queue.
+  Time waiting_since_;
+  Callback<Block> done_;
+  bool confirmed_ = false;
+  bool is_short_ = false;  // The gather has lacked holders.
+  std::optional<Version> version_;
+  std::vector<Source> sources_;
+  Block block_;
+  std::optional<Status> fetched_;
+  std::vector<Address> failed_holders_;  // As of the gather's end.
+  Time fetching_since_;
+  std::unique_ptr<Fetch> gather_;
+  Pending reload_;
+  Pending step_;
+};
+
+Reader::Reader(Context& context, Log& log, HeaderLister& lister, Confirm confirm)
+    : context_(context),
+      log_(log),
+      confirm_(std::move(confirm)),
+      holders_(context.runtime.clock, [this](auto done) { return reload_holders(done); }),
+      gaps_(context.runtime.clock, [&](Callback<GapsFilled> done) {
+        return fill_gaps(context, log, lister, std::nullopt, std::nullopt, std::move(done));
+      }) {}
+
+std::unique_ptr<Fetch> Reader::read(ReadRequest request, Callback<Block> done) {
+  return std::make_unique<Read>(*this, std::move(request), std::move(done));
+}
+
+Pending Reader::reload_holders(Callback<Freshness> done) {
+  return context_.catalog_client.refresh(log_.manifest(), log_.newest_revision(),
+                                         [this, done = std::move(done)](auto refreshed) {
+                                           if (!refreshed) return done(refreshed.error());
+                                           log_.update_holders(refreshed->view);
+                                           done(refreshed->freshness);
+                                         });
+}
+
+Error no_such_block(uint32_t index, uint32_t blocks) {
+  return {ErrorCode::kNotFound,
+          fmt::format("there is no block {}: the session has {} blocks", index, blocks)};
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,53 @@
+// Reads blocks by index. It confirms each read with a majority (R10), and decides when a block is
+// lost (R11).
+#pragma once
+
+#include <functional>
+
+#include "core/session/context/coalescer.h"
+#include "core/session/log/catch_up.h"
+
+namespace shardkeep {
+
+struct ReadRequest {
+  uint32_t index = 0;
+  wire::Priority priority = wire::PACED;
+  // Provides the memory for the block. If it is empty, the memory comes from the pool.
+  std::function<ByteSpan(const BlockInfo&)> place;
+  // The log has been confirmed since the caller's own call began, so the read skips that round.
+  bool confirmed = false;
+  // If set, the read waits in its flow's backlog, and is refused if its turn has not come by then.
+  // An overloaded reader that began every block just before its deadline would finish none.
+  std::optional<Duration> longest_wait;
+  // It is passed on to GatherPlan.
+  std::optional<Time> waiting_since;
+};
+
+class Reader {
+ public:
+  // `confirm` brings the log up to date by a round that begins after the call, or says why not.
+  using Confirm = std::function<Pending(Callback<Ok>)>;
+
+  Reader(Context& context, Log& log, HeaderLister& lister, Confirm confirm);
+
+  // The read has no deadline of its own.
+  [[nodiscard]] std::unique_ptr<Fetch> read(ReadRequest request, Callback<Block> done);
+  [[nodiscard]] Pending confirm(Callback<Ok> done) { return confirm_(std::move(done)); }
+
+  const Log& log() const { return log_; }
+
+ private:
+  class Read;
+
+  Pending reload_holders(Callback<Freshness> done);
+
+  Context& context_;
+  Log& log_;
+  Confirm confirm_;
+  Coalescer<Freshness> holders_;
+  Coalescer<GapsFilled> gaps_;
+};
+
+Error no_such_block(uint32_t index, uint32_t blocks);
+
+}  // namespace shardkeep

@@ -1,0 +1,184 @@
+#include "core/session/read/stream.h"
+
+#include <memory>
+
+#include "core/session/tuning.h"
+
+namespace shardkeep {
+
+class Stream::Next : public Operation {
+ public:
+  Next(Stream& stream, Duration hurry_after) : stream_(stream) {
+    hurry_ = stream.context_.runtime.clock.after(hurry_after, [&stream] {
+      if (!stream.reads_.empty()) stream.reads_.front().work->hurry();
+    });
+  }
+  ~Next() override { stream_.waiter_ = nullptr; }
+
+ private:
+  Stream& stream_;
+  Pending hurry_;
+};
+
+Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions options,
+               TableState table)
+    : context_(context),
+      reader_(reader),
+      which_(which),
+      options_(std::move(options)),
+      table_(table),
+      chosen_below_(options_.first) {
+  if (table != TableState::kStale) choose();
+}
+
+// Selects the stream's blocks, or during a listing those up to the first that it has yet to settle.
+// One that a lasting gap may have overwritten may be critical, so it counts as critical.
+void Stream::choose() {
+  const Log& log = reader_.log();
+  const uint32_t certain_below = log.certain_below();
+  for (; chosen_below_ < std::min(log.table().size(), options_.end); ++chosen_below_) {
+    const uint32_t index = chosen_below_;
+    const bool is_certain =
+        index < certain_below ? log.table().version(index) : log.certain_version(index);
+    if (!is_certain && table_ == TableState::kListing) return;
+    const bool critical = !is_certain || log.table().class_of(index) != wire::RecordHeader::BULK;
+    if (which_ == Blocks::kAll || critical == (which_ == Blocks::kCritical)) {
+      chosen_.push_back(index);
+    }
+  }
+}
+
+void Stream::on_headers() {
+  choose();
+  if (!confirm_) return;
+  read_ahead();
+  deliver_soon();
+}
+
+void Stream::on_listing_ended(const Status& outcome) {
+  if (!outcome) return fail(outcome.error());
+  table_ = TableState::kCurrent;
+  on_headers();
+}
+
+Pending Stream::next(Duration hurry_after, Callback<std::optional<Block>> done) {
+  waiter_ = std::move(done);
+  const Time now = context_.runtime.clock.now();
+  if (!error_ && (!confirm_ || (confirmed_ && now - confirmed_at_ > kStreamConfirmPeriod))) {
+    const bool is_first = !confirm_;
+    confirmed_ = false;
+    confirm_ = reader_.confirm([this](const Status& status) {
+      if (!status) return fail(status.error());
+      confirmed_ = true;
+      confirmed_at_ = context_.runtime.clock.now();
+      if (table_ == TableState::kStale) {
+        table_ = TableState::kCurrent;
+        choose();
+      }
+      read_ahead();
+      deliver_soon();
+    });
+    read_ahead();
+    if (is_first && reads_.empty() && table_ == TableState::kListing &&
+        which_ == Blocks::kCritical) {
+      read_out_of_turn();
+    }
+  }
+  deliver_soon();
+  return std::make_unique<Next>(*this, hurry_after);
+}
+
+void Stream::read_ahead() {
+  const Table& table = reader_.log().table();
+  for (; !error_ && !chosen_.empty(); chosen_.pop_front()) {
+    if (!out_of_turn_.empty() && out_of_turn_.front().index == chosen_.front()) {
+      reads_.splice(reads_.end(), out_of_turn_, out_of_turn_.begin());
+      continue;
+    }
+    const BlockInfo info = table.info(chosen_.front());
+    const bool full = reads_.size() >= context_.limits.read_ahead_blocks ||
+                      read_bytes_ + info.size > options_.read_ahead_bytes;
+    if (full && !reads_.empty()) return;
+    start_read(reads_, info);
+  }
+}
+
+// The first critical blocks that are known may lie beyond blocks that are not, as the last ones of
+// a long session do. They are read meanwhile, into at most half of the room for reading ahead.
+void Stream::read_out_of_turn() {
+  const Log& log = reader_.log();
+  log.table().for_each_version([&](const Version& version) {
+    const bool fits = 2 * (out_of_turn_.size() + 1) <= context_.limits.read_ahead_blocks &&
+                      2 * (read_bytes_ + version.size) <= options_.read_ahead_bytes;
+    if (!fits || log.table().class_of(version.index) == wire::RecordHeader::BULK) return;
+    if (version.index < options_.first || version.index >= options_.end) return;
+    if (log.certain_version(version.index)) {
+      start_read(out_of_turn_, log.table().info(version.index));
+    }
+  });
+}
+
+void Stream::start_read(std::list<Read>& reads, const BlockInfo& info) {
+  read_bytes_ += info.size;
+  Read& read = reads.emplace_back(Read{info.index, info.size});
+  const wire::Priority priority = info.critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK;
+  read.work = reader_.read({info.index, priority, options_.place, confirmed_},
+                           [this, &read](Result<Block> block) {
+                             read.result = std::move(block);
+                             deliver_soon();
+                           });
+}
+
+std::vector<Block> Stream::ready_blocks() const {
+  std::vector<Block> blocks;
+  for (const Read& read : reads_) {
+    if (!confirmed_ || !read.result || !*read.result) break;
+    blocks.push_back(**read.result);
+    if (blocks.size() * kReadsPerReadyBlock >= reads_.size()) break;
+  }
+  return blocks;
+}
+
+void Stream::skip_to(uint32_t index) {
+  while (!reads_.empty() && reads_.front().index < index) {
+    drop_first();
+    read_ahead();
+  }
+}
+
+void Stream::drop_first() {
+  read_bytes_ -= reads_.front().bytes;
+  reads_.pop_front();
+}
+
+void Stream::fail(Error error) {
+  error_ = std::move(error);
+  reads_.clear();
+  out_of_turn_.clear();
+  deliver_soon();
+}
+
+void Stream::deliver_soon() {
+  if (waiter_) delivery_ = context_.runtime.clock.after({}, [this] { deliver(); });
+}
+
+void Stream::deliver() {
+  if (!waiter_) return;
+  if (error_) return finish(waiter_, *error_);
+  if (!confirmed_) return;
+  if (reads_.empty() && table_ == TableState::kListing) return;
+  if (reads_.empty()) return finish(waiter_, std::optional<Block>());
+  std::optional<Result<Block>>& result = reads_.front().result;
+  if (!result) return;
+
+  const bool skipped = options_.skip_lost && result->is(ErrorCode::kLost);
+  if (!*result && !skipped) return fail(result->error());
+  Block block = skipped
+                    ? Block{.info = reader_.log().table().info(reads_.front().index), .lost = true}
+                    : **std::move(result);
+  drop_first();
+  read_ahead();
+  finish(waiter_, std::optional(std::move(block)));
+}
+
+}  // namespace shardkeep

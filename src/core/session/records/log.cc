@@ -1,0 +1,237 @@
+#include "core/session/records/log.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/paxos/mark.h"
+#include "core/stripe/scatter.h"
+
+namespace shardkeep {
+
+std::vector<Version> Log::advance(const LogEnd& end) {
+  // A view that was read before this handle dropped an extent must not bring it back, because it
+  // would appear as a gap.
+  std::vector<ExtentId> dropped;
+  for (const wire::Extent& extent : end.view.manifest().extents()) {
+    const ExtentId id{extent.id()};
+    const bool passed =
+        !manifest().extents().empty() && extent.position() < open_extent(manifest()).position();
+    if (passed && extent.mark().closed() && !find_extent(manifest(), id)) dropped.push_back(id);
+  }
+  view_ = end.view;
+  if (newest_view_.revision() > view_.revision()) update_holders(wire::SessionView(newest_view_));
+  forget_extents(dropped);
+  std::erase_if(seen_, [&](const auto& entry) { return !find_extent(manifest(), entry.first); });
+  return advance(end.mark);
+}
+
+std::vector<Version> Log::advance(const wire::Mark& mark) {
+  mark_ = mark;
+  return table_.resize(mark.blocks());
+}
+
+Log Log::reopened(const wire::SessionView& view) const {
+  Log copy = *this;
+  copy.view_ = view;
+  copy.newest_view_.Clear();
+  return copy;
+}
+
+void Log::update_holders(const wire::SessionView& newer) {
+  if (newer.revision() < newest_revision()) return;
+  newest_view_ = newer;
+  for (wire::Extent& extent : *view_.mutable_manifest()->mutable_extents()) {
+    const wire::Extent* same = find_extent(newer.manifest(), ExtentId{extent.id()});
+    // The slots of the extent that this log takes as open are its voters, so they must not change.
+    if (same && extent.mark().closed()) *extent.mutable_slots() = same->slots();
+  }
+  for (const wire::Contact& contact : newer.contacts()) {
+    auto& contacts = *view_.mutable_contacts();
+    const auto known = std::ranges::find(contacts, contact.node(), &wire::Contact::node);
+    (known == contacts.end() ? *contacts.Add() : *known) = contact;
+  }
+}
+
+void Log::note_sealed(const wire::SessionView& newer) {
+  view_.clear_unsealed();
+  update_holders(newer);
+}
+
+void Log::forget_extents(const std::vector<ExtentId>& dropped) {
+  auto& extents = *view_.mutable_manifest()->mutable_extents();
+  const auto is_dropped = [&](const wire::Extent& extent) {
+    return std::ranges::count(dropped, ExtentId{extent.id()}) > 0;
+  };
+  extents.erase(std::remove_if(extents.begin(), extents.end(), is_dropped), extents.end());
+  for (const ExtentId extent : dropped) seen_.erase(extent);
+  manifest_bytes_ = manifest().ByteSizeLong();
+}
+
+void Log::forget_dropped(const wire::SessionView& newer) {
+  std::vector<ExtentId> dropped;
+  for (const wire::Extent& extent : manifest().extents()) {
+    const bool passed = extent.position() < open_extent(newer.manifest()).position();
+    const ExtentId id{extent.id()};
+    if (extent.mark().closed() && passed && !find_extent(newer.manifest(), id))
+      dropped.push_back(id);
+  }
+  forget_extents(dropped);
+}
+
+const wire::Mark& Log::mark_of(const wire::Extent& extent) const {
+  return extent.mark().closed() ? extent.mark() : mark_;
+}
+
+bool Log::includes(ExtentId extent, RecordId record) const {
+  const wire::Extent* found = find_extent(manifest(), extent);
+  if (!found) return false;
+  const auto seen = seen_.find(extent);
+  return shardkeep::includes(mark_of(*found).last_run(), record) ||
+         (seen != seen_.end() && seen->second.runs.includes(mark_of(*found), record));
+}
+
+std::optional<Version> Log::learn(ExtentId extent, const wire::RecordHeader& header,
+                                  SlotMask held) {
+  const wire::Extent* found = find_extent(manifest(), extent);
+  return found ? learn(*found, header, held) : std::nullopt;
+}
+
+void Log::learn(ExtentId extent, int slot, const wire::Listing& listing) {
+  const wire::Extent* found = find_extent(manifest(), extent);
+  if (!found) return;
+  Seen& seen = seen_[extent];
+  seen.listed.set(slot);
+  if (listing.has_outline()) seen.fragments[slot].add(numbers_in(listing.outline().fragments()));
+  for (const auto& entry : listing.entries()) {
+    if (!is_well_formed(entry.header())) continue;
+    learn(*found, entry.header(), SlotMask().set(slot, entry.held()));
+  }
+}
+
+std::optional<Version> Log::learn(const wire::Extent& extent, const wire::RecordHeader& header,
+                                  SlotMask held) {
+  const wire::Mark& mark = mark_of(extent);
+  if (header.number() >= length_of(mark)) return std::nullopt;
+  Seen& seen = seen_[ExtentId{extent.id()}];
+  seen.runs.learn(header);
+  const wire::Run& linked = header.previous_run();
+  auto next = seen.unplaced.lower_bound({linked.start()});
+  while (next != seen.unplaced.end() && next->first.number < linked.end()) {
+    const auto placed = seen.unplaced.extract(next++);
+    take(extent, seen, placed.mapped().first, placed.mapped().second);
+  }
+  if (seen.runs.covers(mark, header.number())) return take(extent, seen, header, held);
+  seen.unplaced.try_emplace(id_of(header), header, held).first->second.second |= held;
+  return std::nullopt;
+}
+
+std::optional<Version> Log::take(const wire::Extent& extent, Seen& seen,
+                                 const wire::RecordHeader& header, SlotMask held) {
+  if (!seen.runs.includes(mark_of(extent), id_of(header))) return std::nullopt;
+  seen.numbers.add(header.number(), header.number() + 1);
+  if (header.has_block()) seen.blocks.add(header.block().index(), header.block().index() + 1);
+  return table_.learn(extent, header, held);
+}
+
+RangeSet Log::unseen(ExtentId extent) const {
+  const wire::Extent* found = find_extent(manifest(), extent);
+  const RangeSet all(0, found ? length_of(mark_of(*found)) : 0);
+  const auto seen = seen_.find(extent);
+  return seen == seen_.end() ? all : all.without(seen->second.numbers);
+}
+
+uint32_t Log::first_unseen(ExtentId extent) const {
+  const auto seen = seen_.find(extent);
+  const bool has_first = seen != seen_.end() && seen->second.numbers.contains(0);
+  return has_first ? seen->second.numbers.ranges().front().end : 0;
+}
+
+std::optional<LogPlace> Log::last_gap_in(const wire::Extent& extent) const {
+  const ExtentId id{extent.id()};
+  if (first_unseen(id) >= length_of(mark_of(extent))) return std::nullopt;
+  return LogPlace{extent.position(), unseen(id).ranges().back().end - 1};
+}
+
+std::optional<LogPlace> Log::last_gap() const {
+  for (int i = manifest().extents_size() - 1; i >= 0; --i) {
+    if (const auto gap = last_gap_in(manifest().extents(i))) return gap;
+  }
+  return std::nullopt;
+}
+
+std::vector<Gap> Log::gaps() const {
+  std::vector<Gap> gaps;
+  for (const wire::Extent& extent : manifest().extents()) {
+    if (const auto last = last_gap_in(extent)) {
+      gaps.push_back({*last, mark_of(extent).unchanged_below()});
+    }
+  }
+  return gaps;
+}
+
+bool Log::hides_a_block() const {
+  return std::ranges::any_of(gaps(), [&](const Gap& gap) {
+    for (uint32_t index = gap.lowest_block; index < table_.size(); ++index) {
+      if (gap.may_hide(index, table_.version(index))) return true;
+    }
+    return false;
+  });
+}
+
+const Version* Log::certain_version(uint32_t index) const {
+  const Version* version = table_.version(index);
+  for (int i = manifest().extents_size() - 1; version && i >= 0; --i) {
+    const wire::Extent& extent = manifest().extents(i);
+    if (extent.position() < version->place.position) break;
+    if (index < mark_of(extent).unchanged_below()) continue;
+    if (last_gap_in(extent) >= version->place) return nullptr;
+  }
+  return version;
+}
+
+uint32_t Log::certain_below() const {
+  uint32_t lowest = table_.size();
+  for (const Gap& gap : gaps()) lowest = std::min(lowest, gap.lowest_block);
+  return lowest;
+}
+
+const RangeSet& Log::blocks_written_in(ExtentId extent) const {
+  static const RangeSet kNone;
+  const auto seen = seen_.find(extent);
+  return seen == seen_.end() ? kNone : seen->second.blocks;
+}
+
+RangeSet Log::blocks_maybe_written_in(const wire::Extent& extent) const {
+  if (last_gap_in(extent)) return {mark_of(extent).unchanged_below(), UINT32_MAX};
+  return blocks_written_in(ExtentId{extent.id()});
+}
+
+SlotMask Log::known_holders(const Version& version) const {
+  SlotMask held = version.held;
+  const auto seen = seen_.find(version.extent);
+  if (seen == seen_.end()) return held;
+  for (const auto& [slot, numbers] : seen->second.fragments) {
+    if (numbers.contains(version.place.number)) held.set(slot);
+  }
+  return held;
+}
+
+SlotMask Log::likely_holders(const Version& version) const {
+  const wire::Extent* extent = find_extent(manifest(), version.extent);
+  const auto seen = seen_.find(version.extent);
+  if (!extent || seen == seen_.end()) return version.held;
+  const bool bulk = table_.class_of(version.index) == wire::RecordHeader::BULK;
+  const int usual = (bulk ? bulk_spread(extent->code()) : critical_spread(extent->code())).target;
+  if (static_cast<int>(version.held.count()) >= usual) return version.held;
+  const SlotMask held = known_holders(version);
+  if (static_cast<int>(held.count()) >= usual) return held;
+  const SlotMask first_slots((uint64_t{1} << usual) - 1);
+  return held | (first_slots & ~seen->second.listed);
+}
+
+SlotMask Log::possible_holders(const Version& version) const {
+  const auto seen = seen_.find(version.extent);
+  return known_holders(version) | ~(seen == seen_.end() ? SlotMask() : seen->second.listed);
+}
+
+}  // namespace shardkeep

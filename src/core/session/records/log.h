@@ -1,0 +1,118 @@
+// What one process knows of a session: the manifest, a mark that a majority have accepted, the
+// table, and which records of the log it has not seen yet (R9).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/paxos/runs.h"
+#include "core/session/records/table.h"
+
+namespace shardkeep {
+
+struct LogEnd {
+  wire::SessionView view;
+  wire::Mark mark;  // Of the view's open extent. A majority have accepted it.
+};
+
+// The records of one extent whose headers are missing.
+struct Gap {
+  // Whether one of them may be the block's latest record. `version` is the latest that is known.
+  bool may_hide(uint32_t index, const Version* version) const {
+    return index >= lowest_block && (!version || version->place <= last);
+  }
+
+  LogPlace last;
+  uint32_t lowest_block = 0;  // That the extent's records write or demote.
+};
+
+class Log {
+ public:
+  const wire::SessionView& view() const { return view_; }
+  const wire::Manifest& manifest() const { return view_.manifest(); }
+  const wire::Mark& mark() const { return mark_; }
+  const Table& table() const { return table_; }
+  size_t manifest_bytes() const { return manifest_bytes_; }
+
+  // Moves to a later end of the log, and returns the versions that were truncated. The view must
+  // have been read before the mark. Otherwise it might lack an extent that was compacted into
+  // records that the mark does not include.
+  std::vector<Version> advance(const LogEnd& end);
+  std::vector<Version> advance(const wire::Mark& mark);
+
+  // Returns a copy for a new handle. It has that view's holders, whose extents must be the same.
+  Log reopened(const wire::SessionView& view) const;
+
+  // Takes the holders and their addresses from a newer view, without changing what is in the log.
+  void update_holders(const wire::SessionView& newer);
+  // Takes a view in which etcd has recorded the unsealed roll.
+  void note_sealed(const wire::SessionView& newer);
+  // A salvaged log stays as it was found, whatever extents the manifest gains or loses later.
+  void freeze() { is_frozen_ = true; }
+  bool is_frozen() const { return is_frozen_; }
+  int64_t newest_revision() const { return std::max(view_.revision(), newest_view_.revision()); }
+  void forget_extents(const std::vector<ExtentId>& dropped);
+  // The mark must have been confirmed since that view was read, for the same reason as in
+  // `advance`.
+  void forget_dropped(const wire::SessionView& newer);
+
+  bool includes(ExtentId extent, RecordId record) const;
+
+  // These ignore records that are not in the log. The first returns the version that is superseded.
+  std::optional<Version> learn(ExtentId extent, const wire::RecordHeader& header, SlotMask held);
+  void learn(ExtentId extent, int slot, const wire::Listing& listing);
+
+  // The numbers of the extent's records that are not accounted for, and the first of them.
+  RangeSet unseen(ExtentId extent) const;
+  uint32_t first_unseen(ExtentId extent) const;
+  // The last record of the log whose header is missing.
+  std::optional<LogPlace> last_gap() const;
+  std::vector<Gap> gaps() const;
+  // Whether some block's latest record may be in a gap.
+  bool hides_a_block() const;
+  // The block's version, unless a gap could have overwritten or demoted it.
+  const Version* certain_version(uint32_t index) const;
+  // No gap can have changed a block below this index.
+  uint32_t certain_below() const;
+  // The blocks that the extent's records were seen to write, superseded or not.
+  const RangeSet& blocks_written_in(ExtentId extent) const;
+  // The same, and all that its missing records may have written.
+  RangeSet blocks_maybe_written_in(const wire::Extent& extent) const;
+
+  // The slots that were seen to hold it.
+  SlotMask known_holders(const Version& version) const;
+  // The slots to ask first. These are the slots seen to hold the version, and among those not
+  // listed yet, the ones that a write uses when no holder is late.
+  SlotMask likely_holders(const Version& version) const;
+  // All slots, except those that were listed and did not have the version.
+  SlotMask possible_holders(const Version& version) const;
+
+ private:
+  struct Seen {
+    RangeSet numbers;
+    RangeSet blocks;
+    SlotMask listed;
+    std::map<int, RangeSet> fragments;  // By slot, from the outlines.
+    Runs runs;
+    // Headers that arrived before the link that says whether they are in the log.
+    std::map<RecordId, std::pair<wire::RecordHeader, SlotMask>> unplaced;
+  };
+
+  const wire::Mark& mark_of(const wire::Extent& extent) const;
+  std::optional<LogPlace> last_gap_in(const wire::Extent& extent) const;
+  std::optional<Version> learn(const wire::Extent& extent, const wire::RecordHeader& header,
+                               SlotMask held);
+  std::optional<Version> take(const wire::Extent& extent, Seen& seen,
+                              const wire::RecordHeader& header, SlotMask held);
+
+  wire::SessionView view_;
+  wire::SessionView newest_view_;  // Kept so that an older view never brings old holders back.
+  size_t manifest_bytes_ = 0;
+  bool is_frozen_ = false;
+  wire::Mark mark_;
+  Table table_;
+  std::map<ExtentId, Seen> seen_;
+};
+
+}  // namespace shardkeep

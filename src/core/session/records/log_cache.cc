@@ -1,0 +1,46 @@
+#include "core/session/records/log_cache.h"
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+#include "core/session/tuning.h"
+
+namespace shardkeep {
+namespace {
+
+size_t size_in_records(const Log& log) {
+  size_t records = length_of(log.mark());
+  for (const wire::Extent& extent : log.manifest().extents()) {
+    records += kCachedRecordsPerExtent + length_of(extent.mark());
+  }
+  return records;
+}
+
+}  // namespace
+
+// A log with a gap is not kept, because its next owner has to wait for the missing headers anew.
+void LogCache::keep(std::shared_ptr<const Log> log) {
+  take(log->manifest());
+  const size_t records = size_in_records(*log);
+  if (records > max_records_ || log->last_gap()) return;
+  for (records_ += records; records_ > max_records_; entries_.pop_front()) {
+    records_ -= entries_.front().records;
+  }
+  entries_.push_back({std::move(log), records});
+}
+
+std::shared_ptr<const Log> LogCache::take(const wire::Manifest& manifest) {
+  const auto found = std::ranges::find(
+      entries_, manifest.id(), [](const Entry& entry) { return entry.log->manifest().id(); });
+  if (found == entries_.end()) return nullptr;
+  std::shared_ptr<const Log> log = std::move(found->log);
+  records_ -= found->records;
+  entries_.erase(found);
+  return has_same_extents(log->manifest(), manifest) ? log : nullptr;
+}
+
+bool has_same_extents(const wire::Manifest& a, const wire::Manifest& b) {
+  return std::ranges::equal(a.extents(), b.extents(), {}, &wire::Extent::id, &wire::Extent::id);
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,107 @@
+#include "core/session/records/table.h"
+
+#include <algorithm>
+
+namespace shardkeep {
+
+Version Version::of(LogPlace place, ExtentId extent, const wire::RecordHeader& header,
+                    SlotMask held) {
+  const wire::RecordHeader::Block& block = header.block();
+  return {.place = place,
+          .extent = extent,
+          .ballot = Ballot{header.ballot()},
+          .checksum = block.checksum(),
+          .index = block.index(),
+          .size = block.size(),
+          .tier = block.tier(),
+          .held = held};
+}
+
+wire::RecordHeader Version::header() const {
+  wire::RecordHeader header;
+  header.set_number(place.number);
+  header.set_ballot(raw(ballot));
+  wire::RecordHeader::Block& block = *header.mutable_block();
+  block.set_index(index);
+  block.set_size(size);
+  block.set_checksum(checksum);
+  block.set_tier(tier);
+  return header;
+}
+
+std::vector<Version> Table::resize(uint32_t blocks) {
+  std::vector<Version> removed;
+  if (std::exchange(size_, blocks) <= blocks) return removed;
+  versions_.for_each(blocks, [&](uint32_t index, const Version& /*version*/) {
+    if (auto version = replace(index, {}, {})) removed.push_back(*version);
+  });
+  versions_.erase_from(blocks);
+  last_demotions_.erase(last_demotions_.lower_bound(blocks), last_demotions_.end());
+  return removed;
+}
+
+std::optional<Version> Table::learn(const wire::Extent& extent, const wire::RecordHeader& header,
+                                    SlotMask held) {
+  const LogPlace place{extent.position(), header.number()};
+  if (header.has_demotes() && header.demotes() < size()) {
+    LogPlace& last = last_demotions_[header.demotes()];
+    last = std::max(last, place);
+  }
+  const uint32_t index = header.block().index();
+  if (!header.has_block() || index >= size()) return std::nullopt;
+
+  const Version* current = version(index);
+  if (current && current->place == place) versions_[index].held |= held;
+  if (current && current->place >= place) return std::nullopt;
+  return replace(index, Version::of(place, ExtentId{extent.id()}, header, held),
+                 header.block().name());
+}
+
+std::optional<Version> Table::replace(uint32_t index, const Version& version,
+                                      const std::string& name) {
+  if (const auto named = name_by_index_.extract(index)) names_.erase({named.mapped(), index});
+  if (!name.empty()) {
+    name_by_index_[index] = name;
+    names_.emplace(name, index);
+  }
+  const Version old = std::exchange(versions_[index], version);
+  return old.extent == ExtentId{} ? std::nullopt : std::optional(old);
+}
+
+const Version* Table::version(uint32_t index) const {
+  const Version* found = versions_.find(index);
+  return found && found->extent != ExtentId{} ? found : nullptr;
+}
+
+std::optional<LogPlace> Table::demotion(uint32_t index) const {
+  const Version* current = version(index);
+  const auto last = last_demotions_.find(index);
+  if (last == last_demotions_.end()) return std::nullopt;
+  if (current && last->second < current->place) return std::nullopt;
+  return last->second;
+}
+
+Table::Class Table::class_of(uint32_t index) const {
+  const Version* current = version(index);
+  return current && !demotion(index) ? current->tier : wire::RecordHeader::BULK;
+}
+
+const std::string& Table::name_of(uint32_t index) const {
+  static const std::string kNone;
+  const auto found = name_by_index_.find(index);
+  return found == name_by_index_.end() ? kNone : found->second;
+}
+
+BlockInfo Table::info(uint32_t index) const {
+  const Version* current = version(index);
+  if (!current) return {.index = index};
+  return {index, current->size, class_of(index) != wire::RecordHeader::BULK, name_of(index)};
+}
+
+std::optional<uint32_t> Table::find(const std::string& name) const {
+  const auto found = names_.lower_bound({name, 0});
+  if (found == names_.end() || found->first != name) return std::nullopt;
+  return found->second;
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,180 @@
+#include "core/session/write/owner.h"
+
+#include "core/paxos/mark.h"
+#include "core/paxos/roll.h"
+#include "core/session/tuning.h"
+
+namespace shardkeep {
+
+Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
+    : context_(context),
+      log_(log),
+      handle_(handle),
+      listener_(listener),
+      slots_(std::make_unique<Slots>(context.peers, log.view())),
+      proposed_(log.mark()),
+      rounds_(context.runtime.clock, [this](auto done) { return start_round(std::move(done)); }) {
+  if (log.mark().owner() != raw(handle)) {
+    state_ = State::kFenced;
+    fenced_ = fenced_error();
+  } else {
+    seal();
+  }
+}
+
+void Owner::propose(const wire::RecordHeader& record, uint32_t blocks_after, bool is_exact) {
+  if (is_exact && blocks_after > proposed_.blocks() && !record.has_demotes()) {
+    const wire::Code& code = slots_->extent().code();
+    const bool is_bulk = record.block().tier() == wire::RecordHeader::BULK;
+    receipts_.push_back(is_bulk ? code.bulk_parity() : code.critical_parity());
+  } else {
+    receipts_.clear();
+  }
+  add_record(proposed_, record);
+  proposed_.set_blocks(blocks_after);
+  rounds_.kick();
+}
+
+Pending Owner::start_round(Callback<Ok> done) {
+  if (fenced_) return context_.runtime.clock.after({}, [done, why = *fenced_] { done(why); });
+  if (!is_open()) return std::make_unique<Operation>();  // Waits for open() to restart it.
+  return send_mark([done = std::move(done)] { done(Ok{}); });
+}
+
+Pending Owner::send_mark(std::function<void()> on_chosen) {
+  auto on_tally = [this, mark = proposed_, on_chosen = std::move(on_chosen)](const Tally& tally) {
+    if (tally.outcome == Tally::Outcome::kRefused) return on_refused(tally.highest);
+    if (tally.outcome != Tally::Outcome::kMajority) return retake();
+    std::vector<Version> truncated = log_.advance(mark);
+    on_chosen();
+    listener_.on_chosen(std::move(truncated));
+  };
+  if (!precedes(log_.mark(), proposed_))
+    return confirm_round(*slots_, proposed_, std::move(on_tally));
+  return accept_round(*slots_, proposed_, std::move(on_tally), std::exchange(receipts_, {}));
+}
+
+void Owner::roll(const wire::Successor& successor) {
+  context_.runtime.counters.add("owner.rolls");
+  interrupt();
+  proposed_.set_closed(true);
+  *proposed_.mutable_successor() = successor;
+  step_ = send_mark([this] {
+    step_ = context_.runtime.clock.after({}, [this] { follow(rolled(log_.view(), proposed_)); });
+  });
+}
+
+// Another proposer has closed the extent. This asks both its slots and the manifest where the log
+// continues, because the slots may have been freed if the roll was long ago.
+void Owner::find_final_mark() {
+  context_.runtime.counters.add("owner.rolls_followed");
+  interrupt();
+  watch_rival(context_.runtime.clock.now());
+  reload_ =
+      context_.catalog_client.reload(log_.manifest(), Freshness::kMaybeStale, [this](auto view) {
+        if (view && open_extent(view->manifest()).position() > slots_->extent().position())
+          follow(*view);
+      });
+}
+
+// Records the latest roll in etcd. Writes do not wait for this, but the next roll does.
+void Owner::seal() {
+  if (!log_.view().has_unsealed()) return seal_.reset();
+  seal_ = context_.catalog_client.seal(log_.manifest(), log_.view().unsealed(), [this](auto view) {
+    if (view) {
+      log_.note_sealed(*view);
+      return listener_.on_sealed();
+    }
+    if (view.is(ErrorCode::kNotFound)) return fence(fenced_error());
+    if (view.is(ErrorCode::kLost) || view.is(ErrorCode::kDenied)) return fence(view.error());
+    seal_ = context_.runtime.clock.after(kSealRetryDelay, [this] { seal(); });
+  });
+}
+
+// Ballot 0 of a later extent belongs to this handle if the extent names it, whoever published the
+// extent. If another proposer got there first, the next round is refused.
+void Owner::follow(const wire::SessionView& view) {
+  const wire::Extent& extent = open_extent(view.manifest());
+  if (extent.mark().owner() != raw(handle_)) return fence(fenced_error());
+  listener_.on_chosen(log_.advance(LogEnd{view, extent.mark()}));
+  open();
+}
+
+void Owner::on_refused(const wire::Mark& seen) {
+  if (deposes(seen, handle_, Ballot{proposed_.ballot()})) return fence(fenced_error());
+  if (seen.closed()) return find_final_mark();
+  interrupt();
+  watch_rival(context_.runtime.clock.now());
+}
+
+// A steward's roll and a resume both take two round trips. Taking a higher ballot meanwhile would
+// make them start again, so the owner only reads the slots until it sees the outcome. If there is
+// none by the time that a node would count as silent, the rival has probably failed.
+void Owner::watch_rival(Time since) {
+  step_ = peek_round(*slots_, [this, since](const Tally& tally) {
+    if (tally.outcome != Tally::Outcome::kMajority || tally.closed_before_restore) return retake();
+    const wire::Mark& mark = tally.highest;
+    if (mark.closed() && tally.holding_highest >= majority_of(slots_->extent())) {
+      return mark.has_successor() ? follow(rolled(log_.view(), mark)) : retake();
+    }
+    if (deposes(mark, handle_, Ballot{proposed_.ballot()})) return fence(fenced_error());
+    const Duration waited = context_.runtime.clock.now() - since;
+    if (waited >= context_.peers.silence_timeout()) return retake();
+    step_ = context_.runtime.clock.after(waited / 4, [this, since] { watch_rival(since); });
+  });
+}
+
+void Owner::retake() {
+  context_.runtime.counters.add("owner.retakes");
+  interrupt();
+  step_ = context_.runtime.clock.after({}, [this] { take_new_ballot(); });
+}
+
+void Owner::take_new_ballot() {
+  const log_end::Retake action{handle_, Ballot{proposed_.ballot()}};
+  step_ = find_log_end(context_, log_.view(), action, [this](Result<LogEnd> end) {
+    if (end.is(ErrorCode::kNotFound)) return fence(fenced_error());
+    if (end.is(ErrorCode::kLost) && end.error().may_return) {
+      // Waiting reads fail. The handle keeps trying, because the silent slots may return.
+      rounds_.fail(end.error());
+      return retake();
+    }
+    if (!end) return fence(end.error());
+    // A fenced handle never becomes the owner again, so no other has written since. The table needs
+    // only this handle's own records.
+    listener_.on_chosen(log_.advance(*end));
+    open();
+  });
+}
+
+void Owner::interrupt() {
+  state_ = State::kBusy;
+  step_ = nullptr;
+  reload_ = nullptr;
+  rounds_.restart();
+  listener_.on_interrupted();
+}
+
+void Owner::open() {
+  step_ = nullptr;
+  reload_ = nullptr;
+  rounds_.restart();
+  slots_ = std::make_unique<Slots>(context_.peers, log_.view());
+  proposed_ = log_.mark();
+  receipts_.clear();
+  state_ = State::kOpen;
+  seal();
+  listener_.on_open();
+}
+
+void Owner::fence(Error why) {
+  if (fenced_) return;
+  context_.runtime.counters.add("owner.fenced");
+  interrupt();
+  state_ = State::kFenced;
+  fenced_ = std::move(why);
+  seal_ = nullptr;
+  listener_.on_fenced();
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,83 @@
+// The owner's side of the open extent's Paxos register. It advances the mark (R2), confirms reads
+// with it (R10), rolls (R6), and after a refusal takes a new ballot or learns that it is fenced
+// (R7).
+#pragma once
+
+#include <memory>
+
+#include "core/paxos/rounds.h"
+#include "core/session/context/coalescer.h"
+#include "core/session/log/log_end.h"
+#include "core/session/records/log.h"
+
+namespace shardkeep {
+
+class Owner {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // The listener must stop using the slots and the ballot.
+    virtual void on_interrupted() = 0;
+    // The log has advanced.
+    virtual void on_chosen(std::vector<Version> truncated) = 0;
+    // There is a new ballot or a new extent. What is not in the log by now never will be.
+    virtual void on_open() = 0;
+    // etcd has recorded the latest roll.
+    virtual void on_sealed() = 0;
+    virtual void on_fenced() = 0;
+  };
+
+  // The log's mark must have been chosen under this handle's own ballot, or name another handle.
+  Owner(Context& context, Log& log, HandleId handle, Listener& listener);
+
+  bool is_open() const { return state_ == State::kOpen; }
+  // Why this handle can no longer be used, if that is so.
+  const std::optional<Error>& fenced() const { return fenced_; }
+
+  // These need is_open().
+  Slots& slots() { return *slots_; }
+  const wire::Mark& proposed() const { return proposed_; }
+  // Puts the next record into the mark. It must be on its n slots.
+  // `is_exact` says that those are all that its class needs, and that no other slot was sent it.
+  void propose(const wire::RecordHeader& record, uint32_t blocks_after, bool is_exact);
+  void roll(const wire::Successor& successor);
+  void on_refused(const wire::Mark& seen);
+  void retake();
+
+  void fence(Error why);
+
+  // Succeeds once a majority have accepted the latest mark since the call. A read-only handle may
+  // see a mark before its owner knows that it is chosen. After this call, the owner's log is no
+  // older than what any such handle has seen.
+  [[nodiscard]] Pending confirm(Callback<Ok> done) { return rounds_.join(std::move(done)); }
+
+ private:
+  enum class State : uint8_t { kOpen, kBusy, kFenced };
+
+  Pending start_round(Callback<Ok> done);
+  Pending send_mark(std::function<void()> on_chosen);
+  void find_final_mark();
+  void watch_rival(Time since);
+  void follow(const wire::SessionView& view);
+  void seal();
+  void take_new_ballot();
+  void interrupt();
+  void open();
+
+  Context& context_;
+  Log& log_;
+  const HandleId handle_;
+  Listener& listener_;
+  State state_ = State::kOpen;
+  std::optional<Error> fenced_;
+  std::unique_ptr<Slots> slots_;
+  wire::Mark proposed_;
+  std::vector<uint32_t> receipts_;  // For the last records of `proposed_` that no round has had.
+  Coalescer<Ok> rounds_;
+  Pending step_;
+  Pending reload_;
+  Pending seal_;
+};
+
+}  // namespace shardkeep

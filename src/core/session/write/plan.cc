@@ -1,0 +1,175 @@
+#include "core/session/write/plan.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/session/read/reader.h"
+
+namespace shardkeep {
+namespace {
+
+using Kind = Change::Kind;
+constexpr auto kBulk = wire::RecordHeader::BULK;
+constexpr auto kWindow = wire::RecordHeader::WINDOW;
+constexpr auto kPinned = wire::RecordHeader::PINNED;
+
+Error nothing_to_inherit(uint32_t index) {
+  return {
+      ErrorCode::kLost,
+      fmt::format("block {} is lost together with its class and its name: to write it anew, say "
+                  "whether it is critical",
+                  index),
+      {index},
+      true};
+}
+
+}  // namespace
+
+uint32_t WritePlanner::size() const {
+  return in_flight_.empty() ? log_.table().size() : in_flight_.back()->blocks_after;
+}
+
+const wire::RecordHeader::Block* WritePlanner::written_in_flight(uint32_t index) const {
+  const auto last = std::find_if(in_flight_.rbegin(), in_flight_.rend(), [&](const Plan* plan) {
+    return plan->header.has_block() && plan->index == index;
+  });
+  return last == in_flight_.rend() ? nullptr : &(*last)->header.block();
+}
+
+const std::string& WritePlanner::name_of(uint32_t index) const {
+  if (const auto* block = written_in_flight(index)) return block->name();
+  return log_.table().name_of(index);
+}
+
+WritePlanner::Class WritePlanner::class_of(uint32_t index) const {
+  Class tier = log_.table().class_of(index);
+  for (const Plan* plan : in_flight_) {
+    if (plan->header.has_block() && plan->index == index) tier = plan->header.block().tier();
+    if (plan->header.has_demotes() && plan->header.demotes() == index) tier = kBulk;
+  }
+  return tier;
+}
+
+bool WritePlanner::in_window(uint32_t index, uint32_t blocks) const {
+  return index < log_.manifest().critical_first() ||
+         blocks - index <= log_.manifest().critical_last();
+}
+
+bool WritePlanner::is_certain(uint32_t index) const {
+  return written_in_flight(index) || log_.certain_version(index);
+}
+
+bool WritePlanner::is_still(const Change& change) const {
+  const Version* version = log_.certain_version(change.index);
+  return change.index < size() && !written_in_flight(change.index) && version &&
+         version->place == change.place;
+}
+
+Status WritePlanner::check(const Change& change, uint32_t index) const {
+  if (change.data.size() > kMaxBlockBytes) {
+    return Error{ErrorCode::kInvalid,
+                 fmt::format("a block has at most {} bytes, not {}: `extend` splits larger data",
+                             kMaxBlockBytes, change.data.size())};
+  }
+  if (change.name.size() > kMaxNameBytes) {
+    return Error{ErrorCode::kInvalid, fmt::format("a name has at most {} bytes", kMaxNameBytes)};
+  }
+  if (index >= max_blocks_) {
+    return Error{ErrorCode::kInvalid, fmt::format("a session has at most {} blocks", max_blocks_)};
+  }
+  if (change.name.empty()) return Ok{};
+  const auto has_name = [&](uint32_t other) {
+    return other != index && other < size() && name_of(other) == change.name;
+  };
+  const std::optional<uint32_t> known = log_.table().find(change.name);
+  if ((known && has_name(*known)) || std::ranges::any_of(in_flight_, has_name, &Plan::index)) {
+    return Error{ErrorCode::kExists, fmt::format("another block is named '{}'", change.name)};
+  }
+  return Ok{};
+}
+
+Result<std::optional<Plan>> WritePlanner::plan(const Change& change) const {
+  const std::optional<Plan> nothing;
+  const uint32_t index = change.kind == Kind::kAppend ? size() : change.index;
+  switch (change.kind) {
+    case Kind::kAppend:
+      if (const Status valid = check(change, index); !valid) return valid.error();
+      return {plan_append(change)};
+    case Kind::kOverwrite:
+      if (index >= size()) return no_such_block(index, size());
+      if (const Status valid = check(change, index); !valid) return valid.error();
+      if (!is_certain(index) && !change.critical) return nothing_to_inherit(index);
+      return {plan_overwrite(change)};
+    case Kind::kTruncate:
+      if (index > size()) {
+        return Error{ErrorCode::kInvalid,
+                     fmt::format("cannot truncate {} blocks to {}", size(), index)};
+      }
+      return {Plan{.index = index, .blocks_after = index, .stored_as_critical = true}};
+    case Kind::kDemote:
+      if (index >= size()) return no_such_block(index, size());
+      return {plan_demotion(index)};
+    case Kind::kMove:
+      return is_still(change) ? plan_block(change, index, class_of(index)) : nothing;
+    case Kind::kPromote:
+      return is_still(change) ? plan_block(change, index, kWindow) : nothing;
+    case Kind::kRepeatDemotion:
+      return is_still(change) ? plan_demotion(index) : nothing;
+  }
+  return nothing;
+}
+
+Plan WritePlanner::plan_append(const Change& change) const {
+  const uint32_t index = size();
+  const Class usual = in_window(index, index + 1) ? kWindow : kBulk;
+  Plan plan = plan_block(change, index, change.critical == true ? kPinned : usual);
+  plan.blocks_after = index + 1;
+  if (const uint32_t last = log_.manifest().critical_last(); last > 0 && index >= last) {
+    const uint32_t leaving = index - last;
+    if (!in_window(leaving, index + 1) && is_certain(leaving) && class_of(leaving) == kWindow) {
+      plan.header.set_demotes(leaving);
+    }
+  }
+  return plan;
+}
+
+Plan WritePlanner::plan_overwrite(const Change& change) const {
+  const bool pinned = change.critical.value_or(class_of(change.index) == kPinned);
+  const Class usual = in_window(change.index, size()) ? kWindow : kBulk;
+  return plan_block(change, change.index, pinned ? kPinned : usual);
+}
+
+Plan WritePlanner::plan_block(const Change& change, uint32_t index, Class tier) const {
+  const bool replaces = index < size();
+  Plan plan{.index = index, .blocks_after = size()};
+  wire::RecordHeader::Block& block = *plan.header.mutable_block();
+  block.set_index(index);
+  block.set_size(change.data.size());
+  block.set_tier(tier);
+  block.set_name(replaces && change.name.empty() && is_certain(index) ? name_of(index)
+                                                                      : change.name);
+  // A resumer may adopt this record before it is acknowledged, in place of a critical block (R2).
+  const bool may_replace_critical =
+      replaces && (class_of(index) != kBulk || !log_.certain_version(index));
+  plan.stored_as_critical = tier != kBulk || change.data.empty() || may_replace_critical;
+  return plan;
+}
+
+Plan WritePlanner::plan_demotion(uint32_t index) const {
+  Plan plan{.index = index, .blocks_after = size(), .stored_as_critical = true};
+  plan.header.set_demotes(index);
+  return plan;
+}
+
+std::vector<uint32_t> WritePlanner::to_promote(uint32_t blocks) const {
+  std::vector<uint32_t> indexes;
+  if (blocks >= size()) return indexes;
+  const uint32_t first = blocks - std::min(blocks, log_.manifest().critical_last());
+  for (uint32_t index = first; index < blocks; ++index) {
+    if (log_.certain_version(index) && class_of(index) == kBulk) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+}  // namespace shardkeep

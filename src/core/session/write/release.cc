@@ -1,0 +1,57 @@
+#include "core/session/write/release.h"
+
+#include <map>
+
+#include "core/session/tuning.h"
+#include "core/stripe/sources.h"
+
+namespace shardkeep {
+namespace {
+
+// Tells every slot, because a hedged write may be stored on one that never acknowledged it.
+void tell_all(Peers& peers, const Log& log, ExtentId id, wire::Request& request) {
+  const wire::Extent* extent = find_extent(log.manifest(), id);
+  if (!extent) return;
+  request.mutable_release()->set_recoveries(log.manifest().recoveries());
+  wire::SlotRef& slot = *request.mutable_release()->mutable_slot();
+  slot.set_extent(raw(id));
+  for (const Source& source : sources_of(log.view(), *extent)) {
+    slot.set_slot(source.slot);
+    peers.at(source.address).tell(request);
+  }
+}
+
+void release_superseded(Peers& peers, const Log& log, const std::vector<Version>& versions) {
+  std::map<ExtentId, wire::Request> requests;
+  for (const Version& version : versions) {
+    wire::Request& request = requests[version.extent];
+    *request.mutable_release()->add_superseded() = record_ref(version.record());
+    if (request.release().superseded_size() == kMaxRecordsPerRelease) {
+      tell_all(peers, log, version.extent, request);
+      requests.erase(version.extent);
+    }
+  }
+  for (auto& [extent, request] : requests) tell_all(peers, log, extent, request);
+}
+
+}  // namespace
+
+void Releaser::release(const std::vector<Version>& versions) {
+  waiting_.insert(waiting_.end(), versions.begin(), versions.end());
+  if (!pause_ || waiting_.size() >= kReleaseBatchRecords) flush();
+}
+
+void Releaser::flush() {
+  pause_ = nullptr;
+  if (waiting_.empty()) return;
+  release_superseded(peers_, log_, std::exchange(waiting_, {}));
+  pause_ = peers_.runtime().clock.after(kReleaseBatchDelay, [this] { flush(); });
+}
+
+void release_abandoned(Peers& peers, const Log& log, ExtentId extent, RecordId record) {
+  wire::Request request;
+  *request.mutable_release()->add_abandoned() = record_ref(record);
+  tell_all(peers, log, extent, request);
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,398 @@
+#include "core/session/write/writer.h"
+
+#include <algorithm>
+
+#include "core/paxos/mark.h"
+#include "core/session/tuning.h"
+#include "core/stripe/scatter.h"
+
+namespace shardkeep {
+namespace {
+
+Spread spread_of(const Plan& plan, const wire::Code& code) {
+  return plan.stored_as_critical ? critical_spread(code) : bulk_spread(code);
+}
+
+// A block that is stored as critical although it is bulk has fragments to be trimmed.
+bool is_exact(const Plan& plan, const wire::Code& code, const Scattered& result) {
+  const bool is_bulk = plan.header.block().tier() == wire::RecordHeader::BULK;
+  return result.sent == result.held && is_bulk != plan.stored_as_critical &&
+         static_cast<int>(result.held.count()) == spread_of(plan, code).target;
+}
+
+Error in_doubt(const Error& cause) {
+  return {ErrorCode::kInDoubt, "the write may or may not take effect: " + cause.message};
+}
+
+}  // namespace
+
+Writer::Writer(Context& context, Log& log, Reader& reader, Outbox& outbox, HandleId handle,
+               std::function<void()> on_progress)
+    : context_(context),
+      log_(log),
+      reader_(reader),
+      outbox_(outbox),
+      on_progress_(std::move(on_progress)),
+      owner_(context, log, handle, *this),
+      roller_(context, log, owner_, [this](const Error& full) { on_full(full); }),
+      releaser_(context.peers, log) {
+  if (roller_.must_seal_truncation()) pump_soon();
+}
+
+Writer::~Writer() { context_.pipeline_bytes -= record_bytes_; }
+
+void Writer::submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done) {
+  if (owner_.fenced()) return outbox_.post(std::move(done), *owner_.fenced());
+  if (timeout && change.failures_known.value_or(*failures_reported_) < failures_) {
+    context_.runtime.counters.add("write.behind_a_failure");
+    return outbox_.post(std::move(done), last_failure_);
+  }
+  if (queue_.size() >= context_.limits.queued_writes && !change.chained && !change.refusal) {
+    change.refusal = {ErrorCode::kUnavailable, "too many writes are queued: wait for some"};
+  }
+  if (change.refusal) {
+    if (timeout) note_failure(*change.refusal);
+    return outbox_.post(std::move(done), *change.refusal);
+  }
+  const bool overtakes = holds_callers_ && !timeout;
+  Write& write = *queue_.insert(overtakes ? queue_.begin() : queue_.end(),
+                                Write{next_id_++, std::move(change), timeout, std::move(done)});
+  if (!write.change.chained) arm(write);
+  pump_soon();
+}
+
+void Writer::cancel(CallRange calls, const Error& error) {
+  for (const Record& record : records_) {
+    if (record.given_up || !calls.contains(record.write.change.call)) continue;
+    return fail_from(record.write.id, error);
+  }
+  for (const Write& write : queue_) {
+    if (calls.contains(write.change.call)) return fail_from(write.id, error);
+  }
+}
+
+void Writer::hold_callers(bool hold) {
+  holds_callers_ = hold;
+  pump_soon();
+}
+
+void Writer::arm(Write& write) {
+  if (write.deadline || !write.timeout) return;
+  const Duration timeout = *write.timeout;
+  write.deadline = context_.runtime.clock.after(timeout, [this, id = write.id, timeout] {
+    fail_from(id, {ErrorCode::kUnavailable,
+                   context_.catalog_client.with_last_failure(why_late(), timeout)});
+  });
+}
+
+// The message for a write that timed out. Full slots alone do not show that the cluster is full:
+// only a roll can, and that needs etcd.
+std::string Writer::why_late() {
+  if (records_.empty() && !queue_.empty() && is_beyond_extent_limit(queue_.front())) {
+    return "the session's open extent has as many records as it may, and no new one could be "
+           "started in time: see whether etcd is down or full in `shardkeep status`";
+  }
+  Slots& slots = owner_.slots();
+  if (!slots.is_short_of_room()) return "too few of the session's nodes answered in time";
+  const std::string& why = roller_.why_no_successor();
+  return "no other nodes were found in time (" + (why.empty() ? "is etcd down?" : why) + "), and " +
+         (slots.why_full().empty() ? "the session's own are full" : slots.why_full());
+}
+
+WritePlanner Writer::planner() const {
+  std::vector<const Plan*> plans;
+  for (const Record& record : records_) plans.push_back(&record.plan);
+  return {log_, std::move(plans), context_.limits.session_blocks};
+}
+
+void Writer::pump_soon() {
+  if (!pump_) pump_ = context_.runtime.clock.after({}, [this] { pump(); });
+}
+
+void Writer::pump() {
+  pump_ = nullptr;
+  // A roll that is due and has its successor goes before a burst of writes, rather than after it.
+  if (records_.empty() && !queue_.empty() && owner_.is_open()) roller_.consider(false, true);
+  while (!queue_.empty()) {
+    arm(queue_.front());
+    if (holds_callers_ && queue_.front().timeout) break;
+    if (!owner_.is_open() || waits_for_roll() || !has_room_for(queue_.front())) break;
+    if (queue_.front().change.kind != Change::Kind::kTruncate || !promotes_first(queue_.front())) {
+      start_next();
+    } else {
+      break;
+    }
+  }
+  if (!owner_.is_open()) return;
+  const bool drained = records_.empty() || records_.back().proposed;
+  const bool idle = drained && (queue_.empty() || !waits_for_roll());
+  watch_ = idle
+               ? nullptr
+               : context_.runtime.clock.after(context_.peers.silence_timeout(), [this] { pump(); });
+  roller_.consider(is_stuck(), drained);
+}
+
+uint32_t Writer::next_number() const {
+  return records_.empty() ? length_of(owner_.proposed()) : records_.back().plan.header.number() + 1;
+}
+
+bool Writer::is_beyond_extent_limit(const Write& write) const {
+  const Change::Kind kind = write.change.kind;
+  const bool truncates = kind == Change::Kind::kTruncate || kind == Change::Kind::kPromote;
+  return next_number() >= context_.limits.unrolled_extent_records * (truncates ? 2 : 1);
+}
+
+// Compaction has no deadline, and would hold up a truncation. It fails instead, in plan_next().
+bool Writer::waits_for_roll() const {
+  const Write& next = queue_.front();
+  const bool may_wait = next.timeout || next.change.kind == Change::Kind::kPromote;
+  return roller_.holds_writes() || (may_wait && is_beyond_extent_limit(next));
+}
+
+bool Writer::has_room_for(const Write& write) const {
+  const Limits& limits = context_.limits;
+  const size_t bytes = write.change.data.size();
+  if (is_trying_for_room_) return records_.empty();
+  return records_.empty() || (records_.size() < limits.pipeline_records &&
+                              record_bytes_ + bytes <= limits.pipeline_bytes &&
+                              context_.pipeline_bytes + bytes <= limits.client_pipeline_bytes);
+}
+
+// Blocks that return to the critical window are written again before the truncation, so that the
+// window is critical at every point of the log. Returns whether the truncation has to wait.
+bool Writer::promotes_first(Write& truncation) {
+  if (log_.manifest().critical_last() == 0) return false;
+  if (!truncation.to_promote) {
+    if (!records_.empty()) return true;
+    truncation.to_promote = planner().to_promote(truncation.change.index);
+  }
+  if (promotion_) return true;
+  if (truncation.to_promote->empty()) return false;
+  const uint32_t index = truncation.to_promote->back();
+  const LogPlace place = log_.table().version(index)->place;
+  // Every later write waits for this, so it goes ahead of the reads that are queued.
+  const ReadRequest request{.index = index, .waiting_since = Time::min()};
+  promotion_ = reader_.read(request, [this, index, place](Result<Block> block) {
+    const Pending finished = std::move(promotion_);
+    const auto waiting = std::ranges::find_if(queue_, [](auto& w) { return !!w.to_promote; });
+    waiting->to_promote->pop_back();
+    if (block) {  // A lost block is not promoted.
+      context_.runtime.counters.add("write.promotions");
+      queue_.insert(waiting, {next_id_++, Change{.kind = Change::Kind::kPromote,
+                                                 .index = index,
+                                                 .data = block->data,
+                                                 .place = place,
+                                                 .keep_alive = block->owner}});
+    }
+    pump_soon();
+  });
+  return true;
+}
+
+// Truncations and housekeeping go on when the manifest is full, since they are what shortens it.
+Result<std::optional<Plan>> Writer::plan_next() const {
+  const Change& change = queue_.front().change;
+  const bool adds = change.kind == Change::Kind::kAppend || change.kind == Change::Kind::kOverwrite;
+  if (adds && log_.manifest_bytes() >= context_.limits.manifest_bytes) {
+    return Error{ErrorCode::kFull,
+                 "the session has as many extents as it may: truncate it, or start another"};
+  }
+  if (is_beyond_extent_limit(queue_.front())) {
+    return Error{ErrorCode::kUnavailable,
+                 "the session's open extent has as many records as it may"};
+  }
+  return planner().plan(change);
+}
+
+void Writer::start_next() {
+  Result<std::optional<Plan>> plan = plan_next();
+  Write write = std::move(queue_.front());
+  queue_.pop_front();
+  if (!plan && !write.timeout) return outbox_.post(std::move(write.done), plan.error());
+  if (!plan) {
+    note_failure(plan.error());
+    outbox_.post(std::move(write.done),
+                 write.may_be_in_log ? in_doubt(plan.error()) : plan.error());
+    return fail_queued(0, last_failure_);
+  }
+  if (!*plan) return outbox_.post(std::move(write.done), write.change.index);
+  send(std::move(write), **std::move(plan));
+}
+
+void Writer::send(Write write, Plan plan) {
+  // A slot that was too full for an earlier block may still take this one, which may be smaller.
+  if (records_.empty()) owner_.slots().forget_who_is_full();
+  const wire::Extent& extent = owner_.slots().extent();
+  plan.header.set_ballot(owner_.proposed().ballot());
+  plan.header.set_number(next_number());
+  if (plan.header.number() == length_of(owner_.proposed()) &&
+      next_record_starts_a_run(owner_.proposed())) {
+    *plan.header.mutable_previous_run() = owner_.proposed().last_run();
+  }
+  const ByteView data = write.change.data;
+  record_bytes_ += data.size();
+  context_.pipeline_bytes += data.size();
+  roller_.on_record(write.change);
+
+  Record& record = records_.emplace_back(Record{
+      std::move(write), std::move(plan), ExtentId{extent.id()}, context_.runtime.clock.now()});
+  record.scatter =
+      scatter(owner_.slots(), context_.flows.of(wire::WRITE), record.plan.header, data,
+              spread_of(record.plan, extent.code()), [this, &record](const Scattered& result) {
+                if (result.refusal) return owner_.on_refused(result.refusal->mark());
+                record.held = result.held;
+                record.is_exact = is_exact(record.plan, owner_.slots().extent().code(), result);
+                if (record.plan.header.has_block()) {
+                  record.plan.header.mutable_block()->set_checksum(result.block_checksum);
+                }
+                propose_stored();
+                record.scatter = nullptr;
+              });
+}
+
+void Writer::propose_stored() {
+  for (Record& record : records_) {
+    if (!record.held) return;
+    if (std::exchange(record.proposed, true)) continue;
+    owner_.propose(record.plan.header, record.plan.blocks_after, record.is_exact);
+  }
+}
+
+bool Writer::is_stuck() {
+  const auto oldest = std::ranges::find(records_, false, &Record::proposed);
+  if (oldest == records_.end()) return false;
+  Slots& slots = owner_.slots();
+  const Duration silence = std::max(kSilenceBeforeStuck, 2 * context_.peers.silence_timeout());
+  const bool is_empty = oldest->write.change.data.empty();
+  // Even a full node takes a truncation, so that a full cluster can be emptied.
+  const SlotMask unfit =
+      is_truncation(oldest->plan.header) ? slots.failed(silence) : slots.unfit(silence);
+  const int fit = slots.size() - static_cast<int>(unfit.count());
+  const Spread spread = spread_of(oldest->plan, slots.extent().code());
+  return fit < (is_empty ? spread.least : spread.needed_on(slots));
+}
+
+void Writer::on_interrupted() {
+  met_quota_ = owner_.slots().has_met_quota();
+  for (Record& record : records_) record.scatter = nullptr;
+  roller_.on_interrupted();
+  watch_ = nullptr;
+}
+
+void Writer::on_chosen(std::vector<Version> truncated) {
+  std::vector<Version> superseded = std::move(truncated);
+  const size_t in_flight = records_.size();
+  while (!records_.empty() &&
+         log_.includes(records_.front().extent, id_of(records_.front().plan.header))) {
+    Record& record = records_.front();
+    const wire::RecordHeader& header = record.plan.header;
+    if (auto old = log_.learn(record.extent, header, record.held.value_or(SlotMask{}))) {
+      superseded.push_back(*old);
+    } else if (header.has_block() && record.plan.index >= log_.table().size()) {
+      superseded.push_back(Version::of({.number = header.number()}, record.extent, header));
+    }
+    outbox_.post(std::exchange(record.write.done, nullptr), record.plan.index);
+    if (record.write.timeout) ++callers_writes_;
+    record_bytes_ -= header.block().size();
+    context_.pipeline_bytes -= header.block().size();
+    records_.pop_front();
+  }
+  if (records_.size() == in_flight) return;
+  is_trying_for_room_ = false;
+  roller_.on_acknowledged();
+  releaser_.release(superseded);
+  pump_soon();
+  on_progress_();
+}
+
+void Writer::on_open() {
+  is_trying_for_room_ = met_quota_;
+  while (!records_.empty()) {
+    context_.runtime.counters.add("write.sent_again");
+    Record& record = records_.back();
+    // If its extent has left the manifest, either that ended empty, or a later owner has dropped it
+    // and we are about to be fenced. In the second case the record may have been in the log.
+    record.write.may_be_in_log |= record.proposed && !find_extent(log_.manifest(), record.extent);
+    if (!record.given_up) queue_.push_front(std::move(record.write));
+    drop_last_record();
+  }
+  roller_.on_open();
+  pump_soon();
+  on_progress_();
+}
+
+void Writer::on_sealed() {
+  pump_soon();
+  on_progress_();
+}
+
+// The next owner decides the records in doubt. They are dropped here, so that they do not count
+// against the client's pipeline.
+void Writer::on_fenced() {
+  fail(0, 0, *owner_.fenced());
+  records_.clear();
+  context_.pipeline_bytes -= std::exchange(record_bytes_, 0);
+}
+
+void Writer::fail_queued(size_t first, const Error& error) {
+  for (size_t i = first; i < queue_.size(); ++i) {
+    if (queue_[i].to_promote) promotion_ = nullptr;
+    outbox_.post(std::move(queue_[i].done), queue_[i].may_be_in_log ? in_doubt(error) : error);
+  }
+  queue_.resize(first);
+}
+
+// The caller must ensure that no mark can ever include the record.
+void Writer::drop_last_record() {
+  const Record& record = records_.back();
+  release_abandoned(context_.peers, log_, record.extent, id_of(record.plan.header));
+  record_bytes_ -= record.plan.header.block().size();
+  context_.pipeline_bytes -= record.plan.header.block().size();
+  records_.pop_back();
+}
+
+// Fails the stuck write. Housekeeping is abandoned too, because it must not block a truncation,
+// which is how a full cluster gets free memory.
+void Writer::on_full(const Error& full) {
+  const auto stuck = std::ranges::find(records_, false, &Record::proposed);
+  // A truncation has a reserve of memory. It waits for its slots, or for the steward's roll.
+  if (stuck == records_.end() || is_truncation(stuck->plan.header)) return;
+  if (stuck->write.timeout) return fail_from(stuck->write.id, full);
+  context_.runtime.counters.add("write.housekeeping_given_up");
+  outbox_.post(std::exchange(stuck->write.done, nullptr), full);
+  stuck->given_up = true;
+  owner_.retake();
+}
+
+// Until its caller has been told, later writes count as queued behind the one that failed.
+void Writer::note_failure(const Error& error) {
+  last_failure_ = error;
+  last_failure_.message = "an earlier write of the pipeline failed: " + error.message;
+  outbox_.post<Ok>([told = failures_reported_, count = ++failures_](auto) { *told = count; }, Ok{});
+}
+
+void Writer::fail_from(uint64_t id, const Error& error) {
+  const auto record = std::ranges::find(records_, id, [](auto& r) { return r.write.id; });
+  if (record != records_.end()) return fail(record - records_.begin(), 0, error);
+  fail(records_.size(), std::ranges::find(queue_, id, &Write::id) - queue_.begin(), error);
+}
+
+// A record that no mark has named can be withdrawn, so its failure is definite. Its number must not
+// be used again under this ballot (R1).
+void Writer::fail(size_t first_record, size_t first_queued, const Error& error) {
+  note_failure(error);
+  for (size_t i = first_record; i < records_.size(); ++i) {
+    Record& record = records_[i];
+    outbox_.post(std::exchange(record.write.done, nullptr),
+                 record.proposed || record.write.may_be_in_log ? in_doubt(error) : error);
+    record.write.deadline = nullptr;
+    record.given_up = true;
+  }
+  fail_queued(first_queued, error);
+
+  const size_t in_flight = records_.size();
+  while (records_.size() > first_record && !records_.back().proposed) drop_last_record();
+  if (records_.size() < in_flight && owner_.is_open()) owner_.retake();
+}
+
+}  // namespace shardkeep
