@@ -45,3 +45,56 @@ Three things then turned out to be removable.
   asking. It now waits for each holder's answer or failure.
 - *Slower accusations hid the false alarms* that keep a block from being called lost. The calm that a presumed death needs now
   begins when accusations are prompt again.
+
+## What it measured
+
+The load is five reads of 512 KiB to one overwrite, arriving at random, with TLS. A call is *timely* if it takes under a second. These
+are single runs on rented machines of four cores, whose speed varied by half, so only large differences count.
+
+| Trigger | `c66b8df` | `10fe295` |
+|---|---|---|
+| An eighth of the core for 10 s | Never recovers, 1,059 calls fail | Timely after 3 s, none fails |
+| The link capped at 5 Mbit/s for 10 s | Never recovers | After 5 s, none fails |
+| Eight times the load on the machine | Never recovers | After 7 s. The worst 5 s did 71% of the best |
+| Eight times the load on the nodes alone | After 14 s or more | After 20 s, because writes queued behind writes |
+
+The old figures of the last three rows were measured earlier, on another machine. The last row led to the rules below.
+
+## Sharing overloaded holders
+
+Reads can be served newest first, but a session's writes cannot. So a backlog of writes decides how long recovery takes. A write
+also costs the holders about three reads, so the more writes are served during an overload, the fewer calls are.
+
+| With eight times the load on the nodes | Timely after | Worst 5 s against the best |
+|---|--:|--:|
+| `10fe295`: pieces of 16 KiB on a small window | 20 s | 87% |
+| Pieces of 64 KiB on a link that has been fast (`1bf7ac1`) | 10 s, and never on a slower machine | 74%, 88% |
+| Late reads go one at a time while the holders are slow | 10 s, 11 s | 64%, 64% |
+| At most 25 ms in flight, in place of 100 (`9e6c19a`; `9bf30fd` has the switches) | 0, 1 and 4 s | 56%, 76%, 72% |
+| **Writes keep four pieces in flight while reads wait** (`cc3717a`) | 2 s | 87% |
+| The same, with releases batched for a second | 2 s | 95% |
+
+Batching releases was not kept, because it holds memory for longer and one run does not show a gain. Before the fourth row, a ping
+was repaid by its own answer, and pings were up to a tenth of an overloaded client's messages. They now cost four.
+
+**The size of pieces** was compared on the simulated storms, as the slowest resume over its wire time for three seeds.
+
+| | storm | storm-shallow |
+|---|---|---|
+| 16 KiB until the window has grown, as before | 1.13, 1.38, 1.15 | 1.09, 1.07, 1.12 |
+| Always at least 64 KiB (`1bf7ac1`, with a switch) | 1.30, 1.41, 1.26 | 1.17, 1.12, 1.28 |
+| 64 KiB until the link proves slow (`1bf7ac1`) | 1.13, 1.40, 1.15 | 1.12, 1.08, 1.14 |
+| **Small until it proves fast, but a small fragment is not cut** (`41f5662`) | 1.15, 1.40, 1.16 | 1.11, 1.07, 1.14 |
+
+## What the old reactions had hidden
+
+- *A peer stayed silent after its last call was cancelled.* The pings before each write had healed that by accident. Without them a
+  few simulated reads took 250 ms in place of 5, until a peer that is asked nothing stopped owing an answer.
+- *Repair under heavy jitter was fast only because it hedged for free.* With up to 80 ms on each packet, its window falls to one
+  piece. A rebuild took 31 s before, and 61 s with the budget. Pieces of 64 KiB under such jitter bring it to 38 s. Using them always
+  made repair a fifth slower on slow links. All of these are simulated.
+
+## The count
+
+`10fe295` removed 29 timeouts and added five, which left 133 of 157 in all. The files of these mechanisms grew from 5,778 lines to
+5,844, of which the backlog is about 100. So there are fewer timeouts, but not fewer lines.
