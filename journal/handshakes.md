@@ -78,7 +78,7 @@ are valid and its authorities are unchanged, and a ticket never earns another, s
 would need no first handshake, but would let one holder of a token pose as a node to the others.
 
 With [one connection to a node](shared-connections.md) and [cheaper records](tls-records.md), and in the same build as the changes to [lateness](lateness.md), a cold resume of 2 MiB
-took 50 ms of processor time where it had taken 122, and 774 packets for 1,271 (one run each, in turn, on a busy machine). The ticket's own share of that was not measured.
+took 46, 49 and 52 ms of processor time where it had taken 122, 130 and 117, and 710 packets for 1,270 (in turn, on a busy machine). The ticket's own share of that was not measured.
 
 ## The storm, before and after
 

@@ -46,3 +46,6 @@ the cache. So its cost follows the number of wake-ups, and little else.
   and 2.9, 3.5 and 3.2 without.
 - Asio makes one `epoll_ctl` for each wait, which is 1 to 3% of such a call. Only its private interface or a loop of our own would avoid that.
 - The meter of the longest turn is under 2%, and the counters' map under 2%. Both stay.
+
+None of this makes a byte cheaper in the clear. On eight busy cores a read took 1.06 to 1.11 CPU s/GiB, against 0.89 to 1.08 before and 0.68 to 0.70 for the leanest
+Redis. Three quarters of it are in the kernel, mostly to wake threads, to copy and to look up pages.
