@@ -73,8 +73,9 @@ class Membership::Impl : public GossipPoller::Node {
   }
 
   void handle(const wire::Gossip& gossip, Responder respond) {
-    if (!poller_ || gossip.cluster() != raw(catalog_.stamp().cluster) ||
-        gossip.to() != self().node() || waiting_.size() >= kMaxWaitingPolls) {
+    const bool is_our_cluster = poller_ && gossip.cluster() == raw(catalog_.stamp().cluster);
+    if (is_our_cluster && gossip.to() != self().node()) reclaim_address_from(NodeId{gossip.to()});
+    if (!is_our_cluster || gossip.to() != self().node() || waiting_.size() >= kMaxWaitingPolls) {
       return respond(reply_of(wire::Reply::UNAVAILABLE), {});
     }
     poller_->heard_from(gossip.sender().member());
@@ -107,6 +108,18 @@ class Membership::Impl : public GossipPoller::Node {
     own_.set_registered_at(registered_at);
     own_.set_epoch(epoch);
     if (member_list_.merge(own_)) send_updates();
+  }
+
+  // An address belongs to the latest registration. But that of a dead node can commit after that of
+  // its successor, and a live node can be given another's address by mistake. A poll that was meant
+  // for the rival and has arrived here proves whose address it is, so only one node registers
+  // again.
+  void reclaim_address_from(NodeId rival) {
+    const KnownMember* known = member_list_.find(rival);
+    const KnownMember* own = member_list_.find_name(self().name());
+    if (!known || known->member().address() != self().address()) return;
+    if (!own || own->id() != NodeId{self().node()} || !registrar_) return;
+    if (registrar_->register_again()) runtime_.counters.add("membership.address_reclaimed");
   }
 
   void on_change(const KnownMember& peer) {

@@ -45,6 +45,12 @@ Registrar::Registrar(Runtime runtime, Catalog& catalog, const MemberList& member
   register_self();
 }
 
+bool Registrar::register_again() {
+  if (!std::exchange(is_registered_, false)) return false;
+  register_self();
+  return true;
+}
+
 void Registrar::register_self() {
   const auto edit = [this](const Catalog::Item& item) {
     if (item.value) {
@@ -55,6 +61,7 @@ void Registrar::register_self() {
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
     if (outcome) {
+      is_registered_ = true;
       // The member list then has that node as replaced, so that this node's stewards do not wait
       // for it.
       if (predecessor_ && predecessor_->member().node() != self_.node()) {

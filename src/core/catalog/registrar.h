@@ -1,4 +1,4 @@
-// Registers a node in etcd once, and then reads a page of the member records now and then. Pages
+// Registers a node in etcd, and then reads a page of the member records now and then. Pages
 // give a new node its first gossip sources, and eventually supply whatever gossip has missed.
 #pragma once
 
@@ -30,6 +30,9 @@ class Registrar {
   // Whether the member list has as many members as etcd had just after this node registered.
   bool caught_up() const { return expected_ && member_list_.by_name().size() >= *expected_; }
 
+  // Gives the node's record a later revision. Returns false if a registration is under way already.
+  bool register_again();
+
  private:
   void register_self();
   void count(Consistency consistency);
@@ -48,6 +51,7 @@ class Registrar {
   std::optional<wire::Rumour> predecessor_;  // The record that etcd had under this node's name.
   uint64_t next_page_;
   int retries_ = 0;
+  bool is_registered_ = false;
   Pending registering_;
   Pending reading_;
 };

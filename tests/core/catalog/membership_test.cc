@@ -166,6 +166,32 @@ TEST_F(MembershipTest, ANewIdAtTheSameNameOrAddressReplacesTheOldEntry) {
   EXPECT_NE(ousted->membership.alarm(), "");
 }
 
+TEST_F(MembershipTest, ALateRegistrationOfADeadNodeDoesNotOustTheOneThatNowHasItsAddress) {
+  start(10);
+  const wire::Member old = nodes[2]->self;
+  const sim::GatePtr late = world.network().hold([](const sim::Packet& packet) {
+    return sim::etcd_writes()(packet) && packet.describe().find("/node-2") != std::string::npos;
+  });
+  nodes[2] = nullptr;
+  nodes[2] = make_node("node-2", old);
+  ASSERT_TRUE(world.run_until([&] { return !late->held().empty(); }));
+
+  wire::Member heir = old;
+  heir.set_node(102);
+  heir.set_name("renamed");
+  nodes[2] = nullptr;
+  nodes[2] = make_node("node-2", heir);
+  const auto knows_the_heir = [&](TestNode& node) {
+    const Membership& list = node.membership;
+    return list.is_up(NodeId{102}) && !list.find(NodeId{old.node()}) && list.alarm().empty();
+  };
+  ASSERT_TRUE(eventually(knows_the_heir));
+  late->release();
+  world.run_for(1min);
+  EXPECT_TRUE(eventually(knows_the_heir));
+  EXPECT_EQ(world.count("membership.address_reclaimed"), 1);
+}
+
 TEST_F(MembershipTest, TwoProcessesWithOneIdRaiseAnAlarmUntilOneStops) {
   start(4);
   auto twin = make_node("elsewhere", nodes[0]->self);
