@@ -9,7 +9,7 @@ using testing::IsEmpty;
 
 class Orphans : public RepairTest {
  protected:
-  // An extent has 14 or 15 slots, so most members are left when all its holders have gone.
+  // An extent has 14 or 15 slots, so many members are left when all its holders have gone.
   void start_large() { start({.racks = 36}); }
 
   void leave_with_ttl(const std::string& session, std::chrono::seconds ttl) {
@@ -70,6 +70,16 @@ TEST_F(Orphans, ASessionWhoseHoldersAreAllDownIsReportedAndKept) {
   ASSERT_TRUE(exists("s"));
   ASSERT_EQ(reported(), Texts{"s"});
   EXPECT_TRUE(status().troubles(0).may_return());
+}
+
+TEST_F(Orphans, ALossIsReportedAlthoughMostMembersAreDeadAndNotForgotten) {
+  start();
+  leave("s", 1, 0);
+  const size_t old = cluster().nodes().size();
+  for (int rack = 0; rack < 14; ++rack) cluster().add_node(fmt::format("rack-{}", rack));
+  run_for(2s);
+  for (size_t i = 0; i < old; ++i) cluster().nodes()[i].power_off();
+  EXPECT_TRUE(within(3min, [&] { return reported() == Texts{"s"}; }));
 }
 
 TEST_F(Orphans, TheReportEndsWhenTheHoldersReturn) {

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "core/placement/code.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/context/time_to_live.h"
 #include "core/repair/detect/loss_notes.h"
@@ -47,18 +48,19 @@ void OrphanSweeper::then(Step step, Duration pause) {
   step_ = ctx_.runtime.clock.after(pause, [this, step] { (this->*step)(); });
 }
 
-// The first member that is up does the sweep, but only if it sees most members up. A node that is
-// cut off sees itself as the first, and every session as lost.
+// The first member that is up does the sweep, but only if it sees more racks up than may fail. A
+// node that is cut off sees itself as the first, and every session as lost. A majority of members
+// would not do, because dead machines stay members until they are forgotten.
 bool OrphanSweeper::is_our_job() const {
   if (!ctx_.membership.ready()) return false;
-  size_t members = 0;
-  size_t up = 0;
+  std::set<std::string_view> racks;
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
-    if (known.replaced) continue;
-    ++members;
-    if (known.up && ++up == 1 && known.id() != ctx_.self()) return false;
+    if (!known.up) continue;
+    if (racks.empty() && known.id() != ctx_.self()) return false;
+    racks.insert(known.member().rack());
+    if (racks.size() > tolerance_of(ctx_.membership.settings())) return true;
   }
-  return 2 * up > members;
+  return false;
 }
 
 void OrphanSweeper::begin_sweep() {
