@@ -42,7 +42,7 @@ plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(
 plant(ANodeIsReadyBeforeItsRepair campaign core/repair/steward/readiness.cc [[if (is_safe(*held_up_by_))]] [[]])
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward/safety.cc
   [[if (const char* why = why_short(ctx, *state, has_votes))]] [[if (const char* why = why_short(ctx, *state, has_votes); false)]])
-plant(SafetyOverlooksRepairThatIsStuck WaitsWhileRepairHasNoRoom core/repair/steward/safety.cc
+plant(SafetyOverlooksRepairThatIsStuck NoHolderMayStopWhileAShortWriteCannotBeCompleted core/repair/steward/safety.cc
   [[state.blocks.degraded > 0 && (is_stuck || is_paused)]] [[state.blocks.degraded > 0 && is_paused]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
   core/repair/repair.cc [[!manifest->successors().empty()]] [[false]])
@@ -222,7 +222,7 @@ plant(AStewardLeavesARestartedSlotAlone campaign core/repair/plan/slot_assignmen
 plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver
   core/repair/plan/slot_assignment.cc [[length_of(state_.mark) > 0 && ]] [[]])
 plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/rebuild/trim.cc [[{.verify = true}]] [[{}]])
-plant(AnExpiryGoesByTheOwner AResumeExtendsTheTimeToLiveEvenIfAnEarlierOneThenWinsTheSessionBack
+plant(AnExpiryGoesByTheOwner ASessionThatIsWonBackIsInUseEvenIfTheStewardMissedTheResumeInBetween
   core/repair/steward/session_repair_state.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
 plant(AHedgedWriteGetsAReceipt AHedgedAppendIsStillTrimmedWithinSeconds core/session/write/writer.cc
   [[result.sent == result.held && ]] [[]])

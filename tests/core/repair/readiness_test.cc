@@ -232,6 +232,21 @@ TEST_F(Readiness, WaitsWhileRepairHasNoRoom) {
   expect_intact("s");
 }
 
+TEST_F(Readiness, NoHolderMayStopWhileAShortWriteCannotBeCompleted) {
+  start();
+  ScriptedSession owner = fill("s", 1, 0);
+  run_for(1min);
+  const std::vector<Node*> all = holders("s");
+  ASSERT_TRUE(may_stop(all[0]->name()));
+  const GatePtr no_repair = cluster().network().hold(requests(wire::Request::kRestore));
+  GatePtr puts = cluster().network().hold(requests(wire::Request::kPut) & to(hosts_of(all, 11)));
+  ASSERT_TRUE(owner.append(text_of("x"), {.critical = true}).ok());
+  puts->drop();
+  puts = nullptr;
+  ASSERT_TRUE(within(15min, [&] { return !status().troubles().empty(); }));
+  EXPECT_FALSE(may_stop(all[0]->name()));
+}
+
 TEST_F(Readiness, OnlyTheNodesOfAShortSessionMustNotStop) {
   start({.racks = 20, .nodes_per_rack = 2});
   leave("s", 1, 1);

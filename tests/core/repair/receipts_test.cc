@@ -80,5 +80,24 @@ TEST_F(Receipts, AnAppendThatNeededNoPassExtendsTheTimeToLiveByThatAndNoMore) {
   EXPECT_FALSE(cluster().manifest("s"));
 }
 
+TEST_F(Receipts, ASessionThatIsWonBackIsInUseEvenIfTheStewardMissedTheResumeInBetween) {
+  settled({.ttl = 100s});
+  Client& slow = cluster().client("slow");
+  Client& quick = cluster().client("quick");
+  const GatePtr missed = cluster().network().hold(requests(Request::kAccept) & from(quick.host()) &
+                                                  to(steward("s").host()));
+  GatePtr unheard = cluster().network().hold(replies(Request::kAccept) & to(slow.host()));
+  const auto first = ScriptedSession::resume(slow, "s");
+  ASSERT_TRUE(within(1s, [&] { return !unheard->held().empty(); }));
+  GatePtr stalled = cluster().network().hold(requests(Request::kPromise) & from(slow.host()));
+  run_for(15s);
+  ASSERT_TRUE(ScriptedSession::resume(quick, "s").ok());
+  unheard.reset();
+  stalled.reset();
+  ASSERT_TRUE(first.ok());
+  run_for(98s);
+  EXPECT_TRUE(cluster().manifest("s"));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
