@@ -120,3 +120,21 @@ Halving repair's weight instead took it to 7.9 times the wire time (simulated).
 
 We also asked Linux for short time slices for the threads that serve, and tried a retransmission timeout of 200 ms so that idle connections
 keep their congestion windows longer. Neither gained more than the noise between runs, on a machine that was not quiet.
+
+## Giving way to other processes
+
+A node may share its machine with an inference server, so repair now gets only its least share, an eighth of the thread,
+while the thread has to queue for a core. The kernel's count of that wait is the signal, because it respects CPU sets and
+costs one read in 10 ms. We did not try the machine's load average, which knows nothing of CPU sets, or a lower priority for
+the thread, which also serves requests.
+
+**Measured** with `power-fast.toml --tls`, cut to 24 sessions and 24 s, on eight cores of an otherwise busy machine, in turn.
+Each cell has seeds 1 and 2.
+
+| | reads' p99 during, over before | appends' | repair, s |
+|---|--:|--:|--:|
+| three quarters of the thread at all times | 5.8, 7.2 | 7.2, 10.1 | 2.2, 2.3 |
+| **an eighth while the machine is busy** | 3.3, 4.3 | 6.2, 2.3 | 2.9, 2.7 |
+
+Two short runs say little, above all of the appends. The aims of 2 for reads and 3 for appends are not met here, and the whole
+workload has not been run on an idle machine.
