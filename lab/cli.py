@@ -112,6 +112,8 @@ def _workload_options(add):
 
 def _run_options(add):
     add("--quick", action="store_true", help="neither await repair nor read everything back")
+    help = "one rack and its packets share one core, and `busy` takes only that"
+    add("--small-machine", action="store_true", help=help)
     help = "with a repair that makes no progress (default: 120s, more than its longest grace)"
     add("--patience", dest="repair_timeout", metavar="TIME", default="120s", help=help)
     add("--keep", metavar="DIR", help="leave the records and logs there")
@@ -220,7 +222,8 @@ def _run_and_report(scenario, arguments, overrides):
         if arguments.tls:
             node_flags += _secure(programs, stack.enter_context(tempfile.TemporaryDirectory()))
         commands = tuple(map(shlex.split, arguments.before))
-        options = Options(node_flags, commands, arguments.quick, seconds(arguments.repair_timeout))
+        patience_s = seconds(arguments.repair_timeout)
+        options = Options(node_flags, commands, arguments.quick, patience_s, arguments.small_machine)
         if simulated:
             costs = read_costs(costs_file) if costs_file else {}
             simulate_workload(scenario, programs, run_dir, options, arguments.threads, costs)

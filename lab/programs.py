@@ -50,7 +50,7 @@ class ConditionPrograms:
     spin: Path | None
 
 
-def find_condition_programs(workload, build_dir=None) -> ConditionPrograms:
+def find_condition_programs(workload, build_dir=None, needs_delay=False) -> ConditionPrograms:
     """They belong to the lab, so if the build under test lacks them the project's own are used."""
     kinds = {event.do for event in workload.events}
 
@@ -60,7 +60,7 @@ def find_condition_programs(workload, build_dir=None) -> ConditionPrograms:
         _build(PROJECT / "build", [name])
         return _runnable(PROJECT / "build" / name)
 
-    has_delay = "delay" in kinds or workload.cluster.zone_round_trip_s
+    has_delay = needs_delay or "delay" in kinds or workload.cluster.zone_round_trip_s
     return ConditionPrograms(
         find("shardkeep-delay") if has_delay else None,
         find("shardkeep-spin") if "busy" in kinds else None,

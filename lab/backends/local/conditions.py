@@ -10,6 +10,7 @@ class Conditions:
         self._network, self._spin_program = network, spin_program
         self._round_trip_s = self._threads_per_core = 0
         self._spinner = None
+        self.only_core = None  # If set, `busy` spins on no other.
 
     def set(self, faults):
         """Takes all the faults that are in force. Those of one kind add up."""
@@ -20,7 +21,8 @@ class Conditions:
         if threads_per_core != self._threads_per_core:
             self.close()
             if threads_per_core:
-                self._spinner = Helper(self._spin_program, threads_per_core)
+                pin = () if self.only_core is None else ("taskset", "-c", self.only_core)
+                self._spinner = Helper(*pin, self._spin_program, threads_per_core)
         self._round_trip_s, self._threads_per_core = round_trip_s, threads_per_core
 
     def close(self):

@@ -10,6 +10,7 @@ way even while the delay is 0, so that none can overtake another when a delay en
 """
 
 import json
+import os
 import sys
 
 from lab.backends.processes import run_batch, run_tool
@@ -19,6 +20,7 @@ from lab.scenario.units import NS_PER_S
 from .helper import Helper
 
 _DEVICE_QUEUE_FRAMES = 32_000  # Near the most that Linux allows. They wait while a line writes.
+_TUNNEL_QUEUE_FRAMES = 1000  # Linux's default.
 
 
 class DelayLines:
@@ -29,6 +31,7 @@ class DelayLines:
         racks = range(len(layout.racks))
         sides = ("near", "far") if zone_round_trip_s else ("far",)
         self._taps = [f"{side}{r}" for r in racks for side in sides]
+        self._lossy = []
         self._helper = Helper(program, *self._taps)
         if self._helper.greeting != "ready":
             print("lab: without real-time priority, busy cores lengthen delays", file=sys.stderr)
@@ -48,6 +51,17 @@ class DelayLines:
         delays_s = ((far_s if tap.startswith("far") else near_s) / 2 for tap in self._taps)
         self._helper.ask(" ".join(str(round(delay_s * NS_PER_S)) for delay_s in delays_s))
 
+    def confine(self, rack, core, other_cores):
+        """Runs that rack's lines on the core at normal priority, and lets their queues overflow."""
+        self._lossy = [tap for tap in self._taps if tap in (f"near{rack}", f"far{rack}")]
+        for thread in map(int, os.listdir(f"/proc/{self._helper.pid}/task")):
+            with open(f"/proc/{thread}/comm") as name:
+                is_its = name.read().strip() in self._lossy
+            os.sched_setaffinity(thread, [core] if is_its else other_cores)
+            if is_its:
+                os.sched_setscheduler(thread, os.SCHED_OTHER, os.sched_param(0))
+        run_batch("ip", [f"link set {t} txqueuelen {_TUNNEL_QUEUE_FRAMES}" for t in self._lossy])
+
     def lift(self):
         self._zone_round_trip_s = 0
         self.set_round_trip(0)
@@ -55,10 +69,10 @@ class DelayLines:
     def check(self):
         """Raises an error if the lines have stopped, or have lost a frame."""
         devices = json.loads(run_tool("ip", "-json", "-statistics", "link"))
-        taps = [device["stats64"] for device in devices if device["ifname"] in self._taps]
+        taps = {d["ifname"]: d["stats64"] for d in devices if d["ifname"] in self._taps}
         if len(taps) < len(self._taps):
             raise LabError("the delay lines ended before the run did")
-        if lost := sum(tap["tx"]["dropped"] for tap in taps):
+        if lost := sum(taps[tap]["tx"]["dropped"] for tap in taps if tap not in self._lossy):
             raise LabError(f"the delay lines lost {lost} frames: this machine needs slower links")
 
     def close(self):

@@ -53,18 +53,18 @@ class Fabric:
         self._namespaces = {}
         self._build_switches()
         self._plug_in(layout.hosts)
-        self._delay_lines = delay_program and DelayLines(
+        self.delay_lines = delay_program and DelayLines(
             delay_program, layout, cluster.zone_round_trip_s, self.ip, _HOSTS_NETWORK
         )
 
     def check(self):
         """Raises an error if the network has not been what the workload says."""
-        if self._delay_lines:
-            self._delay_lines.check()
+        if self.delay_lines:
+            self.delay_lines.check()
 
     def close(self):
-        if self._delay_lines:
-            self._delay_lines.close()
+        if self.delay_lines:
+            self.delay_lines.close()
 
     def ip(self, host) -> str:
         return f"10.1.{host.index // 250}.{host.index % 250 + 1}"
@@ -84,12 +84,12 @@ class Fabric:
         self._shaped = False
         self._set_uplinks(None, old_rate=self._cluster.rack_uplink)
         self._for_each(self._layout.hosts, self.slow_down)
-        if self._delay_lines:
-            self._delay_lines.lift()
+        if self.delay_lines:
+            self.delay_lines.lift()
 
     def set_delay(self, round_trip_s):
         """Between all racks, on top of what lies between zones."""
-        self._delay_lines.set_round_trip(round_trip_s)
+        self.delay_lines.set_round_trip(round_trip_s)
 
     def unplug(self, hosts):
         run_batch("bridge", [f"link set dev h{host.index} state 0" for host in hosts])

@@ -22,6 +22,7 @@ from .conditions import Conditions
 from .fabric import Fabric
 from .faults import Faults
 from .loopback import Loopback
+from .small_machine import confine_a_rack
 
 _CALM_S = 1  # Between the preload and the timed part.
 _LEAD_S = 0.3  # A step's targets are drawn this long ahead of it.
@@ -38,6 +39,7 @@ class Options:
     commands_before: tuple[list[str], ...]
     quick: bool
     repair_timeout_s: float  # How long to await a repair that makes no progress.
+    small_machine: bool = False
 
 
 def run_workload(scenario, programs, run_dir, options):
@@ -65,7 +67,7 @@ class _Run:
         self._leader = 0
         self._start_ns = None
         self._next_progress_s = _PROGRESS_GAP_S
-        helpers = find_condition_programs(scenario.workload, programs.node.parent)
+        helpers = find_condition_programs(scenario.workload, programs.node.parent, options.small_machine)
         self._network = network = _network_for(scenario, helpers.delay)
         stack.callback(network.close)
         self._conditions = conditions = Conditions(network, helpers.spin)
@@ -119,6 +121,9 @@ class _Run:
         self._network.shape()
         self._inspector.follow()
         self._recorders.watch_arenas(map(self._cluster.arena, scenario.layout.hosts))
+        if self._options.small_machine:
+            core = confine_a_rack(scenario.layout, self._network, self._processes)
+            self._conditions.only_core = core
         time.sleep(_CALM_S)
         self._recorders.await_first_round(len(scenario.layout.hosts))
         self._cluster.take_copies(self._rollback_hosts())

@@ -151,7 +151,9 @@ int main(int argc, char** argv) {
   const bool is_real_time = take_real_time_priority();
   std::list<DelayLine> lines;
   for (int i = 1; i < argc; ++i) {
-    std::thread(&DelayLine::run, &lines.emplace_back(argv[i])).detach();
+    std::thread thread(&DelayLine::run, &lines.emplace_back(argv[i]));
+    pthread_setname_np(thread.native_handle(), argv[i]);
+    thread.detach();
   }
   std::cout << (is_real_time ? "ready" : "ready, at normal priority") << std::endl;
 
