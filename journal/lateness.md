@@ -49,7 +49,7 @@ Three things then turned out to be removable.
 ## What it measured
 
 The load is five reads of 512 KiB to one overwrite, arriving at random, with TLS. A call is *timely* if it takes under a second. These
-are single runs on rented machines of four cores, whose speed varied by half, so only large differences count.
+are single runs on four cores of a machine that was busy with builds, so only large differences count.
 
 | Trigger | `c66b8df` | `10fe295` |
 |---|---|---|
@@ -63,7 +63,8 @@ The old figures of the last three rows were measured earlier, on another machine
 ## Sharing overloaded holders
 
 Reads can be served newest first, but a session's writes cannot. So a backlog of writes decides how long recovery takes. A write
-also costs the holders about three reads, so the more writes are served during an overload, the fewer calls are.
+also costs the holders about three reads, so the more writes are served during an overload, the fewer calls are. The first row and the
+figures of 10 s and 74% are from the busy machine. The rest are from rented machines, whose speed varied by half.
 
 | With eight times the load on the nodes | Timely after | Worst 5 s against the best |
 |---|--:|--:|

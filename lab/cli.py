@@ -223,7 +223,9 @@ def _run_and_report(scenario, arguments, overrides):
             node_flags += _secure(programs, stack.enter_context(tempfile.TemporaryDirectory()))
         commands = tuple(map(shlex.split, arguments.before))
         patience_s = seconds(arguments.repair_timeout)
-        options = Options(node_flags, commands, arguments.quick, patience_s, arguments.small_machine)
+        options = Options(
+            node_flags, commands, arguments.quick, patience_s, arguments.small_machine
+        )
         if simulated:
             costs = read_costs(costs_file) if costs_file else {}
             simulate_workload(scenario, programs, run_dir, options, arguments.threads, costs)

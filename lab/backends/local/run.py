@@ -67,7 +67,9 @@ class _Run:
         self._leader = 0
         self._start_ns = None
         self._next_progress_s = _PROGRESS_GAP_S
-        helpers = find_condition_programs(scenario.workload, programs.node.parent, options.small_machine)
+        helpers = find_condition_programs(
+            scenario.workload, programs.node.parent, options.small_machine
+        )
         self._network = network = _network_for(scenario, helpers.delay)
         stack.callback(network.close)
         self._conditions = conditions = Conditions(network, helpers.spin)
