@@ -174,8 +174,8 @@ plant(ReadersDoNotWriteTheMarkBack campaign core/session/log/log_end.cc
   [[tally.holding_highest >= majority_of(slots_->extent())]] [[true]])
 
 # R11
-plant(AHolderStaysGivenUpUntilTheNextTick AHolderThatHasJustAnsweredIsNotCountedAsSilent
-  core/flow/peers.cc [[health(now) != PeerHealth::kSilent || ignored_ < kSilenceBeforeLost]] [[false]])
+plant(AGatherGivesUpAHolderByItsOwnClock AHolderThatHasJustAnsweredIsNotCountedAsSilent core/stripe/sources.cc
+  [[holder.peer->has_failed(*searching_since_, clock_.now())]] [[holder.has != Has::kYes && clock_.now() - *searching_since_ >= 2s]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AFreedVersionReadsLost campaign core/session/read/reader.cc

@@ -400,5 +400,29 @@ TEST_F(FlowTest, APeerThatLostToAHedgeIsSlowForAMultipleOfWhatItTook) {
   EXPECT_EQ(peer.health(process_.now()), PeerHealth::kGood);
 }
 
+TEST_F(FlowTest, APeerHasFailedOnlyAfterSecondsOfSilenceAndOnlyUntilItAnswers) {
+  Link link(process_, 1000 * kMbit);
+  Runtime runtime = process_.runtime();
+  Peers peers(runtime, link);
+  Peer& peer = peers.at("0");
+  const Time since = process_.now();
+  const auto ever_fails_within = [&](Duration span) {
+    for (const Time end = process_.now() + span; process_.now() < end; world_.run_for(10ms)) {
+      if (peer.has_failed(since, process_.now())) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(ever_fails_within(10s));
+
+  link.stalls["0"] = 20s;
+  peer.ping();
+  EXPECT_FALSE(ever_fails_within(flow::kSilenceBeforeLost));
+  EXPECT_TRUE(ever_fails_within(16s));
+
+  link.stalls.clear();
+  world_.run_for(20s);
+  EXPECT_FALSE(ever_fails_within(10s));
+}
+
 }  // namespace
 }  // namespace shardkeep
