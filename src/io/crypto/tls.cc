@@ -33,6 +33,8 @@ void set_policy(SSL_CTX* context) {
   SSL_CTX_set_max_cert_list(context, kMaxPeerCertificatesBytes);
   // Sessions are resumed only as shared_key.h describes.
   SSL_CTX_set_num_tickets(context, 0);
+  // A host may allow that without a key exchange, which would cost the forward secrecy.
+  SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   allow_taking_secrets(context);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

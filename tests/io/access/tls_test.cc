@@ -1,7 +1,10 @@
 #include "io/crypto/tls.h"
 
 #include <gmock/gmock.h>
+#include <openssl/conf.h>
+
 #include <openssl/pem.h>
+#include <fstream>
 
 #include "io/crypto/certificates.h"
 #include "io/net/limits.h"
@@ -316,6 +319,17 @@ TEST_F(TlsTest, ATicketStillTakesAKeyExchangeAndProvesNothingAboutTheCaller) {
   EVP_PKEY* share = nullptr;
   EXPECT_EQ(SSL_get_peer_tmp_key(caller.get(), &share), 1);
   EVP_PKEY_free(share);
+}
+
+TEST_F(TlsTest, TheHostCannotAllowATicketWithoutAKeyExchange) {
+  const std::filesystem::path file = ours_.path / "openssl.cnf";
+  std::ofstream(file) << "openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n"
+                         "[c]\nOptions = AllowNoDHEKEX\n";
+  ASSERT_EQ(CONF_modules_load_file(file.c_str(), nullptr, 0), 1);
+  const Owned<SSL_CTX, SSL_CTX_free> of_the_host(SSL_CTX_new(TLS_method()));
+  ASSERT_NE(SSL_CTX_get_options(of_the_host.get()) & SSL_OP_ALLOW_NO_DHE_KEX, 0);
+  const TlsSession server = (*Tls::for_node(ours_.path))->start_serving();
+  EXPECT_EQ(SSL_get_options(server.get()) & SSL_OP_ALLOW_NO_DHE_KEX, 0);
 }
 
 // How the server came to trust the caller.
