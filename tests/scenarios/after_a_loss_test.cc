@@ -171,6 +171,31 @@ TEST(AfterALoss, AResumeWaitsForMissingHeadersOnlyWhileAHolderIsSilent) {
   EXPECT_EQ(world.count("table.gaps_left"), 1);
 }
 
+TEST(AfterALoss, AResumerWaitsForLiveHoldersThatItLostAfterTheyHadOfferedTheHeaders) {
+  Shape shape{.racks = 4, .limits = {.headers_without_outline = 0}};
+  shape.server.founding.set_tolerance(1);
+  Scenario s(shape);
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  const Match from_b = from(s.client("b").host());
+  GatePtr pages = s.hold(from_b & requests(Request::kList) &
+                         [](const Packet& packet) { return packet.request->list().has_only(); });
+  const Future<ScriptedSession> b = s.resume("b");
+  ASSERT_TRUE(s.until_held(pages));
+  s.wait(1s);  // Every holder is asked for a page, and then for its outline again.
+
+  GatePtr refused = s.hold(from_b & (requests(Request::kList) | requests(Request::kPing)));
+  for (int i = 0; i < 800; ++i) {
+    pages->break_off();
+    refused->break_off();
+    s.wait(10ms);
+  }
+  EXPECT_FALSE(b.is_ready());
+  pages.reset();
+  refused.reset();
+  EXPECT_THAT((*b).blocks(), ElementsAre("a0"));
+  EXPECT_EQ(s.world().count("table.gaps_left"), 0);
+}
+
 TEST(AfterALoss, AGapIsDroppedOnceTheOverwritesOfItsBlocksAreSealed) {
   with_any_handles([](Life& life) {
     lose_an_overwrite(life);

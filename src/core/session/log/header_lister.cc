@@ -105,6 +105,12 @@ bool HeaderLister::has_heard_all(Time since) {
   return true;
 }
 
+// It may have offered headers that it can no longer send, so it is awaited as if it had said
+// nothing.
+void HeaderLister::Holder::note_if_unreachable(const wire::Reply& reply) {
+  if (reply.status() == wire::Reply::UNREACHABLE) outlined_as_of = Time::min();
+}
+
 void HeaderLister::ask_for_outlines(const wire::SessionView& view, const wire::Extent& extent,
                                     wire::Priority priority) {
   const ExtentId id{extent.id()};
@@ -124,11 +130,10 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
   Holder& holder = extents_[extent].holders[source];
   auto on_reply = [=, this, &holder, asked = now()](wire::Reply& reply) {
     const Pending finished = std::move(holder.outline);
-    if (reply.status() != wire::Reply::UNREACHABLE && reply.listing().next() <= from) {
-      holder.outlined_as_of = asked;
-    }
+    if (reply.listing().next() <= from) holder.outlined_as_of = asked;
     // A node without the slot has answered too: its listing is empty.
     holder.has_failed = reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_SLOT;
+    holder.note_if_unreachable(reply);
     if (holder.has_failed) return;
     wire::Listing& listing = *reply.mutable_listing();
     if (listing.next() > from) ask_for_outline(extent, source, listing.next(), priority);
@@ -180,6 +185,7 @@ void HeaderLister::ask_for_page(ExtentId extent, const Source& source, const Ran
     holder.pages.erase(page);
     --state.pages_awaited;
     holder.has_failed |= reply.status() != wire::Reply::OK;
+    holder.note_if_unreachable(reply);
     if (reply.status() == wire::Reply::OK) {
       const uint32_t next = reply.listing().next();
       const RangeSet rest = numbers.without({0, next});

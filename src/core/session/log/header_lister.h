@@ -50,6 +50,8 @@ class HeaderLister {
   class Watch;
 
   struct Holder {
+    void note_if_unreachable(const wire::Reply& reply);
+
     Pending outline;
     Time outlined_as_of = Time::min();  // When the last outline that ended was asked for.
     RangeSet offered;  // Its outline, less the numbers that it has been asked for since.
