@@ -44,6 +44,8 @@ plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRest
   [[if (const char* why = why_short(ctx, *state, has_votes))]] [[if (const char* why = why_short(ctx, *state, has_votes); false)]])
 plant(SafetyOverlooksRepairThatIsStuck NoHolderMayStopWhileAShortWriteCannotBeCompleted core/repair/steward/safety.cc
   [[state.blocks.degraded > 0 && (is_stuck || is_paused)]] [[state.blocks.degraded > 0 && is_paused]])
+plant(SafetyTrustsAnOldView NothingMayStopWhileAStewardHasNotHeardOfAReboot core/repair/steward/safety.cc
+  [[return mix(member.node(), member.incarnation());]] [[return member.node();]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent
   core/repair/repair.cc [[!manifest->successors().empty()]] [[false]])
 plant(ANodeVouchesFromAnOldManifest WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal
@@ -146,6 +148,8 @@ plant(AResumeWaitsForHeadersThatNobodyHas campaign core/session/log/catch_up.cc
   [[if (looked_up_ && !check_]] [[if (false]])
 plant(AGapIsConfirmedWithoutASilentHolder AResumeWaitsForMissingHeadersOnlyWhileAHolderIsSilent
   core/session/log/header_lister.cc [[if (!awaited(since).empty()) return false;]] [[]])
+plant(AHolderThatIsCutOffHasAnswered AResumerWaitsForLiveHoldersThatItLostAfterTheyHadOfferedTheHeaders
+  core/session/log/header_lister.cc [[outlined_as_of = Time::min();]] [[{}]])
 plant(AnExtentIsPassedOverForGood ABlockComesBackWithItsHoldersAndItsExtentIsThenEmptied
   core/session/write/compactor.cc [[  probe(usage, passed_over);]] [[]])
 plant(AGapThatHidesABlockIsDropped ABlockComesBackWithItsHeaders
@@ -176,6 +180,11 @@ plant(ReadersDoNotWriteTheMarkBack campaign core/session/log/log_end.cc
 # R11
 plant(AGatherGivesUpAHolderByItsOwnClock AHolderThatHasJustAnsweredIsNotCountedAsSilent core/stripe/sources.cc
   [[holder.peer->has_failed(*searching_since_, clock_.now())]] [[holder.has != Has::kYes && clock_.now() - *searching_since_ >= 2s]])
+plant(AHoldersSilencesAddUp AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeItDead
+  core/flow/peers.cc [[ignored_ = ignored_while_others_answered_ = {};
+  waiting_since_ =]] [[waiting_since_ =]])
+plant(FailedRoundsMeanALostEnd AResumerThatIsPausedAgainAndAgainDoesNotCallTheSessionLost
+  core/session/log/log_end.cc [[ && most_have_failed())]] [[)]])
 plant(FalseAlarmsTeachNothing NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong
   core/catalog/member_list.cc [[last_false_alarm_ = clock_.now();]] [[{}]])
 plant(AFreedVersionReadsLost campaign core/session/read/reader.cc
@@ -298,6 +307,8 @@ plant(ReactionsToLatenessCostNothing AClientThatIsCutOffBlamesItselfAndGoesOnWhe
   core/flow/peers.cc [[if (waited >= kPatience ||]] [[if (true ||]])
 plant(AProcessNeverBlamesItself AClientThatIsCutOffBlamesItselfAndGoesOnWhenThePartitionHeals
   core/flow/peers.cc [[return are_most_late_ || now < blamed_until_;]] [[return false;]])
+plant(ARestartedReadLosesItsPlace AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten
+  core/session/read/reader.cc [[.waiting_since = waiting_since_,]] [[.waiting_since = fetching_since_,]])
 plant(ABacklogIsServedInOrder ALargeBatchIsServedAndANewCallDoesNotWaitForIt
   core/flow/backlog.cc [[queue.back() : queue.front()]] [[queue.front() : queue.front()]])
 

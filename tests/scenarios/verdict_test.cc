@@ -56,6 +56,20 @@ TEST_F(Verdict, AHolderThatHasJustAnsweredIsNotCountedAsSilent) {
   EXPECT_EQ(read.outcome(), "ok");
 }
 
+TEST_F(Verdict, AHolderThatAnswersNowAndThenIsNotGivenUpThoughTheOthersPresumeItDead) {
+  Host& holder = holders[2]->host();
+  const GatePtr apart = s.hold((from(holder) & ~to(a.host())) | (to(holder) & ~from(a.host())));
+  s.wait(20s);
+  GatePtr slow = s.hold(from(holder) & to(a.host()));
+  const Future<std::string> read = a.read(0);
+  for (int i = 0; i < 4; ++i) {
+    s.wait(2500ms);
+    slow->release(replies(Request::kPing));
+  }
+  slow.reset();
+  EXPECT_EQ(read.outcome(), "ok");
+}
+
 TEST_F(Verdict, NoSilentHolderIsGivenUpWhileSuspicionsOfOthersKeepProvingWrong) {
   GatePtr starved = s.network().isolate({&holders[2]->host()});
   const Future<std::string> read = a.read(0);

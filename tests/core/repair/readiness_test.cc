@@ -283,6 +283,24 @@ TEST_F(Readiness, NothingMayStopRightAfterAFailureThatNobodyHasNoticed) {
   EXPECT_FALSE(may_stop(old[1]->name()));
 }
 
+TEST_F(Readiness, NothingMayStopWhileAStewardHasNotHeardOfAReboot) {
+  start();
+  leave("s", 1, 1);
+  run_for(5s);
+  Node& deaf = steward("s");
+  std::vector<Node*> others = holders("s");
+  std::erase(others, &deaf);
+  const GatePtr news = cluster().network().hold(
+      to(deaf.host()) & (requests(wire::Request::kGossip) | replies(wire::Request::kGossip)));
+  others[0]->crash();
+  others[0]->wipe();
+  others[0]->start();
+  run_for(500ms);
+  const wire::Safety safety = ask_to_stop(others[1]->name());
+  EXPECT_THAT(safety.silent_nodes(), testing::IsEmpty());
+  EXPECT_FALSE(repair::is_safe(safety));
+}
+
 TEST_F(Readiness, TheMarginIsThatOfTheWeakestBlock) {
   start();
   leave("s", 1, 1);
@@ -326,6 +344,20 @@ TEST_F(Readiness, DoesNotWaitForSessionsThatAreLostNorForNodesThatAreDown) {
   // With fewer, an extent could keep a bare majority that includes the node that is down.
   for (size_t i = 0; i < 13; ++i) reboot(cluster().nodes()[i]);
   for (size_t i = 0; i < 13; ++i) EXPECT_TRUE(gets_ready(cluster().nodes()[i], 3min));
+}
+
+TEST_F(Readiness, WaitsForANodeThatIsDownOnlyIfItCouldRestoreAMajorityAndUntilItIsForgotten) {
+  start();
+  leave("s", 1, 2);
+  const std::vector<Node*> old = holders("s");
+  old.back()->power_off();
+  const size_t minority = (old.size() - 1) / 2;
+  for (size_t i = 0; i < minority; ++i) reboot(*old[i]);
+  EXPECT_FALSE(gets_ready(*old[0], 3min));
+  EXPECT_THAT(old[0]->server().waiting_for(), testing::HasSubstr("bring them back"));
+  ASSERT_EQ(steer([&](wire::Steer& s) { s.set_forget(old.back()->name()); }).status(),
+            wire::Reply::OK);
+  for (size_t i = 0; i < minority; ++i) EXPECT_TRUE(gets_ready(*old[i], 3min));
 }
 
 TEST_F(Readiness, AfterAPowerCutOfEverythingEachNodeServesAtOnceAndAllGetReady) {

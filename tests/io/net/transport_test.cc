@@ -34,6 +34,7 @@ TEST_F(Calls, AHeaderMayBeLongerThanTheReadAhead) {
 
 TEST_F(Calls, EachGetsItsOwnReplyWhileOthersAreCancelledAtRandom) {
   expect_exact_echoes_amid_cancellations(address);
+  EXPECT_LE(count("net.dials"), kTrafficClasses) << "a cancellation has cost a connection";
 }
 
 TEST_F(Calls, ThoseOfAllClassesButRepairShareOneConnectionWhileTheyAreShortOrRare) {
