@@ -95,6 +95,25 @@ was repaid by its own answer, and pings were up to a tenth of an overloaded clie
   piece. A rebuild took 31 s before, and 61 s with the budget. Pieces of 64 KiB under such jitter bring it to 38 s. Using them always
   made repair a fifth slower on slow links. All of these are simulated.
 
+## The least retransmission timeout
+
+`10fe295` also went back from 20 ms to Linux's 200 ms. The simulator drops no packets, so only real runs of storm-shallow showed
+the price. These are three seeds with TLS on a quiet machine, as the slowest time over its wire time.
+
+| | Ready | Full state |
+|---|---|---|
+| `c66b8df`, 20 ms | 1.23, 1.21, 1.17 | 1.16, 1.05, 1.13 |
+| `cc3717a`, 200 ms | 1.21, 1.32, 1.28 | 1.34, 1.30, 1.27 |
+| `b3eb99c` with 20 ms | 1.21, 1.18, 1.39 | 1.11, 1.19, 1.18 |
+| **`b3eb99c` with 50 ms** | 1.19, 1.17, 1.25 | 1.13, 1.18, 1.18 |
+
+The short timeout was not what sustained the collapse. With 20 ms, the starved machine was timely again at once, and the capped link
+after 4 s. We chose 50 ms, which does as well here and leaves more room for a sudden delay.
+
+One cost remains. On those links about one append in 60, usually a process's first, takes 250 ms, where `c66b8df` took at most 165.
+The mean is the same. We suspect Linux's fixed 200 ms before it retries a packet that the host's own queue has refused, but have not shown it.
+Neither smaller pieces nor cheap hedges for a piece that is long left behind removed it.
+
 ## The count
 
 `10fe295` removed 29 timeouts and added five, which left 133 of 157 in all. The files of these mechanisms grew from 5,778 lines to

@@ -15,8 +15,9 @@
 namespace shardkeep::net {
 namespace {
 
-// Linux 6.15 has this, and our headers may not.
+// Linux 6.15 has these, and our headers may not.
 constexpr int kTcpRtoMaxMs = 44;
+constexpr int kTcpRtoMinUs = 45;
 
 // Linux derives a priority in the host's own queue from the mark, by the old meaning of these bits.
 // That would put AF41 behind unmarked packets, so it is undone.
@@ -47,6 +48,9 @@ void tune(int socket, SocketOptions options) {
   constexpr std::string_view kCongestionControl = "reno";
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
+  // A switch with shallow buffers often drops a reply's last packets, which only the timeout
+  // recovers. It still grows with the round trip, but from this in place of 200 ms.
+  set(IPPROTO_TCP, kTcpRtoMinUs, 50'000);
   // Retransmissions back off no further than this, so that a healed path is soon used again.
   set(IPPROTO_TCP, kTcpRtoMaxMs, 1000);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, kConnectionTimeout / 1ms);
