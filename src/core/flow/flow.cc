@@ -159,12 +159,28 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
       .yields = yields(flight, now)};
   window_.adjust(sample);
   path_ = sample.path_round_trip;
+  if (!sample.is_stream && !is_background(flight.priority_)) suspect_longer_paths(sample.queueing, now);
   paused_ = sample.yields ? window_.pause_after(sample) : 0s;
   if (paused_ == 0s) return;
   pause_ = peers_.runtime().clock.after(paused_, [this] {
     pause_ = nullptr;
     pump_soon();
   });
+}
+
+void Flow::suspect_longer_paths(Duration queueing, Time now) {
+  static const int mode = atoi(getenv("M") ? getenv("M") : "0");
+  if (!mode) return;
+  if (queueing < floor_ + kMostJitter) {
+    unqueued_at_ = now;
+    if (mode == 4) floor_ = queueing;
+  }
+  if (now - std::max(unqueued_at_, empty_at_) < kLongestQueueing) return;
+  if (mode == 6 && backlog_.empty()) return;
+  if (remeasured_at_ > now - kBaseDelayPeriod) return;
+  remeasured_at_ = now;
+  peers_.forget_paths();
+  empty_at_ = now - kBaseDelayPeriod;
 }
 
 // A fast reader whose pieces wait unread has that much work at hand, so it can let requests gather

@@ -346,6 +346,10 @@ bool Peers::spend(int messages, double keep) {
   return true;
 }
 
+void Peers::forget_paths() {
+  for (auto& [address, peer] : peers_) peer.inbound_ = peer.outbound_ = {};
+}
+
 void Peers::ping_peers_in_use(Time unless_heard_since) {
   const Time now = runtime_.clock.now();
   for (Peer* peer : std::exchange(in_use_, {})) {
