@@ -171,7 +171,11 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
 void Flow::suspect_longer_paths(Duration queueing, Time now) {
   static const int mode = atoi(getenv("M") ? getenv("M") : "0");
   if (!mode) return;
-  if (queueing < floor_ + kMostJitter) {
+  if (mode >= 7) {
+    floor_ += (queueing - floor_) / 16;
+    if (floor_ < (mode == 9 ? kMostJitter / 2 : kMostJitter)) return;
+    if (mode >= 8 && backlog_.empty()) return;
+  } else if (queueing < floor_ + kMostJitter) {
     unqueued_at_ = now;
     if (mode == 4) floor_ = queueing;
   }
