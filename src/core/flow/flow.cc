@@ -159,7 +159,7 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
       .yields = yields(flight, now)};
   window_.adjust(sample);
   path_ = sample.path_round_trip;
-  if (!sample.is_stream && !is_background(flight.priority_)) suspect_longer_paths(sample.queueing, now);
+  remeasure_if_held_back(sample.queueing, now);
   paused_ = sample.yields ? window_.pause_after(sample) : 0s;
   if (paused_ == 0s) return;
   pause_ = peers_.runtime().clock.after(paused_, [this] {
@@ -168,23 +168,17 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
   });
 }
 
-void Flow::suspect_longer_paths(Duration queueing, Time now) {
-  static const int mode = atoi(getenv("M") ? getenv("M") : "0");
-  if (!mode) return;
-  if (mode >= 7) {
-    floor_ += (queueing - floor_) / 16;
-    if (floor_ < (mode == 9 ? kMostJitter / 2 : kMostJitter)) return;
-    if (mode >= 8 && backlog_.empty()) return;
-  } else if (queueing < floor_ + kMostJitter) {
-    unqueued_at_ = now;
-    if (mode == 4) floor_ = queueing;
-  }
-  if (now - std::max(unqueued_at_, empty_at_) < kLongestQueueing) return;
-  if (mode == 6 && backlog_.empty()) return;
-  if (remeasured_at_ > now - kBaseDelayPeriod) return;
+// A path that has become longer passes for a queue, and shrinks the window, until its old delay is
+// forgotten. Reads that are backing up cannot wait for that. The flow's own queue must drain first,
+// and it does this only once in a period, so that a real queue does not grow each time.
+void Flow::remeasure_if_held_back(Duration queueing, Time now) {
+  usual_queueing_ += (queueing - usual_queueing_) / 16;
+  const bool is_held_back =
+      !backlog_.empty() && usual_queueing_ >= kMostJitter && now - empty_at_ >= kLongestQueueing;
+  if (!is_held_back || remeasured_at_ > now - kBaseDelayPeriod) return;
   remeasured_at_ = now;
   peers_.forget_paths();
-  empty_at_ = now - kBaseDelayPeriod;
+  empty_at_ = now - kBaseDelayPeriod;  // That begins the drain.
 }
 
 // A fast reader whose pieces wait unread has that much work at hand, so it can let requests gather

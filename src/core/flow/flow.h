@@ -104,7 +104,7 @@ class Flow {
   void note_rivals(const Flight& flight, const wire::Reply& reply, Time now);
   bool yields(const Flight& flight, Time now) const;
   void adjust_window(const Flight& flight, Duration unread, Time now);
-  void suspect_longer_paths(Duration queueing, Time now);
+  void remeasure_if_held_back(Duration queueing, Time now);
   bool has_room() const;
   bool takes_a_call();
   void pump_soon();
@@ -138,9 +138,8 @@ class Flow {
   Time own_critical_at_ = Time::min();  // When its latest critical piece arrived.
   Time window_used_at_ = Time::min();
   Time empty_at_{};
-  Time unqueued_at_{};  // When a piece last arrived that had hardly waited.
   Time remeasured_at_ = Time::min();
-  Duration floor_{};
+  Duration usual_queueing_{};
   Time arrived_at_{};      // Of the latest piece.
   Time newest_arrived_{};  // When the newest piece that has arrived was asked for.
   std::vector<const Peer*> lagging_;

@@ -228,6 +228,19 @@ TEST_F(FlowTest, FillsTheLinkAgainSoonAfterThePathHasBecomeLonger) {
   EXPECT_GT(rates({&download}, 1s)[0], 950 * kMbit);
 }
 
+TEST_F(FlowTest, ReadsThatAreBackingUpDoNotWaitForTheOldDelayToBeForgotten) {
+  Link link(process_, 1000 * kMbit);
+  Download download(process_.runtime(), link, wire::PACED);
+  world_.run_for(2s);
+  struct : Backlog::Call {
+    void on_turn() override {}
+  } read;
+  ASSERT_TRUE(download.flow.enqueue(read, true));
+  link.way_there = link.way_back = 10ms;
+  world_.run_for(500ms);
+  EXPECT_GT(rates({&download}, 500ms)[0], 900 * kMbit);
+}
+
 TEST_F(FlowTest, ADelayOnTheWayOfItsRequestsDoesNotSlowItDown) {
   Link link(process_, 1000 * kMbit);
   Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
