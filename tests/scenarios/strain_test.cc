@@ -220,10 +220,10 @@ TEST_F(Flood, ALargeBatchIsServedAndANewCallDoesNotWaitForIt) {
   for (const auto& read : batch) EXPECT_EQ(read.outcome(), "ok");
 }
 
-TEST_F(Flood, TheLastFewOfABacklogAreServedAndNotRefused) {
+TEST_F(Flood, ABacklogThatDrainsLateInItsTimeIsNotRefused) {
   const auto batch = read_at_once(20);
   std::vector<Future<std::string>> newer;
-  for (const Time until = s.world().now() + 25s; s.world().now() < until; s.wait(100ms)) {
+  for (const Time until = s.world().now() + 23s; s.world().now() < until; s.wait(100ms)) {
     newer.push_back(a.read(0));
   }
   for (const auto& read : batch) EXPECT_EQ(read.outcome(), "ok");

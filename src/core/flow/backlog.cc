@@ -6,30 +6,16 @@ namespace shardkeep {
 
 Backlog::Call::~Call() {
   leave_queue();
-  if (!has_started_) return;
-  --backlog_->in_progress_;
-  backlog_->on_call_ended_();
+  if (!started_in_) return;
+  --started_in_->in_progress_;
+  started_in_->on_call_ended_();
 }
 
 void Backlog::Call::leave_queue() {
   if (is_linked()) queue_->erase(queue_->iterator_to(*this));
 }
 
-void Backlog::Call::start() {
-  leave_queue();
-  has_started_ = true;
-  ++backlog_->in_progress_;
-  on_turn();
-}
-
-bool Backlog::Call::start_if_few_wait() {
-  if (!is_waiting() || queue_->size() > flow::kFewWaitingCalls) return false;
-  start();
-  return true;
-}
-
 bool Backlog::add(Call& call, bool is_critical, Time now) {
-  call.backlog_ = this;
   call.queue_ = is_critical ? &critical_ : &bulk_;
   if (call.queue_->size() == flow::kMaxWaitingCalls) return false;
   call.since_ = now;
@@ -45,7 +31,10 @@ bool Backlog::is_all_late(Time now) const {
 void Backlog::start_next(Time now) {
   auto& queue = critical_.empty() ? bulk_ : critical_;
   Call& next = now - queue.front().since_ > flow::kLongestQueueing ? queue.back() : queue.front();
-  next.start();
+  next.leave_queue();
+  next.started_in_ = this;
+  ++in_progress_;
+  next.on_turn();
 }
 
 }  // namespace shardkeep

@@ -23,16 +23,11 @@ class Backlog {
    protected:
     bool is_waiting() const { return is_linked(); }
     void leave_queue();
-    // Takes its turn now if only a few calls are waiting, and says whether it did.
-    bool start_if_few_wait();
 
    private:
     friend class Backlog;
-    void start();
-
-    Backlog* backlog_ = nullptr;
     boost::intrusive::list<Call>* queue_ = nullptr;
-    bool has_started_ = false;
+    Backlog* started_in_ = nullptr;
     Time since_;
   };
 

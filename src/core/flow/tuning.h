@@ -73,8 +73,6 @@ inline constexpr Duration kBaseDelayPeriod = 1500ms;
 
 // The calls of each class that may wait for their turn. One takes about a kilobyte.
 inline constexpr size_t kMaxWaitingCalls = size_t{1} << 18;
-// So few are the rest of a backlog that is draining, and none of them is refused.
-inline constexpr size_t kFewWaitingCalls = kPiecesPerWindow;
 
 // An answer is late when it takes longer than answers usually take, within these bounds. A busy
 // host can keep a thread waiting for a core for about as long as the first.

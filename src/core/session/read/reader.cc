@@ -28,7 +28,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     const bool is_taken = reader.context_.flows.of(request_.priority).enqueue(*this, is_critical);
     if (is_taken && !is_waiting()) return;
     step_ = reader.context_.runtime.clock.after(is_taken ? *request_.longest_wait : Duration{},
-                                                [this] { refuse_unless_few_wait(); });
+                                                [this] { refuse(); });
   }
 
   void hurry() override {
@@ -48,8 +48,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     }
   }
 
-  void refuse_unless_few_wait() {
-    if (start_if_few_wait()) return;
+  void refuse() {
     leave_queue();
     reader_.context_.runtime.counters.add("read.shed");
     end(Error{.code = ErrorCode::kUnavailable,
