@@ -1,6 +1,6 @@
 # Twice the capacity
 
-**A client refuses a read whose turn has not come after three quarters of its deadline, and hedges of writes come out of a budget.** At twice
+**A client refuses a read whose turn has not come near its deadline, and hedges of writes come out of a budget.** At twice
 the capacity, reads then fill 90% of the links, and writes keep 95% of their peak. [Lateness](lateness.md) has the later work on overload.
 
 Measured with `tools/lab run workloads/overload.toml --seed 1 --quick`: 16 hosts with 50 Mbit/s each, one run for each row.
@@ -28,3 +28,6 @@ that counts as late leaves the window although it is still on the link, so with 
 hedge made room for the next. Hedges against a slot that is slow but answers now come out of the same budget as
 a read's. In `--sim`, storm, power and flap-network give the same resume and append times as before (two seeds each), and
 storm-late hedges 40% less for the same resumes.
+
+The refusal first came after three quarters of the deadline. [On real machines](real-machines.md#a-capped-link) that failed reads of a backlog that was
+gone 5 s later. Now that the newest reads go first, old ones no longer start just in time to be cut off, so it comes after fifteen sixteenths.

@@ -34,7 +34,8 @@ class Backlog {
   explicit Backlog(std::function<void()> on_call_ended)
       : on_call_ended_(std::move(on_call_ended)) {}
 
-  bool empty() const { return critical_.empty() && bulk_.empty(); }
+  size_t size() const { return critical_.size() + bulk_.size(); }
+  bool empty() const { return size() == 0; }
   // Whether even the call that is next has waited too long to be timely.
   bool is_all_late(Time now) const;
   size_t in_progress() const { return in_progress_; }

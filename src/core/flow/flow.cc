@@ -174,7 +174,7 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
 void Flow::remeasure_if_held_back(Duration queueing, Time now) {
   usual_queueing_ += (queueing - usual_queueing_) / 16;
   const bool is_held_back =
-      !backlog_.empty() && usual_queueing_ >= kMostJitter && now - empty_at_ >= kLongestQueueing;
+      backlog_.size() > 1 && usual_queueing_ >= kMostJitter && now - empty_at_ >= kLongestQueueing;
   if (!is_held_back || remeasured_at_ > now - kBaseDelayPeriod) return;
   remeasured_at_ = now;
   peers_.forget_paths();

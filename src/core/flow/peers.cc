@@ -347,7 +347,7 @@ bool Peers::spend(int messages, double keep) {
 }
 
 void Peers::forget_paths() {
-  for (auto& [address, peer] : peers_) peer.inbound_ = peer.outbound_ = {};
+  for (auto& [address, peer] : peers_) peer.inbound_ = {};
 }
 
 void Peers::ping_peers_in_use(Time unless_heard_since) {

@@ -145,7 +145,7 @@ class Peers {
   // The same for messages that nothing depends on. They leave most of the budget to those above.
   bool may_speculate(int messages);
 
-  // The delay of every path is measured anew, from the next replies.
+  // The delay of the way from every peer is measured anew, from the next replies.
   void forget_paths();
 
   // Nodes fail together, by rack or by power feed. So when one has gone quiet, the others are asked

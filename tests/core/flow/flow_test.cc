@@ -234,8 +234,8 @@ TEST_F(FlowTest, ReadsThatAreBackingUpDoNotWaitForTheOldDelayToBeForgotten) {
   world_.run_for(2s);
   struct : Backlog::Call {
     void on_turn() override {}
-  } read;
-  ASSERT_TRUE(download.flow.enqueue(read, true));
+  } reads[2];
+  for (auto& read : reads) ASSERT_TRUE(download.flow.enqueue(read, true));
   link.way_there = link.way_back = 10ms;
   world_.run_for(500ms);
   EXPECT_GT(rates({&download}, 500ms)[0], 900 * kMbit);
