@@ -242,7 +242,7 @@ PeerHealth Peer::health(Time now) {
 }
 
 // A peer that has been ignoring this process for seconds does not get seconds more from every
-// caller, but only if others answered meanwhile. Each caller still waits for one more ping.
+// caller, but only if others answered meanwhile. Each caller still waits for one period of pings.
 bool Peer::has_failed(Time since, Time now) {
   if (health(now) != PeerHealth::kSilent || ignored_ < kSilenceBeforeLost) return false;
   const bool is_known = ignored_while_others_answered_ >= kSilenceBeforeLost;
