@@ -309,6 +309,8 @@ plant(AProcessNeverBlamesItself AClientThatIsCutOffBlamesItselfAndGoesOnWhenTheP
   core/flow/peers.cc [[return are_most_late_ || now < blamed_until_;]] [[return false;]])
 plant(ARestartedReadLosesItsPlace AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten
   core/session/read/reader.cc [[.waiting_since = waiting_since_,]] [[.waiting_since = fetching_since_,]])
+plant(APromotionWaitsItsTurn ATruncationUnderAWindowDoesNotWaitBehindQueuedReads
+  core/session/write/writer.cc [[request{.index = index}]] [[request{.index = index, .longest_wait = 1h}]])
 plant(ABacklogIsServedInOrder ALargeBatchIsServedAndANewCallDoesNotWaitForIt
   core/flow/backlog.cc [[queue.back() : queue.front()]] [[queue.front() : queue.front()]])
 

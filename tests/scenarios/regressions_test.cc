@@ -198,11 +198,15 @@ TEST(Regression, ATruncationUnderAWindowDoesNotWaitBehindQueuedReads) {
   Scenario s;
   ScriptedSession a = s.create("a", {.critical_last = 2});
   for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
-  const auto reads = queue_reads(a, 40);
+  const auto earlier = queue_reads(a, 40);
   s.wait(100ms);
-  EXPECT_EQ(a.truncate(4).outcome(), "ok");
+  const auto truncated = a.truncate(4);
+  s.wait(10ms);
+  const auto later = queue_reads(a, 40);  // A backlog serves the newest first.
+  EXPECT_EQ(truncated.outcome(), "ok");
   EXPECT_EQ(s.world().count("write.promotions"), 2);
-  EXPECT_GE(unfinished(reads), 20);
+  EXPECT_GE(unfinished(earlier), 20);
+  EXPECT_GE(unfinished(later), 20);
 }
 
 TEST(Regression, AResumerThatWasCutOffWaitsForTheHeaders) {

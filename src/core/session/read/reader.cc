@@ -16,7 +16,7 @@ class Reader::Read : public Fetch, Backlog::Call {
       : reader_(reader),
         log_(reader.log_),
         request_(std::move(request)),
-        waiting_since_(request_.waiting_since.value_or(reader.context_.runtime.clock.now())),
+        waiting_since_(reader.context_.runtime.clock.now()),
         done_(std::move(done)) {
     if (!request_.longest_wait) {
       begin();

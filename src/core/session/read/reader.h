@@ -19,8 +19,6 @@ struct ReadRequest {
   // If set, the read waits in its flow's backlog, and is refused if its turn has not come by then.
   // An overloaded reader that began every block just before its deadline would finish none.
   std::optional<Duration> longest_wait;
-  // It is passed on to GatherPlan.
-  std::optional<Time> waiting_since;
 };
 
 class Reader {

@@ -170,8 +170,8 @@ bool Writer::promotes_first(Write& truncation) {
   if (truncation.to_promote->empty()) return false;
   const uint32_t index = truncation.to_promote->back();
   const LogPlace place = log_.table().version(index)->place;
-  // Every later write waits for this, so it goes ahead of the reads that are queued.
-  const ReadRequest request{.index = index, .waiting_since = Time::min()};
+  // Every later write waits for this, so it does not join the backlog of reads.
+  const ReadRequest request{.index = index};
   promotion_ = reader_.read(request, [this, index, place](Result<Block> block) {
     const Pending finished = std::move(promotion_);
     const auto waiting = std::ranges::find_if(queue_, [](auto& w) { return !!w.to_promote; });
