@@ -81,7 +81,7 @@ lost and their numbers. An entry's figures are those of the day when it was writ
 - [fleet-simulator](fleet-simulator.md): 4,000 nodes with sizes in place of bytes, and how well it agrees with real runs.
 - [checker](checker.md): checking histories without a search.
 - [lab](lab.md): shaped links that do not flatter, delay without netem, and priorities.
-- [real-machines](real-machines.md): runs without a coordinator, and what 200 machines showed.
+- [real-machines](real-machines.md): runs without a coordinator, a capped link, a longer round trip, and cold resumes beside plain TCP.
 - [real-fleet](real-fleet.md): from 25 machines to 4,000 nodes on 200, two of which collapsed.
 - [suites](suites.md): `make test` is what one build can run.
 - [documents](documents.md): a site whose links, examples and reference are tested.

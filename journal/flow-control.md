@@ -233,3 +233,19 @@ slow links. Simulated means of six seeds, or of twelve where a second figure fol
 
 The last won, though it may still cost others 4 to 7%. Taking the least wait of each round trip, in place of any allowance, raised the
 worst 5 s to between 3 and 27.
+
+### A path that becomes longer
+
+A longer path passes for a queue for up to 3 s. With 20 ms more, reads got only about 26 MB/s for that long, and a client that wanted more built up a backlog.
+**Now a flow whose reads are backing up has the paths measured anew.** These figures are simulated, for 25 clients that read 30 or 60 MB/s, whose p99 settles
+at about 130 or 110 ms. The storms had three or four seeds.
+
+| Rule | Worst second's p99, ms | In the storms |
+|---|--:|---|
+| None | 2,497; 3,318 | |
+| Disregard the largest sudden rise of the wait | 159; 1,103 | With variants of it, reads' p99 before the fault rose by up to 16%, and storm-late's worst 5 s up to threefold |
+| Measure anew when every piece has waited 4 ms for 0.1 s (`f28a526`) | 631; 1,526 | storm-late's worst 5 s rose by half or more. One holder with a fresh measurement hides the change |
+| The same by the smoothed wait, if a read is waiting (`4eba9f8`) | 229; 308 | Appends' worst 5 s in storm-late doubled or tripled on two seeds |
+| **That, for the way in only, and if two reads are waiting** | 248; 297 | storm, storm-late and storm-far stay within their spread |
+
+[Real machines](real-machines.md#a-longer-round-trip) agree.
