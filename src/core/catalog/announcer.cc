@@ -4,6 +4,8 @@
 
 #include "core/catalog/tuning.h"
 
+#include "base/trial.h"
+
 namespace shardkeep {
 
 std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
@@ -31,7 +33,7 @@ void Announcer::announce(wire::Request request, const std::set<NodeId>& nodes) {
     runtime_.counters.add("catalog.hint_bytes", bytes);
     const uint64_t number = sent_++;
     calls_[number].timer = runtime_.clock.after(
-        told++ / kHintsPerBurst * kPauseBetweenHintBursts,
+        (WITHOUT(bursts) ? 0 : told++) / kHintsPerBurst * kPauseBetweenHintBursts,
         [=, this, address = peer->member().address()] { send(number, address, *shared); });
   }
 }
