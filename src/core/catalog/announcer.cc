@@ -4,8 +4,6 @@
 
 #include "core/catalog/tuning.h"
 
-#include "base/trial.h"
-
 namespace shardkeep {
 
 std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
@@ -33,7 +31,7 @@ void Announcer::announce(wire::Request request, const std::set<NodeId>& nodes) {
     runtime_.counters.add("catalog.hint_bytes", bytes);
     const uint64_t number = sent_++;
     calls_[number].timer = runtime_.clock.after(
-        (WITHOUT(bursts) ? 0 : told++) / kHintsPerBurst * kPauseBetweenHintBursts,
+        told++ / kHintsPerBurst * kPauseBetweenHintBursts,
         [=, this, address = peer->member().address()] { send(number, address, *shared); });
   }
 }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/trial.h"
-
 namespace shardkeep {
 namespace {
 
@@ -35,7 +33,7 @@ void Flow::Flight::arrive(const wire::Reply& reply) {
 }
 
 void Flow::Flight::lose_to_hedge() {
-  if (!WITHOUT(slow) && is_linked() && is_late_) peer_.suspect_slow(priority_, asked_);
+  if (is_linked() && is_late_) peer_.suspect_slow(priority_, asked_);
   leave();
 }
 
@@ -108,7 +106,6 @@ Flow::Pace Flow::pace_of(const Peer& peer) const {
   if (std::ranges::any_of(late_, [&](const Flight& late) { return &late.peer_ == &peer; })) {
     return Pace::kLate;
   }
-  if (WITHOUT(lagging)) return Pace::kOnTime;
   return std::ranges::find(lagging_, &peer) == lagging_.end() ? Pace::kOnTime : Pace::kLagging;
 }
 
@@ -163,7 +160,7 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
   window_.adjust(sample);
   path_ = sample.path_round_trip;
   remeasure_if_held_back(sample.queueing, now);
-  paused_ = sample.yields && !WITHOUT(pause) ? window_.pause_after(sample) : 0s;
+  paused_ = sample.yields ? window_.pause_after(sample) : 0s;
   if (paused_ == 0s) return;
   pause_ = peers_.runtime().clock.after(paused_, [this] {
     pause_ = nullptr;
@@ -188,7 +185,7 @@ void Flow::remeasure_if_held_back(Duration queueing, Time now) {
 // for half as long. Those for one holder then share a system call, and wake the holder once.
 void Flow::pump_soon() {
   if (pump_ || (wanting_.empty() && backlog_.empty())) return;
-  const bool can_wait = !WITHOUT(gathering) && direction_ == Direction::kIn && 2 * due_bytes_ >= kMostUnreadBytes;
+  const bool can_wait = direction_ == Direction::kIn && 2 * due_bytes_ >= kMostUnreadBytes;
   pump_ = peers_.runtime().clock.after(can_wait ? unread_.mean() / 2 : 0s, [this] { pump(); });
 }
 
@@ -202,7 +199,7 @@ void Flow::pump() {
     if (std::ranges::find(lagging_, &flight.peer_) == lagging_.end())
       lagging_.push_back(&flight.peer_);
   }
-  if (!WITHOUT(restart) && due_.empty() && began - arrived_at_ > kBaseDelayPeriod) window_.restart();
+  if (due_.empty() && began - arrived_at_ > kBaseDelayPeriod) window_.restart();
   if (!is_draining(began) && !pause_) {
     peers_.batcher().begin_collecting();
     while (has_room() && (!wanting_.empty() || (!backlog_.empty() && takes_a_call()))) {
@@ -226,7 +223,7 @@ void Flow::pump() {
 // queue drain, which idles the link for one round trip, and pings its peers ahead of the next
 // pieces.
 bool Flow::is_draining(Time now) {
-  const bool is_time = !WITHOUT(drain) && now - empty_at_ >= kBaseDelayPeriod;
+  const bool is_time = now - empty_at_ >= kBaseDelayPeriod;
   if (!due_.empty()) return is_time;
   if (is_time && window_used_at_ > now - rtt_.timeout()) {
     for (Peer* peer : used_) peer->ping_if_affordable({});
@@ -238,7 +235,6 @@ bool Flow::is_draining(Time now) {
 
 // A larger piece than usual may take longer in proportion.
 Duration Flow::scaled_for(const Flight& flight, Duration usual) const {
-  if (WITHOUT(scaled)) return std::min(usual, kMostSilence);
   const double larger = std::max(1.0, static_cast<double>(flight.bytes_) / usual_bytes_);
   return std::min(duration_cast<Duration>(usual * larger), kMostSilence);
 }
@@ -253,10 +249,10 @@ Duration Flow::timeout_of(const Flight& flight) const {
 // its hedge sends a whole fragment again and spreads the session over one more rack.
 bool Flow::is_left_behind(const Flight& flight, Time now) const {
   const uint64_t arrived_since_bytes = arrived_bytes_ - flight.arrived_before_bytes_;
-  if (WITHOUT(behind) || arrived_since_bytes == 0) return false;
+  if (arrived_since_bytes == 0) return false;
   const Duration waited = now - flight.asked_;
   if (arrived_since_bytes >= due_bytes_ && waited > timeout_of(flight)) return true;
-  if (WITHOUT(idlehedge) || direction_ == Direction::kOut || newest_arrived_ < flight.asked_) return false;
+  if (direction_ == Direction::kOut || newest_arrived_ < flight.asked_) return false;
   if (waited <= scaled_for(flight, rtt_.mean())) return false;
   const Duration usual_gap = (arrived_at_ - flight.asked_) * flight.bytes_ / arrived_since_bytes;
   return now - arrived_at_ > std::max(2 * usual_gap, rtt_.mean() / 2);
@@ -269,7 +265,7 @@ bool Flow::deserves_hedge(const Flight& flight, Time now) {
   if (health == PeerHealth::kSilent || is_long_overdue || waited > kMostSilence) {
     return peers_.may_react(1, waited);
   }
-  if (!WITHOUT(doubtful) && health == PeerHealth::kOverdue && waited > peers_.probe_timeout()) {
+  if (health == PeerHealth::kOverdue && waited > peers_.probe_timeout()) {
     return peers_.may_react(kDoubtfulHedgeCost, waited);
   }
   return is_left_behind(flight, now) && peers_.may_speculate(kDoubtfulHedgeCost);
@@ -282,7 +278,7 @@ void Flow::probe_holder(const Flight& flight, Time now) {
   if (waited <= time_to_probe(flight)) return;
   if (flight.peer_.last_heard() >= flight.asked_ && waited <= timeout_of(flight)) return;
   flight.peer_.ping_if_affordable(waited);
-  if (!WITHOUT(lastheard) && now - arrived_at_ > peers_.probe_timeout()) peers_.ping_last_heard();
+  if (now - arrived_at_ > peers_.probe_timeout()) peers_.ping_last_heard();
 }
 
 void Flow::find_late_flights() {
@@ -291,7 +287,7 @@ void Flow::find_late_flights() {
     Flight& flight = *next++;
     probe_holder(flight, began);
     if (!deserves_hedge(flight, began)) continue;
-    if (!WITHOUT(inuse) && flight.peer_.last_heard() < flight.asked_) peers_.ping_peers_in_use(flight.asked_);
+    if (flight.peer_.last_heard() < flight.asked_) peers_.ping_peers_in_use(flight.asked_);
     flight.leave();
     flight.is_late_ = true;
     late_.push_back(flight);

@@ -8,8 +8,6 @@
 #include "core/stripe/row.h"
 #include "wire/traffic_class.h"
 
-#include "base/trial.h"
-
 namespace shardkeep {
 namespace {
 
@@ -49,7 +47,7 @@ class Gather : public Fetch, Flow::Consumer {
   ~Gather() override { stop(); }
 
   void hurry() override {
-    if (WITHOUT(hurry) || !done_ || plan_.into.empty()) return;
+    if (!done_ || plan_.into.empty()) return;
     flow_.withdraw(ticket_);
     ticket_ = flow_.ticket(std::min(plan_.priority, wire::RESUME_CRITICAL), Time::min());
     flow_.want(ticket_, *this);

@@ -9,8 +9,6 @@
 #include "core/stripe/tuning.h"
 #include "core/stripe/upload.h"
 
-#include "base/trial.h"
-
 namespace shardkeep {
 namespace {
 
@@ -98,7 +96,6 @@ class Scatter : public Operation, Flow::Consumer {
   // a node that is merely slow is waited for, except in the midst of failures.
   bool is_worth_waiting_for(Peer& peer, Time now) {
     const PeerHealth health = peer.health(now);
-    if (WITHOUT(worth)) return health <= PeerHealth::kSlow;
     if (health != PeerHealth::kSlow) return health < PeerHealth::kSlow;
     return slots_.unfit(kDistrustSilenceOf).none();
   }
@@ -195,7 +192,7 @@ class Scatter : public Operation, Flow::Consumer {
 
   void on_timer() {
     const Time now = runtime_.clock.now();
-    if (!WITHOUT(surplus)) drop_surplus_uploads(now);
+    drop_surplus_uploads(now);
     set_timer();
     advance(now);
   }

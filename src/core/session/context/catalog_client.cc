@@ -9,8 +9,6 @@
 #include "core/session/tuning.h"
 #include "wire/extent.h"
 
-#include "base/trial.h"
-
 namespace shardkeep {
 namespace {
 
@@ -43,7 +41,7 @@ class CatalogClient::HedgedRequest : public Operation {
     const Time now = clock_.now();
     const size_t first = next_gateway(now);
     ask(first, now);
-    if (!WITHOUT(scouts) && is_cheap() && peer(first).last_heard() < now - catalog_client.peers_.silence_timeout()) {
+    if (is_cheap() && peer(first).last_heard() < now - catalog_client.peers_.silence_timeout()) {
       send_scouts(now);
     }
     set_timer();
@@ -101,7 +99,7 @@ class CatalogClient::HedgedRequest : public Operation {
   void ask_more() {
     const Time now = clock_.now();
     const size_t most =
-        is_cheap() && !WITHOUT(several) ? std::min<size_t>(kColdGatewayAttempts, catalog_client_.gateways_.size()) : 1;
+        is_cheap() ? std::min<size_t>(kColdGatewayAttempts, catalog_client_.gateways_.size()) : 1;
     for (size_t i = 0; i < most; ++i) {
       const size_t gateway = next_gateway(now);
       ask(gateway, now);
@@ -150,7 +148,7 @@ class CatalogClient::HedgedRequest : public Operation {
       if (now - attempt.sent < kGatewaySlowAfter * std::ssize(attempts_)) return false;
       any_alive = true;
     }
-    return !any_alive || is_cheap() || WITHOUT(quicker) || may_try_a_quicker_one(now);
+    return !any_alive || is_cheap() || may_try_a_quicker_one(now);
   }
 
   // Whether to leave a gateway that is alive but slow. If every waiting request did, they would
@@ -210,7 +208,7 @@ class CatalogClient::Refresh : public Operation {
     current_ = catalog_client.reload(known_, Freshness::kLinearizable, [this](auto view) {
       view ? end(Refreshed{*std::move(view), Freshness::kLinearizable}) : end(view.error());
     });
-    if (!WITHOUT(copy)) ask_for_a_copy_later();
+    ask_for_a_copy_later();
   }
 
  private:
