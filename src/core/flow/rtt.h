@@ -24,7 +24,6 @@ class RttEstimator {
 
   bool has_samples() const { return mean_ > Duration{}; }
   Duration mean() const { return mean_; }
-  Duration deviation() const { return deviation_; }
   // An answer that takes longer than this is probably not coming soon.
   Duration timeout() const { return std::min(2 * mean_ + 4 * deviation_, flow::kMostSilence); }
 

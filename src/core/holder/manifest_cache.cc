@@ -8,16 +8,6 @@
 
 namespace shardkeep {
 
-class ManifestCache::Subscription : public Operation {
- public:
-  Subscription(ManifestCache& cache, uint64_t number) : cache_(cache), number_(number) {}
-  ~Subscription() override { cache_.subscribers_.erase(number_); }
-
- private:
-  ManifestCache& cache_;
-  uint64_t number_;
-};
-
 ManifestCache::ManifestCache(Runtime runtime, const Storage& store, Manifests& manifests,
                              const Membership& membership)
     : runtime_(runtime), store_(store), manifests_(manifests), membership_(membership) {
@@ -35,8 +25,7 @@ Revision ManifestCache::latest_change(const std::string& session) const {
 }
 
 Pending ManifestCache::on_change(std::function<void(const std::string&)> changed) {
-  subscribers_.emplace(++subscriptions_, std::move(changed));
-  return std::make_unique<Subscription>(*this, subscriptions_);
+  return subscribers_.add(std::move(changed));
 }
 
 void ManifestCache::learn(const std::string& session, const ManifestRead& read) {
@@ -55,7 +44,7 @@ void ManifestCache::learn(const std::string& session, const ManifestRead& read) 
   known.as_of = read.as_of;
   if (!first && read.changed_at == known.changed_at) return;
   known = read;
-  tell(session);
+  subscribers_.notify(session);
 }
 
 bool ManifestCache::hear(const wire::ManifestChanged& hint) {
@@ -85,7 +74,7 @@ void ManifestCache::refresh(std::vector<std::string> sessions) {
 void ManifestCache::forget_unless_held(const std::string& session) {
   if (store_.sessions().contains(session)) return;
   latest_changes_.erase(session);
-  if (known_.erase(session) > 0) tell(session);
+  if (known_.erase(session) > 0) subscribers_.notify(session);
 }
 
 size_t ManifestCache::index_bytes() const {
@@ -152,10 +141,6 @@ std::vector<std::string> ManifestCache::next_sessions() {
   swept_up_to_ = next.empty() ? "" : next.back();
   for (const auto& session : next) forget_unless_held(session);
   return next;
-}
-
-void ManifestCache::tell(const std::string& session) {
-  for (const auto& [number, changed] : subscribers_) changed(session);
 }
 
 }  // namespace shardkeep

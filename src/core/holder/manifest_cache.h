@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/catalog/manifests.h"
+#include "core/catalog/subscribers.h"
 #include "core/store/storage.h"
 
 namespace shardkeep {
@@ -42,7 +43,6 @@ class ManifestCache {
   size_t index_bytes() const;
 
  private:
-  class Subscription;
 
   void sweep();
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
@@ -50,7 +50,6 @@ class ManifestCache {
   Duration usual_pause() const;
   std::vector<std::string> unknown_sessions() const;
   std::vector<std::string> next_sessions();
-  void tell(const std::string& session);
 
   Runtime runtime_;
   const Storage& store_;
@@ -58,8 +57,7 @@ class ManifestCache {
   const Membership& membership_;
   std::map<std::string, ManifestRead> known_;
   std::map<std::string, Revision> latest_changes_;
-  std::map<uint64_t, std::function<void(const std::string&)>> subscribers_;
-  uint64_t subscriptions_ = 0;
+  Subscribers<const std::string&> subscribers_;
   std::string swept_up_to_;  // Empty between sweeps.
   Pending step_;
   Pending refresh_;
