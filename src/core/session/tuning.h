@@ -13,9 +13,9 @@ namespace shardkeep {
 inline constexpr size_t kMaxLearnedGateways = 32;
 // The attempts of one request that may be in flight. A further one cancels the oldest.
 inline constexpr size_t kMaxGatewayAttempts = 8;
-// How many more gateways a new client pings beside the one that it asks, and asks together if all
-// are silent. It asks only one at first, because thousands of clients resume at the same moment.
-inline constexpr int kColdGatewayAttempts = 3;
+// How many more gateways a new client pings beside the one that it asks. It asks only one at a
+// time, because thousands of clients resume at the same moment.
+inline constexpr int kGatewayScouts = 3;
 // Once one of those has answered, the first gateway has this many more of its round trips to answer
 // a ping. The quickest of three is well below the usual round trip.
 inline constexpr int kGatewayGraceRoundTrips = 2;

@@ -75,7 +75,7 @@ class CatalogClient::HedgedRequest : public Operation {
     wire::Request ping;
     ping.mutable_ping();
     const size_t count = catalog_client_.gateways_.size();
-    for (size_t i = 0; i < std::min<size_t>(kColdGatewayAttempts, count - 1); ++i) {
+    for (size_t i = 0; i < std::min<size_t>(kGatewayScouts, count - 1); ++i) {
       const size_t gateway = (next_ + i) % count;
       scouts_.push_back(peer(gateway).call(ping, [this, gateway, now](const wire::Reply& reply) {
         if (reply.status() == wire::Reply::OK) on_scout(gateway, clock_.now() - now);
@@ -94,17 +94,6 @@ class CatalogClient::HedgedRequest : public Operation {
       catalog_client_.peers_.runtime().counters.add("directory.hedges");
       ask(gateway, clock_.now());
     }));
-  }
-
-  void ask_more() {
-    const Time now = clock_.now();
-    const size_t most =
-        is_cheap() ? std::min<size_t>(kColdGatewayAttempts, catalog_client_.gateways_.size()) : 1;
-    for (size_t i = 0; i < most; ++i) {
-      const size_t gateway = next_gateway(now);
-      ask(gateway, now);
-      if (peer(gateway).health(now) == PeerHealth::kGood) break;
-    }
   }
 
   void ask(size_t gateway, Time now) {
@@ -178,7 +167,7 @@ class CatalogClient::HedgedRequest : public Operation {
       if (needs_another(now) && is_affordable(now)) {
         catalog_client_.peers_.runtime().counters.add("directory.hedges");
         ++hedges_;
-        ask_more();
+        ask(next_gateway(now), now);
       }
       set_timer();
     });
