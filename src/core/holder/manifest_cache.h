@@ -43,7 +43,6 @@ class ManifestCache {
   size_t index_bytes() const;
 
  private:
-
   void sweep();
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
   void sweep_after(Duration pause);

@@ -85,19 +85,13 @@ class Scatter : public Operation, Flow::Consumer {
     if (expected >= spread_.target) return {};
     std::vector<int> chosen = candidates(now);
     chosen.resize(std::min<size_t>(chosen.size(), spread_.target - expected));
+    // A fragment beyond the promise does not wait for an overdue node. It does for one that is
+    // merely slow, because repair would have to read the whole block to add it.
     while (!chosen.empty() && expected + std::ssize(chosen) > needed() &&
-           !is_worth_waiting_for(slots_.peer(chosen.back()), now)) {
+           slots_.peer(chosen.back()).health(now) > PeerHealth::kSlow) {
       chosen.pop_back();
     }
     return chosen;
-  }
-
-  // For a fragment beyond the promise. Without it, repair has to read the whole block to add it, so
-  // a node that is merely slow is waited for, except in the midst of failures.
-  bool is_worth_waiting_for(Peer& peer, Time now) {
-    const PeerHealth health = peer.health(now);
-    if (health != PeerHealth::kSlow) return health < PeerHealth::kSlow;
-    return slots_.unfit(kDistrustSilenceOf).none();
   }
 
   bool pull() override {
