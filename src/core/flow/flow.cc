@@ -115,8 +115,6 @@ void Flow::on_arrived(const Flight& flight, const wire::Reply& reply) {
   arrived_at_ = arrived;
   newest_arrived_ = std::max(newest_arrived_, flight.asked_);
   arrived_bytes_ += flight.bytes_;
-  const auto bytes = static_cast<double>(flight.bytes_);
-  usual_bytes_ = rtt_.has_samples() ? usual_bytes_ + (bytes - usual_bytes_) / 8 : bytes;
   rtt_.add(round_trip);
   const Duration unread = reply.arrived_ns() == 0 ? 0s : arrived - time_of(reply.arrived_ns());
   unread_.add(unread);
@@ -233,14 +231,8 @@ bool Flow::is_draining(Time now) {
   return false;
 }
 
-// A larger piece than usual may take longer in proportion.
-Duration Flow::scaled_for(const Flight& flight, Duration usual) const {
-  const double larger = std::max(1.0, static_cast<double>(flight.bytes_) / usual_bytes_);
-  return std::min(duration_cast<Duration>(usual * larger), kMostSilence);
-}
-
-Duration Flow::timeout_of(const Flight& flight) const {
-  return rtt_.has_samples() ? scaled_for(flight, rtt_.timeout()) : peers_.silence_timeout();
+Duration Flow::piece_timeout() const {
+  return rtt_.has_samples() ? rtt_.timeout() : peers_.silence_timeout();
 }
 
 // Whether other pieces have come and left this one behind. If none has, our own link is holding it
@@ -251,9 +243,9 @@ bool Flow::is_left_behind(const Flight& flight, Time now) const {
   const uint64_t arrived_since_bytes = arrived_bytes_ - flight.arrived_before_bytes_;
   if (arrived_since_bytes == 0) return false;
   const Duration waited = now - flight.asked_;
-  if (arrived_since_bytes >= due_bytes_ && waited > timeout_of(flight)) return true;
+  if (arrived_since_bytes >= due_bytes_ && waited > piece_timeout()) return true;
   if (direction_ == Direction::kOut || newest_arrived_ < flight.asked_) return false;
-  if (waited <= scaled_for(flight, rtt_.mean())) return false;
+  if (waited <= rtt_.mean()) return false;
   const Duration usual_gap = (arrived_at_ - flight.asked_) * flight.bytes_ / arrived_since_bytes;
   return now - arrived_at_ > std::max(2 * usual_gap, rtt_.mean() / 2);
 }
@@ -261,7 +253,7 @@ bool Flow::is_left_behind(const Flight& flight, Time now) const {
 bool Flow::deserves_hedge(const Flight& flight, Time now) {
   const PeerHealth health = flight.peer_.health(now);
   const Duration waited = now - flight.asked_;
-  const bool is_long_overdue = health == PeerHealth::kOverdue && waited > 2 * timeout_of(flight);
+  const bool is_long_overdue = health == PeerHealth::kOverdue && waited > 2 * piece_timeout();
   if (health == PeerHealth::kSilent || is_long_overdue || waited > kMostSilence) {
     return peers_.may_react(1, waited);
   }
@@ -275,8 +267,8 @@ bool Flow::deserves_hedge(const Flight& flight, Time now) {
 // later one. Once its pieces fill the window, nothing else would be asked of any node.
 void Flow::probe_holder(const Flight& flight, Time now) {
   const Duration waited = now - flight.asked_;
-  if (waited <= time_to_probe(flight)) return;
-  if (flight.peer_.last_heard() >= flight.asked_ && waited <= timeout_of(flight)) return;
+  if (waited <= time_to_probe()) return;
+  if (flight.peer_.last_heard() >= flight.asked_ && waited <= piece_timeout()) return;
   flight.peer_.ping_if_affordable(waited);
   if (now - arrived_at_ > peers_.probe_timeout()) peers_.ping_last_heard();
 }
@@ -303,7 +295,7 @@ void Flow::watch(Time now) {
   const Flight& oldest = due_.front();
   const Duration waited = now - oldest.asked_;
   const Duration left =
-      std::min({time_to_probe(oldest), peers_.probe_timeout(), peers_.silence_timeout()}) - waited;
+      std::min({time_to_probe(), peers_.probe_timeout(), peers_.silence_timeout()}) - waited;
   watch_ = peers_.runtime().clock.after(std::max(left, waited / 4) + Duration(1),
                                         [this] { find_late_flights(); });
 }

@@ -110,10 +110,9 @@ class Flow {
   void pump_soon();
   void pump();
   bool is_draining(Time now);
-  Duration scaled_for(const Flight& flight, Duration usual) const;
-  Duration timeout_of(const Flight& flight) const;
+  Duration piece_timeout() const;
   // Half leaves the time for the probe's answer.
-  Duration time_to_probe(const Flight& flight) const { return timeout_of(flight) / 2; }
+  Duration time_to_probe() const { return piece_timeout() / 2; }
   void probe_holder(const Flight& flight, Time now);
   bool is_left_behind(const Flight& flight, Time now) const;
   bool deserves_hedge(const Flight& flight, Time now);
@@ -127,8 +126,7 @@ class Flow {
   Window window_;
   Duration path_{};  // The round trip of the latest piece's path, were it empty.
   RttEstimator rtt_;
-  RttEstimator unread_;     // How long pieces wait in this host before they are read.
-  double usual_bytes_ = 0;  // Of the pieces that `rtt_` has measured.
+  RttEstimator unread_;  // How long pieces wait in this host before they are read.
 
   boost::intrusive::list<Flight> due_;  // In the order in which they began.
   boost::intrusive::list<Flight> late_;
