@@ -172,23 +172,9 @@ class Scatter : public Operation, Flow::Consumer {
     timer_ = runtime_.clock.after({}, [this] { on_timer(); });
   }
 
-  // A slot that was late has caught up, so the upload that has got least far is not needed.
-  void drop_surplus_uploads(Time now) {
-    for (int surplus = static_cast<int>(held(now).count()) + count(State::kSent) - spread_.target;
-         surplus > 0; --surplus) {
-      const auto progress = [](const Put& put) {
-        return put.state == State::kSent ? put.upload->sent_bytes() : SIZE_MAX;
-      };
-      Put& last = *std::ranges::min_element(puts_.rbegin(), puts_.rend(), {}, progress);
-      if (last.state == State::kSent) last = {};
-    }
-  }
-
   void on_timer() {
-    const Time now = runtime_.clock.now();
-    drop_surplus_uploads(now);
     set_timer();
-    advance(now);
+    advance(runtime_.clock.now());
   }
 
   void set_timer() {

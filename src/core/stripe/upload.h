@@ -21,7 +21,6 @@ class Upload : Flow::Consumer {
          std::function<void()> on_pace, ReplyHandler done);
   ~Upload() override { flow_.withdraw(ticket_); }
 
-  size_t sent_bytes() const { return sent_bytes_; }
   bool is_late() const;
   // The fragment is no longer needed, because a spare slot has taken its place.
   void lose_to_hedge();
