@@ -27,6 +27,7 @@ lost and their numbers. An entry's figures are those of the day when it was writ
 - [lateness](lateness.md): one verdict, one budget and nothing sent twice, so that overload ends when its cause does.
 - [flow-control](flow-control.md): a fixed number of bytes in the queues, against a delay for each class and a fixed credit.
 - [shedding](shedding.md): refusing late reads, so that twice the capacity does not collapse a client.
+- [removals](removals.md): mechanisms for speed, switched off one at a time, and the four that were not missed.
 - [transport](transport.md): Asio for readiness, and our own reads and writes, against io_uring.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages and larger buffers saved.
 - [batches](batches.md): small blocks share messages, which speeds reads more than writes.

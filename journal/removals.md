@@ -1,0 +1,48 @@
+# Removals: which mechanisms for speed are missed
+
+**Four mechanisms were removed, because no workload missed them. The others on trial stay.** Each was added for a
+measured reason, but [the budget](lateness.md) and a new [flow control](flow-control.md) had come since, so we switched
+them off one at a time. Commit 6b38c2d, a little later than the runs, has the switches, as `SHARDKEEP_WITHOUT=slow,lagging`.
+
+All figures are simulated, with `tools/lab run --sim --quick`. They compare runs of the same seed, as geometric means. A
+single run's worst 5 s moves by 20% or more with any change at all, so only a large or repeated difference counts.
+
+## Removed
+
+- **Dropping a write's hedge** when the late slot catches up (`surplus`).
+- **A longer timeout for a piece** that is larger than the flow's usual one (`scaled`).
+- **Not waiting for a slow slot** while other slots have failed (`worth`). An overdue one is still not waited for.
+- **Asking three more gateways at once** (`several`). The pings beside the first request already find a live one.
+
+Each was first tried alone with one seed. Without all four, in 63 runs of 13 workloads:
+
+| resume p99 | p50 | full state | reads' p99 | in the worst 5 s | appends' p99 | in the worst 5 s | messages |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1.00 | 1.00 | 1.00 | 1.00 | 0.96 | 0.99 | 1.00 | 1.00 |
+
+No call failed, and overload.toml and the three strain workloads were unchanged with two seeds.
+Writes were hedged 4 to 9% more often, and clients sent 2 to 9% more pings. After three seeds, one figure
+each of one-frozen, storm-late and power was 8 to 13% worse in all three, but six fresh seeds did not repeat that. The
+worst that remains is storm-far's appends in the worst 5 s, at 1.09, which was higher in six seeds of nine.
+
+## Kept
+
+| Without | What gets worse | Seeds |
+|---|---|--:|
+| The verdict *slow* (`slow`) | one-crawling: reads' p99 6.9 times, and appends' 2.8 times | 1 |
+| Passing over a lagging holder (`lagging`) | one-crawling: reads' worst 5 s 2.5 times. storm-late: the median resume by 15% | 1 |
+| The early hedge for an overdue holder (`doubtful`) | Reads' worst 5 s by 22 to 56%, in four workloads | 3 |
+| The hedge on an idle link (`idlehedge`) | one-crawling: reads' p99 by 9%, and their worst 5 s by 21% | 3 |
+| Pinging all peers in use (`inuse`) | storm-fast: appends' worst 5 s by 24% | 3 |
+| Pinging the peer that was heard last (`lastheard`) | Nothing clearly. But a flow whose window is full of a dead holder's pieces then waits for its silence, and a test fails | 3 |
+| Draining the queue once in a period (`drain`) | one-crawling: reads' worst 5 s 2.6 times. storm-far: the full state by 13% | 1 |
+| Restarting a window after a pause (`restart`) | one-crawling: reads' worst 5 s by 17% | 3 |
+| The pause of a yielding flow (`pause`) | trace: the median resume by 3%, though repair ends 8% sooner. This is the closest case | 3 |
+| Trying a quicker gateway with one request at a time (`quicker`) | Nothing, since etcd is never slow in these workloads. It is there so that a fleet does not double a busy etcd's load | 1 |
+
+Two guard a promise, and scenarios fail without them. A member's copy of the manifest (`copy`) keeps idle handles working
+while etcd has no majority, and reading out of turn (`hurry`) keeps one stream from timing out behind another.
+
+These were not tried, because small simulated clusters cannot show what they are for: gathering requests, which
+[saves system calls](cheap-bytes.md); and bursts of hints, recent values and the gateway's queue of placements, which
+serve [a large fleet](fleet.md). Repair's mechanisms were not tried either.
