@@ -23,6 +23,10 @@ The sweep reads ten manifests, then pauses for 10 ms per member of the cluster. 
 size: that is how long a lost hint can leave a node's view stale. A node that has just started knows no
 manifest, and reads them faster, pausing ten times as long as each read took.
 
+`/readyz` waits for that. With 2,000 sessions on 14 nodes and an etcd that a busy machine had slowed, 200 such reads took
+over 40 s. A starting node therefore reads 1,000 manifests divided by the number of members, between 10 and 50 at a time, which
+changes nothing from 100 nodes on. With 1,000 sessions and a delay of 30 ms, it is ready after 8.4 s instead of 17.2 s (simulated).
+
 ## Proof
 
 The cache only raises a suspicion. The proof is a read inside a transaction that writes, for up to 32

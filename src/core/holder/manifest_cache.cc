@@ -94,7 +94,7 @@ size_t ManifestCache::index_bytes() const {
 // started knows no manifest, and cannot act as a steward until it does.
 void ManifestCache::sweep() {
   if (auto unknown = unknown_sessions(); !unknown.empty()) {
-    const bool catching_up = unknown.size() == kManifestsPerRefresh;
+    const bool catching_up = unknown.size() == catch_up_batch();
     read(std::move(unknown), Consistency::kAnyCopy, catching_up);
   } else if (auto next = next_sessions(); !next.empty()) {
     read(std::move(next), Consistency::kLinearizable, false);
@@ -125,11 +125,19 @@ Duration ManifestCache::usual_pause() const {
          std::max<int64_t>(std::ssize(membership_.member_list().by_name()), kMinMembersForPacing);
 }
 
+size_t ManifestCache::catch_up_batch() const {
+  if (!membership_.ready()) return kManifestsPerRefresh;
+  const size_t members = membership_.member_list().by_name().size();
+  return std::max(kManifestsPerRefresh,
+                  kManifestsPerCatchUpOfAll / std::max<size_t>(members, kMinMembersForPacing));
+}
+
 std::vector<std::string> ManifestCache::unknown_sessions() const {
+  const size_t batch = catch_up_batch();
   std::vector<std::string> unknown;
   for (const auto& [session, holdings] : store_.sessions()) {
     if (!known_.contains(session)) unknown.push_back(session);
-    if (unknown.size() == kManifestsPerRefresh) break;
+    if (unknown.size() == batch) break;
   }
   return unknown;
 }

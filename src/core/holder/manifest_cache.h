@@ -47,6 +47,7 @@ class ManifestCache {
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
   void sweep_after(Duration pause);
   Duration usual_pause() const;
+  size_t catch_up_batch() const;
   std::vector<std::string> unknown_sessions() const;
   std::vector<std::string> next_sessions();
 

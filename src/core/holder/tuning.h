@@ -24,6 +24,9 @@ inline constexpr size_t kOutlineRecords = 8192;
 // there are.
 inline constexpr size_t kManifestsPerRefresh = 10;
 inline constexpr Duration kRefreshPausePerMember = 10ms;
+// A node that has just started reads its share of this many at a time, if that is more. The fewer
+// the nodes, the more sessions each holds, and it is not ready until it has read them all.
+inline constexpr size_t kManifestsPerCatchUpOfAll = 1000;
 // The least pause after a complete sweep or a failed read. Hints bring most changes sooner.
 inline constexpr Duration kRefreshSweepPause = 3s;
 // The first read comes soon after the start, because a steward can do nothing without manifests.

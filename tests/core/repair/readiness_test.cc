@@ -68,6 +68,16 @@ TEST_F(Readiness, NorDoesReplacingEveryMachineOrLosingEveryWitness) {
   expect_all_intact();
 }
 
+TEST_F(Readiness, ANodeOfASmallClusterCatchesUpOnManySessionsWhileEtcdIsSlow) {
+  start({.racks = 14});
+  for (int i = 0; i < 1000; ++i) leave("s" + std::to_string(i), 0, 0);
+  cluster().network().conditions().delay = 30ms;
+  Node& node = *holders("s0")[0];
+  node.crash();
+  node.start();
+  EXPECT_TRUE(gets_ready(node, 12s));
+}
+
 TEST_F(Readiness, NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair) {
   start();
   leave("s", 1, 1);
