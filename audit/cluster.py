@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 from typing import Self
 
@@ -53,6 +54,10 @@ class Process:
             self._pidfd = None
         if self._child:
             self._child.wait()
+
+
+def has_arena(node: Process) -> bool:
+    return os.path.exists(node.arena) and os.path.getsize(node.arena) > 0
 
 
 class Cluster:
@@ -153,6 +158,9 @@ class Cluster:
 
     def corrupt(self, node: Process) -> None:
         """Flips bytes where docs/internals/arena.md has the fragments, and a few in the table."""
+        deadline = time.monotonic() + 60
+        while not has_arena(node) and time.monotonic() < deadline:  # It has only just been started.
+            time.sleep(0.05)
         self.record.note("fault", what="corrupt", to=[node.name])
         with open(node.arena, "r+b", buffering=0) as arena:
             size = arena.seek(0, os.SEEK_END)
