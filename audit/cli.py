@@ -6,6 +6,7 @@ promise was tested and held, and 1 otherwise. The seed fixes the random draws, b
 
 import argparse
 import asyncio
+import importlib
 import itertools
 import secrets
 import signal
@@ -19,17 +20,18 @@ from .record import load
 
 SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
 SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota", "turns", "buffers"]
-SCENES += ["eviction", "bystanders"]
-UNDER_TLS = {"secure", "quota"}
+SCENES += ["eviction", "reboots", "bystanders"]
+MODULES = ["storm", "limits", "network", "restore", "outage", "tenants", "turns", "eviction"]
+MODULES += ["reboots", "bystanders"]
+UNDER_TLS = {"secure", "quota", "reboots"}
 VIOLATIONS_SHOWN = 4
 
 
 def play(scene: str, folder: Path, seed: str) -> None:
     # Judging alone does without the package.
-    from . import bystanders, eviction, limits, network, outage, restore, storm, tenants, turns
     from .cluster import Cluster
 
-    modules = (storm, limits, network, restore, outage, tenants, turns, eviction, bystanders)
+    modules = (importlib.import_module(f".{name}", __package__) for name in MODULES)
     module = next(each for each in modules if hasattr(each, scene))
     with Cluster(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
         asyncio.run(getattr(module, scene)(cluster))

@@ -67,6 +67,10 @@ async def use_the_oldest(cluster: Cluster, client: RecordingClient, handles: lis
         if cluster.rng.random() < 0.1:
             await client.acquire("resume", name)
         elif cluster.rng.random() < 0.2:
+            await client.acquire("open", name, touch=True)
+            await asyncio.sleep(MIN_IDLE_S / 2)
+            await client.check_listed(name)
+        elif cluster.rng.random() < 0.2:
             await handle.put(cluster.rng, 100)
 
 

@@ -135,7 +135,8 @@ async def catalog(cluster: Cluster) -> None:
     )
     cluster.start(majority + victims)
     await asyncio.sleep(8)
-    await asyncio.gather(*(expire(cluster, client, way) for way in ("append", "resume", "demote")))
+    ways = ("append", "resume", "demote", "touch")
+    await asyncio.gather(*(expire(cluster, client, way) for way in ways))
 
 
 async def expire(cluster: Cluster, client: RecordingClient, kept_alive_by: str) -> None:
@@ -147,6 +148,8 @@ async def expire(cluster: Cluster, client: RecordingClient, kept_alive_by: str) 
         await asyncio.sleep(TTL_S * 0.7)
         if kept_alive_by == "resume":
             await client.acquire("resume", name)
+        elif kept_alive_by == "touch":
+            await client.acquire("open", name, touch=True)
         elif kept_alive_by == "demote":
             await handle.change("demote", index)
         else:

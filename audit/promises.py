@@ -23,6 +23,7 @@ PROMISES = {
     "access": "Under TLS, a session opens to no forged or other tenant's token",
     "quota": "A tenant is stopped at about its quota, keeps its data, and stops nobody else",
     "repair": "Repair finishes",
+    "reboot": "Racks can be rebooted in turn, as ok-to-stop and /readyz allow",
     "latency": "Working sessions are not held up by restarts, by etcd, or by 3 racks' failure",
     "clean-restart": "A clean restart of every node loses nothing",
     "crash": "A crash of every node, with its memory intact, loses nothing",
@@ -112,8 +113,8 @@ def judge_stored_bytes(weighing: dict, calls: list[dict], findings: Findings) ->
 
 
 def last_use(calls: list[dict]) -> float:
-    uses = (c for c in calls if c["op"] in WRITES | {"create", "resume"} and c["outcome"] == "ok")
-    return max((use["start"] for use in uses), default=calls[0]["start"])
+    uses = (c for c in calls if c["op"] in WRITES | {"create", "resume"} or c.get("touch"))
+    return max((c["start"] for c in uses if c["outcome"] == "ok"), default=calls[0]["start"])
 
 
 def judge_eviction(calls: list[dict], min_idle_s: float, findings: Findings) -> None:

@@ -28,10 +28,8 @@ def overwritten_afterwards(data: bytearray):
     """A write that still used its buffer after it had returned would store the wrong bytes."""
     try:
         yield
-    except shardkeep.Error:
+    finally:
         data[:] = bytes(len(data))
-        raise
-    data[:] = bytes(len(data))
 
 
 class RecordingClient:
@@ -42,7 +40,7 @@ class RecordingClient:
 
     def __init__(self, seeds: str, record: Recorder, timeout_s: float, token: str | None = None):
         self._client = shardkeep.aio.connect(seeds, timeout=timeout_s, token=token)
-        self.record = record
+        self.seeds, self.record = seeds, record
 
     def close(self) -> None:
         self._client.close()
@@ -183,3 +181,21 @@ class Handle:
                 result["listed"] = [b.index for b in table if b.critical or which == "blocks"]
 
         return self._call("scan", action, which=which, expect=expect)
+
+    async def restore(self, buffer: bytearray) -> None:
+        """Counts as a stream. Then, even if cancelled, it notes whether `buffer` still changes."""
+
+        async def action(call, result):
+            blocks = result["blocks"] = []
+
+            def on_block(index, start, stop):
+                blocks.append([index, digest(buffer[start:stop])])
+
+            await self.session.restore(buffer, on_block=on_block)
+
+        try:
+            await self._call("scan", action, which="restore")
+        finally:
+            left = digest(buffer)
+            await asyncio.sleep(LATE_WRITES_AWAITED_S)
+            self.client.record.note("watch", touched_later=digest(buffer) != left)

@@ -15,6 +15,7 @@ OLD_HANDLES_KEPT = 6
 TAKEN_SESSIONS = 6
 HAULED_BLOCKS = 6
 HAULED_BLOCK_BYTES = 6 << 20
+RESTORED_BYTES = 8 << 20
 RUN_TIME_LIMIT_S = 600
 
 
@@ -174,6 +175,34 @@ class Hauler(Taker):
         return handle.put(self.rng, size, index=index, timeout=timeout)
 
 
+class Quitter(Taker):
+    """Has a new client for each turn, and cancels its calls or closes it at a random moment."""
+
+    def __init__(self, client: RecordingClient, rng: random.Random):
+        super().__init__(client, rng)
+        self.buffer = bytearray(RESTORED_BYTES)
+
+    async def take_turn(self, name: str) -> None:
+        client = RecordingClient(self.client.seeds, self.client.record, timeout_s=8)
+        handle = await client.acquire("resume", name)
+        handle = handle or await client.acquire("create", name, **window_of(name))
+        for _ in range(self.rng.randrange(8) if handle else 0):
+            is_restore = self.rng.random() < 0.3
+            task = asyncio.create_task(
+                handle.restore(self.buffer) if is_restore else self.step(handle)
+            )
+            await asyncio.sleep(0)
+            await asyncio.wait([task], timeout=self.rng.choice([0, 0.001, 0.003, 0.01, 8]))
+            closes = self.rng.random() < 0.2
+            client.close() if closes else task.cancel()
+            await asyncio.wait([task])
+            if not task.cancelled():
+                task.result()
+            if closes:
+                break
+        client.close()
+
+
 async def churn(client: RecordingClient, rng: random.Random, name: str) -> None:
     """Overwrites a few tiny blocks so often that extents fill up, and are compacted and dropped."""
     deadline = time.monotonic() + RUN_TIME_LIMIT_S
@@ -196,7 +225,8 @@ async def main(seeds: str, folder: str, name: str, seed: str) -> None:
     rng = random.Random(seed)
     if name.startswith("churner"):
         return await churn(client, rng, "churned")
-    role = {"worker": Worker, "taker": Taker, "hauler": Hauler}[name.split("-")[0]]
+    roles = {"worker": Worker, "taker": Taker, "hauler": Hauler, "quitter": Quitter}
+    role = roles[name.split("-")[0]]
     await asyncio.gather(*(role(client, rng).run() for _ in range(1 if role is Hauler else 2)))
 
 

@@ -109,6 +109,7 @@ DOCTORED = {
     "a quota bites early": ("scales", {"between": [4, 9]}, "quota"),
     "an early expiry": ("mortal", {"ttl": 5}, "ttl"),
     "an early eviction": ("setting", {"min_idle_s": 3}, "evict"),
+    "an eviction despite a touch": ("hit", {"touch": True, "start": 28.7, "end": 28.9}, "evict"),
     "an eviction unasked": ("cached", {"evictable": False}, "exact"),
     "an eviction in part": ("hit", {"table": []}, "resume"),
     "an eviction shows as a loss": ("miss", LOST | {"start": 200, "end": 201}, "tolerance"),
