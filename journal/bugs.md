@@ -151,3 +151,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 30004331: the registration of a node that had been stopped committed after that of its successor, which had the same address and another name. The live node then counted as replaced until it was restarted. A node that receives a poll meant for such a rival now registers again. Test: `MembershipTest.ALateRegistrationOfADeadNodeDoesNotOustTheOneThatNowHasItsAddress`.
 - Seed 30003062: once most members were dead machines that nobody had forgotten, the orphan sweeper took itself to be cut off. Sessions without a steward were then neither reported as lost nor expired. It now needs more racks up than the tolerance. Test: `Orphans.ALossIsReportedAlthoughMostMembersAreDeadAndNotForgotten`.
 - By reading: a resume gave up on headers after 3 s although the holders that had offered them were alive, if its connections to them had broken since. Their earlier outlines still counted as answers. Test: `AfterALoss.AResumerWaitsForLiveHoldersThatItLostAfterTheyHadOfferedTheHeaders`.
+- Seed 40004410: each lost call doubled the time after which the next one counted as lost, so after a spell of losses a round waited 24 s for two votes while their nodes answered pings. A vote cannot be merely slower than a ping, and now gets no extra time. Test: `Regression.VotesThatAreLostAgainAndAgainDoNotMakeTheNextOnesWaitLonger`.

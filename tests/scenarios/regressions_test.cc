@@ -580,5 +580,19 @@ TEST(Regression, AClientThatKeepsWorkingOutlivesManyGenerationsOfMachines) {
   EXPECT_TRUE(create().ok());
 }
 
+TEST(Regression, VotesThatAreLostAgainAndAgainDoNotMakeTheNextOnesWaitLonger) {
+  Scenario s;
+  Client& client = s.client("a");
+  const GatePtr lost = s.hold(from(client.host()) & requests(Request::kPeek));
+  Peer& peer = client.context().peers.at(s.nodes().front().host().address);
+  Request vote;
+  vote.mutable_peek();
+  for (int loss = 0; loss < 4; ++loss) {
+    bool has_ended = false;
+    const Pending call = peer.call(vote, [&](const wire::Reply&) { has_ended = true; });
+    ASSERT_TRUE(s.world().run_until([&] { return has_ended; }, 5s)) << "after " << loss;
+  }
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -49,6 +49,7 @@ class Peer::Call : public Operation, public OrderedCall {
         caller_(std::make_shared<Caller>(Caller{this, std::move(on_reply)})) {
     priority = request.priority();
     sent = peer.peers_.runtime_.clock.now();
+    may_be_slow = !is_probe(request) || request.has_batch();
     const bool timed = prompt_ && !is_background(priority);
     if (timed) peer.peers_.add_witness(peer, sent);
     if (prompt_) {
@@ -158,21 +159,31 @@ void Peer::send_ping(wire::Priority priority) {
     next_ping_ = now + kPingPeriod;
     on_reply(reply, now);
     if (!unreachable_ && !is_background(priority)) peers_.rtt_.add(last_heard_ - now);
-    if (!unreachable_) fail_lost_calls(priority, now - lost_after_);
+    if (!unreachable_) fail_lost_calls(priority, now);
     on_unattended_reply();
   }));
 }
 
-// A caller's handler may end other calls, so the search starts again after each.
-void Peer::fail_lost_calls(wire::Priority priority, Time sent_before) {
-  const Duration doubled = 2 * lost_after_;  // In case they were only very slow.
-  while (true) {
-    const auto oldest = std::ranges::find(ordered_calls_, priority, &OrderedCall::priority);
-    if (oldest == ordered_calls_.end() || oldest->sent > sent_before) return;
-    peers_.runtime_.counters.add("peer.calls_lost");
-    lost_after_ = doubled;
-    static_cast<Call&>(*oldest).fail_as_lost();
+// The oldest call that has been out for too long at that time. A vote is as small as the ping that
+// overtakes it, so only other calls get the extra time.
+Peer::OrderedCall* Peer::find_lost_call(Time at, std::optional<wire::Priority> priority) {
+  for (OrderedCall& call : ordered_calls_) {
+    if (at - call.sent < kSilenceBeforeLost) break;
+    if (priority && call.priority != *priority) continue;
+    if (!call.may_be_slow || at - call.sent >= lost_after_) return &call;
   }
+  return nullptr;
+}
+
+// A caller's handler may end other calls, so the search starts again after each.
+void Peer::fail_lost_calls(wire::Priority priority, Time ping_sent) {
+  bool may_have_been_slow = false;
+  while (OrderedCall* lost = find_lost_call(ping_sent, priority)) {
+    peers_.runtime_.counters.add("peer.calls_lost");
+    may_have_been_slow |= lost->may_be_slow;
+    static_cast<Call&>(*lost).fail_as_lost();
+  }
+  if (may_have_been_slow) lost_after_ *= 2;
 }
 
 void Peer::keep(Pending call) {
@@ -286,10 +297,10 @@ bool Peer::watch(Time now) {
   }
   if (now < next_ping_) return true;
   const Duration oldest = ordered_calls_.empty() ? 0s : now - ordered_calls_.front().sent;
-  const bool may_be_lost = oldest > lost_after_;
-  if (!may_be_lost && silence(now) <= peers_.silence_timeout()) return true;
+  const OrderedCall* lost = find_lost_call(now);
+  if (!lost && silence(now) <= peers_.silence_timeout()) return true;
   if (unreachable_ || peers_.may_react(1, std::max(oldest, silence(now)))) {
-    send_ping(may_be_lost ? ordered_calls_.front().priority : wire::CONTROL);
+    send_ping(lost ? lost->priority : wire::CONTROL);
   }
   return true;
 }

@@ -77,6 +77,7 @@ class Peer {
   struct OrderedCall : boost::intrusive::list_base_hook<> {
     wire::Priority priority{};
     Time sent;
+    bool may_be_slow = false;  // It or its answer may be large, or may have to wait at the node.
   };
 
   bool is_overdue(Time now) const;
@@ -85,7 +86,8 @@ class Peer {
   void on_reply(const wire::Reply& reply, Time sent);
   void keep(Pending call);
   void send_ping(wire::Priority priority);
-  void fail_lost_calls(wire::Priority priority, Time sent_before);
+  OrderedCall* find_lost_call(Time at, std::optional<wire::Priority> priority = {});
+  void fail_lost_calls(wire::Priority priority, Time ping_sent);
   void on_unattended_reply();
   void start_watching();
   bool watch(Time now);
@@ -99,7 +101,8 @@ class Peer {
   Time last_heard_ = Time::min();
   Time last_wanted_{};
   Time next_ping_{};
-  Duration lost_after_ = flow::kSilenceBeforeLost;  // For a call that a ping has overtaken.
+  // For a call that may be slow, and that a ping has overtaken. It doubles with each such loss.
+  Duration lost_after_ = flow::kSilenceBeforeLost;
   Duration ignored_{};
   Duration ignored_while_others_answered_{};
   bool answered_late_ = false;
