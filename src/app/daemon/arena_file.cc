@@ -4,8 +4,10 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <memory>
 #include <system_error>
 
 namespace shardkeep {
@@ -13,6 +15,7 @@ namespace {
 
 constexpr std::string_view kDefaultPrefix = "shardkeep-";
 constexpr size_t kIdDigits = 16;
+constexpr size_t kHugePageBytes = 2 * kMiB;
 
 // A node whose folder is wiped draws a new id, and with it a new default arena. The old arena stays
 // in shared memory, where it may take the memory that the new one needs.
@@ -35,12 +38,38 @@ std::string unused_arenas_beside(const std::filesystem::path& path) {
   return text;
 }
 
+// Maps the file at a multiple of kHugePageBytes, within a range that it reserves first.
+void* map_aligned(const File& file, size_t bytes, int flags) {
+  size_t room = bytes + kHugePageBytes;
+  void* start = mmap(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) return start;
+  std::align(kHugePageBytes, bytes, start, room);
+  return mmap(start, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED | flags,
+              file.descriptor(), 0);
+}
+
+// With huge pages the kernel sends from the arena more cheaply, and a node starts sooner. Most
+// machines give shared memory none unless they are asked in this way, which needs Linux 6.1 and one
+// small page in each range. Whatever this leaves out gets small pages.
+void ask_for_huge_pages(const File& file, size_t bytes) {
+  constexpr int kMadviseCollapse = 25;
+  struct statvfs room {};
+  if (fstatvfs(file.descriptor(), &room) != 0 || room.f_bavail * room.f_frsize < bytes) return;
+  if (ftruncate(file.descriptor(), static_cast<off_t>(bytes)) != 0) return;
+  for (size_t at = 0; at + kHugePageBytes <= bytes; at += kHugePageBytes) {
+    if (pwrite(file.descriptor(), "", 1, static_cast<off_t>(at)) != 1) return;
+  }
+  void* memory = map_aligned(file, bytes, 0);
+  if (memory == MAP_FAILED) return;
+  madvise(memory, bytes, kMadviseCollapse);
+  munmap(memory, bytes);
+}
+
 // Allocates the pages now, because a sparse file would end the process with SIGBUS when memory runs
 // out.
 Status allocate(const File& file, const std::filesystem::path& path, size_t bytes) {
   const int error = posix_fallocate(file.descriptor(), 0, static_cast<off_t>(bytes));
   if (error == 0) return Ok{};
-  unlink(path.c_str());
   return Error{ErrorCode::kFull,
                fmt::format("cannot take {} bytes for the arena {} ({}): lower --memory, or make "
                            "room there{}",
@@ -62,14 +91,21 @@ Status prepare(const File& file, const std::filesystem::path& path, size_t bytes
   if (!S_ISREG(about.st_mode) || about.st_uid != geteuid() || (about.st_mode & 0077) != 0) {
     return refuse(ErrorCode::kDenied, "must be a plain file of this user, with mode 600");
   }
-  if (about.st_size == 0) return allocate(file, path, bytes);
+  if (about.st_size == 0) {
+    ask_for_huge_pages(file, bytes);
+    Status allocated = allocate(file, path, bytes);
+    if (!allocated) unlink(path.c_str());
+    return allocated;
+  }
   if (static_cast<size_t>(about.st_size) != bytes) {
     return refuse(ErrorCode::kInvalid,
                   fmt::format("has another size: start with --memory {} to keep what it holds, or "
                               "delete it to start empty",
                               about.st_size));
   }
-  return Ok{};
+  // A first start that was killed may have left holes.
+  const bool has_holes = about.st_blocks * S_BLKSIZE < about.st_size;
+  return has_holes ? allocate(file, path, bytes) : Ok{};
 }
 
 }  // namespace
@@ -83,8 +119,7 @@ Result<ArenaFile> ArenaFile::open(const std::filesystem::path& path, size_t byte
   if (!file) return file.error();
   if (auto prepared = prepare(*file, path, bytes); !prepared) return prepared.error();
 
-  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
-                      file->descriptor(), 0);
+  void* memory = map_aligned(*file, bytes, MAP_POPULATE);
   if (memory == MAP_FAILED) return file_error("map", path);
   madvise(memory, bytes, MADV_DONTDUMP);  // Keeps users' data out of core dumps.
   return ArenaFile(std::move(*file), {static_cast<std::byte*>(memory), bytes});
