@@ -261,6 +261,7 @@ bool Peer::has_failed(Time since, Time now) {
 }
 
 void Peer::suspect_slow(wire::Priority priority, Time since) {
+  if (!std::exchange(has_lost_last_piece_, true)) return;
   const Time now = peers_.runtime_.clock.now();
   if ((slow_probe_ && now < slow_until_) || !peers_.may_react(kPingCost, {})) return;
   peers_.runtime_.counters.add("peer.found_slow");
