@@ -407,7 +407,6 @@ TEST_F(FlowTest, APeerThatLostToAHedgeIsSlowForAMultipleOfWhatItTook) {
   Peer& peer = peers.at("0");
   link.stalls["0"] = 10ms;
   peer.suspect_slow(wire::PACED, process_.now());
-  peer.suspect_slow(wire::PACED, process_.now());
   world_.run_for(flow::kSlowFactor * 10ms);
   EXPECT_EQ(peer.health(process_.now()), PeerHealth::kSlow);
   world_.run_for(20ms);
