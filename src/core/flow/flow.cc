@@ -28,7 +28,6 @@ Flow::Flight::Flight(Flow& flow, Peer& peer, wire::Priority priority, size_t byt
 }
 
 void Flow::Flight::arrive(const wire::Reply& reply) {
-  if (!is_late_) peer_.note_timely_piece();
   flow_.on_arrived(*this, reply);
   leave();
 }

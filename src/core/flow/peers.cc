@@ -261,7 +261,6 @@ bool Peer::has_failed(Time since, Time now) {
 }
 
 void Peer::suspect_slow(wire::Priority priority, Time since) {
-  const bool is_again = std::exchange(has_lost_last_piece_, true);
   const Time now = peers_.runtime_.clock.now();
   if ((slow_probe_ && now < slow_until_) || !peers_.may_react(kPingCost, {})) return;
   peers_.runtime_.counters.add("peer.found_slow");
@@ -270,8 +269,7 @@ void Peer::suspect_slow(wire::Priority priority, Time since) {
       peers_.transport_.call(address_, ping_request(priority), {}, [=, this](wire::Reply& reply) {
         on_reply(reply, now);
         const Time answered = peers_.runtime_.clock.now();
-        const Duration took = is_again || answered - since > kLeastSilence ? answered - since : 0s;
-        slow_until_ = answered + std::min(kSlowFactor * took, kWatchedAfterLastUse);
+        slow_until_ = answered + std::min(kSlowFactor * (answered - since), kWatchedAfterLastUse);
         slow_probe_ = nullptr;
       });
   ping_if_affordable({});

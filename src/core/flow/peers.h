@@ -62,11 +62,9 @@ class Peer {
   Duration ignored_for() const { return ignored_; }
   Time last_heard() const { return last_heard_; }
 
-  // A piece that was asked for at `since` has lost to a hedge. If the one before did too, the peer
-  // is slow until it has answered a ping behind that piece, and then for a multiple of how long
-  // that took. A single loss says little, since any thread waits for a core now and then.
+  // A piece that was asked for at `since` has lost to a hedge. The peer is slow until it has
+  // answered a ping behind that piece, and then for a multiple of how long that took.
   void suspect_slow(wire::Priority priority, Time since);
-  void note_timely_piece() { has_lost_last_piece_ = false; }
 
   // The ways from and to the peer, as of its latest reply.
   const BaseDelay& inbound() const { return inbound_; }
@@ -111,7 +109,6 @@ class Peer {
   bool unreachable_ = false;
   bool watched_ = false;
   bool in_use_ = false;
-  bool has_lost_last_piece_ = false;
   Time slow_until_ = Time::min();
   Pending slow_probe_;
   BaseDelay inbound_;
