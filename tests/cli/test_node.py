@@ -2,6 +2,7 @@ import json
 import os
 import shutil
 import signal
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -51,6 +52,16 @@ def test_an_arena_that_does_not_fit_the_node_is_refused_and_left_untouched(shell
     arena.write_bytes(foreign)
     assert str(arena) in shell.run(*changed(node), code=2)
     assert arena.read_bytes() == foreign
+
+
+def test_an_arena_with_holes_that_cannot_be_filled_is_refused_and_kept(shell):
+    too_much = 1 << 50  # Too much to map as well, so a node that misses the holes fills no memory.
+    flags = ("--rack=r", "--dir=d", "--listen", shell.free_address())
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as arena:
+        arena.truncate(too_much)
+        sizes = (f"--arena={arena.name}", f"--memory={too_much}")
+        assert "lower --memory" in shell.run("node", *flags, *sizes, code=9)
+        assert Path(arena.name).exists()
 
 
 @pytest.mark.parametrize("rebooted", [False, True])
