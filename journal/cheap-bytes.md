@@ -1,8 +1,8 @@
 # Making bytes cheap
 
 **Reads are confirmed by a bare majority, releases go in batches, a write codes and checksums in one pass, and a busy reader keeps its
-backlog in its own sockets.** Huge pages lost three times. The bytes themselves cost most, and the aims against Redis were still missed at
-182940c.
+backlog in its own sockets.** Huge pages under the arena lost three times, and [won on a newer processor and kernel](#huge-pages-after-all).
+The bytes themselves cost most, and a read still costs more than at the leanest Redis.
 
 **The problem.** `perf` put 55 to 60% of the time in the kernel. A read was 8 Gets and 14 marks, and an overwrite 10 Puts, 14 marks and 14
 releases, each of which woke a thread.
@@ -116,3 +116,31 @@ The two commits took turns under `bench/resume/run.py` and `tools/lab compare`. 
 
 The 0.87 is probably a run whose dead racks held no data fragment. shardkeep moves two to four times as many bytes a second as Redis, so its
 CPU time is measured on a fuller machine.
+
+## Huge pages after all
+
+One busy run had suggested that shared connections, a node's workers or more hedges had made reads 10% dearer than at c66b8df. The counts did
+not bear that out: both take 16.7 messages for a block and hedge as often. But on this EPYC with AVX-512 and Linux 7.3, looking up the
+arena's small pages was a large part of `sendfile`, which was 22% of a read. These are runs in turn on eight cores of a busy machine, of
+
+    tools/lab run workloads/read-cost.toml --quick --seed 1 --set duration=3s --set group.readers.size=32MiB --set cluster.node_memory=160MiB
+
+| CPU s/GiB | without | with | |
+|---|---|---|---|
+| c66b8df | 1.00, 0.93, 0.99 | | |
+| Huge pages under a new arena | 1.02, 1.02, 1.11 | 0.94, 0.91, 0.80 | Kept |
+| and a peer is avoided only after two lost pieces in a row | 0.85, 0.80, 0.78 | 0.78, 0.71, 0.81 | Dropped |
+| or after one, if that took over 20 ms | 0.83, 0.90, 0.81, 0.86, 0.89 | 0.88, 0.82, 0.74, 0.87, 0.76 | Dropped |
+
+- **Huge pages also shorten a start.** A bare program took 0.17 CPU seconds in place of 1.9 to 2.5 to allocate and map 2 GiB, and 2 ms in place
+  of 240 to map it again. Collapsing a file that is already allocated is less code, but took 3.3 to 3.6 s, so an old arena keeps its small pages.
+  A machine whose memory is fragmented was not measured.
+- **Decoding is 7% of a read on saturated cores,** because a holder that once waited for a core is avoided. The first of the two rules found a ninth
+  as many peers slow, but the gain was within the spread. With either, one seed of the simulated `one-crawling` took its reads' p99 from 1.17 times
+  the usual to 1.29 or 1.41.
+- **Nothing else stands out.** A read's Get and Accept already share a send and a wake-up. Copying, the checksum and the benchmark's comparison are 19%,
+  and most of the rest is paid eight times for a block, where Redis pays it once.
+
+An occasional read of 512 KiB with TLS took 0.67 and 0.74 of c66b8df's CPU time, with the clusters side by side on the busy machine. Three savings that a
+trace of its system calls suggested made no difference: reading the token keys without an `ifstream`, no meter of the longest turn, and fewer readings of
+the CPU clock for the workers. With all three it took 2.0 and 2.2 ms, and without them 2.1 and 2.2.
