@@ -2,7 +2,7 @@
 
 **Reads are confirmed by a bare majority, releases go in batches, a write codes and checksums in one pass, and a busy reader keeps its
 backlog in its own sockets.** Huge pages under the arena lost three times, and [won on a newer processor and kernel](#huge-pages-after-all).
-The bytes themselves cost most, and a read still costs more than at the leanest Redis.
+The bytes themselves cost most, and a read costs 1.0 to 1.3 times as much as at the leanest Redis.
 
 **The problem.** `perf` put 55 to 60% of the time in the kernel. A read was 8 Gets and 14 marks, and an overwrite 10 Puts, 14 marks and 14
 releases, each of which woke a thread.
@@ -129,8 +129,11 @@ arena's small pages was a large part of `sendfile`, which was 22% of a read. The
 |---|---|---|---|
 | c66b8df | 1.00, 0.93, 0.99 | | |
 | Huge pages under a new arena | 1.02, 1.02, 1.11 | 0.94, 0.91, 0.80 | Kept |
-| and a peer is avoided only after two lost pieces in a row | 0.85, 0.80, 0.78 | 0.78, 0.71, 0.81 | Dropped |
-| or after one, if that took over 20 ms | 0.83, 0.90, 0.81, 0.86, 0.89 | 0.88, 0.82, 0.74, 0.87, 0.76 | Dropped |
+| and a peer is avoided only after two lost pieces in a row (3e26504) | 0.85, 0.80, 0.78 | 0.78, 0.71, 0.81 | Dropped |
+| or after one, if that took over 20 ms (62e5026) | 0.83, 0.90, 0.81, 0.86, 0.89 | 0.88, 0.82, 0.74, 0.87, 0.76 | Dropped |
+
+With those settings `tools/lab compare` then gave 0.91, 0.81 and 0.78 for seeds 1 to 3, and 0.71, 0.81 and 0.81 for the leanest Redis. So the aim of
+costing no more than it is close, but **not met**.
 
 - **Huge pages also shorten a start.** A bare program took 0.17 CPU seconds in place of 1.9 to 2.5 to allocate and map 2 GiB, and 2 ms in place
   of 240 to map it again. Collapsing a file that is already allocated is less code, but took 3.3 to 3.6 s, so an old arena keeps its small pages.
