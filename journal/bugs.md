@@ -152,3 +152,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 30003062: once most members were dead machines that nobody had forgotten, the orphan sweeper took itself to be cut off. Sessions without a steward were then neither reported as lost nor expired. It now needs more racks up than the tolerance. Test: `Orphans.ALossIsReportedAlthoughMostMembersAreDeadAndNotForgotten`.
 - By reading: a resume gave up on headers after 3 s although the holders that had offered them were alive, if its connections to them had broken since. Their earlier outlines still counted as answers. Test: `AfterALoss.AResumerWaitsForLiveHoldersThatItLostAfterTheyHadOfferedTheHeaders`.
 - Seed 40004410: each lost call doubled the time after which the next one counted as lost, so after a spell of losses a round waited 24 s for two votes while their nodes answered pings. A vote cannot be merely slower than a ping, and now gets no extra time. Test: `Regression.VotesThatAreLostAgainAndAgainDoNotMakeTheNextOnesWaitLonger`.
+- On real machines, when new nodes started under the names of a cluster that was still running: nodes crashed on a null pointer. A search for nodes had noted a surviving holder, which was replaced in the member list before it was probed. Test: `Prepare.ASurvivorThatIsReplacedDuringTheSearchIsPassedOver`.

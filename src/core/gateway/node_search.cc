@@ -182,7 +182,8 @@ bool NodeSearch::is_late(const Probe& probe) const {
 // Keeps two probes in flight until one has found free memory. A survivor gets the first chance.
 void NodeSearch::probe_rack(size_t rack) {
   auto& probes = probes_[rack].nodes;
-  if (const auto survivor = probes_[rack].survivor) {
+  // Another node may have taken its name or address since the search began.
+  if (const auto survivor = probes_[rack].survivor; survivor && ctx_.membership.find(*survivor)) {
     if (!probes.contains(*survivor)) probe(rack, *survivor);
     const Probe& first = probes.at(*survivor);
     if (first.state == Probe::State::kWaiting && !is_late(first)) return;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/catalog/tuning.h"
+#include "core/gateway/node_search.h"
 #include "tests/core/gateway/rig.h"
 
 namespace shardkeep {
@@ -84,6 +85,36 @@ TEST_F(Prepare, ASurvivorThatIsFullOrSilentGivesWayToANeighbour) {
   EXPECT_TRUE(all_running(next));
   EXPECT_EQ(nodes_changed(first, next), 3);
   EXPECT_EQ(racks_changed(first, next), 0);
+}
+
+TEST_F(Prepare, ASurvivorThatIsReplacedDuringTheSearchIsPassedOver) {
+  start(20, 4);
+  const wire::Extent first = create();
+  const wire::Manifest manifest = lookup().view().manifest();
+  const NodeId replaced{first.slots(4).holder().node()};
+  TestNode& gateway = node(first.slots(5).holder().node());
+  std::vector<const wire::Member*> members;
+  members.reserve(nodes.size());
+  for (const auto& each : nodes) members.push_back(&each->self);
+  const PlacementContext ctx{gateway.process.runtime(), gateway.peers, gateway.membership, nullptr,
+                             std::make_shared<Topology>(members)};
+  std::vector<NodeId> chosen;
+  const NodeSearch search(
+      ctx, manifest, {.probe_timeout = 20ms, .avoid = {NodeId{first.slots(3).holder().node()}}},
+      [&](const NodeSearch::Outcome& outcome) { chosen = outcome.nodes; });
+
+  wire::Gossip gossip;
+  gossip.set_cluster(raw(gateway.membership.cluster()));
+  gossip.set_to(gateway.self.node());
+  wire::Rumour& rumour = *gossip.mutable_sender() = gateway.membership.find(replaced)->rumour;
+  rumour.mutable_member()->set_node(raw(replaced) + 1);
+  rumour.set_registered_at(1'000'000);
+  gateway.membership.handle(gossip, [](auto&&...) {});
+  ASSERT_EQ(gateway.membership.find(replaced), nullptr);
+
+  world.run_for(1s);
+  EXPECT_EQ(std::ssize(chosen), first.slots_size());
+  EXPECT_THAT(chosen, testing::Not(testing::Contains(replaced)));
 }
 
 TEST_F(Prepare, ASessionLeavesAFullerRackOnlyIfItCouldFillIt) {
