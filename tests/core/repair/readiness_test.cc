@@ -311,6 +311,33 @@ TEST_F(Readiness, NothingMayStopWhileAStewardHasNotHeardOfAReboot) {
   EXPECT_FALSE(repair::is_safe(safety));
 }
 
+TEST_F(Readiness, AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeShort) {
+  start();
+  leave("s", 1, 1);
+  run_for(10s);
+  const auto is_steward = [](Node* node) {
+    return node->server().report().repair().sessions() > 0;
+  };
+  std::vector<Node*> nodes = holders("s");
+  Node* first = *std::ranges::find_if(nodes, is_steward);
+  std::erase(nodes, first);
+  GatePtr no_roll = cluster().network().hold(etcd_writes());
+  first->process().pause();
+  ASSERT_TRUE(within(30s, [&] { return std::ranges::any_of(nodes, is_steward); }));
+  Node* second = *std::ranges::find_if(nodes, is_steward);
+  first->process().resume();
+  ASSERT_TRUE(cluster().world().run_until([&] { return !is_steward(second); }, 1min));
+  no_roll.reset();
+
+  wire::Request request;
+  request.mutable_node_status()->set_stopping("");
+  const wire::Safety soon = ask(*second, request).safety();
+  ASSERT_EQ(soon.sessions_size(), 1);
+  EXPECT_EQ(soon.sessions(0).name(), "s");
+  run_for(1min);
+  EXPECT_EQ(ask(*second, request).safety().sessions_size(), 0);
+}
+
 TEST_F(Readiness, TheMarginIsThatOfTheWeakestBlock) {
   start();
   leave("s", 1, 1);

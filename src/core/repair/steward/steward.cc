@@ -159,6 +159,10 @@ void Steward::reconsider(const std::string& session) {
     // A running pass may be in the middle of a roll, so it finishes before the handover.
     managed.released = same && !ours && managed.pass && !managed.pass->runs_tasks();
     if (managed.released) return;
+    const bool is_deleted = read && !same;
+    if (!ours && !is_deleted &&
+        managed.repair_state.changes_repaired != managed.repair_state.changes)
+      answer_for_a_while(session);
     if (!same || !ours) managed_.erase(found);
     if (same && !ours) on_handover_(session);
   }
@@ -184,6 +188,13 @@ void Steward::reconsider(const std::string& session) {
                           repair_state.open == ExtentId{open_extent(*read->manifest).id()};
   if (is_rolling) repair_state.reserved_since = ctx_.now();
   repair_state.schedule.full_pass_by(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
+}
+
+// A survey asks again only those who objected. If the objection left with the session, a survey
+// that had asked the next steward too early would miss both.
+void Steward::answer_for_a_while(const std::string& session) {
+  handed_over_[session] = ctx_.runtime.clock.after(
+      kAnswerAfterHandover, [this, session] { handed_over_.erase(session); });
 }
 
 void Steward::wake_by(Time time) {
@@ -240,6 +251,13 @@ void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) cons
   };
   for (const std::string& session : to_reconsider_) judge_one(session, nullptr);
   for (const auto& [session, managed] : managed_) judge_one(session, &managed.repair_state);
+  for (const auto& [session, timer] : handed_over_) {
+    const ManifestRead* read = ctx_.cache.find(session);
+    if (managed_.contains(session)) continue;
+    if (!read || (read->manifest && names_any(*read->manifest, is_stopping))) {
+      add_unchecked(session, safety);
+    }
+  }
 }
 
 void Steward::report(wire::RepairReport& report) const {

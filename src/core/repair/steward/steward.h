@@ -43,6 +43,7 @@ class Steward {
   bool is_balancing() const { return ctx_.now() < balancing_until_; }
   void on_settings();
   void reconsider(const std::string& session);
+  void answer_for_a_while(const std::string& session);
   Time turn_of(const wire::Manifest& manifest) const;
   void schedule_pass_now(ManagedSession& managed);
   void wake_by(Time time);
@@ -59,6 +60,7 @@ class Steward {
   Time balancing_until_ = Time::min();
   std::map<std::string, ManagedSession> managed_;
   std::set<std::string> to_reconsider_;
+  std::map<std::string, Pending> handed_over_;  // Lately, and before they were known to be whole.
   Time wake_at_ = Time::max();
   Pending timer_;
   Pending manifest_subscription_;
