@@ -2,7 +2,7 @@
 
 The campaign now has [an operator](../docs/testing/simulator.md#the-operator), who obeys only the documented signals and
 whose acts excuse no loss. On the old code it finds all six defects of maintenance that had been found by hand, and it
-has found four more since. All figures are simulated.
+has found more since. All figures are simulated.
 
 ## The problem
 
@@ -53,11 +53,24 @@ Of 1,500 seeds from 30,000,000, one failed, and that was the check's mistake. A 
 moved to another rack before its reply arrived, so the fragment was counted there. A packet now carries the rack from
 which it was sent.
 
-Of 2,900 more (400 from 30,001,500 and 2,500 from 30,002,000), three failed. They are still open, and it is not known whether the system or the check is
-at fault. They ran on `0096a63` with that cure, and without the other commits before `85b347a`.
+Of 2,900 more, three failed. [Bugs](bugs.md) has the cures of 30003062 and 30004331, which were the system's. In 30004050
+the operator replaced every machine that an idle client knew, because the one that it spared had been added later. No
+client can survive that, so the documents now say to keep a seed, and the operator spares one of the first nodes.
 
-| seed | procedure | failure |
+| code | seeds | from | failed |
+|---|--:|--:|---|
+| `c5efb15` | 12,000 | 40,000,000 | 40004410: lost votes were awaited ever longer. Cured |
+| `bd08b86` with the two cures | 12,000 | 41,000,000 | |
+| three builds up to `a1cd73b` | 24,000 | 42,000,000 | 42012231: `ok-to-stop` missed a session between two stewards, and a block was lost. Cured |
+| `1285570` | 26,000 | 43,000,000 | the two below |
+| `1285570` | 6,000 | 44,000,000 | |
+
+These two are still open. The causes are read from the traces, and no scenario has confirmed them.
+
+| seed | failure | likely cause |
 |---|---|---|
-| 30003062 | replace, after faults beyond the tolerance | a session with a time to live does not expire |
-| 30004050 | replace | an append times out, while its client asks only gateways that have been switched off |
-| 30004331 | rename | `ok-to-stop` never allows a node that has its new name |
+| 43012659 | an `open` times out after 10 s | The system's. About 40 resumes a second of the same session keep overtaking it, while nodes are restarted in turn. Other opens succeed meanwhile |
+| 43017553 | a handle counts as listed and lacks headers | The check's. Faults beyond the tolerance destroyed headers of blocks that have been overwritten. The gap outlasts the forgiving of those faults |
+
+One oddity was left. A peer that has lost one Get and answers pings counts as silent between the pings, until the call is
+declared lost. That costs time only, and a crawling link looks the same, where passing the peer over is right.
