@@ -137,3 +137,25 @@ in the order in which they were asked for, a stream asks for 64 MiB ahead, and w
 
 The order was left as it is. Taking turns among streams would avoid this timeout, but in a storm every session would then finish as late as the last, and that was not measured.
 Stopping the clock in the queue would let a call outlast its timeout. [The limits](../docs/limits.md#performance) now name the case. The error's message still blames the session's nodes.
+
+## 20 machines again
+
+**With one rack lost, resumes take less than half as long as with `c66b8df`. With three lost, 16 calls still timed out.** These runs alternated on the same 20
+machines of four cores, after [the rules on lateness](lateness.md) had come in. They are fleet-flap.toml cut short: the fault comes at 10 s, and no rack flaps. In the
+runs marked "capped", one machine's link had 5 Mbit/s for 10 s, from about 50 s on.
+
+| code | racks lost, seed | load, s | resume p50, p99, s | failed calls | outcome |
+|---|---|--:|---|--:|---|
+| `ee8de9b`* | 1, 11, capped | 70 | 1.1, 1.7 | 0 | The capped machine was timely after 4 s. No violation, and all was read back. 8,997 blocks were degraded 75 s after the fault, while repair was still running |
+| `c66b8df` | 1, 11, capped | 70 | 2.5, 4.5 | 0 | A fifth of the capped machine's calls were timely when the load ended, 10 s after the cap |
+| `fa6dabe` | 3, 11 | | | | Void: the run before it had not ended. Nodes of both crashed, which showed [a bug](bugs.md) that `d3b32aa` fixes |
+| `fa6dabe` | 1, 12 | 25 | 1.3, 2.0 | 0 | Others' read p99 went from 69 to 549 ms in the worst 5 s |
+| `c66b8df` | 1, 12 | 25 | 2.7, 4.5 | 0 | 77 calls were open when it was stopped |
+| `fa6dabe` | 3, 11 | 75 | 4.6, 6.5 | **16** | No violation. Others' read p99 was 7.8 s in the worst 5 s. 32 blocks were degraded 100 s after the fault, and the read-back ran out of time, with 10 calls open |
+| `fa6dabe` | 1, 13 | 75 | 1.2, 1.8 | 0 | No violation, and nothing degraded. Repair ended after 103 s. Others' read p99 went from 115 to 256 ms. The read-back ran out of time, with 159 calls open |
+
+\* With the changes of `f75e5e3` and `fa6dabe`. The runs of `c66b8df` and the one of 25 s had no last inspection or read-back, so the checker has not judged them.
+
+With three racks lost, a read of a lost block waited 2.9 s for its verdict at the median, and 24 s at the p99. The 16 were reads that ran out
+of their 30 s. Half were of blocks that other calls reported as lost, and the unfinished read-back leaves the rest unexplained.
+The old code was not run with three racks on these machines. On others it had [149 timeouts](#20-machines) and a resume p99 of 13.2 s.
