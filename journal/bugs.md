@@ -153,4 +153,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By reading: a resume gave up on headers after 3 s although the holders that had offered them were alive, if its connections to them had broken since. Their earlier outlines still counted as answers. Test: `AfterALoss.AResumerWaitsForLiveHoldersThatItLostAfterTheyHadOfferedTheHeaders`.
 - Seed 40004410: each lost call doubled the time after which the next one counted as lost, so after a spell of losses a round waited 24 s for two votes while their nodes answered pings. A vote cannot be merely slower than a ping, and now gets no extra time. Test: `Regression.VotesThatAreLostAgainAndAgainDoNotMakeTheNextOnesWaitLonger`.
 - On real machines, when new nodes started under the names of a cluster that was still running: nodes crashed on a null pointer. A search for nodes had noted a surviving holder, which was replaced in the member list before it was probed. Test: `Prepare.ASurvivorThatIsReplacedDuringTheSearchIsPassedOver`.
-- Seed 42012231: `ok-to-stop` said yes during a repair, and the reboot lost a block. Two rolls gave the session to another steward and back. Each time the survey asked again only the steward that had objected, which by then had handed it over. A steward now objects for 2.5 s more. Test: `Readiness.AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeShort`.
+- Seed 42012231: `ok-to-stop` said yes during a repair, and the reboot lost a block. Two rolls gave the session to another steward and back. Each time the survey asked again only the steward that had objected, which by then had handed it over. A steward now objects for 2.5 s more, and a slower pass ends in a no. Test: `Readiness.AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeShort`.

@@ -44,6 +44,8 @@ plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRest
   [[if (const char* why = why_short(ctx, *state, has_votes))]] [[if (const char* why = why_short(ctx, *state, has_votes); false)]])
 plant(SafetyOverlooksRepairThatIsStuck NoHolderMayStopWhileAShortWriteCannotBeCompleted core/repair/steward/safety.cc
   [[state.blocks.degraded > 0 && (is_stuck || is_paused)]] [[state.blocks.degraded > 0 && is_paused]])
+plant(ASurveyMayTakeAnyTime APassThatOutlastsTheObjectionAfterAHandoverEndsInANo core/repair/steward/safety.cc
+  [[runtime_.clock.now() - pass_began_ < kAnswerAfterHandover]] [[true]])
 plant(SafetyTrustsAnOldView NothingMayStopWhileAStewardHasNotHeardOfAReboot core/repair/steward/safety.cc
   [[return mix(member.node(), member.incarnation());]] [[return member.node();]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent

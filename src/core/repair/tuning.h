@@ -224,8 +224,8 @@ inline constexpr Duration kSurveyRoundPause = 100ms;
 // A session can move from a steward that has not been asked yet to one that has. The second pass
 // finds it.
 inline constexpr int kSurveyPasses = 2;
-// A steward that hands over a session which may be short still objects for this long, which
-// outlasts the rounds of one pass.
+// A steward that hands over a session which may be short still objects for this long. A pass
+// therefore counts only the answers that come within this time.
 inline constexpr Duration kAnswerAfterHandover =
     kSurveyRounds * kSurveyRoundPause + kSurveyReplyTimeout;
 // The most sessions, and the most nodes, that a refusal names.

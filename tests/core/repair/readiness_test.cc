@@ -1,4 +1,5 @@
 // When it is safe to stop a node, and when one that has started reports that the next may stop.
+#include "base/hash.h"
 #include "core/repair/steward/safety.h"
 #include "tests/core/repair/rig.h"
 
@@ -336,6 +337,37 @@ TEST_F(Readiness, AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeS
   EXPECT_EQ(soon.sessions(0).name(), "s");
   run_for(1min);
   EXPECT_EQ(ask(*second, request).safety().sessions_size(), 0);
+}
+
+TEST(Survey, APassThatOutlastsTheObjectionAfterAHandoverEndsInANo) {
+  // Every other answer, beginning with the first, is that a session has yet to be checked.
+  struct HesitantMember : Transport {
+    HesitantMember(Clock& given, Duration takes) : clock(given), delay(takes) {}
+    Pending call(const Address& /*to*/, const wire::Request& /*request*/, CallBuffers /*buffers*/,
+                 ReplyHandler on_reply) override {
+      wire::Reply reply;
+      reply.mutable_safety()->set_view(mix(0, 0));
+      reply.mutable_safety()->set_unchecked_sessions(++answers % 2);
+      return clock.after(delay, [reply, on_reply]() mutable { on_reply(reply); });
+    }
+    Clock& clock;
+    Duration delay;
+    int answers = 0;
+  };
+  const auto is_safe_if_answers_take = [](Duration delay) {
+    World world(1);
+    Process& process = world.spawn("operator");
+    HesitantMember member(process, delay);
+    wire::Members members;
+    members.add_entries()->set_up(true);
+    std::optional<wire::Safety> result;
+    const Pending survey = repair::survey_safety(process.runtime(), member, members, "",
+                                                 [&](wire::Safety safety) { result = safety; });
+    world.run_for(1min);
+    return repair::is_safe(result.value());
+  };
+  EXPECT_TRUE(is_safe_if_answers_take(1s));
+  EXPECT_FALSE(is_safe_if_answers_take(1500ms));
 }
 
 TEST_F(Readiness, TheMarginIsThatOfTheWeakestBlock) {

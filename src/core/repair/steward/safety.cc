@@ -88,6 +88,7 @@ class Survey : public Operation {
   void begin_pass() {
     answers_.assign(members_.size(), std::nullopt);
     rounds_left_ = kSurveyRounds;
+    pass_began_ = runtime_.clock.now();
     for (size_t i = 0; i < members_.size(); ++i) to_ask_.push_back(i);
     ask_next_batch();
   }
@@ -106,8 +107,11 @@ class Survey : public Operation {
   }
 
   void on_reply(size_t i, const wire::Reply& reply) {
-    if (reply.has_safety()) answers_[i] = reply.safety();
-    if (reply.has_report()) answers_[i] = from_older_version(reply.report(), view_);
+    // A later answer may omit a session that has gone to a member which answered at the beginning.
+    if (runtime_.clock.now() - pass_began_ < kAnswerAfterHandover) {
+      if (reply.has_safety()) answers_[i] = reply.safety();
+      if (reply.has_report()) answers_[i] = from_older_version(reply.report(), view_);
+    }
     const auto call = calls_.extract(i);
     if (calls_.empty() && to_ask_.empty()) end_round();
   }
@@ -157,6 +161,7 @@ class Survey : public Operation {
   uint64_t view_ = 0;
   int passes_left_ = kSurveyPasses;
   int rounds_left_ = 0;
+  Time pass_began_{};
   // These three go by a member's index.
   std::vector<std::optional<wire::Safety>> answers_;
   std::vector<size_t> to_ask_;
