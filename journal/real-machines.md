@@ -64,12 +64,16 @@ nodes and 20 client processes, in a cluster of 120 nodes with TLS. Each call mov
 | 56 | `c66b8df` | 62, 59, 57 | 27, 29, 26 | 14, 36, 21 | 2,900 to 3,500 |
 | 56 | `c5ba518` | 51, 55, 44 | 8, **14**, 10 | 0, **5**, 0 | 20 to 30 |
 | 56 | `bd08b86`, with `4a9a0b3` | 57, 49, 44 | **14, 15, 12** | **2, 4**, 0 | 27 to 56 |
+| 56 | `0c0e9eb` | 51, 42, 51 | **11, 15, 14** | 0, 0, 0 | 34 to 47 |
 
 No other machine had a late call. After the cap the core is full and completes about 100 calls a second, so the 560 that have waited take some 12 s. New
 calls go first within a process, but they still share the core with the old calls of 19 others, and a write waits for the earlier ones of its session.
 
 The new code's failed calls were all reads that it refused after 22.5 s, although the backlog was gone about 5 s later. Sparing a backlog of up to 16
-(`4a9a0b3`) did not help, because those had about 20. [The refusal now comes later](shedding.md). That has a test, but has not been run on these machines.
+(`4a9a0b3`) did not help, because those had about 20. [The refusal now comes later](shedding.md). In the last row none was refused.
+
+An untried option is to pause between a backlog's old reads while the holders are slow, so that 20 processes do not keep the core's queue long. It would
+be one more limiter, and would slow a large batch on a busy machine several times over.
 
 ## A longer round trip
 
