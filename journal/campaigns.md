@@ -45,6 +45,7 @@ The first still ran with the old rule, which flagged one answer whose third fail
 | 0402365 | 1900495846 | | A second auditor added five scenes, of which two failed (below) |
 | b37a619 | 1433513365 | 141,787 | All 22 held |
 | **92c0a66** | 376607204 | 164,533 | All 22 held, run by someone who wrote none of the last changes |
+| 6a00fd2 | one for each scene | 195,820 | 28 of 29 held, and the machine was too busy to judge latency. Under a flood of reads, two more racks whose links had 0.1 Mbit/s counted as lost, in a scene that was not kept |
 
 - `overtaken`: an idle handle whose extent had been rolled could neither read nor write without etcd's majority. That was a bug, fixed in f530562.
 - `quota`: without etcd's majority, a tenant at its quota waited out its deadline and was told that too few nodes had answered, where
