@@ -163,6 +163,15 @@ bool Maintenance::replace_after_starting_successors() {
 }
 
 bool Maintenance::replace_after_draining(const Batch& batch) {
+  const Node& first = *batch.nodes.front();
+  const std::string new_rack = batch.name() == first.rack() ? first.rack() + "-new" : first.rack();
+  const auto start_successors = [&] {
+    for (size_t i = 0; i < batch.nodes.size(); ++i) cluster_.add_node(new_rack, first.zone());
+  };
+  // In a small cluster, an early new rack lets extents grow too wide to leave the old one.
+  const bool may_start_first = new_rack == first.rack() || config_.shape.racks >= 14;
+  const bool starts_first = may_start_first && chance(random_, 0.5);
+  if (starts_first) start_successors();
   for (const Node& node : cluster_.nodes()) {
     if (!node.is_up() && node.rack() == batch.name()) forget(node);
   }
@@ -174,17 +183,15 @@ bool Maintenance::replace_after_draining(const Batch& batch) {
     Process& process = one_of(random_, batch.nodes)->process();
     trace_.say("FAULT {} is paused", process.host().name);
     process.pause();
-    thaw = cluster_.world().scheduler().after(spread(random_, 2s, 10s), [&] { process.resume(); });
+    thaw = cluster_.world().scheduler().after(spread(random_, 1s, 10s), [&] { process.resume(); });
   }
-  // A new rack that started sooner would let extents grow too wide to leave the old one.
-  const auto is_drained = [&] {
-    return std::ranges::count(cluster_.settings().repair().drained(), batch.name()) > 0;
-  };
-  convergence_.holds_within(kPatience, is_drained);
-  wait(kTimeForSettingsToSpread);
-  const Node& first = *batch.nodes.front();
-  const std::string new_rack = batch.name() == first.rack() ? first.rack() + "-new" : first.rack();
-  for (size_t i = 0; i < batch.nodes.size(); ++i) cluster_.add_node(new_rack, first.zone());
+  if (!starts_first) {
+    convergence_.holds_within(kPatience, [&] {
+      return std::ranges::count(cluster_.settings().repair().drained(), batch.name()) > 0;
+    });
+    wait(kTimeForSettingsToSpread);
+    start_successors();
+  }
   const bool is_empty = await_signal(batch.name() + " is not drained", [&](Duration limit) {
     return convergence_.holds_within(limit, [&] {
       // A lost session keeps its slots until somebody deletes it, as `status` advises.
