@@ -46,6 +46,8 @@ plant(SafetyOverlooksRepairThatIsStuck NoHolderMayStopWhileAShortWriteCannotBeCo
   [[state.blocks.degraded > 0 && (is_stuck || is_paused)]] [[state.blocks.degraded > 0 && is_paused]])
 plant(ASurveyMayTakeAnyTime APassThatOutlastsTheObjectionAfterAHandoverEndsInANo core/repair/steward/safety.cc
   [[runtime_.clock.now() - pass_began_ < kAnswerAfterHandover]] [[true]])
+plant(AnObjectionLeavesWithItsSession AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeShort
+  core/repair/steward/steward.cc [[!is_deleted && may_be_short]] [[false]])
 plant(SafetyTrustsAnOldView NothingMayStopWhileAStewardHasNotHeardOfAReboot core/repair/steward/safety.cc
   [[return mix(member.node(), member.incarnation());]] [[return member.node();]])
 plant(ReadinessOverlooksAReservedExtent WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent

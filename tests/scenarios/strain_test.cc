@@ -223,7 +223,7 @@ TEST_F(Flood, ALargeBatchIsServedAndANewCallDoesNotWaitForIt) {
 TEST_F(Flood, ABacklogThatDrainsLateInItsTimeIsNotRefused) {
   const auto batch = read_at_once(20);
   std::vector<Future<std::string>> newer;
-  for (const Duration until = s.world().now() + 23s; s.world().now() < until; s.wait(100ms)) {
+  for (const Duration until = s.world().now() + 25s; s.world().now() < until; s.wait(100ms)) {
     newer.push_back(a.read(0));
   }
   for (const auto& read : batch) EXPECT_EQ(read.outcome(), "ok");

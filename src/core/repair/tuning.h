@@ -225,7 +225,8 @@ inline constexpr Duration kSurveyRoundPause = 100ms;
 // finds it.
 inline constexpr int kSurveyPasses = 2;
 // A steward that hands over a session which may be short still objects for this long. A pass
-// therefore counts only the answers that come within this time.
+// therefore counts only the answers that come within this time, which leaves the last of 4,000
+// members about 1.2 s.
 inline constexpr Duration kAnswerAfterHandover =
     kSurveyRounds * kSurveyRoundPause + kSurveyReplyTimeout;
 // The most sessions, and the most nodes, that a refusal names.

@@ -160,9 +160,10 @@ void Steward::reconsider(const std::string& session) {
     managed.released = same && !ours && managed.pass && !managed.pass->runs_tasks();
     if (managed.released) return;
     const bool is_deleted = read && !same;
-    if (!ours && !is_deleted &&
-        managed.repair_state.changes_repaired != managed.repair_state.changes)
-      answer_for_a_while(session);
+    const SessionRepairState& state = managed.repair_state;
+    const bool may_be_short = state.changes_repaired != state.changes || state.waiting ||
+                              state.blocks.degraded > 0 || state.end != LogEndState::kKnown;
+    if (!ours && !is_deleted && may_be_short) answer_for_a_while(session);
     if (!same || !ours) managed_.erase(found);
     if (same && !ours) on_handover_(session);
   }
