@@ -311,7 +311,7 @@ plant(ReactionsToLatenessCostNothing AClientThatIsCutOffBlamesItselfAndGoesOnWhe
   core/flow/peers.cc [[if (waited >= kPatience ||]] [[if (true ||]])
 plant(AProcessNeverBlamesItself AClientThatIsCutOffBlamesItselfAndGoesOnWhenThePartitionHeals
   core/flow/peers.cc [[return are_most_late_ || now < blamed_until_;]] [[return false;]])
-plant(ARestartedReadLosesItsPlace AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten
+plant(ARestartedReadLosesItsPlace ABatchKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten
   core/session/read/reader.cc [[.waiting_since = waiting_since_,]] [[.waiting_since = fetching_since_,]])
 plant(APromotionWaitsItsTurn ATruncationUnderAWindowDoesNotWaitBehindQueuedReads
   core/session/write/writer.cc [[request{.index = index}]] [[request{.index = index, .longest_wait = 1h}]])

@@ -194,6 +194,36 @@ TEST(Regression, AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
   EXPECT_GE(unfinished(later), 20);
 }
 
+// Batches do not pass through the backlog, so all their reads wait in the flow itself.
+TEST(Regression, ABatchKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(a.append(std::string(64 * kKiB, 'x')).ok());
+  a.host().in.set_rate(256 * kKiB);
+  GatePtr old_bytes = s.hold(requests(Request::kGet) & [](const Packet& packet) {
+    return packet.request->get().number() == 1;
+  });
+  std::vector<std::vector<std::byte>> buffers(41, std::vector<std::byte>(64 * kKiB));
+  std::vector<size_t> finished;
+  const auto read = [&](size_t batch, uint32_t index) {
+    a.handle().read_batch({{index, buffers[batch]}}, kScriptTimeout,
+                          [&, batch](const auto& blocks) {
+                            EXPECT_TRUE(blocks[0].ok());
+                            finished.push_back(batch);
+                          });
+  };
+  read(0, 1);
+  ASSERT_TRUE(s.until_held(old_bytes));
+  for (size_t batch = 1; batch < buffers.size(); ++batch) read(batch, 0);
+  EXPECT_TRUE(a.write(1, "new").ok());
+  s.wait(1s);
+  old_bytes.reset();
+  s.wait(kScriptTimeout);
+  ASSERT_EQ(finished.size(), buffers.size());
+  EXPECT_EQ(buffers[0][0], std::byte{'n'});
+  EXPECT_LE(std::ranges::find(finished, 0) - finished.begin(), 20);
+}
+
 TEST(Regression, ATruncationUnderAWindowDoesNotWaitBehindQueuedReads) {
   Scenario s;
   ScriptedSession a = s.create("a", {.critical_last = 2});
