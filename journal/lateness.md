@@ -114,6 +114,19 @@ One cost remains. On those links about one append in 60, usually a process's fir
 The mean is the same. We suspect Linux's fixed 200 ms before it retries a packet that the host's own queue has refused, but have not shown it.
 Neither smaller pieces nor cheap hedges for a piece that is long left behind removed it.
 
+## Three runs of each trigger
+
+These are of `6a00fd2`, with each run on four cores of a busy machine, at a raised priority. No call failed.
+
+| Trigger | Timely after, s | Worst 5 s against the best |
+|---|---|---|
+| An eighth of the core for 10 s | 0, 1, 0 | |
+| The link capped at 5 Mbit/s for 10 s | 4, 4, 4 | |
+| Eight times the load on the machine | 1, 1, 2 | 79%, 84%, 70% |
+| Eight times the load on the nodes alone | 1, 3, 0 | 87%, 99%, 98% |
+
+The third row has no slack against its aim of 70%, and earlier builds fell to 50% on slower machines.
+
 ## The count
 
 `10fe295` removed 29 timeouts and added five, which left 133 of 157 in all. The files of these mechanisms grew from 5,778 lines to
