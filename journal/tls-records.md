@@ -37,6 +37,14 @@ each. There were two causes, found by forcing workers on a node with five client
 - **Every job woke a worker**, while the loop's thread went to sleep. Now one job may always wait for that thread. A core
   went from 18.3, 15.5 and 18.4 Gbit/s to 20.4, 21.9 and 21.2, and a lone client from 24, 21 and 22 to 29, 26 and 25.
 
+With both cured, twelve clients streamed from three nodes on a quiet machine of 32 cores, in turn with `c66b8df`. A node meets the aim of 25 Gbit/s, but with TLS
+each of its cores serves a little less than the one core did.
+
+| | `c66b8df`, Gbit/s | for each core | `fb56325`, Gbit/s | for each core |
+|---|---|---|---|---|
+| In the clear | 25.6, 31.2, 27.5 | 31.1, 37.5, 30.1 | 47.8, 41.4, 41.6 | 43.7, 43.7, 44.1 |
+| With TLS | 8.1, 8.7, 8.2 | 8.2, 8.7, 8.2 | 31.4, 27.4, 25.2 | 7.9, 7.9, 8.0 |
+
 ## Small messages
 
 A call that comes now and then has a flat profile. A fifth is the switch of threads, and most of the rest is code that has left
