@@ -9,6 +9,7 @@
 #include "io/monitor/limits.h"
 #include "io/monitor/metrics.h"
 #include "io/monitor/report_json.h"
+#include "io/monitor/web_request.h"
 
 namespace shardkeep {
 namespace {
@@ -97,7 +98,7 @@ class Endpoints : public Operation {
 
   void ask_to_stop(const WebRequest& asked, const WebResponder& respond) {
     wire::Request request;
-    request.mutable_ok_to_stop()->set_name(asked.path.substr(kOkToStop.size()));
+    request.mutable_ok_to_stop()->set_name(percent_decoded(asked.path.substr(kOkToStop.size())));
     node_.handle(request, {},
                  [respond, with_names = is_admin_(asked.token)](const wire::Reply& reply, auto&&) {
                    respond(permission(reply, with_names));

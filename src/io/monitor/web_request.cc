@@ -3,7 +3,6 @@
 #include <charconv>
 
 namespace shardkeep {
-namespace {
 
 namespace http = boost::beast::http;
 
@@ -20,14 +19,12 @@ std::string percent_decoded(std::string_view text) {
   return bytes;
 }
 
-}  // namespace
-
 WebRequest simplified(const http::request_header<>& request) {
   const std::string_view target = request.target();
   const size_t mark = std::min(target.find('?'), target.size());
   const std::string_view credentials = request[http::field::authorization];
   constexpr std::string_view kScheme = "Bearer ";
-  return {.path = percent_decoded(target.substr(0, mark)),
+  return {.path = std::string(target.substr(0, mark)),
           .query = percent_decoded(target.substr(std::min(mark + 1, target.size()))),
           .token = std::string(credentials.starts_with(kScheme) ? credentials.substr(kScheme.size())
                                                                 : "")};

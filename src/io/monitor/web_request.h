@@ -8,6 +8,9 @@
 
 namespace shardkeep {
 
+std::string percent_decoded(std::string_view text);
+
+// The query is decoded, and the path is left as it was sent.
 WebRequest simplified(const boost::beast::http::request_header<>& request);
 
 }  // namespace shardkeep
