@@ -81,9 +81,12 @@ def test_a_node_may_be_stopped_only_while_its_sessions_are_whole(shell):
 
 
 def test_a_drain_is_unknown_while_its_node_does_not_answer(shell):
-    node = up(shell, 4)["nodes"][0]
+    cluster = up(shell, 4)
+    node = cluster["nodes"][0]
     shell.run("drain", "rack-00")
-    shell.until(lambda: b"slots left" in shell.run("status"))
+    # `status` has the settings of the seed that answers, and each hears of the drain in its own time.
+    for seed in cluster["seeds"].split(","):
+        shell.until(lambda seed=seed: b"slots left" in shell.run("status", "--seeds", seed))
     os.kill(node["pid"], signal.SIGSTOP)
     assert b"rack-00: unknown" in shell.run("status")
     assert shell.status()["repair"]["drained"] == {"rack-00": {"slots_left": None}}
