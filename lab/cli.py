@@ -12,7 +12,6 @@ import tempfile
 from pathlib import Path
 
 from lab import check as checker
-from lab.backends.local.linkcheck import check_links
 from lab.backends.local.run import Options, run_workload
 from lab.backends.machines import plan as machines
 from lab.backends.machines.agent import Machine, follow
@@ -30,7 +29,7 @@ from lab.scenario.units import seconds
 from lab.scenario.workload import read_document
 
 from .errors import LabError
-from .programs import find_condition_programs, find_programs, find_simulator
+from .programs import find_programs, find_simulator
 from .report import expectations
 from .rundir import RunDir
 from .scenario import soak
@@ -81,11 +80,6 @@ def _parser():
     add("--print", action="store_true", help="print the workload instead of running it")
     add = command("report", _report, "report on the records of a run", _report_options)
     add("folder", help="as left by --keep, or merged from several machines")
-    help = "measure a workload's network, and its storm, with bare TCP"
-    add = command("links", _links, help, _workload_options)
-    add("--storm", action="store_true", help="play only the storm")
-    add("--json", metavar="OUT", type=Path, help="write the storm's times there")
-    add("--build", metavar="DIR", help="use the programs there as they are")
     help = "print the faults that a run on real machines calls for"
     command("timetable", _timetable, help, _workload_options, _machines_option)
     help = "play one machine's part in a run on real machines"
@@ -260,13 +254,6 @@ def _publish(scenario, run_dir, json_path):
         if json_path.is_file() and not draw_timeline(report, json_path.with_suffix(".png")):
             print("lab: install matplotlib to get a timeline", file=sys.stderr)
     return MISSED if missed else 0
-
-
-def _links(arguments):
-    scenario = _scenario(arguments)
-    programs = find_condition_programs(scenario.workload, arguments.build)
-    print(f"{scenario.workload.name}: seed {scenario.seed}", file=sys.stderr)
-    check_links(scenario, programs, arguments.storm, arguments.json)
 
 
 def _timetable(arguments):

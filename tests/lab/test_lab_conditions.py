@@ -4,21 +4,18 @@ A busy machine can only make a packet later, so these go by order, by counts and
 """
 
 import contextlib
-import json
 import os
 import socket
 import subprocess
-import sys
 import time
 from pathlib import Path
 
 import pytest
-from drafts import BUILD, PROJECT, event
+from drafts import BUILD, event
 from fabrics import fabric_test
+from probes import connect, round_trips_s, transfer_s
 
 from lab.backends.local.helper import Helper
-from lab.backends.local.probes import connect, round_trips_s, transfer_s
-from lab.backends.processes import run_tool
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 
@@ -191,12 +188,3 @@ def test_busy_threads_are_pinned_to_each_core_at_normal_priority():
 @pytest.mark.parametrize("command", [["shardkeep-spin", "1"], ["shardkeep-delay"]])
 def test_the_helpers_end_with_their_input(command):
     subprocess.run([BUILD / command[0], *command[1:]], input="", timeout=60, check=True, text=True)
-
-
-@needs_root
-def test_bare_tcp_plays_a_storm_and_cannot_beat_the_wire(tmp_path):
-    workload, out = Path(__file__).parent / "runs" / "conditions.toml", tmp_path / "floor.json"
-    lab = [sys.executable, PROJECT / "tools" / "lab"]
-    run_tool(*lab, "links", workload, "--storm", "--build", BUILD, "--json", out)
-    floor = json.loads(out.read_text())
-    assert floor["resume"]["over_wire"] > 1 and floor["resume_all"]["over_wire"] > 1

@@ -8,8 +8,7 @@ import sys
 
 import pytest
 from fabrics import fabric_test
-
-from lab.backends.local.probes import transfer_s
+from probes import transfer_s
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 in_a_fabric = fabric_test(racks=2, link="80Mbit", rack_uplink="120Mbit")

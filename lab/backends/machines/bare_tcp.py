@@ -3,7 +3,6 @@
 Each thread makes a few blocking calls, so that the kernel does the work and not the interpreter.
 """
 
-import collections
 import contextlib
 import math
 import socket
@@ -19,9 +18,6 @@ PORT = 7401
 SOURCES = 8  # As many as a block has data fragments.
 _PIECE_BYTES = MiB
 _REQUEST_BYTES = 8
-_LEAST_PIECE_BYTES = 64 << 10
-_PIECES_PER_SENDER = 32  # If the size allows, so that the last pieces are a small part of it.
-_PIECES_IN_FLIGHT = 2  # One on its way and one requested, so that a sender never idles.
 _SILENCE_S = 3
 _TCP_RTO_MIN_US = 45  # Since Linux 6.15.
 
@@ -65,36 +61,6 @@ def pull(ips, sizes) -> list[float]:
         return ends_s
 
 
-def pull_from_any(ips, size, await_start) -> float:
-    """Fetches `size` bytes in pieces, each from the next sender that is ready. Gives the seconds.
-
-    `await_start` blocks each thread until the start, and gives its time. Threads and connections
-    are made before it, since an interpreter that is moving bytes is slow to start more threads.
-    TCP shares a link unevenly, so with equal shares the slowest sender would decide the time.
-    """
-    piece_bytes = size // (_PIECES_PER_SENDER * len(ips))
-    piece_bytes = min(max(piece_bytes, _LEAST_PIECE_BYTES), _PIECE_BYTES)
-    pieces = iter([min(piece_bytes, size - start) for start in range(0, size, piece_bytes)])
-    sink = bytearray(piece_bytes)
-
-    def fetch(ip):
-        with _tuned(socket.socket()) as connection:
-            connection.connect((ip, PORT))
-            requested = collections.deque()
-            _receive(connection, 1, sink)  # The sender's thread is ready too.
-            began_s = await_start()
-            for piece in pieces:
-                connection.sendall(piece.to_bytes(_REQUEST_BYTES))
-                requested.append(piece)
-                if len(requested) == _PIECES_IN_FLIGHT:
-                    _await_bytes(connection, requested.popleft(), sink)
-            _await_bytes(connection, sum(requested), sink)
-            return time.monotonic() - began_s
-
-    with ThreadPoolExecutor(len(ips)) as pool:
-        return max(pool.map(fetch, ips))
-
-
 def _tuned(connection):
     """As src/io/net/tcp.cc does, so that the store gets no credit for better options."""
     options = (
@@ -112,10 +78,6 @@ def _tuned(connection):
 def _receive(connection, size, sink):
     if size:
         connection.sendall(size.to_bytes(_REQUEST_BYTES))
-    _await_bytes(connection, size, sink)
-
-
-def _await_bytes(connection, size, sink):
     while size:
         if not (received := connection.recv_into(sink, min(size, len(sink)), socket.MSG_WAITALL)):
             raise ConnectionResetError("the sender has gone")

@@ -1,11 +1,10 @@
-"""Bare TCP between the hosts of a Fabric: timed transfers, round trips, and floods.
+"""Bare TCP between the hosts of a Fabric: timed transfers and round trips.
 
 A thread moves a MiB or more with each blocking call, so that the kernel does the work and not the
 interpreter.
 """
 
 import contextlib
-import itertools
 import math
 import select
 import socket
@@ -18,7 +17,7 @@ _PIECE = memoryview(bytes(4 * MiB))
 _SINK = bytearray(len(_PIECE))  # All threads write to it, and nobody reads it.
 
 
-def connect(fabric, sender, receiver, dscp=0):
+def connect(fabric, sender, receiver):
     """Gives the sender's end and the receiver's. They use CUBIC, as the system's connections do."""
     with fabric.inside(sender):
         listener = socket.create_server((fabric.ip(sender), 0))
@@ -26,7 +25,6 @@ def connect(fabric, sender, receiver, dscp=0):
         inbound = socket.create_connection(listener.getsockname())
         outbound, _ = listener.accept()
     for end in (outbound, inbound):
-        end.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, dscp << 2)
         end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with contextlib.suppress(OSError):
             end.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
@@ -49,29 +47,12 @@ def transfer_s(fabric, pairs, size) -> float:
     return time.monotonic() - start_s
 
 
-@contextlib.contextmanager
-def flood(fabric, pairs):
-    """Each (sender, receiver) sends as fast as it can, for as long as the context lasts."""
-    connections = [connect(fabric, *pair) for pair in pairs]
-    over = threading.Event()
-    threads = _start_streams(
-        connections,
-        lambda: itertools.takewhile(lambda _: not over.is_set(), itertools.repeat(_PIECE[:MiB])),
-    )
-    try:
-        yield
-    finally:
-        over.set()
-        for thread in threads:
-            thread.join()
-
-
-def round_trips_s(fabric, host, other, dscp=0, for_s=0.3, timeout_s=2) -> list[float]:
+def round_trips_s(fabric, host, other, for_s=0.3, timeout_s=2) -> list[float]:
     """Passes one byte there and back, as often as fits in `for_s`, and at least once.
 
     A trip that times out is infinite, and the last.
     """
-    near, far = connect(fabric, host, other, dscp)
+    near, far = connect(fabric, host, other)
     trips_s, until_s = [], time.monotonic() + for_s
     with near, far:
         while not trips_s or time.monotonic() < until_s:
