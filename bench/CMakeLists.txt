@@ -3,4 +3,3 @@ include_directories(${PROJECT_SOURCE_DIR})
 
 add_subdirectory(python)
 add_subdirectory(resume)
-add_subdirectory(small)

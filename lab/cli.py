@@ -19,7 +19,6 @@ from lab.backends.machines.merge import merge
 from lab.backends.processes import run_tool
 from lab.backends.simulated.run import read_costs, simulate_workload
 from lab.compare import cli as comparison
-from lab.report import figures
 from lab.report.records import Records
 from lab.report.report import Report
 from lab.report.summary import summarize
@@ -91,8 +90,6 @@ def _parser():
     add("--faults-early", metavar="TIME", default="0s", help=help)
     help = "compare with Redis Cluster and Mooncake Store: see docs/testing/comparison.md"
     command("compare", comparison.compare, help, comparison.add_options)
-    help = "play the workloads of docs/benchmarks.md, and print a line for each"
-    command("figures", figures.play_all, help, figures.add_options)
     return parser
 
 
