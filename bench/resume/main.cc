@@ -11,10 +11,10 @@
 #include <chrono>
 #include <ctime>
 #include <future>
+#include <iostream>
 #include <vector>
 
 #include "bare_tcp.h"
-#include "bench/bench.h"
 #include "content.h"
 #include "shardkeep/client.h"
 
@@ -23,6 +23,12 @@ namespace {
 
 constexpr const char* kSession = "resumed";
 constexpr double kCriticalShare = 0.14;  // As in the storm workloads.
+
+template <typename T>
+T must(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return std::move(*result);
+}
 
 // Touched beforehand, as an application's buffers would be. It lasts until the process ends.
 std::span<std::byte> allocate(size_t blocks) {
@@ -130,5 +136,10 @@ void run(const std::vector<std::string>& words) {
 }  // namespace shardkeep::bench
 
 int main(int argc, char** argv) {
-  return shardkeep::bench::run_main(argc, argv, shardkeep::bench::run);
+  try {
+    shardkeep::bench::run({argv + 1, argv + argc});
+  } catch (const std::exception& failure) {
+    std::cerr << argv[0] << ": " << failure.what() << std::endl;
+    return EXIT_FAILURE;
+  }
 }

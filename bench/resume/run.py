@@ -16,6 +16,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 CLIENT_CORES = 4
@@ -24,6 +25,7 @@ DEAD_RACKS = 2  # The most that bulk blocks survive.
 BLOCKS_PER_GIB = 512
 NODE_MIB_PER_GIB = 260  # A node holds up to an eighth of each block; this is twice that.
 LEAST_SHARE_OF_BARE_TCP, MOST_TAKEOVER_MS, LEAST_WRITE_GBIT = 0.8, 10, 30
+IDLE_S, MOST_IDLE_PERCENT = 10, 1
 
 
 class Bench:
@@ -48,11 +50,23 @@ class Bench:
         print(f"{command:7}{line}", end="", flush=True)
         return json.loads(line)
 
+    def busiest_idle_percent(self) -> float:
+        """Of a core, among the nodes, which hold the session."""
+        before_s = list(map(_cpu_s, self._cluster["nodes"]))
+        time.sleep(IDLE_S)
+        used_s = (_cpu_s(node) - was_s for node, was_s in zip(self._cluster["nodes"], before_s))
+        return max(used_s) / IDLE_S * 100
+
     def degrade(self):
         """Repair is paused, so that every later read has to decode."""
         _run(self._shardkeep, "repair", "--pause", "--seeds", self._cluster["seeds"])
         for node in random.sample(self._cluster["nodes"], DEAD_RACKS):  # One node a rack.
             os.kill(node["pid"], signal.SIGKILL)
+
+
+def _cpu_s(node):
+    fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def _on(cores):
@@ -81,6 +95,7 @@ def main():
         write_gbit = bench.measure("write")["gbit"]
         for state, rows in resumes.items():
             if state == "degraded":
+                idle_percent = bench.busiest_idle_percent()
                 bench.degrade()
             for _ in range(ROUNDS):
                 bare.append(bench.measure("pull"))
@@ -93,8 +108,9 @@ def main():
         print(f"{state}: {share:.2f} of {bare_gbit:.1f} Gbit/s (target {LEAST_SHARE_OF_BARE_TCP})")
     print(f"takeover: {takeover_ms:.1f} ms (target {MOST_TAKEOVER_MS})")
     print(f"writing: {write_gbit:.1f} Gbit/s (target {LEAST_WRITE_GBIT})")
-    reads_met = min(shares.values()) >= LEAST_SHARE_OF_BARE_TCP
-    return not (reads_met and takeover_ms <= MOST_TAKEOVER_MS and write_gbit >= LEAST_WRITE_GBIT)
+    print(f"an idle node: {idle_percent:.1f}% of a core (target {MOST_IDLE_PERCENT})")
+    rates_met = min(shares.values()) >= LEAST_SHARE_OF_BARE_TCP and write_gbit >= LEAST_WRITE_GBIT
+    return not (rates_met and takeover_ms <= MOST_TAKEOVER_MS and idle_percent <= MOST_IDLE_PERCENT)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,6 @@ from pathlib import Path
 from lab.backends.testbed import fresh_testbed
 from lab.errors import LabError
 from lab.programs import PROJECT
-from lab.scenario import units
 from lab.scenario.scenario import Scenario
 from lab.scenario.workload import read_document
 
@@ -23,7 +22,6 @@ from .summary import judge, summarize
 from .trials import Trial, kind_of
 
 WORKLOADS = {"resume": "peers.toml", "write": "write-cost.toml", "read": "read-cost.toml"}
-TESTS = (*WORKLOADS, "stream")
 PEERS = {peer.NAME: peer for peer in (RedisCluster, LeanRedisCluster, MooncakeStore)}
 SYSTEMS = ("shardkeep", *PEERS)
 
@@ -38,14 +36,12 @@ def compare(arguments) -> int:
 def add_options(add):
     add("--seeds", type=int, nargs="+", help="one pass for each (default: fresh ones)")
     add("--repeat", type=int, default=1, help="passes with fresh seeds (default: 1)")
-    add("--tests", nargs="+", choices=TESTS, default=TESTS)
+    add("--tests", nargs="+", choices=WORKLOADS, default=WORKLOADS)
     add("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     help = "change a workload as the lab does, as in write:duration=5s"
     add("--set", metavar="TEST:KEY=VALUE", action="append", default=[], help=help)
     help = "change a peer's setting, as in redis:io-threads=2 or mooncake:MC_TCP_SLICE_SIZE=65536"
     add("--tune", metavar="PEER:KEY=VALUE", action="append", default=[], help=help)
-    add("--stream-size", default="8GiB", help="of the session that one client reads")
-    add("--stream-clients", type=int, default=1, help="share that work, each with its own thread")
     add("--out", type=Path, default=PROJECT / "out" / "peers", help="for the JSON, plot and logs")
     add("--build", metavar="DIR", help="use the programs there as they are")
     add("--install", action="store_true", help="install and build, but measure nothing")
@@ -89,19 +85,13 @@ class _Pass:
         logs = self._arguments.out / "logs" / f"{self._seed}-{test}-{system}"
         try:
             if system == "shardkeep":
-                yield {"system": system} | self._ours(test, logs)
-            elif test in WORKLOADS:
+                ours = (test, *self._workload(test), self._seed, self._programs, logs)
+                yield {"system": system} | own_trials.play(*ours)
+            else:
                 for mode, figures in self._theirs(test, PEERS[system], logs):
                     yield {"system": system, "mode": mode} | figures
         except (LabError, OSError) as error:
             yield {"system": system, "failure": str(error)}
-
-    def _ours(self, test, logs):
-        if test in WORKLOADS:
-            return own_trials.play(test, *self._workload(test), self._seed, self._programs, logs)
-        with fresh_testbed(logs) as testbed:
-            size, clients = units.size(self._arguments.stream_size), self._arguments.stream_clients
-            return own_trials.stream_and_idle(size, clients, self._seed, self._programs, testbed)
 
     def _theirs(self, test, peer, logs):
         scenario = Scenario(read_document(*self._workload(test)), self._seed)

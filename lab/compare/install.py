@@ -18,10 +18,6 @@ class Programs:
     mooncake_python = _VENV / "bin" / "python"
 
     @property
-    def stream(self):
-        return self.folder / "shardkeep-stream"
-
-    @property
     def redis_load(self):
         return self.folder / "redis-load"
 
@@ -42,7 +38,7 @@ def build(build_dir=None) -> Programs:
     run_step(TOOLS / "setup", "--peers")
     find_programs()
     run_step("cmake", folder)  # It may have been configured before hiredis was there.
-    targets = ("shardkeep-stream", "shardkeep-content", "redis-load")
+    targets = ("shardkeep-content", "redis-load")
     jobs = run_tool(TOOLS / "jobs").strip()
     run_step("cmake", "--build", folder, "--parallel", jobs, "--target", *targets)
     return Programs(folder)

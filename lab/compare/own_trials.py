@@ -1,21 +1,12 @@
-"""Measures shardkeep's side: the workloads through the lab, one client's stream, and an idle
-node."""
+"""Measures shardkeep's side, by playing the workloads through the lab."""
 
 import json
-import math
-import statistics
 import subprocess
 import sys
-import time
 
-from lab.backends.cluster import Cluster
 from lab.errors import LabError
-from lab.programs import TOOLS, find_programs
-from lab.scenario.scenario import Scenario
+from lab.programs import TOOLS
 from lab.scenario.units import GiB
-
-_STREAM_RACKS = 14  # One session lives in no more.
-_IDLE_S = 10
 
 
 def play(kind, path, overrides, seed, programs, log_dir) -> dict:
@@ -51,42 +42,3 @@ def _cost_figures(report, kind):
         "cpu_s_per_GiB": report["cpu_s_per_GiB"][key],
         "memory_ratio": report["memory_ratio"],
     }
-
-
-def stream_and_idle(session_bytes, clients, seed, programs, testbed) -> dict:
-    cluster = _start_cluster(session_bytes, seed, programs, testbed)
-    seeds = ",".join(cluster.addresses())
-    command = [programs.stream, "--seeds", seeds, "--size", session_bytes, "--clients", clients]
-    client = testbed.processes.start("stream", command, piped=True)
-    reads = [json.loads(line) for line in client.popen.stdout]
-    client.wait()
-    if client.exit_code():
-        raise LabError(f"the stream failed: {client.log_tail()}")
-    return {
-        "Gbit_per_s": statistics.median(8e-9 * read["bytes"] / read["seconds"] for read in reads),
-        "cores": max(read["cpu_s"] / read["seconds"] for read in reads),
-        "idle_percent": _busiest_when_idle(list(cluster.nodes.values())),
-    }
-
-
-def _start_cluster(session_bytes, seed, programs, testbed):
-    node_MiB = 64 + math.ceil(session_bytes / 6) // 2**20  # An eighth, and the reserves.
-    document = {
-        "name": "stream",
-        "duration": "1s",
-        "cluster": {"racks": _STREAM_RACKS, "nodes_per_rack": 1, "node_memory": f"{node_MiB}MiB"},
-        "group": [{"name": "unused", "sessions": 1, "size": "2MiB"}],
-    }
-    scenario, lab_programs = Scenario(document, seed), find_programs(programs.folder)
-    cluster = Cluster(
-        scenario, testbed.network, testbed.processes, lab_programs, testbed.disk, testbed.memory, ()
-    )
-    cluster.start()
-    return cluster
-
-
-def _busiest_when_idle(nodes):
-    """In percent of a core. The nodes still hold the session."""
-    before_s = [node.cpu_s() for node in nodes]
-    time.sleep(_IDLE_S)
-    return max(node.cpu_s() - was_s for node, was_s in zip(nodes, before_s)) / _IDLE_S * 100

@@ -33,9 +33,6 @@ TARGETS = (
     Target("write rate / Redis's", "write", "GiB_per_s", 2, True, _REDIS),
     Target("read rate / its primaries'", "read", "GiB_per_s", 1, True, _PRIMARIES),
     Target("memory per byte", "read", "memory_ratio", 1.32),
-    Target("one client's Gbit/s", "stream", "Gbit_per_s", 25, True),
-    Target("one client's cores", "stream", "cores", 4),
-    Target("idle node, % of a core", "stream", "idle_percent", 1),
 )
 
 

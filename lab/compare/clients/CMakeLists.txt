@@ -1,6 +1,3 @@
-add_executable(shardkeep-stream stream_main.cc)
-target_link_libraries(shardkeep-stream PRIVATE sk_load_content sk_client)
-
 # For the client of Mooncake Store, whose only packaged interface is Python's.
 add_library(shardkeep-content MODULE content_module.cc)
 set_target_properties(shardkeep-content PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
