@@ -2,31 +2,25 @@
 
 Why shardkeep is as it is: one entry for each decision, which opens with the outcome, and then gives the options that
 lost and their numbers. An entry's figures are those of the day when it was written;
-[the benchmarks](../docs/benchmarks.md) have the current ones.
+[the benchmarks](../docs/benchmarks.md) have the current ones. Commit 16ac4a5 has longer forms of most entries, and the programs of
+finished experiments that have been removed since.
 
 ## The protocol
 
-- [confirming-reads](confirming-reads.md): an owner confirms a read by sending its mark again.
-- [length-in-the-mark](length-in-the-mark.md): the mark holds the session's length, so truncations need no replay.
+- [marks](marks.md): a mark holds the length and the last run, and is sent again to confirm a read.
 - [rolls](rolls.md): etcd reserves the next extent first, so that no state of etcd stops a read or a resume.
-- [stale-extents](stale-extents.md): no session starts to use an extent that has lost votes unnoticed.
-- [short-lived-handles](short-lived-handles.md): marks of constant size, and housekeeping by handles that live for one turn.
 - [takeover](takeover.md): three round trips until the first read, which waits for the headers of two extents.
-- [code-width](code-width.md): eight data fragments, and four parities for critical blocks.
-- [first-write](first-write.md): a fifteenth slot, so that a storm on fast links waits for no roll.
+- [code-width](code-width.md): eight data fragments, four parities for critical blocks, and a fifteenth slot.
 - [placement](placement.md): a session keeps to one set of racks, so that losses fall together.
 - [lost-verdicts](lost-verdicts.md): when a silent holder may be given up for dead.
-- [creates](creates.md): a create that lost to a rival is not in doubt.
-- [pipelines](pipelines.md): a failed write of any kind fails those behind it, and why the simulator had missed a hole.
+- [failed-calls](failed-calls.md): which failures are definite, in pipelines and in races to create.
 
 ## Moving bytes
 
-- [reading](reading.md): small pieces from the quickest holders, against whole fragments.
-- [crawling](crawling.md): a slow node learns that from its callers, and tells the others.
+- [reading](reading.md): small pieces from the quickest holders, and a slow node that says so.
 - [others-latency](others-latency.md): what a failure, a roll and repair cost working sessions, traced call by call.
 - [lateness](lateness.md): one verdict, one budget and nothing sent twice, so that overload ends when its cause does.
 - [flow-control](flow-control.md): a fixed number of bytes in the queues, against a delay for each class and a fixed credit.
-- [shedding](shedding.md): refusing late reads, so that twice the capacity does not collapse a client.
 - [removals](removals.md): mechanisms for speed, switched off one at a time, and the four that were not missed.
 - [transport](transport.md): Asio for readiness, and our own reads and writes, against io_uring.
 - [cheap-bytes](cheap-bytes.md): where the CPU goes, and what fewer messages and larger buffers saved.
@@ -55,7 +49,7 @@ lost and their numbers. An entry's figures are those of the day when it was writ
 - [orphans](orphans.md): reporting and expiring sessions that have no holder left.
 - [eviction](eviction.md): nodes that lack memory choose, stewards delete, and writers wait.
 - [long-sessions](long-sessions.md): millions of blocks, without holding up a node.
-- [life-after-a-loss](life-after-a-loss.md): compacting around lost blocks, and what a recovery shuts out.
+- [recovery](recovery.md): what a recovery keeps and shuts out, and compacting around lost blocks.
 - [repair-grace](repair-grace.md): how long to wait for a silent node.
 - [repair-pacing](repair-pacing.md): a window, a fixed rate, or nothing.
 
@@ -64,8 +58,7 @@ lost and their numbers. An entry's figures are those of the day when it was writ
 - [python-binding](python-binding.md): waiting on a file descriptor, for Ctrl-C, asyncio and fork.
 - [vllm](vllm.md): a tier that finds a prompt's KV cache by its hashes, with no index, and turns every failure into a miss.
 - [checkpointer](checkpointer.md): LangGraph's index lives in block names.
-- [monitoring](monitoring.md): metrics and the status page on the node's own thread.
-- [steady-status](steady-status.md): an estimate of repair's time that does not jump, and a count of losses that does not dip.
+- [monitoring](monitoring.md): metrics and the status page on the node's own thread, with figures that do not jump.
 - [packaging](packaging.md): one wheel for most systems, and a chart that updates rack by rack.
 - [security](security.md): a guard in front of the node, with tokens and quotas.
 - [handshakes](handshakes.md): most of TLS's cost was the host's choice of key exchange.
@@ -74,9 +67,8 @@ lost and their numbers. An entry's figures are those of the day when it was writ
 ## Testing and measuring
 
 - [bugs](bugs.md): what the fault tests found, each with its regression test.
-- [campaigns](campaigns.md): what the long fault campaigns and the audits showed.
+- [campaigns](campaigns.md): what a million seeds, the soaks and the audits showed.
 - [simulated-operator](simulated-operator.md): maintenance in the simulator, and the defects that it finds.
-- [million-seeds](million-seeds.md): the ranges of seeds that were run, what they found, and what is left.
 - [model](model.md): what model checking found.
 - [simulator](simulator.md): judging answers, not internals.
 - [fleet-simulator](fleet-simulator.md): 4,000 nodes with sizes in place of bytes, and how well it agrees with real runs.
@@ -84,9 +76,7 @@ lost and their numbers. An entry's figures are those of the day when it was writ
 - [lab](lab.md): shaped links that do not flatter, delay without netem, and priorities.
 - [real-machines](real-machines.md): runs without a coordinator, a capped link, a longer round trip, and cold resumes beside plain TCP.
 - [real-fleet](real-fleet.md): from 25 machines to 4,000 nodes on 200, two of which collapsed.
-- [suites](suites.md): `make test` is what one build can run.
-- [documents](documents.md): a site whose links, examples and reference are tested.
-- [names](names.md): standard terms, layered folders and tuning headers, and the proof that no behaviour changed.
+- [upkeep](upkeep.md): standard terms, documents that are tested, and a `make test` of one build.
 
 ## Logs of runs
 

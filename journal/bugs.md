@@ -7,7 +7,7 @@ Each line says what went wrong, how it was cured, and which test now fails witho
 - By reading: a swap that started from a remembered manifest could overwrite another one that a restored etcd had given the same revision, with no alarm ([collection](collection.md#a-swap-that-straddles-a-restore)). Test: `ASwapDoesNotOverwriteAnotherValueThatARestoredEtcdGaveTheSameRevision`.
 - Likewise: a seal that had lost its race could win it up to 20 s later, in an etcd that had forgotten the winner. Test: `AnUrgentSwapThatComesSecondsAfterItsReadLeavesARestoredEtcdAlone`.
 - The same, by a steward that rolled again before the restore had been noted ([collection](collection.md)). Tests: `NoStewardRollsAgainWhenARestoredEtcdsRevisionHasCaughtUpUnseen`, `SaysOfAClosedMarkThatEtcdWentBackFromTheMomentThatItKnows`.
-- storm-late.toml: calls failed as *unavailable*, because readers and its own host's writers buried a crawling node that some sessions could not do without ([crawling](crawling.md)). Test: `test_no_call_fails_when_sessions_cannot_do_without_a_crawling_node`.
+- storm-late.toml: calls failed as *unavailable*, because readers and its own host's writers buried a crawling node that some sessions could not do without ([crawling](reading.md#a-crawling-node)). Test: `test_no_call_fails_when_sessions_cannot_do_without_a_crawling_node`.
 - On five machines with a tolerance of 2, losing two racks made *critical* blocks read lost. A bulk record had two copies, so its header went with them, and the gap could have been an overwrite (R9). A bulk record now always has more fragments than the tolerance. Test: `FewRacks.KeepThePromiseOfTheirTolerance/5Tolerating2`.
 - A nearly full cluster never answered *full*: nodes with less room than a fragment still looked usable to the gateway, so the owner rolled until its deadline. The owner now names the nodes that refused the write. Test: `BadInput.AFullClusterRefusesAppendsKeepsItsDataAndCanBeEmptied`.
 - 4,000 nodes that started at once kept a real etcd saturated with their own scouts, hedges and scans, and never all signed in ([etcd client](etcd-client.md)). Test: `bench/catalog` of commit c66b8df, run by hand because it needs the whole machine.
@@ -46,8 +46,8 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Trying the procedure for a restored etcd: a node that distrusted etcd could not leave its clean-stop token, so the very restart that its alarm asked for cost every node its votes, and every session the end of its log. Test: `test_a_restored_etcd_is_distrusted_until_the_operator_says_otherwise`.
 - [The third hour's soak](campaigns.md): with reads queued for 20 s, one whose block was overwritten meanwhile went to the back of the queue, and timed out while later ones were served. Test: `AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten`.
 - Likewise: a truncation under a window stood in that queue once for each block that it promoted, timed out, and took the writes behind it along. Test: `ATruncationUnderAWindowDoesNotWaitBehindQueuedReads`.
-- From outside: an append landed behind an overwrite that had failed in the same `gather`. Truncations, demotions, an `extend` with a bad block size, and bad arguments in Python left holes too ([pipelines](pipelines.md)). Tests: `AWriteOfAnyKindThatCannotBeMadeFailsThoseQueuedBehindIt`, `test_a_failed_write_of_any_kind_takes_the_rest_of_its_gather_with_it`.
-- By reading: a create that was hedged and then lost to a rival ended *in doubt*, and `shardkeep put` and the checkpointer gave up on it ([creates](creates.md)). Test: `AResentCreateThatLostToARivalIsNotInDoubt`.
+- From outside: an append landed behind an overwrite that had failed in the same `gather`. Truncations, demotions, an `extend` with a bad block size, and bad arguments in Python left holes too ([pipelines](failed-calls.md#pipelines)). Tests: `AWriteOfAnyKindThatCannotBeMadeFailsThoseQueuedBehindIt`, `test_a_failed_write_of_any_kind_takes_the_rest_of_its_gather_with_it`.
+- By reading: a create that was hedged and then lost to a rival ended *in doubt*, and `shardkeep put` and the checkpointer gave up on it ([creates](failed-calls.md#creates)). Test: `AResentCreateThatLostToARivalIsNotInDoubt`.
 - From outside: a stalled LangGraph worker rolled its thread back, in three ways, and a search found more ([checkpointer](checkpointer.md#a-checkpoint-is-a-compare-and-swap-on-the-head)). Test: `test_a_stalled_run_cannot_roll_its_thread_back`.
 - From outside: a LangGraph worker kept a handle that had ended as *lost*, after the thread had been begun again. Any error now drops the handle. Test: `test_a_worker_sees_that_a_lost_thread_was_begun_again`.
 
@@ -70,7 +70,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The lab itself ended a soak with "File exists": a host that got its power back answered a stray packet before its neighbours were set. Test: `test_a_host_comes_back_while_others_keep_sending_to_it`.
 - The checker, in `test_sessions_resume_through_a_storm`: a read said *lost*, rightly, while an overwrite of that block was still waiting for a roll, and was judged by the holders of the new version. Test: `test_a_block_may_be_lost_until_its_overwrite_is_acknowledged`.
 - Trying the procedure for a lost block: a session whose open extent was lost, and whose new steward had never seen its length, counted no lost block, so nobody was paged. Test: `test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_ends`.
-- Lab, overload.toml: at twice the capacity, writes hedged one another until a third of the links' work was wasted ([shedding](shedding.md)). Test: `test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak`.
+- Lab, overload.toml: at twice the capacity, writes hedged one another until a third of the links' work was wasted ([shedding](lateness.md#twice-the-capacity)). Test: `test_twice_the_writes_that_the_links_carry_leave_four_fifths_of_the_peak`.
 - A review, not a test: a question that met a slow gateway went back to the favourite, even if that had just failed it. With a dead or refusing favourite and a next gateway cut off from etcd, it never reached a third; and one node with old keys could supply all three denials, which ends an owner's handle. Tests: `OddGateways.*`.
 - 4,000 creates at once on a busy machine threw away more extents than they kept, since every node seemed late and every gateway slow ([real machines](real-machines.md)). Tests: `Prepare.WhenEveryNodeIsSlowNoneIsLateAndNoWorkIsRepeated`, `ManyRequests.*`.
 - `test_a_quota_bounds_the_whole_cluster_and_a_session_goes_on_from_share_to_share` failed once in about 180 runs, with 1.21 times the quota in use. A critical write makes do without the slot whose share is used up, and repair, which no quota stops, then adds that fragment: 15 shares became 20. A write that meets a quota now needs all its fragments.
@@ -103,7 +103,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - On real processes: after a power cut of everything no block counted as lost, and no session expired ([orphans](orphans.md)). Tests: `Orphans.*`.
 - On real processes, four messages misled. A resume advised salvage while nodes were merely frozen (`Advice.WhileMostNodesAreFrozenItIsToWaitAndWaitingWorks`). `status` spoke of nodes that are down with all of them up (`test_status_holds_out_hope_for_lost_blocks_only_while_one_of_their_nodes_is_down`). A quota made nodes log a lack of memory (`TenantTest.AWriteThatTheQuotaRefusesDoesNotCountAsALackOfMemory`). "No space left" did not name the arena that a wiped node had left behind (`test_without_room_for_its_arena_a_node_names_those_that_no_process_uses`).
 - From outside: with etcd full, a roll closed the extent and could not seal it, and 18 of 20 sessions could not be read or resumed ([rolls](rolls.md)). Tests: the `Roll` suite, `test_a_full_etcd_stops_no_read_and_no_resume`.
-- From outside: the manifest of a session that was resumed for every turn grew without end ([short-lived-handles](short-lived-handles.md)). Tests: the `Turns` suite.
+- From outside: the manifest of a session that was resumed for every turn grew without end ([short-lived-handles](marks.md#the-last-run)). Tests: the `Turns` suite.
 - By a new scenario: once more than half of the machines had been replaced within 45 s, stewards took themselves for cut off, and waited 90 s for a node that could never return. So did a new machine, as a steward, for the one that it had replaced and never heard of. Test: `Readiness.NorDoesReplacingEveryMachineOrLosingEveryWitness`.
 - Seed 701628: a rebooted node was ready while a reserved extent still named its old incarnation. The session rolled into that extent, and the next reboot took its majority. Test: `Readiness.WaitsForASessionThatNamesTheNodeOnlyInAReservedExtent`.
 - Seeds 703009 and 710329 were mistakes of the campaign's new check of `recover`. It deleted the recovered session by force, which fences nobody, and it did not allow for a manifest at its limit.
@@ -115,8 +115,8 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - The same campaign: a session's holders had read that it did not exist, and missed the hint of its creation. So no steward held up `/readyz`, and reboots in turn took its majority. Test: `Readiness.WaitsForASessionWhoseHoldersWereNotToldOfItsCreation`.
 - The same campaign: once the manifest had gained an extent, a salvaged handle's read of a block behind a gap asked etcd in a loop until its deadline, and never said *lost*. Test: `Recover.LeavesASalvagedHandleSayingWhichBlocksAreLost`.
 - The fuzzer of replies: a false number of members in a view overflowed the time that an owner waits before it rolls. Test: `Fuzz.replies`.
-- Seed 723797, and 16 of 100,000 more: a create committed many seconds late, when nodes of its extent had rebooted and reported ready. The session began without their votes, or without a majority. A new extent now enters a manifest only if none of its nodes has registered since ([stale-extents](stale-extents.md)). Tests: `Readiness.ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect`, `Readiness.NorDoesALateReservation`.
-- Seeds 10040538 and 10065324: the holders had missed the hint of a seal or a create, so nobody took itself for the steward, and rebooted nodes were ready while the open extent lacked their votes. A node that holds a slot ahead of its copy of the manifest now reads that again before it answers ([stale-extents](stale-extents.md)). Tests: `Readiness.WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal`, `Readiness.WaitsForASessionWhoseHoldersHaveNotHeardThatItExists`.
+- Seed 723797, and 16 of 100,000 more: a create committed many seconds late, when nodes of its extent had rebooted and reported ready. The session began without their votes, or without a majority. A new extent now enters a manifest only if none of its nodes has registered since ([stale-extents](rolls.md#an-extent-that-has-lost-votes-before-it-is-used)). Tests: `Readiness.ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect`, `Readiness.NorDoesALateReservation`.
+- Seeds 10040538 and 10065324: the holders had missed the hint of a seal or a create, so nobody took itself for the steward, and rebooted nodes were ready while the open extent lacked their votes. A node that holds a slot ahead of its copy of the manifest now reads that again before it answers ([stale-extents](rolls.md#an-extent-that-has-lost-votes-before-it-is-used)). Tests: `Readiness.WaitsForASessionWhoseNewHoldersWereNotToldOfTheSeal`, `Readiness.WaitsForASessionWhoseHoldersHaveNotHeardThatItExists`.
 - Seed 10090948 was the mistake of the check after healing. It overwrote a block whose header the handle had not seen, gave no name, and expected the old one. The workload has always named such a block, and now the check does too.
 - Seeds 10026129 and 10042774: a session was rolled 25 times a second for minutes. Its stewards disagreed about which nodes were flapping, and each roll handed it to another. Only an extent that has records is now left for that reason. Test: `Fleet.StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver`.
 - Seeds 10041180 and 11151662: on full nodes the closed marks of earlier rolls, each with its successor, had used up the reserve for votes. The next one fitted on a minority only, so no reader could write it back. A full node now drops the successor from its vote once the extent is sealed, and the smallest arenas keep 4 KiB for votes, where they kept less than one such mark. Test: `Regression.TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes`.
@@ -135,13 +135,13 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - By the model of recovery: `recover` closed only the successors that were reserved when it began, so an owner in a later one had writes acknowledged after a resume ([model](model.md)). Test: `Recover.FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecoveryBegan`.
 - By review: a resume that began with a stale manifest counted as listed while the headers of the extent that had just been rolled were still on their way. `list` then gave empty blocks, and a name could be taken twice. Test: `ListingSteps.AWriteWaitsForTheNamesInAnExtentThatAStaleManifestCallsOpen`.
 - By review: if no slot remembered a closed mark, `recover` took a successor that was reserved after it began for the new one that it had asked for. An owner in that successor was not fenced, and its writes followed the missing ones. Test: `Recover.DoesNotGoOnInASuccessorThatTheOwnerEnteredAfterTheRecoveryBegan`.
-- By review: with four successors reserved, `recover` could reserve no new one and took the last, with the same result. Its new extent now needs no reservation ([rolls](rolls.md#recovery)). Tests: `Recover.FencesAnOwnerInTheLastSuccessorThatAManifestHasRoomFor`, `Recover.SucceedsOnceHoweverManyRecoveriesWereCutShortOrRunAtOnce`.
+- By review: with four successors reserved, `recover` could reserve no new one and took the last, with the same result. Its new extent now needs no reservation ([rolls](recovery.md)). Tests: `Recover.FencesAnOwnerInTheLastSuccessorThatAManifestHasRoomFor`, `Recover.SucceedsOnceHoweverManyRecoveriesWereCutShortOrRunAtOnce`.
 - By reading: two closed marks of different lengths can name one successor. If only the shorter was remembered, `recover` went on in that successor and did not fence the owner there. It now takes the successor over. Test: `TwoClosedMarks.TheSuccessorIsKeptAndItsOwnerFencedIfNothingWasWrittenBetweenThem`.
-- By reading: in the same case, `salvage` and `recover` lacked the writes between the two marks and kept later ones, so a block that had been overwritten showed its earlier bytes. A successor's marks now state its entrance ([rolls](rolls.md#recovery)). Test: `TwoClosedMarks.NothingIsKeptThatFollowsAMissingOverwrite`.
+- By reading: in the same case, `salvage` and `recover` lacked the writes between the two marks and kept later ones, so a block that had been overwritten showed its earlier bytes. A successor's marks now state its entrance ([rolls](recovery.md)). Test: `TwoClosedMarks.NothingIsKeptThatFollowsAMissingOverwrite`.
 - By reading: a recovery closed an empty successor with the session's length as it was remembered. If the real roll was then sealed first, the session kept that extent's writes but had the earlier length. Test: `TwoClosedMarks.ASealThatOvertakesTheRecoveryKeepsTheSessionsLength`.
-- By review: compaction dropped an extent whose records only the open extent had superseded. If `salvage` or `recover` then lost the open extent's records, and an earlier release had been missed, a block had older bytes beside later writes. Such an extent now stays until the next roll if an older one has a record of the same block ([rolls](rolls.md#extents-that-were-dropped)). Tests: the `SupersededByTheOpenExtent` suite, `Turns.ATruncationShortensAFullManifestOfOverwrites`.
+- By review: compaction dropped an extent whose records only the open extent had superseded. If `salvage` or `recover` then lost the open extent's records, and an earlier release had been missed, a block had older bytes beside later writes. Such an extent now stays until the next roll if an older one has a record of the same block ([rolls](recovery.md#extents-that-were-dropped)). Tests: the `SupersededByTheOpenExtent` suite, `Turns.ATruncationShortensAFullManifestOfOverwrites`.
 - By the simulated operator: a drain never ended. A gateway had crashed while it prepared an extent, and a node keeps such a slot for as long as the extent could be published, which for an idle session is for ever. A drained node now gives it up after ten minutes. Test: `Fleet.ADrainEndsAlthoughTheNodeHasAgreedToAnExtentThatWasNeverPublished`.
-- On real processes: one lost block, or one missing header, stopped compaction for good, until the session was *full* ([losses](life-after-a-loss.md)). Tests: the `AfterALoss` suite.
+- On real processes: one lost block, or one missing header, stopped compaction for good, until the session was *full* ([losses](recovery.md#compacting-around-a-loss)). Tests: the `AfterALoss` suite.
 - Likewise: a node remembered only in its cache that a forced recovery had sealed an extent. After a restore of etcd the extent was open again, and the session silently shorter. Test: `Recover.ByForceIsNotUndoneInSilenceByARestoreOfEtcd`.
 - Likewise: an owner that woke after a recovery dropped an extent which a lost truncation had emptied. By reading, its releases and a steward's change of holders could do the same harm. Test: `Recover.IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt`.
 - By the simulated operator: the next node could be stopped just as the grace for the last one ended, before anything had been rebuilt. A pass that only waited had counted as one that found the session repaired, and so had one that lacked racks. Tests: `Readiness.NothingMayStopBetweenTheEndOfAGraceAndTheEndOfTheRepair`, `Readiness.NorWhileARepairThatHadNoRacksIsCatchingUp`.

@@ -1,9 +1,11 @@
-# The long fault campaigns of 0.1.0
+# The long fault campaigns
 
-**The release, 92c0a66, passed 302,400 simulated seeds, an hour's soak on real processes, and all 22 promises of the audit.** Most earlier rounds failed, and
-[bugs](bugs.md) has what they found. [Later seeds](million-seeds.md) have their own page.
+**None of over a million simulated seeds, of the soaks or of the audits saw a wrong, stale or reordered byte.** Many failed in
+other ways, and [bugs](bugs.md) has each cure with its test. [The simulated operator](simulated-operator.md) has the later seeds.
 
 ## The simulator
+
+Each range ran on the code with the cures for the one before it. 0.1.0 is 92c0a66.
 
 | commit | seeds | failures |
 |---|---|---|
@@ -13,10 +15,47 @@
 | with those mended | 100,800 from 5,000,001 | One through the cure, and one through the referee |
 | **92c0a66** | both of those ranges, and one from 6,000,001 | None |
 
+| seeds | failed | what they found |
+|---|--:|---|
+| 100,000 from 10,000,000 | 22 | late creates and lost hints ([stale-extents](rolls.md#an-extent-that-has-lost-votes-before-it-is-used)); stewards that undid each other's rolls; no room for a vote; one mistake of the check |
+| 200,000 from 11,000,000 | 7 | a write that failed for sure and had been read; a trim that counted on a corrupt fragment; a crash of a steward; a write that was sent again for ever; no room for a vote; an impatient `recover` |
+| 1,000,000 from 20,000,000 | 23 | Below. They were 48,805 simulated hours, and none gave a wrong, stale or reordered byte |
+
+Of the million's 23 failures, at commit 5ba1cc6, twelve were the system's. Their five causes are mended, and the million has not been
+run again. The other eleven were false alarms, mostly because the check had forgiven a round's faults before repair had caught up.
+Seeds in brackets were placed by their message, and not traced. Commit 16ac4a5 has the traces, in its page on a million seeds.
+
+| seeds | cause | state |
+|---|---|---|
+| 20060937, 20700313, (20479588, 20655394, 20892986) | expiry too soon after competing resumes | mended |
+| 20122182, 20633072, (20034959, 20616570) | a slot that moved back and forth | mended |
+| 20972523, 20427096 | ready before a fragment was rebuilt | mended |
+| 20645740 | a resume that later ones starved | mended |
+| 20034280 | an append on full nodes while a rack was down | its message is mended; the timeout is a limit |
+| 20593956 | a corrupt fragment and a reboot | beyond the tolerance |
+| 20880228 | a *lost* that passed | beyond the tolerance |
+| 20042919, 20276058, 20304392, 20664354 | an owner that repeats *lost* | beyond the tolerance |
+| 20325092, 20457749, 20745670 | failures that were forgiven before repair had caught up | beyond the tolerance |
+| 20260702 | a session that waits for a member that is down | the check's mistake |
+
+In 20593956 a node restarted too often for its scrubber to start. Verifying every fragment before a node is ready would prevent that,
+but each reboot would have all holders of its sessions read all their fragments, so it was not tried.
+
+Each false alarm got a cure, which `tests/scenarios/checks_test.cc` arranges, mostly beside a case that must still be a violation:
+
+| false alarm | what the check does now | the simpler cure, and why not |
+|---|---|---|
+| A corrupt fragment and a reboot | It waits until every node has noticed its damage, and fails if that takes two minutes | Never forgiving a flipped bit would excuse a rack for the rest of the run |
+| Redundancy was waived, and the faults were forgiven later | It looks at every session again, and forgives only if that look was not waived | |
+| An extent began without a node whose failure was forgiven | That failure counts again, for that session's votes alone, until the session is next seen whole | Waiting for late creates and reserved successors would keep them out of the next round, where they have found bugs |
+| An owner repeats *lost* | Each owner is asked once before the faults are forgiven. Only its first *lost* is judged | Judging a handle by all faults since it was made would excuse an owner that was healthy after its round |
+| A *lost* that passed | If nobody has reported the loss after a minute, the session must open | Asking throughout the minute could be what makes a node notice |
+| A write on full nodes, with a rack down | It may time out if fewer racks were within reach than a new extent needs | |
+| A member whose successor never registered | The machine also counts under the id that etcd has for its name | |
+
 ## Soaks
 
-Each is `tools/lab soak` for an hour on a busy machine, with about 272 faults and 600,000 calls. None saw a wrong or stale byte. None of the first four was
-clean. Three of them had seed 838565892.
+Each is `tools/lab soak` for an hour on a busy machine, with about 272 faults and 600,000 calls. None of the first four was clean.
 
 | commit | outcome |
 |---|---|
@@ -25,16 +64,8 @@ clean. Three of them had seed 838565892.
 | 8497e1f | 4 were flagged, in sessions that no look had seen, and the rule was not loosened again to pass them. 63 calls timed out while the machine was starved, through [two bugs](bugs.md#in-the-sessions-code) that are fixed |
 | 37877b6 | Void: [`tools/setup`](bugs.md) killed every etcd on the machine after 510 s |
 
-So the lab now [records evidence](checker.md#evidence-in-place-of-inference) where it had inferred. These hours ran once each, and were judged by the rule of a8fad8d:
-
-| commit | seed | faults | calls | violations | errors | degraded at the end | Porcupine |
-|---|---|--:|--:|--:|--:|--:|---|
-| bb537fe | 838565892 | 272 | 607,979 | 0 | 0 | 0 | passes |
-| 0402365 | 1871203344 | 277 | 618,988 | 0 | 0 | 0 | passes |
-| b37a619 | 838565892 | 272 | 608,564 | 0 | 0 | 0 | passes |
-| **92c0a66**, the release | 838565892 | 272 | 607,954 | 0 | 0 | 0 | passes |
-
-The first still ran with the old rule, which flagged one answer whose third failed holder only the ledger shows.
+So the lab now [records evidence](checker.md#evidence-in-place-of-inference) where it had inferred. By the rule of a8fad8d, four more
+hours had no violation, no error and no degraded block: bb537fe, b37a619 and 92c0a66 with seed 838565892, and 0402365 with 1871203344.
 
 ## The audit
 
@@ -42,34 +73,16 @@ The first still ran with the old rule, which flagged one answer whose third fail
 |---|---|---|---|
 | 64fa65d | 253602936 | 71,051 | All 16 promises held |
 | 8a731a1, af75c42 | 1729643411, for the first | 136,605 | All 20 held |
-| 0402365 | 1900495846 | | A second auditor added five scenes, of which two failed (below) |
+| 0402365 | 1900495846 | | A second auditor added five scenes, of which two failed |
 | b37a619 | 1433513365 | 141,787 | All 22 held |
 | **92c0a66** | 376607204 | 164,533 | All 22 held, run by someone who wrote none of the last changes |
 | 6a00fd2 | one for each scene | 195,820 | 28 of 29 held, and the machine was too busy to judge latency. Under a flood of reads, two more racks whose links had 0.1 Mbit/s counted as lost, in a scene that was not kept |
 
-- `overtaken`: an idle handle whose extent had been rolled could neither read nor write without etcd's majority. That was a bug, fixed in f530562.
-- `quota`: without etcd's majority, a tenant at its quota waited out its deadline and was told that too few nodes had answered, where
-  the documents said *full*. Here the promise was narrowed, since nobody can then know that no other node has room: the answer stays
-  *unavailable*, and now names the cause. The check was replaced to match, was reviewed by someone other than its author, and still failed before that change.
-
-The new checks can fail. `outage` did on 18 racks (18 of 24 sessions stopped writing), `stranded` with 300 takeovers, `quota` with
-tokens that had no quota and no end (670 MB against a bound of 121), and `interrupted` when etcd was only restarted, by a session that should have been gone.
-That a session which opens shorter is caught is shown only by doctored records.
+The scene `overtaken` found a bug, which f530562 fixed. After the scene `quota` a promise was narrowed: without etcd's majority, a
+tenant at its quota is told *unavailable* and not *full*, since nobody can then know that no other node has room.
 
 ## The fuzzers
 
-`requests` and `replies` ran at 20 to 27 inputs a second while they started a cluster for each. Now a new client gets its replies from a tape, and one
-cluster takes 500 requests, so a crash may need the inputs before it. libFuzzer's own entropic schedule had taken three quarters of the time. Under ASan
-and UBSan, as with `make fuzz RUNS=10000000`:
-
-| | inputs | processes | inputs a second, each | edges reached: 3,000 old inputs, 2 million new |
-|---|---|---|---|---|
-| frames | 10,000,000 | 1 | 52,600 | |
-| tokens | 10,620,540 | 2, the second with `-max_len=96` | 12,700 and 24,600 | |
-| http | 10,000,000 | 8 | 44,000 | |
-| manifests | 10,000,000 | 1 | 6,900 | |
-| arena | 10,068,127 | 2 | 3,000 and 3,600 | |
-| requests | 10,005,176 | 6 | 750 to 1,100 | 5,684, 7,584 in src/ |
-| replies | 10,010,646 | 5 | 650 to 1,000 | 2,340, 2,889 in the client's core |
-
-These runs found no fault, and a short one before them found [a bitmap of 512 MiB](bugs.md). No fuzzer covers the TLS stream, the status pages or etcd's replies.
+Each of the seven fuzzers took ten million inputs under ASan and UBSan, and found no fault. `requests` and `replies` ran at 20 to 27
+inputs a second while they started a cluster for each. With replies from a tape, and one cluster for 500 requests, they run at 650 to
+1,100, but a crash may need the inputs before it. No fuzzer covers the TLS stream, the status pages or etcd's replies.

@@ -15,32 +15,10 @@ which a system's CPU per GiB varied by up to a third.
 | Redis, lean, reading primaries | 2,675 | 2,539 | 1.07 | 6.36 | 4.88 | 1.26 | 5.02 |
 | Mooncake Store | 4,138 | 3,165 | 1.54 | 12.35 | 5.61 | 3.72 | 4.00 |
 
-Seed by seed, each target is held against whichever peer or layout of Redis is best at that figure:
-
-| seed | 294028 | 625514 | 918011 | target | |
-|---|--:|--:|--:|--:|---|
-| slowest resume over best peer's | 0.25 | 0.06 | 0.32 | ≤ 0.5 | met |
-| write CPU over Redis's | 0.49 | 0.48 | 0.46 | ≤ 0.5 | met |
-| read CPU over Redis's | 1.03 | 1.10 | 0.87 | ≤ 1 | **missed** in 2 |
-| write rate over Redis's | 3.43 | 3.09 | 3.27 | ≥ 2 | met |
-| read rate over its primaries' | 1.39 | 1.48 | 1.72 | ≥ 1 | met |
-| memory per byte | 1.29 | 1.29 | 1.29 | ≤ 1.32 | met |
-| one client's Gbit/s | 35.03 | 36.55 | 31.01 | ≥ 25 | met |
-| one client's cores | 3.27 | 3.20 | 3.01 | ≤ 4 | met |
-| idle node, % of a core | 0.50 | 0.40 | 0.60 | ≤ 1 | met |
-
-The release, `92c0a66`, missed four targets on the same machine while soaks took a third of its cores. Short runs in turn with `24634cb` suggest
-the machine rather than the code.
-
-| seed | 831356 | 490280 | target | |
-|---|--:|--:|--:|---|
-| slowest resume, ms, and over best peer's | 131, 0.07 | 425, 0.24 | ≤ 0.5 | met |
-| write CPU over Redis's | 0.62 | 0.57 | ≤ 0.5 | **missed** |
-| read CPU over Redis's | 1.14 | 1.31 | ≤ 1 | **missed** |
-| write GiB/s, and over Redis's | 4.0, 1.85 | 1.9, 1.09 | ≥ 2 | **missed** |
-| read GiB/s, and over its primaries' | 9.6, 1.33 | 8.2, 0.83 | ≥ 1 | **missed** in 1 |
-| memory per byte | 1.29 | 1.29 | ≤ 1.32 | met |
-| one client's Gbit/s, on so many cores | 41, 3.0 | 46, 3.1 | ≥ 25, ≤ 4 | met |
+Seed by seed against the best peer, the slowest resume took 0.25, 0.06 and 0.32 as long (target 0.5). Writes took 0.46 to 0.49 of Redis's
+CPU (0.5), and reads 1.03, 1.10 and 0.87 (**missed**: 1). The release, `92c0a66`, missed four targets while soaks took a third of the cores:
+its writes took 0.57 to 0.62 of Redis's CPU at 1.09 to 1.85 times the rate, and its reads 1.14 to 1.31 at 0.83 to 1.33 times. Short runs
+in turn with `24634cb` suggest the machine rather than the code.
 
 The processor matters too. On an idle machine with 32 EPYC cores, `780058f` and `b56f218` took turns, three times each:
 

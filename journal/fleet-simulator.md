@@ -17,50 +17,16 @@ around the same core.
 | hours of CPU | racks in shards, which run side by side for one network latency at a time. A seed gives the same result on any number of threads |
 | 8 million calls in the report | a sample of the reads and appends |
 
-The latency between racks was raised from 100 to 250 µs, so that threads wait less for each other. That took a calm second from 6.2 s to 4.6, and
-flatters ratios of read latencies. A full run takes about 11,500 s of processor time, mostly waiting for memory. mimalloc and tcmalloc changed nothing.
+The latency between racks was raised from 100 to 250 µs, which took a calm second from 6.2 s to 4.6, and flatters ratios of read latencies.
+mimalloc and tcmalloc changed nothing. The costs are from the measured [transport](transport.md) and [etcd client](etcd-client.md).
 
-A message costs 2.5 µs at each end and a payload byte 0.31 ns, from the measured [transport](transport.md). Checksums are from ISA-L's 35 GB/s, and
-coding, parsing and dialling are estimates. etcd's 200 µs a look-up and 190 µs a write are from the measured [4,000 clients](etcd-client.md), and the
-model takes 300 for a write, for slack.
+It shares the real runs' drivers through a `Backend`, after a copy of its own had drifted. The public client owns a thread and real bytes,
+and a shared history could not take 3 million calls a second. The store is behind an interface, because a template parameter would spread
+through the core, and the real index needs 28 GB. With both, 100 nodes took 24.4 s of CPU against 23.4.
 
-## One generator, and a seam for the store
-
-At first the simulator had its own copy of the traffic generator, which had drifted from the real one, and it hid a header of the store.
-
-| option | |
-|---|---|
-| run the public client in the simulator | it owns a thread and real bytes |
-| share the history too, as JSON objects | a fleet makes 3 million calls a second, and records a sample of them |
-| **share the drivers, on a `Backend` that makes and records the calls** | chosen. Where the copies differed, the real one's behaviour stands |
-
-| option | |
-|---|---|
-| a template parameter | would spread through `core/holder/`, `core/repair/` and `core/server/` |
-| the real index on a fake arena | 28 GB for the fleet's index alone |
-| **an interface, `Storage`** | chosen. A call costs one indirect jump. A holding walks its own records, so a listing needs no further look-up |
-
-With these and the conditions below, 100 nodes took 24.4 s of CPU against 23.4 (one run each).
-
-## The conditions
-
-**Priorities.** A link computes a message's time when the message reaches it, which is cheap but cannot foresee a more urgent one.
-Real queues with an event for each frame would multiply the events. So a link counts the time that it has promised to more urgent
-queues, and a waiting message moves back by as much as that count has grown.
-
-**Queue.** Drops are not modelled. What follows a drop depends on the congestion control and on which frame of a burst is hit, so
-any model of it at the level of messages would have been fitted to one workload. Overflows are counted instead: storm-shallow has 440,000 to
-510,000, and storm-busy, with the same load and queues of 20 ms, has 22 to 277.
-
-**Busy.** The first idea was that a process owns one slice in every three, which would make most wake-ups wait. A thread that slept
-for 1 to 4 ms beside two spinning threads on one core showed otherwise (measured, on a busy machine):
-
-| work after each wake-up | median wait | p90 | p99 | mean |
-|---|--:|--:|--:|--:|
-| 0.02 ms | 0.07 ms | 0.09 | 3.6 | 0.17 |
-| 0.3 ms | 0.07 ms | 3.3 | 8.2 | 0.73 |
-
-It mostly runs at once, and pays for the CPU that it has used with a rare wait of about 4 ms. The model does that.
+Drops are not modelled, because any model of them at the level of messages would be fitted to one workload. A busy host was first to give
+a process one slice in three. But beside two spinning threads, a real one waited 0.07 ms at the median and 3.6 to 8.2 at p99, so the
+model runs it at once and charges it a rare wait.
 
 ## Agreement on slow links
 
@@ -84,15 +50,8 @@ of a connection for each class: others' worst 5 s fell from 142–178 ms to 24�
 
 ## Calibration
 
-Where the processor decides, the model had resumes at half of their real time. The aim was 25%. It lacked these:
-
-| Real behaviour | Model |
-|---|---|
-| A busy client spreads its work on bytes over threads | The same rule for adding a thread, and that work is divided by their number |
-| Repair gets at most half of a node's thread, and gives way to requests | The same shares |
-| Processes share a machine's cores | Work takes the first free core of its machine |
-| A new connection costs round trips, and a node keeps only 512 | Both are modelled |
-| A thread is sometimes held up for milliseconds | One wake-up in fifty waits |
+Where the processor decides, the model had resumes at half of their real time, and the aim was 25%. It lacked a client's threads, repair's
+share of a node, shared cores, the cost and the limit of connections, and a thread's occasional wait.
 
 No one set of costs fits both a lab whose switches run on the senders' cores and machines behind a tunnel, and neither is the customer's fleet. So there are three.
 The usual ones, in `lab/fleet/costs.h`, come from [micro-benchmarks](#making-it-fit) and give each process its own cores. The two in `lab/fleet/costs/` were

@@ -16,8 +16,6 @@ they say measured, and [the page on scaling](../docs/operating/scaling.md) has t
    sat with a closed extent: others' read p99 was 6 s. Over 32 s, etcd keeps up at about 1,000 writes a
    second. Sessions that have lost two slots of an extent do not wait for their turn.
 
-The collapse takes thousands of nodes to show, so the tests are of the cures: `Crowd.*`, whose twenty nodes have 4,000 members in their list.
-
 ## It was not only etcd
 
 Resumes were at 1.83 times the wire time, and etcd had the blame. But 400 nodes, with a tenth of the look-ups, gave 1.72. Every delay of [0.1.0's
@@ -41,27 +39,13 @@ The peak rate lost because a process that has stood still would take a slow link
 | The collector went through all of a node's sessions every 5 s, which took 4 ms (measured in the simulator's process) | 32 at a time. It had also held up all of the simulator's threads |
 | A steward listed, and a writer announced to, a hundred nodes in one go | A few each millisecond. Reasoned from the model's costs, and not tried by itself |
 
-Profiles also found that GCC 12's `std::ranges::copy` moves constant bytes one by one (measured: 109 µs for 256 KiB, against 8), and that a table took
-160 bytes a block where 64 suffice.
-
-The full run at 5eb7fe5 ended with a trickle of repair at 55 s. The first guess was balancing. The cause was the paused node's return, which gave a
-session a new turn of up to 32 s. With a shorter turn for a return, repair of 60,000 lighter sessions ended at:
-
-| | 16 MiB, seed 1 | 16 MiB, seed 2 | 600 MiB, seed 1 |
-|---|---|---|---|
-| a whole turn | 52.2 s | 46.5 s | 52.5 s |
-| **a third** | 38.2 s | 38.5 s | 39.0 s |
-
-Not built: copies of the manifests on nodes chosen by the session's name, which would take etcd's queue out of a resume.
+At 5eb7fe5 a paused node's return gave a session a whole new turn, and repair ended after 46.5 to 52.5 s. With a third of a turn it ended
+after 38.2 to 39.0. Not built: copies of the manifests on nodes chosen by the session's name, which would take etcd out of a resume.
 
 ## Turns by the size of the damage
 
-The turn of 7 ms for each member, plus 1 ms of head start, was the same for one node as for sixty. A steward now estimates the damage:
-the nodes that have failed or returned, times the open extents that it is in itself, times 1.35 ms. It adds each batch of news to a
-backlog, which answers the objection above: early news gets short turns, but only as many sessions as etcd can take in that time. The special
-rule for returns is gone. An owner cannot know the damage, so it still goes by the fleet, with the same time for a session: 16 s at the target.
-
-Simulated with 4,000 nodes and 60,000 light sessions (16 MiB, 0.2 MB/s of reads and 0.1 of appends), seed 1, one run each:
+A turn was as long for one failed node as for sixty. A steward now estimates the damage as the nodes that have failed or returned, times
+the open extents that it is in itself. An owner cannot know that, and still goes by the fleet. With 60,000 light sessions and seed 1:
 
 | | repair ended, s | others' read p99 during it, ms | in the worst 5 s |
 |---|--:|--:|--:|
@@ -69,14 +53,10 @@ Simulated with 4,000 nodes and 60,000 light sessions (16 MiB, 0.2 MB/s of reads 
 | by the damage, counted from when the news had been collected | 27.5 | 9.1 | 10.4 |
 | **by the damage, counted from when the failure was heard of** | 25.5 | 9.4 | 10.7 |
 
-**That misses the 25 s that fleet.toml asks for**, and its large sessions were not simulated; they took 3 s more before. Since
-[the new roll](rolls.md) a damaged session costs four writes, 50,000 in all, which are 15 s of the model's leader. It is now busy
-for about 85% of the turn, so a shorter one would only make creates and rolls queue. The next step is to have fewer writes, by naming the
-incoming holders in the swap that seals. That was not built: most seals are an owner's, and go through a gateway that knows nothing of repair's plan.
+A damaged session costs four writes, which keep etcd's leader busy for 85% of the turn. Naming the incoming holders in the swap that
+seals would save one, but most seals go through a gateway that knows nothing of repair's plan.
 
 ## Stewards go first, and retire last
-
-Three things still depended on the size of the fleet, or on nothing. All figures are simulated, with seed 1.
 
 | problem | answer |
 |---|---|
@@ -84,12 +64,7 @@ Three things still depended on the size of the fleet, or on nothing. All figures
 | A quarter of the turn went to the write that retires the old holders. That adds no redundancy, since readers already use the new ones | Turns allow for three writes, and the fourth comes after all of them |
 | News of a return was collected for up to 2.5 s, like that of a failure, although it causes no question to etcd | It is collected for 0.1 s |
 
-**A false wait.** Among 400 nodes, 5% of repair's bytes moved only after the frozen node had woken. Those sessions had lost a holder for good, and
-had the frozen node in a *spare* slot. Repair assumed that a node in its grace has whatever is missing, so their blocks would have stayed short
-for 45 s or more. It now assumes that only of the slots that a block normally uses. The price is one needless rebuild if a hedged write did go to that spare slot.
-
-**Owners and stewards then raced.** Their turns were in the same order and nearly at the same times. The table has 60,000 sessions of 256 KiB that
-append as often as fleet.toml's do, on 1,000 nodes with the delays of 4,000, so that etcd gets the full load.
+Owners and stewards then raced, because their turns were in the same order. This is the full load on etcd, from 1,000 nodes:
 
 | | etcd's leader takes 300 µs for a write | 450 µs |
 |---|---|---|
@@ -97,6 +72,5 @@ append as often as fleet.toml's do, on 1,000 nodes with the delays of 4,000, so 
 | **Owners' turns begin 4 s later** | | 28.8 s, with 7,500 lost swaps |
 | Owners' turns begin later, and all turns allow 450 µs for a write | 23.8 s | |
 
-The last row would have left large sessions no time within 25 s. A first attempt at this experiment used 600 nodes with an etcd that was slower in proportion,
-and repair took over 40 s. That probably overstates the danger, because the limit on background calls did not shrink with it. It does show that an etcd far
-slower than the turns assume makes gateways place extents twice. Turns that adapt to etcd's speed were not built: a steward has only three damaged sessions to learn from.
+The last row would have left large sessions no time within 25 s. With 600 nodes and an etcd that was slower in proportion, repair took
+over 40 s. Turns that adapt to etcd's speed were not built: a steward has only three damaged sessions to learn from.

@@ -4,18 +4,8 @@
 leaves lost packets to TCP. A starved machine that used to stay collapsed is timely again within seconds.
 [The page on lateness](../docs/internals/lateness.md) describes the design.
 
-## The problem
-
-Two of [200 real machines](real-fleet.md) fell behind and never recovered, and [pacing the dials](connections.md) did not
-cure it. It reproduces on one core that carries six nodes, 20 clients and a tunnel for their packets. That core is 80%
-idle. After ten seconds with an eighth of it, `c66b8df` finished no call for the next 50 s, opened 1,300 sockets a second,
-and failed 1,059 calls.
-
-Every stage had its own timeout, and each timeout sent more: a hedge, a ping every 0.5 s, a search, a reload of the manifest, a
-new ballot, a roll. Below them, a retransmission timeout of 20 ms sent packets several times, and a user timeout of 3 s replaced
-slow connections with new handshakes. No single one of these sustained the collapse.
-
-## The options
+Two of [200 real machines](real-fleet.md) fell behind and never recovered, and [pacing the dials](connections.md) did not cure it. Every
+stage had its own timeout, and each timeout sent more. No single one of them sustained the collapse.
 
 | Option | Why not, or why |
 |---|---|
@@ -24,12 +14,8 @@ slow connections with new handshakes. No single one of these sustained the colla
 | Longer timeouts | They slow the main job, and any fixed one is too short for some overload |
 | **Verdicts, a budget and a patience that all reactions share** | Chosen |
 
-Three things then turned out to be removable.
-
-- **Resending.** Over TCP a request is never lost unless its connection is. So the timeouts of rounds, listings, pieces and
-  fragments went, and one ping behind an old call replaces them all.
-- **The dialler's limiters.** With one socket for 20 s, there is nothing to pace.
-- **The gateway's own memory of timeouts.** Placement asks the same verdicts.
+Over TCP a request is never lost unless its connection is, so resending went, and with it the dialler's limiters. `10fe295` removed 29
+timeouts and added five, but these files grew from 5,778 lines to 5,844.
 
 ## What failed
 
@@ -48,23 +34,22 @@ Three things then turned out to be removable.
 
 ## What it measured
 
-The load is five reads of 512 KiB to one overwrite, arriving at random, with TLS. A call is *timely* if it takes under a second. These
-are single runs on four cores of a machine that was busy with builds, so only large differences count.
+One core carries six nodes, 20 clients and a tunnel for their packets, with TLS. A call is *timely* if it takes under a second. The machine
+was busy, so only large differences count. No call failed in the three runs of `6a00fd2`.
 
-| Trigger | `c66b8df` | `10fe295` |
-|---|---|---|
-| An eighth of the core for 10 s | Never recovers, 1,059 calls fail | Timely after 3 s, none fails |
-| The link capped at 5 Mbit/s for 10 s | Never recovers | After 5 s, none fails |
-| Eight times the load on the machine | Never recovers | After 7 s. The worst 5 s did 71% of the best |
-| Eight times the load on the nodes alone | After 14 s or more | After 20 s, because writes queued behind writes |
+| Trigger | `c66b8df` | `10fe295` | `6a00fd2`: timely after, s | and its worst 5 s against the best |
+|---|---|---|---|---|
+| An eighth of the core for 10 s | Never recovers, 1,059 calls fail | Timely after 3 s | 0, 1, 0 | |
+| The link capped at 5 Mbit/s for 10 s | Never recovers | After 5 s | 4, 4, 4 | |
+| Eight times the load on the machine | Never recovers | After 7 s, and 71% | 1, 1, 2 | 79%, 84%, 70% |
+| Eight times the load on the nodes alone | After 14 s or more | After 20 s | 1, 3, 0 | 87%, 99%, 98% |
 
-The old figures of the last three rows were measured earlier, on another machine. The last row led to the rules below.
+The third row has no slack against its aim of 70%, and earlier builds fell to 50% on slower machines.
 
 ## Sharing overloaded holders
 
-Reads can be served newest first, but a session's writes cannot. So a backlog of writes decides how long recovery takes. A write
-also costs the holders about three reads, so the more writes are served during an overload, the fewer calls are. The first row and the
-figures of 10 s and 74% are from the busy machine. The rest are from rented machines, whose speed varied by half.
+Reads can be served newest first, but a session's writes cannot, so their backlog decides how long recovery takes. Most of these figures
+are from rented machines, whose speed varied by half. Batching releases was not kept, because it holds memory for longer.
 
 | With eight times the load on the nodes | Timely after | Worst 5 s against the best |
 |---|--:|--:|
@@ -75,9 +60,6 @@ figures of 10 s and 74% are from the busy machine. The rest are from rented mach
 | **Writes keep four pieces in flight while reads wait** (`cc3717a`) | 2 s | 87% |
 | The same, with releases batched for a second | 2 s | 95% |
 
-Batching releases was not kept, because it holds memory for longer and one run does not show a gain. Before the fourth row, a ping
-was repaid by its own answer, and pings were up to a tenth of an overloaded client's messages. They now cost four.
-
 **The size of pieces** was compared on the simulated storms, as the slowest resume over its wire time for three seeds.
 
 | | storm | storm-shallow |
@@ -87,13 +69,8 @@ was repaid by its own answer, and pings were up to a tenth of an overloaded clie
 | 64 KiB until the link proves slow (`1bf7ac1`) | 1.13, 1.40, 1.15 | 1.12, 1.08, 1.14 |
 | **Small until it proves fast, but a small fragment is not cut** (`41f5662`) | 1.15, 1.40, 1.16 | 1.11, 1.07, 1.14 |
 
-## What the old reactions had hidden
-
-- *A peer stayed silent after its last call was cancelled.* The pings before each write had healed that by accident. Without them a
-  few simulated reads took 250 ms in place of 5, until a peer that is asked nothing stopped owing an answer.
-- *Repair under heavy jitter was fast only because it hedged for free.* With up to 80 ms on each packet, its window falls to one
-  piece. A rebuild took 31 s before, and 61 s with the budget. Pieces of 64 KiB under such jitter bring it to 38 s. Using them always
-  made repair a fifth slower on slow links. All of these are simulated.
+With up to 80 ms of jitter, a simulated rebuild took 31 s while hedges were free, 61 s with the budget, and 38 s with pieces of 64 KiB.
+Using those always made repair a fifth slower on slow links.
 
 ## The least retransmission timeout
 
@@ -114,20 +91,17 @@ One cost remains. On those links about one append in 60, usually a process's fir
 The mean is the same. We suspect Linux's fixed 200 ms before it retries a packet that the host's own queue has refused, but have not shown it.
 Neither smaller pieces nor cheap hedges for a piece that is long left behind removed it.
 
-## Three runs of each trigger
+## Twice the capacity
 
-These are of `6a00fd2`, with each run on four cores of a busy machine, at a raised priority. No call failed.
+A client refuses a read whose turn has not come near its deadline, and hedges of writes come out of the budget. Before, each read started just
+in time to be cut off, and each hedge of a write made room for the next: 59,191 in a minute, against 1,710 at the peak. Measured with
+overload.toml, one run each. Reads alone, with 192 MB/s offered to links that carry 100, went from 31.7 to 89.8.
 
-| Trigger | Timely after, s | Worst 5 s against the best |
-|---|---|---|
-| An eighth of the core for 10 s | 0, 1, 0 | |
-| The link capped at 5 Mbit/s for 10 s | 4, 4, 4 | |
-| Eight times the load on the machine | 1, 1, 2 | 79%, 84%, 70% |
-| Eight times the load on the nodes alone | 1, 3, 0 | 87%, 99%, 98% |
+| MB/s | peak | offered | done before | done after |
+|---|---|---|---|---|
+| writes alone | 66.4 | 160 | 43.9 (66%) | **63.0 (95%)** |
+| both | 72.7 | 160 | 52.3 (72%) | **85.0**, of which 65.7 reads |
+| writes alone, simulated | 65.9 | 160 | 47.0 (71%) | 61.4 (93%) |
+| both, simulated | 72.8 | 160 | 54.3 (75%) | 65.3 (90%) |
 
-The third row has no slack against its aim of 70%, and earlier builds fell to 50% on slower machines.
-
-## The count
-
-`10fe295` removed 29 timeouts and added five, which left 133 of 157 in all. The files of these mechanisms grew from 5,778 lines to
-5,844, of which the backlog is about 100. So there are fewer timeouts, but not fewer lines.
+The refusal first came after three quarters of the deadline, which failed reads of a backlog that was gone 5 s later. It now comes after fifteen sixteenths.

@@ -1,32 +1,39 @@
 # Monitoring on the node's own thread
 
-**A node serves its metrics and the status page from its own loop, and collects the cluster's report only while somebody watches.** So it still has no lock.
+**A node serves its metrics and the status page from its own loop, and collects the cluster's report only while somebody watches.** The
+estimate of repair's time comes from the ages of its bytes, and the count of lost blocks from their holders, so that neither jumps.
 
-**Metrics.** prometheus-cpp's own server brings threads, which would need atomic counters on the data
-path or a hand-over for each scrape. We use only its registry and serialiser, fill them from the node's
-report when somebody asks, and serve them with Beast on the node's loop. So `/healthz` also proves that
-the loop turns. This choice was reasoned; the other was not built.
+prometheus-cpp's own server brings threads, which would need atomic counters on the data path. Gossiping the reports would cost every node
+something all the time. Among 100 nodes, one takes 0.20% of a core when idle, 0.26% when it is scraped every 2 s, and 0.69% when it
+serves the page. Forgetting a member marks its entry, because a deletion cannot be gossiped.
 
-**The page** needs every node's report. Gossiping those would cost every node something all the time, so
-the node that is asked collects the report of `shardkeep status`: 32 nodes a turn, and one result for all
-watchers. With `shardkeep up --racks 20 --nodes-per-rack 5 --memory 4MiB`, over 20 s, from
-`/proc/PID/schedstat`, on a busy machine:
+## A steady estimate
 
-| A node that is | % of a core |
+The estimate divided the bytes left by a rate that faded over 2 s, which is nearly zero just after the first fragment.
+
+| Option | |
 |---|---|
-| idle (the median) | 0.20 |
-| scraped every 2 s (4.6 KB) | 0.26 |
-| serving the page's report every 2 s | 0.69 |
+| Fade over a longer time | Not built. The start gets worse, since the average takes longer to rise |
+| `status` measures the rate itself, from two polls | Not built. The command would have to wait, and the page keep state |
+| Each node reports its bytes of the last 20 s and the sum of their ages | Chosen |
 
-At 4,000 nodes a report is kept for 9 s, and its node holds a connection to every other while it is
-watched. That was not measured: the page was seen at 200 racks only with made-up data. At that size a
-node's bar is 5 pixels wide, and bars that filled from the left looked like noise; they fill upwards now.
+Measured with 20 real nodes, two of them killed, and `repair --cap 2MB`:
 
-**Forgetting a member** marks its entry in the register and does not delete it. A deletion cannot be
-gossiped, so any node that had missed it would have spread the member again. The mark is an ordinary
-rumour with a later revision, and a node that is alive after all refutes it as it does an accusation.
-The price is one entry for each name that was ever used.
+| | Repair took | The first estimates | Later ones rose by at most |
+|---|--:|---|--:|
+| Before | 61 s | 737, 90, 44, 35 s | 6 s |
+| After | 48 s | 21, 21, 21, 20 s | 0 s |
+| After, again | 66 s | 40, 38, 37, 38 s | 2 s |
 
-**Trying the procedures** corrected two. The cure for a restored etcd destroyed every session (see
-[bugs.md](bugs.md)). And the first draft drained a rack of a small cluster before adding the new one,
-which never ends: up to 14 racks, every session has a slot in every rack.
+**The estimate is steady but optimistic,** by a factor of about 2, because the last few nodes set the pace. Estimating from the busiest
+node would need each steward's backlog for each node.
+
+## A count of lost blocks that does not dip
+
+The sum over the stewards lacked a session from its steward's death until the next one's first scan.
+
+| Option | |
+|---|---|
+| Show the maximum of the last minute | Not built. `status` keeps no state, and a loss that has ended would linger |
+| Write the count to the manifest | Not built. It adds writes to etcd when a failure loads it most |
+| The steward tells the holders of the open extent | Chosen |

@@ -2,17 +2,8 @@
 
 **One node sweeps all manifests at a fixed pace, reports sessions that have no holder, and expires them only on proof.**
 
-**The problem.** After every node had lost its memory, `status` said "repair idle" and counted no lost block, and
-sessions with a time to live stayed in etcd for ever. A session's steward is one of its holders, and a node
-learns of a session only by holding a slot of it. So nobody looked. The same happened to one session whose
-holders were all wiped, all down, or where the choice of steward fell on a wiped one.
-
-The simulator missed it for two reasons: it never drew a time to live, and its audit asked what callers are told
-but not what operators are told. It now does both, and has a blackout of all nodes.
-
-## Who looks
-
-All figures are reasoned, for 4,000 nodes and 60,000 sessions.
+A steward is one of a session's holders. So after every node had lost its memory, nobody counted a lost block, and no session expired.
+These figures are reasoned, for 4,000 nodes and 60,000 sessions.
 
 | option | |
 |---|---|
@@ -22,20 +13,11 @@ All figures are reasoned, for 4,000 nodes and 60,000 sessions.
 | Each node sweeps a share of the names | Keys are ordered by name and not by a hash, so every node would list all of them. The shares also move with every change of the member list, and times to live would begin again |
 | **One node sweeps, at a fixed pace** | 200 manifests a second from any member's copy, beside the 1,000 that the holders' caches read. A sweep takes five minutes, and after a total loss the first page shows it |
 
-A healthy session costs the sweeper no message: the member list says that its open extent has a majority.
-Expiries go one at a time, at under 100 a second. In the simulator, 2,500 sessions were reported and expired with
-no more than 200 calls to etcd in any second (`Orphans.ThousandsOfSessions...`).
+With 60,000 sessions on three real nodes, all were reported within 320 s, for 2% of a core in etcd. Expiry began after 640 s, with a time
+to live of 240 s, and went at 61 sessions a second.
 
-Measured once with 60,000 small sessions on three real nodes and one etcd, on a busy machine: after the power cut
-193 more sessions a second were reported, and all within 320 s. That took 2% of a core in etcd, and 1 to 2% in the
-sweeper. Expiry began after 640 s, with a time to live of 240 s, because reporting, proving and deleting each take
-a sweep. It went at 61 sessions a second for the minute that we watched, with 8% of a core in etcd.
-
-## When it may delete
-
-An ordinary expiry closes the open extent, which shuts out a late write. Here there is nothing to close, and the
-time of the last use was lost with the memory. So the time to live counts from a proof that the session can no
-longer be used. `spec/expiry.pml` has the rule and four ways to get it wrong.
+The time of the last use was lost with the memory, so the time to live counts from a proof that the session can no longer be used.
+`spec/expiry.pml` has the rule.
 
 - **The member list is no proof.** It may be older than the manifest, and then new nodes look like gone ones.
   Each node is asked, and names itself in its answer. A node that is not in the list is looked up in etcd's

@@ -3,12 +3,9 @@
 **A dead holder is found by probes within a round trip or two, an owner follows a steward's roll without a ballot, and repair is a node's idle
 work.** Working sessions still feel the 0.2 s in which the dead hosts' sessions resume.
 
-In 0.1.0, `power-fast.toml` had their reads' p99 at 3 times the usual during repair, and their appends' at 5 times. We traced the slowest calls
-in the fleet simulator.
-
 ## The instant of the failure
 
-In the simulator, nearly all slow calls began in the first 0.4 s. A read usually takes 3.2 ms there, and these took 10 to 36.
+In 0.1.0, `power-fast.toml` had others' reads at 3 times their usual p99. In the simulator nearly all slow calls began in the first 0.4 s.
 
 | What the traces showed | What we did |
 |---|---|
@@ -23,18 +20,13 @@ In the simulator, nearly all slow calls began in the first 0.4 s. A read usually
 | overdue by the round trip of all calls | 3.0, 3.7, 2.8 | 2.6, 3.0, 2.4 |
 | overdue by the round trip of probes alone | 2.5, 2.9, 2.2 | 2.3, 2.5, 2.0 |
 
-The first attempt failed because pieces wait behind each other, so a resume in the same process raised the timeout to
-10 ms and more. The price of the second is more hedges on slow links, where reads fetched up to 0.8% more than they needed, against 0.6%.
-The calls that remain slow begin within 0.14 s of the fault, while the dead hosts' twelve sessions resume and fill the links.
-
-Slowness was then judged in seven places. We removed three that said what *overdue* already said, and tried to do without two more, but kept
-both (simulated, means of 3 to 12 seeds). [Lateness](lateness.md) continues that story.
+The first attempt failed because pieces wait behind each other. Two more judgements of slowness were tried without, and kept (simulated):
 
 - Without passing over a holder that merely lags, storm-kv's resumes took 1.14 times the wire time in place of 1.10.
 - Without *overdue*, reads' p99 in the second after three racks froze was 2.15 times the usual in place of 1.35.
 
-Traces of `one-crawling.toml` showed reads whose other rows were done after 40 ms, and whose last piece was hedged only after 105
-to 160 ms. The timeout is long because pieces wait behind each other, but by then the link had long been idle.
+In `one-crawling.toml` a read's last piece was hedged only after 105 to 160 ms, when the link had long been idle. Both bad figures below
+come from needless hedges that had used up the budget.
 
 | Reads' p99 over its usual value, simulated | one-crawling | storm-late, settled | the second after three racks freeze, at 10 Gbit |
 |---|--:|--:|--:|
@@ -44,25 +36,13 @@ to 160 ms. The timeout is long because pieces wait behind each other, but by the
 | Late after half a round trip without an arrival | 1.04 | | 2.68 |
 | **The same, with half of the budget kept for overdue holders** | 1.02 | 1.21 | 1.31 |
 
-Both bad figures have one cause: needless hedges had used up the budget, so the needed ones had to wait. The new rule applies to reads
-only. With it, writes to a healthy cluster went to spare slots, which gives a failure more ways to hurt a session.
-
-## A steward's roll
-
-An owner that met the steward's promise slept for 20 ms, and then took a ballot of its own in both extents: one traced
-append took 31 ms. Now it reads the slots until the closed mark is on a majority, and the same append takes 9 ms, of which
-half is sending the record again. We considered confirming reads by those same rounds, which would let them through even
-while a steward is stalled. That would add a rule to the protocol to save at most 20 ms in a rare case, so we did not.
+An owner that met a steward's promise slept and took a ballot of its own, so an append took 31 ms. Following the roll takes 9. Confirming
+reads by the same rounds would add a rule to the protocol to save at most 20 ms in a rare case.
 
 ## Repair's work on a node
 
-With real processes, the median read took 13 to 16 ms during repair, against 2.3 before it. We had expected decoding and
-fresh pages to be the cause. A profile showed otherwise. Each node's thread was about 60% busy, mostly in the kernel's TCP, and
-coding and copying together took about a tenth of that. The arena's pages are mapped when the node starts. So we left
-rebuilding as it was, and did not move it to the executor. Reads were waiting behind the turns of some forty background connections.
-
-Those turns are now idle work, as are listings for stewards and scrubbing. The table has one shortened run of
-`power-fast.toml` for each line, **on a machine that was busy with other work**, so only large differences mean anything.
+The median read took 13 to 16 ms during repair, against 2.3. We had blamed decoding, but reads were waiting behind the turns of some forty
+background connections. Each row is one shortened run of `power-fast.toml` **on a busy machine**.
 
 | | median read in the first 0.5 s of repair, ms | median append | repair / wire | frames that nodes received |
 |---|--:|--:|--:|--:|
@@ -72,12 +52,8 @@ Those turns are now idle work, as are listings for stewards and scrubbing. The t
 | the same, at most a third | 5.1 | 11.8 | 12.4 | 0.65 million |
 | the same, with no upper limit, on a quieter machine | 4.2 | 9.1 | 5.6 | 0.77 million |
 
-On the quieter machine, the chosen design repaired in 6.6 to 7.2 times the wire time, where 0.1.0 took 7.1 on an idle one. That the
-limit of a half helps on busy hosts is reasoned, and these runs cannot show it. In a smaller `storm-busy.toml`, repair took
-5.6 times the wire time with idle work and 5.8 without.
-
-We also tried making resumes' streams give way to other requests on a node. In two pairs of runs, others' median read in a
-small storm fell by about 12%, and the resumes took 5 to 12% longer. That was within the noise and costs the main job, so we removed it.
+On the quieter machine the chosen design repaired in 6.6 to 7.2 times the wire time, where 0.1.0 took 7.1. Making resumes' streams give way
+too cut others' median read by 12% and slowed the resumes by 5 to 12%, so we removed it.
 
 ## What was still missed
 
@@ -91,13 +67,7 @@ small storm fell by about 12%, and the resumes took 5 to 12% longer. That was wi
 | In the first 0.75 s of repair | 4.9, 29 | 9.7, 31 |
 | In the rest of repair | 4.7, 15 | 7.8, 18 |
 
-The dead nodes themselves cost almost nothing. The resumes' 0.2 s hold 4% of the period's calls, so they decide its p99, which is 3.7 to 3.9 times
-the usual. It was 1.8 to 2.3 before [the allowance for a late thread](flow-control.md#a-late-thread) and the larger receive buffers. With another
-seed it was 3.1, and 2.6 without that allowance.
-
-A read pays for any queue five times, because its idle connections begin in TCP's slow start. Without that, the simulated ratio fell
-from 2.4 to 1.6 under an earlier form of the law. Linux has no option for it on a single socket, short of using BBR, so
-[the guide to tuning](../docs/operating/tuning.md) recommends the setting for the whole host. The lab keeps the default.
-
-In `power.toml`, reads kept their bound in four measured runs, at 1.01 to 1.16. Appends kept theirs of 1.5 with the seed that had chosen the
-settings, and had 1.63 with a fresh one.
+The resumes' 0.2 s hold 4% of the calls, so they decide the p99, which is 3.7 to 3.9 times the usual. It was 1.8 to 2.3 before [the allowance
+for a late thread](flow-control.md#a-late-thread) and the larger receive buffers. Without [slow start after
+idle](packaging.md#slow-start-after-idle), the simulated ratio fell from 2.4 to 1.6. In `power.toml`, reads kept their bound at 1.01 to
+1.16, and appends missed theirs of 1.5 with a fresh seed, at 1.63.

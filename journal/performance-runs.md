@@ -4,12 +4,8 @@
 promise, failed a call, lost a critical block or ended with one degraded. But other sessions felt faults more than their bounds allow, and a
 crawling node held up a few sessions for as long as it crawled. Commit c66b8df has this page with every row of every run.
 
-All figures are measured. Misses are in bold, and [FORMAT.md](../workloads/FORMAT.md) says what each figure means.
-
-## Three seeds of each workload
-
-`tools/lab figures` at `b37a619`, with seeds 831356, 490280 and 112726, on an idle machine with 32 EPYC cores. Resumes are ratios to their wire
-time, and other sessions' p99 to its value before the fault. The last two rows, and power's third seed, ran on a busy Xeon; those two rows are of `92c0a66`.
+These are three seeds at `b37a619` on an idle machine, except that the last two rows are of `92c0a66` on a busy one. Resumes are ratios to
+their wire time, and other sessions' p99 to its value before the fault. Misses are in bold.
 
 | | resume p99 | full state p99 | others' reads, during | worst 5 s | others' appends | repair over wire |
 |---|---|---|---|---|---|---|
@@ -21,25 +17,14 @@ time, and other sessions' p99 to its value before the fault. The last two rows, 
 | one-frozen | | | 1.06, 1.03, 0.99 | | 0.87, 1.01, 0.86 | |
 | one-crawling | | | 1.12, 1.04, 0.97 | | 1.10, **1.40**, 1.14 | |
 
-In storm-late, two or three sessions waited 25 to 33 s for their whole state, which is [a limit of the code](crawling.md). In trace, `8497e1f`
-had kept its resumes within 1.5 times on other seeds, so a regression is not ruled out. A rack whose network flaps cost 0.97 of its bytes in
-traffic, and one whose power flaps was rebuilt 0.90 times.
-
-The release, `92c0a66`, once more on a Xeon beside a soak (seed 604417):
-
-| | resume p99 over wire time | p50 | full state | others' reads, during | worst 5 s |
-|---|--:|--:|--:|--:|--:|
-| storm | 1.07 | 1.51 | 0.94 | **1.23** | **3.12** |
-| the same with `--tls --quick --set duration=37s` | 1.14 | **1.63** | 1.11 | 1.08 | 2.71 |
-| late storm | 1.29 | | **2.11** | **7.58** | **136** |
-| recorded sessions | | | 1.21 | | |
-| power | | | | **1.40** | 1.62 |
+In storm-late, two or three sessions waited 25 to 33 s for their whole state, which is [a limit of the code](reading.md#a-crawling-node).
+In trace, `8497e1f` had kept its resumes within 1.5 times on other seeds, so a regression is not ruled out.
 
 ## Against earlier versions
 
-The tag `baseline`, commit `60b5af80fcac076d80c3568f98715b82fa4250e7`, is the first that ran the storm, and has no repair. Its own record, of 4.1
-for the resume p99 and 2.4 for the full state, came mostly from a busy machine. `24634cb` is from before [the shorter
-queues](flow-control.md#the-first-design-a-delay-for-each-class-010) and [the fifteenth slot](first-write.md).
+The baseline, commit `60b5af80fcac076d80c3568f98715b82fa4250e7`, is the first that ran the storm, and has no repair. `24634cb` is from before
+[the shorter queues](flow-control.md#the-first-design-a-delay-for-each-class-010) and [the fifteenth slot](code-width.md#a-resumes-first-write),
+and these runs show no gain over it.
 
 | storm, the same three seeds | `baseline` | `24634cb` | `b37a619` |
 |---|---|---|---|
@@ -47,11 +32,6 @@ queues](flow-control.md#the-first-design-a-delay-for-each-class-010) and [the fi
 | resume p50 | 1.54, 1.49, 1.50 | **1.61**, 1.48, 1.57 | 1.46, 1.56, 1.54 |
 | full state p99 | 1.23, 1.09, 1.23 | 1.17, 1.14, 1.17 | 0.95, **1.26**, 1.23 |
 | others' worst 5 s | | **3.76**, 2.98, **6.59** | **4.55**, 2.91, **4.58** |
-
-![The storm's four ratios in both versions, by seed, against their bounds](storm.png)
-
-The tail is shorter than the baseline's under every seed. **Against `24634cb` these runs show no gain.** The simulator had suggested 0.03, which
-three runs cannot show.
 
 The next [flow control](flow-control.md), at `bc83c9d`, against 0.1.0's programs (`fdd2ae1`, under the lab of `83b3dad`), in shortened runs with
 seeds 637237, 375084 and 600274 on an idle machine:

@@ -3,10 +3,7 @@
 **The binding only starts calls, and Python waits for them on an eventfd.** So the client's thread never touches the
 interpreter.
 
-**The problem.** A call must let go of the GIL, end on Ctrl-C, work under asyncio, and not crash an
-interpreter that forks or exits around it.
-
-**Options**, reasoned and not measured:
+A call must let go of the GIL, end on Ctrl-C, work under asyncio, and survive a fork or an exit. The options were reasoned:
 
 - Wrap the blocking C++ calls, with the GIL released. They cannot be interrupted, and asyncio would need a
   thread for each call. A daemon thread that takes the GIL back during the exit is unwound through C++
@@ -15,15 +12,11 @@ interpreter that forks or exits around it.
 - **Chosen:** the binding only starts calls. One that ends writes to an eventfd, for which Python waits with
   `poll` or `add_reader`. The client's thread never touches the interpreter.
 
-**An interrupted call is cancelled, which is its deadline brought forward.** At first the C++ client could not cancel
-one call. An interruption closed the handle if the call used a mutable buffer, and otherwise let the call go on. So an
-abandoned `delete` removed a later session of that name, and an abandoned `resume` fenced its own retry. The paths for
-a deadline already withdraw a write or leave it in doubt, and give buffers back, so cancelling needed no new state, and
-the rule about closing went. Only an iterator's call is kept, in the binding, because Python can be interrupted between
-any call and the assignment of its result. The descriptor is made before the call starts, since making it can fail.
+An interrupted call is cancelled by bringing its deadline forward. At first it went on, so an abandoned `delete` removed a later session
+of that name. A fork or an exit waits until no thread is in OpenSSL, because `OPENSSL_INIT_NO_ATEXIT` counts only at the first
+initialisation, which Python's own `ssl` may have made.
 
-**Throughput** on 2 MiB blocks: `bench/python/throughput.py` of commit c66b8df.
-14 nodes on loopback, on 32 cores that other work kept at a load of about 50. Three rounds:
+Measured on blocks of 2 MiB with `bench/python/throughput.py` of commit c66b8df, on a machine whose noise exceeds the margin to the aim of 0.9:
 
 | call | C++, MB/s | Python, MB/s | ratios |
 |---|---|---|---|
@@ -34,20 +27,6 @@ any call and the assignment of its result. The descriptor is made before the cal
 | `blocks()` | 798, 1168, 1086 | 740, 835, 906 | 0.93, 0.71, 0.83 |
 | `blocks(copy=False)` | 1060, 1015, 1020 | 986, 1047, 1013 | 0.93, 1.03, 0.99 |
 
-The aim was 0.9. The noise is larger than that margin (Python cannot really be 1.25 times as fast), so
-this wants repeating on a quiet machine. By the medians, `read_into` is just short and `blocks()` misses.
-
-**Wrong guesses.** We thought that one copy into `bytes` would hardly show. With it `read` had a ratio of
-0.70, so it now receives straight into the `bytes`. `blocks()` still copies, because a stream asks for
-memory on the client's thread, where no Python object can be made. The first benchmark ran each language
-for a whole gigabyte in turn, and gave ratios from 0.69 to 1.81 as the machine's load moved: hence the bursts.
-
-**The transformer example** (4,096 tokens of prompt, 34 MB of cache, 2 threads), run twice on the same busy
-machine. With no block lost it resumed in 0.16 s, against 3.5 s to recompute. In the other run the three racks
-took 31 of its 40 blocks, and it needed 9.5 s against 3.8 s: waiting for the verdict *lost* and then
-recomputing is slower than recomputing at once. Both gave the undisturbed tokens, and the same last layer of
-cache bit for bit. Its cluster has only 14 racks, where about a third of such events hit bulk blocks.
-
-**A fork or an exit waits until no thread is in OpenSSL** (reasoned). Its exit handler freed tables under a handshake,
-and a child could inherit one of its locks. `OPENSSL_INIT_NO_ATEXIT` cannot prevent the first, because it counts only
-at OpenSSL's first initialisation, which Python's own `ssl` module may have made. One readers-writer lock covers both.
+With one copy into `bytes`, `read` had a ratio of 0.70, so it now receives in place. `blocks()` still copies, because a stream asks for
+memory on the client's thread. The transformer example resumed in 0.16 s against 3.5 s to recompute. When three racks took 31 of its 40
+blocks, it needed 9.5 s against 3.8, because it waited for the verdict *lost* first.

@@ -1,19 +1,10 @@
 # Reading: small pieces from whichever holders are quickest
 
-**A reader cuts fragments into rows, and chooses eight holders afresh for each row.** In a storm that took the simulated p99 from 1.8 times the
-wire time to 1.24.
+**A reader cuts fragments into rows, and chooses eight holders afresh for each row.** In a storm that took the simulated p99 from 1.8 times
+the wire time to 1.24. **A node learns from its callers that it is slow,** and then serves only those who have no other source.
 
-**Problem.** In a storm the reader's link is the limit, three racks are silently dead, and every sender's
-uplink is full too. Which holders should be asked, for how much, and when is one given up on?
-
-**Options**, all built (8a4189a has them behind `SHARDKEEP_READ`), all under the same windows:
-
-1. *k + 1*: ask nine holders for their whole fragments and use the first eight.
-2. *Whole fragments*: ask eight, and a ninth when one is late.
-3. *Pieces*: cut the fragments into rows of 16 KiB or more, and choose eight holders afresh for each row.
-
-These are storm.toml's ratios to wire time: simulated as the mean and the worst of six seeds, and measured with two seeds on a busy machine. A third
-seed ran while the machine stalled, and gave 2.09, 1.50 and 2.96 for the p99.
+Commit 8a4189a has all three options behind `SHARDKEEP_READ`: asking nine holders for whole fragments, asking eight and a ninth when one
+is late, and pieces. These are storm.toml's ratios to wire time, as the mean and the worst of six simulated seeds, and measured with two.
 
 | | simulated p99 | p50 | full state | measured p99 | p50 | extra bytes |
 |---|---|---|---|---|---|---|
@@ -21,13 +12,8 @@ seed ran while the machine stalled, and gave 2.09, 1.50 and 2.96 for the p99.
 | whole fragments | 1.80 / 2.02 | 1.87 | 2.28 | 1.28, 1.80 | 2.03, 2.07 | 2.0% |
 | **pieces** | 1.24 / 1.38 | 1.59 | 1.20 | 1.13, 1.25 | 1.48, 1.57 | 2.3% |
 
-**Chosen: pieces.** A window of 400 KiB holds fewer than two whole fragments, so one busy sender stalls the
-reader; in pieces it holds 25, spread over all holders. In fairness to the losers, the windows were tuned
-for pieces, and they might do better with larger ones, at the cost that [flow-control](flow-control.md) shows for
-a fixed 2 MiB. k + 1 pays up to an eighth of the one resource that is short. On a fast link the pieces grow
-to whole fragments by themselves, so the extra messages are paid only where the link is slow.
-
-**When a piece is late.** Three rules failed before the present one.
+A window of 400 KiB holds fewer than two whole fragments, so one busy sender stalls the reader. The windows were tuned for pieces, though,
+and the losers might do better with larger ones. Three rules for when a piece is late failed:
 
 - *Later than twice the mean plus four deviations.* At the start of a storm the round trip jumps from 1 to
   60 ms, so everything was late at once. The hedge budget went on nothing, and the pieces that really were
@@ -39,9 +25,21 @@ to whole fragments by themselves, so the extra messages are paid only where the 
   needed: readers buried it until it seemed dead ([bugs.md](bugs.md)). Now a holder with two overdue pieces
   is asked for no more, and repair and bulk streams give it a rest.
 
-**A block that cannot be completed is not fetched at all.** Holders are first asked, with empty requests,
-whether they have it. Otherwise the lost blocks of a storm would each cost seven fragments.
+## A crawling node
 
-**The verdict** on such a block took 3 s every time. With a paused holder that is worse than it looks: the
-reads of the pause's last 3 s succeed, slowly, and set everybody's p99 (33x in one run). Silence that the
-process has been probing all along, while it heard from others, now counts towards the 3 s.
+storm-late.toml takes a zone away and slows one node to 10 Mbit, and about 8 calls failed. Each of 150 processes found out for itself that
+the node was slow, and its own host's writers sent everything again, so under a tenth of what it sent was still wanted.
+
+| tried, in this order (simulated, seed 2) | the crawler's queue | failed calls |
+|---|---|---|
+| As it was | 15 s and growing | 18 |
+| Callers complain; a node with enough complaints declines pieces unless it is the last resort | 11 s and growing | about as many |
+| And nobody has more than two pieces due from such a node, or hedges onto it | 7 s and growing | about as many |
+| And a write that nothing overtakes is not late for 3 s | steady at 1 s | 0 |
+
+With all three, 32 seeds have no failed call. A node's own sockets could not tell it, since one slow *caller* looks the same. Three
+complaints in a second, and one for fifty pieces, condemned healthy nodes 120 times a minute and raised others' read p99 from 1.04 to 1.85
+times the usual, so it takes four, and one for twelve. Filling zones evenly cut the pairs of bulk slots that share one from 3.5 to 2.
+
+About six sessions still cannot do without the crawler, and overbook its link for the whole 30 s. Only a narrower code (6 + 2 in eight
+zones, at 1.33 bytes a byte) would avoid that (reasoned).

@@ -3,9 +3,8 @@
 **A process has one event loop, and hands each transfer, encoding and decoding to a pool as a job.** The core stays on one thread. That
 replaced extra event loops for fast streams, which did nothing for writes.
 
-**The problem.** One core copies about 25 Gbit/s out of sockets, and a client should fill a faster link in both directions. With
-everything on its own thread a client read 19.4 to 20.6 Gbit/s on 1.8 cores, and two clients in one process 38.0 on 3.4. Zero-copy sends
-at the nodes (19.8) and windows of 2, 4 and 16 MiB (18.1 to 20.0) changed nothing, so the thread was the limit.
+With everything on one thread a client read 19.4 to 20.6 Gbit/s, and two in one process 38.0. Zero-copy sends (19.8) and larger windows
+(18.1 to 20.0) changed nothing.
 
 | Option | |
 |---|---|
@@ -15,12 +14,8 @@ at the nodes (19.8) and windows of 2, 4 and 16 MiB (18.1 to 20.0) changed nothin
 | Connections that belong to IO threads | Not built. Every request and reply would cross threads, and a cancellation would have to reach into another loop |
 | **One loop, with jobs** | Kept. One mechanism covers sockets, TLS and coding, and at low load a job is a plain function call |
 
-**How it decides.** The pool adds a thread whenever its threads are three quarters busy, by their processor time. A rule
-on the length of the queue would start threads for a single read, whose eight pieces arrive together. A rule on elapsed
-time would add threads on a host whose cores are all taken. Both were rejected by reasoning. A connection has one
-transfer at a time, because a TLS session is not safe for two threads and the kernel locks a socket anyway.
-
-## Jobs against more loops
+The pool adds a thread whenever its threads are three quarters busy by processor time. The length of the queue would start threads for a
+single read, and elapsed time would add them on a host whose cores are all taken (reasoned).
 
 Measured with `shardkeep-resumebench` on four cores of an idle EPYC without GFNI, with a session of 2 GiB. Each figure is one run, in Gbit/s.
 
@@ -33,14 +28,12 @@ Measured with `shardkeep-resumebench` on four cores of an idle EPYC without GFNI
 | and that with receive buffers of 2 MiB from the start | 46, 48 | 3.3 to 3.4 | 56, 57 | |
 | or that with workers that spin for 50 µs before they sleep | 54, 51 | 3.5 to 3.6 | | |
 
-Jobs win on writes and on simplicity. **On degraded reads they gain about a tenth, and use a third more processor time for a byte.**
-Spinning was within the noise. So was `SO_RCVLOWAT` with larger buffers, which was expected to save a tenth: writes went from 4.36 to
-4.26 CPU s/GiB, and reads from 1.86 to 1.84. [Later work](cheap-bytes.md#a-reader-that-is-limited-by-its-cores) went on from here.
+Jobs win on writes and on simplicity. On degraded reads they gain about a tenth, and use a third more processor time for a byte. Spinning
+was within the noise, and so was `SO_RCVLOWAT`: writes went from 4.36 to 4.26 CPU s/GiB, and reads from 1.86 to 1.84.
 
 ## The caller's thread
 
-With the extra loops, 8 GiB still came at 21 Gbit/s with no thread over 60% busy. The caller spent 0.3 ms of each block in `next`, waiting
-for its turn on the client's thread although the block had long arrived. On a busy Xeon, one run each:
+The caller spent 0.3 ms of each block waiting for its turn on the client's thread. On a busy Xeon, one run each:
 
 | | Gbit/s | cores |
 |---|--:|--:|
@@ -54,8 +47,8 @@ for its turn on the client's thread although the block had long arrived. On a bu
 | **two** | 30.0 | 3.0 |
 | three (27.7 on 3.0 cores in another run) | 21.3 | 2.0 |
 
-Ready blocks are good for 50 ms, so a deposed owner's stream still ends within about a second. Asking for the next block ahead of time
-would have been less code, but starts its timeout early. On an idle EPYC, 8 GiB went from 16.9 to 17.5 Gbit/s at `780058f` to 21.6 to 22.1.
+Asking for the next block ahead of time would have been less code, but starts its timeout early. On an idle EPYC, 8 GiB went from 16.9 to
+17.5 Gbit/s at `780058f` to 21.6 to 22.1.
 
 0.1.0's windows took a wait for the reader's own thread for a queue, which gave 15 to 21 Gbit/s. Capping their scaling by the link's speed gave
 28 to 36, but would have undone [what fast fleets need](fleet.md). Allowing for the loop's own delay gave 26 to 32, and cost others' worst

@@ -1,5 +1,5 @@
 // The campaign's own checks, in the situations in which they once raised false alarms
-// (journal/million-seeds.md). Each excuse is paired with a case that must still be a violation.
+// (journal/campaigns.md). Each excuse is paired with a case that must still be a violation.
 #include "core/store/inspect.h"
 #include "sim/campaign/convergence_check.h"
 #include "sim/campaign/redundancy.h"
