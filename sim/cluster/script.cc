@@ -100,6 +100,30 @@ Handle& ScriptedSession::handle() const {
   return *handle_.lock();
 }
 
+wire::Reply ask(Client& client, Node& node, const wire::Request& request) {
+  const Future<wire::Reply> reply(world_of(client));
+  const Pending call = client.process().call(
+      node.host().address, request, {}, [done = reply.callback()](auto& answer) { done(answer); });
+  return *reply;
+}
+
+void restart_without_witness(Node& node) {
+  node.crash();
+  node.lose_witness();
+  node.start();
+}
+
+void restart_empty(Node& node) {
+  node.crash();
+  node.wipe();
+  node.start();
+}
+
+void power_cycle(const std::vector<Node*>& nodes) {
+  for (Node* node : nodes) node->power_off();
+  for (Node* node : nodes) node->power_on();
+}
+
 std::vector<Node*> holders_of(Cluster& cluster, const wire::Extent& extent) {
   std::vector<Node*> nodes;
   for (const wire::Slot& slot : extent.slots()) {

@@ -79,6 +79,15 @@ class ScriptedSession {
   std::weak_ptr<Handle> handle_;
 };
 
+// Speaks the protocol by hand, and runs the world until the reply has come.
+wire::Reply ask(Client& client, Node& node, const wire::Request& request);
+
+// Ways in which a node restarts at once as a new incarnation, which makes its sessions roll.
+void restart_without_witness(Node& node);
+void restart_empty(Node& node);
+// All lose their power before the first gets it back.
+void power_cycle(const std::vector<Node*>& nodes);
+
 // The nodes that hold an extent's slots, in the order of the slots.
 std::vector<Node*> holders_of(Cluster& cluster, const wire::Extent& extent);
 // Those of the session's open extent.

@@ -29,8 +29,7 @@ TEST(Advice, OnceMostNodesHaveLostTheirMemoryItIsToSalvage) {
   ASSERT_TRUE(s.create("a").append("kept").ok());
   std::vector<Node*> wiped = s.holders();
   wiped.resize(8);
-  for (Node* node : wiped) node->power_off();
-  for (Node* node : wiped) node->power_on();
+  power_cycle(wiped);
   s.wait(5s);
   const Error error = s.resume("b").wait().error();
   EXPECT_FALSE(error.may_return);

@@ -45,13 +45,7 @@ class Checked {
   void destroy(Node& node) {
     ctx.ledger.note_restarted(node);
     ctx.ledger.note_destroyed(node);
-    reboot(node);
-  }
-  // As the operator does it.
-  static void reboot(Node& node) {
-    node.crash();
-    node.wipe();
-    node.start();
+    restart_empty(node);
   }
 
   Oracle& oracle() { return workload.sessions().front().oracle; }

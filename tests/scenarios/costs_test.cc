@@ -65,7 +65,7 @@ TEST(Cost, AColdClientLeavesItsLookUpWithOneGatewayThatWaitsForABusyEtcd) {
   const Future<ScriptedSession> b = s.resume("b");
   s.wait(800ms);
   EXPECT_EQ(*lookups, 1);
-  for (int member = 0; member < s.etcd().size(); ++member) s.etcd().thaw(member);
+  s.thaw_etcd();
   EXPECT_TRUE(b.ok());
 }
 

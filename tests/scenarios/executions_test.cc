@@ -64,10 +64,7 @@ TEST(Execution, AnOwnerThatMeetsAStewardsBallotStillLearnsOfItsSuccessor) {
   ScriptedSession b = *s.resume("b");
 
   GatePtr closing = s.hold(closed_marks());
-  Node& restarted = *s.holders()[13];
-  restarted.crash();
-  restarted.lose_witness();
-  restarted.start();
+  restart_without_witness(*s.holders()[13]);
   ASSERT_TRUE(s.until_held(closing));
 
   // The slots that answer A's write have promised the steward, and know nothing of B.
@@ -136,10 +133,7 @@ TEST(Execution, AStewardThatDiesBetweenItsTwoRoundsLeavesTheOwnerWorking) {
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   GatePtr closing = s.hold(closed_marks());
-  Node& restarted = *s.holders()[13];
-  restarted.crash();
-  restarted.lose_witness();
-  restarted.start();
+  restart_without_witness(*s.holders()[13]);
   ASSERT_TRUE(s.until_held(closing));
 
   const Host* steward = closing->held().front()->from;
@@ -224,7 +218,7 @@ TEST(Execution, ACrashOfEveryNodeWhileEtcdIsAwayLosesNothing) {
   s.wait(1min);
   EXPECT_TRUE(a.append("a1").ok());
 
-  for (int member = 0; member < s.etcd().size(); ++member) s.etcd().thaw(member);
+  s.thaw_etcd();
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
 }
 

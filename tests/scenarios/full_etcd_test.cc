@@ -106,11 +106,7 @@ TEST(FullEtcd, AMemberThatComesBackEmptyJoinsAgainAndServes) {
 
   wire::Request lookup;
   lookup.mutable_lookup()->set_session(kName);
-  std::optional<wire::Reply> reply;
-  const Pending call = s.client("b").process().call(node.host().address, lookup, {},
-                                                    [&](wire::Reply& answer) { reply = answer; });
-  ASSERT_TRUE(s.world().run_until([&] { return reply.has_value(); }));
-  EXPECT_TRUE(reply->has_view());
+  EXPECT_TRUE(ask(s.client("b"), node, lookup).has_view());
   EXPECT_THAT((*s.open("b")).blocks(), ElementsAre("kept"));
 }
 

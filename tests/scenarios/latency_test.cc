@@ -83,10 +83,7 @@ TEST(Latency, AProcessThatHasMetOneDeadNodeDoesNotMeetThoseOfItsOtherSessions) {
 // Returns once a steward has had its ballot promised, and holds back its closed mark.
 GatePtr begin_stewards_roll(Scenario& s) {
   GatePtr closing = s.hold(closed_marks());
-  Node& wiped = *s.holders()[13];
-  wiped.crash();
-  wiped.wipe();
-  wiped.start();
+  restart_empty(*s.holders()[13]);
   EXPECT_TRUE(s.until_held(closing));
   return closing;
 }

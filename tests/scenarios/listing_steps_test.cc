@@ -26,35 +26,6 @@ GatePtr hold_listings(Scenario& s, const ScriptedSession& session, uint32_t inde
   });
 }
 
-struct Cost {
-  int round_trips = 0;
-  size_t listing_bytes = 0;
-};
-
-// What a cold client waits for until it asks for a fragment. All replies are let through together,
-// once the others have had time to come and long before any timeout.
-Cost cost_of_the_first_get(Scenario& s) {
-  s.wait(100ms);
-  s.network().conditions().delay = 1us;
-  Client& client = s.client("cold");
-  const GatePtr replies = s.hold(to(client.host()));
-  const GatePtr gets = s.hold(requests(Request::kGet) & from(client.host()));
-  client.resume(kName, kScriptTimeout, [](const Result<HandlePtr>& resumed) {
-    Handle& handle = **resumed;
-    handle.next(handle.open_stream(Blocks::kCritical, {}), kScriptTimeout, [](const auto&) {});
-  });
-  Cost cost;
-  for (s.wait(1ms); gets->held().empty() && cost.round_trips < 20; s.wait(1ms)) {
-    ++cost.round_trips;
-    for (const PacketPtr& packet : replies->held()) {
-      if (packet->reply) cost.listing_bytes += packet->reply->listing().ByteSizeLong();
-    }
-    replies->release();
-  }
-  client.crash();
-  return cost;
-}
-
 TEST(ListingSteps, TheFirstGetWaitsForThreeRoundTripsAndTwoExtentsWhereverTheCriticalBlocksAre) {
   // A header takes about 35 bytes, and an extent goes a little beyond its limit. The rest is for
   // the outlines, and for a short open extent, whose headers every slot sends at once.
@@ -68,7 +39,8 @@ TEST(ListingSteps, TheFirstGetWaitsForThreeRoundTripsAndTwoExtentsWhereverTheCri
       const bool has_window = window.critical_first + window.critical_last > 0;
       ASSERT_TRUE(a.append("middle", {.critical = !has_window}).ok());
       append_up_to(a, extents * kExtentRecords);
-      const Cost cost = cost_of_the_first_get(s);
+      s.wait(100ms);
+      const ResumeCost cost = cost_of_the_first_get(s);
       EXPECT_EQ(cost.round_trips, 3) << extents;
       EXPECT_THAT(cost.listing_bytes, testing::AllOf(testing::Gt(0), testing::Le(kMostBytes)));
     }

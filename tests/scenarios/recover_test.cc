@@ -12,6 +12,10 @@ Future<Recovery> recover(Scenario& s, bool force = false) {
   return later;
 }
 
+void send(Scenario& s, Node& node, const Request& request) {
+  ask(s.client("by-hand"), node, request);
+}
+
 // Every node goes back to the memory that it had before `meanwhile`.
 void roll_back_around(Scenario& s, const std::function<void()>& meanwhile) {
   std::vector<Memory> copies;
@@ -42,11 +46,7 @@ TEST(Recover, KeepsTheLatestStateThatAnyNodeRemembers) {
   ASSERT_TRUE(a.append("a1").ok());
   unaware->drop();
   unaware.reset();
-  for (Node& node : s.nodes()) {
-    node.crash();
-    node.lose_witness();
-    node.start();
-  }
+  for (Node& node : s.nodes()) restart_without_witness(node);
   ASSERT_EQ(s.resume("b").outcome(), "lost");
 
   EXPECT_EQ((*recover(s)).blocks, 2);
@@ -83,11 +83,7 @@ TEST(Recover, FollowsARollThatEtcdHasNotHeardOf) {
   s.wait(100ms);
   ASSERT_TRUE(a.append("a2").ok());
   a.client().crash();
-  for (Node& node : s.nodes()) {
-    node.crash();
-    node.lose_witness();
-    node.start();
-  }
+  for (Node& node : s.nodes()) restart_without_witness(node);
   unsealed->drop();
   unsealed.reset();
   ASSERT_EQ(s.position(), 0);
@@ -103,17 +99,11 @@ TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichNoNodeRemembers) {
   const std::vector<Node*> first = s.holders();
   GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(s.client("operator").host()));
   // The steward rolls to a successor that it finds reserved. This one is on other nodes.
-  Request request;
-  request.mutable_prepare()->set_session(kName);
-  request.mutable_prepare()->set_session_id(s.manifest(kName)->id());
-  request.mutable_prepare()->set_position(1);
-  for (Node* node : first) request.mutable_prepare()->add_avoid(raw(node->id()));
-  const Pending call =
-      s.client("by-hand").process().call(first[0]->host().address, request, {}, [](auto&) {});
+  const Pending call = s.client("by-hand").process().call(
+      first[0]->host().address, prepare_successor(s, first), {}, [](auto&) {});
   ASSERT_TRUE(s.until_held(unsealed));
   ASSERT_TRUE(a.append("a1").ok());
-  for (Node* node : first) node->power_off();
-  for (Node* node : first) node->power_on();
+  power_cycle(first);
   s.wait(5s);
 
   GatePtr unaware = s.hold(requests(Request::kManifestChanged));
@@ -138,20 +128,7 @@ TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecover
   GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(operators));
   GatePtr unheard = s.hold(requests(Request::kAccept) & to(s.slots(0, 1)) & ~from(by_hand));
   GatePtr unasked = s.hold(requests(Request::kPromise) & to(s.slots(0, 1)));
-  const auto send = [&](const Request& request) {
-    Future<Ok> sent(s.world());
-    const Pending call = s.client("by-hand").process().call(
-        first[0]->host().address, request, {}, [done = sent.callback()](auto&) { done(Ok{}); });
-    ASSERT_TRUE(sent.ok());
-  };
-  Request prepare;
-  prepare.mutable_prepare()->set_session(kName);
-  prepare.mutable_prepare()->set_session_id(s.manifest(kName)->id());
-  prepare.mutable_prepare()->set_position(1);
-  for (Node* node : first) prepare.mutable_prepare()->add_avoid(raw(node->id()));
-  send(prepare);
-  prepare.mutable_prepare()->set_known_successors(1);
-  send(prepare);
+  for (const int known : {0, 1}) send(s, *first[0], prepare_successor(s, first, known));
   ASSERT_TRUE(s.until_held(unsealed));
   ASSERT_TRUE(a.append("a1").ok());
 
@@ -164,13 +141,8 @@ TEST(Recover, FencesAnOwnerThatWentOnInASuccessorWhichWasReservedAfterTheRecover
   wire::Mark& mark = *accept.mutable_accept()->mutable_mark() = before_the_roll;
   mark.set_closed(true);
   *mark.mutable_successor()->mutable_extent() = manifest.successors(1);
-  send(accept);
-  for (Node* node : first) {
-    if (node != first[0]) node->power_off();
-  }
-  for (Node* node : first) {
-    if (node != first[0]) node->power_on();
-  }
+  send(s, *first[0], accept);
+  power_cycle({first.begin() + 1, first.end()});
   s.wait(1s);
 
   GatePtr unaware = s.hold(requests(Request::kManifestChanged));
@@ -191,17 +163,11 @@ TEST(Recover, DoesNotGoOnInASuccessorThatTheOwnerEnteredAfterTheRecoveryBegan) {
   ASSERT_TRUE(s.until_held(looking));
 
   GatePtr unsealed = s.hold(requests(Request::kSeal) & ~from(operators));
-  Request request;
-  request.mutable_prepare()->set_session(kName);
-  request.mutable_prepare()->set_session_id(s.manifest(kName)->id());
-  request.mutable_prepare()->set_position(1);
-  for (Node* node : first) request.mutable_prepare()->add_avoid(raw(node->id()));
-  const Pending call =
-      s.client("by-hand").process().call(first[0]->host().address, request, {}, [](auto&) {});
+  const Pending call = s.client("by-hand").process().call(
+      first[0]->host().address, prepare_successor(s, first), {}, [](auto&) {});
   ASSERT_TRUE(s.until_held(unsealed));
   ASSERT_TRUE(a.append("a1").ok());
-  for (Node* node : first) node->power_off();
-  for (Node* node : first) node->power_on();
+  power_cycle(first);
   s.wait(1s);
 
   GatePtr unaware = s.hold(requests(Request::kManifestChanged));
@@ -217,20 +183,8 @@ TEST(Recover, DoesNotGoOnInASuccessorThatTheOwnerEnteredAfterTheRecoveryBegan) {
 void lose_the_way_to_the_last_successor(Scenario& s, ScriptedSession& owner) {
   const std::vector<Node*> first = s.holders();
   const wire::Manifest before = *s.manifest(kName);
-  const auto send = [&](Node& node, const Request& request) {
-    Future<Ok> sent(s.world());
-    const Pending call = s.client("by-hand").process().call(
-        node.host().address, request, {}, [done = sent.callback()](auto&) { done(Ok{}); });
-    ASSERT_TRUE(sent.ok());
-  };
-  Request request;
-  wire::Prepare& prepare = *request.mutable_prepare();
-  prepare.set_session(kName);
-  prepare.set_session_id(before.id());
-  prepare.set_position(1);
-  prepare.set_known_successors(kMaxSuccessors);
-  for (Node* node : first) prepare.add_avoid(raw(node->id()));
-  for (int i = 0; i < kMaxSuccessors; ++i) send(*first[0], request);
+  Request request = prepare_successor(s, first, kMaxSuccessors);
+  for (int i = 0; i < kMaxSuccessors; ++i) send(s, *first[0], request);
   const wire::Manifest manifest = *s.manifest(kName);
   ASSERT_EQ(manifest.successors_size(), kMaxSuccessors);
 
@@ -248,12 +202,11 @@ void lose_the_way_to_the_last_successor(Scenario& s, ScriptedSession& owner) {
   for (size_t i = 0; i < first.size(); ++i) {
     slot.set_slot(i);
     slot.set_incarnation(open_extent(before).slots(i).holder().incarnation());
-    send(*first[i], request);
+    send(s, *first[i], request);
   }
   ASSERT_TRUE(owner.append("in the successor").ok());
   ASSERT_EQ(open_extent(owner.handle().log().manifest()).id(), mark.successor().extent().id());
-  for (Node* node : first) node->power_off();
-  for (Node* node : first) node->power_on();
+  power_cycle(first);
   s.wait(5s);
 }
 
@@ -306,12 +259,7 @@ class TwoClosedMarks : public testing::Test {
     unheard_ = s.hold(requests(Request::kAccept) & to(s.slots(0, 1)) & ~from(by_hand));
     unasked_ = s.hold(requests(Request::kPromise) & to(s.slots(0, 1)));
     between();
-    Request prepare;
-    prepare.mutable_prepare()->set_session(kName);
-    prepare.mutable_prepare()->set_session_id(s.manifest(kName)->id());
-    prepare.mutable_prepare()->set_position(1);
-    for (Node* node : first_) prepare.mutable_prepare()->add_avoid(raw(node->id()));
-    send_to_slot_0(prepare);
+    send(s, *first_[0], prepare_successor(s, first_));
     ASSERT_TRUE(s.until_held(unsealed_));
     ASSERT_TRUE(a.read(0).ok());
     ASSERT_EQ(open_extent(a.handle().log().manifest()).position(), 1);
@@ -322,7 +270,7 @@ class TwoClosedMarks : public testing::Test {
     Request accept;
     *accept.mutable_accept()->mutable_slot() = slot_ref(open_extent(manifest), 0);
     *accept.mutable_accept()->mutable_mark() = early;
-    send_to_slot_0(accept);
+    send(s, *first_[0], accept);
   }
 
   // The other slots lose their votes, and have again what they had before either attempt.
@@ -346,13 +294,6 @@ class TwoClosedMarks : public testing::Test {
   ScriptedSession a = s.create("a");
 
  private:
-  void send_to_slot_0(const Request& request) {
-    Future<Ok> sent(s.world());
-    const Pending call = s.client("by-hand").process().call(
-        first_[0]->host().address, request, {}, [done = sent.callback()](auto&) { done(Ok{}); });
-    ASSERT_TRUE(sent.ok());
-  }
-
   std::vector<Node*> first_;
   std::vector<Memory> memories_;
   GatePtr unsealed_ = s.hold(requests(Request::kSeal) & ~from(s.client("operator").host()));

@@ -331,10 +331,7 @@ TEST(Regression, IdleHandlesFollowAStewardsRollWithoutEtcdsMajority) {
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
   ScriptedSession reader = *s.open("r");
-  Node& restarted = *s.holders()[13];
-  restarted.crash();
-  restarted.lose_witness();
-  restarted.start();
+  restart_without_witness(*s.holders()[13]);
   ASSERT_TRUE(s.until_rolled_to(1));
   s.wait(10s);
   take_etcds_majority(s);
@@ -450,10 +447,7 @@ TEST(Regression, ARollThatWasLeftHalfDoneStopsNothingOnAFullCluster) {
 
   // The steward rolls because a slot has lost its vote, and gets as far as closing the extent.
   GatePtr sealing = s.hold(requests(Request::kSeal));
-  Node& wiped = *s.holders().back();
-  wiped.crash();
-  wiped.wipe();
-  wiped.start();
+  restart_empty(*s.holders().back());
   ASSERT_TRUE(s.world().run_until([&] {
     return std::ranges::any_of(sealing->held(), [](const auto& packet) {
       return packet->request->seal().session() == kName;
@@ -474,10 +468,7 @@ TEST(Regression, CompactionThatFindsNoRoomWaitsForTheNextWrite) {
   ASSERT_GT(passes, 0);
 
   // Any roll makes the compactor run again. In the seed that found this, the rolls were its own.
-  Node& restarted = *s.holders()[0];
-  restarted.crash();
-  restarted.lose_witness();
-  restarted.start();
+  restart_without_witness(*s.holders()[0]);
   s.wait(10s);
   EXPECT_TRUE(a.read(0).ok());
   s.wait(10s);

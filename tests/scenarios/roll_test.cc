@@ -46,10 +46,7 @@ TEST(Roll, AnIdleOwnerFollowsAStewardsRollWithNoEtcdAtAll) {
   Scenario s;
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0").ok());
-  Node& wiped = *s.holders()[13];
-  wiped.crash();
-  wiped.wipe();
-  wiped.start();
+  restart_empty(*s.holders()[13]);
   ASSERT_TRUE(s.until_rolled_to(1));
   s.stop_etcd();
   EXPECT_EQ(*a.read(0), "a0");
@@ -59,9 +56,7 @@ TEST(Roll, AnIdleOwnerFollowsAStewardsRollWithNoEtcdAtAll) {
 TEST(Roll, AnIdleOwnerWhoseEmptyExtentWasRolledAndFreedWritesWithoutEtcdsMajority) {
   Scenario s;
   ScriptedSession a = s.create("a");
-  Node& wiped = *s.holders()[13];
-  wiped.power_off();
-  wiped.power_on();
+  power_cycle({s.holders()[13]});
   ASSERT_TRUE(s.until_rolled_to(1));
   s.wait(1min);
   ASSERT_GE(s.world().count("collector.holdings_freed"), 13);
@@ -80,9 +75,7 @@ TEST(Roll, ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver) {
   int wiped = 0;
   for (Node* node : holders_of(s, stale)) {
     if (std::ranges::count(in_use, node) > 0) continue;
-    node->crash();
-    node->wipe();
-    node->start();
+    restart_empty(*node);
     ++wiped;
   }
   ASSERT_GT(wiped, 3);
@@ -95,11 +88,7 @@ TEST(Roll, ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver) {
 TEST(Roll, GoesOnAfterEveryReservedSuccessorHasLostFourVotes) {
   Scenario s(Shape{.racks = 14});
   ScriptedSession a = s.create("a");
-  Request request;
-  request.mutable_prepare()->set_session(kName);
-  request.mutable_prepare()->set_session_id(s.manifest(kName)->id());
-  request.mutable_prepare()->set_position(1);
-  request.mutable_prepare()->set_known_successors(kMaxSuccessors);
+  const Request request = prepare_successor(s, {}, kMaxSuccessors);
   for (int i = 0; i < kMaxSuccessors; ++i) {
     const Pending call =
         s.client("h").process().call(s.nodes()[0].host().address, request, {}, [](auto&) {});
@@ -182,9 +171,7 @@ TEST(Roll, AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt) {
   const GatePtr deaf = s.hold(replies(Request::kPeek) & to(a.host()));
   const Future<uint32_t> appended = a.append("a0");
   s.wait(100ms);
-  Node& wiped = *s.holders()[13];
-  wiped.power_off();
-  wiped.power_on();
+  power_cycle({s.holders()[13]});
   ASSERT_TRUE(s.until_rolled_to(1));
 
   ScriptedSession b = *s.resume("b");

@@ -70,6 +70,49 @@ class Scenario : public Cluster {
   void stop_etcd() {
     for (int member = 0; member < etcd().size(); ++member) etcd().freeze(member);
   }
+  void thaw_etcd() {
+    for (int member = 0; member < etcd().size(); ++member) etcd().thaw(member);
+  }
 };
+
+// Asks for a successor to the session's first extent, on other nodes than `avoided`.
+inline Request prepare_successor(Scenario& s, const std::vector<Node*>& avoided, int known = 0) {
+  Request request;
+  wire::Prepare& prepare = *request.mutable_prepare();
+  prepare.set_session(kName);
+  prepare.set_session_id(s.manifest(kName)->id());
+  prepare.set_position(1);
+  prepare.set_known_successors(known);
+  for (Node* node : avoided) prepare.add_avoid(raw(node->id()));
+  return request;
+}
+
+struct ResumeCost {
+  int round_trips = 0;
+  size_t listing_bytes = 0;
+};
+
+// What a cold client waits for until it asks for a fragment. All replies are let through together,
+// once the others have had time to come and long before any timeout.
+inline ResumeCost cost_of_the_first_get(Scenario& s) {
+  s.network().conditions().delay = 1us;
+  Client& client = s.client("cold");
+  const GatePtr replies = s.hold(to(client.host()));
+  const GatePtr gets = s.hold(requests(Request::kGet) & from(client.host()));
+  client.resume(kName, kScriptTimeout, [](const Result<HandlePtr>& resumed) {
+    Handle& handle = **resumed;
+    handle.next(handle.open_stream(Blocks::kCritical, {}), kScriptTimeout, [](const auto&) {});
+  });
+  ResumeCost cost;
+  for (s.wait(1ms); gets->held().empty() && cost.round_trips < 20; s.wait(1ms)) {
+    ++cost.round_trips;
+    for (const PacketPtr& packet : replies->held()) {
+      if (packet->reply) cost.listing_bytes += packet->reply->listing().ByteSizeLong();
+    }
+    replies->release();
+  }
+  client.crash();
+  return cost;
+}
 
 }  // namespace shardkeep::sim

@@ -29,31 +29,11 @@ std::shared_ptr<int> count_headers_sent_to(Scenario& s, Host& host) {
   return headers;
 }
 
-// Resumes on a cold client, and counts the round trips until it asks for a fragment. All replies
-// are let through together, once the others have had time to come and long before any timeout.
-int round_trips_until_the_first_get(Scenario& s) {
-  s.network().conditions().delay = 1us;
-  Client& client = s.client("cold");
-  const GatePtr replies = s.hold(to(client.host()));
-  const GatePtr gets = s.hold(requests(Request::kGet) & from(client.host()));
-  client.resume(kName, kScriptTimeout, [](const Result<HandlePtr>& resumed) {
-    Handle& handle = **resumed;
-    handle.next(handle.open_stream(Blocks::kCritical, {}), kScriptTimeout, [](const auto&) {});
-  });
-  int round_trips = 0;
-  for (s.wait(1ms); gets->held().empty() && round_trips < 20; s.wait(1ms)) {
-    replies->release();
-    ++round_trips;
-  }
-  client.crash();
-  return round_trips;
-}
-
 TEST(Resume, AsksForItsFirstBlockAfterThreeRoundTripsWhateverTheSessionsSize) {
   for (const uint32_t blocks : {1, 100, 4000, 30'000}) {
     Scenario s(roomy(4096));
     fill(s, blocks);
-    EXPECT_EQ(round_trips_until_the_first_get(s), 3) << blocks;
+    EXPECT_EQ(cost_of_the_first_get(s).round_trips, 3) << blocks;
   }
 }
 
@@ -61,7 +41,7 @@ TEST(Resume, TakesNoMoreRoundTripsAfterEarlierResumes) {
   Scenario s(roomy(64));
   fill(s, 200);
   for (const char* host : {"b", "c", "d"}) ASSERT_TRUE((*s.resume(host)).append(host).ok());
-  EXPECT_EQ(round_trips_until_the_first_get(s), 3);
+  EXPECT_EQ(cost_of_the_first_get(s).round_trips, 3);
 }
 
 TEST(Resume, TakesNoMoreRoundTripsWithThreeRacksSilentAndAFourthNodeFrozen) {
@@ -71,7 +51,7 @@ TEST(Resume, TakesNoMoreRoundTripsWithThreeRacksSilentAndAFourthNodeFrozen) {
   // A dead seed is the next test's subject, so these nodes still reach etcd and serve a lookup.
   const GatePtr silent =
       s.hold(from(s.client("cold").host()) & to(failed) & ~requests(Request::kLookup));
-  EXPECT_EQ(round_trips_until_the_first_get(s), 3);
+  EXPECT_EQ(cost_of_the_first_get(s).round_trips, 3);
 }
 
 TEST(Resume, GetsPastADeadSeedWithinAFewRoundTrips) {

@@ -15,10 +15,7 @@ class Orphans : public RepairTest {
   void leave_with_ttl(const std::string& session, std::chrono::seconds ttl) {
     fill(session, 1, 0, {.ttl = ttl}).client().crash();
   }
-  static void wipe(const std::vector<Node*>& nodes) {
-    for (Node* node : nodes) node->power_off();
-    for (Node* node : nodes) node->power_on();
-  }
+  static void wipe(const std::vector<Node*>& nodes) { power_cycle(nodes); }
   void cut_all_power() {
     std::vector<Node*> all;
     for (Node& node : cluster().nodes()) all.push_back(&node);

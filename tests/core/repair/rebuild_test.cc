@@ -237,9 +237,7 @@ TEST_F(Rebuild, ARollWhoseStewardDiedAfterClosingIsFinishedByTheNext) {
   Node& first = steward("s");
   GatePtr gate = cluster().network().hold(requests(Request::kSeal) & from(first.host()));
   Node* restarted = holders("s")[holders("s")[0] == &first ? 1 : 0];
-  restarted->crash();
-  restarted->lose_witness();
-  restarted->start();
+  restart_without_witness(*restarted);
   ASSERT_TRUE(within(5s, [&] { return !gate->held().empty(); }));
   first.power_off();
   EXPECT_TRUE(within(10s, [&] { return manifest("s").extents_size() == 2; }));

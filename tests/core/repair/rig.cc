@@ -87,14 +87,7 @@ uint64_t RepairTest::fragment_bytes() {
 }
 
 wire::Reply RepairTest::ask(Node& node, const wire::Request& request) {
-  std::optional<wire::Reply> reply;
-  const Pending call =
-      cluster()
-          .client("operator")
-          .process()
-          .call(node.host().address, request, {}, [&](wire::Reply& answer) { reply = answer; });
-  cluster().world().run_until([&] { return reply.has_value(); });
-  return reply.value();
+  return sim::ask(cluster().client("operator"), node, request);
 }
 
 wire::Reply RepairTest::steer(const std::function<void(wire::Steer&)>& set) {

@@ -32,11 +32,7 @@ class SecureCluster : public Cluster {
 
   // What a tenant does that speaks the protocol by hand.
   wire::Reply ask(Node& node, const wire::Request& request) {
-    Future<wire::Reply> reply(world());
-    const Pending call = client("by-hand").process().call(
-        node.host().address, request, {},
-        [done = reply.callback()](wire::Reply& answer) { done(answer); });
-    return *reply;
+    return sim::ask(client("by-hand"), node, request);
   }
   wire::Reply ask(const wire::Request& request) {
     return ask(nodes()[asked_++ % nodes().size()], request);
