@@ -18,6 +18,7 @@ using std::chrono::milliseconds;
 using BoundClient = ProcessBound<Client>;
 using BoundSession = ProcessBound<Session>;
 using TimeoutMs = std::optional<int64_t>;
+using WriteTuple = std::tuple<std::optional<bool>, std::string, TimeoutMs, bool>;
 
 // Not nanobind's own shared_ptr, whose last owner takes the GIL: that may be the client's thread.
 struct SharedNotifier {
@@ -32,6 +33,11 @@ struct BoundStream {
 };
 
 Timeout timeout_of(TimeoutMs ms) { return ms ? Timeout(milliseconds(*ms)) : std::nullopt; }
+
+WriteOptions options_of(const WriteTuple& options) {
+  const auto& [critical, name, timeout, pipelined] = options;
+  return {critical, name, timeout_of(timeout), pipelined};
+}
 
 template <typename T>
 T must(Result<T> result) {
@@ -176,42 +182,36 @@ Call remove(BoundClient& client, const std::string& name, bool force, TimeoutMs 
                                            call.ending<Ok>(to_none)));
 }
 
-Call append(BoundSession& session, nb::handle data, std::optional<bool> critical,
-            const std::string& name, TimeoutMs timeout, bool pipelined) {
+Call append(BoundSession& session, nb::handle data, const WriteTuple& options) {
   Call call;
-  return call.started(session->append_async(call.borrow(data, false),
-                                            {critical, name, timeout_of(timeout), pipelined},
+  return call.started(session->append_async(call.borrow(data, false), options_of(options),
                                             call.ending<uint32_t>(to_index)));
 }
 
 Call append_batch(BoundSession& session, const std::vector<nb::handle>& buffers,
-                  const std::vector<std::string>& names, std::optional<bool> critical,
-                  TimeoutMs timeout, bool pipelined) {
+                  const std::vector<std::string>& names, const WriteTuple& options) {
+  const WriteOptions all = options_of(options);
   if (names.size() != buffers.size())
     throw Error{ErrorCode::kInvalid, "give one name for each buffer"};
   Call call;
   std::vector<BlockToAppend> blocks;
   blocks.reserve(buffers.size());
   for (const nb::handle buffer : buffers) {
-    blocks.push_back({call.borrow(buffer, false), names[blocks.size()], critical});
+    blocks.push_back({call.borrow(buffer, false), names[blocks.size()], all.critical});
   }
-  return call.started(session->append_batch_async(
-      std::move(blocks), {timeout_of(timeout), pipelined}, ending_batch<uint32_t>(call, to_index)));
+  return call.started(session->append_batch_async(std::move(blocks), {all.timeout, all.pipelined},
+                                                  ending_batch<uint32_t>(call, to_index)));
 }
 
-Call extend(BoundSession& session, nb::handle data, std::optional<bool> critical,
-            const std::string& name, size_t block_bytes, TimeoutMs timeout, bool pipelined) {
+Call extend(BoundSession& session, nb::handle data, size_t block_bytes, const WriteTuple& options) {
   Call call;
-  return call.started(session->extend_async(call.borrow(data, false),
-                                            {critical, name, timeout_of(timeout), pipelined},
+  return call.started(session->extend_async(call.borrow(data, false), options_of(options),
                                             block_bytes, call.ending<uint32_t>(to_index)));
 }
 
-Call write(BoundSession& session, uint32_t index, nb::handle data, std::optional<bool> critical,
-           const std::string& name, TimeoutMs timeout, bool pipelined) {
+Call write(BoundSession& session, uint32_t index, nb::handle data, const WriteTuple& options) {
   Call call;
-  return call.started(session->write_async(index, call.borrow(data, false),
-                                           {critical, name, timeout_of(timeout), pipelined},
+  return call.started(session->write_async(index, call.borrow(data, false), options_of(options),
                                            call.ending<Ok>(to_none)));
 }
 

@@ -48,10 +48,6 @@ def flag(value: bool, what: str) -> bool:
     return value
 
 
-def critical(value: bool | None) -> bool | None:
-    return None if value is None else flag(value, "critical")
-
-
 def count(value: int, what: str) -> int:
     try:
         number = operator.index(value)
@@ -73,6 +69,13 @@ def milliseconds(value: Seconds, what: str) -> int:
 
 def timeout(value: Seconds | None) -> int | None:
     return None if value is None else milliseconds(value, "timeout")
+
+
+def write_options(
+    critical: bool | None, name: str | None, limit: Seconds | None, pipelined: bool
+) -> tuple[bool | None, str, int | None, bool]:
+    is_critical = None if critical is None else flag(critical, "critical")
+    return is_critical, block_name(name), timeout(limit), pipelined
 
 
 def seeds(value: str | Sequence[str] | None) -> str:

@@ -1,21 +1,26 @@
-"""What the blocking and the asyncio forms share: everything but the waiting."""
+"""The state of a client, a session and an iterator, in the blocking and the asyncio form alike.
+
+The calls themselves are written once, as the coroutines of `aio`. They use only what is here, so
+the blocking classes can run them too.
+"""
 
 from __future__ import annotations
 
 import copy
 import os
 import weakref
-from collections.abc import Iterable, Sequence
-from typing import Any, NamedTuple, TypeAlias, TypeVar
+from collections.abc import Callable, Sequence
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from . import _arguments as check
 from . import _native
-from ._arguments import Buffer, Seconds
+from ._arguments import Seconds
 from ._errors import Error, Invalid
-from ._native import Call
+from ._native import Call, Session
+from ._waiting import Wait
 
 T = TypeVar("T")
-S = TypeVar("S", bound="SessionBase")
+B = TypeVar("B", bound="BlocksBase")
 
 
 class BlockInfo(NamedTuple):
@@ -25,15 +30,6 @@ class BlockInfo(NamedTuple):
     size: int
     critical: bool
     name: str
-
-
-# The outcome of a batch has one entry for each block. Only `return_errors` lets one be an error.
-Appended: TypeAlias = list[int | Error]
-Described: TypeAlias = list[BlockInfo | Error]
-
-
-def described(results: Iterable[Any]) -> Described:
-    return [result if isinstance(result, Error) else BlockInfo(*result) for result in results]
 
 
 def checked(results: list[T], return_errors: bool) -> list[T]:
@@ -69,9 +65,10 @@ def connect_native(
 
 
 class ClientBase:
-    def __init__(self, native: _native.Client):
+    def __init__(self, native: _native.Client, wait: Wait):
+        self._wait = wait
         self._open: _native.Client | None = native
-        self._sessions: weakref.WeakSet[SessionBase] = weakref.WeakSet()
+        self._sessions: weakref.WeakSet[SessionBase[Any]] = weakref.WeakSet()
 
     def counters(self) -> dict[str, int]:
         """What this client has done so far: "net.bytes_sent", "read.hedges" and so on."""
@@ -91,54 +88,23 @@ class ClientBase:
             raise Invalid("the client is closed")
         return native
 
-    def _adopt(self, session: S) -> S:
+    async def _opened(self, start: Callable[[], Call[Session]]) -> Any:
+        session = self._session_of(await self._wait(start))
         self._sessions.add(session)
         return session
 
-    def _create(
-        self,
-        name: str,
-        first: int,
-        last: int,
-        ttl: Seconds | None,
-        evictable: bool,
-        timeout: Seconds | None,
-    ) -> Call[Any]:
-        return self._native.create(
-            check.text(name, "name"),
-            check.count(first, "critical_first"),
-            check.count(last, "critical_last"),
-            0 if ttl is None else check.milliseconds(ttl, "ttl"),
-            check.flag(evictable, "evictable"),
-            check.timeout(timeout),
-        )
-
-    def _resume(self, name: str, timeout: Seconds | None) -> Call[Any]:
-        return self._native.resume(check.text(name, "name"), check.timeout(timeout))
-
-    def _observe(self, name: str, salvage: bool, touch: bool, timeout: Seconds | None) -> Call[Any]:
-        return self._native.open(
-            check.text(name, "name"),
-            check.flag(salvage, "salvage"),
-            check.flag(touch, "touch"),
-            check.timeout(timeout),
-        )
-
-    def _list(self, prefix: str, timeout: Seconds | None) -> Call[list[str]]:
-        return self._native.sessions(check.text(prefix, "prefix"), check.timeout(timeout))
-
-    def _delete(self, name: str, force: bool, timeout: Seconds | None) -> Call[None]:
-        return self._native.remove(
-            check.text(name, "name"), check.flag(force, "force"), check.timeout(timeout)
-        )
+    def _session_of(self, native: Session) -> SessionBase[Any]:
+        raise NotImplementedError
 
 
-class SessionBase:
-    def __init__(self, native: _native.Session):
-        self._open: _native.Session | None = native
+class SessionBase(Generic[B]):
+    _iterator: type[B]
+
+    def __init__(self, native: Session, wait: Wait):
+        self._wait = wait
+        self._open: Session | None = native
         self._name = native.name()
         self._is_listed = False
-        self._pipeline: set[object] = set()  # The writes that asyncio is waiting for.
         self._iterators: weakref.WeakSet[BlocksBase] = weakref.WeakSet()
 
     @property
@@ -161,6 +127,28 @@ class SessionBase:
     def __repr__(self) -> str:
         return f"<shardkeep session {self._name!r}{'' if self._open else ', closed'}>"
 
+    def blocks(
+        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
+    ) -> B:
+        """Yields `(index, bytes)` for every block, in order, and reads ahead.
+
+        It raises Lost at the first lost block; with `skip_lost` it yields None for it and goes on.
+        With `copy=False` the blocks are as from `view`, which saves a copy. `timeout` is per block.
+        """
+        return self._iterator(self, _native.Blocks.ALL, skip_lost, copy, timeout)
+
+    def critical_blocks(
+        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
+    ) -> B:
+        """Like `blocks`, for the critical ones."""
+        return self._iterator(self, _native.Blocks.CRITICAL, skip_lost, copy, timeout)
+
+    def bulk_blocks(
+        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
+    ) -> B:
+        """Like `blocks`, for those that are not critical."""
+        return self._iterator(self, _native.Blocks.BULK, skip_lost, copy, timeout)
+
     def close(self) -> None:
         """Releases the handle and ends its calls in progress. The data stays in the cluster."""
         native, self._open = self._open, None
@@ -171,135 +159,31 @@ class SessionBase:
             iterator._stream = None
 
     @property
-    def _native(self) -> _native.Session:
+    def _native(self) -> Session:
         if (native := self._open) is None:
             raise Invalid("the handle is closed")
         return native
 
-    def _append(
-        self, data: Buffer, critical: bool | None, name: str | None, timeout: Seconds | None
-    ) -> Call[int]:
-        return self._native.append(
-            check.readable(data),
-            check.critical(critical),
-            check.block_name(name),
-            check.timeout(timeout),
-            bool(self._pipeline),
+    async def _write(self, start: Callable[[bool], Call[T]]) -> T:
+        """Makes a write. `start` is told whether it continues a pipeline."""
+        return await self._wait(lambda: start(False))
+
+    async def _listed(self, timeout: Seconds | None) -> None:
+        """A resume ends before it knows every block. The native calls would wait with the GIL."""
+        if not self._is_listed:
+            await self._wait(lambda: self._native.await_listing(check.timeout(timeout)))
+            self._is_listed = True
+
+    async def _view(self, index: int, timeout: Seconds | None) -> memoryview:
+        return await self._wait(
+            lambda: self._native.view(check.count(index, "index"), check.timeout(timeout))
         )
-
-    def _append_batch(
-        self,
-        buffers: Iterable[Buffer],
-        names: Iterable[str | None] | None,
-        critical: bool | None,
-        timeout: Seconds | None,
-    ) -> Call[Appended]:
-        views = [check.readable(buffer) for buffer in buffers]
-        return self._native.append_batch(
-            views,
-            [""] * len(views) if names is None else check.block_names(names),
-            check.critical(critical),
-            check.timeout(timeout),
-            bool(self._pipeline),
-        )
-
-    def _extend(
-        self,
-        data: Buffer,
-        critical: bool | None,
-        name: str | None,
-        block_bytes: int,
-        timeout: Seconds | None,
-    ) -> Call[int]:
-        return self._native.extend(
-            check.readable(data),
-            check.critical(critical),
-            check.block_name(name),
-            check.count(block_bytes, "block_bytes"),
-            check.timeout(timeout),
-            bool(self._pipeline),
-        )
-
-    def _write(
-        self,
-        index: int,
-        data: Buffer,
-        critical: bool | None,
-        name: str | None,
-        timeout: Seconds | None,
-    ) -> Call[None]:
-        return self._native.write(
-            check.count(index, "index"),
-            check.readable(data),
-            check.critical(critical),
-            check.block_name(name),
-            check.timeout(timeout),
-            bool(self._pipeline),
-        )
-
-    def _truncate(self, blocks: int, timeout: Seconds | None) -> Call[None]:
-        return self._native.truncate(
-            check.count(blocks, "blocks"), check.timeout(timeout), bool(self._pipeline)
-        )
-
-    def _demote(self, index: int, timeout: Seconds | None) -> Call[None]:
-        return self._native.demote(
-            check.count(index, "index"), check.timeout(timeout), bool(self._pipeline)
-        )
-
-    def _read(self, index: int, timeout: Seconds | None) -> Call[bytes]:
-        return self._native.read(check.count(index, "index"), check.timeout(timeout))
-
-    def _view(self, index: int, timeout: Seconds | None) -> Call[memoryview]:
-        return self._native.view(check.count(index, "index"), check.timeout(timeout))
-
-    def _read_into(self, index: int, buffer: Buffer, timeout: Seconds | None) -> Call[int]:
-        return self._native.read_into(
-            check.count(index, "index"), check.writable(buffer), check.timeout(timeout)
-        )
-
-    def _read_batch(
-        self, indexes: Iterable[int], buffers: Iterable[Buffer], timeout: Seconds | None
-    ) -> Call[Any]:
-        return self._native.read_batch(
-            [check.count(index, "an index") for index in indexes],
-            [check.writable(buffer) for buffer in buffers],
-            check.timeout(timeout),
-        )
-
-    def _restore(
-        self, buffer: Buffer, first: int, end: int | None, on_block: object, timeout: Seconds | None
-    ) -> Call[int]:
-        if not (on_block is None or callable(on_block)):
-            raise TypeError("on_block must be a function")
-        return self._native.restore(
-            check.writable(buffer),
-            check.count(first, "first"),
-            None if end is None else check.count(end, "end"),
-            on_block is not None,
-            check.timeout(timeout),
-        )
-
-    def _find(self, name: str) -> int:
-        return self._native.find(check.text(name, "name"))
-
-    def _info(self, index: int) -> BlockInfo:
-        return BlockInfo(*self._native.info(check.count(index, "index")))
-
-    def _list(self) -> list[BlockInfo]:
-        return [BlockInfo(*info) for info in self._native.list()]
-
-    def _await_listing(self, timeout: Seconds | None) -> Call[None]:
-        return self._native.await_listing(check.timeout(timeout))
-
-    def _refresh(self, timeout: Seconds | None) -> Call[None]:
-        return self._native.refresh(check.timeout(timeout))
 
 
 class BlocksBase:
     def __init__(
         self,
-        session: SessionBase,
+        session: SessionBase[Any],
         which: _native.Blocks,
         skip_lost: bool,
         copy: bool,

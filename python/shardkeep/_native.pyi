@@ -11,6 +11,7 @@ MAX_BLOCK_BYTES: int
 _T = TypeVar("_T")
 _Ms: TypeAlias = int | None
 _Info: TypeAlias = tuple[int, int, bool, str]
+_WriteOptions: TypeAlias = tuple[bool | None, str, _Ms, bool]  # critical, name, timeout, pipelined
 
 class Notifier:
     def fileno(self) -> int: ...
@@ -32,38 +33,14 @@ class Stream:
     def next(self, number: int, /) -> Call[tuple[int, memoryview | None] | None]: ...
 
 class Session:
-    def append(
-        self, data: memoryview, critical: bool | None, name: str, timeout: _Ms, pipelined: bool, /
-    ) -> Call[int]: ...
+    def append(self, data: memoryview, options: _WriteOptions, /) -> Call[int]: ...
     def append_batch(
-        self,
-        buffers: Sequence[memoryview],
-        names: Sequence[str],
-        critical: bool | None,
-        timeout: _Ms,
-        pipelined: bool,
-        /,
+        self, buffers: Sequence[memoryview], names: Sequence[str], options: _WriteOptions, /
     ) -> Call[builtins.list[int | Error]]: ...
     def extend(
-        self,
-        data: memoryview,
-        critical: bool | None,
-        name: str,
-        block_bytes: int,
-        timeout: _Ms,
-        pipelined: bool,
-        /,
+        self, data: memoryview, block_bytes: int, options: _WriteOptions, /
     ) -> Call[int]: ...
-    def write(
-        self,
-        index: int,
-        data: memoryview,
-        critical: bool | None,
-        name: str,
-        timeout: _Ms,
-        pipelined: bool,
-        /,
-    ) -> Call[None]: ...
+    def write(self, index: int, data: memoryview, options: _WriteOptions, /) -> Call[None]: ...
     def truncate(self, blocks: int, timeout: _Ms, pipelined: bool, /) -> Call[None]: ...
     def demote(self, index: int, timeout: _Ms, pipelined: bool, /) -> Call[None]: ...
     def read(self, index: int, timeout: _Ms, /) -> Call[bytes]: ...

@@ -11,7 +11,7 @@ import asyncio
 import itertools
 import select
 from collections.abc import Callable
-from typing import TypeAlias, TypeVar
+from typing import Protocol, TypeAlias, TypeVar
 
 from ._native import Call, Notifier
 
@@ -20,6 +20,12 @@ OnBlock: TypeAlias = Callable[[int, int, int], object]
 
 # A signal that went to another thread does not end the poll, but its handler waits for this one.
 _CHECK_SIGNALS_MS = 100
+
+
+class Wait(Protocol):
+    async def __call__(
+        self, start: Callable[[], Call[T]], *, kept: bool = False, on_block: OnBlock | None = None
+    ) -> T: ...
 
 
 def wait(start: Callable[[], Call[T]], *, kept: bool = False, on_block: OnBlock | None = None) -> T:
@@ -78,7 +84,7 @@ class Waiter:
     def __init__(self) -> None:
         self._listeners: dict[asyncio.AbstractEventLoop, _Listener] = {}
 
-    async def wait(
+    async def __call__(
         self, start: Callable[[], Call[T]], *, kept: bool = False, on_block: OnBlock | None = None
     ) -> T:
         return (await self._run(start, kept, on_block)).result()

@@ -17,22 +17,12 @@ from contextlib import suppress
 from os import PathLike
 from typing import Any, Self
 
+from . import _arguments as check
 from . import _native
 from ._arguments import Buffer, Seconds
 from ._errors import Error, Invalid
-from ._handles import (
-    Appended,
-    BlockInfo,
-    BlocksBase,
-    ClientBase,
-    Described,
-    SessionBase,
-    T,
-    checked,
-    connect_native,
-    described,
-)
-from ._waiting import OnBlock, Waiter
+from ._handles import BlockInfo, BlocksBase, ClientBase, SessionBase, T, checked, connect_native
+from ._waiting import OnBlock, Wait, Waiter
 
 __all__ = ["Blocks", "Client", "Opening", "Session", "connect"]
 
@@ -45,25 +35,12 @@ def connect(
     timeout: Seconds = 30,
     dscp: str | None = None,
 ) -> Client:
-    """Makes a client. Nodes are dialled when a call needs them.
-
-    `seeds` are any nodes of the cluster, as "host:port,host:port" or as a list; some may be dead.
-    Without them: the variable SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`.
-    `timeout`, in seconds, is for each call that is not given its own.
-    A secure cluster takes `token`, from `shardkeep token`, and `tls`, the path of its ca.pem.
-    Without them: the variables SHARDKEEP_TOKEN and SHARDKEEP_TLS.
-    `dscp` changes the marks on packets, as "off" or "critical=26,bulk=10". Without it: the
-    variable SHARDKEEP_DSCP.
-    """
-    return Client(connect_native(seeds, token, tls, timeout, dscp))
+    """Makes a client. `shardkeep.connect` describes the arguments."""
+    return Client(connect_native(seeds, token, tls, timeout, dscp), Waiter())
 
 
 class Client(ClientBase):
     """A client of one cluster, for any number of sessions and threads. `connect` makes one."""
-
-    def __init__(self, native: _native.Client):
-        super().__init__(native)
-        self._waiter = Waiter()
 
     def __await__(self) -> Generator[Any, None, Self]:
         """`connect` does not wait, but awaiting it does no harm."""
@@ -92,15 +69,26 @@ class Client(ClientBase):
         With `ttl`, it is deleted once nobody has written, resumed or touched it for that long.
         If it is `evictable`, it may be deleted whole when it is idle and memory runs short.
         """
-        return Opening(
-            self._session(
-                self._create, name, critical_first, critical_last, ttl, evictable, timeout
+
+        def start() -> _native.Call[_native.Session]:
+            return self._native.create(
+                check.text(name, "name"),
+                check.count(critical_first, "critical_first"),
+                check.count(critical_last, "critical_last"),
+                0 if ttl is None else check.milliseconds(ttl, "ttl"),
+                check.flag(evictable, "evictable"),
+                check.timeout(timeout),
             )
-        )
+
+        return Opening(self._opened(start))
 
     def resume(self, name: str, *, timeout: Seconds | None = None) -> Opening:
         """Becomes the session's owner. From then on the old owner can neither write nor read."""
-        return Opening(self._session(self._resume, name, timeout))
+        return Opening(
+            self._opened(
+                lambda: self._native.resume(check.text(name, "name"), check.timeout(timeout))
+            )
+        )
 
     def open(
         self,
@@ -115,21 +103,31 @@ class Client(ClientBase):
         `salvage` opens even a session whose end is lost. Acknowledged writes may then be missing.
         `touch` counts the opening as a use, which keeps the session from expiry and eviction.
         """
-        return Opening(self._session(self._observe, name, salvage, touch, timeout))
+
+        def start() -> _native.Call[_native.Session]:
+            flags = check.flag(salvage, "salvage"), check.flag(touch, "touch")
+            return self._native.open(check.text(name, "name"), *flags, check.timeout(timeout))
+
+        return Opening(self._opened(start))
 
     async def sessions(self, prefix: str = "", *, timeout: Seconds | None = None) -> list[str]:
         """The names that start with `prefix`, sorted."""
-        return await self._waiter.wait(lambda: self._list(prefix, timeout))
+        return await self._wait(
+            lambda: self._native.sessions(check.text(prefix, "prefix"), check.timeout(timeout))
+        )
 
     async def delete(
         self, name: str, *, force: bool = False, timeout: Seconds | None = None
     ) -> None:
         """Fences the owner and deletes the session. `force` is for one whose nodes are gone."""
-        return await self._waiter.wait(lambda: self._delete(name, force, timeout))
+        return await self._wait(
+            lambda: self._native.remove(
+                check.text(name, "name"), check.flag(force, "force"), check.timeout(timeout)
+            )
+        )
 
-    async def _session(self, start: Callable[..., _native.Call[Any]], *arguments: Any) -> Session:
-        native = await self._waiter.wait(lambda: start(*arguments))
-        return self._adopt(Session(native, self._waiter))
+    def _session_of(self, native: _native.Session) -> Session:
+        return Session(native, self._wait)
 
 
 class Opening(Coroutine[Any, Any, "Session"]):
@@ -158,15 +156,40 @@ class Opening(Coroutine[Any, Any, "Session"]):
         self._session.close()
 
 
-class Session(SessionBase):
+class Blocks(BlocksBase):
+    """An iterator of `(index, block)`. See `Session.blocks`."""
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> tuple[int, Any]:
+        if self._is_awaited:
+            raise Invalid("wait for one block before asking for the next")
+        self._is_awaited = True
+        try:
+            item = self._deliver(await self._session._wait(self._ask, kept=True))
+        except Error:
+            self._taken += 1
+            raise
+        finally:
+            self._is_awaited = False
+        if item is None:
+            raise StopAsyncIteration
+        self._taken += 1
+        return item
+
+
+class Session(SessionBase[Blocks]):
     """A handle on an ordered list of blocks. Leaving `with` releases it and keeps the data.
 
     Buffers are used in place, and must not change until the call has returned.
     """
 
-    def __init__(self, native: _native.Session, waiter: Waiter):
-        super().__init__(native)
-        self._waiter = waiter
+    _iterator = Blocks
+
+    def __init__(self, native: _native.Session, wait: Wait):
+        super().__init__(native, wait)
+        self._pipeline: set[object] = set()  # The writes that are being waited for.
         self._bad_argument: Exception | None = None  # Of a write that has not raised it yet.
 
     async def __aenter__(self) -> Self:
@@ -187,7 +210,11 @@ class Session(SessionBase):
 
         `critical=True` keeps it critical until it is demoted. `name` is unique in the session.
         """
-        return await self._in_pipeline(lambda: self._append(data, critical, name, timeout))
+        return await self._write(
+            lambda pipelined: self._native.append(
+                check.readable(data), check.write_options(critical, name, timeout, pipelined)
+            )
+        )
 
     async def append_batch(
         self,
@@ -197,16 +224,20 @@ class Session(SessionBase):
         critical: bool | None = None,
         return_errors: bool = False,
         timeout: Seconds | None = None,
-    ) -> Appended:
+    ) -> list[int | Error]:
         """Appends a block from each buffer, and returns their indexes.
 
         If one fails, so do all behind it, and its Error is raised. With `return_errors`, errors
         take the place of indexes instead. `timeout` is for the whole batch.
         """
-        results = await self._in_pipeline(
-            lambda: self._append_batch(buffers, names, critical, timeout)
-        )
-        return checked(results, return_errors)
+
+        def start(pipelined: bool) -> _native.Call[list[int | Error]]:
+            views = [check.readable(buffer) for buffer in buffers]
+            labels = [""] * len(views) if names is None else check.block_names(names)
+            options = check.write_options(critical, None, timeout, pipelined)
+            return self._native.append_batch(views, labels, options)
+
+        return checked(await self._write(start), return_errors)
 
     async def extend(
         self,
@@ -222,8 +253,12 @@ class Session(SessionBase):
         `name` goes to the first block, and `timeout` is for each. After a failure, some of the
         first blocks may be there.
         """
-        return await self._in_pipeline(
-            lambda: self._extend(data, critical, name, block_bytes, timeout)
+        return await self._write(
+            lambda pipelined: self._native.extend(
+                check.readable(data),
+                check.count(block_bytes, "block_bytes"),
+                check.write_options(critical, name, timeout, pipelined),
+            )
         )
 
     async def write(
@@ -236,30 +271,50 @@ class Session(SessionBase):
         timeout: Seconds | None = None,
     ) -> None:
         """Replaces a block, which keeps its class and its name unless others are given."""
-        return await self._in_pipeline(lambda: self._write(index, data, critical, name, timeout))
+        return await self._write(
+            lambda pipelined: self._native.write(
+                check.count(index, "index"),
+                check.readable(data),
+                check.write_options(critical, name, timeout, pipelined),
+            )
+        )
 
     async def truncate(self, blocks: int, *, timeout: Seconds | None = None) -> None:
         """Keeps only the first `blocks` blocks."""
-        return await self._in_pipeline(lambda: self._truncate(blocks, timeout))
+        return await self._write(
+            lambda pipelined: self._native.truncate(
+                check.count(blocks, "blocks"), check.timeout(timeout), pipelined
+            )
+        )
 
     async def demote(self, index: int, *, timeout: Seconds | None = None) -> None:
         """Makes a block bulk. To make it critical again, write it again."""
-        return await self._in_pipeline(lambda: self._demote(index, timeout))
+        return await self._write(
+            lambda pipelined: self._native.demote(
+                check.count(index, "index"), check.timeout(timeout), pipelined
+            )
+        )
 
     async def read(self, index: int, *, timeout: Seconds | None = None) -> bytes:
         """The latest acknowledged write of a block."""
         await self._listed(timeout)
         with suppress(Invalid):  # The block may have grown since this handle heard of its size.
-            return await self._waiter.wait(lambda: self._read(index, timeout))
-        return (await self.view(index, timeout=timeout)).tobytes()
+            return await self._wait(
+                lambda: self._native.read(check.count(index, "index"), check.timeout(timeout))
+            )
+        return (await self._view(index, timeout)).tobytes()
 
     async def view(self, index: int, *, timeout: Seconds | None = None) -> memoryview:
         """Like `read`, but a writable view of the library's memory, which it keeps alive."""
-        return await self._waiter.wait(lambda: self._view(index, timeout))
+        return await self._view(index, timeout)
 
     async def read_into(self, index: int, buffer: Buffer, *, timeout: Seconds | None = None) -> int:
         """Reads a block into the start of `buffer` and returns its size. A failure zeroes it."""
-        return await self._waiter.wait(lambda: self._read_into(index, buffer, timeout))
+        return await self._wait(
+            lambda: self._native.read_into(
+                check.count(index, "index"), check.writable(buffer), check.timeout(timeout)
+            )
+        )
 
     async def read_batch(
         self,
@@ -268,14 +323,21 @@ class Session(SessionBase):
         *,
         return_errors: bool = False,
         timeout: Seconds | None = None,
-    ) -> Described:
+    ) -> list[BlockInfo | Error]:
         """Reads each block into the start of its buffer, and returns a BlockInfo for each.
 
         A block that fails does not affect the others, but its Error is raised at the end. With
         `return_errors`, it takes the place of the BlockInfo. `timeout` is for the whole batch.
         """
-        results = await self._waiter.wait(lambda: self._read_batch(indexes, buffers, timeout))
-        return checked(described(results), return_errors)
+        results = await self._wait(
+            lambda: self._native.read_batch(
+                [check.count(index, "an index") for index in indexes],
+                [check.writable(buffer) for buffer in buffers],
+                check.timeout(timeout),
+            )
+        )
+        described = [one if isinstance(one, Error) else BlockInfo(*one) for one in results]
+        return checked(described, return_errors)
 
     async def restore(
         self,
@@ -292,72 +354,50 @@ class Session(SessionBase):
         order, once `buffer`'s bytes from `start` to `stop` hold a block, while later ones are read.
         After a failure the buffer holds only the blocks before it. `timeout` is for each block.
         """
-        return await self._waiter.wait(
-            lambda: self._restore(buffer, first, end, on_block, timeout), on_block=on_block
+        if not (on_block is None or callable(on_block)):
+            raise TypeError("on_block must be a function")
+        blocks = check.count(first, "first"), None if end is None else check.count(end, "end")
+        return await self._wait(
+            lambda: self._native.restore(
+                check.writable(buffer), *blocks, on_block is not None, check.timeout(timeout)
+            ),
+            on_block=on_block,
         )
 
     async def find(self, name: str, *, timeout: Seconds | None = None) -> int:
         """The index of the block with this name. Raises NotFound if there is none."""
         await self._listed(timeout)
-        return self._find(name)
+        return self._native.find(check.text(name, "name"))
 
     async def info(self, index: int, *, timeout: Seconds | None = None) -> BlockInfo:
         """Describes a block without reading it."""
         await self._listed(timeout)
-        return self._info(index)
+        return BlockInfo(*self._native.info(check.count(index, "index")))
 
     async def list(self, *, timeout: Seconds | None = None) -> Sequence[BlockInfo]:
         """Describes all the blocks without reading them."""
         await self._listed(timeout)
-        return self._list()
+        return [BlockInfo(*info) for info in self._native.list()]
 
     async def refresh(self, *, timeout: Seconds | None = None) -> None:
         """Updates a read-only handle's view. For an owner, checks that it has not been fenced."""
-        return await self._waiter.wait(lambda: self._refresh(timeout))
+        return await self._wait(lambda: self._native.refresh(check.timeout(timeout)))
 
-    def blocks(
-        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
-    ) -> Blocks:
-        """Yields `(index, bytes)` for every block, in order, and reads ahead.
-
-        It raises Lost at the first lost block; with `skip_lost` it yields None for it and goes on.
-        With `copy=False` the blocks are as from `view`, which saves a copy. `timeout` is per block.
-        """
-        return Blocks(self, _native.Blocks.ALL, skip_lost, copy, timeout)
-
-    def critical_blocks(
-        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
-    ) -> Blocks:
-        """Like `blocks`, for the critical ones."""
-        return Blocks(self, _native.Blocks.CRITICAL, skip_lost, copy, timeout)
-
-    def bulk_blocks(
-        self, *, skip_lost: bool = False, copy: bool = True, timeout: Seconds | None = None
-    ) -> Blocks:
-        """Like `blocks`, for those that are not critical."""
-        return Blocks(self, _native.Blocks.BULK, skip_lost, copy, timeout)
-
-    async def _listed(self, timeout: Seconds | None) -> None:
-        """A resume ends before it knows every block. The native calls would wait with the GIL."""
-        if not self._is_listed:
-            await self._waiter.wait(lambda: self._await_listing(timeout))
-            self._is_listed = True
-
-    async def _in_pipeline(self, start: Callable[[], _native.Call[T]]) -> T:
-        """Makes a write. Until its failure has been raised, those that start after it fail too."""
+    async def _write(self, start: Callable[[bool], _native.Call[T]]) -> T:
+        """Until a write's failure has been raised, those that start after it fail too."""
         if cause := self._bad_argument:
             raise Invalid(f"an earlier write of the pipeline failed: {cause}") from cause
         write, has_started = object(), False
 
         def join() -> _native.Call[T]:
             nonlocal has_started
-            call, has_started = start(), True
+            call, has_started = start(bool(self._pipeline)), True
             self._pipeline.add(write)
             return call
 
         failed = False  # A cancelled write may have succeeded, so its pipeline goes on.
         try:
-            outcome = await self._waiter.wait(join)
+            outcome = await self._wait(join)
             failed = isinstance(outcome, list) and any(isinstance(one, Error) for one in outcome)
             return outcome
         except Exception as error:
@@ -381,28 +421,3 @@ class Session(SessionBase):
             await asyncio.sleep(1e-9)
         finally:
             self._bad_argument = None
-
-
-class Blocks(BlocksBase):
-    """An iterator of `(index, block)`. See `Session.blocks`."""
-
-    _session: Session
-
-    def __aiter__(self) -> Self:
-        return self
-
-    async def __anext__(self) -> tuple[int, Any]:
-        if self._is_awaited:
-            raise Invalid("wait for one block before asking for the next")
-        self._is_awaited = True
-        try:
-            item = self._deliver(await self._session._waiter.wait(self._ask, kept=True))
-        except Error:
-            self._taken += 1
-            raise
-        finally:
-            self._is_awaited = False
-        if item is None:
-            raise StopAsyncIteration
-        self._taken += 1
-        return item

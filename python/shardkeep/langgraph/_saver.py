@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 import secrets
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
 from itertools import islice
-from typing import Any
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
@@ -28,6 +29,9 @@ from ._ownership import Hold, Holds
 from ._records import digest
 from ._thread import Thread
 
+P = ParamSpec("P")
+T = TypeVar("T")
+
 
 def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfig:
     keys = {"thread_id": thread_id, "checkpoint_ns": namespace, "checkpoint_id": checkpoint_id}
@@ -36,6 +40,19 @@ def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfi
 
 def _namespace(config: RunnableConfig) -> str:
     return str(config["configurable"].get("checkpoint_ns") or "")
+
+
+def _in_a_thread(
+    method: Callable[Concatenate[Any, P], T],
+) -> Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]:
+    """A method's async form. Serialising is work for the CPU, so it does not belong on the loop."""
+
+    @functools.wraps(method)
+    async def run(self: Any, /, *arguments: P.args, **options: P.kwargs) -> T:
+        overridden: Callable[P, T] = getattr(self, method.__name__)
+        return await asyncio.to_thread(overridden, *arguments, **options)
+
+    return run
 
 
 class ShardkeepSaver(BaseCheckpointSaver[str]):
@@ -211,16 +228,14 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         number = int(str(current or 0).partition(".")[0])
         return f"{number + 1:032}.{secrets.token_hex(8)}"
 
-    # Serialising is work for the CPU, so the async forms use a thread for more than the waiting.
-
-    async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return await asyncio.to_thread(self.get_tuple, config)
-
-    async def aget_delta_channel_history(
-        self, *, config: RunnableConfig, channels: Sequence[str]
-    ) -> Mapping[str, DeltaChannelHistory]:
-        walk = self.get_delta_channel_history
-        return await asyncio.to_thread(walk, config=config, channels=channels)
+    aget_tuple = _in_a_thread(get_tuple)
+    aget_delta_channel_history = _in_a_thread(get_delta_channel_history)
+    aput = _in_a_thread(put)
+    aput_writes = _in_a_thread(put_writes)
+    adelete_thread = _in_a_thread(delete_thread)
+    adelete_for_runs = _in_a_thread(delete_for_runs)
+    acopy_thread = _in_a_thread(copy_thread)
+    aprune = _in_a_thread(prune)
 
     async def alist(
         self,
@@ -233,36 +248,6 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         found = self.list(config, filter=filter, before=before, limit=limit)
         while item := await asyncio.to_thread(next, found, None):
             yield item
-
-    async def aput(
-        self,
-        config: RunnableConfig,
-        checkpoint: Checkpoint,
-        metadata: CheckpointMetadata,
-        new_versions: ChannelVersions,
-    ) -> RunnableConfig:
-        return await asyncio.to_thread(self.put, config, checkpoint, metadata, new_versions)
-
-    async def aput_writes(
-        self,
-        config: RunnableConfig,
-        writes: Sequence[tuple[str, Any]],
-        task_id: str,
-        task_path: str = "",
-    ) -> None:
-        await asyncio.to_thread(self.put_writes, config, writes, task_id, task_path)
-
-    async def adelete_thread(self, thread_id: str) -> None:
-        await asyncio.to_thread(self.delete_thread, thread_id)
-
-    async def adelete_for_runs(self, run_ids: Sequence[str]) -> None:
-        await asyncio.to_thread(self.delete_for_runs, run_ids)
-
-    async def acopy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        await asyncio.to_thread(self.copy_thread, source_thread_id, target_thread_id)
-
-    async def aprune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
-        await asyncio.to_thread(self.prune, thread_ids, strategy=strategy)
 
     def _hold(self, thread_id: Any) -> Hold:
         return self._holds[f"{self._prefix}{thread_id}"]
