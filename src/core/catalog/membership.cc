@@ -3,194 +3,151 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "core/catalog/gossip_poller.h"
-#include "core/catalog/registrar.h"
-#include "core/catalog/subscribers.h"
 #include "core/catalog/tuning.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
 
-class Membership::Impl : public GossipPoller::Node {
- public:
-  Impl(Peers& peers, Catalog& catalog)
-      : runtime_(peers.runtime()),
-        peers_(peers),
-        catalog_(catalog),
-        process_(runtime_.random.next()),
-        member_list_(peers, [this](const KnownMember& peer) { on_change(peer); }) {}
-
-  void join(const wire::Member& self) {
-    check(!poller_, "a node joins once");
-    *own_.mutable_member() = self;
-    poller_.emplace(peers_, member_list_, *this);
-    if (!is_well_formed(self)) return;
-    registrar_.emplace(
-        runtime_, catalog_, member_list_, self,
-        Registrar::Listener{[this](Revision at) { announce_self(at, 0); },
-                            [this](const wire::Rumour& rumour) { hear(rumour); },
-                            [this](const auto& settings, Revision at) { hear(settings, at); }});
-  }
-
-  const wire::Member& self() const override { return own_.member(); }
-
-  wire::Gossip greeting() const override {
-    wire::Gossip gossip;
-    gossip.set_cluster(raw(catalog_.stamp().cluster));
-    gossip.set_settings_revision(settings_revision_);
-    gossip.set_digest(member_list_.digest());
-    *gossip.mutable_sender() = own_;
-    return gossip;
-  }
-
-  void hear(const wire::Rumour& rumour) override {
-    const bool about_us =
-        rumour.member().node() == self().node() && rumour.member().name() == self().name();
-    if (!about_us) {
-      if (member_list_.merge(rumour)) send_updates();
-    } else if (supersedes(rumour, own_)) {
-      // This is a suspicion, or a record from an earlier run of this node. Refute it.
-      if (rumour.accused()) {
-        runtime_.counters.add("membership.refuted");
-        if (own_.registered_at() > 0) peers_.take_blame();  // Others found this node late.
-      }
-      // If this node has had its say and is answered from another address, then a second process
-      // has a copy of its folder, and the two are refuting each other.
-      if (own_.registered_at() > 0 && rumour.member().address() != self().address()) {
-        twin_ = rumour.member().address();
-        forgetting_twin_ = runtime_.clock.after(kTwinAlarmDuration, [this] { twin_.clear(); });
-      }
-      announce_self(rumour.registered_at(), rumour.epoch() + 1);
-    }
-  }
-
-  void hear(const wire::ClusterSettings& settings, Revision revision) override {
-    if (revision <= settings_revision_) return;
-    settings_ = settings;
-    settings_revision_ = revision;
-    send_updates();
-    settings_subscribers_.notify();
-  }
-
-  void handle(const wire::Gossip& gossip, Responder respond) {
-    const bool is_our_cluster = poller_ && gossip.cluster() == raw(catalog_.stamp().cluster);
-    if (is_our_cluster && gossip.to() != self().node()) reclaim_address_from(NodeId{gossip.to()});
-    if (!is_our_cluster || gossip.to() != self().node() || waiting_.size() >= kMaxWaitingPolls) {
-      return respond(reply_of(wire::Reply::UNAVAILABLE), {});
-    }
-    poller_->heard_from(gossip.sender().member());
-    hear(gossip.sender());
-    if (gossip.has_about_you()) hear(gossip.about_you());
-
-    const uint64_t number = ++requests_;
-    Waiting& waiting = waiting_[number];
-    waiting.sequence = gossip.cursor().process() == process_ ? gossip.cursor().sequence() : 0;
-    if (gossip.digest() == member_list_.digest()) waiting.sequence = member_list_.sequence();
-    waiting.settings_revision = gossip.settings_revision();
-    waiting.respond = std::move(respond);
-    waiting.timer =
-        runtime_.clock.after(has_updates_for(waiting) ? kGossipBatchDelay : kGossipHeartbeat,
-                             [this, number] { answer(number); });
-  }
-
- private:
-  friend class Membership;
-
-  struct Waiting {
-    uint64_t sequence = 0;
-    Revision settings_revision = 0;
-    Responder respond;
-    Pending timer;
-  };
-
-  void announce_self(Revision registered_at, uint64_t epoch) {
-    if (std::pair(registered_at, epoch) <= std::pair(own_.registered_at(), own_.epoch())) return;
-    own_.set_registered_at(registered_at);
-    own_.set_epoch(epoch);
-    if (member_list_.merge(own_)) send_updates();
-  }
-
-  // An address belongs to the latest registration. But that of a dead node can commit after that of
-  // its successor, and a live node can be given another's address by mistake. A poll that was meant
-  // for the rival and has arrived here proves whose address it is, so only one node registers
-  // again.
-  void reclaim_address_from(NodeId rival) {
-    const KnownMember* known = member_list_.find(rival);
-    const KnownMember* own = member_list_.find_name(self().name());
-    if (!known || known->member().address() != self().address()) return;
-    if (!own || own->id() != NodeId{self().node()} || !registrar_) return;
-    if (registrar_->register_again()) runtime_.counters.add("membership.address_reclaimed");
-  }
-
-  void on_change(const KnownMember& peer) {
-    if (!peer.up && !peer.replaced) runtime_.counters.add("membership.down");
-    // Our own verdict on a member that has returned is out of date.
-    Peer* met = peer.up ? peers_.find(peer.member().address()) : nullptr;
-    if (met && met->health(runtime_.clock.now()) == PeerHealth::kSilent) met->ping();
-    poller_->on_member_list_change();
-    member_subscribers_.notify(peer);
-  }
-
-  bool has_updates_for(const Waiting& waiting) const {
-    return waiting.sequence < member_list_.sequence() ||
-           waiting.settings_revision < settings_revision_;
-  }
-
-  void send_updates() {
-    if (spreading_) return;
-    spreading_ = runtime_.clock.after(kGossipBatchDelay, [this] {
-      spreading_ = nullptr;
-      for (auto it = waiting_.begin(); it != waiting_.end();) {
-        const auto& [number, waiting] = *it++;
-        if (has_updates_for(waiting)) answer(number);
-      }
-    });
-  }
-
-  void answer(uint64_t number) {
-    const Waiting waiting = std::move(waiting_.extract(number).mapped());
-    wire::Reply reply;
-    wire::News& news = *reply.mutable_news();
-    const uint64_t sequence = member_list_.collect(waiting.sequence, kMembersPerGossipReply, news);
-    news.mutable_cursor()->set_process(process_);
-    news.mutable_cursor()->set_sequence(sequence);
-    if (waiting.settings_revision < settings_revision_) {
-      *news.mutable_settings() = settings_;
-      news.set_settings_revision(settings_revision_);
-    }
-    runtime_.counters.add("membership.rumours_sent", news.rumours_size());
-    waiting.respond(reply, {});
-  }
-
-  Runtime runtime_;
-  Peers& peers_;
-  Catalog& catalog_;
-  uint64_t process_;
-  wire::Rumour own_;  // Not registered, and so ignored by others, while `registered_at` is 0.
-  wire::ClusterSettings settings_;
-  Revision settings_revision_ = 0;
-  Subscribers<const KnownMember&> member_subscribers_;
-  Subscribers<> settings_subscribers_;
-  MemberList member_list_;
-  std::optional<GossipPoller> poller_;
-  std::optional<Registrar> registrar_;
-  std::map<uint64_t, Waiting> waiting_;
-  uint64_t requests_ = 0;
-  Pending spreading_;
-  Address twin_;  // Empty, or where another process lately claimed to be this node.
-  Pending forgetting_twin_;
-};
-
 Membership::Membership(Peers& peers, Catalog& catalog)
-    : impl_(std::make_unique<Impl>(peers, catalog)) {}
+    : runtime_(peers.runtime()),
+      peers_(peers),
+      catalog_(catalog),
+      process_(runtime_.random.next()),
+      member_list_(peers, [this](const KnownMember& peer) { on_change(peer); }) {}
 
-Membership::~Membership() = default;
+void Membership::join(const wire::Member& self) {
+  check(!poller_, "a node joins once");
+  *own_.mutable_member() = self;
+  poller_.emplace(peers_, member_list_, static_cast<Node&>(*this));
+  if (!is_well_formed(self)) return;
+  registrar_.emplace(
+      runtime_, catalog_, member_list_, self,
+      Registrar::Listener{[this](Revision at) { announce_self(at, 0); },
+                          [this](const wire::Rumour& rumour) { hear(rumour); },
+                          [this](const auto& settings, Revision at) { hear(settings, at); }});
+}
 
-void Membership::join(const wire::Member& self) { impl_->join(self); }
+wire::Gossip Membership::greeting() const {
+  wire::Gossip gossip;
+  gossip.set_cluster(raw(catalog_.stamp().cluster));
+  gossip.set_settings_revision(settings_revision_);
+  gossip.set_digest(member_list_.digest());
+  *gossip.mutable_sender() = own_;
+  return gossip;
+}
+
+void Membership::hear(const wire::Rumour& rumour) {
+  const bool about_us =
+      rumour.member().node() == self().node() && rumour.member().name() == self().name();
+  if (!about_us) {
+    if (member_list_.merge(rumour)) send_updates();
+  } else if (supersedes(rumour, own_)) {
+    // This is a suspicion, or a record from an earlier run of this node. Refute it.
+    if (rumour.accused()) {
+      runtime_.counters.add("membership.refuted");
+      if (own_.registered_at() > 0) peers_.take_blame();  // Others found this node late.
+    }
+    // If this node has had its say and is answered from another address, then a second process
+    // has a copy of its folder, and the two are refuting each other.
+    if (own_.registered_at() > 0 && rumour.member().address() != self().address()) {
+      twin_ = rumour.member().address();
+      forgetting_twin_ = runtime_.clock.after(kTwinAlarmDuration, [this] { twin_.clear(); });
+    }
+    announce_self(rumour.registered_at(), rumour.epoch() + 1);
+  }
+}
+
+void Membership::hear(const wire::ClusterSettings& settings, Revision revision) {
+  if (revision <= settings_revision_) return;
+  settings_ = settings;
+  settings_revision_ = revision;
+  send_updates();
+  settings_subscribers_.notify();
+}
+
+void Membership::handle(const wire::Gossip& gossip, Responder respond) {
+  const bool is_our_cluster = poller_ && gossip.cluster() == raw(catalog_.stamp().cluster);
+  if (is_our_cluster && gossip.to() != self().node()) reclaim_address_from(NodeId{gossip.to()});
+  if (!is_our_cluster || gossip.to() != self().node() || waiting_.size() >= kMaxWaitingPolls) {
+    return respond(reply_of(wire::Reply::UNAVAILABLE), {});
+  }
+  poller_->heard_from(gossip.sender().member());
+  hear(gossip.sender());
+  if (gossip.has_about_you()) hear(gossip.about_you());
+
+  const uint64_t number = ++requests_;
+  Waiting& waiting = waiting_[number];
+  waiting.sequence = gossip.cursor().process() == process_ ? gossip.cursor().sequence() : 0;
+  if (gossip.digest() == member_list_.digest()) waiting.sequence = member_list_.sequence();
+  waiting.settings_revision = gossip.settings_revision();
+  waiting.respond = std::move(respond);
+  waiting.timer =
+      runtime_.clock.after(has_updates_for(waiting) ? kGossipBatchDelay : kGossipHeartbeat,
+                           [this, number] { answer(number); });
+}
+
+void Membership::announce_self(Revision registered_at, uint64_t epoch) {
+  if (std::pair(registered_at, epoch) <= std::pair(own_.registered_at(), own_.epoch())) return;
+  own_.set_registered_at(registered_at);
+  own_.set_epoch(epoch);
+  if (member_list_.merge(own_)) send_updates();
+}
+
+// An address belongs to the latest registration. But that of a dead node can commit after that of
+// its successor, and a live node can be given another's address by mistake. A poll that was meant
+// for the rival and has arrived here proves whose address it is, so only one node registers
+// again.
+void Membership::reclaim_address_from(NodeId rival) {
+  const KnownMember* known = member_list_.find(rival);
+  const KnownMember* own = member_list_.find_name(self().name());
+  if (!known || known->member().address() != self().address()) return;
+  if (!own || own->id() != NodeId{self().node()} || !registrar_) return;
+  if (registrar_->register_again()) runtime_.counters.add("membership.address_reclaimed");
+}
+
+void Membership::on_change(const KnownMember& peer) {
+  if (!peer.up && !peer.replaced) runtime_.counters.add("membership.down");
+  // Our own verdict on a member that has returned is out of date.
+  Peer* met = peer.up ? peers_.find(peer.member().address()) : nullptr;
+  if (met && met->health(runtime_.clock.now()) == PeerHealth::kSilent) met->ping();
+  poller_->on_member_list_change();
+  member_subscribers_.notify(peer);
+}
+
+bool Membership::has_updates_for(const Waiting& waiting) const {
+  return waiting.sequence < member_list_.sequence() ||
+         waiting.settings_revision < settings_revision_;
+}
+
+void Membership::send_updates() {
+  if (spreading_) return;
+  spreading_ = runtime_.clock.after(kGossipBatchDelay, [this] {
+    spreading_ = nullptr;
+    for (auto it = waiting_.begin(); it != waiting_.end();) {
+      const auto& [number, waiting] = *it++;
+      if (has_updates_for(waiting)) answer(number);
+    }
+  });
+}
+
+void Membership::answer(uint64_t number) {
+  const Waiting waiting = std::move(waiting_.extract(number).mapped());
+  wire::Reply reply;
+  wire::News& news = *reply.mutable_news();
+  const uint64_t sequence = member_list_.collect(waiting.sequence, kMembersPerGossipReply, news);
+  news.mutable_cursor()->set_process(process_);
+  news.mutable_cursor()->set_sequence(sequence);
+  if (waiting.settings_revision < settings_revision_) {
+    *news.mutable_settings() = settings_;
+    news.set_settings_revision(settings_revision_);
+  }
+  runtime_.counters.add("membership.rumours_sent", news.rumours_size());
+  waiting.respond(reply, {});
+}
 
 bool Membership::ready() const {
-  return impl_->registrar_ && impl_->registrar_->caught_up() && impl_->settings_revision_ > 0 &&
-         impl_->own_.registered_at() > 0;
+  return registrar_ && registrar_->caught_up() && settings_revision_ > 0 &&
+         own_.registered_at() > 0;
 }
 
 wire::Members Membership::list() const {
@@ -206,22 +163,17 @@ wire::Members Membership::list() const {
   return members;
 }
 
-const wire::Member& Membership::self() const { return impl_->self(); }
-ClusterId Membership::cluster() const { return impl_->catalog_.stamp().cluster; }
-const MemberList& Membership::member_list() const { return impl_->member_list_; }
-const wire::ClusterSettings& Membership::settings() const { return impl_->settings_; }
-
 std::string Membership::alarm() const {
-  if (impl_->poller_ && !impl_->registrar_) {
+  if (poller_ && !registrar_) {
     return "this node cannot join: give it a name, an address and a rack of 1 to 255 bytes each";
   }
-  if (!impl_->twin_.empty()) {
+  if (!twin_.empty()) {
     return fmt::format(
         "a process at {} has this node's id, so one of the two has a copy of the other's --dir; "
         "stop the copy, delete its folder and its arena, and give it a name of its own",
-        impl_->twin_);
+        twin_);
   }
-  if (impl_->own_.registered_at() == 0 || find(NodeId{self().node()})) return "";
+  if (own_.registered_at() == 0 || find(NodeId{self().node()})) return "";
   return fmt::format(
       "another node has joined under the name {} or at the address {}, and has replaced this one; "
       "give each node its own",
@@ -240,14 +192,6 @@ bool Membership::is_drained(NodeId node) const {
                    std::ranges::binary_search(names, known->member().rack()));
 }
 
-Pending Membership::on_member_change(std::function<void(const KnownMember&)> changed) {
-  return impl_->member_subscribers_.add(std::move(changed));
-}
-
-Pending Membership::on_settings_change(std::function<void()> changed) {
-  return impl_->settings_subscribers_.add(std::move(changed));
-}
-
 Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> edit,
                                     Callback<Ok> done) {
   auto edit_item = [edit](const Catalog::Item& item) -> std::optional<Catalog::Change> {
@@ -262,11 +206,10 @@ Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> 
     if (!outcome->applied || !settings.ParseFromString(outcome->item.value.value_or(""))) {
       return done(Error{ErrorCode::kUnavailable, "the cluster's settings are damaged in etcd"});
     }
-    impl_->hear(settings, outcome->item.changed_at);
+    hear(settings, outcome->item.changed_at);
     done(Ok{});
   };
-  return impl_->catalog_.update(std::string(kSettingsKey), edit_item, Urgency::kForeground,
-                                on_outcome);
+  return catalog_.update(std::string(kSettingsKey), edit_item, Urgency::kForeground, on_outcome);
 }
 
 Pending Membership::forget(const wire::Member& member, Callback<Ok> done) {
@@ -283,15 +226,11 @@ Pending Membership::forget(const wire::Member& member, Callback<Ok> done) {
     wire::Rumour rumour;
     rumour.set_registered_at(outcome->item.changed_at);
     if (rumour.mutable_member()->ParseFromString(outcome->item.value.value_or(""))) {
-      impl_->hear(rumour);
+      hear(rumour);
     }
     done(Ok{});
   };
-  return impl_->catalog_.update(member_key(member.name()), mark, Urgency::kForeground, on_outcome);
-}
-
-void Membership::handle(const wire::Gossip& gossip, Responder respond) {
-  impl_->handle(gossip, std::move(respond));
+  return catalog_.update(member_key(member.name()), mark, Urgency::kForeground, on_outcome);
 }
 
 }  // namespace shardkeep

@@ -6,18 +6,21 @@
 #pragma once
 
 #include <functional>
-#include <memory>
+#include <map>
+#include <optional>
 
 #include "core/catalog/catalog.h"
+#include "core/catalog/gossip_poller.h"
 #include "core/catalog/member_list.h"
+#include "core/catalog/registrar.h"
+#include "core/catalog/subscribers.h"
 #include "core/flow/peers.h"
 
 namespace shardkeep {
 
-class Membership {
+class Membership : GossipPoller::Node {
  public:
   Membership(Peers& peers, Catalog& catalog);
-  ~Membership();
 
   // Registers this node, and retries for as long as it takes. A node that was a member before
   // rejoins without a quorum. Call this once, after the catalog is open and the incarnation is
@@ -26,11 +29,11 @@ class Membership {
 
   // Whether the list has caught up with the member records as they were when this node joined.
   bool ready() const;
-  const wire::Member& self() const;
-  ClusterId cluster() const;
+  const wire::Member& self() const override { return own_.member(); }
+  ClusterId cluster() const { return catalog_.stamp().cluster; }
   std::string alarm() const;  // Empty, or what an operator should look at.
 
-  const MemberList& member_list() const;
+  const MemberList& member_list() const { return member_list_; }
   wire::Members list() const;  // For those who have no copy of their own.
   const KnownMember* find(NodeId node) const { return member_list().find(node); }
   bool is_up(NodeId node) const;
@@ -38,10 +41,14 @@ class Membership {
 
   // Runs, until the Pending is destroyed, whenever a member joins, changes (its incarnation, say),
   // goes down, comes up or is replaced.
-  [[nodiscard]] Pending on_member_change(std::function<void(const KnownMember&)> changed);
+  [[nodiscard]] Pending on_member_change(std::function<void(const KnownMember&)> changed) {
+    return member_subscribers_.add(std::move(changed));
+  }
 
-  const wire::ClusterSettings& settings() const;
-  [[nodiscard]] Pending on_settings_change(std::function<void()> changed);
+  const wire::ClusterSettings& settings() const { return settings_; }
+  [[nodiscard]] Pending on_settings_change(std::function<void()> changed) {
+    return settings_subscribers_.add(std::move(changed));
+  }
   // The edit may run more than once. Other nodes have the result within about a second.
   [[nodiscard]] Pending change_settings(std::function<void(wire::ClusterSettings&)> edit,
                                         Callback<Ok> done);
@@ -53,8 +60,40 @@ class Membership {
   void handle(const wire::Gossip& gossip, Responder respond);
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  struct Waiting {
+    uint64_t sequence = 0;
+    Revision settings_revision = 0;
+    Responder respond;
+    Pending timer;
+  };
+
+  wire::Gossip greeting() const override;
+  void hear(const wire::Rumour& rumour) override;
+  void hear(const wire::ClusterSettings& settings, Revision revision) override;
+  void announce_self(Revision registered_at, uint64_t epoch);
+  void reclaim_address_from(NodeId rival);
+  void on_change(const KnownMember& peer);
+  bool has_updates_for(const Waiting& waiting) const;
+  void send_updates();
+  void answer(uint64_t number);
+
+  Runtime runtime_;
+  Peers& peers_;
+  Catalog& catalog_;
+  uint64_t process_;
+  wire::Rumour own_;  // Not registered, and so ignored by others, while `registered_at` is 0.
+  wire::ClusterSettings settings_;
+  Revision settings_revision_ = 0;
+  Subscribers<const KnownMember&> member_subscribers_;
+  Subscribers<> settings_subscribers_;
+  MemberList member_list_;
+  std::optional<GossipPoller> poller_;
+  std::optional<Registrar> registrar_;
+  std::map<uint64_t, Waiting> waiting_;
+  uint64_t requests_ = 0;
+  Pending spreading_;
+  Address twin_;  // Empty, or where another process lately claimed to be this node.
+  Pending forgetting_twin_;
 };
 
 }  // namespace shardkeep

@@ -1,17 +1,36 @@
 #include "core/server/server.h"
 
-#include <optional>
+#include <list>
 
+#include "core/catalog/history_compactor.h"
+#include "core/catalog/manifests.h"
+#include "core/catalog/membership.h"
 #include "core/catalog/stop_notice.h"
 #include "core/catalog/tuning.h"
+#include "core/catalog/write_probe.h"
+#include "core/gateway/gateway.h"
+#include "core/holder/garbage_collector.h"
+#include "core/holder/holder.h"
+#include "core/holder/manifest_cache.h"
+#include "core/holder/recovery_fence.h"
 #include "core/placement/code.h"
+#include "core/repair/repair.h"
+#include "core/repair/steward/readiness.h"
 #include "core/repair/steward/safety.h"
-#include "core/server/roles.h"
 #include "core/store/store.h"
 #include "wire/batch.h"
+#include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
+
+wire::Holder as_holder(const wire::Member& member) {
+  wire::Holder holder;
+  holder.set_node(member.node());
+  holder.set_incarnation(member.incarnation());
+  holder.set_rack(member.rack());
+  return holder;
+}
 
 wire::Member member_of(const NodeIdentity& identity, size_t capacity_bytes) {
   wire::Member member;
@@ -63,108 +82,45 @@ bool note_restore(Storage& store) {
 
 }  // namespace
 
-// One run of a node: it opens the catalog, serves, and stops.
-class Server::Impl {
- public:
-  Impl(Runtime runtime, Transport& transport, std::vector<Kv*> etcd, const ServerSettings& settings,
-       const NodeIdentity& identity, IdentityStore& disk, std::unique_ptr<Storage> store,
-       const Witness& witness)
-      : runtime_(runtime),
-        transport_(transport),
-        repair_batch_records_(settings.repair_batch_records),
-        disk_(disk),
-        self_(member_of(identity, store->memory_use().capacity_bytes())),
-        store_(std::move(store)),
-        catalog_(runtime, std::move(etcd), identity.cluster, known_stamp(*store_, disk.record())) {
-    self_.set_incarnation(raw(witness.incarnation()));
-    step_ = catalog_.open(settings.founding, [this] { serve(); });
+// What runs in a node while it serves.
+struct Server::Roles {
+  // The catalog is open, and `self` carries the incarnation.
+  Roles(Runtime& runtime, Transport& transport, Catalog& catalog, Storage& store,
+        const wire::Member& self, uint32_t repair_batch_records)
+      : client(runtime, transport, {self.address()}),
+        membership(client.peers, catalog),
+        manifests(runtime, transport, catalog, membership),
+        gateway(
+            client.peers, manifests, membership,
+            [this](const Rack&, NodeId node) { return repair.fitness(node); },
+            [this](const ManifestRead& read) { repair.tell_steward(read); },
+            [this](const auto& prefix, bool at_quota) {
+              return repair.make_room(prefix, at_quota);
+            }),
+        compactor(runtime, catalog, membership),
+        write_probe(runtime, catalog),
+        holder(runtime, store, as_holder(self)),
+        cache(runtime, store, manifests, membership),
+        recovery_fence(runtime, store, cache),
+        collector(runtime, NodeId{self.node()}, store, cache, manifests, membership),
+        repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
+        readiness(runtime, transport, membership) {
+    membership.join(self);
   }
 
-  Roles* roles() { return roles_ ? &*roles_ : nullptr; }
-  const Storage& store() const { return *store_; }
-  BufferPool& buffers() { return runtime_.buffers; }
-
-  // This must precede any vote, because a steward that has not noticed the restore may ask at any
-  // moment.
-  void note_a_new_alarm() {
-    if (!catalog_.stamp().went_back || std::exchange(alarm_noted_, true)) return;
-    save_anchor();
-    note_restore(*store_);
-  }
-
-  Pending stop(std::function<void()> done) {
-    const bool served = roles_.has_value();
-    step_.reset();
-    roles_.reset();
-    if (!served) return runtime_.clock.after(0s, std::move(done));
-    save_anchor();
-    return leave_stop_notice(
-        catalog_, NodeId{self_.node()},
-        [done = std::move(done), &counters = runtime_.counters](Status left) {
-          counters.add(left ? "server.clean_stops" : "server.unannounced_stops");
-          done();
-        });
-  }
-
-  wire::NodeReport report() const {
-    wire::NodeReport report;
-    *report.mutable_member() = self_;
-    report.set_serving(roles_.has_value());
-    *report.mutable_memory() = store_->memory_use();
-    for (const auto& [name, value] : runtime_.counters.values()) {
-      auto& counter = *report.add_counters();
-      counter.set_name(std::string(name));
-      counter.set_value(value);
-    }
-    if (!catalog_.alarm().empty()) report.add_alarms(catalog_.alarm());
-    if (!disk_alarm_.empty()) report.add_alarms(disk_alarm_);
-    if (roles_) roles_->add_to(report);
-    return report;
-  }
-
- private:
-  void serve() {
-    keep_saving_anchor();
-    roles_.emplace(runtime_, transport_, catalog_, *store_, self_, repair_batch_records_);
-  }
-
-  void keep_saving_anchor() {
-    record_cluster();
-    save_anchor();
-    // Other nodes may be told to trust the catalog before this one is.
-    if (catalog_.stamp().went_back) note_restore(*store_);
-    step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
-  }
-
-  void record_cluster() {
-    if (disk_.record().cluster_id != ClusterId{}) return;
-    IdentityRecord record = disk_.record();
-    record.cluster_id = catalog_.stamp().cluster;
-    const Status saved = disk_.save(record);
-    disk_alarm_ = saved ? "" : "this node cannot record its cluster: " + saved.error().message;
-  }
-
-  void save_anchor() {
-    const CatalogStamp stamp = catalog_.stamp();
-    if (stamp == stamp_of(store_->anchor())) return;
-    wire::CatalogAnchor anchor;
-    anchor.set_cluster(raw(stamp.cluster));
-    anchor.set_revision(stamp.revision);
-    anchor.set_went_back(stamp.went_back);
-    store_->set_anchor(anchor);
-  }
-
-  Runtime runtime_;
-  Transport& transport_;
-  const uint32_t repair_batch_records_;
-  IdentityStore& disk_;
-  std::string disk_alarm_;
-  wire::Member self_;
-  std::unique_ptr<Storage> store_;
-  Catalog catalog_;
-  std::optional<Roles> roles_;
-  Pending step_;
-  bool alarm_noted_ = false;
+  Context client;  // For the node's own calls. All roles share its verdicts on peers.
+  Membership membership;
+  Manifests manifests;
+  Gateway gateway;
+  HistoryCompactor compactor;
+  WriteProbe write_probe;
+  Holder holder;
+  ManifestCache cache;
+  RecoveryFence recovery_fence;
+  GarbageCollector collector;
+  repair::Repair repair;
+  repair::Readiness readiness;
+  std::list<Pending> listings;
 };
 
 Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transport,
@@ -193,56 +149,177 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
     if (!note_restore(*store)) witness.renew(runtime.random.id<Incarnation>());
     store->set_anchor({});
   }
-  return std::unique_ptr<Server>(new Server(std::make_unique<Impl>(
-      runtime, transport, std::move(etcd), settings, identity, disk, std::move(store), witness)));
+  return std::unique_ptr<Server>(new Server(runtime, transport, std::move(etcd), settings, identity,
+                                            disk, std::move(store), witness));
 }
 
-Server::Server(std::unique_ptr<Impl> parts) : impl_(std::move(parts)) {}
+Server::Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
+               const ServerSettings& settings, const NodeIdentity& identity, IdentityStore& disk,
+               std::unique_ptr<Storage> store, const Witness& witness)
+    : runtime_(runtime),
+      transport_(transport),
+      repair_batch_records_(settings.repair_batch_records),
+      disk_(disk),
+      self_(member_of(identity, store->memory_use().capacity_bytes())),
+      store_(std::move(store)),
+      catalog_(runtime, std::move(etcd), identity.cluster, known_stamp(*store_, disk.record())) {
+  self_.set_incarnation(raw(witness.incarnation()));
+  step_ = catalog_.open(settings.founding, [this] { serve(); });
+}
 
 Server::~Server() = default;
 
-bool Server::serving() const { return impl_->roles() != nullptr; }
-
-bool Server::ready() const { return serving() && impl_->roles()->ready(); }
-
-std::string Server::waiting_for() const {
-  const wire::Safety* refusal = serving() ? impl_->roles()->held_up_by() : nullptr;
-  return refusal ? repair::why_not_safe(*refusal, /*with_names=*/true) : "";
+void Server::serve() {
+  keep_saving_anchor();
+  roles_ = std::make_unique<Roles>(runtime_, transport_, catalog_, *store_, self_,
+                                   repair_batch_records_);
 }
 
-size_t Server::fleet_size() const { return ready() ? impl_->roles()->fleet_size() : 0; }
+void Server::keep_saving_anchor() {
+  record_cluster();
+  save_anchor();
+  // Other nodes may be told to trust the catalog before this one is.
+  if (catalog_.stamp().went_back) note_restore(*store_);
+  step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
+}
+
+void Server::record_cluster() {
+  if (disk_.record().cluster_id != ClusterId{}) return;
+  IdentityRecord record = disk_.record();
+  record.cluster_id = catalog_.stamp().cluster;
+  const Status saved = disk_.save(record);
+  disk_alarm_ = saved ? "" : "this node cannot record its cluster: " + saved.error().message;
+}
+
+void Server::save_anchor() {
+  const CatalogStamp stamp = catalog_.stamp();
+  if (stamp == stamp_of(store_->anchor())) return;
+  wire::CatalogAnchor anchor;
+  anchor.set_cluster(raw(stamp.cluster));
+  anchor.set_revision(stamp.revision);
+  anchor.set_went_back(stamp.went_back);
+  store_->set_anchor(anchor);
+}
+
+// This must precede any vote, because a steward that has not noticed the restore may ask at any
+// moment.
+void Server::note_a_new_alarm() {
+  if (!catalog_.stamp().went_back || std::exchange(alarm_noted_, true)) return;
+  save_anchor();
+  note_restore(*store_);
+}
+
+Pending Server::stop(std::function<void()> done) {
+  const bool served = serving();
+  step_.reset();
+  roles_.reset();
+  if (!served) return runtime_.clock.after(0s, std::move(done));
+  save_anchor();
+  return leave_stop_notice(catalog_, NodeId{self_.node()},
+                           [done = std::move(done), &counters = runtime_.counters](Status left) {
+                             counters.add(left ? "server.clean_stops" : "server.unannounced_stops");
+                             done();
+                           });
+}
+
+bool Server::ready() const { return serving() && roles_->membership.ready(); }
+
+size_t Server::fleet_size() const {
+  return ready() ? roles_->membership.member_list().by_name().size() : 0;
+}
 
 const wire::Manifest* Server::cached_manifest(const std::string& session) const {
-  const ManifestRead* read = serving() ? impl_->roles()->cache().find(session) : nullptr;
+  const ManifestRead* read = serving() ? roles_->cache.find(session) : nullptr;
   return read ? read->manifest.get() : nullptr;
 }
 
-Pending Server::stop(std::function<void()> done) { return impl_->stop(std::move(done)); }
+std::string Server::waiting_for() const {
+  const wire::Safety* refusal = serving() ? roles_->readiness.held_up_by() : nullptr;
+  return refusal ? repair::why_not_safe(*refusal, /*with_names=*/true) : "";
+}
 
 wire::NodeReport Server::report() const {
-  wire::NodeReport report = impl_->report();
+  wire::NodeReport report;
+  *report.mutable_member() = self_;
+  report.set_serving(serving());
+  *report.mutable_memory() = store_->memory_use();
+  for (const auto& [name, value] : runtime_.counters.values()) {
+    auto& counter = *report.add_counters();
+    counter.set_name(std::string(name));
+    counter.set_value(value);
+  }
+  if (!catalog_.alarm().empty()) report.add_alarms(catalog_.alarm());
+  if (!disk_alarm_.empty()) report.add_alarms(disk_alarm_);
+  if (serving()) {
+    report.mutable_memory()->set_index_bytes(report.memory().index_bytes() +
+                                             roles_->cache.index_bytes());
+    *report.mutable_repair() = roles_->repair.report();
+    report.set_ready(ready());
+    if (const auto* safety = roles_->readiness.held_up_by()) *report.mutable_held_up_by() = *safety;
+    if (std::string alarm = roles_->membership.alarm(); !alarm.empty())
+      report.add_alarms(std::move(alarm));
+    report.set_etcd_refuses_writes(!roles_->write_probe.alarm().empty());
+    if (report.etcd_refuses_writes()) report.add_alarms(roles_->write_probe.alarm());
+  }
   if (!host_alarm_.empty()) report.add_alarms(host_alarm_);
   return report;
 }
 
-const Storage& Server::store() const { return impl_->store(); }
-
 Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
-  if (request.has_batch()) return receive_buffer_for_batch(impl_->buffers(), size);
-  return serving() ? impl_->roles()->receive_buffer_for(request, size) : Bytes{};
+  if (request.has_batch()) return receive_buffer_for_batch(runtime_.buffers, size);
+  return serving() ? roles_->holder.receive_buffer_for(request, size) : Bytes{};
 }
 
 void Server::handle(const wire::Request& request, Bytes payload, Responder respond) {
-  if (request.has_batch()) return serve_batch(*this, impl_->buffers(), request, payload, respond);
-  wire::Reply reply;
+  if (request.has_batch()) return serve_batch(*this, runtime_.buffers, request, payload, respond);
   if (request.has_node_status() && !request.node_status().has_stopping()) {
+    wire::Reply reply;
     *reply.mutable_report() = report();
-  } else if (serving()) {
-    impl_->note_a_new_alarm();
-    return impl_->roles()->handle(request, payload, std::move(respond));
+    return respond(reply, {});
+  }
+  if (!serving())
+    return respond(reply_of(wire::Reply::UNAVAILABLE, "the node is starting or stopping"), {});
+  note_a_new_alarm();
+  route(request, payload, std::move(respond));
+}
+
+// After a failure, many stewards list a node at once. Their requests travel with the votes, since a
+// listing also shows that the node is up, but they are served like the rest of repair. The
+// transport bounds how many may wait.
+void Server::list_when_idle(const wire::Request& request, Responder respond) {
+  const auto place = roles_->listings.emplace(roles_->listings.end());
+  *place = runtime_.clock.when_idle([this, place, request, respond = std::move(respond)] {
+    roles_->listings.erase(place);
+    respond(roles_->holder.answer(request, {})->reply, {});
+  });
+}
+
+void Server::route(const wire::Request& request, const Bytes& payload, Responder respond) {
+  const bool is_stewards_listing = request.list().stamp() != 0;
+  if (is_stewards_listing) return list_when_idle(request, std::move(respond));
+  if (roles_->repair.handle(request, respond)) return;
+  if (request.has_release() && roles_->recovery_fence.is_outdated(request.release())) {
+    return respond(reply_of(wire::Reply::CONFLICT), {});
+  }
+  if (auto answer = roles_->holder.answer(request, payload)) {
+    roles_->repair.observe(request, *answer);
+    return respond(answer->reply, std::move(answer->payload));
+  }
+  if (request.has_gossip()) return roles_->membership.handle(request.gossip(), std::move(respond));
+  if (request.has_ok_to_stop())
+    return roles_->readiness.handle(request.ok_to_stop(), std::move(respond));
+  if (Gateway::serves(request)) return roles_->gateway.handle(request, std::move(respond));
+
+  wire::Reply reply;
+  if (request.has_ping()) {
+    reply.set_free_bytes(store_->free_bytes());
+    reply.set_largest_free_bytes(store_->largest_free_bytes());
+  } else if (request.has_manifest_changed()) {
+    const auto& hint = request.manifest_changed();
+    if (!roles_->cache.hear(hint)) roles_->collector.suspect(hint.session());
   } else {
-    reply.set_status(wire::Reply::UNAVAILABLE);
-    reply.set_detail("the node is starting or stopping");
+    reply = reply_of(wire::Reply::INVALID,
+                     "this node does not know the request; is it older than the sender?");
   }
   respond(reply, {});
 }

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "core/catalog/kv.h"
+#include "core/catalog/catalog.h"
 #include "core/server/identity.h"
 #include "shardkeep/result.h"
 #include "wire/transport.h"
@@ -53,7 +53,7 @@ class Server : public Service {
 
   // While this is false, at the start and after `stop`, every request but NodeStatus gets
   // UNAVAILABLE.
-  bool serving() const;
+  bool serving() const { return roles_ != nullptr; }
   // Whether it also knows the members, and so can answer for the catalog.
   bool ready() const;
   // Once it is ready: empty, or what must happen before the next node may be taken down.
@@ -71,17 +71,38 @@ class Server : public Service {
   void set_host_alarm(std::string alarm) { host_alarm_ = std::move(alarm); }
 
   wire::NodeReport report() const;
-  const Storage& store() const;
+  const Storage& store() const { return *store_; }
 
   Bytes receive_buffer_for(const wire::Request& request, size_t size) override;
   void handle(const wire::Request& request, Bytes payload, Responder respond) override;
 
  private:
-  class Impl;
-  explicit Server(std::unique_ptr<Impl> parts);
+  struct Roles;
 
-  std::unique_ptr<Impl> impl_;
+  Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
+         const ServerSettings& settings, const NodeIdentity& identity, IdentityStore& disk,
+         std::unique_ptr<Storage> store, const Witness& witness);
+
+  void serve();
+  void keep_saving_anchor();
+  void record_cluster();
+  void save_anchor();
+  void note_a_new_alarm();
+  void route(const wire::Request& request, const Bytes& payload, Responder respond);
+  void list_when_idle(const wire::Request& request, Responder respond);
+
+  Runtime runtime_;
+  Transport& transport_;
+  const uint32_t repair_batch_records_;
+  IdentityStore& disk_;
+  std::string disk_alarm_;
   std::string host_alarm_;
+  wire::Member self_;
+  std::unique_ptr<Storage> store_;
+  Catalog catalog_;
+  std::unique_ptr<Roles> roles_;  // Null unless it is serving.
+  Pending step_;
+  bool alarm_noted_ = false;
 };
 
 }  // namespace shardkeep
