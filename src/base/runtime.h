@@ -37,6 +37,17 @@ class Operation {
 };
 using Pending = std::unique_ptr<Operation>;
 
+// A Pending that keeps `undo`, with all that it has captured, and runs it when it is destroyed.
+template <typename Undo>
+[[nodiscard]] Pending on_destruction(Undo undo) {
+  struct Undoing final : Operation {
+    explicit Undoing(Undo&& undo) : undo(std::move(undo)) {}
+    ~Undoing() override { undo(); }
+    Undo undo;
+  };
+  return std::make_unique<Undoing>(std::move(undo));
+}
+
 // Moves a stored callback out and then runs it, so that the callback may destroy the object that
 // stored it.
 template <typename Function, typename... Args>

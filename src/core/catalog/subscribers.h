@@ -16,11 +16,8 @@ class Subscribers {
   using Function = std::function<void(Args...)>;
 
   [[nodiscard]] Pending add(Function function) {
-    auto subscription = std::make_unique<Subscription>();
-    subscription->functions = functions_;
-    subscription->number = ++added_;
-    functions_->emplace(added_, std::move(function));
-    return subscription;
+    functions_->emplace(++added_, std::move(function));
+    return on_destruction([functions = functions_, number = added_] { functions->erase(number); });
   }
 
   void notify(Args... args) const {
@@ -33,12 +30,6 @@ class Subscribers {
 
  private:
   using Functions = std::map<uint64_t, Function>;
-  struct Subscription : Operation {
-    ~Subscription() override { functions->erase(number); }
-    std::shared_ptr<Functions> functions;
-    uint64_t number = 0;
-  };
-
   std::shared_ptr<Functions> functions_ = std::make_shared<Functions>();
   uint64_t added_ = 0;
 };

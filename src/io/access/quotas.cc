@@ -27,21 +27,11 @@ uint64_t bytes_of(const HoldingView& holding) {
 
 }  // namespace
 
-class Quotas::Reservation final : public Operation {
- public:
-  Reservation(Account& account, uint64_t bytes) : account_(account), bytes_(bytes) {
-    account_.arriving_bytes += bytes_;
-  }
-  ~Reservation() override { account_.arriving_bytes -= bytes_; }
-
- private:
-  Account& account_;
-  uint64_t bytes_;
-};
-
 Pending Quotas::reserve(const Claims& claims, uint64_t bytes) {
   if (!fits(claims, bytes + kRecordBytes, 0)) return nullptr;
-  return std::make_unique<Reservation>(accounts_[claims.tenant], bytes);
+  Account& account = accounts_[claims.tenant];
+  account.arriving_bytes += bytes;
+  return on_destruction([&account, bytes] { account.arriving_bytes -= bytes; });
 }
 
 bool Quotas::charge(const Claims& claims, const wire::Request& request, uint64_t fragment_bytes) {

@@ -53,7 +53,6 @@ class Quotas {
     bool counts_bytes = false;  // Counting walks all records, so it is done only under a quota.
     Time counted_at = Time::min();
   };
-  class Reservation;
 
   bool fits(const Claims& claims, uint64_t bytes, uint64_t slack_bytes);
   uint64_t share_of(uint64_t quota_bytes) const;

@@ -49,7 +49,7 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
     const GrpcStreams::Id id = streams_.begin(method, request);
     waiting_[id] = std::move(done);
     std::exchange(dialled_, true) ? send() : resolve();
-    return std::make_unique<Call>(shared_from_this(), id);
+    return on_destruction([self = shared_from_this(), id] { self->abandon(id); });
   }
 
   // It closes as soon as nobody waits on it.
@@ -59,14 +59,6 @@ class GrpcClient::Connection : public std::enable_shared_from_this<Connection> {
   }
 
  private:
-  struct Call : Operation {
-    Call(std::shared_ptr<Connection> on, GrpcStreams::Id id) : on(std::move(on)), id(id) {}
-    ~Call() override { on->abandon(id); }
-
-    std::shared_ptr<Connection> on;
-    GrpcStreams::Id id;
-  };
-
   // A handler that goes on with `next` unless the step failed.
   template <typename Next>
   auto then(Next next) {

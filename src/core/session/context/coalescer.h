@@ -19,12 +19,11 @@ class Coalescer {
   Coalescer(Clock& clock, Start start) : clock_(clock), start_(std::move(start)) {}
 
   [[nodiscard]] Pending join(Callback<T> done) {
-    auto ticket = std::make_unique<Ticket>();
-    ticket->waiter = std::make_shared<Waiter>(Waiter{std::move(done), nullptr});
+    auto waiter = std::make_shared<Waiter>(Waiter{std::move(done), nullptr});
     if (waiting_.size() == waiting_.capacity()) std::erase_if(waiting_, has_left);
-    waiting_.push_back(ticket->waiter);
+    waiting_.push_back(waiter);
     kick();
-    return ticket;
+    return on_destruction([waiter = std::move(waiter)] {});
   }
 
   // Asks for a round without waiting for it.
@@ -52,9 +51,6 @@ class Coalescer {
   struct Waiter {
     Callback<T> done;
     Pending delivery;
-  };
-  struct Ticket : Operation {
-    std::shared_ptr<Waiter> waiter;
   };
 
   static bool has_left(const std::weak_ptr<Waiter>& waiter) { return waiter.expired(); }

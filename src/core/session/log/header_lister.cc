@@ -18,24 +18,10 @@ wire::Request list_request(ExtentId extent, const Source& source, wire::Priority
 
 }  // namespace
 
-class HeaderLister::Watch : public Operation {
- public:
-  Watch(HeaderLister& lister, std::function<void()> on_listing)
-      : lister_(lister), on_listing_(std::move(on_listing)) {
-    lister.watches_.push_back(this);
-  }
-  ~Watch() override { std::erase(lister_.watches_, this); }
-
-  void notify() { timer_ = lister_.context_.runtime.clock.after({}, on_listing_); }
-
- private:
-  HeaderLister& lister_;
-  std::function<void()> on_listing_;
-  Pending timer_;
-};
-
 Pending HeaderLister::watch(std::function<void()> on_listing) {
-  return std::make_unique<Watch>(*this, std::move(on_listing));
+  return watchers_.add([this, on_listing, timer = std::make_shared<Pending>()] {
+    *timer = context_.runtime.clock.after({}, on_listing);
+  });
 }
 
 // The priority is that of the reads that will follow, so this opens the connections that they use.
@@ -205,7 +191,7 @@ void HeaderLister::ask_for_page(ExtentId extent, const Source& source, const Ran
 void HeaderLister::learn(ExtentId extent, int slot, wire::Listing& listing) {
   if (held_back_) return held_back_->push_back({extent, slot, std::move(listing)});
   log_.learn(extent, slot, listing);
-  for (Watch* watch : watches_) watch->notify();
+  watchers_.notify();
 }
 
 }  // namespace shardkeep

@@ -13,6 +13,7 @@
 #include <set>
 #include <vector>
 
+#include "core/catalog/subscribers.h"
 #include "core/session/context/context.h"
 #include "core/session/records/log.h"
 #include "core/stripe/sources.h"
@@ -42,13 +43,11 @@ class HeaderLister {
   bool has_heard_all(Time since);
   bool has_asked_about(ExtentId extent) const { return extents_.contains(extent); }
 
-  // Calls `on_news` after each listing that the log has learned, until the Pending is destroyed.
+  // Calls `on_listing` after each listing that the log has learned, until the Pending is destroyed.
   // The callback may destroy it.
   [[nodiscard]] Pending watch(std::function<void()> on_listing);
 
  private:
-  class Watch;
-
   struct Holder {
     void note_if_unreachable(const wire::Reply& reply);
 
@@ -89,7 +88,7 @@ class HeaderLister {
   // When a page last brought news. While pages keep doing so, the others are only queued.
   Time last_progress_{};
   std::optional<std::vector<Answer>> held_back_;
-  std::vector<Watch*> watches_;
+  Subscribers<> watchers_;
 };
 
 }  // namespace shardkeep

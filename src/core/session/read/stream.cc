@@ -6,20 +6,6 @@
 
 namespace shardkeep {
 
-class Stream::Next : public Operation {
- public:
-  Next(Stream& stream, Duration hurry_after) : stream_(stream) {
-    hurry_ = stream.context_.runtime.clock.after(hurry_after, [&stream] {
-      if (!stream.reads_.empty()) stream.reads_.front().work->hurry();
-    });
-  }
-  ~Next() override { stream_.waiter_ = nullptr; }
-
- private:
-  Stream& stream_;
-  Pending hurry_;
-};
-
 Stream::Stream(Context& context, Reader& reader, Blocks which, StreamOptions options,
                TableState table)
     : context_(context),
@@ -85,7 +71,10 @@ Pending Stream::next(Duration hurry_after, Callback<std::optional<Block>> done) 
     }
   }
   deliver_soon();
-  return std::make_unique<Next>(*this, hurry_after);
+  Pending hurry = context_.runtime.clock.after(hurry_after, [this] {
+    if (!reads_.empty()) reads_.front().work->hurry();
+  });
+  return on_destruction([this, hurry = std::move(hurry)] { waiter_ = nullptr; });
 }
 
 void Stream::read_ahead() {

@@ -35,8 +35,6 @@ class Stream {
   void fail(Error error);
 
  private:
-  class Next;
-
   struct Read {
     uint32_t index = 0;
     size_t bytes = 0;
