@@ -2,8 +2,6 @@
 
 #include "core/session/sessions.h"
 
-#include "core/session/recover.h"
-
 namespace shardkeep::sim {
 
 Client::Client(World& world, const std::string& name, std::vector<Address> seeds, Limits limits)

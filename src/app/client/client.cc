@@ -4,7 +4,6 @@
 #include "app/client/environment.h"
 #include "app/client/seeds.h"
 #include "app/client/session_impl.h"
-#include "core/session/recover.h"
 #include "core/session/sessions.h"
 
 namespace shardkeep {

@@ -1,9 +1,7 @@
-#include "core/session/recover.h"
-
-#include <fmt/core.h>
-
 #include "core/paxos/roll.h"
 #include "core/session/log/log_end.h"
+#include "core/session/multi_step_call.h"
+#include "core/session/sessions.h"
 #include "core/session/tuning.h"
 #include "wire/extent.h"
 
@@ -18,22 +16,17 @@ Error nodes_may_return() {
           .may_return = true};
 }
 
-class Recover : public Operation {
+class Recover : public MultiStepCall<Recovery> {
  public:
-  Recover(Context& context, std::string name, bool force, Duration timeout, Callback<Recovery> done)
-      : context_(context),
-        name_(std::move(name)),
+  Recover(Context& context, const std::string& name, bool force, Duration timeout,
+          Callback<Recovery> done)
+      : MultiStepCall(context, timeout, std::move(done)),
         force_(force),
-        give_up_on_racks_(context.runtime.clock.now() + std::min(timeout / 2, kTooFewRacksTimeout)),
-        done_(std::move(done)) {
-    deadline_ = context.runtime.clock.after(timeout, [this] { end(on_timeout_); });
-    if (name_.empty() || name_.size() > kMaxNameBytes) {
-      step_ = context.runtime.clock.after({}, [this] {
-        end(Error{ErrorCode::kInvalid, fmt::format("a name has 1 to {} bytes", kMaxNameBytes)});
-      });
-      return;
-    }
-    step_ = context.catalog_client.lookup(name_, Freshness::kLinearizable, [this](auto view) {
+        give_up_on_racks_(context.runtime.clock.now() +
+                          std::min(timeout / 2, kTooFewRacksTimeout)) {
+    on_timeout_.message = "no answer in time, and nothing was changed: see `shardkeep status`";
+    if (!accepts_name(name)) return;
+    step_ = context.catalog_client.lookup(name, Freshness::kLinearizable, [this](auto view) {
       if (!view) return end(view.error());
       recoveries_before_ = view->manifest().recoveries();
       make_sure_it_is_lost(*std::move(view));
@@ -118,24 +111,16 @@ class Recover : public Operation {
   }
 
   void seal(const wire::SessionView& view, wire::Roll roll) {
-    wire::Request request;
-    wire::Seal& seal = *request.mutable_seal();
-    seal.set_session(view.manifest().name());
-    seal.set_session_id(view.manifest().id());
-    seal.set_recovers(true);
-    *seal.mutable_roll() = roll;
-    const auto on_reply = [this, view, roll](const wire::Reply& reply) mutable {
-      if (reply.status() ==
-          wire::Reply::CONFLICT) {  // A restored etcd has forgotten the successor.
+    const auto on_sealed = [this, view, roll](const Result<wire::SessionView>& now) mutable {
+      if (now.is(ErrorCode::kLost)) {  // A restored etcd has forgotten the successor.
         roll.clear_successor();
         return close_successors(view, roll);
       }
-      if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
-      const bool was_recovered =
-          reply.view().manifest().recoveries() != view.manifest().recoveries();
-      was_recovered ? take_over(reply.view()) : make_sure_it_is_lost(reply.view());
+      if (!now) return end(now.error());
+      const bool was_recovered = now->manifest().recoveries() != view.manifest().recoveries();
+      was_recovered ? take_over(*now) : make_sure_it_is_lost(*now);
     };
-    step_ = context_.catalog_client.ask(std::move(request), on_reply);
+    step_ = context_.catalog_client.seal(view.manifest(), roll, on_sealed, /*recovers=*/true);
   }
 
   // The owner may be writing in the successor, where the manifest alone would not stop it.
@@ -172,22 +157,9 @@ class Recover : public Operation {
     step_ = context_.catalog_client.ask(std::move(request), on_reply);
   }
 
-  void end(Result<Recovery> result) {
-    step_ = nullptr;
-    deadline_ = nullptr;
-    finish(done_, std::move(result));
-  }
-
-  Context& context_;
-  const std::string name_;
   const bool force_;
   const Time give_up_on_racks_;
   uint32_t recoveries_before_ = 0;
-  Callback<Recovery> done_;
-  Error on_timeout_{ErrorCode::kUnavailable,
-                    "no answer in time, and nothing was changed: see `shardkeep status`"};
-  Pending step_;
-  Pending deadline_;
 };
 
 }  // namespace

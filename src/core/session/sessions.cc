@@ -2,57 +2,15 @@
 
 #include <fmt/core.h>
 
+#include "core/session/multi_step_call.h"
 #include "core/session/tuning.h"
 
 namespace shardkeep {
 namespace {
 
-// A call that is a chain of steps under one deadline.
-template <typename T>
-class MultiStepCall : public Operation {
- public:
-  MultiStepCall(Context& context, Duration timeout, Callback<T> done)
-      : context_(context), done_(std::move(done)) {
-    deadline_ = context.runtime.clock.after(timeout, [this, timeout] {
-      on_timeout_.message = context_.catalog_client.with_last_failure(on_timeout_.message, timeout);
-      end(on_timeout_);
-    });
-  }
-
- protected:
-  // Ends the call with an error, and returns false, if the name is invalid.
-  bool accepts_name(const std::string& name) {
-    if (!name.empty() && name.size() <= kMaxNameBytes) return true;
-    step_ = context_.runtime.clock.after({}, [this] {
-      end(Error{ErrorCode::kInvalid, fmt::format("a name has 1 to {} bytes", kMaxNameBytes)});
-    });
-    return false;
-  }
-
-  void from_now_on_in_doubt() {
-    on_timeout_ = {ErrorCode::kInDoubt, "no answer in time; the change may yet take effect"};
-  }
-
-  void no_longer_in_doubt() { on_timeout_ = {ErrorCode::kUnavailable, "no answer in time"}; }
-
-  void blame_timeout_on(std::string cause) { on_timeout_.message = std::move(cause); }
-
-  void end(Result<T> result) {
-    step_ = nullptr;
-    deadline_ = nullptr;
-    finish(done_, std::move(result));
-  }
-
-  Context& context_;
-  std::unique_ptr<Handle> handle_;
-  Pending step_;
-
- private:
-  Callback<T> done_;
-  Error on_timeout_{ErrorCode::kUnavailable,
-                    "no answer in time: check the seed addresses, and `shardkeep status`"};
-  Pending deadline_;
-};
+Error in_doubt() {
+  return {ErrorCode::kInDoubt, "no answer in time; the change may yet take effect"};
+}
 
 class Create : public MultiStepCall<std::unique_ptr<Handle>> {
  public:
@@ -80,7 +38,7 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
       }
       if (!result) return end(result.error());
       if (result->awaits_room) {
-        blame_timeout_on(no_room_yet().message);
+        on_timeout_.message = no_room_yet().message;
         return retry(kStuckRollRetryDelay);
       }
       if (result->prepared) return publish(*result->prepared);
@@ -95,7 +53,7 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
     wire::Request request;
     *request.mutable_create()->mutable_manifest() = manifest_;
     request.mutable_create()->set_prepared_at(prepared.revision());
-    from_now_on_in_doubt();
+    on_timeout_ = in_doubt();
     step_ = context_.catalog_client.ask(std::move(request), [this](const wire::Reply& reply) {
       const bool raced = reply.status() == wire::Reply::CONFLICT;
       // A retry could create the session a second time.
@@ -105,7 +63,7 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
                          "or create it again"});
       }
       if (raced) {
-        no_longer_in_doubt();
+        on_timeout_ = {ErrorCode::kUnavailable, "no answer in time"};
         return retry(kCreateRetryDelay);
       }
       if (reply.status() != wire::Reply::OK || !reply.has_view()) return end(error_of(reply));
@@ -133,14 +91,15 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
         headers_(headers) {
     if (accepts_name(name)) look_up(Freshness::kMaybeStale);
   }
+  ~Open() override { step_ = nullptr; }  // It may be using the handle.
 
  private:
   void look_up(Freshness freshness) {
     step_ =
         context_.catalog_client.lookup(name_, freshness, [this](Result<wire::SessionView> view) {
           if (!view) return end(view.error());
-          blame_timeout_on(
-              "too few of the session's nodes answered in time: see `shardkeep status`");
+          on_timeout_.message =
+              "too few of the session's nodes answered in time: see `shardkeep status`";
           handle_ = std::make_unique<Handle>(context_);
           step_ = handle_->start(*view, action_, headers_, [this](const Status& status) {
             if (status) return end(std::move(handle_));
@@ -154,6 +113,7 @@ class Open : public MultiStepCall<std::unique_ptr<Handle>> {
   const std::string name_;
   const log_end::Action action_;
   const Headers headers_;
+  std::unique_ptr<Handle> handle_;
 };
 
 // The closed mark decides the deletion and fences the owner, and etcd is told afterwards (R6).
@@ -164,7 +124,7 @@ class Delete : public MultiStepCall<Ok> {
     if (!accepts_name(name)) return;
     step_ = context.catalog_client.lookup(name, Freshness::kWritable, [this, force](auto view) {
       if (!view) return end(view.error());
-      from_now_on_in_doubt();
+      on_timeout_ = in_doubt();
       const auto on_outcome = [this](const auto& left) {
         conclude(left ? Error{ErrorCode::kUnavailable, "the node gave an unexpected answer"}
                       : left.error());

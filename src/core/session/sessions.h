@@ -1,4 +1,5 @@
-// Creating, resuming, opening, listing and deleting sessions: the core of the public Client.
+// Creating, resuming, opening, recovering, listing and deleting sessions: the core of the public
+// Client.
 #pragma once
 
 #include <memory>
@@ -23,5 +24,11 @@ using HandleCallback = Callback<std::unique_ptr<Handle>>;
                                      Duration timeout, Callback<Ok> done);
 [[nodiscard]] Pending list_sessions(Context& context, const std::string& prefix, Duration timeout,
                                     Callback<std::vector<std::string>> done);
+
+// Makes a session whose end is lost writable again (R8). It seals the open extent at the highest
+// mark that any node remembers, and publishes a new one. That mark may lack acknowledged writes,
+// so this never happens unless somebody asks for it.
+[[nodiscard]] Pending recover_session(Context& context, const std::string& name, bool force,
+                                      Duration timeout, Callback<Recovery> done);
 
 }  // namespace shardkeep

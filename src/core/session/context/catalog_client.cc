@@ -305,11 +305,12 @@ Pending CatalogClient::prepare(const wire::Manifest& manifest, const BannedNodes
 }
 
 Pending CatalogClient::seal(const wire::Manifest& manifest, const wire::Roll& roll,
-                            Callback<wire::SessionView> done) {
+                            Callback<wire::SessionView> done, bool recovers) {
   wire::Request request;
   wire::Seal& seal = *request.mutable_seal();
   seal.set_session(manifest.name());
   seal.set_session_id(manifest.id());
+  seal.set_recovers(recovers);
   *seal.mutable_roll() = roll;
   return ask(std::move(request), [done = std::move(done)](wire::Reply& reply) {
     if (reply.status() == wire::Reply::CONFLICT) return done(forgotten_end());

@@ -61,7 +61,7 @@ class CatalogClient {
   // Records a roll in the manifest. Ends with kLost if etcd does not know the successor, which
   // happens only after etcd has been restored from a snapshot.
   [[nodiscard]] Pending seal(const wire::Manifest& manifest, const wire::Roll& roll,
-                             Callback<wire::SessionView> done);
+                             Callback<wire::SessionView> done, bool recovers = false);
   // Deletes the session if `closed` is its open extent or is 0, and otherwise returns the view.
   // Ends with kNotFound once the session is gone.
   [[nodiscard]] Pending erase(const wire::Manifest& manifest, ExtentId closed,

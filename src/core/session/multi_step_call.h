@@ -1,0 +1,47 @@
+// The base of the calls that are a chain of steps under one deadline.
+#pragma once
+
+#include <fmt/core.h>
+
+#include "core/session/context/context.h"
+
+namespace shardkeep {
+
+template <typename T>
+class MultiStepCall : public Operation {
+ public:
+  MultiStepCall(Context& context, Duration timeout, Callback<T> done)
+      : context_(context), done_(std::move(done)) {
+    deadline_ = context.runtime.clock.after(timeout, [this, timeout] {
+      on_timeout_.message = context_.catalog_client.with_last_failure(on_timeout_.message, timeout);
+      end(on_timeout_);
+    });
+  }
+
+ protected:
+  // Ends the call with an error, and returns false, if the name is invalid.
+  bool accepts_name(const std::string& name) {
+    if (!name.empty() && name.size() <= kMaxNameBytes) return true;
+    step_ = context_.runtime.clock.after({}, [this] {
+      end(Error{ErrorCode::kInvalid, fmt::format("a name has 1 to {} bytes", kMaxNameBytes)});
+    });
+    return false;
+  }
+
+  void end(Result<T> result) {
+    step_ = nullptr;
+    deadline_ = nullptr;
+    finish(done_, std::move(result));
+  }
+
+  Context& context_;
+  Pending step_;
+  Error on_timeout_{ErrorCode::kUnavailable,
+                    "no answer in time: check the seed addresses, and `shardkeep status`"};
+
+ private:
+  Callback<T> done_;
+  Pending deadline_;
+};
+
+}  // namespace shardkeep
