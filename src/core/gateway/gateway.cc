@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/printable.h"
 #include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
 #include "core/gateway/new_extent.h"
-#include "core/gateway/slot_check.h"
 #include "core/paxos/roll.h"
+#include "core/paxos/rounds.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
 #include "wire/reply.h"
@@ -21,10 +22,8 @@ using wire::Request;
 
 // Messages may quote a session's name, which need not be the UTF-8 that `detail` must be.
 Reply refusal_for(const Error& error) {
-  std::string detail = error.message;
-  std::ranges::replace_if(
-      detail, [](unsigned char c) { return c >= 0x80; }, '?');
-  return reply_of(error.code == ErrorCode::kInvalid ? Reply::INVALID : Reply::UNAVAILABLE, detail);
+  return reply_of(error.code == ErrorCode::kInvalid ? Reply::INVALID : Reply::UNAVAILABLE,
+                  printable(error.message));
 }
 
 bool is_name(const std::string& name) { return !name.empty() && name.size() <= kMaxNameBytes; }
@@ -272,9 +271,9 @@ void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_a
 // and nodes free those that stay unpublished too long. An earlier copy of the request may have
 // succeeded, so a failure leaves the outcome open.
 void Gateway::create_if_counted(Job& job) {
-  const wire::Extent& extent = open_extent(job.request.create().manifest());
-  job.step = check_slots(peers_, membership_, extent, [this, &job](bool held) {
-    if (held) return create(job);
+  job.slots = std::make_unique<Slots>(peers_, view_of(job.request.create().manifest()));
+  job.step = peek_round(*job.slots, [this, &job](const Tally& tally) {
+    if (tally.outcome == Tally::Outcome::kMajority) return create(job);
     answer(job, reply_of(Reply::UNAVAILABLE, "the new session's nodes do not confirm its slots"));
   });
 }
@@ -370,13 +369,11 @@ void Gateway::answer(Job& job, const Reply& reply) {
   ended.mapped().respond(reply, {});
 }
 
-Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
-  Reply reply = reply_of(status);
-  wire::SessionView& view = *reply.mutable_view();
-  *view.mutable_manifest() = *read.manifest;
+wire::SessionView Gateway::view_of(const wire::Manifest& manifest) const {
+  wire::SessionView view;
+  *view.mutable_manifest() = manifest;
   view.set_fleet_size(membership_.member_list().by_name().size());
-  view.set_revision(read.changed_at);
-  for (const NodeId node : nodes_of(*read.manifest)) {
+  for (const NodeId node : nodes_of(manifest)) {
     const KnownMember* peer = membership_.find(node);
     if (!peer) continue;
     wire::Contact& contact = *view.add_contacts();
@@ -384,6 +381,13 @@ Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
     contact.set_address(peer->member().address());
     contact.set_presumed_dead(peer->presumed_dead);
   }
+  return view;
+}
+
+Reply Gateway::with_view(Reply::Status status, const ManifestRead& read) const {
+  Reply reply = reply_of(status);
+  *reply.mutable_view() = view_of(*read.manifest);
+  reply.mutable_view()->set_revision(read.changed_at);
   return reply;
 }
 

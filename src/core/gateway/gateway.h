@@ -7,6 +7,7 @@
 
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
+#include "core/flow/slots.h"
 #include "core/placement/placement.h"
 #include "wire/transport.h"
 
@@ -34,6 +35,7 @@ class Gateway {
     uint64_t number = 0;
     wire::Request request;
     Responder respond;
+    std::unique_ptr<Slots> slots;  // Those that the step is asking.
     Pending step;
   };
 
@@ -53,6 +55,7 @@ class Gateway {
   void list_members(Job& job);
 
   void answer(Job& job, const wire::Reply& reply);
+  wire::SessionView view_of(const wire::Manifest& manifest) const;
   wire::Reply with_view(wire::Reply::Status status, const ManifestRead& read) const;
   wire::Reply view_after(const Result<ManifestOutcome>& outcome, uint64_t session_id) const;
 
