@@ -43,6 +43,10 @@ class Shell:
         self.run("up", "--detach", "--memory", "16MiB", *flags)
         return self.record()
 
+    def up_small(self, *flags):
+        """The smallest cluster that tolerates the loss of a rack."""
+        return self.up("--racks", 3, "--tolerance", 1, *flags)
+
     def record(self, folder=None):
         return json.loads(((folder or self.state) / "cluster.json").read_text())
 
@@ -67,6 +71,22 @@ class Shell:
         for process in processes:
             os.kill(process["pid"], how)
         self.until(lambda: not any(Path(f"/proc/{p['pid']}/fd/0").exists() for p in processes))
+
+    def power_off(self, nodes):
+        self.stop_all(nodes, signal.SIGKILL)
+        for node in nodes:
+            os.remove(node["arena"])
+
+    def launch(self, nodes, *flags):
+        for node in nodes:
+            node["pid"] = self.start_other(*node["command"], *flags).pid
+
+    def until_ready(self, nodes):
+        self.until(lambda: all(self.fetch(node["http"], "/readyz")[0] == 200 for node in nodes))
+
+    def start_nodes(self, nodes):
+        self.launch(nodes)
+        self.until_ready(nodes)
 
     @staticmethod
     def fetch(address, path, **options):

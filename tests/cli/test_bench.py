@@ -5,12 +5,11 @@ import signal
 
 import pytest
 
-SMALL = ("--racks", 3, "--tolerance", 1)
 ENDLESS = ("--sessions", 2, "--session-size", "1MiB", "--block-size", "1KiB", "--rounds", 10_000)
 
 
 def test_it_reports_every_phase_and_leaves_only_the_sessions_of_others(shell):
-    shell.up(*SMALL)
+    shell.up_small()
     shell.run("put", "bench-mine", "-", stdin=b"kept")
     flags = ("--sessions", 3, "--session-size", 80_030, "--block-size", 10_003, "--rounds", 2)
     phases = json.loads(shell.run("bench", *flags, "--critical", 0.25, "--json"))
@@ -25,7 +24,7 @@ def test_it_reports_every_phase_and_leaves_only_the_sessions_of_others(shell):
 
 @pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM])
 def test_it_deletes_its_sessions_when_it_is_interrupted(shell, how):
-    shell.up(*SMALL)
+    shell.up_small()
     # A shell starts a background job with SIGINT ignored, and this test may be in one.
     bench = shell.start("bench", *ENDLESS, preexec_fn=lambda: signal.signal(how, signal.SIG_DFL))
     shell.until(lambda: len(shell.run("ls").split()) == 2)
@@ -35,14 +34,14 @@ def test_it_deletes_its_sessions_when_it_is_interrupted(shell, how):
 
 
 def test_it_deletes_its_sessions_when_they_do_not_fit(shell):
-    shell.up(*SMALL)
+    shell.up_small()
     flags = ("--sessions", 2, "--session-size", "64MiB", "--block-size", "256KiB")
     assert "[full]" in shell.run("bench", *flags, code=9)
     assert shell.run("ls") == b""
 
 
 def test_without_a_size_it_takes_part_of_the_room_that_status_shows(shell):
-    shell.up(*SMALL)
+    shell.up_small()
     room = shell.status()["room"]
     assert 0 < room["critical_bytes"] < room["bulk_bytes"] < 3 * 16 * 2**20 / 2
     phases = json.loads(shell.run("bench", "--block-size", "256KiB", "--rounds", 1, "--json"))

@@ -8,8 +8,6 @@ import subprocess
 from pathlib import Path
 from urllib.parse import quote
 
-SMALL = ("--racks", 3, "--tolerance", 1)
-
 
 def promtool(*words, text=None):
     done = subprocess.run(["promtool", *words], input=text, capture_output=True, text=True)
@@ -50,7 +48,7 @@ def test_the_alert_rules_fire_when_they_should_and_each_has_its_advice(shell):
 
 
 def test_prometheus_scrapes_the_nodes_and_notices_the_loss_of_a_rack(shell):
-    nodes = shell.up(*SMALL)["nodes"]
+    nodes = shell.up_small()["nodes"]
     shell.run("put", "secret-name", "-", stdin=b"x" * 100_000)
     rules = shell.root / "packaging/alerts.yml"
     query = start_prometheus(shell, nodes, rules)
@@ -78,7 +76,7 @@ def test_prometheus_scrapes_the_nodes_and_notices_the_loss_of_a_rack(shell):
 
 
 def test_every_query_of_the_dashboard_finds_series_with_the_labels_of_its_legend(shell):
-    nodes = shell.up(*SMALL, "--nodes-per-rack", 2)["nodes"]
+    nodes = shell.up_small("--nodes-per-rack", 2)["nodes"]
     query = start_prometheus(shell, nodes)
     # A counter appears only once it has counted something.
     shell.run("put", "s", "-", "--critical", stdin=b"x" * 100_000)
@@ -118,7 +116,7 @@ def test_a_node_without_etcd_is_healthy_but_not_ready_and_says_why(shell):
 
 
 def test_rubbish_and_callers_that_say_nothing_do_not_keep_out_a_health_check(shell):
-    http = shell.up(*SMALL)["nodes"][0]["http"]
+    http = shell.up_small()["nodes"][0]["http"]
     shell.until(lambda: shell.fetch(http, "/readyz")[0] == 200)
     callers = [socket.create_connection(http.split(":"), timeout=60) for _ in range(200)]
     callers[-1].sendall(b"\xff" * 1000)

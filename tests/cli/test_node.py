@@ -1,13 +1,10 @@
 import json
-import os
 import shutil
-import signal
 import tempfile
 from pathlib import Path
 
 import pytest
 
-SMALL = ("--racks", 3, "--tolerance", 1)
 GOOD = 'rack = "r"\ndir = "d"\narena = "a"\n'
 
 
@@ -18,13 +15,8 @@ def changed(node, **flags):
     return ["node", *(word for pair in merged.items() for word in pair)]
 
 
-def stop(shell, node):
-    os.kill(node["pid"], signal.SIGTERM)
-    shell.until(lambda: not Path(f"/proc/{node['pid']}/fd/0").exists())
-
-
 def test_a_second_process_on_the_same_folder_arena_or_port_is_turned_away(shell):
-    node = shell.up(*SMALL)["nodes"][0]
+    node = shell.up_small()["nodes"][0]
     before = shell.status()["nodes"][0]
     assert "--dir of its own" in shell.run(*changed(node, arena="a"), code=4)
     assert "--arena of its own" in shell.run(*changed(node, dir="d"), code=4)
@@ -34,8 +26,8 @@ def test_a_second_process_on_the_same_folder_arena_or_port_is_turned_away(shell)
 
 
 def test_an_arena_that_does_not_fit_the_node_is_refused_and_left_untouched(shell):
-    node = shell.up(*SMALL)["nodes"][0]
-    stop(shell, node)
+    node = shell.up_small()["nodes"][0]
+    shell.stop(node)
     arena = Path(node["arena"])
     assert arena.stat().st_mode & 0o777 == 0o600
     intact = arena.read_bytes()
@@ -66,8 +58,8 @@ def test_an_arena_with_holes_that_cannot_be_filled_is_refused_and_kept(shell):
 
 @pytest.mark.parametrize("rebooted", [False, True])
 def test_a_node_refuses_another_name_rack_or_cluster_and_says_how_to_go_on(shell, rebooted):
-    node = shell.up(*SMALL)["nodes"][0]
-    stop(shell, node)
+    node = shell.up_small()["nodes"][0]
+    shell.stop(node)
     arena = Path(node["arena"])
     if rebooted:
         arena.unlink()
@@ -88,8 +80,8 @@ def test_a_node_refuses_another_name_rack_or_cluster_and_says_how_to_go_on(shell
 
 
 def test_a_folder_that_has_only_an_id_keeps_it_and_records_the_rest(shell):
-    node = shell.up(*SMALL)["nodes"][0]
-    stop(shell, node)
+    node = shell.up_small()["nodes"][0]
+    shell.stop(node)
     record = Path(node["command"][node["command"].index("--dir") + 1]) / "node-id"
     whole = record.read_text()
     record.write_text(whole.splitlines(keepends=True)[0])
@@ -119,9 +111,9 @@ def test_without_room_for_its_arena_a_node_names_those_that_no_process_uses(shel
 
 
 def test_a_node_from_a_config_file_joins_and_keeps_its_incarnation_over_a_clean_stop(shell):
-    cluster = shell.up(*SMALL)
+    cluster = shell.up_small()
     old = cluster["nodes"][0]
-    stop(shell, old)
+    shell.stop(old)
     (shell.home / "node.toml").write_text(
         f"""{GOOD}name = "{old["name"]}"
             zone = "from-the-file"

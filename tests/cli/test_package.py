@@ -35,7 +35,7 @@ def test_the_package_installs_a_node_that_serves_and_keeps_its_data_over_an_upgr
     assert (unedited.returncode, "--rack" in unedited.stderr) == (2, True)
 
     # It takes the place of one of three nodes, with every example in the file in force.
-    cluster = shell.up("--racks", 3, "--tolerance", 1)
+    cluster = shell.up_small()
     old = cluster["nodes"][0]
     shell.stop(old)
     config = root / "etc/shardkeep/node.toml"

@@ -83,7 +83,7 @@ def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(sh
 
 
 def test_the_page_draws_200_racks_and_takes_no_name_for_markup(shell):
-    real = shell.up("--racks", 3, "--tolerance", 1)["nodes"][0]["http"]
+    real = shell.up_small()["nodes"][0]["http"]
     status = json.loads(shell.fetch(real, "/status.json")[1])
     status["nodes"] = [
         {

@@ -20,20 +20,10 @@ def up(shell, racks, *flags):
     return cluster
 
 
-def start(shell, node, *flags):
-    child = shell.start_other(*node["command"], *flags)
-    node["pid"] = child.pid
-    shell.until(lambda: shell.fetch(node["http"], "/readyz")[0] == 200)
-
-
 def start_while_others_are_down(shell, node, *flags):
     """Waits until it serves. It cannot be ready while sessions wait for the other nodes."""
-    node["pid"] = shell.start_other(*node["command"], *flags).pid
+    shell.launch([node], *flags)
     shell.until(lambda: "\nshardkeep_ready 1\n" in shell.fetch(node["http"], "/metrics")[1])
-
-
-def until_ready(shell, nodes):
-    shell.until(lambda: all(shell.fetch(node["http"], "/readyz")[0] == 200 for node in nodes))
 
 
 def etcdctl(member, *words):
@@ -49,7 +39,7 @@ def test_restarting_every_rack_in_turn_loses_and_moves_nothing(shell):
     for node in up(shell, 4)["nodes"]:
         shell.stop(node)
         assert shell.run("get", "s") == DATA
-        start(shell, node)
+        shell.start_nodes([node])
     counters = [node["counters"] for node in shell.status()["nodes"]]
     assert [each.get("server.kept_incarnations") for each in counters] == [1] * 4
     assert not any(each.get("repair.bytes_rebuilt") for each in counters)
@@ -76,7 +66,7 @@ def test_a_node_may_be_stopped_only_while_its_sessions_are_whole(shell):
     assert shell.fetch(second["http"], "/ok-to-stop/node-01")[0] == 503
     assert shell.run("status").startswith(b"Everything is readable, but no more racks may fail.")
     assert not shell.status()["ok_to_stop_any"]
-    start(shell, first)
+    shell.start_nodes([first])
     shell.until(lambda: ok_to_stop("node-01")[1] == 0)
 
 
@@ -100,7 +90,7 @@ def test_three_machines_grow_to_six_and_new_data_takes_less_memory(shell):
         shell.until_holding(before["fragments"] + fragments)
         return shell.status()["memory"]["fragment_bytes"] - before["fragment_bytes"]
 
-    (etcd,) = shell.up("--racks", 3, "--tolerance", 1)["etcd"]
+    (etcd,) = shell.up_small()["etcd"]
     on_three = memory_for("old", 2 * 3)
     for name in ("d", "e", "f"):
         new = [f"--name={name}", f"--rack={name}", f"--dir={name}", f"--arena={name}.arena"]
@@ -133,7 +123,7 @@ def test_a_rack_is_replaced_drained_switched_off_and_forgotten(shell):
     assert shell.status()["repair"]["degraded_blocks"] == 0
     assert shell.run("get", "s") == DATA
 
-    start(shell, nodes[0])
+    shell.start_nodes([nodes[0]])
     shell.until(lambda: b"8 of 8 up, in 5 of 5 racks" in shell.run("status"))
 
 
@@ -148,17 +138,20 @@ def test_a_rack_that_keeps_failing_is_shown_as_flapping(shell):
     assert '_rack_flapping{rack="rack-00"} 1' in shell.fetch(watcher["http"], "/metrics")[1]
 
 
-def test_an_etcd_member_is_replaced_while_the_nodes_run(shell):
-    old, kept, other = up(shell, 3, "--etcd-members", 3)["etcd"]
-    flags = flags_of(old)
+def replace_member(shell, old, kept, peer_url):
     listed = etcdctl(kept, "member", "list").stdout.splitlines()
     (old_id,) = [line.split(",")[0] for line in listed if old["name"] in line]
     shell.stop(old, signal.SIGKILL)
-    shutil.rmtree(flags["--data-dir"])
+    shutil.rmtree(flags_of(old)["--data-dir"])
     # etcd refuses a change of members in its first seconds.
     shell.until(lambda: etcdctl(kept, "member", "remove", old_id).returncode == 0)
-    add = ("member", "add", old["name"], "--peer-urls=" + flags["--listen-peer-urls"])
+    add = ("member", "add", old["name"], "--peer-urls=" + peer_url)
     shell.until(lambda: etcdctl(kept, *add).returncode == 0)
+
+
+def test_an_etcd_member_is_replaced_while_the_nodes_run(shell):
+    old, kept, other = up(shell, 3, "--etcd-members", 3)["etcd"]
+    replace_member(shell, old, kept, flags_of(old)["--listen-peer-urls"])
     shell.start_other(*old["command"], "--initial-cluster-state=existing")
     shell.until(lambda: etcdctl(old, "endpoint", "health").returncode == 0)
 
@@ -170,14 +163,8 @@ def test_an_etcd_member_is_replaced_while_the_nodes_run(shell):
 def test_an_etcd_member_moves_to_a_new_address_that_a_node_takes_at_its_restart(shell):
     cluster = up(shell, 3, "--etcd-members", 3)
     old, kept, _ = cluster["etcd"]
-    listed = etcdctl(kept, "member", "list").stdout.splitlines()
-    (old_id,) = [line.split(",")[0] for line in listed if old["name"] in line]
-    shell.stop(old, signal.SIGKILL)
-    shutil.rmtree(flags_of(old)["--data-dir"])
-    shell.until(lambda: etcdctl(kept, "member", "remove", old_id).returncode == 0)
     new, peers = {"address": shell.free_address()}, "http://" + shell.free_address()
-    add = ("member", "add", old["name"], "--peer-urls=" + peers)
-    shell.until(lambda: etcdctl(kept, *add).returncode == 0)
+    replace_member(shell, old, kept, peers)
     old_peers = flags_of(old)["--listen-peer-urls"]
     moved = [word.replace(old["address"], new["address"]) for word in old["command"]]
     moved = [word.replace(old_peers, peers) for word in moved]
@@ -189,7 +176,7 @@ def test_an_etcd_member_moves_to_a_new_address_that_a_node_takes_at_its_restart(
     shell.stop(node)
     # With no other member to ask, it is ready only if the new one serves it.
     node["command"][node["command"].index("--etcd") + 1] = new["address"]
-    start(shell, node)
+    shell.start_nodes([node])
     assert shell.run("ls", "--seeds", node["address"]) == b"before\ns\n"
     assert shell.status()["alarms"] == []
 
@@ -210,7 +197,7 @@ def restore(shell, cluster, snapshot, at_a_time):
             shell.stop(node)
         for node in cluster["nodes"][first : first + at_a_time]:
             start_while_others_are_down(shell, node, "--trust-catalog")
-    until_ready(shell, cluster["nodes"])
+    shell.until_ready(cluster["nodes"])
     shell.until(lambda: shell.status()["alarms"] == [])
 
 
@@ -234,9 +221,8 @@ def test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter(she
     snapshot = shell.home / "snapshot"
     assert etcdctl(cluster["etcd"][0], "snapshot", "save", snapshot).returncode == 0
     shell.run("put", "s", "-", stdin=b"before")
-    shell.stop(cluster["nodes"][0], signal.SIGKILL)
-    os.remove(cluster["nodes"][0]["arena"])
-    start(shell, cluster["nodes"][0])  # As a new incarnation, so the session rolls.
+    shell.power_off([cluster["nodes"][0]])
+    shell.start_nodes([cluster["nodes"][0]])  # As a new incarnation, so the session rolls.
     shell.until(lambda: any("repair.rolls" in n["counters"] for n in shell.status()["nodes"]))
     shell.run("put", "s", "-", stdin=b"after")
     restore(shell, cluster, snapshot, at_a_time)
@@ -280,8 +266,7 @@ def test_a_lost_block_is_named_and_returns_with_its_nodes(shell):
 def test_a_session_that_is_lost_for_good_is_salvaged_and_removed_and_the_alert_ends(shell):
     nodes = up(shell, 5)["nodes"]
     for node in nodes[:3]:
-        shell.stop(node, signal.SIGKILL)
-        os.remove(node["arena"])
+        shell.power_off([node])
     for node in nodes[:3]:
         start_while_others_are_down(shell, node)
     shell.until(lambda: shell.status()["repair"]["lost_blocks"] > 0)
@@ -305,8 +290,7 @@ def test_a_full_etcd_stops_no_read_and_no_resume(shell):
     # A holder that comes back empty makes the steward roll at once.
     holder = max(shell.status()["nodes"], key=lambda node: node["memory"]["fragment_bytes"])
     (node,) = (each for each in cluster["nodes"] if each["name"] == holder["name"])
-    shell.stop(node, signal.SIGKILL)
-    Path(node["arena"]).unlink()
+    shell.power_off([node])
     shell.start_other(*node["command"])
     shell.until(lambda: b"manifest cannot be changed" in shell.run("status"))
     shell.run("put", "s", "-", stdin=b"+")
@@ -341,13 +325,11 @@ def test_a_full_etcd_is_shown_everywhere_until_the_advice_is_followed(shell):
 
 def test_status_holds_out_hope_for_lost_blocks_only_while_one_of_their_nodes_is_down(shell):
     *wiped, _ = up(shell, 4)["nodes"]
-    shell.stop_all(wiped, signal.SIGKILL)
-    for node in wiped:
-        Path(node["arena"]).unlink()
+    shell.power_off(wiped)
     for node in wiped[:2]:
         start_while_others_are_down(shell, node)
     shell.until(lambda: b"unless nodes that are down return" in shell.run("status"))
-    start(shell, wiped[2])
+    shell.start_nodes([wiped[2]])
     shell.until(lambda: b"blocks, and none of its nodes is down" in shell.run("status"))
     assert b"unless" not in shell.run("status")
 
@@ -355,12 +337,10 @@ def test_status_holds_out_hope_for_lost_blocks_only_while_one_of_their_nodes_is_
 def test_after_a_power_cut_of_everything_status_shows_the_loss_and_sessions_expire(shell):
     nodes = up(shell, 3)["nodes"]
     shell.run("put", "mortal", "-", "--ttl", 15, stdin=b"x")
-    shell.stop_all(nodes, signal.SIGKILL)
-    for node in nodes:
-        Path(node["arena"]).unlink()
+    shell.power_off(nodes)
     for node in nodes:
         start_while_others_are_down(shell, node)
-    until_ready(shell, nodes)
+    shell.until_ready(nodes)
     shell.until(lambda: b"LOST    s: 1 blocks" in shell.run("status"))
     shell.until(lambda: shell.run("ls").split() == [b"s"])
     shell.run("rm", "s", "--force")

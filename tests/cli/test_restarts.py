@@ -18,20 +18,6 @@ def up(shell, racks=5):
     return cluster
 
 
-def launch(shell, nodes):
-    for node in nodes:
-        node["pid"] = shell.start_other(*node["command"]).pid
-
-
-def is_ready(shell, node):
-    return shell.fetch(node["http"], "/readyz")[0] == 200
-
-
-def start(shell, nodes):
-    launch(shell, nodes)
-    shell.until(lambda: all(is_ready(shell, node) for node in nodes))
-
-
 def assert_all_are_whole_and_writable(shell):
     for name in NAMES:
         shell.run("put", name, "-", "--critical", stdin=b"+")
@@ -47,7 +33,7 @@ def roll_back_around(shell, nodes, change, in_place=True):
         if not in_place:
             os.remove(node["arena"])
         shutil.copy(shell.home / node["name"], node["arena"])
-    start(shell, nodes)
+    shell.start_nodes(nodes)
 
 
 def witnesses_made_by(pid):
@@ -58,35 +44,33 @@ def witnesses_made_by(pid):
 def test_a_crash_of_every_node_loses_nothing(shell):
     nodes = up(shell)["nodes"]
     shell.stop_all(nodes, signal.SIGKILL)
-    start(shell, nodes)
+    shell.start_nodes(nodes)
     assert_all_are_whole_and_writable(shell)
 
 
 def test_crashes_of_one_node_after_another_lose_nothing(shell):
     for node in up(shell)["nodes"]:
         shell.stop(node, signal.SIGKILL)
-        start(shell, [node])
+        shell.start_nodes([node])
     assert_all_are_whole_and_writable(shell)
 
 
 def test_reboots_of_one_node_after_another_lose_nothing_if_each_is_awaited(shell):
     for node in up(shell)["nodes"]:
-        shell.stop(node, signal.SIGKILL)
-        os.remove(node["arena"])
-        start(shell, [node])
+        shell.power_off([node])
+        shell.start_nodes([node])
     assert_all_are_whole_and_writable(shell)
 
 
 def test_a_node_that_lost_its_memory_says_what_it_waits_for(shell):
     node = up(shell)["nodes"][0]
     shell.run("repair", "--pause")
-    shell.stop(node, signal.SIGKILL)
-    os.remove(node["arena"])
-    launch(shell, [node])
+    shell.power_off([node])
+    shell.launch([node])
     shell.until(lambda: "repair is paused" in shell.fetch(node["http"], "/readyz")[1])
     assert "shardkeep_catching_up 1" in shell.fetch(node["http"], "/metrics")[1]
     shell.run("repair", "--resume")
-    shell.until(lambda: is_ready(shell, node))
+    shell.until_ready([node])
 
 
 @pytest.mark.parametrize("in_place", [True, False])
@@ -113,10 +97,8 @@ def test_recover_makes_a_lost_session_writable_and_says_what_may_be_missing(shel
 def test_recover_names_the_blocks_that_are_lost(shell):
     nodes = up(shell)["nodes"][:3]
     shell.run("put", "s0", "-", "--block-size", "2", stdin=b"more")
-    shell.stop_all(nodes, signal.SIGKILL)
-    for node in nodes:
-        os.remove(node["arena"])
-    start(shell, nodes)
+    shell.power_off(nodes)
+    shell.start_nodes(nodes)
     assert shell.run("recover", "s0").endswith(b"truncate them: 0-2\n")
 
 
@@ -126,21 +108,21 @@ def test_a_clean_restart_keeps_the_votes_while_etcd_is_frozen(shell):
     shell.stop_all(nodes)
     for member in cluster["etcd"]:
         os.kill(member["pid"], signal.SIGSTOP)
-    launch(shell, nodes)
+    shell.launch(nodes)
     for node in nodes:
         shell.until(lambda: "kept_incarnations_total 1" in shell.fetch(node["http"], "/metrics")[1])
     for member in cluster["etcd"]:
         os.kill(member["pid"], signal.SIGCONT)
-    shell.until(lambda: all(is_ready(shell, node) for node in nodes))
+    shell.until_ready(nodes)
     assert_all_are_whole_and_writable(shell)
 
 
 def test_a_witness_lasts_until_its_arena_is_deleted(shell):
-    first, second, third = shell.up("--racks", 3, "--tolerance", 1)["nodes"]
+    first, second, third = shell.up_small()["nodes"]
     makers = [node["pid"] for node in (first, second, third)]
     shell.stop_all([first, second, third], signal.SIGKILL)
     os.remove(second["arena"])
-    launch(shell, [first])
+    shell.launch([first])
     shell.until(lambda: shell.fetch(first["http"], "/healthz")[0] == 200)
     assert [len(witnesses_made_by(pid)) for pid in (*makers, first["pid"])] == [1, 0, 1, 0]
     shell.run("down")
@@ -157,12 +139,12 @@ def test_a_witness_that_is_removed_while_in_use_is_made_again(shell, how):
         shell.until(lambda: all(set(witnesses_made_by(n["pid"])) - removed for n in nodes))
         shell.run("put", "later", "-", stdin=b"changes the new witnesses")
     shell.stop_all(nodes, how)
-    start(shell, nodes)
+    shell.start_nodes(nodes)
     assert_all_are_whole_and_writable(shell)
 
 
 def test_a_node_raises_an_alarm_while_its_arena_or_its_identity_is_missing(shell):
-    node = shell.up("--racks", 3, "--tolerance", 1)["nodes"][0]
+    node = shell.up_small()["nodes"][0]
     folder = Path(node["command"][node["command"].index("--dir") + 1])
     for path, word in ((Path(node["arena"]), "arena"), (folder / "node-id", "node-id")):
         moved = path.rename(path.with_name("moved"))
@@ -175,7 +157,7 @@ def test_a_node_that_cannot_see_anothers_arena_leaves_its_witness_alone(shell):
     hide = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "sh"]
     if subprocess.run([*hide, "true"], capture_output=True).returncode != 0:
         pytest.skip("making a mount namespace needs root")
-    first, second, _ = shell.up("--racks", 3, "--tolerance", 1)["nodes"]
+    first, second, _ = shell.up_small()["nodes"]
     shell.stop_all([first, second], signal.SIGKILL)
     contained = shell.start_other(*hide, *second["command"])
     shell.until(lambda: shell.fetch(second["http"], "/healthz")[0] == 200)

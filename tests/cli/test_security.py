@@ -222,7 +222,7 @@ def test_a_node_is_not_exposed_by_accident(shell):
 
 
 def test_a_flood_of_connections_passes_and_the_node_serves_again(shell):
-    node = shell.up("--racks", 3, "--tolerance", 1)["nodes"][0]
+    node = shell.up_small()["nodes"][0]
     resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (100, 100))
     flood = [socket.create_connection(node["address"].split(":")) for _ in range(200)]
     shell.until(lambda: len(os.listdir(f"/proc/{node['pid']}/fd")) == 100)

@@ -37,7 +37,7 @@ def test_files_go_in_and_come_out_the_same(shell):
 
 
 def test_each_kind_of_failure_has_its_exit_code_and_changes_nothing(shell):
-    shell.up("--racks", 3, "--tolerance", 1)
+    shell.up_small()
     for command in ("get", "ls", "rm"):
         shell.run(command, "unknown", code=3)
     assert "No such file" in shell.run("put", "job", "missing", code=2)

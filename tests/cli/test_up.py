@@ -40,7 +40,7 @@ def test_up_in_the_foreground_cleans_up_when_it_ends(shell, ending):
 
 
 def test_a_node_can_be_started_again_by_its_command_and_down_still_finds_it(shell):
-    cluster = shell.up(*SMALL)
+    cluster = shell.up_small()
     node = cluster["nodes"][0]
     before = shell.status()["nodes"][0]
     os.kill(node["pid"], signal.SIGKILL)
@@ -57,7 +57,7 @@ def test_a_node_can_be_started_again_by_its_command_and_down_still_finds_it(shel
 
 
 def test_clusters_run_side_by_side_but_not_in_one_folder(shell):
-    first = shell.up(*SMALL)
+    first = shell.up_small()
     assert "shardkeep down" in shell.run("up", "--detach", code=4)
     shell.run("up", "--detach", "--dir", "other", "--memory", "4MiB", "--racks", 9)
     shell.env["SHARDKEEP_SEEDS"] = shell.record(shell.home / "other")["seeds"]
@@ -97,7 +97,7 @@ def test_up_starts_no_node_before_etcd_answers(shell):
     )
     etcd.chmod(0o755)
     shell.env["PATH"] = f"{shell.home}:{shell.env['PATH']}"
-    shell.up(*SMALL, "--etcd-members", 1)
+    shell.up_small("--etcd-members", 1)
     assert (shell.home / "started").read_text().split() == ["etcd-0.log"]
 
 
@@ -114,7 +114,7 @@ def test_up_can_be_interrupted_while_it_waits_for_etcd(shell):
 
 
 def test_status_can_be_watched(shell):
-    cluster = shell.up(*SMALL)
+    cluster = shell.up_small()
     watch = shell.start("status", "--json", "--watch")
     assert json.loads(watch.stdout.readline())["nodes_up"] == 3
     os.kill(cluster["etcd"][0]["pid"], signal.SIGKILL)
@@ -131,7 +131,7 @@ def test_every_command_has_help_and_misuse_is_exit_code_2(shell):
 
 def test_racks_are_killed_and_restarted_with_their_memory_or_without(shell):
     assert "shardkeep up" in shell.run("kill", "rack-00", code=3)
-    before = shell.up("--racks", 3, "--tolerance", 1)["nodes"]
+    before = shell.up_small()["nodes"]
     racks = [node["rack"] for node in before]
     shell.run("put", "s", "-", "--critical", stdin=b"kept")
     assert "nonsense" in shell.run("kill", racks[0], "nonsense", code=3)

@@ -6,11 +6,9 @@ import socketserver
 import threading
 from pathlib import Path
 
-SMALL = ("--racks", 3, "--tolerance", 1)
-
 
 def test_a_node_shows_its_version_to_a_caller_of_another_and_logs_it_once(shell):
-    node = shell.up(*SMALL)["nodes"][0]
+    node = shell.up_small()["nodes"][0]
     for _ in range(20):
         with socket.create_connection(node["address"].split(":"), timeout=60) as caller:
             caller.sendall(b"SK\x09\x01" + bytes(16))
@@ -40,7 +38,7 @@ def test_a_client_names_both_versions(shell):
 
 
 def test_an_arena_of_another_version_is_named_and_left_untouched(shell):
-    node = shell.up(*SMALL)["nodes"][0]
+    node = shell.up_small()["nodes"][0]
     shell.stop(node)
     arena = Path(node["arena"])
     later = bytearray(arena.read_bytes())
