@@ -69,7 +69,12 @@ void NodeSearch::step() {
     return end({.refusal = refusal(usable)});
   }
 
-  auto plan = choose_racks(*ctx_.topology, rack_fitness, manifest_, *code, kSpareRacks);
+  // Spare racks only save time, and cost connections. No write waits for a steward's roll.
+  const bool is_repair = constraints_.avoid.empty() && std::ranges::any_of(probes_, [](auto& rack) {
+                           return rack.survivor.has_value();
+                         });
+  auto plan =
+      choose_racks(*ctx_.topology, rack_fitness, manifest_, *code, is_repair ? 0 : kSpareRacks);
   for (const size_t rack : plan) probe_rack(rack);
   if (first_wave_ == 0) first_wave_ = probed_;
 
