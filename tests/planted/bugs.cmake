@@ -82,7 +82,7 @@ plant(AFullNodeKeepsEverySuccessor TheClosedMarksOfManyRollsDoNotUseUpAFullNodes
 plant(ADroppedExtentProvesThatAWriteFailed AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt
   core/session/write/writer.cc [[record.write.may_be_in_log |= ]] [[]])
 plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
-  core/gateway/gateway.cc
+  core/paxos/roll.cc
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])
 plant(AResumerWaitsForTheSeal EverybodyGoesOnInTheSuccessorWhileEtcdCannotRecordTheRoll
   core/session/log/log_end.cc
@@ -250,6 +250,8 @@ plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuilt
   [[for (const HoldingSnapshot& c : snapshots) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
 plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/plan/slot_assignment.cc
   [[!holder.is_silent() || !state_.needs_silent_nodes()]] [[true]])
+plant(AHolderIsRetiredThoughATaskFailed ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails
+  core/repair/steward/repair_pass.cc [[!results_.is_complete()]] [[false]])
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
   core/repair/plan/repair_plan.cc [[logged_.emplace_back(index, record);]]
   [[if (state_.if_live(record)) logged_.emplace_back(index, record);]])

@@ -15,9 +15,9 @@ inline Duration failure_batch_delay(size_t members) { return 400us * members; }
 // The time to allow etcd for one write. It is nearly twice what seven members were measured to
 // take.
 inline constexpr Duration kCatalogTimePerWrite = 340us;
-// A damaged session's blocks can be rebuilt after three writes: to reserve an extent, to seal the
-// old one, and to begin the moves of its slots. A fourth ends those moves.
-inline constexpr int kWritesBeforeRebuild = 3;
+// A damaged session is repaired with three writes: to reserve an extent, to seal the old one and
+// begin the moves of its slots, and to end those moves.
+inline constexpr int kWritesPerRepair = 3;
 
 // A session's place within a period. Owners and stewards compute the same one. Dividing first keeps
 // a false number of members from overflowing it.
@@ -32,7 +32,8 @@ inline Duration place_within(Duration period, uint64_t session_id) {
 // the work twice.
 inline Duration owners_stagger(size_t members, uint64_t session_id) {
   const auto sessions = 3 * static_cast<int64_t>(members);
-  const Duration period = sessions * (kWritesBeforeRebuild + 1) * kCatalogTimePerWrite;
+  // An owner's seal cannot begin the moves, so that takes one more write.
+  const Duration period = sessions * (kWritesPerRepair + 1) * kCatalogTimePerWrite;
   return period / 4 + place_within(period, session_id);
 }
 

@@ -99,13 +99,7 @@ EditAction add_to(wire::Manifest& manifest, const wire::Prepare& prepare,
 }
 
 EditAction seal_in(wire::Manifest& manifest, const wire::Seal& seal) {
-  const wire::Roll& roll = seal.roll();
-  const auto& successors = manifest.successors();
-  const auto successor = std::ranges::find(successors, roll.successor(), &wire::Extent::id);
-  if (open_extent(manifest).id() != roll.extent() || successor == successors.end()) {
-    return EditAction::kLeave;
-  }
-  apply_roll(manifest, roll.final_mark(), *successor);
+  if (!seal_reserved(manifest, seal.roll())) return EditAction::kLeave;
   if (seal.recovers()) manifest.set_recoveries(manifest.recoveries() + 1);
   return EditAction::kSwap;
 }

@@ -1,5 +1,7 @@
 #include "core/paxos/roll.h"
 
+#include <algorithm>
+
 #include "core/paxos/mark.h"
 #include "wire/extent.h"
 
@@ -19,6 +21,14 @@ void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Ex
   if (length_of(final_mark) == 0) manifest.mutable_extents()->RemoveLast();
   *manifest.add_extents() = std::move(successor);
   manifest.clear_successors();
+}
+
+bool seal_reserved(wire::Manifest& manifest, const wire::Roll& roll) {
+  const auto& successors = manifest.successors();
+  const auto successor = std::ranges::find(successors, roll.successor(), &wire::Extent::id);
+  if (open_extent(manifest).id() != roll.extent() || successor == successors.end()) return false;
+  apply_roll(manifest, roll.final_mark(), *successor);
+  return true;
 }
 
 wire::Roll roll_of(const wire::SessionView& view, const wire::Mark& closed) {

@@ -9,6 +9,9 @@ namespace shardkeep {
 // Seals the open extent and opens `successor`. An extent that ended empty is dropped.
 void apply_roll(wire::Manifest& manifest, const wire::Mark& final_mark, wire::Extent successor);
 
+// Applies the roll, and returns true, if its extent is still open and its successor is reserved.
+bool seal_reserved(wire::Manifest& manifest, const wire::Roll& roll);
+
 // The roll that a chosen mark of the view's open extent has decided. The mark must have a
 // successor.
 wire::Roll roll_of(const wire::SessionView& view, const wire::Mark& closed);

@@ -152,17 +152,17 @@ TEST_F(Crowd, WorkThatAFewHoldersMakePossibleDoesNotWaitLongerInALargeFleet) {
 }
 
 // The turns take about 15 s here. A roll gives a few sessions another steward, and if that one
-// waited for a turn too, their moves would begin seconds after the roll.
+// waited for a turn too, their moves would end seconds after the roll.
 TEST_F(Crowd, ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward) {
   steer([](wire::Steer& s) { s.set_eager(true); });
   for (int session = 0; session < 10 * kSessions; ++session) leave(std::to_string(session), 1, 0);
   std::map<std::string, Duration> rolled_at;
-  std::map<std::string, Duration> waits;  // From a session's roll to the beginning of its move.
+  std::map<std::string, Duration> waits;  // From a session's roll to the end of its move.
   cluster().tap_manifests([&](const wire::Manifest& manifest) {
     if (manifest.extents_size() < 2) return;
     const Duration now = cluster().world().now();
     rolled_at.try_emplace(manifest.name(), now);
-    if (std::ranges::any_of(manifest.extents(0).slots(), &wire::Slot::has_incoming)) {
+    if (std::ranges::none_of(manifest.extents(0).slots(), &wire::Slot::has_incoming)) {
       waits.try_emplace(manifest.name(), now - rolled_at[manifest.name()]);
     }
   });
@@ -185,7 +185,7 @@ TEST_F(Crowd, ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward) {
 
 using LongBacklog = RepairTest;
 
-TEST_F(LongBacklog, SessionsTakeTurnsAndAllBeginTheirMovesBeforeMostEndThem) {
+TEST_F(LongBacklog, SessionsTakeTurnsAndEachNeedsOnlyTheWritesThatItsTurnAllowsFor) {
   constexpr int kSessions = 1400;
   start({.racks = 20, .arena_bytes = 8 * kMiB});
   steer([](wire::Steer& s) { s.set_eager(true); });
@@ -199,6 +199,8 @@ TEST_F(LongBacklog, SessionsTakeTurnsAndAllBeginTheirMovesBeforeMostEndThem) {
     return sessions;
   };
   const int hit = sessions_on_victim();
+  int writes = 0;
+  cluster().tap_manifests([&](const wire::Manifest&) { ++writes; });
   victim.power_off();
   const auto run_until = [&](std::string_view counter, double at_least) {
     Duration taken{};
@@ -206,10 +208,10 @@ TEST_F(LongBacklog, SessionsTakeTurnsAndAllBeginTheirMovesBeforeMostEndThem) {
     return taken;
   };
   run_until("repair.rolls", 1);
-  EXPECT_GT(run_until("repair.rolls", hit), hit * kWritesBeforeRebuild * kCatalogTimePerWrite / 2);
-  EXPECT_LT(count("repair.swaps"), 1.5 * hit);
+  EXPECT_GT(run_until("repair.rolls", hit), hit * kWritesPerRepair * kCatalogTimePerWrite / 2);
   EXPECT_LT(run_until("repair.swaps", 2 * hit), 2s);
   EXPECT_EQ(sessions_on_victim(), 0);
+  EXPECT_EQ(writes, hit * kWritesPerRepair);
   EXPECT_TRUE(is_whole("0"));
 }
 

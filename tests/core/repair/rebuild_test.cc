@@ -244,6 +244,21 @@ TEST_F(Rebuild, ARollWhoseStewardDiedAfterClosingIsFinishedByTheNext) {
   expect_intact("s");
 }
 
+TEST_F(Rebuild, ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails) {
+  start();
+  leave("s", 3, 0);
+  Node& drained = *holders("s")[0];
+  GatePtr gate = cluster().network().hold(
+      requests(Request::kGet) & to(drained.host()) &
+      [](const Packet& packet) { return packet.request->get().number() == 1; });
+  steer([&](wire::Steer& s) { s.set_drain(drained.rack()); });
+  run_for(20s);
+  ASSERT_FALSE(gate->held().empty());
+  EXPECT_EQ(manifest("s").extents(0).slots(0).holder().node(), raw(drained.id()));
+  gate = nullptr;
+  EXPECT_TRUE(within(40s, [&] { return is_whole("s") && !names("s", drained); }));
+}
+
 TEST_F(Rebuild, WithNoRackToSpareItUsesTheSpareSlotsAndSaysWhatItLacks) {
   start({.racks = 14});
   leave("s", 1, 1);

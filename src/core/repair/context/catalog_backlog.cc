@@ -27,22 +27,17 @@ void CatalogBacklog::on_health(const std::set<NodeId>& nodes) {
                                    [](const wire::Slot& slot) { return slot.holder().node(); });
     width = std::max(width, slots.size());
   }
-  const Duration for_one_node = sessions * kWritesBeforeRebuild * kCatalogTimePerWrite;
-  if (ends_ < since) begins_ = ends_ = since;
+  const Duration for_one_node = sessions * kWritesPerRepair * kCatalogTimePerWrite;
+  ends_ = std::max(ends_, since);
   // However many nodes fail, no more sessions are damaged than there are.
   const auto members = static_cast<int64_t>(membership_.member_list().by_name().size());
   const Duration for_all_sessions = members * for_one_node / width;
   ends_ = std::min(ends_ + failed_or_returned * for_one_node, clock_.now() + for_all_sessions);
-  begins_ = std::max(begins_, ends_ - for_all_sessions);
 }
 
 Time CatalogBacklog::turn_to_rebuild(SessionId session) const {
   const Time now = clock_.now();
   return now + place_within(std::max(ends_, now) - now, raw(session));
-}
-
-Time CatalogBacklog::turn_to_retire(SessionId session) const {
-  return ends_ + place_within((ends_ - begins_) / kWritesBeforeRebuild, raw(session));
 }
 
 }  // namespace shardkeep::repair

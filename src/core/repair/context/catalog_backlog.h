@@ -22,9 +22,6 @@ class CatalogBacklog {
 
   // When to roll a damaged session and name its new holders, after which its blocks are rebuilt.
   Time turn_to_rebuild(SessionId session) const;
-  // When to take the old holders out of its manifest. That adds no redundancy, so it comes after
-  // the turns of all sessions to rebuild.
-  Time turn_to_retire(SessionId session) const;
 
  private:
   const Clock& clock_;
@@ -32,8 +29,7 @@ class CatalogBacklog {
   const ManifestCache& cache_;
   const Health& health_;
   std::set<NodeId> down_;  // As of the last call of `on_health`.
-  // The time within which all known damage has its turn to be rebuilt.
-  Time begins_{};
+  // By this time, all known damage has had its turn.
   Time ends_{};
 };
 

@@ -66,16 +66,23 @@ class RestorePlanner {
     plan_rebuild(record, index, missing - static_cast<int>(awaited.count()));
   }
 
+  bool is_new(const NodeInventory& target) const {
+    return state_.contents.slots[target.slot].incoming || !target.is_listed();
+  }
+
   // A slot that changes holder gets every header, superseded or not (R9). The others get the
   // headers that have too few copies.
   void plan_headers(const NodeInventory& target, bool is_first_step) {
     const wire::Code& code = state_.extent.code();
     const size_t enough = std::max(code.k() + code.bulk_parity(), code.tolerance() + 1);
-    const bool changes_holder = state_.contents.slots[target.slot].incoming || !target.is_listed();
+    SlotMask coming = assignment_.awaited;
+    for (const NodeInventory* other : assignment_.targets) {
+      if (other && is_new(*other)) coming.set(other->slot);
+    }
     AdoptTask task{&assignment_, target.slot};
     for (const auto& [index, record] : logged_) {
       if (target.has_header(record)) continue;
-      if (changes_holder || record.headers().count() + assignment_.awaited.count() < enough) {
+      if (is_new(target) || (record.headers() | coming).count() < enough) {
         task.records.push_back(index);
       }
     }

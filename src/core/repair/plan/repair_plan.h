@@ -44,6 +44,8 @@ struct RepairPlan {
   bool roll = false;
   std::vector<SlotChange> changes;
   bool has_work = false;  // Either of those, or tasks in some batch.
+  // The moves that will be complete once every task has succeeded.
+  std::vector<SlotChange> changes_after_tasks;
 
   Loads loads;
   uint64_t bytes_left = 0;

@@ -83,6 +83,7 @@ class SlotAssigner {
       return false;
     }
     plan_.roll = scan_.may_swap;
+    if (plan_.roll && length_of(state_.mark) > 0) moves(slot, holder);
     return plan_.roll;
   }
 
@@ -117,10 +118,12 @@ class SlotAssigner {
       if (!state_.holders_lack.header[slot]) end_move(slot, Kind::kCancel);
     } else {
       assignment_.targets[slot] = &incoming;
-      if (!has_caught_up(slot, holder)) return;
+      const bool has_all = has_caught_up(slot, holder);
       if (!holder.is_silent() || !state_.needs_silent_nodes()) {
-        end_move(slot, Kind::kRetire);
-      } else if (!state_.extent.slots(slot).reversed()) {
+        if (has_all) return void(end_move(slot, Kind::kRetire));
+        plan_.changes_after_tasks.push_back(
+            {Kind::kRetire, state_.id, slot, {}, incoming.incarnation});
+      } else if (has_all && !state_.extent.slots(slot).reversed()) {
         end_move(slot, Kind::kReverse);
       }
     }

@@ -18,7 +18,7 @@ void set_site(wire::Restore::Site& site, const NodeInventory& contents) {
 RepairTask task_for(const AdoptTask& planned, const wire::Manifest& manifest) {
   RepairTask task{node_of(planned),
                   adopt_request(manifest, planned.assignment->state.extent, planned.slot)};
-  task.request.set_priority(wire::REPAIR_NO_MARGIN);
+  task.request.set_priority(wire::PACED);  // It uses the connection that the listing has opened.
   for (const uint32_t index : planned.records) {
     planned.assignment->state.contents.at(index).copy_header_to(
         *task.request.mutable_adopt()->add_headers());

@@ -72,7 +72,7 @@ class Balance : public Operation {
     }
     if (best_gap == 0) return finish(done_, false);
     if (!loads_.at(NodeId{source_.node()}).in_open_extent) return begin_moves();
-    step_ = roll(ctx_, view_, {}, [this](const Status& status) {
+    step_ = roll(ctx_, view_, {}, {}, [this](const Status& status) {
       status&& refresh() ? begin_moves() : finish(done_, false);
     });
   }
@@ -129,9 +129,9 @@ class Balance : public Operation {
       }
     }
     ctx_.runtime.counters.add("repair.balancings");
-    step_ = swap_slots(ctx_, view_.manifest(), after, [=, this](const Status& status) {
+    step_ = swap_slots(ctx_, view_.manifest(), after, {}, [=, this](const Status& status) {
       if (!status || !changes_rack || !refresh()) return finish(done_, status.ok());
-      step_ = roll(ctx_, view_, nodes_in(source_.rack(), Fitness::kOut),
+      step_ = roll(ctx_, view_, nodes_in(source_.rack(), Fitness::kOut), {},
                    [this](const Status&) { finish(done_, true); });
     });
   }

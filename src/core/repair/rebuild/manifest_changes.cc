@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/paxos/roll.h"
 #include "core/repair/context/free_memory.h"
 #include "core/repair/context/steps.h"
 #include "core/repair/context/time_to_live.h"
@@ -39,8 +40,9 @@ void end_move(wire::Slot& slot, const SlotChange& change) {
 class ChangeSlots : public Operation {
  public:
   ChangeSlots(RepairContext& ctx, wire::Manifest manifest, std::vector<SlotChange> changes,
-              Callback<Ok> done)
+              std::optional<wire::Roll> unsealed, Callback<Ok> done)
       : ctx_(ctx),
+        unsealed_(std::move(unsealed)),
         before_(std::move(manifest)),
         after_(before_),
         changes_(std::move(changes)),
@@ -91,7 +93,7 @@ class ChangeSlots : public Operation {
         end_move(slot, {.kind = Kind::kCancel});
       }
     }
-    step_ = swap_slots(ctx_, before_, after_, std::move(done_));
+    step_ = swap_slots(ctx_, before_, after_, unsealed_, std::move(done_));
   }
 
   // A node that is full for new data still qualifies, because it may have its reserve for repair
@@ -115,6 +117,7 @@ class ChangeSlots : public Operation {
   }
 
   RepairContext& ctx_;
+  const std::optional<wire::Roll> unsealed_;
   const wire::Manifest before_;
   wire::Manifest after_;
   const std::vector<SlotChange> changes_;
@@ -126,8 +129,8 @@ class ChangeSlots : public Operation {
 class Roll : public Operation {
  public:
   Roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeId>& avoid,
-       Callback<Ok> done)
-      : ctx_(ctx), view_(std::move(view)), done_(std::move(done)) {
+       std::vector<SlotChange> changes, Callback<Ok> done)
+      : ctx_(ctx), view_(std::move(view)), changes_(std::move(changes)), done_(std::move(done)) {
     const BannedNodes banned{.avoid = avoid, .even_if_full = true};
     step_ = find_successor(ctx.client, view_, banned, [this](Result<SuccessorSearch> found) {
       if (!found) return finish(done_, found.error());
@@ -137,12 +140,23 @@ class Roll : public Operation {
 
  private:
   void close(const wire::Successor& successor) {
-    const log_end::Roll action{successor};
+    const log_end::Roll action{successor, /*leaves_seal=*/!changes_.empty()};
     step_ = find_log_end(ctx_.client, view_, action, [this](Result<LogEnd> found) {
       if (!found) return finish(done_, found.error());
       ctx_.runtime.counters.add("repair.rolls");
-      end(found->view);
+      found->mark.closed() ? seal(rolled(std::move(found->view), found->mark)) : end(found->view);
     });
+  }
+
+  // An extent that has ended empty is dropped, so nothing has to move out of it.
+  void seal(const wire::SessionView& next) {
+    std::erase_if(changes_, [&](const SlotChange& change) {
+      const wire::Extent* extent = find_extent(next.manifest(), change.extent);
+      return !extent || !have_same_slots(*extent, *find_extent(view_.manifest(), change.extent));
+    });
+    if (next.manifest().recoveries() != view_.manifest().recoveries()) changes_.clear();
+    step_ = std::make_unique<ChangeSlots>(ctx_, next.manifest(), changes_, next.unsealed(),
+                                          std::move(done_));
   }
 
   void end(const wire::SessionView& view) {
@@ -152,6 +166,7 @@ class Roll : public Operation {
 
   RepairContext& ctx_;
   const wire::SessionView view_;
+  std::vector<SlotChange> changes_;
   Callback<Ok> done_;
   Pending step_;
 };
@@ -188,33 +203,36 @@ class DeleteIfIdle : public Operation {
 
 Pending change_slots(RepairContext& ctx, wire::Manifest manifest, std::vector<SlotChange> changes,
                      Callback<Ok> done) {
-  return std::make_unique<ChangeSlots>(ctx, std::move(manifest), std::move(changes),
+  return std::make_unique<ChangeSlots>(ctx, std::move(manifest), std::move(changes), std::nullopt,
                                        std::move(done));
 }
 
 Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire::Manifest& after,
-                   Callback<Ok> done) {
-  const auto edit = [before, after](wire::Manifest& latest) {
+                   const std::optional<wire::Roll>& unsealed, Callback<Ok> done) {
+  const auto edit = [before, after, unsealed](wire::Manifest& latest) {
     // A copy leaves out superseded fragments, which a recovery may have made live again (R8).
     if (latest.recoveries() != before.recoveries()) return EditAction::kLeave;
-    EditAction verdict = EditAction::kLeave;
+    bool has_changed = unsealed && seal_reserved(latest, *unsealed);
     for (int i = 0; i < before.extents_size(); ++i) {
       wire::Extent* extent = extent_in(latest, before.extents(i).id());
-      if (extent && have_same_slots(*extent, before.extents(i)) &&
+      if (extent && extent->mark().closed() && have_same_slots(*extent, before.extents(i)) &&
           !have_same_slots(*extent, after.extents(i))) {
         *extent->mutable_slots() = after.extents(i).slots();
-        verdict = EditAction::kSwap;
+        has_changed = true;
       }
     }
-    return verdict;
+    return has_changed ? EditAction::kSwap : EditAction::kLeave;
   };
-  return ctx.manifests.update(before.name(), SessionId{before.id()}, edit, Urgency::kBackground,
-                              [&ctx, name = before.name(), done](const auto& outcome) {
-                                if (!outcome) return done(outcome.error());
-                                if (outcome->applied) ctx.runtime.counters.add("repair.swaps");
-                                ctx.cache.learn(name, outcome->now);
-                                done(Ok{});
-                              });
+  const bool moves = !std::ranges::equal(before.extents(), after.extents(), have_same_slots);
+  const auto on_outcome = [&ctx, name = before.name(), moves, done](const auto& outcome) {
+    if (!outcome) return done(outcome.error());
+    if (outcome->applied && moves) ctx.runtime.counters.add("repair.swaps");
+    ctx.cache.learn(name, outcome->now);
+    done(Ok{});
+  };
+  // An owner may be waiting for a seal.
+  return ctx.manifests.update(before.name(), SessionId{before.id()}, edit,
+                              unsealed ? Urgency::kForeground : Urgency::kBackground, on_outcome);
 }
 
 bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {
@@ -229,8 +247,8 @@ void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random)
 }
 
 Pending roll(RepairContext& ctx, wire::SessionView view, const std::vector<NodeId>& avoid,
-             Callback<Ok> done) {
-  return std::make_unique<Roll>(ctx, std::move(view), avoid, std::move(done));
+             std::vector<SlotChange> changes, Callback<Ok> done) {
+  return std::make_unique<Roll>(ctx, std::move(view), avoid, std::move(changes), std::move(done));
 }
 
 Pending delete_if_idle(RepairContext& ctx, wire::SessionView view, wire::Mark idle,

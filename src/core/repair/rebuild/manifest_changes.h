@@ -11,15 +11,19 @@ namespace shardkeep::repair {
                                    std::vector<SlotChange> changes, Callback<Ok> done);
 
 // Gives each extent of `before` its slots from `after`, unless somebody has changed them since.
+// The same write seals the roll that led to `before`, if that is given.
 [[nodiscard]] Pending swap_slots(RepairContext& ctx, const wire::Manifest& before,
-                                 const wire::Manifest& after, Callback<Ok> done);
+                                 const wire::Manifest& after,
+                                 const std::optional<wire::Roll>& unsealed, Callback<Ok> done);
 
 bool have_same_slots(const wire::Extent& a, const wire::Extent& b);
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random);
 
-// Reserves a successor, closes the view's open extent and seals it (R6).
+// Reserves a successor, closes the view's open extent and seals it (R6). The changes are made
+// by the write that seals, so they may concern that extent too.
 [[nodiscard]] Pending roll(RepairContext& ctx, wire::SessionView view,
-                           const std::vector<NodeId>& avoid, Callback<Ok> done);
+                           const std::vector<NodeId>& avoid, std::vector<SlotChange> changes,
+                           Callback<Ok> done);
 
 // Deletes the session and ends with kNotFound, or succeeds if it has been used since the mark
 // `idle` of the view's open extent, or touched within `idle_for`, which is `with_clock_slack`. Both

@@ -229,10 +229,9 @@ void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
   job.steps[site.slot()] =
       ctx_.peer(NodeId{site.node()}).call(request, [this, &job, &site](const Reply& reply) {
         if (reply.status() == Reply::FULL) job.result.add_full(site.node());
-        job.has_helped |= reply.status() == Reply::OK;
+        job.has_served_all &= reply.status() == Reply::OK;
         job.offers.erase(site.slot());
-        if (job.offers.empty())
-          end(job, job.lacks_own || job.has_helped ? Reply::OK : Reply::UNAVAILABLE);
+        if (job.offers.empty()) end(job, job.has_served_all ? Reply::OK : Reply::NO_FRAGMENT);
       });
 }
 

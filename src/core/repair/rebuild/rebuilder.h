@@ -39,7 +39,7 @@ class Rebuilder {
     Responder respond;
     Stage stage = Stage::kQueued;
     bool lacks_own = false;
-    bool has_helped = false;  // Another node has got its fragment.
+    bool has_served_all = true;  // No other node has failed to get its fragment.
     Bytes fragment;
     Bytes block;
     std::map<uint32_t, Bytes> offers;  // By slot.

@@ -35,10 +35,11 @@ void pass_on(RepairTask& task, Site reader) {
 
 class RunTasks : public Operation {
  public:
-  RunTasks(RepairContext& ctx, TaskSource tasks, std::function<void(uint64_t)> on_written,
-           std::function<void(RepairTaskResults)> done)
+  RunTasks(RepairContext& ctx, TaskSource tasks, RepairTaskResults& results,
+           std::function<void(uint64_t)> on_written, std::function<void()> done)
       : ctx_(ctx),
         tasks_(std::move(tasks)),
+        results_(results),
         on_written_(std::move(on_written)),
         done_(std::move(done)),
         last_start_(ctx.now() + kStartTasksFor) {
@@ -55,9 +56,13 @@ class RunTasks : public Operation {
   };
 
   void start_more() {
-    while (calls_.size() < kTasksAtOnce && ctx_.now() <= last_start_) {
+    while (calls_.size() < kTasksAtOnce) {
       std::optional<RepairTask> next = tasks_(failing_);
       if (!next) break;
+      if (ctx_.now() > last_start_) {
+        results_.has_left_some = true;
+        break;
+      }
       const size_t number = next_++;
       RepairTask& task = *next;
       const uint64_t bytes = bytes_to_write(task);  // A helper that takes it over writes nothing.
@@ -72,7 +77,7 @@ class RunTasks : public Operation {
               timeout, [=, this] { on_reply(number, reply_of(wire::Reply::UNREACHABLE)); })};
     }
     if (!calls_.empty()) return;
-    ending_ = ctx_.runtime.clock.after({}, [this] { finish(done_, results_); });
+    ending_ = ctx_.runtime.clock.after({}, [this] { finish(done_); });
   }
 
   // Chooses the node with the fewest bytes left to read. Reading the block is most of the work, and
@@ -116,22 +121,23 @@ class RunTasks : public Operation {
 
   RepairContext& ctx_;
   TaskSource tasks_;
+  RepairTaskResults& results_;
   std::function<void(uint64_t)> on_written_;
-  std::function<void(RepairTaskResults)> done_;
+  std::function<void()> done_;
   const Time last_start_;
   size_t next_ = 0;
   std::map<size_t, Call> calls_;
   std::map<NodeId, size_t> unread_bytes_;  // Of the calls in flight.
   std::set<NodeId> failing_;
-  RepairTaskResults results_;
   Pending ending_;
 };
 
 }  // namespace
 
-Pending run_tasks(RepairContext& ctx, TaskSource tasks, std::function<void(uint64_t)> on_written,
-                  std::function<void(RepairTaskResults)> done) {
-  return std::make_unique<RunTasks>(ctx, std::move(tasks), std::move(on_written), std::move(done));
+Pending run_tasks(RepairContext& ctx, TaskSource tasks, RepairTaskResults& results,
+                  std::function<void(uint64_t)> on_written, std::function<void()> done) {
+  return std::make_unique<RunTasks>(ctx, std::move(tasks), results, std::move(on_written),
+                                    std::move(done));
 }
 
 }  // namespace shardkeep::repair

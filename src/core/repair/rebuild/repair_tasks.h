@@ -9,14 +9,17 @@ struct RepairTaskResults {
   size_t done = 0;
   size_t failed = 0;
   bool met_full_node = false;
+  bool has_left_some = false;  // They were not sent.
+
+  bool is_complete() const { return failed == 0 && !met_full_node && !has_left_some; }
 };
 
 // Sends the requests in their order, a few at a time, and bans nodes that turn out to be full.
 // After some seconds it starts no more, since the inventory behind them is getting old. The nodes
 // queue the work of all stewards by priority, and fetch at their own pace. `on_written` gets the
-// bytes of the fragments of each task that succeeds.
-[[nodiscard]] Pending run_tasks(RepairContext& ctx, TaskSource tasks,
+// bytes of the fragments of each task that succeeds. The outcomes are added to `results`.
+[[nodiscard]] Pending run_tasks(RepairContext& ctx, TaskSource tasks, RepairTaskResults& results,
                                 std::function<void(uint64_t)> on_written,
-                                std::function<void(RepairTaskResults)> done);
+                                std::function<void()> done);
 
 }  // namespace shardkeep::repair

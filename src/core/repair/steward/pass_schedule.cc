@@ -25,11 +25,6 @@ void PassSchedule::on_nothing_to_do(Time pass_began) {
   if (turn() <= pass_began) turn_.reset();
 }
 
-Time PassSchedule::turn_to_retire(Time offered) {
-  if (!turn_to_retire_) turn_to_retire_ = offered;
-  return *turn_to_retire_;
-}
-
 void PassSchedule::retry(Time now, Random& random) {
   full_pass_by(now + random.around(kPassBackoff.delay(retries_++)));
 }

@@ -38,11 +38,6 @@ class PassSchedule {
   Time turn() const { return turn_.value_or(Time::min()); }
   void on_nothing_to_do(Time pass_began);
 
-  // When finished moves may be ended. The first time that is offered holds until the manifest
-  // changes, so that further failures cannot put it off for ever.
-  Time turn_to_retire(Time offered);
-  void on_swap() { turn_to_retire_.reset(); }
-
   // Passes that make no progress follow each other ever more slowly. A setback is an obstacle that
   // a quick retry cannot help.
   void retry(Time now, Random& random);
@@ -59,7 +54,6 @@ class PassSchedule {
   Time quiet_at_ = Time::max();
   Time routine_at_ = Time::max();
   std::optional<Time> turn_;
-  std::optional<Time> turn_to_retire_;
   int retries_ = 0;
 };
 

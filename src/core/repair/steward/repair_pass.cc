@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/repair/context/stewardship.h"
 #include "core/repair/context/time_to_live.h"
 #include "core/repair/rebuild/balance.h"
 #include "core/repair/rebuild/manifest_changes.h"
@@ -20,6 +21,19 @@ constexpr const char* kEndUnreachable =
 constexpr const char* kNodesFull = "nodes are too full to take its fragments: free or add memory";
 constexpr const char* kNoProgress =
     "nodes keep failing to rebuild its fragments: check the network between them";
+
+// As far as this node can tell without asking, which it can only if it has a slot.
+bool is_untouched_and_sound(const RepairContext& ctx, const wire::Extent& open) {
+  bool is_untouched = false;
+  for (int slot = 0; slot < open.slots_size(); ++slot) {
+    const NodeId node{open.slots(slot).holder().node()};
+    if (ctx.health.is_drained(node)) return false;
+    if (node != ctx.self()) continue;
+    const HoldingView* own = ctx.store.find({ExtentId{open.id()}, static_cast<uint32_t>(slot)});
+    is_untouched = own && !own->state.has_vote() && !own->last_record();
+  }
+  return is_untouched && votes_of(open, ctx.membership) == open.slots_size();
+}
 
 }  // namespace
 
@@ -58,8 +72,8 @@ void RepairPass::on_planned() {
   if (ctx_.settings().paused()) {
     std::erase_if(plan_.changes, [](auto& c) { return c.kind == SlotChange::Kind::kBegin; });
     task_list_.restores.clear();
+    plan_.changes_after_tasks.clear();
   }
-  postpone_retirements();
   had_tasks_ |= task_list_.has_tasks();
   if (without_catalog_) plan_.blocked_reason = repair_state_.blocked_reason;
   if (!scan_->has_more()) return without_catalog_ ? send_tasks() : on_scanned();
@@ -72,18 +86,8 @@ void RepairPass::on_planned() {
   const bool must_wait =
       plan_.roll || !plan_.changes.empty() || !scan_->is_full() || schedule_.turn() > ctx_.now();
   if (!task_list_.has_tasks()) return trim_batch(go_on);
+  results_.has_left_some |= must_wait;
   must_wait ? go_on() : run_batch(go_on);
-}
-
-// Unless the manifest has to change anyway, finished moves wait for their turn at etcd.
-void RepairPass::postpone_retirements() {
-  const auto retires = [](auto& change) { return change.kind == SlotChange::Kind::kRetire; };
-  if (plan_.changes.empty() || !std::ranges::all_of(plan_.changes, retires)) return;
-  const Time turn = schedule_.turn_to_retire(ctx_.backlog.turn_to_retire(repair_state_.session));
-  if (turn <= ctx_.now()) return;
-  ctx_.runtime.counters.add("repair.retirements_postponed");
-  schedule_.full_pass_by(turn);
-  plan_.changes.clear();
 }
 
 void RepairPass::trim_batch(std::function<void()> then) {
@@ -102,10 +106,7 @@ void RepairPass::trim_batch(std::function<void()> then) {
 void RepairPass::run_batch(std::function<void()> then) {
   runs_tasks_ = repair_state_.busy = true;
   on_tasks_();
-  const auto after_restores = [this, then = std::move(then)](RepairTaskResults results) {
-    results_.done += results.done;
-    results_.failed += results.failed;
-    results_.met_full_node |= results.met_full_node;
+  const auto after_restores = [this, then = std::move(then)] {
     if (scan_->has_more()) runs_tasks_ = false;
     then();
   };
@@ -113,10 +114,11 @@ void RepairPass::run_batch(std::function<void()> then) {
     for (uint64_t* left : {&plan_.bytes_left, &repair_state_.bytes_left})
       *left -= std::min(*left, bytes);
   };
-  step_ = run_tasks(ctx_, adoptions_of(task_list_, scan_->view().manifest()), on_written,
-                    [this, on_written, after_restores](RepairTaskResults) {
-                      step_ = run_tasks(ctx_, restores_of(task_list_), on_written, after_restores);
-                    });
+  const auto restore = [this, on_written, after_restores] {
+    step_ = run_tasks(ctx_, restores_of(task_list_), results_, on_written, after_restores);
+  };
+  step_ = run_tasks(ctx_, adoptions_of(task_list_, scan_->view().manifest()), results_, on_written,
+                    restore);
 }
 
 void RepairPass::on_scanned() {
@@ -144,10 +146,7 @@ void RepairPass::note_mark() {
   };
   const ExtentId open{open_extent(scan_->view().manifest()).id()};
   if (scan_->end() == SessionScan::End::kKnown && !repair_state_.knows(open, scan_->mark())) {
-    if (std::exchange(repair_state_.open, open) != open) repair_state_.reserved_since.reset();
-    repair_state_.mark = scan_->mark();
-    repair_state_.used_at = now;
-    repair_state_.orphans_since.reset();
+    repair_state_.set_mark(open, scan_->mark(), now);
   }
   repair_state_.orphans_since = since(plan_.has_orphans, repair_state_.orphans_since);
   const bool is_reserved = !scan_->view().manifest().successors().empty();
@@ -224,11 +223,25 @@ void RepairPass::act() {
       return end();
     }
     repair_state_.yielded = false;
-    return change_manifest(roll(ctx_, scan_->view(), {}, on_changed));
+    return change_manifest(
+        roll(ctx_, scan_->view(), {}, plan_.changes, [this](const Status& status) {
+          if (status) note_new_extent();
+          this->on_changed(status);
+        }));
   }
   if (plan_.changes.empty()) return send_tasks();
-  schedule_.on_swap();
   change_manifest(change_slots(ctx_, scan_->view().manifest(), plan_.changes, on_changed));
+}
+
+// The slots of the new extent have just answered, so the next pass need not look at it, unless it
+// is in use already.
+void RepairPass::note_new_extent() {
+  const ManifestRead* read = ctx_.cache.find(scan_->view().manifest().name());
+  if (!read || !read->manifest) return;
+  const wire::Extent& open = open_extent(*read->manifest);
+  if (ExtentId{open.id()} == repair_state_.open || !is_untouched_and_sound(ctx_, open)) return;
+  repair_state_.set_mark(ExtentId{open.id()}, open.mark(), ctx_.now());
+  repair_state_.news_when_empty = repair_state_.news;
 }
 
 void RepairPass::change_manifest(Pending change) {
@@ -268,7 +281,14 @@ void RepairPass::end_after_tasks() {
     if (results_.met_full_node && scan_->end() == SessionScan::End::kKnown)
       return find_free_memory();
   }
-  retry_after_backoff();
+  // A rebuild leaves out the slots that are awaited, so a move may then still be incomplete.
+  if (plan_.changes_after_tasks.empty() || !results_.is_complete() || without_catalog_ ||
+      plan_.unsure || plan_.grace_ends || !plan_.blocked_reason.empty()) {
+    return retry_after_backoff();
+  }
+  set_deadline([this] { retry_after_backoff(); });
+  step_ = change_slots(ctx_, scan_->view().manifest(), plan_.changes_after_tasks,
+                       [this](const Status&) { retry_after_backoff(); });
 }
 
 void RepairPass::find_free_memory() {

@@ -20,7 +20,6 @@ class RepairPass : public Operation {
  private:
   void on_batch(const Status& status);
   void on_planned();
-  void postpone_retirements();
   void trim_batch(std::function<void()> then);
   void run_batch(std::function<void()> then);
   void on_scanned();
@@ -29,6 +28,7 @@ class RepairPass : public Operation {
   void note_plan();
   std::optional<Time> expiry() const;
   void act();
+  void note_new_extent();
   void change_manifest(Pending change);
   void set_deadline(std::function<void()> on_timeout);
   void on_changed(const Status& status);

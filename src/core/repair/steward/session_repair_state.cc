@@ -10,6 +10,13 @@ bool SessionRepairState::knows(ExtentId extent, const wire::Mark& other) const {
   return extent == open && other.ballot() == mark.ballot() && length_of(other) == length_of(mark);
 }
 
+void SessionRepairState::set_mark(ExtentId extent, const wire::Mark& chosen, Time now) {
+  if (std::exchange(open, extent) != extent) reserved_since.reset();
+  mark = chosen;
+  used_at = now;
+  orphans_since.reset();
+}
+
 // A receipt says what was stored, not what has survived. So it counts only if no holder has changed
 // since a scan last found all of them well.
 bool SessionRepairState::follow(const wire::Accept& accept, Time now) {
@@ -19,9 +26,8 @@ bool SessionRepairState::follow(const wire::Accept& accept, Time now) {
     return false;
   }
   if (next.ballot() == mark.ballot()) {
-    // An extent's first record gets a pass, since an empty one is not moved off flapping nodes.
     const auto& receipts = accept.receipts();
-    if (length_of(mark) == 0 || length_of(mark) + receipts.size() != length_of(next) ||
+    if (length_of(mark) + receipts.size() != length_of(next) ||
         std::ranges::any_of(receipts, [](uint32_t margin) { return margin >= kMaxSlots; })) {
       return false;
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/paxos/mark.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/rebuild/balance.h"
 #include "core/repair/steward/safety.h"
@@ -98,12 +99,25 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
       !accept.mark().closed()) {
     return;
   }
-  if (!ours->second.pass && repair_state.follow(accept, now)) {
+  // An empty extent is not moved off flapping nodes, so its first record gets a pass.
+  const bool may_have_to_roll = length_of(repair_state.mark) == 0 && names_a_flapping_node(session);
+  if (!ours->second.pass && !may_have_to_roll && repair_state.follow(accept, now)) {
     ctx_.runtime.counters.add("repair.marks_followed");
     return repair_state.schedule.on_write_with_receipt(now);
   }
-  repair_state.schedule.on_write(now);
+  // A mark that only closes the extent, or takes a ballot in an empty one, has written nothing.
+  if (accept.mark().closed() || length_of(accept.mark()) == 0) {
+    repair_state.schedule.pass_by(now + kScanAfterWrite);
+  } else {
+    repair_state.schedule.on_write(now);
+  }
   wake_by(repair_state.schedule.next_pass_at());
+}
+
+bool Steward::names_a_flapping_node(const std::string& session) const {
+  const ManifestRead* read = ctx_.cache.find(session);
+  return read && read->manifest &&
+         names_any(*read->manifest, [&](NodeId node) { return ctx_.health.is_flapping(node); });
 }
 
 wire::Reply Steward::alert(const wire::Alert& alert) {

@@ -42,6 +42,7 @@ class Steward {
   void on_memory_added();
   bool is_balancing() const { return ctx_.now() < balancing_until_; }
   void on_settings();
+  bool names_a_flapping_node(const std::string& session) const;
   void reconsider(const std::string& session);
   void answer_for_a_while(const std::string& session);
   Time turn_of(const wire::Manifest& manifest) const;

@@ -231,6 +231,7 @@ class FindLogEnd : public Operation {
     reload_ = nullptr;
     if (mark.deletion()) return finish_deletion();
     if (!can_follow(mark)) return give_up_unless_sealed(mark);
+    if (is<Roll>() && as<Roll>()->leaves_seal) return end(LogEnd{view_, mark});
     // A deletion names the open extent to etcd, so etcd must know of that extent first.
     if (context_.trusts_marks && !deletes()) {
       count("mark.followed");

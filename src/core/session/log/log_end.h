@@ -34,6 +34,7 @@ struct Claim {
 // then the one with which that extent started.
 struct Roll {
   wire::Successor successor;
+  bool leaves_seal = false;  // It may end with the closed mark instead, for the caller to seal.
 };
 // Closes the open extent for good and removes the session from etcd. Success is kNotFound.
 struct Delete {};
