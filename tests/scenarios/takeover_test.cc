@@ -167,5 +167,39 @@ TEST(Resume, ThatHasBackedOffIsNotStarvedByLaterOnesWhoseClockIsAhead) {
   EXPECT_EQ(resumed.outcome(), "ok");
 }
 
+// The call's marks are overtaken by a resume twice, so that it backs off. It must then get through
+// between resumes that come a hundred times a second.
+template <typename Call>
+void expect_not_starved(Call call) {
+  Scenario s;
+  ScriptedSession owner = s.create("a");
+  ASSERT_TRUE(owner.append("kept").ok());
+  // Six slots hear no more marks, so that no majority agrees and a reader has to write.
+  GatePtr behind = s.hold(requests(Request::kAccept) & to(s.slots(0, 6)));
+  GatePtr late = s.hold(requests(Request::kAccept) & from(s.client("b").host()));
+  (*s.resume("c")).close();
+  const auto called = call(s);
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_TRUE(s.until_held(late));
+    (*s.resume("c")).close();
+    late->release();
+    s.wait(2ms);
+  }
+  late.reset();
+  for (int i = 0; i < 3; ++i) (void)s.resume("c").wait();
+  behind.reset();
+  for (int i = 0; i < 500 && !called.is_ready(); ++i, s.wait(10ms)) (void)s.resume("c");
+  EXPECT_TRUE(called.is_ready());
+  EXPECT_EQ(called.outcome(), "ok");
+}
+
+TEST(Open, ThatHasBackedOffIsNotStarvedByResumes) {
+  expect_not_starved([](Scenario& s) { return s.open("b"); });
+}
+
+TEST(Delete, ThatHasBackedOffIsNotStarvedByResumes) {
+  expect_not_starved([](Scenario& s) { return ScriptedSession::remove(s.client("b"), kName); });
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

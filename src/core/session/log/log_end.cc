@@ -92,16 +92,15 @@ class FindLogEnd : public Operation {
     write(tally.highest);
   }
 
-  // A proposer is between its two rounds. It may be an evictor that had its promises before the
-  // touch, so the touch must see its outcome, or overtake it. It is given time to finish first, or
-  // the many readers of one session would keep overtaking each other.
+  // A proposer is between its two rounds. A reader needs no ballot if that proposer finishes, so it
+  // waits and looks again, and overtakes only one that has not moved since. Otherwise resumes and
+  // the many readers of one session would keep overtaking each other. A touch must see the outcome
+  // even if it was not refused, because the proposer may be an evictor that had its promises first.
   void outlast(Ballot rival) {
-    if (rival <= promised_) {
-      count("mark.touches_overtaking");
-      return take_ballot();
-    }
-    promised_ = rival;
-    after_backoff([this] { begin(); });
+    const bool has_moved = rival > promised_;
+    if (!has_moved && is<Touch>()) count("mark.touches_overtaking");
+    promised_ = std::max(promised_, rival);
+    after_backoff([this, has_moved] { has_moved ? begin() : take_ballot(); });
   }
 
   void take_ballot() {
@@ -165,21 +164,18 @@ class FindLogEnd : public Operation {
   }
 
   // The first refusal usually just reveals the current ballot. A second one means a competing
-  // proposer, so it backs off. The ballot that it saw may be out of date after that pause, so a
-  // resume then counts from the start. Otherwise later resumes could starve it.
+  // proposer, so it backs off. The ballot that it saw may be out of date after that pause, so it
+  // then counts from the start. Otherwise later resumes could starve it.
   void on_refused(const Tally& tally) {
     count("mark.refusals");
     last_answered_ = now();
     if (is<Retake>() && deposes(tally.highest, as<Retake>()->handle, own_)) {
       return end(fenced_error());
     }
+    if (is<Observe, Touch, Salvage>()) return outlast(tally.promised);
     promised_ = std::max(promised_, tally.promised);
-    if (refusals_++ > 0) {
-      if (is<Claim>()) refusals_ = 0;
-      return after_backoff([this] { take_ballot(); });
-    }
-    if (is<Observe, Touch, Salvage>()) return after_backoff([this] { begin(); });
-    take_ballot();
+    if (refusals_++ % 2 == 0) return take_ballot();
+    after_backoff([this] { take_ballot(); });
   }
 
   // Reloads the manifest, which may be stale (R8). The rounds continue meanwhile, because etcd may
