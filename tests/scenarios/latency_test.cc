@@ -151,5 +151,16 @@ TEST(Latency, RestartingEveryNodeInTurnCostsACallAFewRoundTripsAtMost) {
   }
 }
 
+TEST(Write, ThatHasKeptItsPromiseStopsTryingNodesThatAnswerOnlyPings) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Scenario s({.racks = 20}, seed);
+    ScriptedSession owner = s.create("a");
+    ASSERT_TRUE(owner.append("first").ok());
+    s.wait(1min);
+    const GatePtr swallowed = s.hold(requests(Request::kPut) & to(s.slots(11, 4)));
+    EXPECT_EQ(owner.append(std::string(2048, 'x'), kCritical).outcome(), "ok") << seed;
+  }
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

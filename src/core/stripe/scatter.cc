@@ -85,10 +85,10 @@ class Scatter : public Operation, Flow::Consumer {
     if (expected >= spread_.target) return {};
     std::vector<int> chosen = candidates(now);
     chosen.resize(std::min<size_t>(chosen.size(), spread_.target - expected));
-    // A fragment beyond the promise does not wait for an overdue node. It does for one that is
-    // merely slow, because repair would have to read the whole block to add it.
+    // A fragment beyond the promise does not wait for an overdue node, nor twice for the same one.
+    // It does for one that is merely slow, because repair would have to read the block to add it.
     while (!chosen.empty() && expected + std::ssize(chosen) > needed() &&
-           slots_.peer(chosen.back()).health(now) > PeerHealth::kSlow) {
+           (sent_[chosen.back()] || slots_.peer(chosen.back()).health(now) > PeerHealth::kSlow)) {
       chosen.pop_back();
     }
     return chosen;
