@@ -65,12 +65,10 @@ client can survive that, so the documents now say to keep a seed, and the operat
 | `1285570` | 26,000 | 43,000,000 | the two below |
 | `1285570` | 6,000 | 44,000,000 | |
 
-These two are still open. The causes are read from the traces, and no scenario has confirmed them.
-
-| seed | failure | likely cause |
+| seed | failure | cause |
 |---|---|---|
-| 43012659 | an `open` times out after 10 s | The system's. About 40 resumes a second of the same session keep overtaking it, while nodes are restarted in turn. Other opens succeed meanwhile |
-| 43017553 | a handle counts as listed and lacks headers | The check's. Faults beyond the tolerance destroyed headers of blocks that have been overwritten. The gap outlasts the forgiving of those faults |
+| 43012659 | an `open` times out after 10 s | The system's. [Bugs](bugs.md) has the cure |
+| 43017553 | a handle counts as listed and lacks headers | The check's. Faults beyond the tolerance destroyed headers of blocks that had been overwritten, and the gap outlasted the forgiving of those faults. Headers that are then in no arena now stay excused, and no others |
 
 One oddity was left. A peer that has lost one Get and answers pings counts as silent between the pings, until the call is
 declared lost. That costs time only, and a crawling link looks the same, where passing the peer over is right.

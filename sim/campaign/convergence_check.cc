@@ -58,6 +58,7 @@ void ConvergenceCheck::forgive() {
       if (tracked->owns && !tracked->handle.expired()) refresh(session, tracked);
     }
     const Result<TrackedHandlePtr> observer = get_handle(session, false);
+    if (observer) note_lost_headers(cluster_, (*observer)->handle.lock()->log(), ctx_.ledger);
     if (observer) await(kTimeToRepair, [&] { return shortfall(session, *observer); });
     if (observer.is(ErrorCode::kLost) || is_short_of_memory()) return;
     ctx_.ledger.note_repaired(session.oracle.name());

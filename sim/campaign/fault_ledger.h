@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "base/range_set.h"
 #include "sim/cluster/cluster.h"
 
 namespace shardkeep::sim {
@@ -31,6 +32,14 @@ class FaultLedger {
   // Call this at an instant at which the session has all its fragments and votes, or does not
   // exist.
   void note_repaired(const std::string& session) { inherited_.erase(session); }
+  // Call this for records whose headers no node has any more, after faults that excuse it. Repair
+  // cannot bring them back, so they stay excused.
+  void note_headers_lost(ExtentId extent, const RangeSet& numbers) {
+    lost_headers_[extent].add(numbers);
+  }
+  RangeSet lost_headers(ExtentId extent) const {
+    return lost_headers_.contains(extent) ? lost_headers_.at(extent) : RangeSet{};
+  }
   // Call this once every session has been repaired.
   void reset_after_repair();
 
@@ -85,6 +94,7 @@ class FaultLedger {
   std::map<std::string, RackLosses> losses_;   // By rack.
   std::map<Incarnation, std::string> failed_;  // With their racks.
   std::map<std::string, Racks> inherited_;     // By session.
+  std::map<ExtentId, RangeSet> lost_headers_;
   // With their sessions. An owner may use one without telling etcd (R6).
   std::map<ExtentId, std::pair<std::string, wire::Extent>> unused_successors_;
   // By the hosts' indexes.

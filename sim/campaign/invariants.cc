@@ -70,7 +70,14 @@ void Oracle::check_view(const Call& call, const Handle& handle) {
 // them to its caller, and judges names without them, so only failures can excuse a gap.
 void Oracle::check_listing(const Call& call, const TrackedHandle& tracked) {
   const HandlePtr handle = tracked.handle.lock();
-  if (!handle->is_listed() || !handle->log().last_gap()) return;
+  const auto lacks_more_than_is_lost = [&](const wire::Extent& extent) {
+    const ExtentId id{extent.id()};
+    return !handle->log().unseen(id).without(ctx_.ledger.lost_headers(id)).empty();
+  };
+  if (!handle->is_listed() || !handle->log().last_gap() ||
+      std::ranges::none_of(handle->log().manifest().extents(), lacks_more_than_is_lost)) {
+    return;
+  }
   const Racks racks = ctx_.ledger.without_fragments(call.client.host(), tracked.since);
   require(
       std::ssize(racks) > ctx_.tolerance(false), call,

@@ -89,6 +89,22 @@ std::string find_unnoticed_damage(Cluster& cluster) {
   return "";
 }
 
+void note_lost_headers(Cluster& cluster, const Log& log, FaultLedger& ledger) {
+  for (const wire::Extent& extent : log.manifest().extents()) {
+    const ExtentId id{extent.id()};
+    RangeSet lost = log.unseen(id);
+    for (Node& node : cluster.nodes()) {
+      if (lost.empty() || !node.is_up()) continue;
+      scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
+        if (entry.extent() != extent.id() || !entry.has_header()) return;
+        const RecordId record = id_of(entry.header());
+        if (log.includes(id, record)) lost = lost.without({record.number, record.number + 1});
+      });
+    }
+    ledger.note_headers_lost(id, lost);
+  }
+}
+
 std::string find_garbage(Cluster& cluster, const Log& log) {
   if (log.last_gap()) return "";  // Then nobody can know what is live.
   std::set<std::pair<ExtentId, RecordId>> live;

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "sim/cluster/cluster.h"
+#include "sim/campaign/fault_ledger.h"
 
 namespace shardkeep::sim {
 
@@ -12,6 +12,10 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
 
 // Empty if every node has found out which of its fragments and headers are corrupt.
 std::string find_unnoticed_damage(Cluster& cluster);
+
+// Enters those of the log's missing headers that are in no arena either. The oracle must have
+// accepted the log's gaps.
+void note_lost_headers(Cluster& cluster, const Log& log, FaultLedger& ledger);
 
 // Empty if no node keeps a fragment of the session that is not live.
 std::string find_garbage(Cluster& cluster, const Log& log);

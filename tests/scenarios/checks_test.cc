@@ -159,5 +159,31 @@ TEST(Checks, ASessionNeedNotExpireWhileItNamesAMemberWhoseSuccessorNeverRegister
   EXPECT_TRUE(c.convergence.holds_within(30min, [&] { return mortals.overdue().empty(); }));
 }
 
+TEST(Checks, HeadersThatForgivenFaultsHaveDestroyedStayExcusedAndNoOthers) {
+  Checked c;
+  const TrackedHandlePtr owner = *c.create();
+  for (int i = 0; i < 3; ++i) ASSERT_EQ(c.append(owner), "ok");
+  const auto erase_everywhere = [&](uint32_t number) {
+    Request request;
+    request.mutable_release()->add_abandoned()->set_number(number);
+    for (int slot = 0; slot < 3; ++slot) {
+      *request.mutable_release()->mutable_slot() =
+          slot_ref(open_extent(*c.s.manifest(kSession)), slot);
+      holders_of(c.s, kSession)[slot]->server().handle(request, {}, [](auto&&, auto&&) {});
+    }
+  };
+  for (Node& node : c.s.nodes()) c.ctx.ledger.note_destroyed(node);
+  erase_everywhere(0);
+  const Future<TrackedHandlePtr> observer(c.s.world());
+  c.oracle().open(c.s.client("b"), false, 10s, observer.callback());
+  note_lost_headers(c.s, (*observer)->handle.lock()->log(), c.ctx.ledger);
+  c.ctx.ledger.reset_after_repair();
+  ASSERT_EQ(c.open(), "ok");
+  EXPECT_EQ(c.violation(), "");
+  erase_everywhere(1);
+  c.open();
+  EXPECT_THAT(c.violation(), HasSubstr("lacks headers"));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
