@@ -37,6 +37,16 @@ would make every pod unready whenever one node fails.
 Now that every start asks, a survey by each node would cost 32 million requests when 4,000 start together. They ask the
 first member that is up, whose next survey of 8,000 requests answers all of them.
 
+| How a session between two stewards is found | Why not |
+|---|---|
+| Two passes | Seed 42012231 moved a session twice, and lost a block |
+| The old steward objects for 2.5 s more | A slower pass had to end in a no, and a new steward that missed its hint left nobody to object |
+| Every former steward objects until the session is whole | It would have to follow sessions of which it holds nothing |
+| **It objects until it is relieved, and two passes must see the same epochs** | Chosen. It needs no time limit |
+
+A steward once vouched without a scan for a session whose only extent had all its votes. After a restart of the steward,
+that gave a yes for a block that corruption had left without margin.
+
 ## What it costs
 
 - Replacing a machine under a new name waits out the old one's grace of three minutes, unless that one is drained.

@@ -41,11 +41,11 @@ plant(AWitnessMatchesAnyArena campaign core/store/witness.cc
 plant(ACrashCostsTheVotes campaign core/store/witness.cc [[if (!unbroken) renew(fresh);]] [[renew(fresh);]])
 plant(ANodeIsReadyBeforeItsRepair campaign core/repair/steward/readiness.cc [[if (is_safe(*held_up_by_))]] [[]])
 plant(AStewardVouchesBeforeItHasLooked WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile core/repair/steward/safety.cc
-  [[if (const char* why = why_short(ctx, *state, has_votes))]] [[if (const char* why = why_short(ctx, *state, has_votes); false)]])
+  [[if (const char* why = why_short(ctx, *state, votes == open.slots_size()))]] [[if (const char* why = nullptr)]])
 plant(SafetyOverlooksRepairThatIsStuck NoHolderMayStopWhileAShortWriteCannotBeCompleted core/repair/steward/safety.cc
   [[state.blocks.degraded > 0 && (is_stuck || is_paused)]] [[state.blocks.degraded > 0 && is_paused]])
-plant(ASurveyMayTakeAnyTime APassThatOutlastsTheObjectionAfterAHandoverEndsInANo core/repair/steward/safety.cc
-  [[runtime_.clock.now() - pass_began_ < kAnswerAfterHandover]] [[true]])
+plant(ASurveyMissesAHandover SaysYesOnlyAfterTwoPassesBetweenWhichNoObjectionHasLeftAMember core/repair/steward/safety.cc
+  [[mix(sum.epoch(), part.epoch())]] [[0]])
 plant(AnObjectionLeavesWithItsSession AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeShort
   core/repair/steward/steward.cc [[!is_deleted && may_be_short]] [[false]])
 plant(SafetyTrustsAnOldView NothingMayStopWhileAStewardHasNotHeardOfAReboot core/repair/steward/safety.cc

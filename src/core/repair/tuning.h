@@ -221,14 +221,11 @@ inline constexpr Duration kSurveyReplyTimeout = 2s;
 // How often a pass asks a member that has yet to check something, and the pause in between.
 inline constexpr int kSurveyRounds = 5;
 inline constexpr Duration kSurveyRoundPause = 100ms;
-// A session can move from a steward that has not been asked yet to one that has. The second pass
-// finds it.
-inline constexpr int kSurveyPasses = 2;
-// A steward that hands over a session which may be short still objects for this long. A pass
-// therefore counts only the answers that come within this time, which leaves the last of 4,000
-// members about 1.2 s.
-inline constexpr Duration kAnswerAfterHandover =
-    kSurveyRounds * kSurveyRoundPause + kSurveyReplyTimeout;
+// A yes takes two passes that agree. If no two of so many do, the answer is no.
+inline constexpr int kSurveyPasses = 4;
+// A steward that has handed over a session which may be short checks this often whether the next
+// one has taken it on. Until then it goes on objecting.
+inline constexpr Duration kHandoverCheckPeriod = 1s;
 // The most sessions, and the most nodes, that a refusal names.
 inline constexpr int kMaxNamedInRefusal = 10;
 // The surveys that may wait at one node, and the requests that may wait for each.

@@ -1,5 +1,4 @@
 // When it is safe to stop a node, and when one that has started reports that the next may stop.
-#include "base/hash.h"
 #include "core/repair/steward/safety.h"
 #include "tests/core/repair/rig.h"
 
@@ -339,35 +338,53 @@ TEST_F(Readiness, AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeS
   EXPECT_EQ(ask(*second, request).safety().sessions_size(), 0);
 }
 
-TEST(Survey, APassThatOutlastsTheObjectionAfterAHandoverEndsInANo) {
-  // Every other answer, beginning with the first, is that a session has yet to be checked.
-  struct HesitantMember : Transport {
-    HesitantMember(Clock& given, Duration takes) : clock(given), delay(takes) {}
-    Pending call(const Address& /*to*/, const wire::Request& /*request*/, CallBuffers /*buffers*/,
-                 ReplyHandler on_reply) override {
-      wire::Reply reply;
-      reply.mutable_safety()->set_view(mix(0, 0));
-      reply.mutable_safety()->set_unchecked_sessions(++answers % 2);
-      return clock.after(delay, [reply, on_reply]() mutable { on_reply(reply); });
-    }
-    Clock& clock;
-    Duration delay;
-    int answers = 0;
-  };
-  const auto is_safe_if_answers_take = [](Duration delay) {
-    World world(1);
-    Process& process = world.spawn("operator");
-    HesitantMember member(process, delay);
-    wire::Members members;
-    members.add_entries()->set_up(true);
-    std::optional<wire::Safety> result;
-    const Pending survey = repair::survey_safety(process.runtime(), member, members, "",
-                                                 [&](wire::Safety safety) { result = safety; });
-    world.run_for(1min);
-    return repair::is_safe(result.value());
-  };
-  EXPECT_TRUE(is_safe_if_answers_take(1s));
-  EXPECT_FALSE(is_safe_if_answers_take(1500ms));
+TEST_F(Readiness, AndForAsLongAsTheNextStewardHasNotHeardOfIt) {
+  start({.racks = 14, .nodes_per_rack = 8});
+  leave("s", 1, 1);
+  run_for(10s);
+  const std::vector<Node*> old = holders("s");
+  const GatePtr no_hints = cluster().network().hold(requests(wire::Request::kManifestChanged));
+  GatePtr sealing = cluster().network().hold(requests(wire::Request::kSeal));
+  GatePtr reserving =
+      cluster().network().hold(requests(wire::Request::kPrepare) & from(hosts_of(old)));
+  reboot(*old[old[0] == &steward("s") ? 1 : 0]);
+  run_for(5s);
+  // The roll leaves all its nodes. The new ones read that they are reserved, and learn no more.
+  wire::Request request;
+  request.mutable_prepare()->set_session("s");
+  request.mutable_prepare()->set_session_id(manifest("s").id());
+  request.mutable_prepare()->set_position(1);
+  for (Node* node : old) request.mutable_prepare()->add_avoid(raw(node->id()));
+  ASSERT_EQ(ask(steward("s"), request).status(), wire::Reply::OK);
+  reserving.reset();
+  run_for(10s);
+  const GatePtr no_etcd =
+      cluster().network().hold(from(hosts_of(holders_of(cluster(), manifest("s").successors(0)))) &
+                               [](const Packet& packet) { return packet.request == nullptr; });
+  sealing.reset();
+  ASSERT_TRUE(within(1min, [&] { return status().sessions() == 0; }));
+  run_for(5s);
+  ASSERT_EQ(status().sessions(), 0);
+  ASSERT_FALSE(is_whole("s"));
+  EXPECT_FALSE(may_stop(""));
+}
+
+TEST_F(Readiness, AStewardThatHasRestartedVouchesForNothingBeforeItHasLooked) {
+  start();
+  leave("s", 0, 1);
+  run_for(5s);
+  pause_repair(true);
+  Node& restarted = steward("s");
+  std::vector<Node*> others = holders("s");
+  std::erase(others, &restarted);
+  corrupt(*others[0]);
+  corrupt(*others[1]);
+  ASSERT_TRUE(within(5min, [&] { return ask_to_stop("").margin() == 0; }));
+
+  const GatePtr slow = cluster().network().hold(replies(wire::Request::kList));
+  restarted.crash();
+  restarted.start();
+  EXPECT_FALSE(within(2s, [&] { return may_stop(others[2]->name()); }));
 }
 
 TEST_F(Readiness, TheMarginIsThatOfTheWeakestBlock) {

@@ -44,7 +44,7 @@ bool DamageReporter::send(const std::string& session, Alert& alert) {
   if (!ctx_.store.sessions().contains(session)) return false;
   if (!read || !read->manifest || ctx_.now() < alert.next_try) return true;
   const std::optional<NodeId> steward = steward_of(*read->manifest, ctx_.membership);
-  if (!steward) return true;
+  if (!steward) return alert.look;
   Peer& peer = ctx_.peer(*steward);
   if (alert.tries > 0) peer.tell(hint_of(read->manifest->name(), *read));
   alert.next_try =

@@ -16,6 +16,7 @@ class DamageReporter {
   void on_put(HoldingKey key) { last_put_[key] = ctx_.now(); }
   // Alerts the session's new steward, in case it has missed the hint about the manifest.
   void hand_over(const std::string& session) { alerts_[session]; }
+  bool awaits_steward(const std::string& session) const { return alerts_.contains(session); }
 
  private:
   struct Alert {

@@ -23,7 +23,10 @@ constexpr const char* kUnderRepair = "it is being repaired: wait";
 uint64_t digest_of(const wire::Member& member) { return mix(member.node(), member.incarnation()); }
 
 void name_session(const std::string& name, const std::string& why, wire::Safety& safety) {
-  if (safety.sessions_size() == kMaxNamedInRefusal) return;
+  if (safety.sessions_size() == kMaxNamedInRefusal ||
+      std::ranges::count(safety.sessions(), name, &wire::Safety::Session::name) > 0) {
+    return;
+  }
   wire::Safety::Session& session = *safety.add_sessions();
   session.set_name(name);
   session.set_why(why);
@@ -70,6 +73,9 @@ wire::Safety from_older_version(const wire::NodeReport& report, uint64_t view) {
   return safety;
 }
 
+// Members answer at different times, and a session may move from one that has not been asked yet to
+// one that has. So a yes takes two passes in which every member has the same epoch. Whoever
+// objected at the moment between them has then either objected again, or found the session whole.
 class Survey : public Operation {
  public:
   Survey(Runtime runtime, Transport& transport, const wire::Members& members,
@@ -88,7 +94,6 @@ class Survey : public Operation {
   void begin_pass() {
     answers_.assign(members_.size(), std::nullopt);
     rounds_left_ = kSurveyRounds;
-    pass_began_ = runtime_.clock.now();
     for (size_t i = 0; i < members_.size(); ++i) to_ask_.push_back(i);
     ask_next_batch();
   }
@@ -107,11 +112,8 @@ class Survey : public Operation {
   }
 
   void on_reply(size_t i, const wire::Reply& reply) {
-    // A later answer may omit a session that has gone to a member which answered at the beginning.
-    if (runtime_.clock.now() - pass_began_ < kAnswerAfterHandover) {
-      if (reply.has_safety()) answers_[i] = reply.safety();
-      if (reply.has_report()) answers_[i] = from_older_version(reply.report(), view_);
-    }
+    if (reply.has_safety()) answers_[i] = reply.safety();
+    if (reply.has_report()) answers_[i] = from_older_version(reply.report(), view_);
     const auto call = calls_.extract(i);
     if (calls_.empty() && to_ask_.empty()) end_round();
   }
@@ -121,7 +123,11 @@ class Survey : public Operation {
   void end_round() {
     calls_.clear();
     wire::Safety sum = sum_up();
-    if (is_safe(sum) && --passes_left_ > 0) return begin_pass();
+    if (is_safe(sum) && std::exchange(last_epoch_, sum.epoch()) != sum.epoch()) {
+      if (--passes_left_ > 0) return begin_pass();
+      sum.set_unchecked_sessions(1);
+      rounds_left_ = 1;
+    }
     const bool may_clear = !is_safe(sum) && sum.short_sessions() == 0 &&
                            std::ranges::all_of(answers_, [](auto& a) { return a.has_value(); });
     if (!may_clear || --rounds_left_ == 0) {
@@ -147,6 +153,7 @@ class Survey : public Operation {
       sum.set_short_sessions(sum.short_sessions() + part.short_sessions());
       sum.set_unchecked_sessions(sum.unchecked_sessions() + part.unchecked_sessions());
       sum.set_unreachable_sessions(sum.unreachable_sessions() + part.unreachable_sessions());
+      sum.set_epoch(mix(sum.epoch(), part.epoch()));
       if (part.has_margin()) lower_margin(static_cast<int>(part.margin()), sum);
       for (const auto& session : part.sessions()) name_session(session.name(), session.why(), sum);
     }
@@ -161,7 +168,7 @@ class Survey : public Operation {
   uint64_t view_ = 0;
   int passes_left_ = kSurveyPasses;
   int rounds_left_ = 0;
-  Time pass_began_{};
+  std::optional<uint64_t> last_epoch_;  // Of the previous pass.
   // These three go by a member's index.
   std::vector<std::optional<wire::Safety>> answers_;
   std::vector<size_t> to_ask_;
@@ -196,8 +203,13 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
             "lasts, start those nodes or mend the network");
   add_nodes(safety.lagging_nodes(),
             "not yet agreed on which nodes are up: ask again in a few seconds");
-  if (const uint64_t sessions = safety.short_sessions() + safety.unchecked_sessions()) {
-    lines.push_back(fmt::format("sessions that are not known to be whole: {}", sessions));
+  // Several members may have yet to check the same session, so only its name can count it.
+  if (safety.short_sessions() + safety.unchecked_sessions() > 0) {
+    const uint64_t named = safety.sessions_size();
+    const bool has_more = safety.unchecked_sessions() > 0 && named == kMaxNamedInRefusal;
+    lines.push_back(fmt::format("sessions that are not known to be whole: {}{}",
+                                std::max({safety.short_sessions(), named, uint64_t{1}}),
+                                has_more ? " or more" : ""));
   }
   std::map<std::string, std::vector<std::string>> names_by_reason;
   for (const auto& session : safety.sessions())
@@ -232,27 +244,23 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
                    const SessionRepairState* state, wire::Safety& safety) {
   const wire::Extent& open = open_extent(manifest);
   const int votes = votes_of(open, ctx.membership);
-  const bool has_votes = votes == open.slots_size();
-  const auto margin_of_a_new_block = static_cast<int>(open.code().bulk_parity());
-  if (!state || state->changes_scanned < state->changes) {
-    // A session that has only ever been on nodes that still vote has all that it was given.
-    const bool is_new = has_votes && manifest.extents_size() == 1 && !(state && state->changes > 1);
-    return is_new ? lower_margin(margin_of_a_new_block, safety)
-                  : add_unchecked(manifest.name(), safety);
-  }
+  if (!state || state->changes_scanned < state->changes)
+    return add_unchecked(manifest.name(), safety);
   if (state->end == LogEndState::kLost) return;
   if (state->end == LogEndState::kUnreachable) {
     safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
     if (!may_regain_a_majority(open, ctx.membership)) return;
   }
 
-  if (const char* why = why_short(ctx, *state, has_votes)) {
+  if (const char* why = why_short(ctx, *state, votes == open.slots_size())) {
     safety.set_short_sessions(safety.short_sessions() + 1);
     name_session(manifest.name(), why, safety);
   }
   if (state->end == LogEndState::kUnreachable) return;
   lower_margin(votes - majority_of(open), safety);
-  if (state->schedule.awaits_incremental_pass()) lower_margin(margin_of_a_new_block, safety);
+  // The blocks that it has yet to count may be bulk ones.
+  if (state->schedule.awaits_incremental_pass())
+    lower_margin(static_cast<int>(open.code().bulk_parity()), safety);
   for (int margin = 0; margin < kMaxSlots; ++margin) {
     if (state->blocks.by_margin[margin] > 0) return lower_margin(margin, safety);
   }

@@ -21,12 +21,12 @@ ptrdiff_t holders_down(const wire::Extent& extent, const Membership& membership)
 
 }  // namespace
 
-Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes,
-                 std::function<void(const std::string&)> on_handover)
+Steward::Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter& reporter)
     : ctx_(ctx),
       loss_notes_(loss_notes),
-      on_handover_(std::move(on_handover)),
+      reporter_(reporter),
       started_(ctx.now()),
+      epoch_(ctx.runtime.clock.wall_time().count()),
       manifest_subscription_(ctx.cache.on_change([this](const std::string& session) {
         to_reconsider_.insert(session);
         wake_by(ctx_.now());
@@ -177,9 +177,9 @@ void Steward::reconsider(const std::string& session) {
     const SessionRepairState& state = managed.repair_state;
     const bool may_be_short = state.changes_repaired != state.changes || state.waiting ||
                               state.blocks.degraded > 0 || state.end != LogEndState::kKnown;
-    if (!ours && !is_deleted && may_be_short) answer_for_a_while(session);
+    if (!ours && !is_deleted && may_be_short) object_until_taken_on(session);
     if (!same || !ours) managed_.erase(found);
-    if (same && !ours) on_handover_(session);
+    if (same && !ours) reporter_.hand_over(session);
   }
   if (!ours) return;
   const auto [entry, is_new] = managed_.try_emplace(session);
@@ -205,11 +205,13 @@ void Steward::reconsider(const std::string& session) {
   repair_state.schedule.full_pass_by(ctx_.now() + (is_rolling ? kReservedSuccessorTimeout : 0s));
 }
 
-// A survey asks again only those who objected. If the objection left with the session, a survey
-// that had asked the next steward too early would miss both.
-void Steward::answer_for_a_while(const std::string& session) {
-  handed_over_[session] = ctx_.runtime.clock.after(
-      kAnswerAfterHandover, [this, session] { handed_over_.erase(session); });
+// The next steward may have missed the hint about the manifest, and nobody would object meanwhile.
+void Steward::object_until_taken_on(const std::string& session) {
+  handed_over_[session] = ctx_.runtime.clock.after(kHandoverCheckPeriod, [this, session] {
+    if (reporter_.awaits_steward(session)) return object_until_taken_on(session);
+    ++epoch_;
+    handed_over_.erase(session);
+  });
 }
 
 void Steward::wake_by(Time time) {
@@ -264,7 +266,10 @@ void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) cons
     if (state || steward_of(*read->manifest, ctx_.membership) == ctx_.self())
       judge_session(ctx_, *read->manifest, state, safety);
   };
-  for (const std::string& session : to_reconsider_) judge_one(session, nullptr);
+  safety.set_epoch(epoch_);
+  for (const std::string& session : to_reconsider_) {
+    if (!managed_.contains(session)) judge_one(session, nullptr);
+  }
   for (const auto& [session, managed] : managed_) judge_one(session, &managed.repair_state);
   for (const auto& [session, timer] : handed_over_) {
     const ManifestRead* read = ctx_.cache.find(session);

@@ -7,6 +7,7 @@
 #include <string>
 #include <tuple>
 
+#include "core/repair/detect/damage_reporter.h"
 #include "core/repair/detect/loss_notes.h"
 #include "core/repair/steward/repair_pass.h"
 
@@ -14,9 +15,7 @@ namespace shardkeep::repair {
 
 class Steward {
  public:
-  // `on_handover` runs for a session that has passed to another node.
-  Steward(RepairContext& ctx, const LossNotes& loss_notes,
-          std::function<void(const std::string& session)> on_handover);
+  Steward(RepairContext& ctx, const LossNotes& loss_notes, DamageReporter& reporter);
 
   void on_health(const std::set<NodeId>& nodes);
   // Takes note of a Promise or an Accept for one of the session's slots on this node.
@@ -44,7 +43,7 @@ class Steward {
   void on_settings();
   bool names_a_flapping_node(const std::string& session) const;
   void reconsider(const std::string& session);
-  void answer_for_a_while(const std::string& session);
+  void object_until_taken_on(const std::string& session);
   Time turn_of(const wire::Manifest& manifest) const;
   void schedule_pass_now(ManagedSession& managed);
   void wake_by(Time time);
@@ -54,8 +53,9 @@ class Steward {
 
   RepairContext& ctx_;
   const LossNotes& loss_notes_;
-  std::function<void(const std::string&)> on_handover_;
+  DamageReporter& reporter_;
   const Time started_;
+  uint64_t epoch_;  // As in wire::Safety.
   size_t members_ = 0;
   int drained_ = 0;
   Time balancing_until_ = Time::min();

@@ -1,0 +1,59 @@
+// How a survey adds up the answers of members, which are played by a script.
+#include <gmock/gmock.h>
+
+#include "base/hash.h"
+#include "core/repair/steward/safety.h"
+#include "sim/world/process.h"
+#include "sim/world/world.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// Asks `size` members, each of which takes `delay`. `answer` gets the number of the request.
+wire::Safety survey(int size, Duration delay, std::function<void(int, wire::Safety&)> answer) {
+  struct Members : Transport {
+    Pending call(const Address& /*to*/, const wire::Request& /*request*/, CallBuffers /*buffers*/,
+                 ReplyHandler on_reply) override {
+      return respond(std::move(on_reply));
+    }
+    std::function<Pending(ReplyHandler)> respond;
+  } transport;
+  World world(1);
+  Process& process = world.spawn("operator");
+  wire::Members members;
+  uint64_t view = 0;
+  for (int i = 0; i < size; ++i, view ^= mix(0, 0)) members.add_entries()->set_up(true);
+  transport.respond = [&, asked = 0](const ReplyHandler& on_reply) mutable {
+    wire::Reply reply;
+    reply.mutable_safety()->set_view(view);
+    answer(asked++, *reply.mutable_safety());
+    return process.after(delay, [reply, on_reply]() mutable { on_reply(reply); });
+  };
+  std::optional<wire::Safety> result;
+  const Pending running = repair::survey_safety(process.runtime(), transport, members, "",
+                                                [&](wire::Safety safety) { result = safety; });
+  world.run_for(5min);
+  return result.value();
+}
+
+TEST(Survey, MayTakeAnyTime) {
+  EXPECT_TRUE(repair::is_safe(survey(20'000, 1500ms, [](int, wire::Safety&) {})));
+}
+
+TEST(Survey, SaysYesOnlyAfterTwoPassesBetweenWhichNoObjectionHasLeftAMember) {
+  const auto if_they_leave_until = [](int last) {
+    return survey(1, 1ms, [=](int i, wire::Safety& part) { part.set_epoch(std::min(i, last)); });
+  };
+  EXPECT_TRUE(repair::is_safe(if_they_leave_until(2)));
+  EXPECT_THAT(repair::why_not_safe(if_they_leave_until(100), true),
+              testing::HasSubstr("not known to be whole"));
+}
+
+TEST(Survey, CountsASessionOnceHoweverManyMembersObjectToIt) {
+  const auto object = [](int, wire::Safety& part) { repair::add_unchecked("s", part); };
+  EXPECT_THAT(repair::why_not_safe(survey(3, 1ms, object), true),
+              testing::HasSubstr("whole: 1\n  s: its steward"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
