@@ -18,7 +18,7 @@ class Eviction : public ClusterTest {
   void set_min_idle(std::chrono::milliseconds time) {
     wire::Steer steer;
     steer.set_min_idle_ms(time.count());
-    must(cli::run_admin({.seeds = cluster->seeds()}, steer));
+    cli::run_admin({.seeds = cluster->seeds()}, steer);
   }
 };
 

@@ -74,7 +74,7 @@ Cluster::Cluster(const Shape& shape) : dir_(make_temporary_dir()), keeper_(start
     shut_down();
     throw std::runtime_error("the cluster did not start: " + why);
   }
-  record_ = must(cli::LocalCluster::load(ready));
+  record_ = cli::LocalCluster::load(ready);
 }
 
 Cluster::~Cluster() { shut_down(); }
@@ -114,7 +114,7 @@ void Cluster::inflict(Fault fault, const Names& names) {
 
   for (const pid_t pid : pids) kill(pid, fault == Fault::kStop ? SIGTERM : SIGSTOP);
   if (fault == Fault::kFreeze) return;
-  if (fault != Fault::kStop) must(cli::kill_and_wait(pids));
+  if (fault != Fault::kStop) cli::kill_and_wait(pids);
   if (!eventually([&] { return std::ranges::all_of(pids, cli::has_exited); })) {
     throw std::runtime_error("a node ignores SIGTERM");
   }
@@ -128,7 +128,7 @@ void Cluster::revive(const Names& names) {
   std::vector<Address> nodes;
   for (cli::LocalProcess* process : find(names)) {
     if (ended_.erase(process->name) > 0) {
-      process->pid = must(cli::spawn(process->command, process->log));
+      process->pid = cli::spawn(process->command, process->log);
     } else {
       kill(process->pid, SIGCONT);
     }
@@ -143,13 +143,13 @@ void Cluster::revive(const Names& names) {
   if (!serve) throw std::runtime_error("a node did not come back\n" + casualties());
 }
 
-ClusterReport Cluster::report() { return must(cli::ask_for_report(loop_, record_.seeds(), 60s)); }
+ClusterReport Cluster::report() { return cli::ask_for_report(loop_, {seeds(), 60s}); }
 
 wire::Manifest Cluster::manifest(const std::string& session) {
   wire::Request request;
   request.mutable_lookup()->set_session(session);
   request.mutable_lookup()->set_linearizable(true);
-  return must(cli::ask_any(loop_, record_.seeds(), request, 60s)).view().manifest();
+  return cli::ask_any(loop_, record_.seeds(), request, 60s).view().manifest();
 }
 
 Names Cluster::first_racks(const std::string& session, int count) {

@@ -6,12 +6,12 @@
 
 namespace shardkeep::cli {
 
-Status run_admin(const ClientOptions& cluster, const wire::Steer& steer);
+void run_admin(const ClientOptions& cluster, const wire::Steer& steer);
 
 // Forgets the node of this name, or all nodes of this rack, provided that they are down.
-Status run_forget(const ClientOptions& cluster, const std::string& name);
+void run_forget(const ClientOptions& cluster, const std::string& name);
 
 // Fails, with the reasons, unless it is safe to stop the node or rack of this name now.
-Status run_ok_to_stop(const ClientOptions& cluster, const std::string& name);
+void run_ok_to_stop(const ClientOptions& cluster, const std::string& name);
 
 }  // namespace shardkeep::cli

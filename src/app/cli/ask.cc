@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "app/client/seeds.h"
+#include "app/daemon/fatal_error.h"
+
 namespace shardkeep::cli {
 namespace {
 
@@ -33,13 +36,13 @@ std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& no
   return ask(loop, nodes, request, timeout, /*one_will_do=*/false);
 }
 
-Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
-                            const wire::Request& request, Duration timeout) {
+wire::Reply ask_any(EventLoop& loop, const std::vector<Address>& nodes,
+                    const wire::Request& request, Duration timeout) {
   auto replies = ask(loop, nodes, request, timeout, /*one_will_do=*/true);
   const auto good = std::ranges::find_if(replies, is_ok);
   if (good != replies.end()) return std::move(*good);
   for (const wire::Reply& reply : replies) {
-    if (reply.status() == wire::Reply::DENIED) return Error{ErrorCode::kDenied, reply.detail()};
+    if (reply.status() == wire::Reply::DENIED) throw FatalError(ErrorCode::kDenied, reply.detail());
   }
   // Prefer the error of a node that answered, which says more than UNREACHABLE.
   std::string why = "there is none to ask";
@@ -47,22 +50,23 @@ Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
     why = reply.detail().empty() ? wire::Reply::Status_Name(reply.status()) : reply.detail();
     if (reply.status() != wire::Reply::UNREACHABLE) break;
   }
-  return Error{ErrorCode::kUnavailable, "no node could answer (" + why + ")"};
+  throw FatalError(ErrorCode::kUnavailable, "no node could answer (" + why + ")");
 }
 
-Result<ClusterReport> ask_for_report(EventLoop& loop, const std::vector<Address>& seeds,
-                                     Duration timeout) {
+wire::Members list_members(EventLoop& loop, const ClientOptions& cluster) {
   wire::Request request;
   request.mutable_list_members();
-  const auto reply = ask_any(loop, seeds, request, timeout);
-  if (!reply) return reply.error();
+  const std::vector<Address> seeds = or_throw(find_seeds(cluster.seeds));
+  return ask_any(loop, seeds, request, cluster.timeout).members();
+}
 
+ClusterReport ask_for_report(EventLoop& loop, const ClientOptions& cluster) {
   ClusterReport seen;
-  const Pending asking =
-      collect_report(loop.runtime(), loop.transport(), reply->members(), [&](ClusterReport result) {
-        seen = std::move(result);
-        loop.stop();
-      });
+  const Pending asking = collect_report(loop.runtime(), loop.transport(),
+                                        list_members(loop, cluster), [&](ClusterReport result) {
+                                          seen = std::move(result);
+                                          loop.stop();
+                                        });
   loop.run();
   return seen;
 }

@@ -5,6 +5,7 @@
 
 #include "io/monitor/cluster_report.h"
 #include "io/net/event_loop.h"
+#include "shardkeep/client.h"
 
 namespace shardkeep::cli {
 
@@ -12,11 +13,11 @@ namespace shardkeep::cli {
 std::vector<wire::Reply> ask_all(EventLoop& loop, const std::vector<Address>& nodes,
                                  const wire::Request& request, Duration timeout);
 
-// The first reply that is OK. Without one, says what went wrong.
-Result<wire::Reply> ask_any(EventLoop& loop, const std::vector<Address>& nodes,
-                            const wire::Request& request, Duration timeout);
+// The first reply that is OK. Without one, throws what went wrong.
+wire::Reply ask_any(EventLoop& loop, const std::vector<Address>& nodes,
+                    const wire::Request& request, Duration timeout);
 
-Result<ClusterReport> ask_for_report(EventLoop& loop, const std::vector<Address>& seeds,
-                                     Duration timeout);
+wire::Members list_members(EventLoop& loop, const ClientOptions& cluster);
+ClusterReport ask_for_report(EventLoop& loop, const ClientOptions& cluster);
 
 }  // namespace shardkeep::cli

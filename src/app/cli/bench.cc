@@ -13,7 +13,7 @@
 #include "app/cli/bench_session.h"
 #include "app/cli/progress.h"
 #include "app/client/credentials.h"
-#include "app/client/seeds.h"
+#include "app/daemon/fatal_error.h"
 #include "base/hash.h"
 
 namespace shardkeep::cli {
@@ -149,42 +149,36 @@ class Bench {
 
 // The sessions take at most half of the cluster's room. Only an administrator may ask for that, so
 // a tenant gets the usual size.
-Result<uint64_t> session_bytes_that_fit(const ClientOptions& cluster, const BenchOptions& options) {
-  const auto seeds = find_seeds(cluster.seeds);
-  if (!seeds) return seeds.error();
-  const auto credentials = find_credentials(cluster);
-  if (!credentials) return credentials.error();
-  EventLoop loop(*credentials);
-  const auto report = ask_for_report(loop, *seeds, cluster.timeout);
-  if (report.is(ErrorCode::kDenied)) return kUsualSessionBytes;
-  if (!report) return report.error();
-  return std::clamp<uint64_t>(report->room.critical_bytes / 2 / options.sessions,
-                              options.block_bytes, kUsualSessionBytes);
+uint64_t session_bytes_that_fit(const ClientOptions& cluster, const BenchOptions& options) {
+  EventLoop loop(or_throw(find_credentials(cluster)));
+  try {
+    const Room room = ask_for_report(loop, cluster).room;
+    return std::clamp<uint64_t>(room.critical_bytes / 2 / options.sessions, options.block_bytes,
+                                kUsualSessionBytes);
+  } catch (const FatalError& error) {
+    if (error.code != ErrorCode::kDenied) throw;
+    return kUsualSessionBytes;
+  }
 }
 
 }  // namespace
 
-Status run_bench(const ClientOptions& cluster, BenchOptions options) {
+void run_bench(const ClientOptions& cluster, BenchOptions options) {
   if (options.block_bytes > kMaxBlockBytes) {
-    return Error{ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB"};
+    throw FatalError(ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB");
   }
-  if (options.session_bytes == 0) {
-    const auto fitting = session_bytes_that_fit(cluster, options);
-    if (!fitting) return fitting.error();
-    options.session_bytes = *fitting;
-  }
+  if (options.session_bytes == 0) options.session_bytes = session_bytes_that_fit(cluster, options);
   if (const uint64_t blocks = options.session_bytes / options.block_bytes;
       blocks == 0 || blocks > kMaxBlocks) {
-    return Error{ErrorCode::kInvalid,
-                 fmt::format("--session-size: give between 1 and {} blocks", kMaxBlocks)};
+    throw FatalError(ErrorCode::kInvalid,
+                     fmt::format("--session-size: give between 1 and {} blocks", kMaxBlocks));
   }
-  auto client = Client::connect(cluster);
-  if (!client) return client.error();
+  auto client = or_throw(Client::connect(cluster));
   // A wrong address or token shows here, while there is nothing to clean up.
-  if (const auto listed = client->sessions("bench-"); !listed) return listed.error();
+  or_throw(client.sessions("bench-"));
 
   catch_signals();
-  Bench bench(cluster, options, *std::move(client));
+  Bench bench(cluster, options, std::move(client));
   const Status measured = bench.measure();
   const Status cleaned = bench.clean_up();
   const auto render = options.json ? bench_json : bench_table;
@@ -194,7 +188,7 @@ Status run_bench(const ClientOptions& cluster, BenchOptions options) {
     throw std::runtime_error("the cluster returned WRONG DATA: " + measured.error().message);
   }
   if (caught_signal != 0) std::raise(caught_signal);
-  return measured ? cleaned : measured;
+  or_throw(measured ? cleaned : measured);
 }
 
 }  // namespace shardkeep::cli

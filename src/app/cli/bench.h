@@ -17,6 +17,6 @@ struct BenchOptions {
 
 // Deletes its sessions however it ends. After SIGINT, SIGTERM or SIGHUP it then ends the process by
 // that signal. Throws if the cluster returned wrong data, for which there is no ErrorCode.
-Status run_bench(const ClientOptions& cluster, BenchOptions options);
+void run_bench(const ClientOptions& cluster, BenchOptions options);
 
 }  // namespace shardkeep::cli

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "app/daemon/fatal_error.h"
+
 namespace shardkeep::cli {
 namespace {
 
@@ -37,24 +39,23 @@ void apply_setting(std::string key, const toml::node& value, CLI::App& command) 
 
 }  // namespace
 
-Status apply_config_file(const std::string& path, CLI::App& command) {
+void apply_config_file(const std::string& path, CLI::App& command) {
   const auto bad = [&](const toml::source_region& where, std::string_view why) {
-    return Error{ErrorCode::kInvalid, fmt::format("{}:{}: {}", path, where.begin.line, why)};
+    return FatalError(ErrorCode::kInvalid, fmt::format("{}:{}: {}", path, where.begin.line, why));
   };
   toml::table settings;
   try {
     settings = toml::parse_file(path);
   } catch (const toml::parse_error& error) {
-    return bad(error.source(), error.description());
+    throw bad(error.source(), error.description());
   }
   for (const auto& [key, value] : settings) {
     try {
       apply_setting(std::string(key.str()), value, command);
     } catch (const CLI::Error& error) {
-      return bad(key.source(), error.what());
+      throw bad(key.source(), error.what());
     }
   }
-  return Ok{};
 }
 
 }  // namespace shardkeep::cli

@@ -10,6 +10,6 @@ namespace shardkeep::cli {
 
 // Treats each key of a TOML file as the flag of that name, unless that flag was given. So a setting
 // is declared, checked and explained in one place.
-Status apply_config_file(const std::string& path, CLI::App& command);
+void apply_config_file(const std::string& path, CLI::App& command);
 
 }  // namespace shardkeep::cli

@@ -11,6 +11,7 @@
 
 #include "app/cli/progress.h"
 #include "app/daemon/config.h"
+#include "app/daemon/fatal_error.h"
 #include "core/placement/code.h"
 
 namespace shardkeep::cli {
@@ -28,14 +29,14 @@ constexpr int kLastPort = 32'767;
 constexpr int kPortStride = 64;
 constexpr int kPortAttempts = 200;
 
-Status check_racks(const UpOptions& options) {
+void check_racks(const UpOptions& options) {
   wire::ClusterSettings settings;
   settings.set_tolerance(options.tolerance);
-  if (auto valid = validate(settings); !valid) return valid;
+  or_throw(validate(settings));
   if (options.racks * options.nodes_per_rack > kMaxNodes) {
-    return Error{ErrorCode::kInvalid, fmt::format("`up` starts at most {} nodes", kMaxNodes)};
+    throw FatalError(ErrorCode::kInvalid, fmt::format("`up` starts at most {} nodes", kMaxNodes));
   }
-  if (options.racks >= fewest_racks(settings)) return Ok{};
+  if (options.racks >= fewest_racks(settings)) return;
 
   std::string message = fmt::format("a tolerance of {} needs --racks {} or more",
                                     tolerance_of(settings), fewest_racks(settings));
@@ -45,7 +46,7 @@ Status check_racks(const UpOptions& options) {
     message += fmt::format("; for {} racks, add --tolerance {}", options.racks, lower);
     break;
   }
-  return Error{ErrorCode::kInvalid, message};
+  throw FatalError(ErrorCode::kInvalid, message);
 }
 
 uint64_t available_memory_bytes() {
@@ -64,7 +65,7 @@ struct Arenas {
   bool in_shared_memory = true;
 };
 
-Result<Arenas> fit_arenas(uint64_t asked_bytes, uint64_t nodes) {
+Arenas fit_arenas(uint64_t asked_bytes, uint64_t nodes) {
   const uint64_t memory_each = available_memory_bytes() / nodes;
   std::error_code missing;
   const auto shared = std::filesystem::space(kSharedMemory, missing);
@@ -79,11 +80,11 @@ Result<Arenas> fit_arenas(uint64_t asked_bytes, uint64_t nodes) {
       fmt::print(stderr, "Memory is short, so each node gets {}.\n", format_bytes(bytes));
     }
   }
-  if (bytes < kMinMemoryBytes) return Error{ErrorCode::kInvalid, "--memory: a node needs 1MiB"};
+  if (bytes < kMinMemoryBytes) throw FatalError(ErrorCode::kInvalid, "--memory: a node needs 1MiB");
   if (bytes > memory_each) {
-    return Error{ErrorCode::kFull,
-                 fmt::format("this machine has only {} for each of {} nodes: lower --memory",
-                             format_bytes(memory_each), nodes)};
+    throw FatalError(ErrorCode::kFull,
+                     fmt::format("this machine has only {} for each of {} nodes: lower --memory",
+                                 format_bytes(memory_each), nodes));
   }
   if (bytes > shared_each) {
     fmt::print(stderr, "{} is too small, so the arenas are ordinary files, which is slower.\n",
@@ -103,7 +104,7 @@ bool reserve(int port, std::vector<File>& reserved) {
 }
 
 // Gives the first of `count` ports in a row.
-Result<int> reserve_ports(int count, Random& random, std::vector<File>& reserved) {
+int reserve_ports(int count, Random& random, std::vector<File>& reserved) {
   const int strides = (kLastPort - kFirstPort - count) / kPortStride;
   for (int attempt = 0; attempt < kPortAttempts; ++attempt) {
     reserved.clear();
@@ -112,7 +113,8 @@ Result<int> reserve_ports(int count, Random& random, std::vector<File>& reserved
     while (port < first + count && reserve(port, reserved)) ++port;
     if (port == first + count) return first;
   }
-  return Error{ErrorCode::kUnavailable, fmt::format("cannot find {} free ports in a row", count)};
+  throw FatalError(ErrorCode::kUnavailable,
+                   fmt::format("cannot find {} free ports in a row", count));
 }
 
 Address loopback(int port) { return fmt::format("127.0.0.1:{}", port); }
@@ -196,23 +198,20 @@ void lay_out_nodes(const UpOptions& options, const Arenas& arenas, int first_por
 
 }  // namespace
 
-Result<ClusterLayout> lay_out_cluster(const UpOptions& options) {
-  if (auto enough = check_racks(options); !enough) return enough.error();
+ClusterLayout lay_out_cluster(const UpOptions& options) {
+  check_racks(options);
   const auto etcd = find_etcd();
-  if (!etcd) return etcd.error();
   const int nodes = options.racks * options.nodes_per_rack;
   const auto arenas = fit_arenas(options.memory_bytes, nodes);
-  if (!arenas) return arenas.error();
 
   ClusterLayout layout;
   Random random(std::random_device{}());
   const int etcd_ports = 2 * options.etcd_members;
   const auto first_port = reserve_ports(etcd_ports + 2 * nodes, random, layout.ports);
-  if (!first_port) return first_port.error();
 
   layout.cluster.data = fmt::format("{}/shardkeep-{:08x}", options.dir, random.next() >> 32);
-  lay_out_etcd(options, *etcd, *first_port, layout.cluster);
-  lay_out_nodes(options, *arenas, *first_port + etcd_ports, layout.cluster);
+  lay_out_etcd(options, etcd, first_port, layout.cluster);
+  lay_out_nodes(options, arenas, first_port + etcd_ports, layout.cluster);
   return layout;
 }
 

@@ -15,6 +15,6 @@ struct ClusterLayout {
 };
 
 // Changes nothing. Prints a note wherever it departs from the defaults.
-Result<ClusterLayout> lay_out_cluster(const UpOptions& options);
+ClusterLayout lay_out_cluster(const UpOptions& options);
 
 }  // namespace shardkeep::cli

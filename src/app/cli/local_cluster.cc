@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "app/daemon/disk.h"
+#include "app/daemon/fatal_error.h"
 #include "app/daemon/file.h"
 #include "app/daemon/witness_segment.h"
 
@@ -55,26 +56,26 @@ std::vector<pid_t> processes_of(const LocalCluster& cluster) {
 
 }  // namespace
 
-Result<LocalCluster> LocalCluster::load(const std::filesystem::path& file) {
+LocalCluster LocalCluster::load(const std::filesystem::path& file) {
   std::ifstream input(file);
-  if (!input) return file_error("read", file);
+  if (!input) throw FatalError(file_error("read", file));
   try {
     const json::value root = json::parse(std::string(std::istreambuf_iterator(input), {}));
     return LocalCluster{.data = json::value_to<std::string>(root.at("data")),
                         .etcd = from_json(root.at("etcd")),
                         .nodes = from_json(root.at("nodes"))};
   } catch (const std::exception&) {
-    return Error{ErrorCode::kInvalid,
-                 file.string() + " is damaged, or is not from `shardkeep up`: move it away"};
+    throw FatalError(ErrorCode::kInvalid,
+                     file.string() + " is damaged, or is not from `shardkeep up`: move it away");
   }
 }
 
-Status LocalCluster::save(const std::filesystem::path& file) const {
+void LocalCluster::save(const std::filesystem::path& file) const {
   const json::object root{{"seeds", fmt::format("{}", fmt::join(seeds(), ","))},
                           {"nodes", to_json(nodes)},
                           {"etcd", to_json(etcd)},
                           {"data", data}};
-  return write_durably(file, json::serialize(root) + "\n");
+  or_throw(write_durably(file, json::serialize(root) + "\n"));
 }
 
 std::vector<Address> LocalCluster::seeds() const {
@@ -89,12 +90,11 @@ bool LocalCluster::has_remains() const {
   });
 }
 
-Status LocalCluster::destroy() const {
-  if (auto killed = kill_and_wait(processes_of(*this)); !killed) return killed;
+void LocalCluster::destroy() const {
+  kill_and_wait(processes_of(*this));
   for (const auto& node : nodes) std::filesystem::remove(node.arena);
   remove_orphaned_witnesses();
   std::filesystem::remove_all(data);
-  return Ok{};
 }
 
 }  // namespace shardkeep::cli

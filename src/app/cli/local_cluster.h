@@ -22,15 +22,15 @@ struct LocalProcess {
 };
 
 struct LocalCluster {
-  static Result<LocalCluster> load(const std::filesystem::path& file);
-  Status save(const std::filesystem::path& file) const;
+  static LocalCluster load(const std::filesystem::path& file);
+  void save(const std::filesystem::path& file) const;
 
   std::vector<Address> seeds() const;
 
   // Whether a process still runs, or an arena still holds data.
   bool has_remains() const;
   // Kills the processes, and deletes all but the logs.
-  Status destroy() const;
+  void destroy() const;
 
   std::string data;  // A folder of our own making, with etcd's data and the nodes' ids.
   std::vector<LocalProcess> etcd;

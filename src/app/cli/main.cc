@@ -13,6 +13,7 @@
 #include "app/cli/status.h"
 #include "app/cli/up.h"
 #include "app/client/seeds.h"
+#include "app/daemon/fatal_error.h"
 #include "app/daemon/node.h"
 #include "io/crypto/watched_files.h"
 
@@ -26,30 +27,13 @@ constexpr const char* kExitCodes =
     "10 denied.";
 
 int exit_code(ErrorCode code) {
-  switch (code) {
-    case ErrorCode::kInvalid:
-      return 2;
-    case ErrorCode::kNotFound:
-      return 3;
-    case ErrorCode::kExists:
-      return 4;
-    case ErrorCode::kLost:
-      return 5;
-    case ErrorCode::kUnavailable:
-      return 6;
-    case ErrorCode::kInDoubt:
-      return 7;
-    case ErrorCode::kFenced:
-      return 8;
-    case ErrorCode::kFull:
-      return 9;
-    case ErrorCode::kDenied:
-      return 10;
-  }
-  return 1;
+  using enum ErrorCode;
+  constexpr std::array kFromTwo{kInvalid, kNotFound, kExists, kLost,  kUnavailable,
+                                kInDoubt, kFenced,   kFull,   kDenied};
+  return 2 + static_cast<int>(std::ranges::find(kFromTwo, code) - kFromTwo.begin());
 }
 
-// The options that a command's flags fill in, and the command's outcome.
+// The options that a command's flags fill in.
 struct Invocation {
   ClientOptions client;
   UpOptions up{.dir = default_cluster_dir()};
@@ -68,7 +52,6 @@ struct Invocation {
   wire::Steer steer;
   std::chrono::milliseconds min_idle{0};
   std::string node_or_rack;
-  Status outcome = Ok{};
 };
 
 template <typename Bytes>
@@ -125,11 +108,11 @@ void add_up_and_down(CLI::App& app, Invocation& in) {
       ->capture_default_str();
   up.add_option("--tls", in.up.tls, "A folder from `shardkeep certs`: use TLS, and demand tokens");
   up.add_flag("--detach", in.up.detach, "Return once it is ready, instead of waiting for Ctrl-C");
-  up.callback([&in] { in.outcome = run_up(in.up); });
+  up.callback([&in] { run_up(in.up); });
 
   CLI::App& down = *app.add_subcommand("down", "Stop a cluster that `up` started; its data goes");
   down.add_option("--dir", in.up.dir, "As given to `up`")->capture_default_str();
-  down.callback([&in] { in.outcome = run_down(in.up.dir); });
+  down.callback([&in] { run_down(in.up.dir); });
 }
 
 void add_kill_and_restart(CLI::App& app, Invocation& in) {
@@ -141,8 +124,8 @@ void add_kill_and_restart(CLI::App& app, Invocation& in) {
     command->add_option("--dir", in.up.dir, "As given to `up`")->capture_default_str();
   }
   kill.add_flag("--wipe", in.wipe, "They lose their memory too, as in a power cut");
-  kill.callback([&in] { in.outcome = run_kill(in.up.dir, in.victims, in.wipe); });
-  restart.callback([&in] { in.outcome = run_restart(in.up.dir, in.victims); });
+  kill.callback([&in] { run_kill(in.up.dir, in.victims, in.wipe); });
+  restart.callback([&in] { run_restart(in.up.dir, in.victims); });
 }
 
 void add_node(CLI::App& app, Invocation& in) {
@@ -194,8 +177,8 @@ void add_node(CLI::App& app, Invocation& in) {
       ->group(founding);
 
   node.callback([&in, &node] {
-    if (!in.config_file.empty()) in.outcome = apply_config_file(in.config_file, node);
-    if (in.outcome) in.outcome = run_node(in.node);
+    if (!in.config_file.empty()) apply_config_file(in.config_file, node);
+    run_node(in.node);
   });
 }
 
@@ -204,7 +187,7 @@ void add_status(CLI::App& app, Invocation& in) {
       add_client_command(app, in, "status", "Show the nodes, memory, repair and alarms");
   status.add_flag("--json", in.status.json, "As one line of JSON, with every node's counters");
   status.add_flag("--watch", in.status.watch, "Again every second, until Ctrl-C");
-  status.callback([&in] { in.outcome = run_status(in.client, in.status); });
+  status.callback([&in] { run_status(in.client, in.status); });
 }
 
 void add_put_and_get(CLI::App& app, Invocation& in) {
@@ -218,7 +201,7 @@ void add_put_and_get(CLI::App& app, Invocation& in) {
   add_seconds(put, "--ttl", in.put.ttl, "Delete a new session once it has been idle this long");
   put.add_flag("--evictable", in.put.evictable,
                "Let a new session be deleted when it is idle and memory runs short");
-  put.callback([&in] { in.outcome = run_put(in.client, in.session, in.put); });
+  put.callback([&in] { run_put(in.client, in.session, in.put); });
 
   CLI::App& get =
       add_client_command(app, in, "get", "Write a session's blocks to a file; fences nobody");
@@ -227,7 +210,7 @@ void add_put_and_get(CLI::App& app, Invocation& in) {
   get.add_flag("--critical", in.get.critical, "Only the critical blocks");
   get.add_flag("--salvage", in.get.salvage,
                "Even if the end of the log is lost; acknowledged writes may be missing then");
-  get.callback([&in] { in.outcome = run_get(in.client, in.session, in.get); });
+  get.callback([&in] { run_get(in.client, in.session, in.get); });
 }
 
 void add_ls_and_rm(CLI::App& app, Invocation& in) {
@@ -236,12 +219,12 @@ void add_ls_and_rm(CLI::App& app, Invocation& in) {
   ls.add_option("--prefix", in.list.prefix, "Only sessions that start with it")->excludes(session);
   ls.add_flag("-l,--long", in.list.is_long,
               "With each session's size and age (default: on a terminal)");
-  ls.callback([&in] { in.outcome = run_ls(in.client, in.session, in.list); });
+  ls.callback([&in] { run_ls(in.client, in.session, in.list); });
 
   CLI::App& rm = add_client_command(app, in, "rm", "Fence a session's owner, and delete it");
   rm.add_option("SESSION", in.session)->required();
   rm.add_flag("--force", in.remove.force, "Without fencing, for a session whose nodes are gone");
-  rm.callback([&in] { in.outcome = run_rm(in.client, in.session, in.remove); });
+  rm.callback([&in] { run_rm(in.client, in.session, in.remove); });
 }
 
 void add_recover(CLI::App& app, Invocation& in) {
@@ -251,7 +234,7 @@ void add_recover(CLI::App& app, Invocation& in) {
   recover.add_option("SESSION", in.session)->required();
   recover.add_flag("--force", in.recover.force,
                    "Even if its nodes may return; stop its owner first");
-  recover.callback([&in] { in.outcome = run_recover(in.client, in.session, in.recover); });
+  recover.callback([&in] { run_recover(in.client, in.session, in.recover); });
 }
 
 void add_bench(CLI::App& app, Invocation& in) {
@@ -271,11 +254,11 @@ void add_bench(CLI::App& app, Invocation& in) {
       ->check(CLI::Range(1, 10'000))
       ->capture_default_str();
   bench.add_flag("--json", options.json, "The figures as one line of JSON");
-  bench.callback([&in] { in.outcome = run_bench(in.client, in.bench); });
+  bench.callback([&in] { run_bench(in.client, in.bench); });
 }
 
 void add_drain_and_undrain(CLI::App& app, Invocation& in) {
-  const auto steer = [&in] { in.outcome = run_admin(in.client, in.steer); };
+  const auto steer = [&in] { run_admin(in.client, in.steer); };
   CLI::App& drain = add_client_command(
       app, in, "drain", "Copy all data off a node or a rack, and keep new data away");
   drain
@@ -297,14 +280,14 @@ void add_forget(CLI::App& app, Invocation& in) {
   CLI::App& forget = add_client_command(app, in, "forget",
                                         "Take a node or a rack that is gone for good off the list");
   forget.add_option("NODE|RACK", in.node_or_rack)->required();
-  forget.callback([&in] { in.outcome = run_forget(in.client, in.node_or_rack); });
+  forget.callback([&in] { run_forget(in.client, in.node_or_rack); });
 }
 
 void add_ok_to_stop(CLI::App& app, Invocation& in) {
   CLI::App& ask = add_client_command(app, in, "ok-to-stop",
                                      "Exit with 0 only if it is safe to stop a node or a rack now");
   ask.add_option("NODE|RACK", in.node_or_rack)->required();
-  ask.callback([&in] { in.outcome = run_ok_to_stop(in.client, in.node_or_rack); });
+  ask.callback([&in] { run_ok_to_stop(in.client, in.node_or_rack); });
 }
 
 void add_repair(CLI::App& app, Invocation& in) {
@@ -336,7 +319,7 @@ void add_repair(CLI::App& app, Invocation& in) {
       "--grace", [&steer](bool off) { steer.set_eager(off); },
       "Off: repair waits for no node, and forgets that it has flapped");
   repair.require_option();
-  repair.callback([&in] { in.outcome = run_admin(in.client, in.steer); });
+  repair.callback([&in] { run_admin(in.client, in.steer); });
 }
 
 void add_eviction(CLI::App& app, Invocation& in) {
@@ -347,7 +330,7 @@ void add_eviction(CLI::App& app, Invocation& in) {
   eviction.get_option("--min-idle")->required();
   eviction.callback([&in] {
     in.steer.set_min_idle_ms(in.min_idle.count());
-    in.outcome = run_admin(in.client, in.steer);
+    run_admin(in.client, in.steer);
   });
 }
 
@@ -379,22 +362,22 @@ int run(int argc, char** argv) {
   add_forget(app, in);
   add_repair(app, in);
   add_eviction(app, in);
-  add_secret_commands(app, in.outcome);
+  add_secret_commands(app);
 
   allow_many_connections();
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : exit_code(ErrorCode::kInvalid);
+  } catch (const FatalError& error) {
+    fmt::print(stderr, "shardkeep: {} [{}]\n", error.what(), name_of(error.code));
+    return exit_code(error.code);
   }
   if (app.get_subcommands().empty()) {
     fmt::print(stderr, "{}", app.help());
     return exit_code(ErrorCode::kInvalid);
   }
-  if (in.outcome) return 0;
-  const Error& error = in.outcome.error();
-  fmt::print(stderr, "shardkeep: {} [{}]\n", error.message, name_of(error.code));
-  return exit_code(error.code);
+  return 0;
 }
 
 }  // namespace

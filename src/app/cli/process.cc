@@ -11,6 +11,7 @@
 #include <sstream>
 #include <thread>
 
+#include "app/daemon/fatal_error.h"
 #include "app/daemon/file.h"
 #include "base/runtime.h"
 
@@ -28,7 +29,7 @@ Command command_of(const std::filesystem::path& process) {
 
 }  // namespace
 
-Result<pid_t> spawn(const Command& command, const std::filesystem::path& log) {
+pid_t spawn(const Command& command, const std::filesystem::path& log) {
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
@@ -53,7 +54,7 @@ Result<pid_t> spawn(const Command& command, const std::filesystem::path& log) {
   posix_spawn_file_actions_destroy(&files);
   if (error == 0) return process;
   errno = error;
-  return file_error("start", command[0]);
+  throw FatalError(file_error("start", command[0]));
 }
 
 std::vector<pid_t> running(const std::vector<Command>& commands) {
@@ -80,31 +81,30 @@ bool has_exited(pid_t process) {
   return true;
 }
 
-Status kill_and_wait(const std::vector<pid_t>& processes) {
+void kill_and_wait(const std::vector<pid_t>& processes) {
   for (const pid_t process : processes) {
     if (kill(process, SIGKILL) != 0 && errno == EPERM) {
-      return Error{ErrorCode::kDenied, fmt::format("process {} is another user's", process)};
+      throw FatalError(ErrorCode::kDenied, fmt::format("process {} is another user's", process));
     }
   }
   const Time deadline = Time::clock::now() + kExitTimeout;
   while (!std::ranges::all_of(processes, has_exited)) {
     if (Time::clock::now() > deadline) {
-      return Error{ErrorCode::kUnavailable, "a process of the cluster will not exit"};
+      throw FatalError(ErrorCode::kUnavailable, "a process of the cluster will not exit");
     }
     std::this_thread::sleep_for(10ms);
   }
-  return Ok{};
 }
 
-Result<std::filesystem::path> find_etcd() {
+std::filesystem::path find_etcd() {
   const char* path = std::getenv("PATH");
   std::istringstream folders(path == nullptr ? "/usr/bin" : path);
   for (std::string folder; std::getline(folders, folder, ':');) {
     const auto program = std::filesystem::path(folder) / "etcd";
     if (access(program.c_str(), X_OK) == 0 && is_regular_file(program)) return absolute(program);
   }
-  return Error{ErrorCode::kNotFound,
-               "etcd is not on the PATH: run tools/setup, or `apt-get install etcd-server`"};
+  throw FatalError(ErrorCode::kNotFound,
+                   "etcd is not on the PATH: run tools/setup, or `apt-get install etcd-server`");
 }
 
 }  // namespace shardkeep::cli

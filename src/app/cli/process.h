@@ -14,15 +14,15 @@ namespace shardkeep::cli {
 using Command = std::vector<std::string>;
 
 // Starts it in a session of its own, with its output in `log`.
-Result<pid_t> spawn(const Command& command, const std::filesystem::path& log);
+pid_t spawn(const Command& command, const std::filesystem::path& log);
 
 // The processes that run exactly one of these commands. A remembered pid is not enough: the node
 // may have been restarted by hand, and the number may have been reused.
 std::vector<pid_t> running(const std::vector<Command>& commands);
 
 bool has_exited(pid_t process);
-Status kill_and_wait(const std::vector<pid_t>& processes);
+void kill_and_wait(const std::vector<pid_t>& processes);
 
-Result<std::filesystem::path> find_etcd();
+std::filesystem::path find_etcd();
 
 }  // namespace shardkeep::cli

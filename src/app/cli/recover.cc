@@ -5,6 +5,8 @@
 #include <cstdio>
 #include <vector>
 
+#include "app/daemon/fatal_error.h"
+
 namespace shardkeep::cli {
 namespace {
 
@@ -35,35 +37,32 @@ std::string format_ranges(const std::vector<uint32_t>& indexes) {
 
 }  // namespace
 
-Status run_recover(const ClientOptions& cluster, const std::string& name,
-                   const RecoverOptions& options) {
-  auto client = Client::connect(cluster);
-  if (!client) return client.error();
-  const auto recovery = client->recover(name, options);
-  if (!recovery) return recovery.error();
-  if (!recovery->was_lost) {
+void run_recover(const ClientOptions& cluster, const std::string& name,
+                 const RecoverOptions& options) {
+  auto client = or_throw(Client::connect(cluster));
+  const auto recovery = or_throw(client.recover(name, options));
+  if (!recovery.was_lost) {
     fmt::print("{}: can be resumed as it is, so nothing was changed\n", name);
-    return Ok{};
+    return;
   }
   fmt::print(
       "{}: recovered with {} block{}, and can be resumed and written again.\n"
       "This is the latest state that any node remembers. Acknowledged writes after it may be\n"
       "missing: appended blocks may be absent, overwritten blocks may have older bytes, and\n"
       "truncated blocks may be back.\n",
-      name, recovery->blocks, recovery->blocks == 1 ? "" : "s");
+      name, recovery.blocks, recovery.blocks == 1 ? "" : "s");
   std::fflush(stdout);
 
-  const auto lost = find_lost_blocks(*client, name);
+  const auto lost = find_lost_blocks(client, name);
   if (!lost) {
-    return Error{lost.error().code,
-                 "it is recovered, but its blocks could not be checked: " + lost.error().message};
+    throw FatalError(lost.error().code, "it is recovered, but its blocks could not be checked: " +
+                                            lost.error().message);
   }
   if (lost->empty()) {
     fmt::print("Every block that it has can be read.\n");
   } else {
     fmt::print("These blocks are lost, so overwrite or truncate them: {}\n", format_ranges(*lost));
   }
-  return Ok{};
 }
 
 }  // namespace shardkeep::cli

@@ -7,7 +7,7 @@
 
 namespace shardkeep::cli {
 
-Status run_recover(const ClientOptions& cluster, const std::string& name,
-                   const RecoverOptions& options);
+void run_recover(const ClientOptions& cluster, const std::string& name,
+                 const RecoverOptions& options);
 
 }  // namespace shardkeep::cli

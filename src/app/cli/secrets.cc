@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "app/daemon/fatal_error.h"
 #include "io/crypto/certificates.h"
 #include "io/crypto/tls.h"
 #include "io/crypto/token.h"
@@ -19,12 +20,12 @@ struct SecretOptions {
   std::filesystem::path keys_file() const { return std::filesystem::path(folder) / kTokenKeysFile; }
 };
 
-Status run_certs(const SecretOptions& options) {
-  if (Status made = make_certificates(options.folder, options.certificates); !made) return made;
+void run_certs(const SecretOptions& options) {
+  or_throw(make_certificates(options.folder, options.certificates));
   if (!exists(options.keys_file())) {
     TokenKeys keys;
-    if (Status added = keys.add_key(); !added) return added;
-    if (Status saved = keys.save(options.keys_file()); !saved) return saved;
+    or_throw(keys.add_key());
+    or_throw(keys.save(options.keys_file()));
   }
   fmt::print(
       "In {}:\n"
@@ -33,42 +34,35 @@ Status run_certs(const SecretOptions& options) {
       "  for etcd        ca.pem etcd.pem etcd.key\n"
       "  for you alone   ca.key\n",
       options.folder);
-  return Ok{};
 }
 
-Status run_keys(const SecretOptions& options) {
-  auto keys = TokenKeys::load(options.keys_file());
-  if (!keys) return keys.error();
-  if (!options.add_key) {
-    keys->retire_all_but_newest();
-  } else if (Status added = keys->add_key(); !added) {
-    return added;
+void run_keys(const SecretOptions& options) {
+  auto keys = or_throw(TokenKeys::load(options.keys_file()));
+  if (options.add_key) {
+    or_throw(keys.add_key());
+  } else {
+    keys.retire_all_but_newest();
   }
-  if (Status saved = keys->save(options.keys_file()); !saved) return saved;
+  or_throw(keys.save(options.keys_file()));
   fmt::print("Copy {} to every node{}.\n", options.keys_file().string(),
              options.add_key ? ", and then issue new tokens" : "");
-  return Ok{};
 }
 
-Status run_token(const SecretOptions& options) {
-  const auto keys = TokenKeys::load(options.keys_file());
-  if (!keys) return keys.error();
+void run_token(const SecretOptions& options) {
+  const auto keys = or_throw(TokenKeys::load(options.keys_file()));
   Claims claims = options.claims;
   if (options.lifetime_s != 0) claims.expiry_unix_s = time(nullptr) + options.lifetime_s;
-  const auto token = keys->issue(claims);
-  if (!token) return token.error();
-  fmt::print("{}\n", *token);
-  return Ok{};
+  fmt::print("{}\n", or_throw(keys.issue(claims)));
 }
 
 }  // namespace
 
-void add_secret_commands(CLI::App& app, Status& outcome) {
+void add_secret_commands(CLI::App& app) {
   const auto options = std::make_shared<SecretOptions>();
-  const auto add = [&](const char* name, const char* help, Status (*run)(const SecretOptions&)) {
+  const auto add = [&](const char* name, const char* help, void (*run)(const SecretOptions&)) {
     CLI::App* command = app.add_subcommand(name, help);
     command->add_option("DIR", options->folder, "The folder of credentials")->required();
-    return command->callback([options, run, &outcome] { outcome = run(*options); });
+    return command->callback([options, run] { run(*options); });
   };
 
   auto* certs = add("certs", "Make a cluster's certificates and keys, or renew them", run_certs);

@@ -7,6 +7,6 @@
 
 namespace shardkeep::cli {
 
-void add_secret_commands(CLI::App& app, Status& outcome);
+void add_secret_commands(CLI::App& app);
 
 }  // namespace shardkeep::cli

@@ -10,6 +10,7 @@
 #include <future>
 
 #include "app/cli/progress.h"
+#include "app/daemon/fatal_error.h"
 #include "app/daemon/file.h"
 
 namespace shardkeep::cli {
@@ -57,47 +58,42 @@ Result<uint64_t> upload(FILE* input, uint64_t total_bytes, Session& session,
   return progress.done_bytes();
 }
 
-Status download(Session& session, FILE* output, const GetOptions& options) {
-  const auto listed = session.list();
-  if (!listed) return listed.error();
+void download(Session& session, FILE* output, const GetOptions& options) {
+  const auto listed = or_throw(session.list());
   uint64_t total_bytes = 0;
-  for (const BlockInfo& block : *listed) {
+  for (const BlockInfo& block : listed) {
     if (block.critical || !options.critical) total_bytes += block.size;
   }
   Progress progress(total_bytes);
   BlockStream blocks = options.critical ? session.critical_blocks() : session.blocks();
   while (true) {
-    const auto next = blocks.next();
-    if (!next) return next.error();
-    if (!next->has_value()) break;
-    const ByteView data = (*next)->data;
+    const auto next = or_throw(blocks.next());
+    if (!next.has_value()) break;
+    const ByteView data = next->data;
     if (!data.empty() && fwrite(data.data(), data.size(), 1, output) != 1) {
-      return file_error("write", options.file);
+      throw FatalError(file_error("write", options.file));
     }
     progress.add(data.size());
   }
-  if (fflush(output) != 0) return file_error("write", options.file);
-  return Ok{};
+  if (fflush(output) != 0) throw FatalError(file_error("write", options.file));
 }
 
-Status download_to(const std::string& path, Session& session, const GetOptions& options) {
+void download_to(const std::string& path, Session& session, const GetOptions& options) {
   const Stream output = path == "-" ? borrow(stdout) : Stream(fopen(path.c_str(), "we"), fclose);
-  if (output == nullptr) return file_error("write", options.file);
-  return download(session, output.get(), options);
+  if (output == nullptr) throw FatalError(file_error("write", options.file));
+  download(session, output.get(), options);
 }
 
 // Downloads to a temporary file, so that a partial download is neither mistaken for a whole one nor
 // replaces a good file.
-Status download_and_replace(Session& session, const GetOptions& options) {
+void download_and_replace(Session& session, const GetOptions& options) {
   const std::string draft = fmt::format("{}.{}.part", options.file, getpid());
-  Status done = download_to(draft, session, options);
+  const Pending clean_up = on_destruction([&] { unlink(draft.c_str()); });
+  download_to(draft, session, options);
   struct stat old {};
   if (stat(options.file.c_str(), &old) == 0) chmod(draft.c_str(), old.st_mode);
-  if (done && rename(draft.c_str(), options.file.c_str()) != 0) {
-    done = file_error("write", options.file);
-  }
-  if (!done) unlink(draft.c_str());
-  return done;
+  if (rename(draft.c_str(), options.file.c_str()) != 0)
+    throw FatalError(file_error("write", options.file));
 }
 
 std::string format_age(std::optional<std::chrono::sys_seconds> created_at) {
@@ -121,7 +117,7 @@ void print_session(const std::string& name, const Result<Session>& session) {
 }
 
 // Only a session's own nodes know its size, so each is opened, some ahead of the one to print.
-Status print_sessions(Client& client, const std::vector<std::string>& names) {
+void print_sessions(Client& client, const std::vector<std::string>& names) {
   fmt::print("{:>8} {:>11} {:>5}  {}\n", "BLOCKS", "SIZE", "AGE", "NAME");
   std::deque<std::future<Result<Session>>> opening;
   for (size_t printed = 0; printed < names.size(); ++printed) {
@@ -134,80 +130,66 @@ Status print_sessions(Client& client, const std::vector<std::string>& names) {
     print_session(names[printed], opening.front().get());
     opening.pop_front();
   }
-  return Ok{};
 }
 
 }  // namespace
 
-Status run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options) {
+void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options) {
   if (options.block_bytes == 0 || options.block_bytes > kMaxBlockBytes) {
-    return Error{ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB"};
+    throw FatalError(ErrorCode::kInvalid, "--block-size: give between 1 byte and 16MiB");
   }
   const Stream input =
       options.file == "-" ? borrow(stdin) : Stream(fopen(options.file.c_str(), "re"), fclose);
   struct stat about {};
   if (input == nullptr || fstat(fileno(input.get()), &about) != 0) {
-    return file_error("read", options.file);
+    throw FatalError(file_error("read", options.file));
   }
-  if (S_ISDIR(about.st_mode)) return Error{ErrorCode::kInvalid, options.file + " is a folder"};
+  if (S_ISDIR(about.st_mode)) throw FatalError(ErrorCode::kInvalid, options.file + " is a folder");
 
-  auto client = Client::connect(cluster);
-  if (!client) return client.error();
-  auto session = create_or_resume(*client, name, options);
-  if (!session) return session.error();
+  auto client = or_throw(Client::connect(cluster));
+  auto session = or_throw(create_or_resume(client, name, options));
 
-  const uint32_t first = session->size();
-  const auto bytes = upload(input.get(), about.st_size, *session, options);
-  const uint32_t added = session->size() - first;
+  const uint32_t first = session.size();
+  const auto bytes = upload(input.get(), about.st_size, session, options);
+  const uint32_t added = session.size() - first;
   if (!bytes) {
-    Error error = bytes.error();
-    error.message += fmt::format("; {} of the file's blocks were stored before that", added);
-    return error;
+    throw FatalError(bytes.error().code,
+                     fmt::format("{}; {} of the file's blocks were stored before that",
+                                 bytes.error().message, added));
   }
   fmt::print("{}: appended {} in {} {} block{}, from index {}\n", name, format_bytes(*bytes), added,
              options.critical ? "critical" : "bulk", added == 1 ? "" : "s", first);
-  return Ok{};
 }
 
-Status run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
-  auto client = Client::connect(cluster);
-  if (!client) return client.error();
-  auto session = client->open(name, {.salvage = options.salvage});
-  if (!session) return session.error();
+void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
+  auto client = or_throw(Client::connect(cluster));
+  auto session = or_throw(client.open(name, {.salvage = options.salvage}));
 
   struct stat about {};
   const bool is_special =
       options.file == "-" || (lstat(options.file.c_str(), &about) == 0 && !S_ISREG(about.st_mode));
-  return is_special ? download_to(options.file, *session, options)
-                    : download_and_replace(*session, options);
+  is_special ? download_to(options.file, session, options) : download_and_replace(session, options);
 }
 
-Status run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options) {
-  auto client = Client::connect(cluster);
-  if (!client) return client.error();
+void run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options) {
+  auto client = or_throw(Client::connect(cluster));
   if (name.empty()) {
-    const auto names = client->sessions(options.prefix);
-    if (!names) return names.error();
-    if (options.is_long || isatty(STDOUT_FILENO) == 1) return print_sessions(*client, *names);
-    for (const std::string& each : *names) fmt::print("{}\n", each);
-    return Ok{};
+    const auto names = or_throw(client.sessions(options.prefix));
+    if (options.is_long || isatty(STDOUT_FILENO) == 1) return print_sessions(client, names);
+    for (const std::string& each : names) fmt::print("{}\n", each);
+    return;
   }
-  const auto session = client->open(name);
-  if (!session) return session.error();
-  const auto blocks = session->list();
-  if (!blocks) return blocks.error();
+  const auto session = or_throw(client.open(name));
+  const auto blocks = or_throw(session.list());
   fmt::print("{:>7} {:>9}  {:<8}  {}\n", "BLOCK", "BYTES", "CLASS", "NAME");
-  for (const BlockInfo& block : *blocks) {
+  for (const BlockInfo& block : blocks) {
     fmt::print("{:>7} {:>9}  {:<8}  {}\n", block.index, block.size,
                block.critical ? "critical" : "bulk", block.name);
   }
-  return Ok{};
 }
 
-Status run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options) {
-  auto client = Client::connect(cluster);
-  if (!client) return client.error();
-  return client->remove(name, options);
+void run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options) {
+  or_throw(or_throw(Client::connect(cluster)).remove(name, options));
 }
 
 }  // namespace shardkeep::cli

@@ -28,9 +28,9 @@ struct ListOptions {
   bool is_long = false;
 };
 
-Status run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options);
-Status run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options);
-Status run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options);
-Status run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options);
+void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options);
+void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options);
+void run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options);
+void run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options);
 
 }  // namespace shardkeep::cli

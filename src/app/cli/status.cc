@@ -12,6 +12,7 @@
 #include "app/cli/repair_status.h"
 #include "app/client/credentials.h"
 #include "app/client/seeds.h"
+#include "app/daemon/fatal_error.h"
 #include "core/placement/code.h"
 #include "core/repair/steward/safety.h"
 #include "io/monitor/repair_totals.h"
@@ -70,28 +71,26 @@ std::string to_text(const ClusterReport& cluster) {
   return text;
 }
 
-std::string render(const Result<ClusterReport>& cluster, bool as_json) {
-  if (!as_json) return cluster ? to_text(*cluster) : cluster.error().message + "\n";
-  const auto object =
-      cluster ? status_json(*cluster) : json::object{{"error", cluster.error().message}};
-  return json::serialize(object) + "\n";
-}
-
 }  // namespace
 
-Status run_status(const ClientOptions& cluster, const StatusOptions& options) {
-  const auto seeds = find_seeds(cluster.seeds);
-  if (!seeds) return seeds.error();
+void run_status(const ClientOptions& cluster, const StatusOptions& options) {
+  or_throw(find_seeds(cluster.seeds));  // Watching does not help with seeds that cannot be parsed.
   const bool redraws = options.watch && !options.json && isatty(STDOUT_FILENO) == 1;
-  const auto credentials = find_credentials(cluster);
-  if (!credentials) return credentials.error();
-  EventLoop loop(*credentials);
+  EventLoop loop(or_throw(find_credentials(cluster)));
   while (true) {
-    const auto seen = ask_for_report(loop, *seeds, cluster.timeout);
-    if (!seen && !options.watch) return seen.error();
-    fmt::print("{}{}", redraws ? "\x1b[H\x1b[J" : "", render(seen, options.json));
+    std::string text;
+    try {
+      const ClusterReport seen = ask_for_report(loop, cluster);
+      text = options.json ? json::serialize(status_json(seen)) + "\n" : to_text(seen);
+    } catch (const FatalError& error) {
+      if (!options.watch) throw;
+      text =
+          (options.json ? json::serialize(json::object{{"error", error.what()}}) : error.what()) +
+          "\n";
+    }
+    fmt::print("{}{}", redraws ? "\x1b[H\x1b[J" : "", text);
     std::fflush(stdout);
-    if (!options.watch) return Ok{};
+    if (!options.watch) return;
     std::this_thread::sleep_for(1s);
   }
 }

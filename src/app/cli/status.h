@@ -11,6 +11,6 @@ struct StatusOptions {
 };
 
 // Fails only if no seed answers.
-Status run_status(const ClientOptions& cluster, const StatusOptions& options);
+void run_status(const ClientOptions& cluster, const StatusOptions& options);
 
 }  // namespace shardkeep::cli

@@ -15,6 +15,7 @@
 #include "app/cli/layout.h"
 #include "app/client/seeds.h"
 #include "app/daemon/disk.h"
+#include "app/daemon/fatal_error.h"
 #include "io/crypto/tls.h"
 #include "io/etcd/etcd.h"
 #include "io/net/dial.h"
@@ -56,29 +57,28 @@ std::optional<fs::path> record_in(const fs::path& dir) {
   return std::nullopt;
 }
 
-Status take_down(const LocalCluster& cluster, const fs::path& record) {
-  auto destroyed = cluster.destroy();
-  if (destroyed) fs::remove(record);
-  return destroyed;
+void take_down(const LocalCluster& cluster, const fs::path& record) {
+  cluster.destroy();
+  fs::remove(record);
 }
 
-Result<File> lock(const fs::path& dir) {
-  auto folder = File::open(dir, O_RDONLY | O_DIRECTORY);
-  if (!folder || folder->try_lock()) return folder;
-  return Error{ErrorCode::kExists, "another command is at work in " + dir.string()};
+File lock(const fs::path& dir) {
+  File folder = or_throw(File::open(dir, O_RDONLY | O_DIRECTORY));
+  if (folder.try_lock()) return folder;
+  throw FatalError(ErrorCode::kExists, "another command is at work in " + dir.string());
 }
 
 // Removes what a reboot has left of an earlier cluster, but refuses if that may still hold data.
-Status clear_for_start(const fs::path& dir) {
+void clear_for_start(const fs::path& dir) {
   const auto record = record_in(dir);
-  if (!record) return Ok{};
+  if (!record) return;
   const auto old = LocalCluster::load(*record);
-  if (!old) return old.error();
-  if (!old->has_remains()) return take_down(*old, *record);
-  return Error{ErrorCode::kExists,
-               fmt::format("there is a cluster in {0} already: end it with `shardkeep down --dir "
-                           "{0}`, or choose another --dir",
-                           dir.string())};
+  if (!old.has_remains()) return take_down(old, *record);
+  throw FatalError(
+      ErrorCode::kExists,
+      fmt::format("there is a cluster in {0} already: end it with `shardkeep down --dir "
+                  "{0}`, or choose another --dir",
+                  dir.string()));
 }
 
 // One of our processes that has exited since the last call.
@@ -122,74 +122,66 @@ bool all_know_each_other(EventLoop& loop, const LocalCluster& cluster) {
 }
 
 // Gives up if a process dies, if we are told to stop, or at the deadline.
-Status await(const std::function<bool()>& is_ready, const LocalCluster& cluster,
-             const StopSignals& signals, Time deadline, const std::string& if_late) {
+void await(const std::function<bool()>& is_ready, const LocalCluster& cluster,
+           const StopSignals& signals, Time deadline, const std::string& if_late) {
   while (!is_ready()) {
     if (const LocalProcess* dead = reap(cluster)) {
-      return Error{ErrorCode::kUnavailable,
-                   fmt::format("{} did not start. {} ends with: {}", dead->name, dead->log,
-                               last_line(dead->log))};
+      throw FatalError(ErrorCode::kUnavailable,
+                       fmt::format("{} did not start. {} ends with: {}", dead->name, dead->log,
+                                   last_line(dead->log)));
     }
-    if (signals.arrive_within(50ms)) return Error{ErrorCode::kUnavailable, "interrupted"};
-    if (Time::clock::now() > deadline) return Error{ErrorCode::kUnavailable, if_late};
+    if (signals.arrive_within(50ms)) throw FatalError(ErrorCode::kUnavailable, "interrupted");
+    if (Time::clock::now() > deadline) throw FatalError(ErrorCode::kUnavailable, if_late);
   }
-  return Ok{};
 }
 
-Status spawn_all(std::vector<LocalProcess>& processes) {
-  for (LocalProcess& process : processes) {
-    const auto pid = spawn(process.command, process.log);
-    if (!pid) return pid.error();
-    process.pid = *pid;
-  }
-  return Ok{};
+void spawn_all(std::vector<LocalProcess>& processes) {
+  for (LocalProcess& process : processes) process.pid = spawn(process.command, process.log);
 }
 
 // etcd starts first, because a node that starts before it logs warnings.
-Status start_processes(LocalCluster& cluster, const std::shared_ptr<Tls>& tls,
-                       const StopSignals& signals) {
+void start_processes(LocalCluster& cluster, const std::shared_ptr<Tls>& tls,
+                     const StopSignals& signals) {
   EventLoop loop({.tls = tls});
   const Time deadline = Time::clock::now() + kStartTimeout;
-  if (auto spawned = spawn_all(cluster.etcd); !spawned) return spawned;
+  spawn_all(cluster.etcd);
   for (const LocalProcess& member : cluster.etcd) {
-    const auto kv = etcd_member(loop.io(), (tls ? "https://" : "") + member.address, tls.get());
-    if (!kv) return kv.error();
-    auto ready = await([&] { return has_quorum(loop, **kv); }, cluster, signals, deadline,
-                       "etcd did not become ready; see " + member.log);
-    if (!ready) return ready;
+    const auto kv =
+        or_throw(etcd_member(loop.io(), (tls ? "https://" : "") + member.address, tls.get()));
+    await([&] { return has_quorum(loop, *kv); }, cluster, signals, deadline,
+          "etcd did not become ready; see " + member.log);
   }
-  if (auto spawned = spawn_all(cluster.nodes); !spawned) return spawned;
-  return await([&] { return all_know_each_other(loop, cluster); }, cluster, signals, deadline,
-               "the cluster did not become ready; see " + cluster.nodes.front().log);
+  spawn_all(cluster.nodes);
+  await([&] { return all_know_each_other(loop, cluster); }, cluster, signals, deadline,
+        "the cluster did not become ready; see " + cluster.nodes.front().log);
 }
 
-Status launch(LocalCluster& cluster, const UpOptions& options, const StopSignals& signals) {
+void launch(LocalCluster& cluster, const UpOptions& options, const StopSignals& signals) {
   const fs::path dir = options.dir;
-  const auto tls = options.tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(options.tls);
-  if (!tls) return tls.error();
-  if (auto saved = cluster.save(dir / kStartingFile); !saved) return saved;
-  for (const fs::path& folder : {dir / "logs", fs::path(cluster.data)}) {
-    if (auto made = make_directories(folder); !made) return made;
-  }
-  if (auto started = start_processes(cluster, *tls, signals); !started) return started;
-  if (auto saved = cluster.save(dir / kStartingFile); !saved) return saved;
+  const auto tls =
+      or_throw(options.tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(options.tls));
+  cluster.save(dir / kStartingFile);
+  make_directories(dir / "logs");
+  make_directories(cluster.data);
+  start_processes(cluster, tls, signals);
+  cluster.save(dir / kStartingFile);
   fs::rename(dir / kStartingFile, dir / kReadyFile);
-  return Ok{};
 }
 
-Result<LocalCluster> start(const UpOptions& options, const StopSignals& signals) {
+LocalCluster start(const UpOptions& options, const StopSignals& signals) {
   const fs::path dir = options.dir;
-  if (auto made = make_directories(dir); !made) return made.error();
+  make_directories(dir);
   const auto locked = lock(dir);
-  if (!locked) return locked.error();
-  if (auto cleared = clear_for_start(dir); !cleared) return cleared.error();
+  clear_for_start(dir);
   auto layout = lay_out_cluster(options);
-  if (!layout) return layout.error();
 
-  const Status launched = launch(layout->cluster, options, signals);
-  if (launched) return std::move(layout->cluster);
-  std::ignore = take_down(layout->cluster, dir / kStartingFile);  // The first error says more.
-  return launched.error();
+  try {
+    launch(layout.cluster, options, signals);
+  } catch (const FatalError&) {
+    take_down(layout.cluster, dir / kStartingFile);
+    throw;
+  }
+  return std::move(layout.cluster);
 }
 
 void announce(const LocalCluster& cluster, const UpOptions& options) {
@@ -211,34 +203,31 @@ void announce(const LocalCluster& cluster, const UpOptions& options) {
 
 // Waits for a signal, or a `down` from elsewhere. Nodes that die are not restarted, so that the
 // user can try out failures.
-Status stay_with(const LocalCluster& cluster, const fs::path& dir, const StopSignals& signals) {
+void stay_with(const LocalCluster& cluster, const fs::path& dir, const StopSignals& signals) {
   while (!signals.arrive_within(200ms)) {
     const bool taken_down = !fs::exists(cluster.data);
     while (const LocalProcess* dead = reap(cluster)) {
       if (!taken_down) spdlog::warn("{} has exited", dead->name);
     }
-    if (taken_down) return Ok{};
+    if (taken_down) return;
   }
-  auto stopped = take_down(cluster, dir / kReadyFile);
+  take_down(cluster, dir / kReadyFile);
   while (reap(cluster) != nullptr) continue;
-  return stopped;
 }
 
 // Kills the named nodes, and lets `then` deal with them while no other command is at work.
-Status kill_nodes(const fs::path& dir, const std::vector<std::string>& names,
-                  const std::function<Status(LocalCluster&, std::vector<LocalProcess*>&)>& then) {
+void kill_nodes(const fs::path& dir, const std::vector<std::string>& names,
+                const std::function<void(LocalCluster&, std::vector<LocalProcess*>&)>& then) {
   if (!fs::exists(dir / kReadyFile)) {
-    return Error{ErrorCode::kNotFound,
-                 "there is no cluster in " + dir.string() + ": start one with `shardkeep up`"};
+    throw FatalError(ErrorCode::kNotFound,
+                     "there is no cluster in " + dir.string() + ": start one with `shardkeep up`");
   }
   const auto locked = lock(dir);
-  if (!locked) return locked.error();
   auto cluster = LocalCluster::load(dir / kReadyFile);
-  if (!cluster) return cluster.error();
   std::set<std::string> unknown(names.begin(), names.end());
   std::vector<LocalProcess*> nodes;
   std::vector<Command> commands;
-  for (LocalProcess& node : cluster->nodes) {
+  for (LocalProcess& node : cluster.nodes) {
     if (std::ranges::count(names, node.rack) + std::ranges::count(names, node.name) == 0) continue;
     unknown.erase(node.rack);
     unknown.erase(node.name);
@@ -246,12 +235,12 @@ Status kill_nodes(const fs::path& dir, const std::vector<std::string>& names,
     commands.push_back(node.command);
   }
   if (!unknown.empty()) {
-    return Error{ErrorCode::kNotFound, fmt::format("no rack or node is named '{}': `shardkeep "
-                                                   "status` lists them",
-                                                   *unknown.begin())};
+    throw FatalError(ErrorCode::kNotFound, fmt::format("no rack or node is named '{}': `shardkeep "
+                                                       "status` lists them",
+                                                       *unknown.begin()));
   }
-  if (auto killed = kill_and_wait(running(commands)); !killed) return killed;
-  return then(*cluster, nodes);
+  kill_and_wait(running(commands));
+  then(cluster, nodes);
 }
 
 bool listens(EventLoop& loop, const Address& address) {
@@ -266,62 +255,52 @@ bool listens(EventLoop& loop, const Address& address) {
 
 }  // namespace
 
-Status run_up(UpOptions options) {
+void run_up(UpOptions options) {
   options.dir = fs::weakly_canonical(fs::absolute(options.dir));
   if (!options.tls.empty()) options.tls = fs::absolute(options.tls);
   const StopSignals signals;
   const auto cluster = start(options, signals);
-  if (!cluster) return cluster.error();
-  announce(*cluster, options);
-  return options.detach ? Ok{} : stay_with(*cluster, options.dir, signals);
+  announce(cluster, options);
+  if (!options.detach) stay_with(cluster, options.dir, signals);
 }
 
-Status run_down(const std::string& dir) {
+void run_down(const std::string& dir) {
   const auto record = record_in(dir);
   if (!record) {
     fmt::print("There is no cluster in {}.\n", dir);
-    return Ok{};
+    return;
   }
   const auto locked = lock(dir);
-  if (!locked) return locked.error();
-  const auto cluster = LocalCluster::load(*record);
-  if (!cluster) return cluster.error();
-  if (auto stopped = take_down(*cluster, *record); !stopped) return stopped;
+  take_down(LocalCluster::load(*record), *record);
   fmt::print("The cluster in {} has stopped, and its data is gone.\n", dir);
-  return Ok{};
 }
 
-Status run_kill(const std::string& dir, const std::vector<std::string>& names, bool wipe) {
-  return kill_nodes(dir, names, [&](LocalCluster&, const auto& nodes) -> Status {
+void run_kill(const std::string& dir, const std::vector<std::string>& names, bool wipe) {
+  kill_nodes(dir, names, [&](LocalCluster&, const auto& nodes) {
     for (const LocalProcess* node : nodes) {
       if (wipe) fs::remove(node->arena);
       fmt::print("killed {} in {}{}\n", node->name, node->rack,
                  wipe ? ", and wiped its memory" : "");
     }
-    return Ok{};
   });
 }
 
-Status run_restart(const std::string& dir, const std::vector<std::string>& names) {
+void run_restart(const std::string& dir, const std::vector<std::string>& names) {
   const StopSignals signals;
-  return kill_nodes(dir, names, [&](LocalCluster& cluster, const auto& nodes) -> Status {
+  kill_nodes(dir, names, [&](LocalCluster& cluster, const auto& nodes) {
     for (LocalProcess* node : nodes) {
       std::error_code no_log;
       fs::rename(node->log, node->log + ".old", no_log);
-      const auto pid = spawn(node->command, node->log);
-      if (!pid) return pid.error();
-      node->pid = *pid;
+      node->pid = spawn(node->command, node->log);
     }
-    if (auto saved = cluster.save(fs::path(dir) / kReadyFile); !saved) return saved;
+    cluster.save(fs::path(dir) / kReadyFile);
     EventLoop loop;
     const Time deadline = Time::clock::now() + kStartTimeout;
     for (const LocalProcess* node : nodes) {
-      auto started = await([&] { return listens(loop, node->address); }, cluster, signals, deadline,
-                           node->name + " did not start; see " + node->log);
-      if (!started) return started;
+      await([&] { return listens(loop, node->address); }, cluster, signals, deadline,
+            node->name + " did not start; see " + node->log);
       fmt::print("restarted {} in {}\n", node->name, node->rack);
     }
-    return Ok{};
   });
 }
 

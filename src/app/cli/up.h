@@ -21,13 +21,13 @@ struct UpOptions {
 };
 
 // `dir`/cluster.json appears once the cluster is ready. A failed start leaves only its logs.
-Status run_up(UpOptions options);
+void run_up(UpOptions options);
 
-Status run_down(const std::string& dir);
+void run_down(const std::string& dir);
 
 // These take the names of racks or nodes. A killed node keeps its arena, as after a crash, unless
 // it is wiped, as after a power cut. A restart kills the node first if it is running.
-Status run_kill(const std::string& dir, const std::vector<std::string>& names, bool wipe);
-Status run_restart(const std::string& dir, const std::vector<std::string>& names);
+void run_kill(const std::string& dir, const std::vector<std::string>& names, bool wipe);
+void run_restart(const std::string& dir, const std::vector<std::string>& names);
 
 }  // namespace shardkeep::cli

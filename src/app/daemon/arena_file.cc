@@ -10,6 +10,8 @@
 #include <memory>
 #include <system_error>
 
+#include "app/daemon/fatal_error.h"
+
 namespace shardkeep {
 namespace {
 
@@ -67,45 +69,45 @@ void ask_for_huge_pages(const File& file, size_t bytes) {
 
 // Allocates the pages now, because a sparse file would end the process with SIGBUS when memory runs
 // out.
-Status allocate(const File& file, const std::filesystem::path& path, size_t bytes) {
+void allocate(const File& file, const std::filesystem::path& path, size_t bytes, bool is_new) {
   const int error = posix_fallocate(file.descriptor(), 0, static_cast<off_t>(bytes));
-  if (error == 0) return Ok{};
-  return Error{ErrorCode::kFull,
-               fmt::format("cannot take {} bytes for the arena {} ({}): lower --memory, or make "
-                           "room there{}",
-                           bytes, path.string(), std::generic_category().message(error),
-                           unused_arenas_beside(path))};
+  if (error == 0) return;
+  if (is_new) unlink(path.c_str());
+  throw FatalError(
+      ErrorCode::kFull,
+      fmt::format("cannot take {} bytes for the arena {} ({}): lower --memory, or make "
+                  "room there{}",
+                  bytes, path.string(), std::generic_category().message(error),
+                  unused_arenas_beside(path)));
 }
 
-Status prepare(const File& file, const std::filesystem::path& path, size_t bytes) {
+void prepare(const File& file, const std::filesystem::path& path, size_t bytes) {
   const auto refuse = [&](ErrorCode code, std::string_view why) {
-    return Error{code, fmt::format("the arena {} {}", path.string(), why)};
+    return FatalError(code, fmt::format("the arena {} {}", path.string(), why));
   };
   if (!file.try_lock()) {
-    return refuse(ErrorCode::kExists,
-                  "is in use by another process: stop it, or give this node an --arena of its own");
+    throw refuse(ErrorCode::kExists,
+                 "is in use by another process: stop it, or give this node an --arena of its own");
   }
   struct stat about {};
-  if (fstat(file.descriptor(), &about) != 0) return file_error("examine", path);
+  if (fstat(file.descriptor(), &about) != 0) throw FatalError(file_error("examine", path));
   // Any user can create a file in /dev/shm, and could then read what this node stores in it.
   if (!S_ISREG(about.st_mode) || about.st_uid != geteuid() || (about.st_mode & 0077) != 0) {
-    return refuse(ErrorCode::kDenied, "must be a plain file of this user, with mode 600");
+    throw refuse(ErrorCode::kDenied, "must be a plain file of this user, with mode 600");
   }
   if (about.st_size == 0) {
     ask_for_huge_pages(file, bytes);
-    Status allocated = allocate(file, path, bytes);
-    if (!allocated) unlink(path.c_str());
-    return allocated;
+    return allocate(file, path, bytes, /*is_new=*/true);
   }
   if (static_cast<size_t>(about.st_size) != bytes) {
-    return refuse(ErrorCode::kInvalid,
-                  fmt::format("has another size: start with --memory {} to keep what it holds, or "
-                              "delete it to start empty",
-                              about.st_size));
+    throw refuse(ErrorCode::kInvalid,
+                 fmt::format("has another size: start with --memory {} to keep what it holds, or "
+                             "delete it to start empty",
+                             about.st_size));
   }
   // A first start that was killed may have left holes.
   const bool has_holes = about.st_blocks * S_BLKSIZE < about.st_size;
-  return has_holes ? allocate(file, path, bytes) : Ok{};
+  if (has_holes) allocate(file, path, bytes, /*is_new=*/false);
 }
 
 }  // namespace
@@ -114,19 +116,15 @@ std::filesystem::path default_arena_path(NodeId node) {
   return fmt::format("/dev/shm/{}{:0{}x}", kDefaultPrefix, raw(node), kIdDigits);
 }
 
-Result<ArenaFile> ArenaFile::open(const std::filesystem::path& path, size_t bytes) {
-  auto file = File::open(path, O_RDWR | O_CREAT | O_NOFOLLOW);
-  if (!file) return file.error();
-  if (auto prepared = prepare(*file, path, bytes); !prepared) return prepared.error();
-
-  void* memory = map_aligned(*file, bytes, MAP_POPULATE);
-  if (memory == MAP_FAILED) return file_error("map", path);
+ArenaFile::ArenaFile(const std::filesystem::path& path, size_t bytes)
+    : file_(or_throw(File::open(path, O_RDWR | O_CREAT | O_NOFOLLOW))) {
+  prepare(file_, path, bytes);
+  void* memory = map_aligned(file_, bytes, MAP_POPULATE);
+  if (memory == MAP_FAILED) throw FatalError(file_error("map", path));
   madvise(memory, bytes, MADV_DONTDUMP);  // Keeps users' data out of core dumps.
-  return ArenaFile(std::move(*file), {static_cast<std::byte*>(memory), bytes});
+  memory_ = {static_cast<std::byte*>(memory), bytes};
 }
 
-ArenaFile::~ArenaFile() {
-  if (!memory_.empty()) munmap(memory_.data(), memory_.size());
-}
+ArenaFile::~ArenaFile() { munmap(memory_.data(), memory_.size()); }
 
 }  // namespace shardkeep

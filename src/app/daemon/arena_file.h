@@ -16,10 +16,7 @@ std::filesystem::path default_arena_path(NodeId node);
 class ArenaFile {
  public:
   // A new file is all zeros. One that is there already is left as it is, and must have this size.
-  static Result<ArenaFile> open(const std::filesystem::path& path, size_t bytes);
-
-  ArenaFile(ArenaFile&& other) noexcept
-      : file_(std::move(other.file_)), memory_(std::exchange(other.memory_, {})) {}
+  ArenaFile(const std::filesystem::path& path, size_t bytes);
   ~ArenaFile();
 
   ByteSpan memory() const { return memory_; }
@@ -27,8 +24,6 @@ class ArenaFile {
   bool is_at(const std::filesystem::path& path) const { return file_.is_at(path); }
 
  private:
-  ArenaFile(File file, ByteSpan memory) : file_(std::move(file)), memory_(memory) {}
-
   File file_;
   ByteSpan memory_;
 };

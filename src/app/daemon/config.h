@@ -42,6 +42,6 @@ struct NodeConfig {
 
 // Fills in the name and the advertised address, and checks everything that can be checked without
 // touching anything.
-Result<NodeConfig> complete(NodeConfig config);
+NodeConfig complete(NodeConfig config);
 
 }  // namespace shardkeep

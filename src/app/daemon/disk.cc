@@ -5,16 +5,17 @@
 
 #include <system_error>
 
+#include "app/daemon/fatal_error.h"
 #include "app/daemon/file.h"
 
 namespace shardkeep {
 
-Status make_directories(const std::filesystem::path& path) {
+void make_directories(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
-  if (!error) return Ok{};
+  if (!error) return;
   errno = error.value();
-  return file_error("create", path);
+  throw FatalError(file_error("create", path));
 }
 
 Status write_durably(const std::filesystem::path& path, std::string_view text) {

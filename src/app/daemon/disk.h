@@ -8,7 +8,7 @@
 
 namespace shardkeep {
 
-Status make_directories(const std::filesystem::path& path);
+void make_directories(const std::filesystem::path& path);
 
 // After a power loss the file is as it was before, or has all of `text`.
 Status write_durably(const std::filesystem::path& path, std::string_view text);

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "app/daemon/disk.h"
+#include "app/daemon/fatal_error.h"
 #include "base/hash.h"
 
 namespace shardkeep {
@@ -23,9 +24,9 @@ std::string text_of(const IdentityRecord& record) {
   return text + fmt::format("{:016x}\n", hash_of(text));
 }
 
-Result<IdentityRecord> read_record(const std::filesystem::path& path) {
+IdentityRecord read_record(const std::filesystem::path& path) {
   std::ifstream file(path);
-  if (!file) return file_error("read", path);
+  if (!file) throw FatalError(file_error("read", path));
   std::stringstream text;
   text << file.rdbuf();
   IdentityRecord record;
@@ -35,35 +36,33 @@ Result<IdentityRecord> read_record(const std::filesystem::path& path) {
   record.node = NodeId{node};
   record.cluster_id = ClusterId{cluster_id};
   if (node != 0 && text_of(record) == text.str()) return record;
-  return Error{ErrorCode::kInvalid,
-               fmt::format("{} is damaged or has been edited: restore it, or delete it and the "
-                           "arena to join as a new, empty node",
-                           path.string())};
+  throw FatalError(ErrorCode::kInvalid,
+                   fmt::format("{} is damaged or has been edited: restore it, or delete it and the "
+                               "arena to join as a new, empty node",
+                               path.string()));
+}
+
+File locked(const std::filesystem::path& folder) {
+  make_directories(folder);
+  File lock = or_throw(File::open(folder, O_RDONLY | O_DIRECTORY));
+  if (!lock.try_lock()) {
+    throw FatalError(
+        ErrorCode::kExists,
+        fmt::format("another process is using {}: stop it, or give this node a --dir of "
+                    "its own",
+                    folder.string()));
+  }
+  return lock;
 }
 
 }  // namespace
 
-Result<std::unique_ptr<IdentityFile>> IdentityFile::open(const std::filesystem::path& folder,
-                                                         Random& random) {
-  if (auto made = make_directories(folder); !made) return made.error();
-  auto lock = File::open(folder, O_RDONLY | O_DIRECTORY);
-  if (!lock) return lock.error();
-  if (!lock->try_lock()) {
-    return Error{ErrorCode::kExists,
-                 fmt::format("another process is using {}: stop it, or give this node a --dir of "
-                             "its own",
-                             folder.string())};
-  }
-
+IdentityFile::IdentityFile(const std::filesystem::path& folder, Random& random)
+    : lock_(locked(folder)), path_(folder / "node-id") {
   // The id is stored before the arena is made, because the arena's default name contains it.
-  const auto path = folder / "node-id";
-  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) {
-    auto written = write_durably(path, text_of({.node = random.id<NodeId>()}));
-    if (!written) return written.error();
-  }
-  auto record = read_record(path);
-  if (!record) return record.error();
-  return std::make_unique<IdentityFile>(*std::move(record), std::move(*lock), path);
+  if (access(path_.c_str(), F_OK) != 0 && errno == ENOENT)
+    or_throw(save({.node = random.id<NodeId>()}));
+  record_ = read_record(path_);
 }
 
 Status IdentityFile::write(const IdentityRecord& record) {

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 
 #include "app/daemon/file.h"
 #include "base/runtime.h"
@@ -15,11 +14,7 @@ namespace shardkeep {
 class IdentityFile : public IdentityStore {
  public:
   // Locks the folder, so that only one process at a time uses the id.
-  static Result<std::unique_ptr<IdentityFile>> open(const std::filesystem::path& folder,
-                                                    Random& random);
-
-  IdentityFile(IdentityRecord record, File lock, std::filesystem::path path)
-      : IdentityStore(std::move(record)), lock_(std::move(lock)), path_(std::move(path)) {}
+  IdentityFile(const std::filesystem::path& folder, Random& random);
 
   const std::filesystem::path& path() const { return path_; }
 

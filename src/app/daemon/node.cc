@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "app/daemon/arena_file.h"
+#include "app/daemon/fatal_error.h"
 #include "app/daemon/identity_file.h"
 #include "app/daemon/witness_segment.h"
 #include "core/server/server.h"
@@ -35,16 +36,14 @@ class Node {
         tls_(std::move(tls)),
         loop_({.tls = tls_}, {.connections = net::limits_of_node(),
                               .threads = {.most_threads = net::usable_cores()},
-                              .dscp = *parse_dscp(config_.dscp)}) {}
-  Node(const Node&) = delete;
-  Node& operator=(const Node&) = delete;
-
-  Status open() {
-    for (const auto step :
-         {&Node::open_etcd, &Node::open_storage, &Node::open_server, &Node::open_monitor}) {
-      if (auto done = (this->*step)(); !done) return done;
-    }
-    return Ok{};
+                              .dscp = *parse_dscp(config_.dscp)}),
+        etcd_(open_etcd()),
+        identity_file_(config_.dir, loop_.runtime().random),
+        arena_(open_arena()),
+        segment_(WitnessSegment::open(config_.arena, arena_.descriptor())),
+        server_(open_server()) {
+    listen();
+    open_monitor();
   }
 
   void run() {
@@ -59,36 +58,33 @@ class Node {
   }
 
  private:
-  Status open_etcd() {
-    for (const std::string& endpoint : config_.etcd) {
-      auto member = etcd_member(loop_.io(), endpoint, tls_.get());
-      if (!member) return Error{ErrorCode::kInvalid, "--etcd: " + member.error().message};
-      etcd_.push_back(std::move(*member));
-    }
-    return Ok{};
+  // Names what was wrong in front of the error.
+  template <typename T>
+  static T or_throw_about(const std::string& what, Result<T> result) {
+    if (!result) throw FatalError(result.error().code, what + ": " + result.error().message);
+    return *std::move(result);
   }
 
-  Status open_storage() {
-    auto file = IdentityFile::open(config_.dir, loop_.runtime().random);
-    if (!file) return file.error();
-    identity_file_ = std::move(*file);
+  std::vector<std::unique_ptr<Kv>> open_etcd() {
+    std::vector<std::unique_ptr<Kv>> members;
+    for (const std::string& endpoint : config_.etcd) {
+      members.push_back(or_throw_about("--etcd", etcd_member(loop_.io(), endpoint, tls_.get())));
+    }
+    return members;
+  }
+
+  ArenaFile open_arena() {
     if (config_.arena.empty()) config_.arena = default_arena_path(identity().node);
     // The server checks this too, but by then a refused start would have allocated an arena.
-    if (const Status same = check_identity(identity_file_->record(), identity()); !same) {
-      return Error{same.error().code,
-                   fmt::format("{} (the folder is {}, and the arena {})", same.error().message,
-                               config_.dir, config_.arena)};
+    if (const Status same = check_identity(identity_file_.record(), identity()); !same) {
+      throw FatalError(same.error().code,
+                       fmt::format("{} (the folder is {}, and the arena {})", same.error().message,
+                                   config_.dir, config_.arena));
     }
-
-    auto arena = ArenaFile::open(config_.arena, config_.memory_bytes);
-    if (!arena) return arena.error();
-    arena_.emplace(std::move(*arena));
-
-    segment_.emplace(WitnessSegment::open(config_.arena, arena_->descriptor()));
-    return Ok{};
+    return {config_.arena, config_.memory_bytes};
   }
 
-  Witness& witness() { return *segment_ ? (*segment_)->witness() : witness_of_this_run_; }
+  Witness& witness() { return segment_ ? segment_->witness() : witness_of_this_run_; }
 
   // `rm`, `ipcrm` and logind's RemoveIPC can remove what this process is using. It goes on working,
   // so without this check nothing would show until the next start.
@@ -99,11 +95,11 @@ class Node {
           "reboot: restart such nodes one at a time, each when the last is ready",
           cause, what);
     };
-    if (access(identity_file_->path().c_str(), F_OK) != 0) {
+    if (access(identity_file_.path().c_str(), F_OK) != 0) {
       return loss("the file node-id has been removed from --dir", "its identity and its data");
     }
-    if (!arena_->is_at(config_.arena)) return loss("the arena's file has been removed", "its data");
-    const Status kept = *segment_ ? (*segment_)->restore_if_removed() : segment_->error();
+    if (!arena_.is_at(config_.arena)) return loss("the arena's file has been removed", "its data");
+    const Status kept = segment_ ? segment_->restore_if_removed() : segment_.error();
     return kept ? "" : loss(kept.error().message, "its votes");
   }
 
@@ -114,7 +110,7 @@ class Node {
   }
 
   NodeIdentity identity() const {
-    return {.node = identity_file_->record().node,
+    return {.node = identity_file_.record().node,
             .cluster = config_.cluster,
             .name = config_.name,
             .address = config_.advertise,
@@ -122,50 +118,39 @@ class Node {
             .zone = config_.zone};
   }
 
-  Status open_server() {
+  std::unique_ptr<Server> open_server() {
     const Incarnation last = witness().incarnation();
-    auto server = Server::open(loop_.runtime(), loop_.transport(), pointers_to(etcd_),
-                               config_.server_settings(), identity(), *identity_file_,
-                               arena_->memory(), witness());
-    if (!server) {
-      return Error{server.error().code, config_.arena + ": " + server.error().message};
-    }
-    server_ = std::move(*server);
-    if (witness().incarnation() != last && !server_->store().sessions().empty()) {
+    auto server = or_throw_about(
+        config_.arena, Server::open(loop_.runtime(), loop_.transport(), pointers_to(etcd_),
+                                    config_.server_settings(), identity(), identity_file_,
+                                    arena_.memory(), witness()));
+    if (witness().incarnation() != last && !server->store().sessions().empty()) {
       spdlog::warn(
           "the arena is a copy, is damaged, or has outlived its witness: its fragments are served, "
           "but its votes no longer count. In a container, keep the IPC namespace with the arena");
     }
+    return server;
+  }
 
-    auto listening = listen();
-    if (!listening) return listening.error();
-    listening_ = std::move(*listening);
+  void listen() {
+    if (tls_ != nullptr) {
+      guard_ = or_throw(Guard::open(
+          loop_.runtime(), *server_, server_->store(), [this] { return server_->fleet_size(); },
+          std::bind_front(&Server::cached_manifest, server_.get()),
+          std::filesystem::path(config_.tls) / kTokenKeysFile));
+    }
+    const net::MappedFile mapped{arena_.descriptor(), arena_.memory()};
+    listening_ = or_throw(guard_ ? loop_.listen(config_.listen, *guard_)
+                                 : loop_.listen(config_.listen, *server_, mapped));
     spdlog::info("{} in rack {} listens at {}, with {} MiB in {}", config_.name, config_.rack,
                  config_.listen, config_.memory_bytes / kMiB, config_.arena);
-    return Ok{};
   }
 
-  Result<std::unique_ptr<Listening>> listen() {
-    if (tls_ == nullptr) {
-      return loop_.listen(config_.listen, *server_, {arena_->descriptor(), arena_->memory()});
-    }
-    auto guard = Guard::open(
-        loop_.runtime(), *server_, server_->store(), [this] { return server_->fleet_size(); },
-        std::bind_front(&Server::cached_manifest, server_.get()),
-        std::filesystem::path(config_.tls) / kTokenKeysFile);
-    if (!guard) return guard.error();
-    guard_ = std::move(*guard);
-    return loop_.listen(config_.listen, *guard_);
-  }
-
-  Status open_monitor() {
+  void open_monitor() {
     alarm_logger_.emplace(loop_.runtime().clock, [this] { return server_->report(); });
-    if (config_.http.empty()) return Ok{};
-    auto endpoints =
-        serve_endpoints(loop_, config_.http, *server_, std::bind_front(&Node::may_see_names, this));
-    if (!endpoints) return Error{endpoints.error().code, "--http: " + endpoints.error().message};
-    endpoints_ = std::move(*endpoints);
-    return Ok{};
+    if (config_.http.empty()) return;
+    const auto is_admin = std::bind_front(&Node::may_see_names, this);
+    endpoints_ = or_throw_about("--http", serve_endpoints(loop_, config_.http, *server_, is_admin));
   }
 
   // HTTP is unencrypted, so sessions' names and tokens are served only on loopback.
@@ -197,9 +182,9 @@ class Node {
   EventLoop loop_;
   boost::asio::signal_set signals_{loop_.io(), SIGTERM, SIGINT};
   std::vector<std::unique_ptr<Kv>> etcd_;
-  std::unique_ptr<IdentityFile> identity_file_;
-  std::optional<ArenaFile> arena_;
-  std::optional<Result<WitnessSegment>> segment_;
+  IdentityFile identity_file_;
+  ArenaFile arena_;
+  Result<WitnessSegment> segment_;
   Witness witness_of_this_run_;  // Used only if there is no segment.
   std::unique_ptr<Server> server_;
   std::unique_ptr<Guard> guard_;
@@ -213,20 +198,15 @@ class Node {
 
 }  // namespace
 
-Status run_node(const NodeConfig& given) {
+void run_node(const NodeConfig& given) {
   auto config = complete(given);
-  if (!config) return config.error();
 
-  start_log(config->name, config->rack, config->log_level);
+  start_log(config.name, config.rack, config.log_level);
   std::signal(SIGPIPE, SIG_IGN);  // The node must survive if the reader of its log goes away.
 
-  auto tls = config->tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(config->tls);
-  if (!tls) return tls.error();
+  auto tls = or_throw(config.tls.empty() ? std::shared_ptr<Tls>() : Tls::for_node(config.tls));
 
-  Node node(std::move(*config), *std::move(tls));
-  if (auto opened = node.open(); !opened) return opened;
-  node.run();
-  return Ok{};
+  Node(std::move(config), std::move(tls)).run();
 }
 
 }  // namespace shardkeep

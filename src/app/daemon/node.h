@@ -8,6 +8,6 @@ namespace shardkeep {
 
 // Serves until SIGTERM or SIGINT, and then stops cleanly; a second signal stops it at once. Fails
 // only while starting. An etcd that does not answer is waited for.
-Status run_node(const NodeConfig& given);
+void run_node(const NodeConfig& given);
 
 }  // namespace shardkeep

@@ -44,15 +44,13 @@ Status check_identity(const IdentityRecord& record, const NodeIdentity& identity
 // Keeps the record. This class keeps it in memory, which stands for a simulated machine's disk.
 class IdentityStore {
  public:
-  IdentityStore() = default;
-  explicit IdentityStore(IdentityRecord record) : record_(std::move(record)) {}
   virtual ~IdentityStore() = default;
 
   const IdentityRecord& record() const { return record_; }
   // Once this has succeeded, the record outlives a power cut.
   Status save(const IdentityRecord& record);
 
- private:
+ protected:
   virtual Status write(const IdentityRecord& /*record*/) { return Ok{}; }
 
   IdentityRecord record_;
