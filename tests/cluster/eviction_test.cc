@@ -1,6 +1,6 @@
 #include <thread>
 
-#include "app/cli/admin.h"
+#include "app/cli/commands.h"
 #include "io/monitor/repair_totals.h"
 #include "tests/cluster/fixture.h"
 

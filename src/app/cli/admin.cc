@@ -1,8 +1,7 @@
-#include "app/cli/admin.h"
-
 #include <fmt/core.h>
 
 #include "app/cli/ask.h"
+#include "app/cli/commands.h"
 #include "app/client/credentials.h"
 #include "app/daemon/fatal_error.h"
 #include "core/repair/steward/safety.h"

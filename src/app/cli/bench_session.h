@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "app/cli/bench.h"
+#include "app/cli/commands.h"
 #include "base/runtime.h"
 
 namespace shardkeep::cli {

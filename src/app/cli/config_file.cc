@@ -1,10 +1,10 @@
-#include "app/cli/config_file.h"
-
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "app/cli/commands.h"
 #include "app/daemon/fatal_error.h"
 
 namespace shardkeep::cli {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "app/cli/commands.h"
 #include "app/cli/local_cluster.h"
-#include "app/cli/up.h"
 #include "app/daemon/file.h"
 
 namespace shardkeep::cli {

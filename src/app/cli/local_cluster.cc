@@ -6,7 +6,6 @@
 #include <boost/json.hpp>
 #include <fstream>
 
-#include "app/daemon/disk.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/file.h"
 #include "app/daemon/witness_segment.h"

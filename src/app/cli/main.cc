@@ -1,17 +1,10 @@
-// The `shardkeep` program's commands and flags. Each command is implemented in a file of its own.
+// The `shardkeep` program's commands and flags. commands.h says where each is implemented.
 #include <fmt/core.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 
-#include "app/cli/admin.h"
-#include "app/cli/bench.h"
-#include "app/cli/config_file.h"
-#include "app/cli/recover.h"
-#include "app/cli/secrets.h"
-#include "app/cli/sessions.h"
-#include "app/cli/status.h"
-#include "app/cli/up.h"
+#include "app/cli/commands.h"
 #include "app/client/seeds.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/node.h"
@@ -257,37 +250,26 @@ void add_bench(CLI::App& app, Invocation& in) {
   bench.callback([&in] { run_bench(in.client, in.bench); });
 }
 
-void add_drain_and_undrain(CLI::App& app, Invocation& in) {
-  const auto steer = [&in] { run_admin(in.client, in.steer); };
-  CLI::App& drain = add_client_command(
-      app, in, "drain", "Copy all data off a node or a rack, and keep new data away");
-  drain
-      .add_option_function<std::string>("NODE|RACK",
-                                        [&in](const auto& name) { in.steer.set_drain(name); })
-      ->required();
-  drain.callback(steer);
-
-  CLI::App& undrain =
-      add_client_command(app, in, "undrain", "Let a node or a rack hold data again");
-  undrain
-      .add_option_function<std::string>("NODE|RACK",
-                                        [&in](const auto& name) { in.steer.set_undrain(name); })
-      ->required();
-  undrain.callback(steer);
-}
-
-void add_forget(CLI::App& app, Invocation& in) {
-  CLI::App& forget = add_client_command(app, in, "forget",
-                                        "Take a node or a rack that is gone for good off the list");
-  forget.add_option("NODE|RACK", in.node_or_rack)->required();
-  forget.callback([&in] { run_forget(in.client, in.node_or_rack); });
-}
-
-void add_ok_to_stop(CLI::App& app, Invocation& in) {
-  CLI::App& ask = add_client_command(app, in, "ok-to-stop",
-                                     "Exit with 0 only if it is safe to stop a node or a rack now");
-  ask.add_option("NODE|RACK", in.node_or_rack)->required();
-  ask.callback([&in] { run_ok_to_stop(in.client, in.node_or_rack); });
+void add_commands_about_nodes(CLI::App& app, Invocation& in) {
+  const auto add = [&](const char* name, const char* help) {
+    CLI::App& command = add_client_command(app, in, name, help);
+    command.add_option("NODE|RACK", in.node_or_rack)->required();
+    return &command;
+  };
+  add("drain", "Copy all data off a node or a rack, and keep new data away")->callback([&in] {
+    in.steer.set_drain(in.node_or_rack);
+    run_admin(in.client, in.steer);
+  });
+  add("undrain", "Let a node or a rack hold data again")->callback([&in] {
+    in.steer.set_undrain(in.node_or_rack);
+    run_admin(in.client, in.steer);
+  });
+  add("ok-to-stop", "Exit with 0 only if it is safe to stop a node or a rack now")->callback([&in] {
+    run_ok_to_stop(in.client, in.node_or_rack);
+  });
+  add("forget", "Take a node or a rack that is gone for good off the list")->callback([&in] {
+    run_forget(in.client, in.node_or_rack);
+  });
 }
 
 void add_repair(CLI::App& app, Invocation& in) {
@@ -357,9 +339,7 @@ int run(int argc, char** argv) {
   add_ls_and_rm(app, in);
   add_recover(app, in);
   add_bench(app, in);
-  add_drain_and_undrain(app, in);
-  add_ok_to_stop(app, in);
-  add_forget(app, in);
+  add_commands_about_nodes(app, in);
   add_repair(app, in);
   add_eviction(app, in);
   add_secret_commands(app);

@@ -1,7 +1,8 @@
-#include "app/cli/secrets.h"
-
 #include <fmt/core.h>
 
+#include <CLI/CLI.hpp>
+
+#include "app/cli/commands.h"
 #include "app/daemon/fatal_error.h"
 #include "io/crypto/certificates.h"
 #include "io/crypto/tls.h"

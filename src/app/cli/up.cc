@@ -1,5 +1,3 @@
-#include "app/cli/up.h"
-
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -12,10 +10,11 @@
 #include <set>
 
 #include "app/cli/ask.h"
+#include "app/cli/commands.h"
 #include "app/cli/layout.h"
 #include "app/client/seeds.h"
-#include "app/daemon/disk.h"
 #include "app/daemon/fatal_error.h"
+#include "app/daemon/file.h"
 #include "io/crypto/tls.h"
 #include "io/etcd/etcd.h"
 #include "io/net/dial.h"

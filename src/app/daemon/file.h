@@ -1,4 +1,4 @@
-// An open file that closes itself, and the error messages for file operations.
+// An open file that closes itself, durable writes, and the error messages for file operations.
 #pragma once
 
 #include <filesystem>
@@ -33,5 +33,10 @@ class File {
 
 // "cannot <action> <path>: <what errno says>"
 Error file_error(std::string_view action, const std::filesystem::path& path);
+
+void make_directories(const std::filesystem::path& path);
+
+// After a power loss the file is as it was before, or has all of `text`.
+Status write_durably(const std::filesystem::path& path, std::string_view text);
 
 }  // namespace shardkeep

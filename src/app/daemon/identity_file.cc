@@ -7,8 +7,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "app/daemon/disk.h"
 #include "app/daemon/fatal_error.h"
+#include "app/daemon/file.h"
 #include "base/hash.h"
 
 namespace shardkeep {

@@ -1,0 +1,110 @@
+// The commands of the `shardkeep` program, and their options. main.cc has their flags and help.
+// A command that fails throws a FatalError.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "shardkeep/client.h"
+#include "wire/message.pb.h"
+
+namespace CLI {
+class App;
+}
+
+namespace shardkeep::cli {
+
+// In up.cc: a whole cluster of separate processes on loopback.
+struct UpOptions {
+  std::string dir;
+  int racks = 20;
+  int nodes_per_rack = 1;
+  uint64_t memory_bytes = 0;  // 0 is the default, for this and the next.
+  uint32_t tolerance = 0;
+  int etcd_members = 1;
+  std::string tls;  // The folder of credentials, if any.
+  bool detach = false;
+};
+
+// `dir`/cluster.json appears once the cluster is ready. A failed start leaves only its logs.
+void run_up(UpOptions options);
+
+void run_down(const std::string& dir);
+
+// These take the names of racks or nodes. A killed node keeps its arena, as after a crash, unless
+// it is wiped, as after a power cut. A restart kills the node first if it is running.
+void run_kill(const std::string& dir, const std::vector<std::string>& names, bool wipe);
+void run_restart(const std::string& dir, const std::vector<std::string>& names);
+
+// In status.cc.
+struct StatusOptions {
+  bool json = false;
+  bool watch = false;
+};
+
+// Fails only if no seed answers.
+void run_status(const ClientOptions& cluster, const StatusOptions& options);
+
+// In sessions.cc, which uses nothing but the public API.
+struct PutOptions {
+  std::string file;
+  bool critical = false;
+  std::string name;
+  size_t block_bytes = kUsualBlockBytes;
+  std::chrono::milliseconds ttl{0};
+  bool evictable = false;
+};
+
+struct GetOptions {
+  std::string file = "-";
+  bool critical = false;
+  bool salvage = false;
+};
+
+struct ListOptions {
+  std::string prefix;
+  bool is_long = false;
+};
+
+void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options);
+void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options);
+void run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options);
+void run_rm(const ClientOptions& cluster, const std::string& name, const RemoveOptions& options);
+// Makes a session writable again, and says what may be missing from it.
+void run_recover(const ClientOptions& cluster, const std::string& name,
+                 const RecoverOptions& options);
+
+// In bench.cc: writes, resumes and reads sessions of its own, and reports how fast that went.
+struct BenchOptions {
+  uint32_t sessions = 8;
+  uint64_t session_bytes = 0;  // With 0, the size is chosen to fit the cluster.
+  size_t block_bytes = kUsualBlockBytes;
+  double critical_share = 0.125;  // Of each session's blocks. The last ones are critical.
+  uint32_t rounds = 5;            // Of each phase after the writing.
+  bool json = false;
+};
+
+// Deletes its sessions however it ends. After SIGINT, SIGTERM or SIGHUP it then ends the process by
+// that signal. Throws if the cluster returned wrong data, for which there is no ErrorCode.
+void run_bench(const ClientOptions& cluster, BenchOptions options);
+
+// In admin.cc: `drain`, `undrain`, `repair`, `eviction`, `forget` and `ok-to-stop`.
+void run_admin(const ClientOptions& cluster, const wire::Steer& steer);
+
+// Forgets the node of this name, or all nodes of this rack, provided that they are down.
+void run_forget(const ClientOptions& cluster, const std::string& name);
+
+// Fails, with the reasons, unless it is safe to stop the node or rack of this name now.
+void run_ok_to_stop(const ClientOptions& cluster, const std::string& name);
+
+// In secrets.cc: `certs`, `keys` and `token`. They work on a folder, and talk to no cluster.
+void add_secret_commands(CLI::App& app);
+
+// Treats each key of a TOML file as the flag of that name, unless that flag was given. So a setting
+// is declared, checked and explained in one place.
+void apply_config_file(const std::string& path, CLI::App& command);
+
+}  // namespace shardkeep::cli
