@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "app/client/seeds.h"
+#include "app/client/settings.h"
 #include "core/session/sessions.h"
 #include "tests/io/net/eager_threads.h"
 #include "tests/rig/cluster.h"

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "app/client/credentials.h"
+#include "app/client/settings.h"
 #include "io/net/event_loop.h"
 
 namespace shardkeep {

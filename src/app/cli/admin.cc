@@ -2,7 +2,7 @@
 
 #include "app/cli/ask.h"
 #include "app/cli/commands.h"
-#include "app/client/credentials.h"
+#include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "core/repair/steward/safety.h"
 #include "core/session/context/catalog_client.h"

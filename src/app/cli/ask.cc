@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "app/client/seeds.h"
+#include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 
 namespace shardkeep::cli {

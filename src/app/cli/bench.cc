@@ -13,7 +13,7 @@
 #include "app/cli/bench_session.h"
 #include "app/cli/commands.h"
 #include "app/cli/progress.h"
-#include "app/client/credentials.h"
+#include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "base/hash.h"
 #include "base/runtime.h"

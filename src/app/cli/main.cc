@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "app/cli/commands.h"
-#include "app/client/seeds.h"
+#include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/node.h"
 #include "io/crypto/watched_files.h"

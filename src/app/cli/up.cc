@@ -12,7 +12,7 @@
 #include "app/cli/ask.h"
 #include "app/cli/commands.h"
 #include "app/cli/layout.h"
-#include "app/client/seeds.h"
+#include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/file.h"
 #include "io/crypto/tls.h"

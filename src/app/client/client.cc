@@ -1,9 +1,7 @@
 #include "shardkeep/client.h"
 
-#include "app/client/credentials.h"
-#include "app/client/environment.h"
-#include "app/client/seeds.h"
-#include "app/client/session_impl.h"
+#include "app/client/engine.h"
+#include "app/client/settings.h"
 #include "core/session/sessions.h"
 
 namespace shardkeep {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <csignal>
 
-#include "app/client/seed_check.h"
 #include "io/crypto/token.h"
+#include "io/net/dial.h"
 
 namespace shardkeep {
 namespace {
@@ -19,6 +19,57 @@ void ignore_signals_on_this_thread() {
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
 }
+
+constexpr Duration kGraceForSeeds = 2s;
+// A dial that takes longer than this to fail counts as silence.
+constexpr Duration kLongestRefusal = 1s;
+
+bool has_been_answered(EventLoop& loop) {
+  const auto& counters = loop.runtime().counters.values();
+  const auto received = counters.find("net.bytes_received");
+  return received != counters.end() && received->second > 0;
+}
+
+// Finds out whether a client's seeds are plainly wrong, so that its calls need not wait in vain.
+// After a grace for nodes that are just starting, it dials each seed. If all of them refuse, and no
+// node has ever answered this loop, it ends with an error. Otherwise it ends with Ok: a seed that
+// is silent may be behind a passing outage, and so may one that has answered before.
+class SeedCheck : public Operation {
+ public:
+  SeedCheck(EventLoop& loop, std::vector<Address> seeds, Callback<Ok> done)
+      : loop_(loop), seeds_(std::move(seeds)), done_(std::move(done)) {
+    timer_ = loop.runtime().clock.after(kGraceForSeeds, [this] { dial_next(); });
+  }
+
+ private:
+  void dial_next() {
+    if (has_been_answered(loop_)) return end(Ok{});
+    timer_ = loop_.runtime().clock.after(kLongestRefusal, [this] { end(Ok{}); });
+    dial_ = net::dial(loop_.io(), loop_.runtime(), seeds_.back(), {}, [this](auto stream) {
+      if (stream || has_been_answered(loop_)) return end(Ok{});
+      if (seeds_.size() == 1) {
+        return end(Error{ErrorCode::kUnavailable,
+                         "every seed refuses the connection: check their addresses, and that the "
+                         "cluster is running (" +
+                             seeds_.back() + ": " + stream.error().message + ")"});
+      }
+      seeds_.pop_back();
+      timer_ = loop_.runtime().clock.after({}, [this] { dial_next(); });
+    });
+  }
+
+  void end(Status status) {
+    timer_ = nullptr;
+    dial_ = nullptr;
+    finish(done_, std::move(status));
+  }
+
+  EventLoop& loop_;
+  std::vector<Address> seeds_;  // Those that have yet to refuse.
+  Callback<Ok> done_;
+  Pending timer_;
+  Pending dial_;
+};
 
 }  // namespace
 
@@ -48,14 +99,15 @@ void Client::Impl::cancel(uint64_t id) {
 // Every call begins by asking a question, so one that no node has answered has changed nothing.
 void Client::Impl::watch_seeds() {
   if (core_->seed_check || has_been_answered(core_->loop)) return;
-  core_->seed_check = check_seeds(core_->loop, core_->seeds, [core = core_.get()](Status seeds) {
-    const Pending finished = std::move(core->seed_check);
-    if (seeds) return;
-    for (auto& [id, call] : std::exchange(core->calls, {})) {
-      call.work = nullptr;
-      call.fail(seeds.error());
-    }
-  });
+  core_->seed_check =
+      std::make_unique<SeedCheck>(core_->loop, core_->seeds, [core = core_.get()](Status seeds) {
+        const Pending finished = std::move(core->seed_check);
+        if (seeds) return;
+        for (auto& [id, call] : std::exchange(core->calls, {})) {
+          call.work = nullptr;
+          call.fail(seeds.error());
+        }
+      });
 }
 
 void Client::Impl::close() {

@@ -6,12 +6,14 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <string>
 #include <thread>
 
 #include "app/client/call_times.h"
 #include "core/session/handle.h"
 #include "io/net/event_loop.h"
 #include "shardkeep/client.h"
+#include "shardkeep/session.h"
 
 namespace shardkeep {
 
@@ -110,6 +112,27 @@ struct Client::Impl {
   // Shared with the thread, because the last reference to the client may be dropped there.
   std::shared_ptr<Core> core_;
   std::thread thread_;
+};
+
+// The state behind a public Session. Every call in progress keeps this alive, and this keeps the
+// client alive.
+struct Session::Impl {
+  Impl(std::shared_ptr<Client::Impl> client, std::unique_ptr<Handle> handle)
+      : client(std::move(client)),
+        name(this->client->short_name(handle->log().manifest().name())),
+        is_known_listed(handle->is_listed()),
+        handle(std::move(handle)) {
+    this->client->adopt(this->handle);
+  }
+  ~Impl() { client->release(std::move(handle)); }
+
+  const std::shared_ptr<Client::Impl> client;
+  const std::string name;
+  std::atomic<uint64_t> failures_reported = 0;  // The handle's, for callers on other threads.
+  std::atomic<uint64_t> failures_before_pipeline = 0;
+  std::atomic<bool> closed = false;
+  std::atomic<bool> is_known_listed;
+  std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.
 };
 
 }  // namespace shardkeep

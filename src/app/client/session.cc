@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "app/client/engine.h"
 #include "app/client/ready_blocks.h"
 #include "app/client/restore.h"
-#include "app/client/session_impl.h"
 
 namespace shardkeep {
 namespace {

@@ -1,4 +1,4 @@
-#include "app/client/seeds.h"
+#include "app/client/settings.h"
 
 #include <fmt/core.h>
 #include <google/protobuf/struct.pb.h>
@@ -8,6 +8,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "io/crypto/tls.h"
+#include "io/crypto/token.h"
 #include "io/net/address.h"
 
 namespace shardkeep {
@@ -54,6 +56,28 @@ std::filesystem::path default_cluster_dir() {
   std::filesystem::path state = variable("XDG_STATE_HOME");
   if (state.empty()) state = std::filesystem::path(variable("HOME")) / ".local/state";
   return state / "shardkeep";
+}
+
+Result<Credentials> find_credentials(const ClientOptions& options) {
+  std::string token = given_or_inherited(options.token, "SHARDKEEP_TOKEN");
+  const std::string authority = given_or_inherited(options.tls, "SHARDKEEP_TLS");
+  token.erase(token.find_last_not_of(" \r\n") + 1);
+  if (!token.empty() && !claims_in(token)) {
+    return Error{ErrorCode::kInvalid, "that is not a token: `shardkeep token` makes one"};
+  }
+  if (authority.empty()) {
+    if (token.empty()) return Credentials{};
+    return Error{ErrorCode::kInvalid,
+                 "a token is never sent in the clear: give the cluster's ca.pem as tls, or in "
+                 "SHARDKEEP_TLS"};
+  }
+  auto tls = Tls::for_client(authority);
+  if (!tls) return tls.error();
+  return Credentials{*std::move(tls), std::move(token)};
+}
+
+std::string given_or_inherited(const std::string& given, const char* name) {
+  return given.empty() ? variable(name) : given;
 }
 
 }  // namespace shardkeep
