@@ -27,17 +27,29 @@ Call post(const Shared& session, Start start) {
   });
 }
 
+template <typename T>
+bool has_succeeded(const Result<T>& result) {
+  return result.ok();
+}
+
+// The counters take a batch as one call, which fails if any block does.
+template <typename T>
+bool has_succeeded(const Results<T>& results) {
+  return results.status().ok();
+}
+
 // Starts `start(handle, timeout, callback)` on the client's thread, and counts its outcome.
-template <typename T, typename Start>
-Call launch(const Shared& session, const char* kind, Timeout timeout, Callback<T> done,
-            Start start) {
+template <typename Outcome, typename Start>
+Call launch(const Shared& session, const char* kind, Timeout timeout,
+            std::function<void(Outcome)> done, Start start) {
   return post(session, [=, done = std::move(done), start = std::move(start)](Handle& handle) {
     start(handle, session->client->timeout_or_default(timeout),
-          Callback<T>([session, kind, done, began = session->client->now()](Result<T> result) {
-            session->client->call_times().add(kind, session->client->now() - began, result.ok());
+          [session, kind, done, began = session->client->now()](Outcome outcome) {
+            session->client->call_times().add(kind, session->client->now() - began,
+                                              has_succeeded(outcome));
             session->failures_reported = session->handle->failures_reported();
-            done(std::move(result));
-          }));
+            done(std::move(outcome));
+          });
   });
 }
 
@@ -63,18 +75,26 @@ Callback<uint32_t> without_index(Callback<Ok> done) {
   };
 }
 
-// Ends only when all its blocks have, because the caller's buffer is in use until then.
-struct ExtendCall {
-  void on_block(size_t number, const Result<uint32_t>& index) {
-    const bool first_failure = !index && (!outcome || outcome->ok());
-    if (first_failure || (number == 0 && !outcome)) outcome = index;
-    if (--blocks_left == 0) done(*outcome);
+// Submits the changes that `change_at` gives for the numbers below `count`. It ends only when all
+// of them have, because the caller's buffers are in use until then.
+template <typename ChangeAt>
+void submit_all(Handle& handle, size_t count, ChangeAt change_at, Duration timeout,
+                BatchCallback<uint32_t> done) {
+  if (count == 0) return done({});
+  struct Batch {
+    size_t left = 0;
+    Results<uint32_t> results;
+    BatchCallback<uint32_t> done;
+  };
+  const auto batch =
+      std::make_shared<Batch>(Batch{count, Results<uint32_t>(count, Error{}), std::move(done)});
+  for (size_t number = 0; number < count; ++number) {
+    handle.change(change_at(number), timeout, [batch, number](Result<uint32_t> index) {
+      batch->results[number] = std::move(index);
+      if (--batch->left == 0) batch->done(std::move(batch->results));
+    });
   }
-
-  size_t blocks_left = 0;
-  Callback<uint32_t> done;
-  std::optional<Result<uint32_t>> outcome;
-};
+}
 
 void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, size_t block_bytes,
                    uint64_t failures_known, Duration timeout, Callback<uint32_t> done) {
@@ -86,67 +106,24 @@ void submit_blocks(Handle& handle, ByteView data, const WriteOptions& options, s
     return handle.change({.failures_known = failures_known, .refusal = invalid}, timeout,
                          std::move(done));
   }
-  const auto extension =
-      std::make_shared<ExtendCall>(ExtendCall{std::max<size_t>(blocks, 1), done});
-  for (size_t number = 0; number < std::max<size_t>(blocks, 1); ++number) {
+  const auto change_at = [&](size_t number) {
     const ByteView rest = data.subspan(number * block_bytes);
-    handle.change({.data = rest.first(std::min(block_bytes, rest.size())),
-                   .critical = options.critical,
-                   .name = number == 0 ? options.name : "",
-                   .chained = number > 0,
-                   .failures_known = failures_known},
-                  timeout, [extension, number](auto index) { extension->on_block(number, index); });
-  }
-}
-
-// Like `launch`, for a batch. The counters take it as one call, which fails if any block does.
-template <typename T, typename Start>
-Call launch_batch(const Shared& session, const char* kind, Timeout timeout, BatchCallback<T> done,
-                  Start start) {
-  const auto kept = std::make_shared<Results<T>>();
-  return launch<Ok>(
-      session, kind, timeout,
-      [kept, done = std::move(done)](const Status&) { done(std::move(*kept)); },
-      [kept, start = std::move(start)](Handle& handle, Duration limit, Callback<Ok> end) {
-        start(handle, limit, [kept, end = std::move(end)](Results<T> results) {
-          *kept = std::move(results);
-          end(kept->status());
-        });
-      });
+    return Change{.data = rest.first(std::min(block_bytes, rest.size())),
+                  .critical = options.critical,
+                  .name = number == 0 ? options.name : "",
+                  .chained = number > 0,
+                  .failures_known = failures_known};
+  };
+  submit_all(handle, std::max<size_t>(blocks, 1), change_at, timeout, [done](const auto& indexes) {
+    const Status all = indexes.status();
+    done(all ? indexes.front() : all.error());
+  });
 }
 
 template <typename T, typename Start>
 Results<T> wait_for_batch(const Shared& session, size_t blocks, Start start) {
   Result<Results<T>> results = session->client->wait<Results<T>>(start);
   return results ? *std::move(results) : Results<T>(blocks, results.error());
-}
-
-// Ends only when all its blocks have, because the caller's buffers are in use until then.
-struct AppendBatchCall {
-  void on_block(size_t number, Result<uint32_t> index) {
-    results[number] = std::move(index);
-    if (--blocks_left == 0) done(std::move(results));
-  }
-
-  size_t blocks_left = 0;
-  Results<uint32_t> results;
-  BatchCallback<uint32_t> done;
-};
-
-void submit_batch(Handle& handle, const std::vector<BlockToAppend>& blocks, uint64_t failures_known,
-                  Duration timeout, BatchCallback<uint32_t> done) {
-  if (blocks.empty()) return done({});
-  const auto call = std::make_shared<AppendBatchCall>(
-      AppendBatchCall{blocks.size(), Results<uint32_t>(blocks.size(), Error{}), std::move(done)});
-  for (size_t number = 0; number < blocks.size(); ++number) {
-    const BlockToAppend& block = blocks[number];
-    handle.change({.data = block.data,
-                   .critical = block.critical,
-                   .name = block.name,
-                   .failures_known = failures_known},
-                  timeout,
-                  [call, number](auto index) { call->on_block(number, std::move(index)); });
-  }
 }
 
 }  // namespace
@@ -202,10 +179,15 @@ Call Session::append_async(ByteView data, WriteOptions options, Callback<uint32_
 Call Session::append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
                                  BatchCallback<uint32_t> done) {
   const uint64_t failures_known = failures_known_to(*impl_, options.pipelined);
-  return launch_batch(
+  return launch(
       impl_, "append_batch", options.timeout, std::move(done),
       [blocks = std::move(blocks), failures_known](Handle& handle, Duration limit, auto end) {
-        submit_batch(handle, blocks, failures_known, limit, std::move(end));
+        const auto change_at = [&](size_t number) {
+          const auto& [data, name, critical] = blocks[number];
+          return Change{
+              .data = data, .critical = critical, .name = name, .failures_known = failures_known};
+        };
+        submit_all(handle, blocks.size(), change_at, limit, std::move(end));
       });
 }
 
@@ -249,10 +231,10 @@ Call Session::read_into_async(uint32_t index, ByteSpan into, Timeout timeout,
 
 Call Session::read_batch_async(std::vector<BlockToRead> blocks, Timeout timeout,
                                BatchCallback<BlockInfo> done) {
-  return launch_batch(impl_, "read_batch", timeout, std::move(done),
-                      [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
-                        handle.read_batch(blocks, limit, std::move(end));
-                      });
+  return launch(impl_, "read_batch", timeout, std::move(done),
+                [blocks = std::move(blocks)](Handle& handle, Duration limit, auto end) {
+                  handle.read_batch(blocks, limit, std::move(end));
+                });
 }
 
 Call Session::restore_async(ByteSpan into, RestoreOptions options, Callback<size_t> done) {
