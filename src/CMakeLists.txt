@@ -39,7 +39,7 @@ endif()
 
 shardkeep_layer(io/net sk_wire sk_crypto Threads::Threads)
 
-shardkeep_layer(io/etcd sk_crypto protobuf::libprotobuf Threads::Threads ${NGHTTP2_LIBRARY})
+shardkeep_layer(io/etcd sk_net ${NGHTTP2_LIBRARY})
 protobuf_generate(TARGET sk_etcd PROTOS io/etcd/api.proto)
 target_include_directories(sk_etcd SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 

@@ -16,8 +16,8 @@ LAYERS = [
     {"core/repair"},
     {"core/server"},
     {"io/crypto"},
-    {"io/net", "io/etcd"},
-    {"io/access", "io/monitor"},
+    {"io/net"},
+    {"io/access", "io/etcd", "io/monitor"},
     {"app/client", "app/daemon"},
     {"app/cli"},
 ]

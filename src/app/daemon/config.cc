@@ -9,6 +9,7 @@
 
 #include "app/daemon/fatal_error.h"
 #include "core/placement/code.h"
+#include "io/etcd/etcd.h"
 #include "io/net/address.h"
 #include "wire/traffic_class.h"
 
@@ -57,11 +58,10 @@ void check_exposure(const NodeConfig& config) {
   }
   if (config.tls.empty()) return;
   for (std::string_view endpoint : config.etcd) {
-    if (endpoint.starts_with("https://")) continue;
+    const auto member = parse_etcd_endpoint(endpoint);
+    if (!member) throw bad("etcd", member.error().message);
+    if (endpoint.starts_with("https://") || is_loopback(member->host)) continue;
     if (endpoint.starts_with("http://")) endpoint.remove_prefix(7);
-    if (endpoint.ends_with('/')) endpoint.remove_suffix(1);
-    const auto member = parse_address(endpoint);
-    if (member && is_loopback(member->host)) continue;
     throw bad("etcd", fmt::format("write https://{}, or give --allow-insecure", endpoint));
   }
 }

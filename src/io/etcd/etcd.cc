@@ -2,13 +2,63 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
+#include "io/etcd/api.pb.h"
 #include "io/etcd/grpc_client.h"
-#include "io/etcd/messages.h"
 
 namespace shardkeep {
 namespace {
+
+using Request = etcd::TxnRequest;
+
+void fill(Request::Compare& compare, const KvCondition& condition) {
+  using Is = KvCondition::Is;
+  compare.set_key(condition.key);
+  compare.set_relation(condition.is == Is::kAt           ? Request::Compare::EQUAL
+                       : condition.is == Is::kValueAbove ? Request::Compare::GREATER
+                                                         : Request::Compare::LESS);
+  if (condition.is == Is::kAt || condition.is == Is::kBelow) {
+    compare.set_target(Request::Compare::MOD_REVISION);
+    compare.set_mod_revision(condition.revision);
+  } else {
+    compare.set_target(Request::Compare::VALUE);
+    compare.set_value(condition.value);
+  }
+}
+
+void fill(Request::Step& step, const KvWrite& write) {
+  if (!write.value) return step.mutable_erase()->set_key(write.key);
+  step.mutable_put()->set_key(write.key);
+  step.mutable_put()->set_value(*write.value);
+}
+
+void fill(Request::Range& range, const KvRange& read, bool serializable) {
+  range.set_key(read.key);
+  range.set_end(read.end);
+  range.set_limit(read.limit);
+  range.set_keys_only(read.keys_only);
+  range.set_serializable(serializable);
+}
+
+KvPage page_from(etcd::TxnResponse::Range& range) {
+  KvPage page{.count = static_cast<uint64_t>(range.count())};
+  for (auto& entry : *range.mutable_entries()) {
+    page.entries.push_back(
+        {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()});
+  }
+  return page;
+}
+
+std::string encode_txn(const KvTxn& txn) {
+  Request request;
+  for (const KvCondition& condition : txn.conditions) fill(*request.add_compare(), condition);
+  for (const KvWrite& write : txn.writes) fill(*request.add_success(), write);
+  for (const KvRange& read : txn.reads) {
+    Request::Step& step = *request.add_success();
+    fill(*step.mutable_range(), read, txn.serializable);
+    if (!txn.conditions.empty()) *request.add_failure() = step;
+  }
+  return request.SerializeAsString();
+}
 
 class EtcdMember : public Kv {
  public:
@@ -29,7 +79,10 @@ class EtcdMember : public Kv {
       const bool gone = answer || answer.error().message.ends_with("has been compacted");
       done(gone ? Status(Ok{}) : named(answer.error()));
     };
-    return grpc_.call("/etcdserverpb.KV/Compact", encode_compaction(before), std::move(on_answer));
+    etcd::CompactionRequest request;
+    request.set_revision(before);
+    return grpc_.call("/etcdserverpb.KV/Compact", request.SerializeAsString(),
+                      std::move(on_answer));
   }
 
  private:
@@ -45,29 +98,41 @@ class EtcdMember : public Kv {
 
 }  // namespace
 
+Result<HostPort> parse_etcd_endpoint(std::string_view endpoint) {
+  std::string_view rest = endpoint;
+  if (rest.starts_with("https://") || rest.starts_with("http://"))
+    rest.remove_prefix(rest.find("//") + 2);
+  if (rest.ends_with('/')) rest.remove_suffix(1);
+  if (auto member = parse_address(rest); member && member->port != 0) return member;
+  return Error{
+      ErrorCode::kInvalid,
+      fmt::format("'{}' is no etcd endpoint; write host:port or https://host:port", endpoint)};
+}
+
 Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string_view endpoint,
                                         Tls* tls) {
-  std::string_view rest = endpoint;
-  const bool secure = rest.starts_with("https://");
+  const bool secure = endpoint.starts_with("https://");
   if (secure && tls == nullptr) {
     return Error{ErrorCode::kInvalid, fmt::format("{} needs --tls", endpoint)};
   }
-  if (secure || rest.starts_with("http://")) rest.remove_prefix(rest.find("//") + 2);
-  if (rest.ends_with('/')) rest.remove_suffix(1);
+  const auto member = parse_etcd_endpoint(endpoint);
+  if (!member) return member.error();
+  return {std::make_unique<EtcdMember>(io, member->host, member->port, secure ? tls : nullptr)};
+}
 
-  const size_t colon = rest.rfind(':');
-  std::string_view host = rest.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const std::string_view digits = colon == std::string_view::npos ? "" : rest.substr(colon + 1);
-  uint16_t port = 0;
-  const char* end = std::from_chars(digits.data(), digits.data() + digits.size(), port).ptr;
-  if (host.empty() || host.find('/') != std::string_view::npos || port == 0 ||
-      end != digits.data() + digits.size()) {
-    return Error{
-        ErrorCode::kInvalid,
-        fmt::format("'{}' is no etcd endpoint; write host:port or https://host:port", endpoint)};
+Result<KvReply> decode_reply(const std::string& bytes, size_t reads) {
+  etcd::TxnResponse response;
+  const bool parsed = response.ParseFromString(bytes);
+  KvReply reply{.cluster_id = response.header().cluster_id(),
+                .term = response.header().raft_term(),
+                .revision = response.header().revision(),
+                .succeeded = response.succeeded()};
+  for (auto& step : *response.mutable_steps()) {
+    if (step.has_range()) reply.pages.push_back(page_from(*step.mutable_range()));
   }
-  return std::unique_ptr<Kv>(std::make_unique<EtcdMember>(io, host, port, secure ? tls : nullptr));
+  // Rejects a reply with a page missing, which would otherwise look like a key that does not exist.
+  if (parsed && reply.pages.size() == reads && reply.revision > 0) return reply;
+  return Error{ErrorCode::kUnavailable, "its answer is not that of etcd's v3 API"};
 }
 
 }  // namespace shardkeep

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "core/catalog/kv.h"
+#include "io/net/address.h"
 
 namespace boost::asio {
 class io_context;
@@ -19,5 +20,10 @@ class Tls;
 // `io` and `tls`.
 Result<std::unique_ptr<Kv>> etcd_member(boost::asio::io_context& io, std::string_view endpoint,
                                         Tls* tls = nullptr);
+
+Result<HostPort> parse_etcd_endpoint(std::string_view endpoint);
+
+// `reads` is the number of reads in the transaction that this answers.
+Result<KvReply> decode_reply(const std::string& bytes, size_t reads);
 
 }  // namespace shardkeep

@@ -8,7 +8,6 @@
 #include "core/catalog/catalog.h"
 #include "io/etcd/api.pb.h"
 #include "io/etcd/etcd.h"
-#include "io/etcd/messages.h"
 #include "tests/rig/real_etcd.h"
 
 namespace shardkeep {
