@@ -15,7 +15,6 @@
 #include "io/access/guard.h"
 #include "io/crypto/tls.h"
 #include "io/etcd/etcd.h"
-#include "io/monitor/alarm_logger.h"
 #include "io/monitor/endpoints.h"
 #include "io/monitor/log.h"
 #include "io/net/address.h"

@@ -1,14 +1,34 @@
 // Presents all of etcd's members as one store that answers, or fails, by a deadline.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <vector>
 
-#include "core/catalog/decaying_max.h"
+#include "base/runtime.h"
 #include "core/catalog/kv.h"
 
 namespace shardkeep {
+
+// The longest of recent durations. It rises at once and halves every second, so even a node that
+// makes no more calls soon forgets a slow period.
+class DecayingMax {
+ public:
+  Duration at(Time now) const {
+    return peak_ / (int64_t{1} << std::min<int64_t>((now - noted_) / 1s, 40));
+  }
+
+  void note(Time now, Duration taken) {
+    if (taken <= at(now)) return;
+    peak_ = taken;
+    noted_ = now;
+  }
+
+ private:
+  Duration peak_{};
+  Time noted_{};
+};
 
 // Background calls queue behind the others, and only a few may be in flight.
 enum class Urgency : uint8_t { kForeground, kBackground };

@@ -16,6 +16,8 @@ constexpr const char* kPrefix = "members/";
 // Keys are in the order of a hash, so any page is a fair sample of the racks.
 std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kPrefix, hash); }
 
+std::string key_of(NodeId node) { return fmt::format("stops/{:016x}", raw(node)); }
+
 }  // namespace
 
 std::string member_key(const std::string& name) { return key_at(hash_of(name)) + name; }
@@ -137,5 +139,25 @@ uint64_t Registrar::members() const {
 }
 
 Duration Registrar::back_off() { return kRegistrarBackoff.delay(retries_++); }
+
+Pending leave_stop_notice(Catalog& catalog, NodeId node, Callback<Ok> done) {
+  const auto edit = [](const Catalog::Item&) { return Catalog::Change{"stopped"}; };
+  return catalog.update(key_of(node), edit, Urgency::kForeground, [done](const auto& outcome) {
+    done(outcome ? Status(Ok{}) : outcome.error());
+  });
+}
+
+Pending find_stop_notices(Catalog& catalog, const std::vector<NodeId>& nodes,
+                          Callback<std::vector<Revision>> done) {
+  std::vector<std::string> keys;
+  keys.reserve(nodes.size());
+  for (const NodeId node : nodes) keys.push_back(key_of(node));
+  return catalog.get(std::move(keys), Consistency::kAnyCopy, [done](const auto& items) {
+    if (!items) return done(items.error());
+    std::vector<Revision> found;
+    for (const auto& item : *items) found.push_back(item.value ? item.changed_at : 0);
+    done(std::move(found));
+  });
+}
 
 }  // namespace shardkeep

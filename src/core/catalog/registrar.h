@@ -2,6 +2,7 @@
 // give a new node its first gossip sources, and eventually supply whatever gossip has missed.
 #pragma once
 
+#include "base/ids.h"
 #include "core/catalog/catalog.h"
 #include "core/catalog/member_list.h"
 
@@ -15,6 +16,14 @@ struct MemberRecords {
   Revision as_of = 0;
 };
 [[nodiscard]] Pending read_member_records(Catalog& catalog, Callback<MemberRecords> done);
+
+// The notice that a node leaves in etcd when it is stopped on purpose, so that repair waits longer
+// for it. It is only a hint, and it is never withdrawn: the node's next registration outdates it.
+[[nodiscard]] Pending leave_stop_notice(Catalog& catalog, NodeId node, Callback<Ok> done);
+
+// For each of at most Catalog::kMaxKeysPerGet nodes, the revision of its latest notice, or 0.
+[[nodiscard]] Pending find_stop_notices(Catalog& catalog, const std::vector<NodeId>& nodes,
+                                        Callback<std::vector<Revision>> done);
 
 class Registrar {
  public:

@@ -5,7 +5,7 @@
 #include "core/catalog/history_compactor.h"
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
-#include "core/catalog/stop_notice.h"
+#include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
 #include "core/catalog/write_probe.h"
 #include "core/gateway/gateway.h"

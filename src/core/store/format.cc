@@ -9,7 +9,7 @@
 
 #include "base/hash.h"
 #include "coding/checksum.h"
-#include "core/store/publish.h"
+#include "core/store/witness.h"
 
 namespace shardkeep {
 namespace {

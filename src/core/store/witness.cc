@@ -1,7 +1,5 @@
 #include "core/store/witness.h"
 
-#include "core/store/publish.h"
-
 namespace shardkeep {
 
 bool Witness::begin(uint64_t found, Incarnation fresh) {

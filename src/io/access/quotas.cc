@@ -1,6 +1,9 @@
 #include "io/access/quotas.h"
 
-#include "io/access/etcd_charge.h"
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "wire/extent.h"
+#include "wire/log.pb.h"
 
 namespace shardkeep {
 namespace {
@@ -23,6 +26,24 @@ constexpr Duration kLongestCountPeriod = 10s;
 uint64_t bytes_of(const HoldingView& holding) {
   const HoldingView::Usage usage = holding.usage();
   return kHoldingBytes + kRecordBytes * usage.records + usage.bytes;
+}
+
+// For a slot that is in none of the extents of a known manifest. An extent has at least three,
+// which together cover the most that an open extent is charged.
+inline constexpr uint64_t kUnpublishedSlotBytes = kKiB;
+// The key, the envelope, and the manifest's own fields, as far as a Create may pad them.
+constexpr uint64_t kSessionBytes = 1536;
+constexpr uint64_t kFramingBytes = 4;
+
+// What a tenant is charged in etcd for one slot of `extent`. An extent's bytes are divided among
+// its slots, so that each node can count its own part. `manifest` is null if this node does not
+// know it. A sealed extent cannot grow. The open one is charged for the largest mark that can seal
+// it, because sealing is never refused.
+uint64_t etcd_charge(const wire::Manifest* manifest, ExtentId extent) {
+  const wire::Extent* named = manifest ? find_extent(*manifest, extent) : nullptr;
+  if (!named) return kUnpublishedSlotBytes;
+  const uint64_t reserved = named->mark().closed() ? 0 : kMaxMarkBytes + kSessionBytes;
+  return (kFramingBytes + named->ByteSizeLong() + reserved) / named->slots_size() + 1;
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "core/catalog/stop_notice.h"
+#include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
 #include "tests/core/catalog/rig.h"
 

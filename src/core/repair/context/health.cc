@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "core/catalog/fleet_pace.h"
-#include "core/catalog/stop_notice.h"
+#include "core/catalog/registrar.h"
 #include "core/placement/code.h"
 #include "core/repair/tuning.h"
 
