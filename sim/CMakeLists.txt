@@ -10,7 +10,7 @@ simulator_layer(world sk_wire)
 simulator_layer(etcd sim_world)
 simulator_layer(model fmt::fmt)
 simulator_layer(cluster sim_etcd sk_server sk_session)
-simulator_layer(campaign sim_cluster sim_model sk_monitor)
+simulator_layer(campaign sim_cluster sim_model sk_monitor rig_arena)
 
 add_executable(shardkeep-sim main.cc)
 target_link_libraries(shardkeep-sim PRIVATE sim_campaign CLI11::CLI11)

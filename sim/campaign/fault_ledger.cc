@@ -1,6 +1,6 @@
 #include "sim/campaign/fault_ledger.h"
 
-#include "core/store/inspect.h"
+#include "tests/rig/arena.h"
 #include "wire/extent.h"
 
 namespace shardkeep::sim {

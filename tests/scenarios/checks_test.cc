@@ -1,9 +1,9 @@
 // The campaign's own checks, in the situations in which they once raised false alarms
 // (journal/campaigns.md). Each excuse is paired with a case that must still be a violation.
-#include "core/store/inspect.h"
 #include "sim/campaign/convergence_check.h"
 #include "sim/campaign/redundancy.h"
 #include "sim/cluster/arena_snapshot.h"
+#include "tests/rig/arena.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {

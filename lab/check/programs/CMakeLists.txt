@@ -2,4 +2,4 @@ add_executable(shardkeep-probe probe_main.cc)
 target_link_libraries(shardkeep-probe PRIVATE sk_client)
 
 add_executable(shardkeep-arena arena_main.cc ledger.cc mapped_file.cc)
-target_link_libraries(shardkeep-arena PRIVATE sk_store Boost::json)
+target_link_libraries(shardkeep-arena PRIVATE rig_arena Boost::json)

@@ -4,9 +4,9 @@
 #include <iostream>
 #include <random>
 
-#include "core/store/inspect.h"
 #include "ledger.h"
 #include "mapped_file.h"
+#include "tests/rig/arena.h"
 
 namespace shardkeep {
 namespace {

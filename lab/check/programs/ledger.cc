@@ -8,8 +8,8 @@
 #include <fstream>
 #include <thread>
 
-#include "core/store/inspect.h"
 #include "mapped_file.h"
+#include "tests/rig/arena.h"
 
 namespace shardkeep::load {
 namespace {

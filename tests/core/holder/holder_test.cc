@@ -2,8 +2,8 @@
 
 #include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
-#include "core/store/inspect.h"
 #include "tests/core/store/rig.h"
+#include "tests/rig/arena.h"
 #include "wire/extent.h"
 
 namespace shardkeep {

@@ -2,7 +2,7 @@
 
 #include "core/catalog/announcer.h"
 #include "core/paxos/mark.h"
-#include "core/store/inspect.h"
+#include "tests/rig/arena.h"
 
 namespace shardkeep::sim {
 

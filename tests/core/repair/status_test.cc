@@ -1,7 +1,7 @@
 // The figures of `shardkeep status`, while they change.
-#include "core/store/inspect.h"
 #include "io/monitor/repair_totals.h"
 #include "tests/core/repair/rig.h"
+#include "tests/rig/arena.h"
 
 namespace shardkeep::sim {
 namespace {

@@ -4,8 +4,8 @@
 #include <random>
 #include <set>
 
-#include "core/store/inspect.h"
 #include "tests/core/store/rig.h"
+#include "tests/rig/arena.h"
 
 namespace shardkeep {
 namespace {

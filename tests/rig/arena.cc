@@ -1,4 +1,4 @@
-#include "core/store/inspect.h"
+#include "tests/rig/arena.h"
 
 #include <set>
 
