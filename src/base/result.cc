@@ -1,14 +1,29 @@
-#include <array>
-
 #include "shardkeep/result.h"
 
 namespace shardkeep {
 
 std::string_view name_of(ErrorCode code) {
-  constexpr std::array kNames{"lost",   "fenced", "unavailable", "in_doubt", "not_found",
-                              "exists", "full",   "invalid",     "denied"};
-  const auto index = static_cast<size_t>(code);
-  return index < kNames.size() ? kNames[index] : "unknown";
+  switch (code) {
+    case ErrorCode::kLost:
+      return "lost";
+    case ErrorCode::kFenced:
+      return "fenced";
+    case ErrorCode::kUnavailable:
+      return "unavailable";
+    case ErrorCode::kInDoubt:
+      return "in_doubt";
+    case ErrorCode::kNotFound:
+      return "not_found";
+    case ErrorCode::kExists:
+      return "exists";
+    case ErrorCode::kFull:
+      return "full";
+    case ErrorCode::kInvalid:
+      return "invalid";
+    case ErrorCode::kDenied:
+      return "denied";
+  }
+  return "unknown";
 }
 
 }  // namespace shardkeep

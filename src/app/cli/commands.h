@@ -2,7 +2,6 @@
 // A command that fails throws a FatalError.
 #pragma once
 
-#include <CLI/App.hpp>
 #include <chrono>
 #include <string>
 #include <vector>

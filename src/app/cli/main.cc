@@ -20,10 +20,27 @@ constexpr const char* kExitCodes =
     "10 denied.";
 
 int exit_code(ErrorCode code) {
-  using enum ErrorCode;
-  constexpr std::array kFromTwo{kInvalid, kNotFound, kExists, kLost,  kUnavailable,
-                                kInDoubt, kFenced,   kFull,   kDenied};
-  return 2 + static_cast<int>(std::ranges::find(kFromTwo, code) - kFromTwo.begin());
+  switch (code) {
+    case ErrorCode::kInvalid:
+      return 2;
+    case ErrorCode::kNotFound:
+      return 3;
+    case ErrorCode::kExists:
+      return 4;
+    case ErrorCode::kLost:
+      return 5;
+    case ErrorCode::kUnavailable:
+      return 6;
+    case ErrorCode::kInDoubt:
+      return 7;
+    case ErrorCode::kFenced:
+      return 8;
+    case ErrorCode::kFull:
+      return 9;
+    case ErrorCode::kDenied:
+      return 10;
+  }
+  return 1;
 }
 
 // The options that a command's flags fill in.
