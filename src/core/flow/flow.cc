@@ -277,6 +277,8 @@ void Flow::find_late_flights() {
   const Time began = now();
   for (auto next = due_.begin(); next != due_.end();) {
     Flight& flight = *next++;
+    // Repair's pieces wait until their holders are idle, so a hedge would only add to their load.
+    if (is_background(flight.priority_) && began - flight.asked_ <= kMostSilence) break;
     probe_holder(flight, began);
     if (!deserves_hedge(flight, began)) continue;
     if (flight.peer_.last_heard() < flight.asked_) peers_.ping_peers_in_use(flight.asked_);
@@ -294,8 +296,9 @@ void Flow::watch(Time now) {
   if (watch_ || due_.empty()) return;
   const Flight& oldest = due_.front();
   const Duration waited = now - oldest.asked_;
-  const Duration left =
-      std::min({time_to_probe(), peers_.probe_timeout(), peers_.silence_timeout()}) - waited;
+  const Duration usual =
+      std::min({time_to_probe(), peers_.probe_timeout(), peers_.silence_timeout()});
+  const Duration left = (is_background(oldest.priority_) ? kMostSilence : usual) - waited;
   watch_ = peers_.runtime().clock.after(std::max(left, waited / 4) + Duration(1),
                                         [this] { find_late_flights(); });
 }

@@ -11,22 +11,26 @@ using namespace flow;
 
 constexpr Duration kWatchTick = kPingPeriod / 2;
 
-// Whether a healthy node answers within a round trip, so that silence means something.
-bool is_prompt(const wire::Request& request) {
+bool is_question(const wire::Request& request) {
   return request.has_get() || request.has_accept() || request.has_promise() || request.has_peek() ||
          request.has_list() || request.has_ping() || !request.batch().gets().empty();
 }
 
+// Whether a healthy node answers within a round trip, so that silence means something. Repair's
+// requests wait until their node is idle, however long that takes.
+bool is_prompt(const wire::Request& request) {
+  return is_question(request) && !is_background(request.priority());
+}
+
 // Whether the answer is also small, so that it says how soon the node can be reached.
 bool is_probe(const wire::Request& request) {
-  return is_prompt(request) && !request.has_get() && !request.has_list() &&
-         !is_background(request.priority());
+  return is_prompt(request) && !request.has_get() && !request.has_list();
 }
 
 // A steward's listing, which has a stamp, waits until its node is idle.
 bool is_answered_in_order(const wire::Request& request) {
   if (request.has_list()) return request.list().stamp() == 0;
-  return is_prompt(request) || request.has_put() || request.has_batch();
+  return is_question(request) || request.has_put() || request.has_batch();
 }
 
 wire::Request ping_request(wire::Priority priority) {
@@ -50,9 +54,8 @@ class Peer::Call : public Operation, public OrderedCall {
     priority = request.priority();
     sent = peer.peers_.runtime_.clock.now();
     may_be_slow = !is_probe(request) || request.has_batch();
-    const bool timed = prompt_ && !is_background(priority);
-    if (timed) peer.peers_.add_witness(peer, sent);
     if (prompt_) {
+      peer.peers_.add_witness(peer, sent);
       ++peer.prompt_calls_;
       peer.begin_waiting(sent);
     }
@@ -61,7 +64,7 @@ class Peer::Call : public Operation, public OrderedCall {
       peer.ordered_calls_.push_back(*this);
       peer.start_watching();
     }
-    auto handler = [&peer, caller = caller_, sent = sent, timed](wire::Reply& reply) {
+    auto handler = [&peer, caller = caller_, sent = sent, timed = prompt_](wire::Reply& reply) {
       const bool attended = caller->call != nullptr;
       if (attended) caller->call->end_answered();
       peer.on_reply(reply, sent);

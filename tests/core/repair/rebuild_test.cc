@@ -244,6 +244,18 @@ TEST_F(Rebuild, ARollWhoseStewardDiedAfterClosingIsFinishedByTheNext) {
   expect_intact("s");
 }
 
+TEST_F(Rebuild, WaitsASecondForABusyHolderBeforeItAsksAnother) {
+  start();
+  leave("s", 1, 0);
+  const auto old = holders("s");
+  GatePtr busy = cluster().network().hold(requests(Request::kGet) & to(old[2]->host()));
+  power_off(old, 0, 2);
+  ASSERT_TRUE(within(10s, [&] { return !busy->held().empty(); }));
+  run_for(700ms);
+  EXPECT_EQ(count("read.hedges"), 0);
+  EXPECT_TRUE(within(2s, [&] { return is_whole("s"); }));
+}
+
 TEST_F(Rebuild, ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails) {
   start();
   leave("s", 3, 0);
