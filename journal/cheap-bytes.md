@@ -92,3 +92,16 @@ read-cost.toml, in turn on eight cores of a busy machine:
 Huge pages also allocate 2 GiB in 0.17 CPU seconds in place of 1.9 to 2.5. Collapsing an existing file took 3.3 to 3.6 s, so an old arena
 keeps its small pages. Either rule for avoiding peers took the simulated `one-crawling` from 1.17 times the usual p99 to 1.29 or 1.41. Three
 savings of system calls made no difference to an occasional read with TLS: 2.0 and 2.2 ms with them, and 2.1 and 2.2 without.
+
+## A new process's buffers
+
+**Buffers of about 2 MiB or more ask for huge pages.** An earlier trial on one long stream showed no gain, because that reuses its buffers. But a resume
+keeps its blocks, so all its memory is fresh. A new Python process resumed 16 sessions of 16 MiB with TLS; these are medians of nine, in turn on a busy machine:
+
+| | Page faults | The client's CPU, ms | Both ends' CPU for one session and a write, ms | |
+|---|--:|--:|--:|---|
+| Before | 68,000 | 348 | 90 | |
+| Huge pages | 2,600 | 172 | 85 | Kept |
+| and [later connections for streams](shared-connections.md) | 2,400 | 158 | 73 | Kept |
+| and one gateway is pinged at the start, not three | | | 73 | Dropped |
+| and pieces of up to 256 KiB whatever the window | 2,200 | 164 | 66 | Dropped: the simulated power-fast's resumes went from 1.16 to 1.32 |

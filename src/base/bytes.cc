@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstdlib>
 #include <mutex>
 #include <vector>
 
@@ -11,16 +12,24 @@ namespace {
 
 // Below this the allocator recycles memory well enough by itself.
 constexpr size_t kSmallestPooledBytes = 16 * kKiB;
+constexpr size_t kMaxIdleBytes = 128 * kMiB;
 
-using Buffer = std::unique_ptr<std::byte[]>;
+struct Free {
+  void operator()(std::byte* data) const { std::free(data); }
+};
+using Buffer = std::unique_ptr<std::byte, Free>;
 
 }  // namespace
 
 struct BufferPool::FreeLists {
-  Buffer take(size_t capacity) {
+  Buffer take(size_t size, size_t capacity) {
     const std::lock_guard lock(mutex);
     auto& free_list = by_size[std::countr_zero(capacity)];
-    if (free_list.empty()) return Buffer(new std::byte[capacity]);
+    if (free_list.empty()) {
+      Buffer fresh(static_cast<std::byte*>(allocate(size, capacity)));
+      if (fresh == nullptr) throw std::bad_alloc();
+      return fresh;
+    }
     Buffer buffer = std::move(free_list.back());
     free_list.pop_back();
     room_bytes += capacity;
@@ -34,13 +43,14 @@ struct BufferPool::FreeLists {
     by_size[std::countr_zero(capacity)].push_back(std::move(buffer));
   }
 
+  Allocate allocate = nullptr;
   std::mutex mutex;
-  size_t room_bytes = 0;
+  size_t room_bytes = kMaxIdleBytes;
   std::array<std::vector<Buffer>, 64> by_size;
 };
 
-BufferPool::BufferPool(size_t max_idle_bytes) : free_lists_(std::make_shared<FreeLists>()) {
-  free_lists_->room_bytes = max_idle_bytes;
+BufferPool::BufferPool(Allocate allocate) : free_lists_(std::make_shared<FreeLists>()) {
+  free_lists_->allocate = allocate;
 }
 
 Bytes BufferPool::take(size_t size) {
@@ -49,7 +59,7 @@ Bytes BufferPool::take(size_t size) {
     return {{buffer.get(), size}, buffer};
   }
   const size_t capacity = std::bit_ceil(size);
-  std::shared_ptr<std::byte> buffer(free_lists_->take(capacity).release(),
+  std::shared_ptr<std::byte> buffer(free_lists_->take(size, capacity).release(),
                                     [free_lists = free_lists_, capacity](std::byte* data) {
                                       free_lists->give_back(Buffer(data), capacity);
                                     });

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdlib>
 #include <memory>
 #include <span>
 
@@ -34,7 +35,11 @@ struct Bytes {
 // Buffers may outlive the pool, and may be released on any thread.
 class BufferPool {
  public:
-  explicit BufferPool(size_t max_idle_bytes = 128 * kMiB);
+  // Gives `capacity` bytes that std::free releases, or null. At first only `size` of them are used.
+  using Allocate = void* (*)(size_t size, size_t capacity);
+  explicit BufferPool(Allocate allocate = [](size_t, size_t capacity) {
+    return std::malloc(capacity);
+  });
 
   Bytes take(size_t size);  // The contents are uninitialised.
   Bytes copy(ByteView bytes);

@@ -1,5 +1,7 @@
 #include "io/net/event_loop.h"
 
+#include <sys/mman.h>
+
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <random>
@@ -19,6 +21,17 @@ uint64_t fresh_seed() {
   return uint64_t{device()} << 32 | device();
 }
 
+// A new process reads into fresh memory, and a fault for every 4 KiB of it costs as much as all the
+// rest of the read. So it asks for the huge pages that `size` nearly fills. The system may decline.
+void* allocate_buffer(size_t size, size_t capacity) {
+  constexpr size_t kHugePageBytes = 2 * kMiB;
+  const size_t huge_bytes = (size + kHugePageBytes / 8) / kHugePageBytes * kHugePageBytes;
+  if (huge_bytes == 0) return std::malloc(capacity);
+  void* data = std::aligned_alloc(kHugePageBytes, capacity);
+  if (data != nullptr) madvise(data, huge_bytes, MADV_HUGEPAGE);
+  return data;
+}
+
 }  // namespace
 
 struct EventLoop::Impl {
@@ -31,7 +44,7 @@ struct EventLoop::Impl {
   net::Timers timers{io};
   Random random{fresh_seed()};
   Counters counters;
-  BufferPool buffers;
+  BufferPool buffers{allocate_buffer};
   net::WorkerPool workers{io, timers, counters, options.threads};
   Runtime runtime{timers, random, counters, buffers, workers};
   net::RpcClient caller{io, runtime, credentials, options.connections.outgoing, options.dscp};
