@@ -87,9 +87,16 @@ the price. These are three seeds with TLS on a quiet machine, as the slowest tim
 The short timeout was not what sustained the collapse. With 20 ms, the starved machine was timely again at once, and the capped link
 after 4 s. We chose 50 ms, which does as well here and leaves more room for a sudden delay.
 
-One cost remains. On those links about one append in 60, usually a process's first, takes 250 ms, where `c66b8df` took at most 165.
-The mean is the same. We suspect Linux's fixed 200 ms before it retries a packet that the host's own queue has refused, but have not shown it.
-Neither smaller pieces nor cheap hedges for a piece that is long left behind removed it.
+**One append in 60 still took 250 ms on those links, for two reasons that a trace of the kernel's TCP events showed.** The writer kept its
+allowance for a late thread from the busy preload, so its window grew to 2 MB before a buffer of 190 KB. The host's own queue then refused all
+the packets of some connection, and with none in flight Linux waits for a fixed 200 ms, whatever the least timeout is. The pings that followed went
+over the shared connection, and so did not wake it. Smaller pieces and cheaper hedges had not helped. One run each of 101 appends, in ms:
+
+| | Median | Ninth decile | Slowest |
+|---|--:|--:|--:|
+| Before | 41 | 72 | 260 |
+| A ping follows a piece that a live holder owes, on the same connection | 46 | 72 | 148 |
+| **and a pause ends the allowance** | 31 | 48 | 68 |
 
 ## Twice the capacity
 

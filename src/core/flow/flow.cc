@@ -268,7 +268,10 @@ bool Flow::deserves_hedge(const Flight& flight, Time now) {
 void Flow::probe_holder(const Flight& flight, Time now) {
   const Duration waited = now - flight.asked_;
   if (waited <= time_to_probe()) return;
-  if (flight.peer_.last_heard() >= flight.asked_ && waited <= piece_timeout()) return;
+  if (flight.peer_.last_heard() >= flight.asked_) {
+    if (waited <= piece_timeout()) return;
+    flight.peer_.nudge(flight.priority_, now - piece_timeout());
+  }
   flight.peer_.ping_if_affordable(waited);
   if (now - arrived_at_ > peers_.probe_timeout()) peers_.ping_last_heard();
 }

@@ -149,6 +149,14 @@ void Peer::ping_if_affordable(Duration waited) {
   if (probed_at_ || peers_.may_react(kPingCost, waited)) ping();
 }
 
+void Peer::nudge(wire::Priority priority, Time unless_since) {
+  if (is_background(priority) || nudged_at_ >= unless_since) return;
+  if (!peers_.may_speculate(kPingCost)) return;
+  nudged_at_ = peers_.runtime_.clock.now();
+  peers_.runtime_.counters.add("peer.pings");
+  tell(ping_request(priority));
+}
+
 // TCP delivers the ping or breaks the connection, so another is of use only if this one was lost
 // with a host that restarted. Its answer also shows which earlier calls were lost in that way.
 void Peer::send_ping(wire::Priority priority) {

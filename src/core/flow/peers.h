@@ -45,6 +45,10 @@ class Peer {
   void ping();
   // The same for a caller that has waited this long for something late. The budget pays for it.
   void ping_if_affordable(Duration waited);
+  // Sends a ping behind the calls of that priority, unless it has done so since that time. If a
+  // host's own queue refuses a connection's only packets, Linux tries again after a fixed 200 ms,
+  // or as soon as that connection has something else to send or to acknowledge. Repair can wait.
+  void nudge(wire::Priority priority, Time unless_since);
 
   PeerHealth health(Time now);
   // Whether its next answer is late, or its last one was.
@@ -101,6 +105,7 @@ class Peer {
   Time last_heard_ = Time::min();
   Time last_wanted_{};
   Time next_ping_{};
+  Time nudged_at_ = Time::min();
   // For a call that may be slow, and that a ping has overtaken. It doubles with each such loss.
   Duration lost_after_ = flow::kSilenceBeforeLost;
   Duration ignored_{};

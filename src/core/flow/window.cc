@@ -100,6 +100,9 @@ Duration Window::pause_after(const Sample& sample) const {
   return std::min(duration_cast<Duration>(sample.round_trip * round_trips), kLongestQueueing);
 }
 
-void Window::restart() { bytes_ = std::min(bytes_, first_bytes() + path_bytes_); }
+void Window::restart() {
+  bytes_ = std::min(bytes_, first_bytes() + path_bytes_);
+  long_unread_ = {};
+}
 
 }  // namespace shardkeep

@@ -41,7 +41,8 @@ class Window {
   // A window below one piece means a pause after each piece. This is its length.
   Duration pause_after(const Sample& sample) const;
   // After an idle time the path may have become slower, so the first burst is no larger than what
-  // the path held without a queue, and a new flow's window (compare RFC 7661).
+  // the path held without a queue, and a new flow's window (compare RFC 7661). The thread may
+  // no longer be late either, and an allowance for that would overflow a shallow buffer.
   void restart();
 
  private:

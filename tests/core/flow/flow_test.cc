@@ -23,6 +23,7 @@ class Link : public Transport {
   Pending call(const Address& to, const wire::Request& request, CallBuffers /*buffers*/,
                ReplyHandler on_reply) override {
     const Time now = clock_.now();
+    if (request.has_ping()) ++pings[{to, request.priority()}];
     const Duration stall = stalls[to] + (request.has_get() ? piece_stalls[to] : 0s);
     const Time sent = now + way_there + stall;
     const Duration extra(random_.below(jitter.count() + 1));
@@ -60,6 +61,7 @@ class Link : public Transport {
   Duration nap{};
   double read_bytes_per_s = std::numeric_limits<double>::infinity();
   std::map<Address, Duration> piece_stalls;  // These holders still answer pings at once.
+  std::map<std::pair<Address, wire::Priority>, int> pings;
 
  private:
   static constexpr Duration kClockOffset = 17h;
@@ -77,7 +79,12 @@ class Download : Flow::Consumer {
  public:
   Download(Runtime given, Link& link, wire::Priority first)
       : runtime(given), peers(runtime, link), flows(peers), flow(flows.of(first)), priority(first) {
-    // As a resume does, it hears from the holders before it asks for any bytes.
+    start();
+  }
+
+  // As a resume does, it hears from the holders before it asks for any bytes.
+  void start() {
+    only_.reset();
     for (int holder = 0; holder < kHolders; ++holder) peers.at(std::to_string(holder)).ping();
     start_ = runtime.clock.after(20ms, [this] { flow.want(ticket_, *this); });
   }
@@ -208,6 +215,21 @@ TEST_F(FlowTest, KeepsTheLinkBusyWhileItsThreadWaitsForACore) {
   Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
   world_.run_for(300ms);
   EXPECT_GT(rates({&download}, 1s)[0], 900 * kMbit);
+}
+
+TEST_F(FlowTest, AfterAPauseItNoLongerKeepsAQueueForAThreadThatWasLate) {
+  Link link(process_, 1000 * kMbit);
+  link.absence = 8ms;
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  warm_up(download);
+  link.absence = 0s;
+  world_.run_for(2s);
+  download.start();
+  for (int i = 0; i < 70; ++i) {
+    world_.run_for(1ms);
+    ASSERT_LT(link.queue_bytes(), 400 * kKiB);
+  }
+  EXPECT_GT(rates({&download}, 10ms)[0], 900 * kMbit);
 }
 
 TEST_F(FlowTest, DoesNotTakeJitterForItsOwnQueue) {
@@ -353,6 +375,20 @@ TEST_F(FlowTest, OnlyThePiecesOfAHolderThatStallsAreLate) {
   EXPECT_EQ(download.flow.pace_of(download.peers.at("3")), Flow::Pace::kLate);
   EXPECT_GT(rates({&download}, 1s)[0], 950 * kMbit);
   EXPECT_LE(download.late_pieces, 10);
+}
+
+TEST_F(FlowTest, APieceThatALiveHolderOwesIsFollowedByAFewPingsOnItsOwnConnection) {
+  Link link(process_, 1000 * kMbit);
+  Download download(process_.runtime(), link, wire::RESUME_BULK);
+  warm_up(download);
+  const int& pings = link.pings[{"3", wire::RESUME_BULK}];
+  EXPECT_EQ(pings, 0);
+  link.piece_stalls["3"] = 200ms;
+  download.ask_only({"3", "3", "3", "3"}, 16 * kKiB);
+  world_.run_for(10ms);
+  EXPECT_GE(pings, 1);
+  world_.run_for(1s);
+  EXPECT_LE(pings, 20);
 }
 
 TEST_F(FlowTest, APieceThatIsLeftBehindOnAnIdleLinkIsLateBeforeItsTimeout) {
