@@ -67,9 +67,11 @@ inline constexpr size_t kMaxOpenCalls = 65'536;
 inline constexpr size_t kMaxOwedReplies = 8192;
 inline constexpr size_t kMaxQueuedReplyBytes = 64 * kMiB;
 
-// A class of traffic gets its own connection to a peer once it has moved more than this there
-// without such a pause. Opening a connection costs about as much as moving that many bytes.
+// A class of traffic gets its own connection to a peer once it has moved more than this there,
+// for longer than this, without such a pause. Opening a connection costs about as much as moving
+// that many bytes, and traffic that is over sooner holds nothing up for long.
 inline constexpr size_t kLongRunBytes = 512 * kKiB;
+inline constexpr Duration kLongRunTime = 50ms;
 inline constexpr Duration kPauseThatEndsARun = 100ms;
 
 // The most connections, however many files a process may open (connection_limits.h). A client keeps

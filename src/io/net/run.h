@@ -15,19 +15,27 @@ inline bool begins_on_shared_connection(TrafficClass traffic) {
 class Run {
  public:
   void begin_call(Time now, size_t bytes) {
-    if (open_calls_++ == 0 && now - last_end_ > kPauseThatEndsARun) bytes_ = 0;
+    if (open_calls_++ == 0 && now - last_end_ > kPauseThatEndsARun) {
+      bytes_ = 0;
+      began_ = now;
+    }
     bytes_ += bytes;
+    lasted_ = now - began_;
   }
   void end_call(Time now) {
     --open_calls_;
     last_end_ = now;
   }
   // It then counts afresh, so a connection that fails to open is not tried again for every call.
-  bool has_become_long() { return bytes_ > kLongRunBytes && std::exchange(bytes_, 0) > 0; }
+  bool has_become_long() {
+    return bytes_ > kLongRunBytes && lasted_ > kLongRunTime && std::exchange(bytes_, 0) > 0;
+  }
 
  private:
   size_t bytes_ = 0;
   size_t open_calls_ = 0;
+  Time began_{};
+  Duration lasted_{};  // Until its latest call began.
   Time last_end_{};
 };
 

@@ -55,6 +55,9 @@ TEST_F(Calls, LongTrafficMovesToAConnectionOfItsOwnWhereItHoldsUpNoVote) {
   const Address to = at_port(server.listen_anywhere(8));
   const auto piece = pattern(kLongRunBytes / 2);
   for (int i = 0; i < 3; ++i) start(to, numbered(1, wire::WRITE), {piece, {}});
+  EXPECT_EQ(count("net.dials"), 1) << "many bytes in a short time are not long traffic";
+  run_for(2 * kLongRunTime);
+  start(to, numbered(1, wire::WRITE));
   EXPECT_EQ(count("net.dials"), 2);
   run_until([&] { return server.readable(); });
   const PlainSocket first(server.take_caller());
