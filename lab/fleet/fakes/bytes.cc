@@ -7,7 +7,7 @@
 
 namespace shardkeep {
 
-BufferPool::BufferPool(size_t /*max_idle_bytes*/) {}
+BufferPool::BufferPool(Allocate /*allocate*/) {}
 
 Bytes BufferPool::take(size_t size) {
   static std::byte scratch[2 * kMaxBlockBytes];
