@@ -1,7 +1,7 @@
 # When a silent holder may be given up for dead
 
-**A read says *lost* only about holders that are *presumed dead*: down, while no suspicion of any member has been refuted for 2 s.** An overloaded
-cluster therefore answers *unavailable*, for as long as it stays overloaded.
+**A read says *lost* only about holders that are *presumed dead*: down while no suspicion of any member is being refuted, or suspected
+for 15 s.** An overloaded cluster therefore takes about 20 s over a verdict that a calm one gives in 6.
 
 ## The problem
 
@@ -46,5 +46,9 @@ In [run 6 on 20 real racks](real-fleet.md#20-machines), three racks failed at 20
 - The nodes refuted 405 suspicions in the run. Their times were not recorded.
 - Reads of lost blocks that began after 63 s were answered in 0.5 s at the median, and 4.6 s at most.
 
-So the verdict came 36 s after the fault, and a call may take 30 s. That is the rule's intended price, and it was kept: *unavailable* costs a retry, whereas a wrong *lost* makes an application discard
-its state. It has no upper bound, though. One node whose suspicions keep being refuted at intervals under 2 s puts off every verdict about a later failure.
+So the verdict came 36 s after the fault, and a call may take 30 s. We first kept that, because *unavailable* costs a retry, whereas a wrong *lost* makes an application discard
+its state. But with [the rules on lateness](lateness.md), three racks lost still gave verdicts after 24 and 25 s, and 16 timeouts in one run of two.
+
+**The calm does not scale.** It asks that no suspicion be wrong anywhere, and 4,000 nodes make 16,000 polls a second. One machine with a bad link would put off every verdict for ever. So the wait
+now ends 15 s after the suspicion. By then the member has been silent to its neighbours for over 17 s, and to the reader for 3 s, and nothing can tell it from a paused one.
+Weighing each mistake by how long it lasted would need no constant, but would give up a holder that is starved for 15 s among others that stall for 3 s, which a scenario forbids.

@@ -85,5 +85,12 @@ TEST_F(Verdict, ADeadHolderIsGivenUpOnceTheOthersAreCalmAgain) {
   EXPECT_EQ(read.outcome(), "lost");
 }
 
+TEST_F(Verdict, ADeadHolderIsGivenUpWithinTheTimeoutThoughTheOthersAreNeverCalm) {
+  holders[2]->power_off();
+  const Future<std::string> read = a.read(0);
+  stall_others_for(35s);
+  EXPECT_EQ(read.outcome(), "lost");
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -154,17 +154,18 @@ void MemberList::suspect(KnownMember& peer, Duration waited) {
       return suspect(peer, waited + kSuspicionTimeout);
     }
     peer.up = false;
-    presume_dead_when_calm(peer, kCalmBeforePresumedDead);
+    const Time suspected_at = clock_.now() - waited - kSuspicionTimeout;
+    presume_dead_when_calm(peer, kCalmBeforePresumedDead, suspected_at + kLongestDoubt);
     on_change_(peer);
   });
 }
 
-// While suspicions keep proving wrong, the cluster is overloaded and silence proves nothing. The
+// While suspicions keep proving wrong, the cluster is overloaded and silence proves little. The
 // calm begins only once accusations are no longer held back by the last false alarm.
-void MemberList::presume_dead_when_calm(KnownMember& peer, Duration wait) {
-  suspicion_timers_[&peer] = clock_.after(wait, [this, &peer] {
-    const Time calm_at = last_false_alarm_ + 2 * kCalmBeforePresumedDead;
-    if (calm_at > clock_.now()) return presume_dead_when_calm(peer, calm_at - clock_.now());
+void MemberList::presume_dead_when_calm(KnownMember& peer, Duration wait, Time latest) {
+  suspicion_timers_[&peer] = clock_.after(wait, [this, &peer, latest] {
+    const Time at = std::min(last_false_alarm_ + 2 * kCalmBeforePresumedDead, latest);
+    if (at > clock_.now()) return presume_dead_when_calm(peer, at - clock_.now(), latest);
     peer.presumed_dead = true;
   });
 }

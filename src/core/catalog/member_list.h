@@ -58,7 +58,7 @@ class MemberList {
   void retire(KnownMember& peer);
   void unindex(const KnownMember& peer);
   void suspect(KnownMember& peer, Duration waited = {});
-  void presume_dead_when_calm(KnownMember& peer, Duration wait);
+  void presume_dead_when_calm(KnownMember& peer, Duration wait, Time latest);
 
   Peers& verdicts_;
   Clock& clock_;

@@ -108,6 +108,9 @@ inline constexpr Duration kSuspicionTimeout = 1250ms;
 // A member that is down is presumed dead after this much longer, in which no suspicion of any
 // member has been refuted. Only then may a block be called lost for want of it (R11).
 inline constexpr Duration kCalmBeforePresumedDead = 2s;
+// Thousands of busy machines may never be calm. So a member that has not refuted a suspicion in
+// this long is presumed dead anyway, in time for a call with the default timeout to hear of it.
+inline constexpr Duration kLongestDoubt = 15s;
 // How long a node keeps its alarm after another process has claimed its id. While both run, they
 // contradict each other much more often than this.
 inline constexpr Duration kTwinAlarmDuration = 10s;
