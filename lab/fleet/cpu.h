@@ -16,6 +16,8 @@ class Cpu {
 
   void wake_up(Time now, Random& random);
 
+  bool is_machine_busy(Time now);  // By the rule of src/io/net/idle_queue.h.
+
   Time busy_until() const { return busy_until_; }
   Duration used() const { return used_; }
 
@@ -30,13 +32,17 @@ class Cpu {
   uint32_t threads_ = 1;
   Time measured_at_{};
   Duration used_when_measured_{};
+  int64_t turns_ = 0;  // On a core, since it last judged whether the machine is busy.
+  Duration waited_{};
+  Time next_look_{};
+  bool is_machine_busy_ = false;
 };
 
 // How much of a thread its idle work has had, by the rules of src/io/net/idle_queue.h.
 class IdleShare {
  public:
   void on_waiting(Time now);  // For the first of the tasks that wait.
-  void on_task(Time began, Time ended);
+  void on_task(Time began, Time ended, bool is_machine_busy);
 
   Time rests_until() const { return rests_until_; }
   bool is_starved(Time now) const { return now >= starved_at_; }

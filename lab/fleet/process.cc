@@ -386,7 +386,8 @@ void Process::run(Task& task) {
   const Time began = std::max(now(), cpu_.busy_until());
   task.run();
   charge({});
-  if (task.is_idle_work) idle_share_.on_task(began, std::max(began, cpu_.busy_until()));
+  if (task.is_idle_work)
+    idle_share_.on_task(began, std::max(began, cpu_.busy_until()), is_machine_busy());
 }
 
 void Process::charge(Duration serial, Duration on_bytes) {

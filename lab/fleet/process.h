@@ -45,6 +45,7 @@ class Process final : public Clock, public Transport {
   Duration wall_time() const override { return now().time_since_epoch(); }
   Pending after(Duration delay, std::function<void()> fire) override;
   Pending when_idle(std::function<void()> fire) override;
+  bool is_machine_busy() override { return cpu_.is_machine_busy(now()); }
   // A timer that only the death of the process cancels.
   void at(Time time, std::function<void()> task);
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,

@@ -48,6 +48,7 @@ class Process final : public Clock, public Transport, public Executor {
   // The same in all processes at the world's start. It drifts apart by their skews.
   Duration wall_time() const override { return 1h + (now() - epoch_); }
   Pending after(Duration delay, std::function<void()> fire) override;
+  bool is_machine_busy() override { return host_.extra_delay > Duration{}; }
   Pending run(size_t bytes, std::function<void()> work, std::function<void()> done) override;
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;

@@ -69,6 +69,8 @@ class Clock {
   [[nodiscard]] virtual Pending when_idle(std::function<void()> fire) {
     return after({}, std::move(fire));
   }
+  // Whether this thread has lately had to queue for a core, so that its work delays other threads.
+  virtual bool is_machine_busy() { return false; }
 };
 
 class Random {

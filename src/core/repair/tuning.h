@@ -45,6 +45,9 @@ inline constexpr Duration kBannedFor = 20s;
 
 // The passes that may scan at once, to bound memory. Those that wait for tasks do not count.
 inline constexpr size_t kPassesAtOnce = 16;
+// A busy machine spreads the turns of damaged sessions over this many times as long. That still
+// repairs the design's failure within a minute.
+inline constexpr int kSlowdownWhenBusy = 3;
 // An incremental pass follows a write after this long, so that one pass covers many writes.
 inline constexpr Duration kScanAfterWrite = 1500ms;
 // A pass that finds a demotion is followed by another after this long, to trim the demoted block.

@@ -33,10 +33,10 @@ class IdleQueue {
   bool is_starved() const { return clock_.now() >= starved_at_; }
   void run_one();
 
+  bool is_machine_busy(Time now);
+
  private:
   class Task;
-
-  bool is_machine_busy(Time now);
 
   Clock& clock_;
   std::function<CoreWaits()> core_waits_;

@@ -23,6 +23,7 @@ class Timers final : public Clock {
   }
   Pending after(Duration delay, std::function<void()> fire) override;
   Pending when_idle(std::function<void()> fire) override { return idle_.push(std::move(fire)); }
+  bool is_machine_busy() override { return idle_.is_machine_busy(now()); }
 
   // The event loop runs these tasks.
   IdleQueue& idle() { return idle_; }

@@ -183,6 +183,19 @@ TEST_F(Crowd, ASessionWaitsForOneTurnThoughItsRollGivesItAnotherSteward) {
   }
 }
 
+// On idle machines these turns take less than 15 s.
+TEST_F(Crowd, BusyMachinesPutOffTheirTurnsAndStillFinish) {
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  for (int session = 0; session < 10 * kSessions; ++session) leave(std::to_string(session), 1, 0);
+  for (Node& node : cluster().nodes()) node.host().extra_delay = 1us;
+  report_failures(100);
+  cluster().nodes().back().power_off();
+  run_for(25s);
+  EXPECT_FALSE(all_are_whole());
+  run_for(35s);
+  EXPECT_TRUE(all_are_whole());
+}
+
 using LongBacklog = RepairTest;
 
 TEST_F(LongBacklog, SessionsTakeTurnsAndEachNeedsOnlyTheWritesThatItsTurnAllowsFor) {

@@ -34,9 +34,12 @@ class PassSchedule {
 
   // After a failure, work waits for the session's turn, to spread the load on etcd
   // (catalog_backlog.h). The turn is kept until a pass that began after it finds nothing to do.
-  void take_turn_by(Time time) { turn_ = std::min(turn_.value_or(time), time); }
+  void take_turn_by(Time time, Time now);
   Time turn() const { return turn_.value_or(Time::min()); }
   void on_nothing_to_do(Time pass_began);
+  // A turn that comes while the machine is busy is put off, once, so that repair goes at a fraction
+  // of its pace for as long as it delays other work.
+  void put_off_turn_if_busy(Runtime& runtime);
 
   // Passes that make no progress follow each other ever more slowly. A setback is an obstacle that
   // a quick retry cannot help.
@@ -54,6 +57,7 @@ class PassSchedule {
   Time quiet_at_ = Time::max();
   Time routine_at_ = Time::max();
   std::optional<Time> turn_;
+  std::optional<Time> turn_if_busy_;
   int retries_ = 0;
 };
 

@@ -42,7 +42,7 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     if (ours == managed_.end()) continue;
     SessionRepairState& repair_state = ours->second.repair_state;
     ++repair_state.changes;
-    repair_state.schedule.take_turn_by(turn_of(*read.manifest));
+    repair_state.schedule.take_turn_by(turn_of(*read.manifest), ctx_.now());
     schedule_pass_now(ours->second);
   }
   const size_t members = ctx_.membership.member_list().by_name().size();
@@ -190,7 +190,7 @@ void Steward::reconsider(const std::string& session) {
     // The last steward may have failed along with many others, so the start is staggered. A session
     // that has been rolled since has waited already.
     if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
-      managed.repair_state.schedule.take_turn_by(turn_of(*read->manifest));
+      managed.repair_state.schedule.take_turn_by(turn_of(*read->manifest), ctx_.now());
     }
     managed.repair_state.schedule.set_routine_pass(
         ctx_.now() +
@@ -230,7 +230,8 @@ void Steward::wake() {
 void Steward::start_passes() {
   size_t scanning = 0;
   std::vector<std::pair<Time, const std::string*>> due;
-  for (const auto& [session, managed] : managed_) {
+  for (auto& [session, managed] : managed_) {
+    if (!managed.pass) managed.repair_state.schedule.put_off_turn_if_busy(ctx_.runtime);
     const Time at = managed.repair_state.schedule.next_pass_at();
     if (managed.pass) {
       scanning += managed.pass->runs_tasks() ? 0 : 1;
