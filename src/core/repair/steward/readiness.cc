@@ -29,14 +29,10 @@ void Readiness::ask() {
   const auto& members = membership_.member_list().by_name();
   const auto first = std::ranges::find_if(members, [](auto& entry) { return entry.second.up; });
   if (!membership_.ready() || first == members.end()) return give_up();
-  const wire::Member& judge = asks_itself_ ? membership_.self() : first->second.member();
   wire::Request request;
   request.mutable_ok_to_stop();
-  call_ = transport_.call(judge.address(), request, {}, [this](const wire::Reply& reply) {
-    // An older node does not know the request.
-    asks_itself_ = reply.status() == wire::Reply::INVALID;
-    on_answer(reply);
-  });
+  call_ = transport_.call(first->second.member().address(), request, {},
+                          [this](const wire::Reply& reply) { on_answer(reply); });
   timer_ = runtime_.clock.after(kReadinessTimeout, give_up);
 }
 

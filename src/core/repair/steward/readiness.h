@@ -39,7 +39,6 @@ class Readiness {
   const Membership& membership_;
 
   std::optional<wire::Safety> held_up_by_;
-  bool asks_itself_ = false;  // The first node cannot run surveys.
   Pending call_;
   Pending timer_;
 
