@@ -59,5 +59,6 @@ shardkeep_layer(app/cli sk_client sk_daemon CLI11::CLI11 tomlplusplus::tomlplusp
 
 add_executable(shardkeep-program app/cli/main.cc)
 set_target_properties(shardkeep-program PROPERTIES OUTPUT_NAME shardkeep)
-target_compile_definitions(shardkeep-program PRIVATE SHARDKEEP_VERSION="${PROJECT_VERSION}")
+set_property(SOURCE app/cli/main.cc core/server/server.cc APPEND
+  PROPERTY COMPILE_DEFINITIONS SHARDKEEP_VERSION="${PROJECT_VERSION}")
 target_link_libraries(shardkeep-program PRIVATE sk_cli)

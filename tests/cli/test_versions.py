@@ -7,6 +7,14 @@ import threading
 from pathlib import Path
 
 
+def test_status_and_the_metrics_say_which_release_runs(shell):
+    node = shell.up_small()["nodes"][0]
+    version = shell.run("--version").decode().strip()
+    assert f"\nrelease {version} on 3 nodes\n" in shell.run("status").decode()
+    assert {each["version"] for each in shell.status()["nodes"]} == {version}
+    assert f'version="{version}"' in shell.fetch(node["http"], "/metrics")[1]
+
+
 def test_a_node_shows_its_version_to_a_caller_of_another_and_logs_it_once(shell):
     node = shell.up_small()["nodes"][0]
     for _ in range(20):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/json.hpp>
+#include <map>
 #include <thread>
 
 #include "app/cli/ask.h"
@@ -137,10 +138,22 @@ std::string repair_as_text(const ClusterReport& cluster) {
   return text + troubles_of(totals);
 }
 
+std::string releases_of(const ClusterReport& cluster) {
+  std::map<std::string, int> nodes_by_version;
+  for (const auto& node : cluster.nodes) {
+    if (node.state != "down") ++nodes_by_version[node.report.version()];
+  }
+  std::string text;
+  for (const auto& [version, nodes] : nodes_by_version)
+    text += fmt::format("release {} on {} nodes\n", printable(version), nodes);
+  return text;
+}
+
 std::string to_text(const ClusterReport& cluster) {
   std::string text = headline_of(cluster) + "\n\n" + table_of(cluster.nodes);
   text += fmt::format("nodes   {} of {} up, in {} of {} racks\n", cluster.nodes_up,
                       cluster.nodes.size(), cluster.racks_up, cluster.racks);
+  text += releases_of(cluster);
   text += fmt::format(
       "memory  {} used of {}, with room for about {} of bulk blocks or {} of critical ones\n",
       format_bytes(used_bytes(cluster.memory)), format_bytes(cluster.memory.capacity_bytes()),

@@ -241,6 +241,7 @@ std::string Server::waiting_for() const {
 wire::NodeReport Server::report() const {
   wire::NodeReport report;
   *report.mutable_member() = self_;
+  report.set_version(SHARDKEEP_VERSION);
   report.set_serving(serving());
   *report.mutable_memory() = store_->memory_use();
   for (const auto& [name, value] : runtime_.counters.values()) {

@@ -112,7 +112,9 @@ std::string metrics_text(const wire::NodeReport& report, const wire::Members& me
                          Duration longest_turn) {
   MetricsBuilder metrics;
   metrics.gauge("node_info", "Which node this is.", 1,
-                {{"node", report.member().name()}, {"rack", report.member().rack()}});
+                {{"node", report.member().name()},
+                 {"rack", report.member().rack()},
+                 {"version", report.version()}});
   metrics.gauge("ready", "1 if the node serves and knows the members.", report.ready() ? 1 : 0);
   metrics.gauge("catching_up", "1 from the node's start until it is safe to stop the next node.",
                 report.has_held_up_by() ? 1 : 0);

@@ -30,10 +30,15 @@ json::object to_json(const wire::MemoryUse& memory) {
 json::object to_json(const ClusterReport::Node& node) {
   json::object counters;
   for (const auto& counter : node.report.counters()) counters[counter.name()] = counter.value();
-  return {{"name", node.member.name()},    {"rack", node.member.rack()},
-          {"zone", node.member.zone()},    {"address", node.member.address()},
-          {"id", hex(node.member.node())}, {"incarnation", hex(node.member.incarnation())},
-          {"state", node.state},           {"memory", to_json(node.report.memory())},
+  return {{"name", node.member.name()},
+          {"rack", node.member.rack()},
+          {"zone", node.member.zone()},
+          {"address", node.member.address()},
+          {"id", hex(node.member.node())},
+          {"incarnation", hex(node.member.incarnation())},
+          {"state", node.state},
+          {"memory", to_json(node.report.memory())},
+          {"version", node.report.version()},
           {"counters", counters}};
 }
 
