@@ -65,6 +65,7 @@ nav:
       - internals/lateness.md
       - internals/arena.md
       - internals/transport.md
+      - internals/formats.md
   - Testing:
       - testing/index.md
       - testing/simulator.md

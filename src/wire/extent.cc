@@ -113,6 +113,7 @@ bool is_well_formed(const wire::Extent& extent) {
 }
 
 bool is_well_formed(const wire::Manifest& manifest) {
+  if (is_of_a_later_format(manifest)) return false;
   if (manifest.name().empty() || manifest.name().size() > kMaxNameBytes) return false;
   const wire::Extent* previous = nullptr;
   for (const auto& extent : manifest.extents()) {

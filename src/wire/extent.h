@@ -68,4 +68,7 @@ bool is_well_formed(const wire::RecordHeader& header);
 bool is_well_formed(const wire::Extent& extent);
 bool is_well_formed(const wire::Manifest& manifest);
 
+// Such a manifest is never well formed, so nothing reads, repairs or frees its session.
+inline bool is_of_a_later_format(const wire::Manifest& manifest) { return manifest.format() > 0; }
+
 }  // namespace shardkeep

@@ -39,7 +39,10 @@ Result<ManifestRead> parse(const Catalog::Item& item) {
   google::protobuf::Arena arena;
   auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
   if (!manifest.ParseFromString(*item.value) || !is_well_formed(manifest)) {
-    return Error{ErrorCode::kUnavailable, fmt::format("{} is damaged in etcd", item.key)};
+    const char* why = is_of_a_later_format(manifest)
+                          ? "is in the format of a later release: upgrade the nodes"
+                          : "is damaged in etcd";
+    return Error{ErrorCode::kUnavailable, fmt::format("{} {}", item.key, why)};
   }
   read.manifest = share(manifest, item.changed_at);
   return read;

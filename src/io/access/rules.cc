@@ -15,6 +15,8 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kHello:
       return {Role::kAnonymous};
     case Request::kPing:
+    // A request of a later release. Its sender must hear that it is unknown, not that it is denied.
+    case Request::BODY_NOT_SET:
       return {Role::kTenant};
 
     case Request::kPromise:
@@ -67,7 +69,6 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kLoss:
     case Request::kEvict:
     case Request::kPenalty:
-    case Request::BODY_NOT_SET:
       break;
   }
   return {Role::kNode};

@@ -285,6 +285,23 @@ TEST(Store, ADamagedVoteCostsNothingOnceItHasBeenReplaced) {
   EXPECT_TRUE(rig.would_keep_its_votes(rig.memory));
 }
 
+TEST(Store, DropsALaterReleasesKindOfEntryAndKeepsTheRestAndItsVotes) {
+  Rig rig;
+  ASSERT_TRUE(put(*rig.store, kKey, 0, 100));
+  const Contents before = contents_of(*rig.store);
+  const Incarnation incarnation = rig.witness.incarnation();
+  wire::StoredEntry entry;
+  wire::StoredEntry::GetReflection()->MutableUnknownFields(&entry)->AddLengthDelimited(1000, "x");
+  const Place place(kTableStart + 4 * kKiB, bytes_for(entry));
+  set_table_bytes(rig.memory, 8 * kKiB);
+  write_entry(rig.memory, rig.witness, place, entry);
+
+  rig.restart();
+  EXPECT_FALSE(read_entry(rig.memory, place));
+  EXPECT_EQ(contents_of(*rig.store), before);
+  EXPECT_EQ(rig.witness.incarnation(), incarnation);
+}
+
 TEST(Store, KeepsTheAnchor) {
   Rig rig;
   wire::CatalogAnchor anchor;

@@ -170,6 +170,13 @@ TEST_F(GuardTest, LetsATenantAtItsOwnSessionsAndNothingElse) {
   EXPECT_EQ(alice->receive_buffer_for(put_request(kBobsExtent, 0, 100), 100).size(), 0);
 }
 
+TEST_F(GuardTest, LetsTheNodeTellATenantThatItDoesNotKnowARequest) {
+  EXPECT_EQ(ask(*with_token(""), Request()).status(), Reply::DENIED);
+  EXPECT_THAT(inside_.seen, IsEmpty());
+  ask(*as({"alice"}), Request());
+  EXPECT_EQ(inside_.seen.size(), 1);
+}
+
 TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
   Kinds expected = kOwnersKinds;
   expected.insert(expected.end(), {"node_status", "list_members", "steer", "ok_to_stop"});

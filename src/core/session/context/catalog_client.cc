@@ -15,6 +15,8 @@ namespace {
 bool is_definite(const wire::Reply& reply) {
   if (reply.has_view() && !is_well_formed(reply.view().manifest())) return false;
   if (reply.has_prepared() && !is_well_formed(reply.prepared().extent())) return false;
+  // A later release's status does not tell this one whether the request took effect.
+  if (!wire::Reply::Status_IsValid(reply.status())) return false;
   return reply.status() != wire::Reply::UNREACHABLE && reply.status() != wire::Reply::UNAVAILABLE;
 }
 
@@ -111,6 +113,9 @@ class CatalogClient::HedgedRequest : public Operation {
     const bool doubted =
         reply.status() == wire::Reply::DENIED && ++denials_ < kDenialsBeforeFailure;
     if (doubted || !is_definite(reply)) {
+      if (is_of_a_later_format(reply.view().manifest())) {
+        reply.set_detail("the session is in the format of a later release: upgrade this client");
+      }
       if (!reply.detail().empty()) {
         catalog_client_.last_failure_ = {reply.detail(), request_.body_case(), clock_.now()};
       }
