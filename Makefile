@@ -13,6 +13,7 @@
 #
 # The parts of `make test-slow`. CI runs `make test test-slow test-vllm`.
 #   make test-pip     the Python package, which `make wheel` installs in build/venv
+#   make test-upgrade the last release's nodes and clients beside these; needs the git history
 #   make test-lab     the lab, with short runs of real clusters under faults
 #   make test-planted each planted bug must be caught
 #   make test-models  Spin searches the models of the protocol
@@ -42,6 +43,9 @@ RUNS ?= 1000000
 PYTHON ?= /usr/bin/python3
 # `make check` lints the C++ that differs from this commit.
 SINCE ?= HEAD
+# The commit of the last release, from which `make test-upgrade` upgrades.
+LAST_RELEASE = 32025e5480afbe473d6a73fd44fa70056dfb1b45
+RELEASE = build/release-$(LAST_RELEASE)
 # Debian 12 has no ruff. The version is fixed, because its default rules change.
 RUFF_VERSION = 0.17.8
 RUFF = build/ruff-$(RUFF_VERSION)/bin/ruff
@@ -57,7 +61,7 @@ VLLM_JOBS ?= $(shell echo $$(($$(tools/jobs 2000) / 4)))
 .PHONY: audit check docs wheel demo-vllm test-vllm bench-vllm vllm-wheel vllm-packages
 .PHONY: dist test-dist test-racks test-image test-slow test-planted test-models test-lab help
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
-.PHONY: test-fuzz fuzz deb configured everything packages test-packages
+.PHONY: test-upgrade test-fuzz fuzz deb configured everything packages test-packages
 
 all: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-library
@@ -72,7 +76,7 @@ demo: configured
 # With CI set, a check that lacks its tool fails where it would otherwise be skipped.
 test test-slow: export CI = true
 test: test-unit test-python
-test-slow: docs lint test-pip test-lab test-racks test-planted test-models
+test-slow: docs lint test-pip test-upgrade test-lab test-racks test-planted test-models
 test-slow: test-asan test-tsan test-fuzz
 
 test-unit: everything
@@ -85,7 +89,8 @@ test-models: everything
 	ctest --preset release --label-regex '^spec$$'
 
 test-python: everything
-	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests --ignore tests/lab
+	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests \
+	  --ignore tests/lab --ignore tests/cli/upgrade
 
 test-lab: everything
 	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests/lab
@@ -97,6 +102,16 @@ wheel: test-packages build/venv/requirements.txt
 
 test-pip: wheel
 	build/venv/bin/pytest -n $(TEST_JOBS) --maxprocesses 4 python/tests
+
+test-upgrade: $(RELEASE)/package wheel
+	SHARDKEEP_RELEASE=$(RELEASE) $(PYTHON) -m pytest tests/cli/upgrade
+
+$(RELEASE)/package: | build/venv/requirements.txt test-packages
+	@git cat-file -e $(LAST_RELEASE) || { echo "The upgrade cannot be tested without the last" \
+	  "release, commit $(LAST_RELEASE). Use a full clone, or run: git fetch --unshallow"; false; }
+	rm -rf $(RELEASE) && mkdir -p $(RELEASE)/source
+	git archive $(LAST_RELEASE) | tar -xC $(RELEASE)/source
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) build/venv/bin/pip install --quiet --target $@ $(RELEASE)/source
 
 audit: wheel
 	build/venv/bin/python tools/audit $(AUDIT_FLAGS)

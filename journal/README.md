@@ -60,6 +60,7 @@ finished experiments that have been removed since.
 - [checkpointer](checkpointer.md): LangGraph's index lives in block names.
 - [monitoring](monitoring.md): metrics and the status page on the node's own thread, with figures that do not jump.
 - [packaging](packaging.md): one wheel for most systems, and a chart that updates rack by rack.
+- [upgrades](upgrades.md): what a release must do already, so that the next can run beside it.
 - [security](security.md): a guard in front of the node, with tokens and quotas.
 - [handshakes](handshakes.md): most of TLS's cost was the host's choice of key exchange.
 - [connections](connections.md): idle ones make room, and a server asks its clients to close theirs.

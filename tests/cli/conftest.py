@@ -19,6 +19,7 @@ BUILD = Path(os.environ.get("SHARDKEEP_BUILD", ROOT / "build")).resolve()
 class Shell:
     root = ROOT
     build = BUILD
+    program = BUILD / "shardkeep"
 
     def __init__(self, home):
         self.home = home
@@ -28,7 +29,7 @@ class Shell:
 
     def start(self, *words, **options):
         options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, **options}
-        command = [str(word) for word in (BUILD / "shardkeep", *words)]
+        command = [str(word) for word in (self.program, *words)]
         self.children.append(subprocess.Popen(command, env=self.env, cwd=self.home, **options))
         return self.children[-1]
 

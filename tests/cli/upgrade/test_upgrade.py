@@ -1,0 +1,198 @@
+"""The last release beside this tree. `make test-upgrade` builds both and runs these tests."""
+
+import os
+import pickle
+import random
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from google.protobuf.descriptor_pb2 import FileDescriptorSet
+
+ROOT = Path(__file__).resolve().parents[3]
+RELEASE = Path(os.environ["SHARDKEEP_RELEASE"]).resolve()  # Its source/ and its package/.
+(PACKAGES,) = (ROOT / "build/venv/lib").glob("python*/site-packages")
+OLD, NEW = RELEASE / "package", PACKAGES
+SIZES = [0, 1, 1000, 20_000, 300_000, 2 << 20]
+
+
+def program_of(release):
+    return release / "shardkeep/bin/shardkeep"
+
+
+class Client:
+    """A process of one release. Every call must end as its caller expects."""
+
+    def __init__(self, shell, release, env):
+        command = [ROOT / "build/venv/bin/python", "-S", Path(__file__).with_name("client.py")]
+        env = {**env, "PYTHONPATH": str(release)}
+        self.process = subprocess.Popen(
+            command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        self.release = release
+        shell.children.append(self.process)
+
+    def __call__(self, *arguments, raises=None, **options):
+        pickle.dump((arguments, options), self.process.stdin)
+        self.process.stdin.flush()
+        error, result = pickle.load(self.process.stdout)
+        assert error == raises, f"{arguments[:2]} by the client in {self.release}: {result}"
+        return result
+
+
+class Worker:
+    """Hands sessions back and forth between two clients, and knows what each session must hold."""
+
+    def __init__(self, number, clients):
+        self.number, self.clients = number, clients
+        self.random = random.Random(number)
+        self.sessions = {}
+        self.turns = 0
+
+    def check(self, name):
+        listings = []
+        for client in self.clients:
+            client("reader", "open", name)
+            is_right = client("reader", "blocks") == list(enumerate(self.sessions[name]))
+            assert is_right, f"the client in {client.release} misread {name}"
+            listings.append(client("reader", "list"))
+        assert listings[0] == listings[1]
+
+    def edit(self, owner, blocks):
+        draw = self.random
+        data, index = draw.randbytes(draw.choice(SIZES)), draw.randrange(len(blocks) + 1)
+        options = {"critical": draw.random() < 0.3, "name": draw.randbytes(8).hex()}
+        if len(blocks) > 20:
+            owner("owner", "truncate", index)
+            del blocks[index:]
+        elif index == len(blocks) or draw.random() < 0.5:
+            assert owner("owner", "append", data, **options) == len(blocks)
+            blocks.append(data)
+        elif draw.random() < 0.7:
+            owner("owner", "write", index, data, **options)
+            blocks[index] = data
+        else:
+            owner("owner", "demote", index)
+            assert (owner("owner", "read", index) == blocks[index]) is True
+
+    def take_a_turn(self, session):
+        name = f"{self.number}-{session}"
+        first, second = self.random.sample(self.clients, 2)
+        if name in self.sessions and self.random.random() < 0.1:
+            second(None, "delete", name)
+            first("reader", "open", name, raises="NotFound")
+            del self.sessions[name]
+        if name not in self.sessions:
+            second("owner", "create", name, critical_first=1, critical_last=2)
+            self.sessions[name] = []
+        for owner in (first, second):
+            owner("owner", "resume", name)
+            for _ in range(4):
+                self.edit(owner, self.sessions[name])
+        first("owner", "append", b"late", raises="Fenced")
+        self.check(name)
+        self.turns += 1
+
+    def run(self, stop):
+        self.take_a_turn("idle")
+        while not stop.is_set():
+            self.take_a_turn(self.random.randrange(3))
+        for name in self.sessions:
+            self.check(name)
+
+
+def upgrade(shell, node, release):
+    """The steps of docs/operating/maintenance.md, for a rack of one node."""
+    shell.until(lambda: shell.start("ok-to-stop", node["rack"]).wait() == 0)
+    shell.program = node["command"][0] = program_of(release)
+    shell.stop(node)
+    shell.start_nodes([node])
+    (report,) = (each for each in shell.status()["nodes"] if each["name"] == node["name"])
+    assert report["version"] == shell.run("--version").decode().strip()
+    assert report["counters"].get("server.kept_incarnations") == 1
+
+
+def test_a_cluster_is_upgraded_and_rolled_back_under_load_and_loses_racks_meanwhile(shell):
+    shell.program = program_of(OLD)
+    shell.run("certs", "tls")
+    # New sessions need nine racks, and two of these will be lost.
+    shell.run("up", "--detach", "--racks", 12, "--memory", "128MiB", "--tls", "tls")
+    shell.env |= {"SHARDKEEP_TLS": str(shell.home / "tls/ca.pem")}
+
+    def token(*bearer):
+        return {"SHARDKEEP_TOKEN": shell.run("token", "tls", *bearer).decode().strip()}
+
+    shell.env |= token("--admin")
+    workers = []
+    for number, issuer in enumerate((OLD, NEW, OLD)):
+        shell.program = program_of(issuer)
+        env = shell.env | token("--tenant", "acme", "--quota", "10GiB")
+        workers.append(Worker(number, [Client(shell, each, env) for each in (OLD, NEW)]))
+    stop = threading.Event()
+
+    def let_the_load_run():
+        for worker, run, turns in [(w, run, w.turns) for w, run in zip(workers, runs)]:
+            shell.until(lambda: worker.turns >= turns + 2 or run.done() and run.result())
+
+    def lose(nodes):
+        shell.until(lambda: shell.status()["ok_to_stop_any"])
+        shell.power_off(nodes)
+        let_the_load_run()
+        shell.start_nodes(nodes)  # They are empty, and get ready once repair has refilled them.
+        assert any("repair.bytes_rebuilt" in each["counters"] for each in shell.status()["nodes"])
+
+    with ThreadPoolExecutor(len(workers)) as pool:
+        runs = [pool.submit(worker.run, stop) for worker in workers]
+        try:
+            let_the_load_run()
+            nodes = shell.record()["nodes"]
+            for release, lost in ((NEW, (0, 11)), (OLD, (1, 10))):
+                for node in nodes:
+                    upgrade(shell, node, release)
+                    let_the_load_run()
+                    if node is nodes[5]:  # One of each release, which is all that bulk tolerates.
+                        lose([nodes[number] for number in lost])
+        finally:
+            stop.set()
+    for run in runs:
+        run.result()
+    status = shell.status()
+    assert (status["alarms"], status["repair"]["lost_blocks"]) == ([], 0)
+
+
+def definitions(source, folder):
+    """Each message and enum, with what its numbers mean and the numbers that it has retired."""
+    protos = [path.relative_to(source) for path in source.glob("wire/*.proto")]
+    subprocess.run(["protoc", "-o", folder / "set", *protos], cwd=source, check=True)
+    files = FileDescriptorSet.FromString((folder / "set").read_bytes()).file
+    found = {}
+
+    def visit(scope, messages, enums):
+        for enum in enums:
+            retired = {n for r in enum.reserved_range for n in range(r.start, r.end + 1)}
+            found[scope + enum.name] = {v.number: v.name for v in enum.value}, retired
+        for message in messages:
+            fields = {
+                f.number: (f.name, f.type, f.type_name, f.label, f.HasField("oneof_index"))
+                for f in message.field
+            }
+            retired = {n for r in message.reserved_range for n in range(r.start, r.end)}
+            found[scope + message.name] = fields, retired
+            visit(f"{scope}{message.name}.", message.nested_type, message.enum_type)
+
+    for file in files:
+        visit("", file.message_type, file.enum_type)
+    return found
+
+
+def test_the_messages_keep_the_meaning_of_every_number(tmp_path):
+    old, new = (definitions(tree / "src", tmp_path) for tree in (RELEASE / "source", ROOT))
+    assert "Manifest" in old
+    for name in old.keys() & new.keys():
+        (was, was_retired), (now, retired) = old[name], new[name]
+        assert was_retired <= retired, f"{name} has given up a reserved number"
+        for number in was.keys() - retired:
+            assert now.get(number) == was[number], f"{name} has changed number {number}"
+        for number in now.keys() - was.keys():
+            assert number > max(was, default=0), f"{name} needs a higher number than {number}"
