@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/describe.hpp>
 #include <boost/json.hpp>
 #include <fstream>
 
@@ -11,40 +12,12 @@
 #include "app/daemon/witness_segment.h"
 
 namespace shardkeep::cli {
+
+BOOST_DESCRIBE_STRUCT(LocalProcess, (), (name, rack, address, http, pid, arena, log, command))
+
 namespace {
 
 namespace json = boost::json;
-
-json::array to_json(const std::vector<LocalProcess>& processes) {
-  json::array list;
-  for (const LocalProcess& process : processes) {
-    list.push_back({{"name", process.name},
-                    {"rack", process.rack},
-                    {"address", process.address},
-                    {"http", process.http},
-                    {"pid", process.pid},
-                    {"arena", process.arena},
-                    {"log", process.log},
-                    {"command", json::value_from(process.command)}});
-  }
-  return list;
-}
-
-std::vector<LocalProcess> from_json(const json::value& list) {
-  std::vector<LocalProcess> processes;
-  for (const json::value& item : list.as_array()) {
-    const auto text = [&](const char* key) { return json::value_to<std::string>(item.at(key)); };
-    processes.push_back({.name = text("name"),
-                         .rack = text("rack"),
-                         .address = text("address"),
-                         .http = item.as_object().contains("http") ? text("http") : "",
-                         .pid = json::value_to<pid_t>(item.at("pid")),
-                         .arena = text("arena"),
-                         .log = text("log"),
-                         .command = json::value_to<Command>(item.at("command"))});
-  }
-  return processes;
-}
 
 std::vector<pid_t> processes_of(const LocalCluster& cluster) {
   std::vector<Command> commands;
@@ -61,8 +34,8 @@ LocalCluster LocalCluster::load(const std::filesystem::path& file) {
   try {
     const json::value root = json::parse(std::string(std::istreambuf_iterator(input), {}));
     return LocalCluster{.data = json::value_to<std::string>(root.at("data")),
-                        .etcd = from_json(root.at("etcd")),
-                        .nodes = from_json(root.at("nodes"))};
+                        .etcd = json::value_to<std::vector<LocalProcess>>(root.at("etcd")),
+                        .nodes = json::value_to<std::vector<LocalProcess>>(root.at("nodes"))};
   } catch (const std::exception&) {
     throw FatalError(ErrorCode::kInvalid,
                      file.string() + " is damaged, or is not from `shardkeep up`: move it away");
@@ -71,8 +44,8 @@ LocalCluster LocalCluster::load(const std::filesystem::path& file) {
 
 void LocalCluster::save(const std::filesystem::path& file) const {
   const json::object root{{"seeds", fmt::format("{}", fmt::join(seeds(), ","))},
-                          {"nodes", to_json(nodes)},
-                          {"etcd", to_json(etcd)},
+                          {"nodes", json::value_from(nodes)},
+                          {"etcd", json::value_from(etcd)},
                           {"data", data}};
   or_throw(write_durably(file, json::serialize(root) + "\n"));
 }
