@@ -134,7 +134,7 @@ class Bench {
   bool met_wrong_data() const { return run_.met_wrong_data; }
 
  private:
-  using Step = Status (BenchSession::*)(Client&);
+  using Step = void (BenchSession::*)(Client&);
   struct Phase {
     const char* name;
     Step step;
@@ -172,10 +172,14 @@ class Bench {
     std::vector<std::future<Status>> threads;
     threads.reserve(sessions_.size());
     for (BenchSession& session : sessions_) {
-      threads.push_back(std::async(std::launch::async, [&] {
-        Status status = (session.*step)(client_);
-        if (!status) run_.stopping = true;
-        return status;
+      threads.push_back(std::async(std::launch::async, [&]() -> Status {
+        try {
+          (session.*step)(client_);
+          return Ok{};
+        } catch (const FatalError& error) {
+          run_.stopping = true;
+          return Error{error.code, error.what()};
+        }
       }));
     }
     Status outcome = Ok{};

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "app/cli/commands.h"
+#include "app/daemon/fatal_error.h"
 #include "base/runtime.h"
 
 namespace shardkeep::cli {
@@ -17,7 +18,7 @@ struct BenchRun {
   uint32_t critical_blocks = 0;
   size_t block_bytes = 0;
   std::atomic<uint64_t> done_bytes = 0;
-  std::atomic<bool> stopping = false;  // The steps then return early, with success.
+  std::atomic<bool> stopping = false;  // The steps then return early.
   std::atomic<bool> met_wrong_data = false;
 };
 
@@ -26,18 +27,18 @@ class BenchSession {
   BenchSession(BenchRun& run, std::string name, uint64_t key);
 
   // The steps, in their order. Those that read check every byte.
-  Status write(Client& client);   // Creates the session, and times each append.
-  Status resume(Client& client);  // Times the takeover and the critical blocks together.
-  Status stream(Client&);         // Times one stream of all blocks.
-  Status read(Client&);           // Times the read of each block.
-  Status remove(Client& client);
+  void write(Client& client);   // Creates the session, and times each append.
+  void resume(Client& client);  // Times the takeover and the critical blocks together.
+  void stream(Client&);         // Times one stream of all blocks.
+  void read(Client&);           // Times the read of each block.
+  void remove(Client& client);
 
   std::vector<Duration> take_latencies() { return std::exchange(latencies_, {}); }
 
  private:
-  Status check_stream(BlockStream blocks, uint32_t first);
-  Status check(uint32_t index, const Block& block);
-  Error wrong(std::string_view what);
+  void check_stream(BlockStream blocks, uint32_t first);
+  void check(uint32_t index, const Block& block);
+  FatalError wrong(std::string_view what);
   uint64_t key_of(uint32_t index) const;
 
   BenchRun& run_;
