@@ -9,6 +9,7 @@
 #include "core/paxos/mark.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
+#include "wire/reply.h"
 #include "wire/traffic_class.h"
 
 namespace shardkeep {
@@ -34,12 +35,7 @@ wire::StoredHolding state_of(const wire::Agree& slot) {
   return state;
 }
 
-Answer plain(Reply::Status status, const char* detail = nullptr) {
-  Answer answer;
-  answer.reply.set_status(status);
-  if (detail) answer.reply.set_detail(detail);
-  return answer;
-}
+Answer plain(Reply::Status status, const char* detail = "") { return {reply_of(status, detail)}; }
 
 }  // namespace
 
