@@ -23,3 +23,4 @@ A tenant could fill etcd by creating sessions, or by padding their manifests. Un
 
 Compacting every 30 s let a client that rewrote a large manifest add 2 GiB meanwhile. A limit on each tenant's rate would have held up
 the rolls after a lost rack. Instead each write starts a compaction with a chance of its size over 32 MiB, which needs no state.
+The timer went later, since it then answered the same question. Only a full etcd, which takes no writes, is compacted by the probe.

@@ -33,6 +33,16 @@ TEST(FullEtcd, RaisesAnAlarmInAnIdleClusterUntilItHasRoomAgain) {
   EXPECT_THAT(alarms_in(s), Each(IsEmpty()));
 }
 
+TEST(FullEtcd, ItsHistoryIsCompactedThoughNothingIsWrittenAndTheFirstNodeIsDown) {
+  Scenario s;
+  s.nodes().front().power_off();
+  s.wait(10s);
+  EXPECT_EQ(s.world().count("catalog.compacted"), 0);
+  s.etcd().fill();
+  s.wait(10s);
+  EXPECT_GT(s.world().count("catalog.compacted"), 0);
+}
+
 TEST(FullEtcd, WritesThatFailForAnotherReasonRaiseAnAlarmAndAnOutageDoesNot) {
   Scenario s;
   s.etcd().hold_election(30s);

@@ -293,13 +293,10 @@ Pending Catalog::try_a_write(Callback<Ok> done) {
   const std::string key = key_prefix(stamp_.cluster) + "probe";
   KvTxn txn{.conditions = {{key, KvCondition::Is::kBelow, 0}}, .writes = {{key, "1"}}};
   return client_.txn(std::move(txn), Urgency::kForeground,
-                     [done = std::move(done)](const Result<KvReply>& reply) {
+                     [this, done = std::move(done)](const Result<KvReply>& reply) {
+                       if (reply.is(ErrorCode::kFull)) compact("catalog.compacted");
                        done(reply ? Status(Ok{}) : reply.error());
                      });
-}
-
-Pending Catalog::compact(Revision before, Callback<Ok> done) {
-  return client_.compact(before, std::move(done));
 }
 
 std::string Catalog::key_prefix(ClusterId cluster) const { return root_ + text_of(cluster) + "/"; }
@@ -348,18 +345,21 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   return client_.txn(std::move(txn), urgency, std::move(on_reply));
 }
 
-// Compacts with a probability proportional to the bytes written. Every write leaves its predecessor
-// in etcd's history, so a client that changes large manifests quickly could fill etcd between two
-// runs of HistoryCompactor. This keeps the history short without any node knowing what the others
-// write.
+// Compacts with a probability proportional to the bytes written, because every write leaves its
+// predecessor in etcd's history. This keeps the history short however fast it grows, without any
+// node knowing what the others write.
 void Catalog::compact_by_chance(const KvTxn& txn) {
   uint64_t bytes = 0;
   for (const KvWrite& write : txn.writes) {
     bytes += kBytesPerRevision + write.key.size() + (write.value ? write.value->size() : 0);
   }
-  if (bytes == 0 || runtime_.random.below(kMeanBytesBetweenCompactions) >= bytes) return;
-  compaction_ = compact(stamp_.revision, [this](const Status& status) {
-    if (status) runtime_.counters.add("catalog.compacted_for_volume");
+  if (bytes > 0 && runtime_.random.below(kMeanBytesBetweenCompactions) < bytes)
+    compact("catalog.compacted_for_volume");
+}
+
+void Catalog::compact(std::string_view counter) {
+  compaction_ = client_.compact(stamp_.revision, [this, counter](const Status& status) {
+    if (status) runtime_.counters.add(counter);
   });
 }
 

@@ -98,9 +98,8 @@ class Catalog {
   [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done);
 
   // Finds out whether etcd takes writes, and changes nothing. The error is kFull if etcd is full.
+  // Its history is then compacted, so that an operator can release that space.
   [[nodiscard]] Pending try_a_write(Callback<Ok> done);
-
-  [[nodiscard]] Pending compact(Revision before, Callback<Ok> done);
 
  private:
   class Opening;
@@ -111,6 +110,7 @@ class Catalog {
   KvTxn reading(Consistency consistency);
   [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done);
   void compact_by_chance(const KvTxn& txn);
+  void compact(std::string_view counter);
   Status check_reply(const KvReply& reply, bool wrote, Revision floor);
   Error raise_alarm(std::string what);
 

@@ -40,7 +40,7 @@ inline constexpr Duration kEtcdResendPeriod = 1s;
 // How often probes may move a call within that period. Each move may make etcd do the work again.
 inline constexpr int kMaxMovesPerResend = 2;
 
-// The catalog (catalog.cc, recent_values.h, history_compactor.cc, write_probe.cc, announcer.cc).
+// The catalog (catalog.cc, recent_values.h, write_probe.cc, announcer.cc).
 
 // The pause between attempts to reach etcd while a node starts.
 inline constexpr Duration kCatalogOpenRetryDelay = 250ms;
@@ -54,12 +54,8 @@ inline constexpr size_t kMaxRecentValueBytes = 16 * kKiB;
 inline constexpr Duration kBackgroundGuessLifetime = 20s;
 // The session names in one page of a listing, which bounds the size of etcd's reply.
 inline constexpr uint32_t kNamesPerPage = 1000;
-// How often etcd's history is compacted. Nothing reads old revisions, and they fill etcd's quota.
-inline constexpr Duration kHistoryCompactionPeriod = 30s;
-// The nodes that do so. There are several, because one of them may be unable to reach etcd.
-inline constexpr int kHistoryCompactors = 3;
-// Writers also compact at random, once for about this many bytes written, so that a burst cannot
-// fill etcd within one period.
+// Nothing reads etcd's old revisions, and they fill its quota. So writers compact its history at
+// random, once for about this many bytes written.
 inline constexpr uint64_t kMeanBytesBetweenCompactions = 32 * kMiB;
 // The pause between a node's checks that etcd accepts writes. It grows with the cluster, so that
 // all nodes together probe at most 40 times a second.

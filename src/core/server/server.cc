@@ -2,7 +2,6 @@
 
 #include <list>
 
-#include "core/catalog/history_compactor.h"
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
 #include "core/catalog/registrar.h"
@@ -97,7 +96,6 @@ struct Server::Roles {
             [this](const auto& prefix, bool at_quota) {
               return repair.make_room(prefix, at_quota);
             }),
-        compactor(runtime, catalog, membership),
         write_probe(runtime, catalog),
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
@@ -112,7 +110,6 @@ struct Server::Roles {
   Membership membership;
   Manifests manifests;
   Gateway gateway;
-  HistoryCompactor compactor;
   WriteProbe write_probe;
   Holder holder;
   ManifestCache cache;

@@ -288,12 +288,5 @@ TEST_F(CatalogTest, EveryStopNoticeHasALaterRevision) {
   }
 }
 
-TEST_F(CatalogTest, HistoryIsCompactedEvenIfTheFirstNodeIsDown) {
-  nodes[0]->process.pause();
-  ASSERT_TRUE(append(1));
-  world.run_for(4 * kHistoryCompactionPeriod);
-  EXPECT_GT(world.count("catalog.compacted"), 0);
-}
-
 }  // namespace
 }  // namespace shardkeep

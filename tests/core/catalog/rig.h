@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "core/catalog/history_compactor.h"
+#include "core/catalog/manifests.h"
 #include "core/gateway/gateway.h"
 #include "sim/etcd/etcd.h"
 #include "sim/world/match.h"
@@ -52,7 +52,6 @@ struct TestNode : Service {
   Membership membership{peers, catalog};
   Manifests manifests{process.runtime(), process, catalog, membership};
   Gateway gateway{peers, manifests, membership};
-  HistoryCompactor compactor{process.runtime(), catalog, membership};
   Pending opening;
 };
 
