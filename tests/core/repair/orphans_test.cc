@@ -97,9 +97,14 @@ TEST_F(Orphans, ASessionExpiresOnceItsDeadHoldersAreForgottenOrReplaced) {
   for (Node* node : nodes) node->power_off();
   run_for(2min);
   ASSERT_TRUE(exists("s"));
+  // A node that has only just started still counts the dead as up, and refuses to forget them.
+  Node& survivor = *std::ranges::find_if(cluster().nodes(), &Node::is_answering);
   for (size_t i = 0; i < nodes.size(); ++i) {
     if (i % 2 == 0) {
-      ASSERT_EQ(steer([&](auto& s) { s.set_forget(nodes[i]->name()); }).status(), wire::Reply::OK);
+      wire::Request request;
+      request.mutable_steer()->set_forget(nodes[i]->name());
+      ASSERT_EQ(ask(survivor, request).status(), wire::Reply::OK);
+      run_for(500ms);
     } else {
       nodes[i]->replace_identity();
       nodes[i]->power_on();
