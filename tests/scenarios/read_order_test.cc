@@ -1,4 +1,5 @@
 // Reads that must not wait behind the others that a client has queued.
+#include "core/store/storage.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -26,7 +27,16 @@ TEST(Regression, AReadKeepsItsPlaceInTheQueueWhenItsBlockIsOverwritten) {
   const Future<std::string> hot = a.read(1);
   ASSERT_TRUE(s.until_held(old_bytes));
   const auto later = queue_reads(a, 40);
+  const Version old = *a.handle().log().table().version(1);
   ASSERT_TRUE(a.write(1, "new").ok());
+  // The read began before the write, so it may return the old bytes for as long as they are held.
+  const std::vector<Node*> holders = s.holders();
+  for (uint32_t slot = 0; slot < holders.size(); ++slot) {
+    const Storage& store = holders[slot]->server().store();
+    ASSERT_TRUE(s.world().run_until([&] {
+      return !store.has_fragment({old.extent, slot}, old.record());
+    }));
+  }
   old_bytes.reset();
   EXPECT_EQ(*hot, "new");
   EXPECT_GE(unfinished(later), 20);
