@@ -44,5 +44,21 @@ Two guard a promise, and scenarios fail without them. A member's copy of the man
 while etcd has no majority, and reading out of turn (`hurry`) keeps one stream from timing out behind another.
 
 These were not tried, because small simulated clusters cannot show what they are for: gathering requests, which
-[saves system calls](cheap-bytes.md); and bursts of hints, recent values and the gateway's queue of placements, which
-serve [a large fleet](fleet.md). Repair's mechanisms were not tried either.
+[saves system calls](cheap-bytes.md), and bursts of hints. Two more were measured at a larger size, and stay. Without the
+catalog's recent values, etcd took [25.3 s for a power event instead of 22.0](etcd-client.md), in one run each, and
+the gateway's queue of placements [cured a collapse](real-fleet.md).
+
+## Code that said the same thing twice
+
+A search by symbols and by the simulator's coverage found no dead code outside repair and the transport, but it found these.
+The refactorings of the core left the traces of 24 simulated seeds identical.
+
+| Removed | In its place | Lines |
+|---|---|--:|
+| A second copy of every Python call | The blocking classes run the coroutines of `aio` with a wait that blocks | 290 |
+| The program's passing of each error up to `main`, and its many small headers | Commands throw `FatalError` | 270 |
+| The reader of arenas, which only tests use | It moved to `tests/rig` | 173 |
+| The hidden classes of the server and of membership | Their members | 75 |
+| A timer on three nodes that compacted etcd's history | [Compaction by volume](full-etcd.md), which was there already | 80 |
+| The gateway's own way to ask a majority of slots | The round that reads a mark | 48 |
+| Six classes that only undid something | `on_destruction` | 49 |
