@@ -252,6 +252,8 @@ plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRe
   [[!holder.is_silent() || !state_.needs_silent_nodes()]] [[true]])
 plant(AHolderIsRetiredThoughATaskFailed ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails
   core/repair/steward/repair_pass.cc [[!results_.is_complete()]] [[false]])
+plant(APassRunsAllItsTasks AWriteIsLookedAtWithinSecondsWhileALongRepairRuns
+  core/repair/rebuild/repair_tasks.cc [[ctx_.now() > last_start_]] [[false]])
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
   core/repair/plan/repair_plan.cc [[logged_.emplace_back(index, record);]]
   [[if (state_.if_live(record)) logged_.emplace_back(index, record);]])

@@ -32,7 +32,7 @@ PARTS = {
     "core/session/read": {"reader", "stream", "batch_read"},
     "core/session/write": {"writer", "change", "compactor", "outbox"},
     "core/repair/context": {
-        *("repair_context", "stewardship", "steps", "time_to_live", "free_memory")
+        *("repair_context", "stewardship", "steps", "time_to_live", "questions")
     },
     "core/repair/detect": {"damage_reporter", "loss_notes", "orphan_sweeper", "scrubber"},
     "core/repair/scan": {"log_summary", "extent_state"},

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
 #include "wire/reply.h"
 
@@ -51,7 +52,7 @@ std::optional<wire::Reply> AdminService::refusal_of(const wire::Steer& steer) co
   }
   const auto& drained = membership_.settings().repair().drained();
   const auto is_unknown = [&](const std::string& name) {
-    return !is_node_or_rack(name) && std::ranges::count(drained, name) == 0;
+    return nodes_called(name, membership_).empty() && std::ranges::count(drained, name) == 0;
   };
   if ((steer.has_drain() && is_unknown(steer.drain())) ||
       (steer.has_undrain() && is_unknown(steer.undrain()))) {
@@ -63,12 +64,6 @@ std::optional<wire::Reply> AdminService::refusal_of(const wire::Steer& steer) co
                     "too many names are drained; undrain those that are gone");
   }
   return std::nullopt;
-}
-
-bool AdminService::is_node_or_rack(const std::string& name) const {
-  return std::ranges::any_of(membership_.member_list().by_name(), [&](const auto& entry) {
-    return !entry.second.replaced && (entry.first == name || entry.second.member().rack() == name);
-  });
 }
 
 }  // namespace shardkeep::repair

@@ -16,7 +16,6 @@ class AdminService {
 
  private:
   std::optional<wire::Reply> refusal_of(const wire::Steer& steer) const;
-  bool is_node_or_rack(const std::string& name) const;
 
   Membership& membership_;
   uint64_t changes_begun_ = 0;

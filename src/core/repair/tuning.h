@@ -76,8 +76,6 @@ inline constexpr int kPassesAfterSetback = 7;
 inline constexpr Duration kPassCatalogTimeout = 15s;
 // How long whoever reserved a successor has to finish the roll, before the steward finishes it.
 inline constexpr Duration kReservedSuccessorTimeout = 1s;
-// A steward that sees a new ballot delays its roll this long, once, so that a resume can finish.
-inline constexpr Duration kYieldToResume = 1s;
 // How long records may lie outside the log of an idle session before their writer is presumed dead.
 // If the writer is alive after all, it has to send them again.
 inline constexpr Duration kOrphanGrace = 30s;
@@ -85,8 +83,6 @@ inline constexpr Duration kOrphanGrace = 30s;
 inline constexpr Duration kLogEndTimeout = 4s;
 // An inventory counts its waits in ticks, so that a pause of this process is not taken for silence.
 inline constexpr Duration kInventoryTick = 50ms;
-// The listings of a long session are spaced out, or they would delay this node's reads.
-inline constexpr Duration kPauseBetweenListings = 1ms;
 // The most extents in one batch of a scan. Each costs a call to every slot.
 inline constexpr size_t kExtentsPerBatch = 64;
 // The records handled in one event. A node has one thread, and serves requests between events.
@@ -111,11 +107,8 @@ inline constexpr size_t kReplacementChoices = 2;
 inline constexpr size_t kTasksAtOnce = 12;
 // A pass starts no task after this long, so that the next one plans from a recent inventory.
 inline constexpr Duration kStartTasksFor = 5s;
-// A node that needs no fragment itself does a rebuild only if it has this many fewer bytes to
-// fetch, because its help costs extra messages.
-inline constexpr size_t kBytesBeforeOthersHelp = kMiB;
-// A session of up to this size gets no such help. Each helper would connect to k nodes
-// for a block or two, which costs more than reading them.
+// In a session of up to this size, only nodes that lack a fragment read blocks. Each helper would
+// connect to k nodes for a block or two, which costs more than reading them.
 inline constexpr size_t kMostBytesWithoutHelp = 16 * kMiB;
 // Adopting a slot moves no data, so it needs only a short timeout.
 inline constexpr Duration kAdoptTimeout = 3s;

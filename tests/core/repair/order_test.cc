@@ -89,6 +89,23 @@ TEST_F(Order, AResumeDoesNotWaitForARepairThatCrawls) {
   EXPECT_LE(count("repair.bytes_decoded"), 4 * kBlockBytes);
 }
 
+TEST_F(Order, AWriteIsLookedAtWithinSecondsWhileALongRepairRuns) {
+  start();
+  ScriptedSession owner = fill("s", 0, 200);
+  steer([](wire::Steer& s) { s.set_cap_bytes_per_s(kBlockBytes), s.set_eager(true); });
+  holders("s")[0]->power_off();
+  ASSERT_TRUE(within(10s, [&] { return count("repair.bytes_rebuilt") > 0; }));
+  ASSERT_TRUE(owner.append(text_of("new")).ok());
+  const auto is_counted = [&] {
+    uint64_t blocks = 0;
+    const wire::RepairReport report = status();
+    for (const auto& entry : report.margins()) blocks += entry.blocks();
+    return blocks == 201;
+  };
+  EXPECT_TRUE(within(25s, is_counted));
+  EXPECT_GT(status().degraded_blocks(), 100);
+}
+
 TEST_F(Order, ABlockThatTakesMinutesToFetchIsRebuiltAllTheSame) {
   start({.racks = 15, .arena_bytes = kMiB});
   ScriptedSession owner = fill("s", 0, 0);

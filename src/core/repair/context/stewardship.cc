@@ -3,6 +3,15 @@
 #include "base/hash.h"
 
 namespace shardkeep::repair {
+namespace {
+
+// Null unless the slot's holder is a member, in the incarnation that has the vote.
+const KnownMember* voter_of(const wire::Slot& slot, const Membership& membership) {
+  const KnownMember* known = membership.find(NodeId{slot.holder().node()});
+  return known && known->member().incarnation() == slot.holder().incarnation() ? known : nullptr;
+}
+
+}  // namespace
 
 std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership) {
   std::optional<NodeId> best;
@@ -24,9 +33,16 @@ bool has_a_holder_down(const wire::Manifest& manifest, const Membership& members
 
 int votes_of(const wire::Extent& extent, const Membership& membership) {
   return static_cast<int>(std::ranges::count_if(extent.slots(), [&](const wire::Slot& slot) {
-    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-    return known && known->up && known->member().incarnation() == slot.holder().incarnation();
+    const KnownMember* voter = voter_of(slot, membership);
+    return voter && voter->up;
   }));
+}
+
+bool may_regain_a_majority(const wire::Extent& open, const Membership& membership) {
+  const auto may_vote = [&](const wire::Slot& slot) {
+    return voter_of(slot, membership) != nullptr;
+  };
+  return std::ranges::count_if(open.slots(), may_vote) >= majority_of(open);
 }
 
 bool has_a_majority(const wire::Manifest& manifest, const Membership& membership) {

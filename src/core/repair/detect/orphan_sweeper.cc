@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "core/placement/code.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/context/time_to_live.h"
 #include "core/repair/detect/loss_notes.h"
@@ -18,25 +19,6 @@ constexpr const char* kAllWiped =
 constexpr const char* kAllDown =
     "no node of its open extent is up with its memory, so nothing repairs it: bring back those "
     "that are down, or `shardkeep forget` them";
-
-// This goes by the member list, so it is only a hint.
-bool seems_to_have_its_vote(const wire::Slot& slot, const Membership& membership) {
-  const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-  return known && known->member().incarnation() == slot.holder().incarnation();
-}
-
-bool seems_to_have_a_majority(const wire::Extent& open, const Membership& membership) {
-  return std::ranges::count_if(open.slots(), [&](const wire::Slot& slot) {
-           return seems_to_have_its_vote(slot, membership);
-         }) >= majority_of(open);
-}
-
-bool has_a_voter_up(const wire::Extent& open, const Membership& membership) {
-  return std::ranges::any_of(open.slots(), [&](const wire::Slot& slot) {
-    return seems_to_have_its_vote(slot, membership) &&
-           membership.is_up(NodeId{slot.holder().node()});
-  });
-}
 
 }  // namespace
 
@@ -118,7 +100,7 @@ void OrphanSweeper::examine_next() {
     reads_.pop_front();
     if (!read_.manifest) continue;
     const wire::Extent& open = open_extent(manifest());
-    if (seems_to_have_a_majority(open, ctx_.membership) && has_a_voter_up(open, ctx_.membership)) {
+    if (may_regain_a_majority(open, ctx_.membership) && votes_of(open, ctx_.membership) > 0) {
       suspects_.erase(manifest().name());
       continue;
     }
@@ -138,13 +120,11 @@ void OrphanSweeper::find_steward() {
   if (!steward) return on_steward(false);
   wire::Request request;
   request.mutable_alert()->set_session(manifest().name());
-  step_ = ctx_.peer(*steward).call(
-      request, [this](const wire::Reply& reply) { on_steward(reply.status() == wire::Reply::OK); });
-  deadline_ = ctx_.runtime.clock.after(kOrphanSweepTimeout, [this] { on_steward(false); });
+  step_ = ask(ctx_, *steward, request, kOrphanSweepTimeout,
+              [this](const wire::Reply& reply) { on_steward(reply.status() == wire::Reply::OK); });
 }
 
 void OrphanSweeper::on_steward(bool found) {
-  deadline_ = nullptr;
   const wire::Extent& open = open_extent(manifest());
   // The manifest has the length only as of the last roll. Report at least one block, so that the
   // alarm fires.

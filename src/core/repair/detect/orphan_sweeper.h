@@ -59,7 +59,6 @@ class OrphanSweeper {
   std::deque<ManifestRead> reads_;
   ManifestRead read_;  // The manifest that is being examined.
   Pending step_;
-  Pending deadline_;
 };
 
 }  // namespace shardkeep::repair

@@ -1,6 +1,7 @@
 #include "core/repair/detect/total_loss.h"
 
 #include "core/catalog/registrar.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
 
@@ -23,16 +24,14 @@ class TotalLoss : public Operation {
   const wire::Extent& extent() const { return *extents_.back(); }
 
   void ask_the_slots() {
-    calls_.clear();
-    replies_ = 0;
     unaccounted_.assign(extent().slots_size(), 0);
+    questions_.clear();
     for (int slot = 0; slot < extent().slots_size(); ++slot) {
       const wire::Slot& named = extent().slots(slot);
-      ask(slot, NodeId{named.holder().node()});
-      if (named.has_incoming()) ask(slot, NodeId{named.incoming().node()});
+      add_question(slot, NodeId{named.holder().node()});
+      if (named.has_incoming()) add_question(slot, NodeId{named.incoming().node()});
     }
-    timer_ =
-        ctx_.runtime.clock.after(calls_.empty() ? 0s : kTotalLossReplyTimeout, [this] { judge(); });
+    step_ = ask_all(ctx_, questions_, kTotalLossReplyTimeout, [this](auto& all) { judge(all); });
   }
 
   // This node's member list may lag, so absence from it proves nothing. The member records in etcd,
@@ -42,34 +41,29 @@ class TotalLoss : public Operation {
            registered_.as_of >= read_.changed_at;
   }
 
-  void ask(int slot, NodeId node) {
+  void add_question(int slot, NodeId node) {
     if (is_gone_for_good(node)) return;
     ++unaccounted_[slot];
     if (!ctx_.membership.is_up(node)) return;
     wire::Request request;
     *request.mutable_peek()->mutable_slot() = slot_ref(extent(), slot);
-    calls_.push_back(ctx_.peer(node).call(request, [this, slot, node](const wire::Reply& reply) {
-      // Another node may be listening at that address by now.
-      if (reply.status() == wire::Reply::NO_SLOT && reply.agreed().node() == raw(node)) {
-        --unaccounted_[slot];
-      }
-      if (++replies_ == calls_.size()) judge();
-    }));
+    questions_.emplace_back(node, request);
   }
 
-  void judge() {
+  void judge(const Replies& replies) {
+    for (size_t i = 0; i < replies.size(); ++i) {
+      const auto& [node, request] = questions_[i];
+      // Another node may be listening at that address by now.
+      if (replies[i].status() == wire::Reply::NO_SLOT && replies[i].agreed().node() == raw(node)) {
+        --unaccounted_[request.peek().slot().slot()];
+      }
+    }
     const auto left = std::ranges::count_if(unaccounted_, [](int nodes) { return nodes > 0; });
     const bool is_open = !extent().mark().closed();
     if (left >= extent().code().k() || (is_open && left >= majority_of(extent())))
-      return end(false);
+      return finish(done_, false);
     extents_.pop_back();
-    extents_.empty() ? end(true) : ask_the_slots();
-  }
-
-  void end(bool proven) {
-    calls_.clear();
-    timer_ = nullptr;
-    finish(done_, proven);
+    extents_.empty() ? finish(done_, true) : ask_the_slots();
   }
 
   RepairContext& ctx_;
@@ -78,9 +72,8 @@ class TotalLoss : public Operation {
   std::function<void(bool)> done_;
   std::vector<const wire::Extent*> extents_;  // Those not yet proven lost.
   std::vector<int> unaccounted_;              // By slot: how many of its nodes may still have it.
-  std::vector<Pending> calls_;
-  size_t replies_ = 0;
-  Pending timer_;
+  Questions questions_;
+  Pending step_;
 };
 
 }  // namespace

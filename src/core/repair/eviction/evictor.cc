@@ -1,6 +1,7 @@
 #include "core/repair/eviction/evictor.h"
 
 #include "core/holder/tuning.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/eviction/shortage.h"
 #include "core/repair/rebuild/manifest_changes.h"
@@ -88,15 +89,13 @@ void Evictor::ask_steward(const std::string& session) {
   request.mutable_evict()->set_session(session);
   request.mutable_evict()->set_session_id(raw(idle.id));
   request.mutable_evict()->set_idle_ms((ctx_.now() - idle.since) / 1ms);
-  const auto end = [this, session, id = idle.id](const Reply& reply) {
-    const auto finished = requests_.extract(session);
-    on_reply(session, id, reply);
-  };
   // The caller has checked that most holders are up.
-  Peer& steward = ctx_.peer(*steward_of(*ctx_.cache.find(session)->manifest, ctx_.membership));
-  entry->second.step = steward.call(request, end);
-  entry->second.deadline =
-      ctx_.runtime.clock.after(kEvictReplyTimeout, [end] { end(reply_of(Reply::UNREACHABLE)); });
+  const NodeId steward = *steward_of(*ctx_.cache.find(session)->manifest, ctx_.membership);
+  entry->second = ask(ctx_, steward, request, kEvictReplyTimeout,
+                      [this, session, id = idle.id](const Reply& reply) {
+                        requests_.erase(session);
+                        on_reply(session, id, reply);
+                      });
 }
 
 void Evictor::on_reply(const std::string& session, SessionId id, const Reply& reply) {

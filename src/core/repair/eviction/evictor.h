@@ -50,7 +50,7 @@ class Evictor {
 
   RepairContext& ctx_;
   IdleSessions idle_;
-  std::map<std::string, Attempt> requests_;   // To stewards.
+  std::map<std::string, Pending> requests_;   // To stewards.
   std::map<std::string, Attempt> deletions_;  // As a steward.
   // For sessions that were lately evicted, the time by which all their holders should have freed
   // them.

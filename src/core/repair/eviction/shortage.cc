@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/placement/code.h"
-#include "core/repair/context/free_memory.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
@@ -14,11 +14,6 @@ using Sample = std::vector<std::vector<NodeId>>;  // By rack.
 uint64_t bytes_lacking_at(const RepairContext& ctx, double free_share) {
   const auto capacity_bytes = static_cast<double>(ctx.membership.self().capacity_bytes());
   return static_cast<uint64_t>(std::max(kEvictionHeadroom - free_share, 0.0) * capacity_bytes);
-}
-
-double free_share_of(const wire::Member& member, uint64_t free_bytes) {
-  return static_cast<double>(free_bytes) /
-         static_cast<double>(std::max<uint64_t>(member.capacity_bytes(), 1));
 }
 
 // Nodes that are down or drained are left out, because their memory is of no use to new extents.
@@ -53,7 +48,7 @@ double free_share_of(const RepairContext& ctx, const Sample& sample, const FreeM
     for (const NodeId node : rack) {
       const KnownMember* known = ctx.membership.find(node);
       if (!known || !free.contains(node)) continue;
-      of_nodes.push_back(free_share_of(known->member(), free.at(node).bytes));
+      of_nodes.push_back(share_of(known->member(), static_cast<double>(free.at(node).bytes)));
       best = std::max(best.value_or(0), of_nodes.back());
     }
     if (best) of_racks.push_back(*best);
@@ -69,7 +64,8 @@ double free_share_of(const RepairContext& ctx, const Sample& sample, const FreeM
 }  // namespace
 
 uint64_t bytes_lacking(const RepairContext& ctx) {
-  return bytes_lacking_at(ctx, free_share_of(ctx.membership.self(), ctx.store.free_bytes()));
+  const auto free_bytes = static_cast<double>(ctx.store.free_bytes());
+  return bytes_lacking_at(ctx, share_of(ctx.membership.self(), free_bytes));
 }
 
 Pending ask_cluster_shortage(RepairContext& ctx, std::function<void(uint64_t)> done) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
-#include "core/repair/context/free_memory.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/tuning.h"
 
@@ -93,7 +93,7 @@ class Balance : public Operation {
   }
 
   static double fill_of(const wire::Member& member, double free_bytes) {
-    return 1 - free_bytes / static_cast<double>(std::max<uint64_t>(member.capacity_bytes(), 1));
+    return 1 - share_of(member, free_bytes);
   }
 
   // A move must stay within the rack, or go to a rack that the session does not use yet and whose

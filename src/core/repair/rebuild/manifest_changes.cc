@@ -4,7 +4,7 @@
 
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
-#include "core/repair/context/free_memory.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/context/steps.h"
 #include "core/repair/context/time_to_live.h"
 #include "core/repair/plan/slot_assignment.h"

@@ -4,6 +4,7 @@
 
 #include "coding/checksum.h"
 #include "coding/reed_solomon.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
 #include "wire/reply.h"
 
@@ -137,20 +138,18 @@ void Rebuilder::copy(Job& job) {
   get.set_number(job.restore.header().number());
   get.set_ballot(job.restore.header().ballot());
   get.set_verify(true);
-  const Address source = ctx_.address_of(NodeId{job.restore.sources(0).node()});
+  const NodeId source{job.restore.sources(0).node()};
   const auto on_reply = [this, &job, source](const Reply& reply) {
     if (reply.status() != Reply::OK) return end(job, Reply::NO_FRAGMENT);
     GatherPlan plan{.k = 1,
                     .header = job.restore.header(),
-                    .sources = {{0, source}},
+                    .sources = {{0, ctx_.address_of(source)}},
                     .into = job.fragment.span,
                     .first_slot = static_cast<int>(job.restore.slot())};
     plan.header.mutable_block()->set_checksum(reply.checksum());
     fetch(job, std::move(plan), [this, &job] { end(job, keep(job)); });
   };
-  job.steps[job.restore.slot()] = ctx_.client.peers.at(source).call(request, on_reply);
-  job.steps[kMaxSlots] = ctx_.runtime.clock.after(flow::kSilenceBeforeLost,
-                                                  [this, &job] { end(job, Reply::NO_FRAGMENT); });
+  job.steps[job.restore.slot()] = ask(ctx_, source, request, flow::kSilenceBeforeLost, on_reply);
 }
 
 void Rebuilder::rebuild(Job& job) {
@@ -183,7 +182,6 @@ void Rebuilder::fetch(Job& job, GatherPlan plan, std::function<void()> then) {
   const auto on_fetched = [this, &job, then = std::move(then)](const Status& status) {
     status ? then() : end(job, Reply::NO_FRAGMENT);
   };
-  job.steps.erase(kMaxSlots);
   job.steps[job.restore.slot()] = gather(flow, std::move(plan), on_fetched);
 }
 

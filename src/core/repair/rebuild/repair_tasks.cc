@@ -1,9 +1,8 @@
 #include "core/repair/rebuild/repair_tasks.h"
 
 #include "coding/reed_solomon.h"
-#include "core/repair/rebuild/rebuilder.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
-#include "wire/reply.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -47,14 +46,6 @@ class RunTasks : public Operation {
   }
 
  private:
-  struct Call {
-    NodeId node;
-    size_t bytes_to_read;
-    uint64_t bytes_to_write;
-    Pending call;
-    Pending deadline;
-  };
-
   void start_more() {
     while (calls_.size() < kTasksAtOnce) {
       std::optional<RepairTask> next = tasks_(failing_);
@@ -67,14 +58,14 @@ class RunTasks : public Operation {
       RepairTask& task = *next;
       const uint64_t bytes = bytes_to_write(task);  // A helper that takes it over writes nothing.
       if (const Site* reader = idler_reader(task)) pass_on(task, *reader);
-      const auto& [node, request, helpers] = task;
-      unread_bytes_[node] += bytes_to_read(task);
-      const Duration timeout = request.has_restore() ? kRestoreTimeout : kAdoptTimeout;
-      calls_[number] = {
-          node, bytes_to_read(task), bytes,
-          ctx_.peer(node).call(request, [=, this](auto& reply) { on_reply(number, reply); }),
-          ctx_.runtime.clock.after(
-              timeout, [=, this] { on_reply(number, reply_of(wire::Reply::UNREACHABLE)); })};
+      unread_bytes_[task.node] += bytes_to_read(task);
+      calls_[number] = ask(ctx_, task.node, task.request,
+                           task.request.has_restore() ? kRestoreTimeout : kAdoptTimeout,
+                           [=, this, node = task.node, read = bytes_to_read(task)](auto& reply) {
+                             calls_.erase(number);
+                             unread_bytes_[node] -= read;
+                             on_reply(node, bytes, reply);
+                           });
     }
     if (!calls_.empty()) return;
     ending_ = ctx_.runtime.clock.after({}, [this] { finish(done_); });
@@ -85,25 +76,22 @@ class RunTasks : public Operation {
   const Site* idler_reader(const RepairTask& task) {
     const Site* best = nullptr;
     size_t least_bytes = unread_bytes_[task.node];
-    const auto consider = [&](const Site& site, size_t handicap_bytes) {
-      const size_t bytes = unread_bytes_[NodeId{site.node()}] + handicap_bytes;
+    const auto consider = [&](const Site& site) {
+      const size_t bytes = unread_bytes_[NodeId{site.node()}];
       if (bytes >= least_bytes || failing_.contains(NodeId{site.node()})) return;
       best = &site;
       least_bytes = bytes;
     };
-    for (const Site& site : task.request.restore().others()) consider(site, 0);
+    for (const Site& site : task.request.restore().others()) consider(site);
     for (const Site& site : task.request.restore().sources()) {
-      if (task.helpers[site.slot()]) consider(site, kBytesBeforeOthersHelp);
+      if (task.helpers[site.slot()]) consider(site);
     }
     return best;
   }
 
-  void on_reply(size_t number, const wire::Reply& reply) {
-    const auto finished = calls_.extract(number);
-    const NodeId node = finished.mapped().node;
-    unread_bytes_[node] -= finished.mapped().bytes_to_read;
+  void on_reply(NodeId node, uint64_t written_bytes, const wire::Reply& reply) {
     ++(reply.status() == wire::Reply::OK ? results_.done : results_.failed);
-    if (reply.status() == wire::Reply::OK) on_written_(finished.mapped().bytes_to_write);
+    if (reply.status() == wire::Reply::OK) on_written_(written_bytes);
     // Any failure but a lack of sources is likely to hit the node's other tasks too.
     if (reply.status() != wire::Reply::OK && reply.status() != wire::Reply::NO_FRAGMENT) {
       failing_.insert(node);
@@ -126,7 +114,7 @@ class RunTasks : public Operation {
   std::function<void()> done_;
   const Time last_start_;
   size_t next_ = 0;
-  std::map<size_t, Call> calls_;
+  std::map<size_t, Pending> calls_;
   std::map<NodeId, size_t> unread_bytes_;  // Of the calls in flight.
   std::set<NodeId> failing_;
   Pending ending_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/paxos/rounds.h"
-#include "core/repair/context/steps.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
@@ -37,7 +37,8 @@ class Trim : public Operation {
   void ask_slots() {
     slots_.emplace(ctx_.client.peers, view_);
     step_ = peek_round(*slots_, [this](const Tally& tally) {
-      tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? release() : give_up();
+      tally.outcome == Tally::Outcome::kMajority && !tally.highest.closed() ? release(0)
+                                                                            : give_up();
     });
   }
 
@@ -45,23 +46,14 @@ class Trim : public Operation {
     const std::string& name = view_.manifest().name();
     step_ = ctx_.manifests.get(name, Consistency::kProven, [this, &name](const auto& read) {
       if (read) ctx_.cache.learn(name, *read);
-      read && read->changed_at == view_.revision() ? release() : give_up();
+      read && read->changed_at == view_.revision() ? release(0) : give_up();
     });
   }
 
-  void release() {
-    step_ = in_steps(
-        ctx_.runtime.clock, {surpluses_.size()}, [this](const Step& step) { release(step); },
-        [this] {
-          has_sent_all_ = true;
-          step_ = ctx_.runtime.clock.after(kTrimTimeout, [this] { give_up(); });
-          end_if_answered();
-        });
-  }
-
-  void release(const Step& step) {
+  void release(size_t begin) {
+    const size_t end = std::min(begin + kRecordsPerStep, surpluses_.size());
     std::map<std::pair<ExtentId, int>, wire::Request> requests;
-    for (size_t i = step.begin; i < step.end; ++i) {
+    for (size_t i = begin; i < end; ++i) {
       const Surplus& surplus = surpluses_[i];
       const auto record = contents_of(surplus.extent).find(surplus.record);
       const SlotMask held = record ? record->holders.fragment : SlotMask();
@@ -72,7 +64,22 @@ class Trim : public Operation {
             record_ref(surplus.record);
       }
     }
-    for (auto& [place, request] : requests) send(place.first, place.second, request);
+    Questions questions;
+    for (auto& [place, request] : requests) {
+      const auto [extent, slot] = place;
+      wire::Release& release = *request.mutable_release();
+      release.mutable_slot()->set_extent(raw(extent));
+      release.mutable_slot()->set_slot(slot);
+      release.set_stamp(stamp_);
+      release.set_recoveries(view_.manifest().recoveries());
+      ctx_.runtime.counters.add("repair.trims", release.surplus_size());
+      questions.emplace_back(contents_of(extent).slots[slot].holder.node, std::move(request));
+    }
+    step_ = ask_all(ctx_, questions, kTrimTimeout, [this, end](const Replies& replies) {
+      const auto answered = std::ranges::count(replies, wire::Reply::OK, &wire::Reply::status);
+      if (answered < std::ssize(replies)) return give_up();
+      end < surpluses_.size() ? release(end) : finish(done_, Ok{});
+    });
   }
 
   const ExtentInventory& contents_of(ExtentId extent) const {
@@ -80,31 +87,8 @@ class Trim : public Operation {
                               [](const ExtentInventory& contents) { return contents.extent.id(); });
   }
 
-  void send(ExtentId extent, int slot, wire::Request& request) {
-    wire::Release& release = *request.mutable_release();
-    release.mutable_slot()->set_extent(raw(extent));
-    release.mutable_slot()->set_slot(slot);
-    release.set_stamp(stamp_);
-    release.set_recoveries(view_.manifest().recoveries());
-    ctx_.runtime.counters.add("repair.trims", release.surplus_size());
-    const NodeId node = contents_of(extent).slots[slot].holder.node;
-    calls_.push_back(ctx_.peer(node).call(request, [this](const wire::Reply& reply) {
-      if (reply.status() != wire::Reply::OK) return give_up();
-      ++answers_;
-      end_if_answered();
-    }));
-  }
-
-  void end_if_answered() {
-    if (has_sent_all_ && answers_ == calls_.size()) end(Ok{});
-  }
-
-  void give_up() { end(Error{ErrorCode::kUnavailable, "the trim could not be confirmed"}); }
-
-  void end(Status status) {
-    step_ = nullptr;
-    calls_.clear();
-    finish(done_, std::move(status));
+  void give_up() {
+    finish(done_, Error{ErrorCode::kUnavailable, "the trim could not be confirmed"});
   }
 
   RepairContext& ctx_;
@@ -115,9 +99,6 @@ class Trim : public Operation {
   std::set<NodeId> silent_;
   Inventory inventory_;
   std::optional<Slots> slots_;
-  std::vector<Pending> calls_;
-  size_t answers_ = 0;
-  bool has_sent_all_ = false;
   Pending step_;
 };
 

@@ -40,9 +40,8 @@ class TakeInventory : public Operation {
       const auto from = scope.find(ExtentId{extent.id()});
       if (from != scope.end()) inventory_.extents.emplace_back(extent, from->second);
     }
-    unasked_ = inventory_.extents.size();
-    if (unasked_ > 0) ask_about_the_next(manifest);
-    tick_after(is_complete() ? Duration{} : kInventoryTick);
+    for (ExtentInventory& extent : inventory_.extents) ask_about(manifest, extent);
+    tick_after(requests_.empty() ? Duration{} : kInventoryTick);
   }
 
  private:
@@ -53,16 +52,6 @@ class TakeInventory : public Operation {
     Pending call;
   };
   using RequestAt = std::list<ListRequest>::iterator;
-
-  void ask_about_the_next(const wire::Manifest& manifest) {
-    ask_about(manifest, inventory_.extents[--unasked_]);
-    if (is_complete()) tick_after({});
-    if (unasked_ == 0) return;
-    pause_ = ctx_.runtime.clock.after(kPauseBetweenListings,
-                                      [&, this] { ask_about_the_next(manifest); });
-  }
-
-  bool is_complete() const { return requests_.empty() && unasked_ == 0; }
 
   void ask_about(const wire::Manifest& manifest, ExtentInventory& extent) {
     for (auto& [holder, incoming] : extent.slots) {
@@ -113,7 +102,7 @@ class TakeInventory : public Operation {
     asked->extent.conclude(asked->contents, answer);
     if (answer == NodeInventory::Answer::kSilent) silent_.insert(asked->contents.node);
     requests_.erase(asked);
-    if (is_complete()) tick_after({});
+    if (requests_.empty()) tick_after({});
   }
 
   // Time is counted in ticks, so that a pause of this process is not taken for the holders'
@@ -125,7 +114,7 @@ class TakeInventory : public Operation {
         asked->waited += kInventoryTick;
         if (is_overdue(*asked)) close(asked, NodeInventory::Answer::kSilent);
       }
-      if (!is_complete()) return tick_after(kInventoryTick);
+      if (!requests_.empty()) return tick_after(kInventoryTick);
       timer_ = nullptr;
       finish(done_, std::move(inventory_));
     });
@@ -147,11 +136,8 @@ class TakeInventory : public Operation {
   const std::set<NodeId> passed_over_;
   std::function<void(Inventory)> done_;
   Inventory inventory_;
-  // How many extents, at the front of the list, have not been asked about yet.
-  size_t unasked_ = 0;
   std::list<ListRequest> requests_;
   Pending timer_;
-  Pending pause_;
 };
 
 }  // namespace

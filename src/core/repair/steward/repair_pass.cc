@@ -217,12 +217,6 @@ void RepairPass::act() {
   }
   const auto on_changed = [this](const Status& status) { this->on_changed(status); };
   if (plan_.roll) {
-    const Time calm_at = repair_state_.contested_at + kYieldToResume;
-    if (calm_at > ctx_.now() && !std::exchange(repair_state_.yielded, true)) {
-      schedule_.full_pass_by(calm_at);
-      return end();
-    }
-    repair_state_.yielded = false;
     return change_manifest(
         roll(ctx_, scan_->view(), {}, plan_.changes, [this](const Status& status) {
           if (status) note_new_extent();

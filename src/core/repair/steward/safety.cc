@@ -53,15 +53,6 @@ const char* why_short(const RepairContext& ctx, const SessionRepairState& state,
   return state.waiting ? kInGrace : kUnderRepair;
 }
 
-// Nodes that were forgotten or replaced never answer, so a scan cannot tell that they are gone.
-bool may_regain_a_majority(const wire::Extent& open, const Membership& membership) {
-  const auto may_vote = [&](const wire::Slot& slot) {
-    const KnownMember* known = membership.find(NodeId{slot.holder().node()});
-    return known && known->member().incarnation() == slot.holder().incarnation();
-  };
-  return std::ranges::count_if(open.slots(), may_vote) >= majority_of(open);
-}
-
 // An older node answers with its whole report, which does not tell sessions apart.
 wire::Safety from_older_version(const wire::NodeReport& report, uint64_t view) {
   const wire::RepairReport& repair = report.repair();

@@ -52,8 +52,6 @@ struct SessionRepairState {
   Time used_at{};
   std::optional<Time> orphans_since;
   std::optional<Time> reserved_since;  // The manifest has had a successor since then.
-  Time contested_at = Time::min();     // When this node's slot was last asked for a promise.
-  bool yielded = false;
 
   LogEndState end = LogEndState::kKnown;
   BlockCounts blocks;

@@ -87,10 +87,6 @@ void Steward::observe(const std::string& session, const wire::Request& request) 
   SessionRepairState& repair_state = ours->second.repair_state;
   const Time now = ctx_.now();
   ++repair_state.news;
-  if (request.has_promise()) {
-    repair_state.contested_at = now;
-    return;
-  }
   if (request.peek().touch()) repair_state.used_at = now;
   if (!request.has_accept()) return;
   // An owner's reads send its mark again, unchanged.
