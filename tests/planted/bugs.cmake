@@ -238,7 +238,7 @@ plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/rebuild
 plant(AnExpiryGoesByTheOwner ASessionThatIsWonBackIsInUseEvenIfTheStewardMissedTheResumeInBetween
   core/repair/steward/session_repair_state.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
 plant(AHedgedWriteGetsAReceipt AHedgedAppendIsStillTrimmedWithinSeconds core/session/write/writer.cc
-  [[result.sent == result.held && ]] [[]])
+  [[has_no_more && ]] [[]])
 plant(AReceiptCoversWhatTheStewardMissed OneDoesNotCoverAnEarlierAppendThatTheStewardHasMissed
   core/repair/steward/session_repair_state.cc [[receipts.size() != length_of(next)]] [[receipts.size() > length_of(next)]])
 plant(AMoveWeighsOnlyFragments ASessionThatIsMostlyHeadersIsNotMovedBackAndForth

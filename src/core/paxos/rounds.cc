@@ -178,9 +178,9 @@ Pending promise_round(Slots& slots, Ballot ballot, TallyHandler done) {
 }
 
 Pending accept_round(Slots& slots, const wire::Mark& mark, TallyHandler done,
-                     std::span<const uint32_t> receipts) {
+                     const wire::Accept& notes) {
   wire::Request request = accept_request(mark);
-  request.mutable_accept()->mutable_receipts()->Add(receipts.begin(), receipts.end());
+  request.mutable_accept()->MergeFrom(notes);
   return std::make_unique<Round>(slots, std::move(request), Strategy::kAskAll, std::move(done));
 }
 

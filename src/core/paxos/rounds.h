@@ -32,8 +32,9 @@ struct Tally {
 using TallyHandler = std::function<void(const Tally&)>;
 
 [[nodiscard]] Pending promise_round(Slots& slots, Ballot ballot, TallyHandler done);
+// `notes` has what an owner says about the mark's new records.
 [[nodiscard]] Pending accept_round(Slots& slots, const wire::Mark& mark, TallyHandler done,
-                                   std::span<const uint32_t> receipts = {});
+                                   const wire::Accept& notes = {});
 [[nodiscard]] Pending peek_round(Slots& slots, TallyHandler done);
 
 // Like peek_round, and each slot notes that the session is in use (R12).

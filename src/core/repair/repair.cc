@@ -144,6 +144,7 @@ void Repair::observe(const wire::Request& request, const Answer& answer) {
   const HoldingKey key{ExtentId{slot->extent()}, slot->slot()};
   if (request.has_put()) damage_reporter_.on_put(key);
   const std::string& session = ctx_.store.find(key)->state.session();
+  if (request.accept().fell_short()) damage_reporter_.on_short_write(session);
   if (request.has_accept()) evictor_.on_accept(session);
   if (request.has_peek()) evictor_.on_touch(session);
   steward_.observe(session, request);

@@ -99,5 +99,18 @@ TEST_F(Receipts, ASessionThatIsWonBackIsInUseEvenIfTheStewardMissedTheResumeInBe
   EXPECT_TRUE(cluster().manifest("s"));
 }
 
+TEST_F(Receipts, AShortAppendIsCompletedWithinSecondsAlthoughItsWriterCannotReachTheSteward) {
+  ScriptedSession owner = settled();
+  std::vector<Node*> cut_off = holders("s");
+  std::iter_swap(cut_off.begin(), std::ranges::find(cut_off, &steward("s")));
+  cut_off.resize(cut_off.size() - 11);
+  GatePtr cut = cluster().network().cut({&owner.host()}, hosts_of(cut_off));
+  ASSERT_TRUE(owner.append(text_of("x"), {.critical = true}).ok());
+  owner.client().crash();
+  ASSERT_THAT(copies("s"), ElementsAre(kBulkCopies, 11));
+  run_for(4s);
+  EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies, kCriticalCopies));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -52,6 +52,7 @@ bool DamageReporter::send(const std::string& session, Alert& alert) {
   wire::Request request;
   request.mutable_alert()->set_session(session);
   request.mutable_alert()->set_look(alert.look);
+  request.mutable_alert()->set_fell_short(alert.fell_short);
   alert.call = peer.call(request, [this, session](const wire::Reply& reply) {
     if (reply.status() == wire::Reply::OK) alerts_.erase(std::string(session));
   });

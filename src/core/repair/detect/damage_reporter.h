@@ -1,5 +1,6 @@
 // A holder's part in repair. It tells a session's steward what only a holder can see: a fragment
-// that it has dropped as corrupt, or a record for which no mark has followed.
+// that it has dropped as corrupt, a record for which no mark has followed, or a write that fell
+// short.
 #pragma once
 
 #include <map>
@@ -14,6 +15,7 @@ class DamageReporter {
   explicit DamageReporter(RepairContext& ctx);
 
   void on_put(HoldingKey key) { last_put_[key] = ctx_.now(); }
+  void on_short_write(const std::string& session) { alerts_[session].fell_short = true; }
   // Alerts the session's new steward, in case it has missed the hint about the manifest.
   void hand_over(const std::string& session) { alerts_[session]; }
   bool awaits_steward(const std::string& session) const { return alerts_.contains(session); }
@@ -21,6 +23,7 @@ class DamageReporter {
  private:
   struct Alert {
     bool look = false;
+    bool fell_short = false;
     int tries = 0;
     Time next_try{};
     Pending call;

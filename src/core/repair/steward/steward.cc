@@ -119,10 +119,11 @@ bool Steward::names_a_flapping_node(const std::string& session) const {
 wire::Reply Steward::alert(const wire::Alert& alert) {
   const auto ours = managed_.find(alert.session());
   if (ours == managed_.end() || ours->second.released) return reply_of(wire::Reply::NOT_FOUND);
-  if (alert.look()) {
+  if (alert.look() || alert.fell_short()) {
     ++ours->second.repair_state.news;
-    ours->second.repair_state.schedule.full_pass_by(ctx_.now());
-    wake_by(ctx_.now());
+    PassSchedule& schedule = ours->second.repair_state.schedule;
+    alert.look() ? schedule.full_pass_by(ctx_.now()) : schedule.on_write(ctx_.now());
+    wake_by(schedule.next_pass_at());
   }
   wire::Reply reply;
   if (const auto lost = ours->second.repair_state.lost_blocks) reply.set_lost_blocks(*lost);

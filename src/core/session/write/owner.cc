@@ -22,13 +22,14 @@ Owner::Owner(Context& context, Log& log, HandleId handle, Listener& listener)
   }
 }
 
-void Owner::propose(const wire::RecordHeader& record, uint32_t blocks_after, bool is_exact) {
-  if (is_exact && blocks_after > proposed_.blocks() && !record.has_demotes()) {
+void Owner::propose(const wire::RecordHeader& record, uint32_t blocks_after, Fit fit) {
+  if (fit == Fit::kShort) notes_.set_fell_short(true);
+  if (fit == Fit::kExact && blocks_after > proposed_.blocks() && !record.has_demotes()) {
     const wire::Code& code = slots_->extent().code();
     const bool is_bulk = record.block().tier() == wire::RecordHeader::BULK;
-    receipts_.push_back(is_bulk ? code.bulk_parity() : code.critical_parity());
+    notes_.add_receipts(is_bulk ? code.bulk_parity() : code.critical_parity());
   } else {
-    receipts_.clear();
+    notes_.clear_receipts();
   }
   add_record(proposed_, record);
   proposed_.set_blocks(blocks_after);
@@ -51,7 +52,7 @@ Pending Owner::send_mark(std::function<void()> on_chosen) {
   };
   if (!precedes(log_.mark(), proposed_))
     return confirm_round(*slots_, proposed_, std::move(on_tally));
-  return accept_round(*slots_, proposed_, std::move(on_tally), std::exchange(receipts_, {}));
+  return accept_round(*slots_, proposed_, std::move(on_tally), std::exchange(notes_, {}));
 }
 
 void Owner::roll(const wire::Successor& successor) {
@@ -161,7 +162,7 @@ void Owner::open() {
   rounds_.restart();
   slots_ = std::make_unique<Slots>(context_.peers, log_.view());
   proposed_ = log_.mark();
-  receipts_.clear();
+  notes_.Clear();
   state_ = State::kOpen;
   seal();
   listener_.on_open();

@@ -28,6 +28,9 @@ class Owner {
     virtual void on_fenced() = 0;
   };
 
+  // How the slots that were sent a record compare with those that its class needs.
+  enum class Fit : uint8_t { kExact, kShort, kMayHaveSurplus };
+
   // The log's mark must have been chosen under this handle's own ballot, or name another handle.
   Owner(Context& context, Log& log, HandleId handle, Listener& listener);
 
@@ -39,8 +42,7 @@ class Owner {
   Slots& slots() { return *slots_; }
   const wire::Mark& proposed() const { return proposed_; }
   // Puts the next record into the mark. It must be on its n slots.
-  // `is_exact` says that those are all that its class needs, and that no other slot was sent it.
-  void propose(const wire::RecordHeader& record, uint32_t blocks_after, bool is_exact);
+  void propose(const wire::RecordHeader& record, uint32_t blocks_after, Fit fit);
   void roll(const wire::Successor& successor);
   void on_refused(const wire::Mark& seen);
   void retake();
@@ -73,7 +75,7 @@ class Owner {
   std::optional<Error> fenced_;
   std::unique_ptr<Slots> slots_;
   wire::Mark proposed_;
-  std::vector<uint32_t> receipts_;  // For the last records of `proposed_` that no round has had.
+  wire::Accept notes_;  // On the last records of `proposed_` that no round has had.
   Coalescer<Ok> rounds_;
   Pending step_;
   Pending reload_;

@@ -14,10 +14,12 @@ Spread spread_of(const Plan& plan, const wire::Code& code) {
 }
 
 // A block that is stored as critical although it is bulk has fragments to be trimmed.
-bool is_exact(const Plan& plan, const wire::Code& code, const Scattered& result) {
+Owner::Fit fit_of(const Plan& plan, const wire::Code& code, const Scattered& result) {
+  using enum Owner::Fit;
+  if (static_cast<int>(result.held.count()) < spread_of(plan, code).target) return kShort;
   const bool is_bulk = plan.header.block().tier() == wire::RecordHeader::BULK;
-  return result.sent == result.held && is_bulk != plan.stored_as_critical &&
-         static_cast<int>(result.held.count()) == spread_of(plan, code).target;
+  const bool has_no_more = static_cast<int>(result.sent.count()) == spread_of(plan, code).target;
+  return has_no_more && is_bulk != plan.stored_as_critical ? kExact : kMayHaveSurplus;
 }
 
 Error in_doubt(const Error& cause) {
@@ -241,7 +243,7 @@ void Writer::send(Write write, Plan plan) {
               spread_of(record.plan, extent.code()), [this, &record](const Scattered& result) {
                 if (result.refusal) return owner_.on_refused(result.refusal->mark());
                 record.held = result.held;
-                record.is_exact = is_exact(record.plan, owner_.slots().extent().code(), result);
+                record.fit = fit_of(record.plan, owner_.slots().extent().code(), result);
                 if (record.plan.header.has_block()) {
                   record.plan.header.mutable_block()->set_checksum(result.block_checksum);
                 }
@@ -254,7 +256,7 @@ void Writer::propose_stored() {
   for (Record& record : records_) {
     if (!record.held) return;
     if (std::exchange(record.proposed, true)) continue;
-    owner_.propose(record.plan.header, record.plan.blocks_after, record.is_exact);
+    owner_.propose(record.plan.header, record.plan.blocks_after, record.fit);
   }
 }
 

@@ -52,7 +52,7 @@ class Writer : Owner::Listener {
     Time sent{};
     Pending scatter;
     std::optional<SlotMask> held;
-    bool is_exact = false;  // See Owner::propose.
+    Owner::Fit fit{};
     bool proposed = false;
     bool given_up = false;  // Its caller has been told that it is in doubt.
   };
