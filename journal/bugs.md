@@ -158,3 +158,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 43012659: an `open` that was refused twice went on with ballots, each of which was out of date after its backoff, so frequent resumes starved it. So they could a deletion or a steward's roll. A reader now looks again for as long as its rivals move, and the others follow a refusal with a fresh ballot at once. Tests: `Open.ThatHasBackedOffIsNotStarvedByResumes`, and the same of `Delete`.
 - A critical write with 11 fragments stored timed out if all other slots answered pings and no writes, because one of them was always being tried again. Test: `Write.ThatHasKeptItsPromiseStopsTryingNodesThatAnswerOnlyPings`.
 - A write that fell short of a fragment stayed so until the routine pass if its owner could not reach the steward, which meanwhile overstated the margin. The slots that accept such a mark now tell the steward. Test: `Receipts.AShortAppendIsCompletedWithinSecondsAlthoughItsWriterCannotReachTheSteward`.
+- A release that was decided before a recovery could free a block that had been read after it, on nodes that had missed the hint about the manifest. Listings now carry the count of recoveries, and slots store it. Test: `Recover.NorIsABlockThatWasReadAfterItFreedOnNodesThatHaveNotHeardOfIt`.

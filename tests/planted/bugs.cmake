@@ -139,7 +139,7 @@ plant(ADropOutlivesARecovery campaign core/gateway/gateway.cc
 plant(ARetirementOutlivesARecovery AHolderIsNotRetiredForACopyThatWasMadeBeforeARecovery
   core/repair/rebuild/manifest_changes.cc [[latest.recoveries() != before.recoveries()]] [[false]])
 plant(AReleaseOutlivesARecovery campaign
-  core/holder/recovery_fence.cc [[manifest->recoveries() > release.recoveries()]] [[false]])
+  core/holder/holder.cc [[request.recoveries() < vote_of(request.slot()).recoveries()]] [[false]])
 plant(ARecoveredExtentsSlotsGoOnVoting campaign
   core/holder/recovery_fence.cc [[vote.set_ended(true);]] [[]])
 

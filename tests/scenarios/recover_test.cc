@@ -520,6 +520,26 @@ TEST(Recover, IsNotUndoneByADropOrAReleaseThatWasDecidedBeforeIt) {
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0", "a1"));
 }
 
+TEST(Recover, NorIsABlockThatWasReadAfterItFreedOnNodesThatHaveNotHeardOfIt) {
+  Scenario s(with_extents_of(2));
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok() && a.append("a1").ok() && s.until_rolled_to(1));
+  s.wait(100ms);
+  GatePtr late = s.hold(requests(Request::kRelease) & from(a.host()));
+  roll_back_around(s, [&] {
+    ASSERT_TRUE(a.write(0, "missing").ok());
+    s.wait(100ms);
+  });
+  const GatePtr no_hints = s.hold(requests(Request::kManifestChanged));
+  ASSERT_TRUE((*recover(s)).was_lost);
+  ScriptedSession b = *s.resume("b");
+  ASSERT_THAT(b.blocks(), ElementsAre("a0", "a1"));
+  ASSERT_FALSE(late->held().empty());
+  late.reset();
+  s.wait(1s);
+  EXPECT_THAT(b.blocks(), ElementsAre("a0", "a1"));
+}
+
 TEST(Recover, WaitsAMomentForARackThatIsStillComingBack) {
   Scenario s({.racks = 9});
   ASSERT_TRUE(s.create("a").append("a0").ok());

@@ -240,6 +240,12 @@ Answer Holder::list(const wire::List& request) {
   const HoldingKey key = key_of(request.slot());
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
   if (request.stamp() != 0) store_.set_stamp(key, request.stamp());
+  // A recovery may have made superseded fragments live again. The sender is about to count on them.
+  if (request.recoveries() > vote_of(request.slot()).recoveries()) {
+    wire::Vote vote = vote_of(request.slot());
+    vote.set_recoveries(request.recoveries());
+    if (!store_.set_vote(key, vote)) runtime_.counters.add("holder.full");
+  }
   Answer answer;
   *answer.reply.mutable_listing() = listing_of(store_, key, request);
   answer.reply.mutable_listing()->set_incarnation(self_.incarnation());
@@ -249,6 +255,7 @@ Answer Holder::list(const wire::List& request) {
 Answer Holder::release(const wire::Release& request) {
   const HoldingKey key = key_of(request.slot());
   if (!store_.find(key)) return plain(Reply::NO_SLOT);
+  if (request.recoveries() < vote_of(request.slot()).recoveries()) return plain(Reply::CONFLICT);
   for (const auto& record : request.superseded()) store_.drop_fragment(key, id_of(record));
   for (const auto& record : request.abandoned()) store_.erase_record(key, id_of(record));
   if (request.surplus().empty()) return plain(Reply::OK);

@@ -31,15 +31,6 @@ RecoveryFence::RecoveryFence(Runtime runtime, Storage& store, ManifestCache& cac
         end_votes_after({});
       })) {}
 
-bool RecoveryFence::is_outdated(const wire::Release& release) const {
-  const HoldingView* holding =
-      store_.find({ExtentId{release.slot().extent()}, release.slot().slot()});
-  const wire::Manifest* manifest =
-      holding ? manifest_if_recovered(cache_, holding->state.session()) : nullptr;
-  return manifest && manifest->id() == holding->state.session_id() &&
-         manifest->recoveries() > release.recoveries();
-}
-
 void RecoveryFence::end_votes_after(Duration pause) {
   step_ = runtime_.clock.after(pause, [this] {
     std::erase_if(recovered_, [this](const std::string& name) { return end_votes_of(name); });

@@ -13,10 +13,6 @@ class RecoveryFence {
  public:
   RecoveryFence(Runtime runtime, Storage& store, ManifestCache& cache);
 
-  // Whether the release was decided before a recovery. The record that made its fragments needless
-  // may then be missing from the log, so that they are live again.
-  bool is_outdated(const wire::Release& release) const;
-
  private:
   void end_votes_after(Duration pause);
   bool end_votes_of(const std::string& session);

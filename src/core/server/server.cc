@@ -296,9 +296,6 @@ void Server::route(const wire::Request& request, const Bytes& payload, Responder
   const bool is_stewards_listing = request.list().stamp() != 0;
   if (is_stewards_listing) return list_when_idle(request, std::move(respond));
   if (roles_->repair.handle(request, respond)) return;
-  if (request.has_release() && roles_->recovery_fence.is_outdated(request.release())) {
-    return respond(reply_of(wire::Reply::CONFLICT), {});
-  }
   if (auto answer = roles_->holder.answer(request, payload)) {
     roles_->repair.observe(request, *answer);
     return respond(answer->reply, std::move(answer->payload));

@@ -30,6 +30,7 @@ class TakeInventory : public Operation {
                 std::function<void(Inventory)> done)
       : ctx_(ctx),
         listing_(listing),
+        recoveries_(manifest.recoveries()),
         silent_(silent),
         passed_over_(silent),
         done_(std::move(done)) {
@@ -87,6 +88,7 @@ class TakeInventory : public Operation {
     list.set_from(from);
     list.set_stamp(listing_.stamp);
     list.set_verify(listing_.verify);
+    list.set_recoveries(recoveries_);
     call(asked, request, [=, this](wire::Reply& reply) {
       if (reply.status() == wire::Reply::NO_SLOT)
         return close(asked, NodeInventory::Answer::kEmpty);
@@ -132,6 +134,7 @@ class TakeInventory : public Operation {
 
   RepairContext& ctx_;
   const ListingOptions listing_;
+  const uint32_t recoveries_;
   std::set<NodeId>& silent_;
   const std::set<NodeId> passed_over_;
   std::function<void(Inventory)> done_;

@@ -101,6 +101,7 @@ void HeaderLister::ask_for_outlines(const wire::SessionView& view, const wire::E
                                     wire::Priority priority) {
   const ExtentId id{extent.id()};
   extents_[id].last_asked = now();
+  recoveries_ = view.manifest().recoveries();
   for (const Source& source : sources_of(view, extent)) {
     if (!extents_[id].holders[source].outline) {
       ask_for_outline(id, source, log_.first_unseen(id), priority);
@@ -112,6 +113,7 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
                                    wire::Priority priority) {
   wire::Request request = list_request(extent, source, priority);
   request.mutable_list()->set_from(from);
+  request.mutable_list()->set_recoveries(recoveries_);
   request.mutable_list()->set_outline_beyond(context_.limits.headers_without_outline);
   Holder& holder = extents_[extent].holders[source];
   auto on_reply = [=, this, &holder, asked = now()](wire::Reply& reply) {

@@ -85,6 +85,7 @@ class HeaderLister {
   Context& context_;
   Log& log_;
   std::map<ExtentId, ExtentState> extents_;
+  uint32_t recoveries_ = 0;  // Of the manifest for which outlines were last asked for.
   // When a page last brought news. While pages keep doing so, the others are only queued.
   Time last_progress_{};
   std::optional<std::vector<Answer>> held_back_;
