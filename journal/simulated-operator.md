@@ -34,8 +34,16 @@ Planted bugs bring five of the six back. The rename has none, because it now has
 that kept asking one dead gateway, and a refusal that outlasted its documented way out. The second was in the new definition of safety, and lost bulk blocks in 3 of 58 seeds
 that replaced machines.
 
-It also showed that the documents' advice to start a new rack before draining the old one was wrong below 14 racks. New
-extents took a wider code that used both, and the drain was stuck for good. The advice is now the other way round.
+It also showed that a drain stuck for good below 14 racks if the new rack had started first, because new extents took a
+wider code that used both. At first only the advice was changed. Now an extent may leave one slot vacant. These options
+were compared by reasoning:
+
+| Option | Why not |
+|---|---|
+| Always keep a rack out of the code | Every small cluster would need more memory |
+| Widen only if a rack is to spare beyond those at the founding | Nobody knows when the founding ends |
+| Encode the data again | Only an owner can write records |
+| **Rebuild the slot's fragments on the spare slots, and leave it vacant** | Chosen. It also lets a cluster shrink by a rack |
 
 ## Choices
 

@@ -60,7 +60,7 @@ def load_catalog(run: Path, observations: Iterable[dict] = ()) -> Catalog:
         manifest, now = _value_of(line), set()
         for name, position, code, slots in map(read_extent, manifest[3] + manifest[10]):
             now |= {(name, j, names[node]) for j, nodes in enumerate(slots) for node in nodes}
-            holders = [names[nodes[0]] for nodes in slots]
+            holders = [names[nodes[0]] if nodes else "" for nodes in slots]  # A slot may be vacant.
             catalog.holders[name].update(enumerate(holders))
             if name not in catalog.extents:
                 catalog.extents[name] = Extent(name, (deletions[session], position), code, holders)

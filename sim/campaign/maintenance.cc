@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kPatience = 5min;
 constexpr Duration kTimeToRepair = 30min;
 constexpr Duration kTimeToStop = 1min;
-constexpr Duration kTimeForSettingsToSpread = 2s;
 // The ledger lets a node's silence excuse a loss for a few seconds.
 constexpr Duration kTimeForSilenceToExpire = 5s;
 
@@ -168,9 +167,7 @@ bool Maintenance::replace_after_draining(const Batch& batch) {
   const auto start_successors = [&] {
     for (size_t i = 0; i < batch.nodes.size(); ++i) cluster_.add_node(new_rack, first.zone());
   };
-  // In a small cluster, an early new rack lets extents grow too wide to leave the old one.
-  const bool may_start_first = new_rack == first.rack() || config_.shape.racks >= 14;
-  const bool starts_first = may_start_first && chance(random_, 0.5);
+  const bool starts_first = chance(random_, 0.5);
   if (starts_first) start_successors();
   for (const Node& node : cluster_.nodes()) {
     if (!node.is_up() && node.rack() == batch.name()) forget(node);
@@ -185,13 +182,7 @@ bool Maintenance::replace_after_draining(const Batch& batch) {
     process.pause();
     thaw = cluster_.world().scheduler().after(spread(random_, 1s, 10s), [&] { process.resume(); });
   }
-  if (!starts_first) {
-    convergence_.holds_within(kPatience, [&] {
-      return std::ranges::count(cluster_.settings().repair().drained(), batch.name()) > 0;
-    });
-    wait(kTimeForSettingsToSpread);
-    start_successors();
-  }
+  if (!starts_first) start_successors();
   const bool is_empty = await_signal(batch.name() + " is not drained", [&](Duration limit) {
     return convergence_.holds_within(limit, [&] {
       // A lost session keeps its slots until somebody deletes it, as `status` advises.

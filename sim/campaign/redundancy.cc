@@ -39,8 +39,24 @@ std::string find_unfinished_move(const wire::Manifest& manifest) {
   return "";
 }
 
-int fragments_wanted(const wire::Code& code, bool critical) {
-  return static_cast<int>(code.k() + (critical ? code.critical_parity() : code.bulk_parity()));
+// An extent may lack one slot, but only while the cluster has too few racks for it.
+std::string find_needless_vacancy(Cluster& cluster, const wire::Manifest& manifest) {
+  std::set<std::string> racks;
+  for (const Node& node : cluster.nodes()) {
+    if (node.is_up()) racks.insert(node.rack());
+  }
+  for (const wire::Extent& extent : manifest.extents()) {
+    const int may_lack = std::ssize(racks) < extent.slots_size() ? 1 : 0;
+    if (std::ranges::count_if(extent.slots(), is_vacant) <= may_lack) continue;
+    return fmt::format("a slot of extent {} is vacant", extent.id());
+  }
+  return "";
+}
+
+int fragments_wanted(const wire::Extent& extent, bool critical) {
+  const wire::Code& code = extent.code();
+  return std::min<int>(code.k() + (critical ? code.critical_parity() : code.bulk_parity()),
+                       extent.slots_size() - std::ranges::count_if(extent.slots(), is_vacant));
 }
 
 }  // namespace
@@ -49,6 +65,8 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
   if (std::string missing = find_missing_voter(cluster, open_extent(manifest)); !missing.empty()) {
     return missing;
   }
+  if (std::string vacancy = find_needless_vacancy(cluster, manifest); !vacancy.empty())
+    return vacancy;
   const ArenaSnapshot snapshot(cluster);
   std::vector<Spread> spreads;
   for (uint32_t index = 0; index < log.table().size(); ++index) {
@@ -60,8 +78,7 @@ std::string find_shortfall(Cluster& cluster, const wire::Manifest& manifest, con
   }
   const bool has_lost_blocks = log.last_gap() || std::ranges::any_of(spreads, &Spread::is_lost);
   for (const Spread& spread : spreads) {
-    const int wanted =
-        fragments_wanted(spread.extent->code(), log.table().info(spread.index).critical);
+    const int wanted = fragments_wanted(*spread.extent, log.table().info(spread.index).critical);
     if (spread.is_lost() || spread.racks >= wanted) continue;
     return fmt::format("block {} of {}, in extent {}, is in {} racks and not in {}", spread.index,
                        manifest.name(), spread.extent->id(), spread.racks, wanted);

@@ -28,6 +28,9 @@ inline int width_of(const wire::Code& code) {
 }
 inline int majority_of(const wire::Extent& extent) { return extent.slots_size() / 2 + 1; }
 
+// A drain may leave one slot of a sealed extent without a holder (docs/internals/repair.md).
+inline bool is_vacant(const wire::Slot& slot) { return !slot.has_holder(); }
+
 inline RecordId id_of(const wire::RecordHeader& header) {
   return {header.number(), Ballot{header.ballot()}};
 }

@@ -16,6 +16,9 @@ inline constexpr Duration kGrace = 45s;
 inline constexpr Duration kGraceWithMarginToSpare = 90s;
 // A node that stopped cleanly is probably being upgraded, and will return with its memory.
 inline constexpr Duration kGraceAfterCleanStop = 3min;
+// A drain that finds no free rack waits this long for one, because to copy a slot moves k times
+// fewer bytes than to rebuild its fragments on the other slots.
+inline constexpr Duration kWaitForSuccessor = 3min;
 // If this many racks are down together, they have probably lost power, and get no grace.
 inline constexpr size_t kRacksInPowerFailure = 2;
 // Membership changes are collected for at least this long, so that one event is handled once.

@@ -6,7 +6,9 @@ std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent
   std::vector<Source> sources;
   for (int slot = 0; slot < extent.slots_size(); ++slot) {
     const wire::Slot& holders = extent.slots(slot);
-    sources.push_back({slot, address_of(view, NodeId{holders.holder().node()})});
+    if (!is_vacant(holders)) {
+      sources.push_back({slot, address_of(view, NodeId{holders.holder().node()})});
+    }
     if (holders.has_incoming()) {
       sources.push_back({slot, address_of(view, NodeId{holders.incoming().node()})});
     }

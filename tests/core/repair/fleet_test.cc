@@ -248,6 +248,27 @@ TEST_F(Fleet, ADrainEndsAlthoughTheNodeHasAgreedToAnExtentThatWasNeverPublished)
   EXPECT_EQ(slots_of(kept), 2);
 }
 
+TEST_F(Fleet, EveryRackOfASmallClusterIsDrainedAfterItsSuccessorHasStarted) {
+  start({.racks = 10});
+  for (int rack = 0; rack < 10; ++rack) {
+    Node& old = cluster().nodes()[rack];
+    cluster().add_node("new-" + old.rack());
+    run_for(5s);
+    const std::string session = "s" + std::to_string(rack);
+    leave(session, 1, 1);
+    ASSERT_EQ(holders(session).size(), 11);
+    steer([&](wire::Steer& s) { s.set_drain(old.rack()); });
+    ASSERT_TRUE(within(10min, [&] {
+      EXPECT_THAT(copies(session), testing::Pointwise(testing::Ge(), {5 + 4, 5 + 2}));
+      return old.server().report().memory().holdings() == 0;
+    })) << rack;
+    old.power_off();
+    EXPECT_TRUE(within(1min, [&] { return status().troubles().empty(); }));
+  }
+  for (int rack = 10; rack < 12; ++rack) cluster().nodes()[rack].power_off();
+  for (const auto& [session, texts] : written_) expect_intact(session);
+}
+
 TEST_F(Fleet, ADrainThatHasNowhereToGoSaysSoAndAnUnknownNameIsRefused) {
   start({.racks = 9});
   leave("s", 0, 1);

@@ -18,7 +18,9 @@ Health::Health(Runtime runtime, Catalog& catalog, Membership& membership,
       on_change_(std::move(on_change)),
       topology_(membership.member_list()),
       subscription_(
-          membership.on_member_change([this](const KnownMember& member) { on_member(member); })) {}
+          membership.on_member_change([this](const KnownMember& member) { on_member(member); })),
+      settings_subscription_(
+          membership.on_settings_change([this] { settings_changed_at_ = now(); })) {}
 
 void Health::on_member(const KnownMember& member) {
   if (member.replaced) {
@@ -185,6 +187,10 @@ std::set<std::string> Health::flapping_racks() const {
 }
 
 bool Health::is_drained(NodeId node) const { return membership_.is_drained(node); }
+
+bool Health::has_waited_for_a_successor(NodeId node) const {
+  return is_drained(node) && now() - settings_changed_at_ >= kWaitForSuccessor;
+}
 
 Fitness Health::fitness(NodeId node) const {
   if (is_drained(node)) return Fitness::kOut;

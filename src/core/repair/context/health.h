@@ -28,6 +28,8 @@ class Health {
   // Whether some change has not been passed to `on_change` yet.
   bool has_unreported_changes() const { return !changed_.empty(); }
   bool is_drained(NodeId node) const;
+  // Whether it is drained, and a rack that was to take its place has had the time to start.
+  bool has_waited_for_a_successor(NodeId node) const;
   bool is_flapping(NodeId node) const;           // Such a node is treated as drained.
   std::set<std::string> flapping_racks() const;  // The first few racks that have such a node.
   // How suitable the node is for new extents.
@@ -89,6 +91,8 @@ class Health {
   bool many_flap_ = false;
   Pending step_;
   Pending subscription_;
+  Time settings_changed_at_ = now();
+  Pending settings_subscription_;
 };
 
 }  // namespace shardkeep::repair

@@ -58,12 +58,16 @@ class RestorePlanner {
     scan_.blocks.count(record.header->block().index(), margin, margin >= 0 && missing > 0);
     task_list_.live_bytes += record.header->block().size();
     plan_copies(record, index);
-    if (record.margin < 0 || missing <= 0) return;
-    plan_.bytes_left += missing * size_of(record);
+    const SlotMask given_up = assignment_.given_up;
+    const int to_add =
+        std::min(record.wanted, state_.width() - static_cast<int>(given_up.count())) -
+        static_cast<int>((record.held & ~given_up).count());
+    if (record.margin < 0 || to_add <= 0) return;
+    plan_.bytes_left += to_add * size_of(record);
     // A spare slot seldom has a fragment, so only the others are worth waiting for.
     const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
     const SlotMask awaited = assignment_.awaited & usual_slots & ~record.held;
-    plan_rebuild(record, index, missing - static_cast<int>(awaited.count()));
+    plan_rebuild(record, index, to_add - static_cast<int>(awaited.count()));
   }
 
   bool is_new(const NodeInventory& target) const {
@@ -73,8 +77,6 @@ class RestorePlanner {
   // A slot that changes holder gets every header, superseded or not (R9). The others get the
   // headers that have too few copies.
   void plan_headers(const NodeInventory& target, bool is_first_step) {
-    const wire::Code& code = state_.extent.code();
-    const size_t enough = std::max(code.k() + code.bulk_parity(), code.tolerance() + 1);
     SlotMask coming = assignment_.awaited;
     for (const NodeInventory* other : assignment_.targets) {
       if (other && is_new(*other)) coming.set(other->slot);
@@ -82,7 +84,8 @@ class RestorePlanner {
     AdoptTask task{&assignment_, target.slot};
     for (const auto& [index, record] : logged_) {
       if (target.has_header(record)) continue;
-      if (is_new(target) || (record.headers() | coming).count() < enough) {
+      const SlotMask copies = (record.headers() | coming) & ~assignment_.given_up;
+      if (is_new(target) || copies.count() < state_.headers_wanted()) {
         task.records.push_back(index);
       }
     }
@@ -134,6 +137,7 @@ class RestorePlanner {
   }
 
   wire::Priority priority_of(const LiveRecord& record) const {
+    if (record.missing() <= 0) return wire::MAINTENANCE;
     if (record.margin == 0) return wire::REPAIR_NO_MARGIN;
     if (!record.critical) return wire::REPAIR_BULK;
     const wire::Extent& open = open_extent(scan_.manifest);

@@ -17,6 +17,7 @@ struct SlotChange {
     kRetire,   // The incoming holder becomes the holder.
     kCancel,   // The incoming holder is removed.
     kReverse,  // As kRetire, but the old holder is still named.
+    kVacate,   // The holder is removed, and none takes its place.
   };
 
   Kind kind = Kind::kBegin;

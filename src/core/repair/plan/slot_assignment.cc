@@ -34,8 +34,10 @@ class SlotAssigner {
       const auto& [holder, incoming] = state_.contents.slots[slot];
       if (incoming) {
         assign_moving(slot, holder, *incoming);
-      } else {
+      } else if (!state_.vacant[slot]) {
         assign_settled(slot, holder);
+      } else if (has_replacement(slot, Fitness::kPoor)) {
+        change({.kind = Kind::kBegin, .slot = slot});
       }
     }
     return std::move(assignment_);
@@ -50,9 +52,20 @@ class SlotAssigner {
     const bool replaced = state_.is_open ? rolls_for(slot, holder) : moves(slot, holder);
     if (replaced) {
       assignment_.awaited.set(slot);
+    } else if (gives_up(slot, holder)) {
+      assignment_.given_up.set(slot);
+      if (!state_.indispensable[slot]) change({.kind = Kind::kVacate, .slot = slot});
     } else if (holder.is_listed() || (!holder.is_silent() && !state_.is_open)) {
       assignment_.targets[slot] = &holder;
     }
+  }
+
+  // In a small cluster, an extent that was placed beside both a rack and its successor has a slot
+  // in every rack. It can leave the old one only by doing with one slot fewer.
+  bool gives_up(int slot, const NodeInventory& holder) {
+    return !state_.is_open && state_.is_whole_inventory() && !holder.is_silent() &&
+           health_.has_waited_for_a_successor(holder.node) &&
+           (state_.vacant | assignment_.given_up).none() && !has_replacement(slot, Fitness::kPoor);
   }
 
   bool is_worth_waiting_for(const NodeInventory& silent) {
@@ -136,7 +149,7 @@ class SlotAssigner {
         std::ranges::count_if(state_.contents.slots, [](const SlotInventory& slot) {
           return !slot.holder.is_silent() || (slot.incoming && !slot.incoming->is_silent());
         });
-    return state_.most_wanted > answering;
+    return state_.most_wanted + static_cast<int>(state_.vacant.count()) > answering;
   }
 
   bool has_caught_up(int slot, const NodeInventory& holder) const {

@@ -28,6 +28,7 @@ struct SlotAssignment {
   // The slots that will probably return or be replaced soon, so nothing is rebuilt elsewhere for
   // them.
   SlotMask awaited;
+  SlotMask given_up;  // The slot that is to become vacant. What it has is rebuilt on the others.
 };
 
 // A slot's target is to make sure that it has the slot, and to add the headers of these records.

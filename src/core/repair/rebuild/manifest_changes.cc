@@ -25,6 +25,7 @@ wire::Extent* extent_in(wire::Manifest& manifest, uint64_t id) {
 }
 
 void end_move(wire::Slot& slot, const SlotChange& change) {
+  if (change.kind == Kind::kVacate) return slot.Clear();
   slot = unreversed(slot);
   if (change.kind != Kind::kCancel) {
     slot.mutable_holder()->Swap(slot.mutable_incoming());

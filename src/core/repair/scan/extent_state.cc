@@ -18,7 +18,8 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
   for (int slot = 0; slot < width(); ++slot) {
     const auto& [holder, incoming] = contents.slots[slot];
     silent[slot] = holder.is_silent() || (incoming && incoming->is_silent());
-    has_empty_holder |= !holder.is_silent() && !holder.is_listed();
+    vacant[slot] = is_vacant(extent.slots(slot));
+    has_empty_holder |= !vacant[slot] && !holder.is_silent() && !holder.is_listed();
     staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
   }
   if (is_open) margin = width() - static_cast<int>(silent.count()) - majority_of(extent);
@@ -28,12 +29,15 @@ void ExtentState::add(const ListedRecord& record) {
   if (!includes(record.id)) return;
   ++logged;
   margin = std::min(margin, static_cast<int>(record.headers().count()) - 1);
+  if (record.headers().count() <= headers_wanted()) indispensable |= record.headers();
   holders_lack.header |= ~record.holders.header;
   incoming_lack.header |= ~record.incoming.header;
 
   const std::optional<LiveRecord> live = if_live(record);
   if (!live) return;
   margin = std::min(margin, live->margin);
+  if (static_cast<int>(live->held.count()) <= std::min(live->wanted, width() - 1))
+    indispensable |= live->held;
   // A release leaves the header (R9). So it does not explain a record that only silent nodes and
   // new holders lack.
   const bool has_bare_header = (record.holders.header & ~record.holders.fragment).any();
@@ -50,6 +54,10 @@ void ExtentState::add(const ListedRecord& record) {
   if (live->missing() > 0) incoming_could_add |= ~record.incoming.fragment;
 }
 
+size_t ExtentState::headers_wanted() const {
+  return std::max(k() + extent.code().bulk_parity(), extent.code().tolerance() + 1);
+}
+
 bool ExtentState::needs_silent_nodes() const {
   return contents.from + logged < length_of(mark) || silent_may_have_a_lost_block;
 }
@@ -61,6 +69,7 @@ std::optional<LiveRecord> ExtentState::if_live(const ListedRecord& record) const
   live.critical = blocks.is_critical(block.index());
   const wire::Code& code = extent.code();
   live.wanted = (live.critical ? critical_spread(code) : bulk_spread(code)).target;
+  live.wanted = std::min(live.wanted, width() - static_cast<int>(vacant.count()));
   live.held = record.fragments();
   live.margin = static_cast<int>(live.held.count()) - k();
   // An empty block has no fragments, so its header is enough.

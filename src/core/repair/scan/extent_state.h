@@ -30,8 +30,9 @@ struct ExtentState {
   const bool is_open;
   const wire::Mark& mark;
 
-  SlotMask silent;                // A node of the slot did not answer.
-  SlotMask staying;               // The holder has answered, and is neither drained nor flapping.
+  SlotMask silent;   // A node of the slot did not answer.
+  SlotMask staying;  // The holder has answered, and is neither drained nor flapping.
+  SlotMask vacant;
   bool has_empty_holder = false;  // It has answered that it does not have its slot.
   // How many more slots may fail before a block, a header or the vote is lost.
   int margin = kMaxSlots;
@@ -47,10 +48,13 @@ struct ExtentState {
   ListedRecord::Slots incoming_lack;
   // The incoming holder lacks its fragment of a readable block that has fewer than n.
   SlotMask incoming_could_add;
+  // Without any one of these slots, some record would lack a fragment or a copy of its header.
+  SlotMask indispensable;
 
   bool includes(RecordId record) const { return contents.runs.includes(mark, record); }
   int width() const { return extent.slots_size(); }
   int k() const { return static_cast<int>(extent.code().k()); }
+  size_t headers_wanted() const;
   bool is_whole_inventory() const { return contents.from == 0; }
   // Whether something is lost of which silent nodes may still have enough to bring it back.
   bool needs_silent_nodes() const;

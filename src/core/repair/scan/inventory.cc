@@ -56,7 +56,11 @@ class TakeInventory : public Operation {
 
   void ask_about(const wire::Manifest& manifest, ExtentInventory& extent) {
     for (auto& [holder, incoming] : extent.slots) {
-      if (!passed_over_.contains(holder.node)) list(add(extent, holder), extent.from);
+      if (is_vacant(extent.extent.slots(holder.slot))) {
+        extent.conclude(holder, NodeInventory::Answer::kEmpty);
+      } else if (!passed_over_.contains(holder.node)) {
+        list(add(extent, holder), extent.from);
+      }
       if (!incoming || passed_over_.contains(incoming->node)) continue;
       // Have the node adopt the slot first. Until then it may free as garbage what it lists.
       const RequestAt asked = add(extent, *incoming);
