@@ -196,11 +196,21 @@ class TlsStream final : public ByteStream {
     const bool fits = RecordCipher::opened_size(record) <= room.front().size();
     std::byte* to = fits ? room.front().data() : &record[kRecordHeaderBytes];
     const auto opened = keys_->opener.open(record, to);
-    if (!opened) return give_up("a record was altered on its way");
+    if (!opened) return reject_altered_record();
     const ByteView content(to, opened->bytes);
     if (opened->type != RecordType::kData) return on_control(opened->type, content);
     if (fits) return void(room.take(content.size()));
     keep(opened_, room.fill(content));
+  }
+
+  // The alert lets the peer name the cause too. It is sent once, and may not arrive.
+  void reject_altered_record() {
+    constexpr std::array kAlert{std::byte{SSL3_AL_FATAL}, std::byte{SSL3_AD_BAD_RECORD_MAC}};
+    const size_t before = unsent_.size();
+    unsent_.resize(before + kRecordOverheadBytes + kAlert.size());
+    keys_->sealer.seal(RecordType::kAlert, std::array{ByteView(kAlert)}, &unsent_[before]);
+    send(unsent_);
+    give_up("a record was altered on its way");
   }
 
   // Every peer is a process of ours, which gives each such message a record of its own.

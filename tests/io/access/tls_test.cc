@@ -2,11 +2,13 @@
 
 #include <gmock/gmock.h>
 #include <openssl/conf.h>
+#include <openssl/err.h>
 
 #include <openssl/pem.h>
 #include <fstream>
 
 #include "io/crypto/certificates.h"
+#include "io/crypto/records.h"
 #include "io/net/limits.h"
 #include "io/net/rpc_server.h"
 #include "tests/io/access/folder.h"
@@ -253,12 +255,58 @@ class OpenSslCaller : public TlsTest, public testing::WithParamInterface<const c
 TEST_P(OpenSslCaller, IsUnderstoodThroughPaddingSplitRecordsAndKeyUpdates) {
   EXPECT_STREQ(SSL_get_cipher_name(session_.get()), GetParam());
   expect_echo(50, 3);
+  int key_updates = 0;
+  SSL_set_msg_callback_arg(session_.get(), &key_updates);
+  SSL_set_msg_callback(session_.get(), [](int is_sent, int /*version*/, int type, const void* bytes,
+                                          size_t /*size*/, SSL* /*session*/, void* count) {
+    *static_cast<int*>(count) += is_sent == 0 && type == SSL3_RT_HANDSHAKE &&
+                                 *static_cast<const uint8_t*>(bytes) == SSL3_MT_KEY_UPDATE;
+  });
   for (const size_t padding : {0, 100, 4096}) {
     SSL_set_block_padding(session_.get(), padding);
     for (const size_t size : {size_t{20}, 16 * kKiB, 100'001 + padding}) expect_echo(size, 7001);
     SSL_key_update(session_.get(), SSL_KEY_UPDATE_REQUESTED);
     expect_echo(kMiB, kMiB);
   }
+  EXPECT_EQ(key_updates, 3) << "the server changes its own key too when it is asked to";
+  SSL_set_msg_callback(session_.get(), nullptr);
+}
+
+TEST_P(OpenSslCaller, HasACipherWhoseKeyWearsOutAndIsThenReplaced) {
+  const SSL_CIPHER* suite = SSL_get_current_cipher(session_.get());
+  const TrafficSecret secret{
+      .size = static_cast<size_t>(EVP_MD_get_size(SSL_CIPHER_get_handshake_digest(suite)))};
+  constexpr uint64_t kAllButOne = (1 << 24) - 1;
+  RecordCipher sealer(suite, secret, Aead::Direction::kSeal, kAllButOne);
+  RecordCipher opener(suite, secret, Aead::Direction::kOpen, kAllButOne);
+  RecordCipher with_the_first_key(suite, secret, Aead::Direction::kOpen);
+  std::array<std::byte, kRecordOverheadBytes> record{};
+  std::byte type{};
+  EXPECT_FALSE(sealer.is_worn());
+  sealer.seal(RecordType::kData, {}, record.data());
+  EXPECT_TRUE(opener.open(record, &type));
+  EXPECT_TRUE(sealer.is_worn());
+
+  sealer.update_key();
+  opener.update_key();
+  EXPECT_FALSE(sealer.is_worn());
+  sealer.seal(RecordType::kData, {}, record.data());
+  EXPECT_TRUE(opener.open(record, &type));
+  EXPECT_FALSE(with_the_first_key.open(record, &type));
+}
+
+TEST_P(OpenSslCaller, IsToldThatARecordWasAltered) {
+  expect_echo(100, kMiB);
+  send(numbered(2), {});
+  seal_all();
+  unsent_.back() ^= 1;
+  ERR_clear_error();
+  run_until([&] {
+    pass_bytes();
+    char byte = 0;
+    return SSL_read(session_.get(), &byte, 1) <= 0 && ERR_peek_error() != 0;
+  });
+  EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
 }
 
 TEST_P(OpenSslCaller, IsCutOffIfARecordIsAltered) {
