@@ -237,6 +237,15 @@ TEST_F(MembershipTest, NodesGetReadyThoughEtcdHasOneIdUnderTwoNames) {
   }
 }
 
+TEST_F(MembershipTest, AChangeOfSettingsReachesEveryNodeWithinASecondJustAfterThreeRacksHaveDied) {
+  start(20, 10);
+  for (int i = 0; i < 30; ++i) nodes[i]->process.kill();
+  const auto pause = [](auto& settings) { settings.mutable_repair()->set_paused(true); };
+  const Pending change = nodes.back()->membership.change_settings(pause, [](const Status&) {});
+  EXPECT_TRUE(
+      eventually([](TestNode& node) { return node.membership.settings().repair().paused(); }, 1s));
+}
+
 TEST_F(MembershipTest, SettingsComeFromTheFounderAndChangesReachEveryNode) {
   founding.set_tolerance(2);
   start(10);
