@@ -12,11 +12,13 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/ids.h"
+#include "core/catalog/registrar.h"
 #include "core/catalog/tuning.h"
 
 namespace shardkeep {
 namespace {
 
+constexpr std::string_view kRoot = "shardkeep/";
 constexpr int kTokensKept = 8;
 constexpr uint64_t kBytesPerRevision = 128;  // What etcd keeps beside a key and its value.
 constexpr size_t kHeadBytes =
@@ -78,8 +80,9 @@ Result<Catalog::Item> item_in(const KvPage& page, Revision as_of, wire::Stored& 
 
 class Catalog::Opening : public Operation {
  public:
-  Opening(Catalog& catalog, const wire::ClusterSettings& founding, std::function<void()> done)
-      : catalog_(catalog), done_(std::move(done)) {
+  Opening(Catalog& catalog, const wire::ClusterSettings& founding, wire::Member self,
+          std::function<void()> done)
+      : catalog_(catalog), self_(std::move(self)), done_(std::move(done)) {
     const auto cluster = catalog_.runtime_.random.id<ClusterId>();
     wire::Stored settings;
     settings.set_value(founding.SerializeAsString());
@@ -92,7 +95,16 @@ class Catalog::Opening : public Operation {
   }
 
  private:
-  void read_id() { ask({.reads = founding_.reads, .serializable = true}); }
+  // It also asks whether etcd has the keys of any other cluster.
+  void read_id() {
+    ask({.reads = {founding_.reads[0], first_key(std::string(kRoot), catalog_.root_),
+                   first_key(end_of(catalog_.root_))},
+         .serializable = true});
+  }
+
+  static KvRange first_key(std::string from, std::string end = end_of(std::string(kRoot))) {
+    return {.key = std::move(from), .end = std::move(end), .limit = 1, .keys_only = true};
+  }
 
   void ask(const KvTxn& txn) {
     step_ = catalog_.client_.txn(txn, Urgency::kForeground,
@@ -102,19 +114,60 @@ class Catalog::Opening : public Operation {
   void on_reply(const Result<KvReply>& reply) {
     if (reply && cluster_in(reply->pages[0]) != ClusterId{}) {
       catalog_.stamp_ = {cluster_in(reply->pages[0]), reply->revision};
+      catalog_.alarm_.clear();
       return finish(done_);
     }
-    if (reply && reply->pages[0].entries.empty()) return ask(founding_);
+    if (reply && reply->pages[0].entries.empty()) {
+      const bool is_alone = std::ranges::none_of(reply->pages, &KvPage::count);
+      return is_alone ? ask(founding_) : look_for_self(std::string(kRoot));
+    }
     if (!std::exchange(warned_, true)) {
       spdlog::warn("waiting for etcd: {}",
                    reply ? "the cluster's id is damaged" : reply.error().message);
     }
+    retry_after(kCatalogOpenRetryDelay);
+  }
+
+  // A machine that was reinstalled has forgotten its cluster. With a wrong name it would found a
+  // new one and be ready at once, and the operator would go on to the next machine. So this looks
+  // for the node's record in the cluster whose keys begin with `prefix`, and then in the next.
+  void look_for_self(const std::string& prefix) {
+    const KvTxn txn{.reads = {{.key = prefix + member_key(self_.name())},
+                              first_key(prefix == kRoot ? prefix : end_of(prefix))}};
+    step_ = catalog_.client_.txn(txn, Urgency::kForeground, [=, this](const auto& reply) {
+      if (!reply) return on_reply(reply);
+      if (!prefix.starts_with(catalog_.root_) && is_self(reply->pages[0])) return refuse(prefix);
+      if (reply->pages[1].entries.empty()) return ask(founding_);
+      // A key is shardkeep/NAME/id, or else begins with shardkeep/NAME/ID/.
+      const std::string key = reply->pages[1].entries.front().key + '/';
+      look_for_self(key.substr(0, key.find('/', key.find('/', kRoot.size()) + 1)) + '/');
+    });
+  }
+
+  bool is_self(const KvPage& page) const {
+    wire::Stored stored;
+    wire::Member member;
+    return !page.entries.empty() && stored.ParseFromString(page.entries.front().value) &&
+           member.ParseFromString(stored.value()) && !member.forgotten() &&
+           member.address() == self_.address();
+  }
+
+  void refuse(const std::string& prefix) {
+    catalog_.alarm_ = fmt::format(
+        "this node does not found a new cluster, because its name and address belong to the "
+        "cluster '{0}'. Delete its folder and its arena, and start it with --cluster={0}. If the "
+        "new cluster is meant, run `shardkeep forget {1}` in the old one",
+        prefix.substr(kRoot.size(), prefix.find('/', kRoot.size()) - kRoot.size()), self_.name());
+    retry_after(kRefusedFoundingRetryDelay);
+  }
+
+  void retry_after(Duration pause) {
     Runtime& runtime = catalog_.runtime_;
-    step_ =
-        runtime.clock.after(runtime.random.around(kCatalogOpenRetryDelay), [this] { read_id(); });
+    step_ = runtime.clock.after(runtime.random.around(pause), [this] { read_id(); });
   }
 
   Catalog& catalog_;
+  const wire::Member self_;
   std::function<void()> done_;
   KvTxn founding_;
   bool warned_ = false;
@@ -238,14 +291,15 @@ Catalog::Catalog(Runtime runtime, std::vector<Kv*> members, std::string_view clu
                  CatalogStamp known)
     : runtime_(runtime),
       client_(runtime, std::move(members)),
-      root_(fmt::format("shardkeep/{}/", cluster_name)),
+      root_(fmt::format("{}{}/", kRoot, cluster_name)),
       stamp_(known) {
   if (known.went_back) raise_alarm("etcd's revision went back before this node was restarted");
 }
 
-Pending Catalog::open(const wire::ClusterSettings& founding, std::function<void()> done) {
+Pending Catalog::open(const wire::ClusterSettings& founding, std::function<void()> done,
+                      const wire::Member& self) {
   if (stamp_.cluster != ClusterId{}) return runtime_.clock.after(0s, std::move(done));
-  return std::make_unique<Opening>(*this, founding, std::move(done));
+  return std::make_unique<Opening>(*this, founding, self, std::move(done));
 }
 
 Pending Catalog::get(std::vector<std::string> keys, Consistency consistency,

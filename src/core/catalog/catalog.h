@@ -75,7 +75,9 @@ class Catalog {
 
   // Learns the cluster's id, or founds the cluster with these settings, and retries until it has.
   // With a known id it finishes at once. Until then every other call fails.
-  [[nodiscard]] Pending open(const wire::ClusterSettings& founding, std::function<void()> done);
+  // It founds none, and raises an alarm, while another cluster has `self`'s name and address.
+  [[nodiscard]] Pending open(const wire::ClusterSettings& founding, std::function<void()> done,
+                             const wire::Member& self = {});
 
   // The more nodes share etcd, the less background work each sends to it.
   void set_fleet_size(uint64_t nodes) { client_.set_fleet_size(nodes); }

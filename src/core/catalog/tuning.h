@@ -44,6 +44,8 @@ inline constexpr int kMaxMovesPerResend = 2;
 
 // The pause between attempts to reach etcd while a node starts.
 inline constexpr Duration kCatalogOpenRetryDelay = 250ms;
+// A node that may not found a cluster checks again seldom, because that makes etcd walk all keys.
+inline constexpr Duration kRefusedFoundingRetryDelay = 10s;
 // A compare-and-swap gives up after losing this many races, rather than retrying without end.
 inline constexpr int kMaxSwapTries = 32;
 // A node remembers this many recent values, of at most this size, so that a swap can start without

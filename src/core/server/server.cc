@@ -161,7 +161,8 @@ Server::Server(Runtime runtime, Transport& transport, std::vector<Kv*> etcd,
       store_(std::move(store)),
       catalog_(runtime, std::move(etcd), identity.cluster, known_stamp(*store_, disk.record())) {
   self_.set_incarnation(raw(witness.incarnation()));
-  step_ = catalog_.open(settings.founding, [this] { serve(); });
+  step_ = catalog_.open(
+      settings.founding, [this] { serve(); }, self_);
 }
 
 Server::~Server() = default;

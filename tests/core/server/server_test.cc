@@ -360,6 +360,32 @@ TEST_F(ServerTest, ARebootedNodeFoundsNoClusterInTheWrongEtcdUnlessToldToTrustIt
   }
 }
 
+TEST_F(ServerTest, AReinstalledMachineFoundsNoClusterWhileAnotherHasItAsAMember) {
+  Machine& other = machines_.emplace_back();
+  other.identity = {.node = NodeId{4}, .name = "node-4", .rack = "rack"};
+  other.identity.cluster = "another";
+  launch(other);
+  ASSERT_TRUE(world_.run_until([&] { return other.server->ready(); }));
+
+  reboot();
+  first().disk = {};
+  first().identity.node = NodeId{5};
+  first().identity.cluster = "typo";
+  launch(first());
+  world_.run_for(1min);
+  EXPECT_FALSE(first().server->serving());
+  EXPECT_THAT(first().server->report().alarms(),
+              testing::ElementsAre(testing::HasSubstr("--cluster=shardkeep")));
+
+  Request forget;
+  forget.mutable_steer()->set_forget("node-1");
+  machines_[1].server->handle(forget, {},
+                              [](const Reply& reply, auto&&) { EXPECT_EQ(reply.detail(), ""); });
+  world_.run_for(1min);
+  EXPECT_TRUE(first().server->ready());
+  EXPECT_THAT(first().server->report().alarms(), testing::IsEmpty());
+}
+
 TEST_F(ServerTest, ARequestThatItDoesNotKnowIsInvalid) {
   EXPECT_EQ(ask({}).status(), Reply::INVALID);
 }
