@@ -159,3 +159,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - A critical write with 11 fragments stored timed out if all other slots answered pings and no writes, because one of them was always being tried again. Test: `Write.ThatHasKeptItsPromiseStopsTryingNodesThatAnswerOnlyPings`.
 - A write that fell short of a fragment stayed so until the routine pass if its owner could not reach the steward, which meanwhile overstated the margin. The slots that accept such a mark now tell the steward. Test: `Receipts.AShortAppendIsCompletedWithinSecondsAlthoughItsWriterCannotReachTheSteward`.
 - A release that was decided before a recovery could free a block that had been read after it, on nodes that had missed the hint about the manifest. Listings now carry the count of recoveries, and slots store it. Test: `Recover.NorIsABlockThatWasReadAfterItFreedOnNodesThatHaveNotHeardOfIt`.
+- Seed 51077200: a salvage never ended. The header that links two runs was lost, so the earlier run's headers stayed unseen, and their holders were awaited anew after each outline. Test: `AfterALoss.AReaderStopsWaitingForHoldersWhoseHeadersNoLinkPlacesInTheLog`.

@@ -213,5 +213,27 @@ TEST(AfterALoss, AGapIsDroppedOnceTheOverwritesOfItsBlocksAreSealed) {
   });
 }
 
+TEST(AfterALoss, AReaderStopsWaitingForHoldersWhoseHeadersNoLinkPlacesInTheLog) {
+  Scenario s({.racks = 14, .limits = {.headers_without_outline = 0}});
+  ASSERT_TRUE(s.create("a").append("first run").ok());
+  ScriptedSession b = *s.resume("b");
+  ASSERT_TRUE(b.append("has the link").ok());
+  s.wait(1s);
+  Request erase;
+  *erase.mutable_release()->add_abandoned() =
+      record_ref({1, Ballot{b.handle().log().mark().ballot()}});
+  b.client().crash();
+  for (int slot = 0; slot < 14; ++slot) {
+    *erase.mutable_release()->mutable_slot() = slot_ref(open_extent(*s.manifest(kName)), slot);
+    s.holders()[slot]->server().handle(erase, {}, [](auto&&, auto&&) {});
+  }
+  s.holders().back()->power_off();
+  s.wait(5min);
+  s.client("c").host().extra_delay = 2ms;
+  const Future<ScriptedSession> opened = s.open("c");
+  ASSERT_EQ(opened.outcome(), "ok");
+  EXPECT_THAT((*opened).blocks(), ElementsAre("<lost>", "<lost>"));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

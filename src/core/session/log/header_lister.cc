@@ -69,11 +69,9 @@ std::vector<Address> HeaderLister::awaited(Time since) {
     const RangeSet unseen = log_.unseen(ExtentId{extent.id()});
     if (unseen.empty()) continue;
     for (const Source& source : sources_of(log_.view(), extent)) {
-      const Holder& holder = extents_[ExtentId{extent.id()}].holders[source];
-      if (holder.outlined_as_of < since || !holder.pages.empty() ||
-          unseen.without(holder.offered) != unseen) {
-        addresses.push_back(source.address);
-      }
+      Holder& holder = extents_[ExtentId{extent.id()}].holders[source];
+      holder.note_if_exhausted(unseen);
+      if (holder.exhausted_as_of < since) addresses.push_back(source.address);
     }
   }
   return addresses;
@@ -91,6 +89,13 @@ bool HeaderLister::has_heard_all(Time since) {
   return true;
 }
 
+// A header stays unseen if the link that would place it is lost. Every new outline offers it again,
+// and that is no reason to go on waiting.
+void HeaderLister::Holder::note_if_exhausted(const RangeSet& unseen) {
+  if (pages.empty() && unseen.without(offered) == unseen)
+    exhausted_as_of = std::max(exhausted_as_of, outlined_as_of);
+}
+
 // It may have offered headers that it can no longer send, so it is awaited as if it had said
 // nothing.
 void HeaderLister::Holder::note_if_unreachable(const wire::Reply& reply) {
@@ -102,10 +107,11 @@ void HeaderLister::ask_for_outlines(const wire::SessionView& view, const wire::E
   const ExtentId id{extent.id()};
   extents_[id].last_asked = now();
   recoveries_ = view.manifest().recoveries();
+  const RangeSet unseen = log_.unseen(id);
   for (const Source& source : sources_of(view, extent)) {
-    if (!extents_[id].holders[source].outline) {
-      ask_for_outline(id, source, log_.first_unseen(id), priority);
-    }
+    Holder& holder = extents_[id].holders[source];
+    holder.note_if_exhausted(unseen);
+    if (!holder.outline) ask_for_outline(id, source, log_.first_unseen(id), priority);
   }
 }
 

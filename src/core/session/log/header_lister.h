@@ -37,7 +37,7 @@ class HeaderLister {
   // Asks about the records that the log has not seen, except where answers are on their way.
   void ask_for_gaps(const ListingScope& scope);
   // The holders that may yet close a gap: they have not outlined their records since `since`, or
-  // have offered a missing one.
+  // have yet to send a missing one that they offered.
   std::vector<Address> awaited(Time since);
   // Whether none is awaited, and none has answered with an error.
   bool has_heard_all(Time since);
@@ -49,10 +49,12 @@ class HeaderLister {
 
  private:
   struct Holder {
+    void note_if_exhausted(const RangeSet& unseen);
     void note_if_unreachable(const wire::Reply& reply);
 
     Pending outline;
-    Time outlined_as_of = Time::min();  // When the last outline that ended was asked for.
+    Time outlined_as_of = Time::min();   // When the last outline that ended was asked for.
+    Time exhausted_as_of = Time::min();  // The same, of the last whose missing headers it has sent.
     RangeSet offered;  // Its outline, less the numbers that it has been asked for since.
     std::list<Pending> pages;
     bool has_failed = false;  // Its last outline, or a page since.
