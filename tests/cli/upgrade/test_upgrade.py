@@ -194,5 +194,7 @@ def test_the_messages_keep_the_meaning_of_every_number(tmp_path):
         assert was_retired <= retired, f"{name} has given up a reserved number"
         for number in was.keys() - retired:
             assert now.get(number) == was[number], f"{name} has changed number {number}"
-        for number in now.keys() - was.keys():
-            assert number > max(was, default=0), f"{name} needs a higher number than {number}"
+    # A voucher signs these as serialized, and an old node serializes unknown fields last.
+    for name in ("Extent", "Code", "Slot", "Holder"):
+        was, now = old[name][0].keys(), new[name][0].keys()
+        assert all(number > max(was) for number in now - was), f"{name} needs a higher number"
