@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 import os
-import signal
 import subprocess
 import tempfile
 import weakref
@@ -68,9 +67,9 @@ class LocalCluster:
         if unknown := doomed - set(self.racks):
             raise Invalid(f"{sorted(unknown)} are not among the running racks, {self.racks}")
         self.racks = [rack for rack in self.racks if rack not in doomed]
-        for node in self.nodes:
-            if node["rack"] in doomed and _is_running(node):
-                os.kill(node["pid"], signal.SIGKILL)
+        if doomed:
+            command = [str(PROGRAM), "kill", f"--dir={self.directory}", *doomed]
+            subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
 
     def close(self) -> None:
         """Stops the cluster and deletes its data."""
@@ -96,11 +95,3 @@ def _start(directory: Path, racks: int, nodes_per_rack: int, memory: str | int) 
 def _stop(keeper: subprocess.Popen[bytes], owner: int) -> None:
     if os.getpid() == owner:  # A forked child leaves its parent's cluster alone.
         keeper.communicate(b"\n")
-
-
-def _is_running(node: dict[str, Any]) -> bool:
-    """The pid of a process that has died may have been reused."""
-    try:
-        return bool(node["arena"] in Path(f"/proc/{node['pid']}/cmdline").read_text())
-    except OSError:
-        return False
