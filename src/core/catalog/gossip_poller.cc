@@ -7,7 +7,7 @@
 
 namespace shardkeep {
 
-GossipPoller::GossipPoller(Peers& peers, const MemberList& member_list, Node& node)
+GossipPoller::GossipPoller(Peers& peers, const MemberList& member_list, LocalMember& node)
     : runtime_(peers.runtime()), peers_(peers), member_list_(member_list), node_(node) {
   ticker_ = runtime_.clock.after(runtime_.random.around(kGossipTick), [this] { tick(); });
 }

@@ -15,16 +15,7 @@ namespace shardkeep {
 
 class GossipPoller {
  public:
-  class Node {
-   public:
-    virtual ~Node() = default;
-    virtual const wire::Member& self() const = 0;
-    virtual wire::Gossip greeting() const = 0;  // The fields that are the same for all sources.
-    virtual void hear(const wire::Rumour& rumour) = 0;
-    virtual void hear(const wire::ClusterSettings& settings, int64_t revision) = 0;
-  };
-
-  GossipPoller(Peers& peers, const MemberList& member_list, Node& node);
+  GossipPoller(Peers& peers, const MemberList& member_list, LocalMember& node);
 
   void on_member_list_change();
   // Evidence that this node is not the one that is cut off.
@@ -52,7 +43,7 @@ class GossipPoller {
   Runtime runtime_;
   Peers& peers_;
   const MemberList& member_list_;
-  Node& node_;
+  LocalMember& node_;
   std::map<NodeId, Source> sources_;
   Source down_probe_;
   std::vector<NodeId> down_;

@@ -74,4 +74,15 @@ class MemberList {
   uint64_t members_version_ = 0;
 };
 
+// This node, as the poller of gossip and the registrar see it. Both tell it what they learn.
+class LocalMember {
+ public:
+  virtual ~LocalMember() = default;
+  virtual const wire::Member& self() const = 0;
+  virtual wire::Gossip greeting() const = 0;  // The fields that are the same for all sources.
+  virtual void hear(const wire::Rumour& rumour) = 0;
+  virtual void hear(const wire::ClusterSettings& settings, int64_t revision) = 0;
+  virtual void announce_self(int64_t registered_at, uint64_t epoch) = 0;
+};
+
 }  // namespace shardkeep

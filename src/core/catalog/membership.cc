@@ -18,13 +18,9 @@ Membership::Membership(Peers& peers, Catalog& catalog)
 void Membership::join(const wire::Member& self) {
   check(!poller_, "a node joins once");
   *own_.mutable_member() = self;
-  poller_.emplace(peers_, member_list_, static_cast<Node&>(*this));
-  if (!is_well_formed(self)) return;
-  registrar_.emplace(
-      runtime_, catalog_, member_list_, self,
-      Registrar::Listener{[this](Revision at) { announce_self(at, 0); },
-                          [this](const wire::Rumour& rumour) { hear(rumour); },
-                          [this](const auto& settings, Revision at) { hear(settings, at); }});
+  LocalMember& node = *this;
+  poller_.emplace(peers_, member_list_, node);
+  if (is_well_formed(self)) registrar_.emplace(runtime_, catalog_, member_list_, node);
 }
 
 wire::Gossip Membership::greeting() const {

@@ -18,7 +18,7 @@
 
 namespace shardkeep {
 
-class Membership : GossipPoller::Node {
+class Membership : LocalMember {
  public:
   Membership(Peers& peers, Catalog& catalog);
 
@@ -70,7 +70,7 @@ class Membership : GossipPoller::Node {
   wire::Gossip greeting() const override;
   void hear(const wire::Rumour& rumour) override;
   void hear(const wire::ClusterSettings& settings, Revision revision) override;
-  void announce_self(Revision registered_at, uint64_t epoch);
+  void announce_self(Revision registered_at, uint64_t epoch) override;
   void reclaim_address_from(NodeId rival);
   void on_change(const KnownMember& peer);
   bool has_updates_for(const Waiting& waiting) const;

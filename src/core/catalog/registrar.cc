@@ -37,12 +37,11 @@ Pending read_member_records(Catalog& catalog, Callback<MemberRecords> done) {
 }
 
 Registrar::Registrar(Runtime runtime, Catalog& catalog, const MemberList& member_list,
-                     const wire::Member& self, Listener listener)
+                     LocalMember& node)
     : runtime_(runtime),
       catalog_(catalog),
       member_list_(member_list),
-      self_(self),
-      listener_(std::move(listener)),
+      node_(node),
       next_page_(runtime.random.next()) {
   register_self();
 }
@@ -59,19 +58,19 @@ void Registrar::register_self() {
       predecessor_.emplace().set_registered_at(item.changed_at);
       std::ignore = predecessor_->mutable_member()->ParseFromString(*item.value);
     }
-    return Catalog::Change{self_.SerializeAsString()};
+    return Catalog::Change{node_.self().SerializeAsString()};
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
     if (outcome) {
       is_registered_ = true;
       // The member list then has that node as replaced, so that this node's stewards do not wait
       // for it.
-      if (predecessor_ && predecessor_->member().node() != self_.node()) {
-        listener_.member(*predecessor_);
+      if (predecessor_ && predecessor_->member().node() != node_.self().node()) {
+        node_.hear(*predecessor_);
       }
       // Another node of the same name may already have overwritten this registration.
-      const bool ours = outcome->item.value == self_.SerializeAsString();
-      listener_.registered(outcome->item.changed_at - (ours ? 0 : 1));
+      const bool ours = outcome->item.value == node_.self().SerializeAsString();
+      node_.announce_self(outcome->item.changed_at - (ours ? 0 : 1), 0);
       return expected_ ? read_settings(Consistency::kLinearizable)
                        : count(Consistency::kLinearizable);
     }
@@ -79,7 +78,8 @@ void Registrar::register_self() {
     registering_ =
         runtime_.clock.after(runtime_.random.around(back_off()), [this] { register_self(); });
   };
-  registering_ = catalog_.update(member_key(self_.name()), edit, Urgency::kForeground, on_outcome);
+  registering_ =
+      catalog_.update(member_key(node_.self().name()), edit, Urgency::kForeground, on_outcome);
 }
 
 // This is the only read whose cost to etcd grows with the cluster.
@@ -99,7 +99,7 @@ void Registrar::read_settings(Consistency consistency) {
     const Catalog::Item& item = items->front();
     wire::ClusterSettings settings;
     if (item.value && settings.ParseFromString(*item.value)) {
-      listener_.settings(settings, item.changed_at);
+      node_.hear(settings, item.changed_at);
     }
     read_page(consistency);
   });
@@ -119,7 +119,7 @@ void Registrar::read_page(Consistency consistency) {
     for (const Catalog::Item& item : read->items) {
       wire::Rumour rumour;
       rumour.set_registered_at(item.changed_at);
-      if (rumour.mutable_member()->ParseFromString(*item.value)) listener_.member(rumour);
+      if (rumour.mutable_member()->ParseFromString(*item.value)) node_.hear(rumour);
     }
     // The pause grows with the cluster, so that all nodes together read at most 500 pages a second
     // while they start, and 40 once they have caught up.

@@ -27,14 +27,7 @@ struct MemberRecords {
 
 class Registrar {
  public:
-  struct Listener {
-    std::function<void(Revision)> registered;
-    std::function<void(const wire::Rumour&)> member;
-    std::function<void(const wire::ClusterSettings&, Revision)> settings;
-  };
-
-  Registrar(Runtime runtime, Catalog& catalog, const MemberList& member_list,
-            const wire::Member& self, Listener listener);
+  Registrar(Runtime runtime, Catalog& catalog, const MemberList& member_list, LocalMember& node);
 
   // Whether the member list has as many members as etcd had just after this node registered.
   bool caught_up() const { return expected_ && member_list_.by_name().size() >= *expected_; }
@@ -54,8 +47,7 @@ class Registrar {
   Runtime runtime_;
   Catalog& catalog_;
   const MemberList& member_list_;
-  wire::Member self_;
-  Listener listener_;
+  LocalMember& node_;
   std::optional<uint64_t> expected_;
   std::optional<wire::Rumour> predecessor_;  // The record that etcd had under this node's name.
   uint64_t next_page_;
