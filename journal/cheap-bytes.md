@@ -93,6 +93,8 @@ Huge pages also allocate 2 GiB in 0.17 CPU seconds in place of 1.9 to 2.5. Colla
 keeps its small pages. Either rule for avoiding peers took the simulated `one-crawling` from 1.17 times the usual p99 to 1.29 or 1.41. Three
 savings of system calls made no difference to an occasional read with TLS: 2.0 and 2.2 ms with them, and 2.1 and 2.2 without.
 
+Avoiding a peer for a multiple of its ping's time alone, and not of the piece's, saved 0 to 8% of a read. But it too hurt one-crawling, from 1.12 to 1.40 (simulated).
+
 ## A new process's buffers
 
 **Buffers of about 2 MiB or more ask for huge pages.** An earlier trial on one long stream showed no gain, because that reuses its buffers. But a resume

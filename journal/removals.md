@@ -43,8 +43,11 @@ worst that remains is storm-far's appends in the worst 5 s, at 1.09, which was h
 Two guard a promise, and scenarios fail without them. A member's copy of the manifest (`copy`) keeps idle handles working
 while etcd has no majority, and reading out of turn (`hurry`) keeps one stream from timing out behind another.
 
-These were not tried, because small simulated clusters cannot show what they are for: gathering requests, which
-[saves system calls](cheap-bytes.md), and bursts of hints. Two more were measured at a larger size, and stay. Without the
+Four were tried later, and stay. One client's stream fell from 78 to 69 Gbit/s without gathering requests, and to 74 without the short
+read-ahead after a large payload (medians of 25 real runs). Without writing replies in the turn that read the requests, a read cost 0 to 7% more.
+Without the pings after a drain, appends in the simulated storm went from 1.44 times their usual time to 1.62.
+
+Bursts of hints were not tried, because small simulated clusters cannot show what they are for. Two more were measured at a larger size, and stay. Without the
 catalog's recent values, etcd took [25.3 s for a power event instead of 22.0](etcd-client.md), in one run each, and
 the gateway's queue of placements [cured a collapse](real-fleet.md).
 

@@ -57,3 +57,31 @@ the cache. So its cost follows the number of wake-ups, and little else.
 
 None of this makes a byte cheaper in the clear. On eight busy cores a read took 1.06 to 1.11 CPU s/GiB, against 0.89 to 1.08 before and 0.68 to 0.70 for the leanest
 Redis. Three quarters of it are in the kernel, mostly to wake threads, to copy and to look up pages.
+
+## What is left of a storm at 25 Gbit/s
+
+**The median resume of storm-fast is bound by the machine's processors, and we found nothing large to remove.** It has 23 ms of wire time. These are single runs of
+a shortened storm on 32 virtual cores, from traces of every piece, in ms:
+
+| | Zen 5, TLS | Zen 3, TLS | Zen 3, in the clear |
+|---|--:|--:|--:|
+| Until the session is taken over | 16 | 29 | 8 |
+| From there until the last critical block | 50 | 90 | 73 |
+| The median over its wire time | 3.0 | 5.1 | 3.7 |
+
+On Zen 5 the takeover is 4 ms to start OpenSSL, 5 ms for the first handshakes and the lookup, 5 ms for 14 more handshakes, and 1 ms for the two rounds. The window
+then takes 14 ms to open, while the same thread encodes and sends the first append. On Zen 3, only 2 to 6 of the 32 cores are idle from 40 ms on. The resumers
+spend 25% of their time in OpenSSL, 10% in the lab's switches, 9% in page faults and 7% in the lab's checks, and the nodes 26% in OpenSSL and 17% in the switches.
+Four runs with the same code there gave medians from 5.1 to 7.5, so no small gain can be shown.
+
+| Tried | Result |
+|---|---|
+| Workers from 40% of a core, in place of 75% | Medians of 7.2 and 7.0, against 7.5 and 5.4 |
+| Pieces of up to 256 KiB whatever the window | 6.3 and 5.7 against the same, and others' worst 5 s were 2.5 and 2.7 against 2.2 and 1.8 |
+| Another library's cipher where there is no AVX-512 | IPsec-MB's AVX2 code ran at 4.1 GB/s, libgcrypt at 4.1 and OpenSSL at 3.9, all on Zen 5 |
+| Prefetching the arena ahead of the cipher | 8 to 15 GB/s against 11. A node that only streams spends 94% of its time in the cipher and the kernel |
+| storm-busy: short time slices for our threads | Resume p99 of 1.26 and 1.25, against 1.24 and 1.25, in a smaller storm |
+| storm-busy: a stream's first window of 256 KiB | 1.33, 1.38, 1.33 and 1.33, against 1.44, 1.33, 1.28 and 1.46. It would overflow a shallow buffer |
+| storm-busy: no allowance for a late thread in writes | 1.45, 1.30, 1.37 and 1.35, against the same |
+
+In storm-busy a stream runs at the link's rate after its first 0.3 s. It loses about 80 ms before the takeover, and 100 ms while its window opens beside the first append.
