@@ -1,5 +1,6 @@
 #include "lab/fleet/fragment_check.h"
 
+#include "core/paxos/roll.h"
 #include "core/stripe/scatter.h"
 #include "wire/cluster.pb.h"
 
@@ -56,7 +57,10 @@ std::map<std::string, std::string> stored_manifests(const Cluster& cluster) {
   return manifests;
 }
 
-Finding check_fragments(const Cluster& cluster, const Log& log, const wire::Manifest& manifest) {
+Finding check_fragments(const Cluster& cluster, const Log& log, wire::Manifest manifest) {
+  // An owner writes to a successor before etcd has the seal (R6). Others find it there too, but
+  // only if etcd's manifest reserves it and still has the extent that was closed.
+  if (log.view().has_unsealed()) seal_reserved(manifest, log.view().unsealed());
   std::map<ExtentId, SlotRecords> holdings;
   for (const wire::Extent& extent : manifest.extents()) {
     holdings[ExtentId{extent.id()}] = records_of(cluster, extent);

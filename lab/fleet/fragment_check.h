@@ -17,7 +17,7 @@ struct Finding {
 
 // Between runs. The manifests are by name, as etcd has them now.
 std::map<std::string, std::string> stored_manifests(const Cluster& cluster);
-Finding check_fragments(const Cluster& cluster, const Log& log, const wire::Manifest& manifest);
+Finding check_fragments(const Cluster& cluster, const Log& log, wire::Manifest manifest);
 
 // Whether more of the block's holders have ever failed than its class tolerates. That excuses more
 // than the checker does, which counts from when the block was last whole.
