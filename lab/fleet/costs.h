@@ -53,6 +53,7 @@ inline constexpr Duration kSchedulerSlice = 2ms;
 inline constexpr Duration kEtcdPerKey = 10us;
 inline constexpr double kEtcdNsPerByte = 15;
 inline constexpr Duration kEtcdElection = 900ms;
+inline constexpr int kEtcdMaxUnappliedWrites = 5000;  // etcd refuses further ones.
 
 inline Duration nanoseconds_for(size_t bytes, double ns_per_byte) {
   return Duration(static_cast<int64_t>(static_cast<double>(bytes) * ns_per_byte));

@@ -124,6 +124,19 @@ Time Etcd::queue(Time& free_at, const Host& host, Duration work) {
   return free_at = std::max(free_at, now()) + (charging_ ? work : Duration{});
 }
 
+// Writes are applied one at a time, and a linearizable read waits for those before it.
+Time Etcd::queue_at_leader(Exchange& exchange, Time ready) {
+  if (exchange.txn.writes.empty()) return std::max(ready, leader_free_at_);
+  if (leader_free_at_ - now() > kEtcdMaxUnappliedWrites * costs.etcd_leader_per_write) {
+    counters_.add("etcd.refused_writes");
+    exchange.reply = Error{ErrorCode::kUnavailable, "etcdserver: too many requests"};
+    exchange.next = Exchange::Next::kReturn;
+    return ready;
+  }
+  return std::max(ready,
+                  queue(leader_free_at_, *members_[leader_].host, costs.etcd_leader_per_write));
+}
+
 // Whatever needs a leader and finds none is never answered.
 void Etcd::admit(std::unique_ptr<Exchange> exchange) {
   Member& member = members_[exchange->member];
@@ -143,10 +156,7 @@ void Etcd::admit(std::unique_ptr<Exchange> exchange) {
       // The members are in distinct racks and zones, as the site is from every host.
       ready += costs.etcd_consensus + 2 * network_.added_latency(site_, *member.host, now());
     }
-    if (!txn.writes.empty() && exchange->term == term_) {
-      ready = std::max(
-          ready, queue(leader_free_at_, *members_[leader_].host, costs.etcd_leader_per_write));
-    }
+    if (!txn.serializable && exchange->term == term_) ready = queue_at_leader(*exchange, ready);
   }
   site_.shard().at(ready, std::move(exchange));
 }
@@ -159,6 +169,7 @@ void Etcd::decide(std::unique_ptr<Exchange> exchange) {
   reply.cluster_id = 1;
   reply.term = now() < elected_at_ ? term_ - 1 : term_;
   counters_.add("etcd.bytes_read", bytes_of(reply));
+  if (!txn.writes.empty() && !reply.succeeded) counters_.add("etcd.writes_in_vain");
   Member& member = members_[exchange->member];
   queue(member.free_at, *member.host, nanoseconds_for(bytes_of(reply), kEtcdNsPerByte));
   exchange->reply = std::move(reply);

@@ -41,6 +41,7 @@ class Etcd {
   void admit(std::unique_ptr<Exchange> exchange);
   void decide(std::unique_ptr<Exchange> exchange);
   Time queue(Time& free_at, const Host& host, Duration work);
+  Time queue_at_leader(Exchange& exchange, Time ready);
   Time now() const { return site_.shard().now(); }
 
   Network& network_;
