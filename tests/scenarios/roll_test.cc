@@ -42,6 +42,23 @@ TEST(Roll, EverybodyGoesOnInTheSuccessorWhileEtcdCannotRecordTheRoll) {
   EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0", "a1", "a2", "b3"));
 }
 
+TEST(Roll, BlocksInAnUnsealedSuccessorSurviveThreeRacksAndAreRepairedOnceItIsSealed) {
+  Scenario s({.racks = 20, .limits = with_extents_of(2).limits});
+  ScriptedSession a = roll_without_sealing(s);
+  ASSERT_TRUE(a.append("a2", kCritical).ok());
+  const std::vector<Node*> holders = holders_of(s, s.manifest(kName)->successors(0));
+  a.client().crash();
+  for (int slot = 0; slot < 3; ++slot) holders[slot]->power_off();
+  s.wait(1min);
+  EXPECT_EQ(*(*s.resume("b")).read(2), "a2");
+  ASSERT_EQ(s.position(), 0);
+
+  s.etcd().make_room();
+  s.wait(2min);
+  for (int slot = 3; slot < 6; ++slot) holders[slot]->power_off();
+  EXPECT_EQ(*(*s.resume("c")).read(2), "a2");
+}
+
 TEST(Roll, AnIdleOwnerFollowsAStewardsRollWithNoEtcdAtAll) {
   Scenario s;
   ScriptedSession a = s.create("a");
