@@ -156,6 +156,10 @@ void Etcd::serve(int member, const ExchangePtr& exchange) {
     return answer(*exchange, keys_.read_at(txn, members_[member].copy));
   }
   Duration delay = random_.around(behaviour_.commit_time);
+  if (!txn.writes.empty()) {
+    writes_end_ = std::max(writes_end_, world_.now()) + behaviour_.time_per_write;
+    delay += writes_end_ - world_.now();
+  }
   if (!txn.writes.empty() && chance(random_, behaviour_.late_chance)) {
     delay += spread(random_, 50ms, behaviour_.longest_lateness);
     if (chance(random_, 0.5)) exchange->fail("leader changed");

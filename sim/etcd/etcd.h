@@ -17,7 +17,8 @@ class EtcdExchange;
 // How badly a healthy cluster behaves, within what kv.h allows.
 struct EtcdBehaviour {
   Duration commit_time = 2ms;
-  double lag_chance = 0;  // A member learns of a commit late.
+  Duration time_per_write{};  // Writes take this one at a time, and so may queue.
+  double lag_chance = 0;      // A member learns of a commit late.
   Duration longest_lag = 5s;
   double late_chance = 0;  // A write commits late, perhaps after it has been reported as failed.
   Duration longest_lateness = 20s;
@@ -92,6 +93,7 @@ class Etcd {
   uint64_t term_ = 2;
   int fills_ = 0;
   Duration election_ends_{};
+  Duration writes_end_{};
   std::vector<Member> members_;
   std::vector<std::function<void(const KvTxn&)>> taps_;
 };

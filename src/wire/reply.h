@@ -16,4 +16,10 @@ inline wire::Reply reply_of(wire::Reply::Status status, std::string detail = "")
   return reply;
 }
 
+// Whether a request to a gateway may write to etcd, for which it has to wait its turn.
+inline bool changes_a_manifest(const wire::Request& request) {
+  return request.has_prepare() || request.has_create() || request.has_seal() ||
+         request.has_drop() || request.has_remove();
+}
+
 }  // namespace shardkeep

@@ -33,11 +33,6 @@ Duration lifetime_of_guess(Urgency urgency) {
 
 Error unavailable(std::string why) { return {ErrorCode::kUnavailable, std::move(why)}; }
 
-// A caller is waiting for a linearizable read, whereas a proof is background work.
-Urgency urgency_of(Consistency consistency) {
-  return consistency == Consistency::kProven ? Urgency::kBackground : Urgency::kForeground;
-}
-
 std::string text_of(ClusterId cluster) { return fmt::format("{:016x}", raw(cluster)); }
 
 ClusterId cluster_in(const KvPage& page) {
@@ -307,7 +302,7 @@ Pending Catalog::get(std::vector<std::string> keys, Consistency consistency,
   check(keys.size() <= kMaxKeysPerGet, "the keys fit in one transaction");
   KvTxn txn = reading(consistency);
   for (std::string& key : keys) txn.reads.push_back({.key = std::move(key)});
-  return run(std::move(txn), urgency_of(consistency), [done](const Result<KvReply>& reply) {
+  return read(std::move(txn), [done](const Result<KvReply>& reply) {
     if (!reply) return done(reply.error());
     std::vector<Item> items;
     wire::Stored stored;
@@ -325,7 +320,7 @@ Pending Catalog::scan(const Scan& scan, Consistency consistency, Callback<Page> 
   const std::string end = scan.before.empty() ? end_of(scan.prefix) : scan.before;
   const std::string first = std::clamp(scan.after + '\0', scan.prefix, end);
   txn.reads.push_back({first, end, scan.limit, scan.keys_only});
-  return run(std::move(txn), urgency_of(consistency), [done](const Result<KvReply>& reply) {
+  return read(std::move(txn), [done](const Result<KvReply>& reply) {
     if (!reply) return done(reply.error());
     Page page{.count = reply->pages[0].count};
     wire::Stored stored;
@@ -339,18 +334,26 @@ Pending Catalog::scan(const Scan& scan, Consistency consistency, Callback<Page> 
 }
 
 Pending Catalog::update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done) {
-  return std::make_unique<Update>(*this, std::move(key), std::move(edit), urgency, std::move(done));
+  const auto begin = [=, this, key = std::move(key), edit = std::move(edit)]() -> Pending {
+    return std::make_unique<Update>(*this, key, edit, urgency, done);
+  };
+  return urgency == Urgency::kBackground ? in_turn(urgency, begin) : begin();
+}
+
+Pending Catalog::in_turn(Urgency urgency, std::function<Pending()> begin) {
+  return client_.pacer().in_turn(urgency, std::move(begin));
 }
 
 // No revision is below 0, so the put is never made. etcd still treats the request as a write.
 Pending Catalog::try_a_write(Callback<Ok> done) {
   const std::string key = key_prefix(stamp_.cluster) + "probe";
   KvTxn txn{.conditions = {{key, KvCondition::Is::kBelow, 0}}, .writes = {{key, "1"}}};
-  return client_.txn(std::move(txn), Urgency::kForeground,
-                     [this, done = std::move(done)](const Result<KvReply>& reply) {
-                       if (reply.is(ErrorCode::kFull)) compact("catalog.compacted");
-                       done(reply ? Status(Ok{}) : reply.error());
-                     });
+  return in_turn(Urgency::kForeground, [this, txn, done = std::move(done)] {
+    return client_.txn(txn, Urgency::kForeground, [this, done](const Result<KvReply>& reply) {
+      if (reply.is(ErrorCode::kFull)) compact("catalog.compacted");
+      done(reply ? Status(Ok{}) : reply.error());
+    });
+  });
 }
 
 std::string Catalog::key_prefix(ClusterId cluster) const { return root_ + text_of(cluster) + "/"; }
@@ -360,6 +363,14 @@ KvTxn Catalog::reading(Consistency consistency) {
   // Nothing reads this key, so the write needs no compare and a late copy of it does no harm.
   if (consistency == Consistency::kProven) txn.writes.push_back({"proof", "1"});
   return txn;
+}
+
+// A caller is waiting for a linearizable read, whereas a proof is background work, and a write.
+Pending Catalog::read(KvTxn txn, Callback<KvReply> done) {
+  if (txn.writes.empty()) return run(std::move(txn), Urgency::kForeground, std::move(done));
+  return in_turn(Urgency::kBackground, [this, txn = std::move(txn), done = std::move(done)] {
+    return run(txn, Urgency::kBackground, done);
+  });
 }
 
 // Adds the cluster's prefix to the transaction's keys and removes it from the reply. The

@@ -33,8 +33,8 @@ enum class Consistency : uint8_t {
   kProven,
 };
 
-// Every error is kUnavailable unless said otherwise, and comes within a few seconds. The catalog
-// outlives its operations.
+// Every error is kUnavailable unless said otherwise, and comes within a few seconds of the call's
+// turn, if it waits for one. The catalog outlives its operations.
 class Catalog {
  public:
   static constexpr size_t kMaxKeysPerGet = 100;
@@ -99,6 +99,9 @@ class Catalog {
   // later. The first edit may see a stale value, but the last one never does.
   [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done);
 
+  // See WritePacer. Background updates, proofs and `try_a_write` wait for a turn by themselves.
+  [[nodiscard]] Pending in_turn(Urgency urgency, std::function<Pending()> begin);
+
   // Finds out whether etcd takes writes, and changes nothing. The error is kFull if etcd is full.
   // Its history is then compacted, so that an operator can release that space.
   [[nodiscard]] Pending try_a_write(Callback<Ok> done);
@@ -110,6 +113,7 @@ class Catalog {
   std::string id_key() const { return root_ + "id"; }
   std::string key_prefix(ClusterId cluster) const;
   KvTxn reading(Consistency consistency);
+  [[nodiscard]] Pending read(KvTxn txn, Callback<KvReply> done);
   [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done);
   void compact_by_chance(const KvTxn& txn);
   void compact(std::string_view counter);

@@ -85,6 +85,11 @@ class Kv {
   [[nodiscard]] virtual Pending compact(Revision before, Callback<Ok> done) = 0;
 };
 
+// etcd refuses writes with these words while it has 5,000 that it is yet to apply.
+inline bool is_too_far_behind(const Error& error) {
+  return error.message.ends_with("too many requests");
+}
+
 inline std::vector<Kv*> pointers_to(const std::vector<std::unique_ptr<Kv>>& members) {
   std::vector<Kv*> pointers;
   for (const auto& member : members) pointers.push_back(member.get());

@@ -17,6 +17,8 @@ Error no_answer(const std::string& last_error) {
                       last_error.empty() ? "" : ": ", last_error)};
 }
 
+KvTxn cheap_read() { return {.reads = {{.key = "shardkeep"}}, .serializable = true}; }
+
 }  // namespace
 
 // A serializable read. Any member can answer it, so it is hedged with more members after a short
@@ -25,9 +27,14 @@ class KvClient::LocalRead : public Operation {
  public:
   LocalRead(KvClient& client, KvTxn txn, size_t first, Callback<KvReply> done)
       : client_(client), txn_(std::move(txn)), next_(first), done_(std::move(done)) {
-    deadline_ = clock().after(kEtcdDeadline, [this] { end(no_answer("")); });
+    const Duration hedge_delay = 2ms + 3 * client_.read_time();
+    deadline_ = clock().after(kEtcdDeadline, [this, hedge_delay] {
+      // Like TCP's timeout, the delay backs off, in case the hedges are what keeps etcd slow.
+      client_.preferred_ = next_;
+      client_.note_read(std::min(hedge_delay, kEtcdDeadline));
+      end(no_answer(""));
+    });
     ask(1);
-    const Duration hedge_delay = client_.hedge_delay();
     hedge_ = clock().after(hedge_delay, [this, hedge_delay] {
       client_.runtime_.counters.add("catalog.read_hedged");
       ask(kEtcdHedgeMembers);
@@ -55,7 +62,7 @@ class KvClient::LocalRead : public Operation {
       client_.term_ = std::max(client_.term_, reply->term);
       Duration& usual = client_.usual_read_time_;
       usual = std::min(took, (usual + took) / 2);
-      client_.slowest_read_.note(clock().now(), took);
+      client_.note_read(took);
     }
     end(std::move(reply));
   }
@@ -79,7 +86,7 @@ class KvClient::LocalRead : public Operation {
 
 // A transaction that needs the leader. Hedging these blindly would overload an etcd that is merely
 // busy. So while one waits, cheap local reads probe for a reason to send it again: the member is
-// silent, or there is a new leader and what went to the old one is lost.
+// silent, its revision stands still, or there is a new leader and what went to the old one is lost.
 class KvClient::LeaderCall : public Operation {
  public:
   LeaderCall(KvClient& client, KvTxn txn, Urgency urgency, Callback<KvReply> done)
@@ -102,8 +109,7 @@ class KvClient::LeaderCall : public Operation {
     // The deadline restarts, or etcd would work on calls that are about to time out.
     set_deadline();
     send(client_.preferred_);
-    probe_after(kFirstEtcdProbe + kReadTimesPerEtcdProbe * client_.read_time() / 4 +
-                client_.slowest_leader_call_.at(clock().now()));
+    probe_after(first_probe_delay());
   }
 
   bool in_background() const { return ticket_.first == Urgency::kBackground; }
@@ -121,9 +127,18 @@ class KvClient::LeaderCall : public Operation {
 
   void set_deadline() {
     deadline_ = clock().after(kEtcdDeadline, [this] {
-      if (is_admitted_ && progress_seen_) client_.note_leader_time(kEtcdDeadline, ticket_.first);
+      if (is_admitted_) note_time(kEtcdDeadline);
+      if (is_admitted_ && !progress_seen_ && !client_.measuring_) client_.measure(2);
       end(no_answer(last_error_));
     });
+  }
+
+  void note_time(Duration taken) {
+    if (taken > kEtcdDeadline) return;  // It is this process that has stood still.
+    // A linearizable read waits behind the writes that etcd has committed, but not behind those
+    // that it is yet to store. So a slow one shows a queue, and a quick one is only a hint.
+    WritePacer& pacer = client_.pacer_;
+    pacer.set_delay(txn_.writes.empty() ? std::max(taken, pacer.delay() / 2) : taken);
   }
 
   void send(size_t member) {
@@ -131,62 +146,65 @@ class KvClient::LeaderCall : public Operation {
     member_ = member;
     sent_in_term_ = client_.term_;
     sent_at_ = clock().now();
-    revision_.reset();
+    stalled_at_ = sent_at_ + resend_period();
+    retry_ = nullptr;
     calls_[member] = client_.members_[member]->txn(
         txn_, [this, member](Result<KvReply> reply) { on_reply(member, std::move(reply)); });
-    move_on_after(resend_period());
   }
 
-  // A member that is cut off from the rest still answers probes, so calls are also resent on a
-  // timer.
-  Duration resend_period() {
-    return kEtcdResendPeriod + 4 * client_.read_time() +
-           2 * client_.slowest_leader_call_.at(clock().now());
+  Duration resend_period() const { return kEtcdResendPeriod + 4 * client_.read_time(); }
+
+  Duration first_probe_delay() const {
+    return kFirstEtcdProbe + kReadTimesPerEtcdProbe * client_.read_time() / 4;
   }
 
-  void move_on_after(Duration delay) {
-    resend_ = clock().after(delay, [this] {
-      moves_ = 0;
-      send(client_.after(member_));
-    });
+  void move_on() {
+    moves_ = 0;
+    send(client_.after(member_));
   }
 
   void probe_after(Duration delay) {
     probe_ = clock().after(delay, [this] {
-      KvTxn read{.reads = {{.key = "shardkeep"}}, .serializable = true};
-      probe_ = std::make_unique<LocalRead>(client_, std::move(read), member_,
+      probe_ = std::make_unique<LocalRead>(client_, cheap_read(), member_,
                                            [this](const Result<KvReply>& r) { on_probe(r); });
     });
   }
 
   void on_probe(const Result<KvReply>& answered) {
+    const Time now = clock().now();
+    const Duration period = kReadTimesPerEtcdProbe * client_.read_time();
+    if (!answered) return probe_after(std::max(rest_, period));
     const size_t quickest = client_.preferred_;
-    if (answered && client_.term_ > sent_in_term_) {
+    // Members that commit nothing may still differ, so each is compared with itself.
+    const Revision before = std::exchange(revisions_[quickest], answered->revision);
+    if (client_.term_ > sent_in_term_) {
       client_.runtime_.counters.add("catalog.resent_to_new_leader");
       send(quickest);
-    } else if (answered && !calls_[quickest] && moves_ < kMaxMovesPerResend) {
+    } else if (!calls_[quickest] && moves_ < kMaxMovesPerResend) {
       client_.runtime_.counters.add("catalog.left_silent_member");
       ++moves_;
       send(quickest);
-    } else if (answered && quickest == member_ && is_committing(answered->revision)) {
+    } else if (before != 0 && before < answered->revision && quickest == member_) {
       // etcd is committing, so the call is only queued. Another copy or more probes would lengthen
       // the queue.
       progress_seen_ = true;
-      move_on_after(resend_period() + rest_);
-      rest_ = 2 * std::max(rest_, clock().now() - sent_at_);
+      stalled_at_ = now + resend_period() + rest_;
+      rest_ = 2 * std::max(rest_, now - sent_at_);
+    } else if (before != 0 && now >= stalled_at_) {
+      // A member that is cut off from the rest still answers probes.
+      client_.runtime_.counters.add("catalog.left_stalled_member");
+      move_on();
+      return probe_after(first_probe_delay());
     }
-    probe_after(std::max(rest_, kReadTimesPerEtcdProbe * client_.read_time()));
-  }
-
-  bool is_committing(Revision revision) {
-    return std::exchange(revision_, revision).value_or(revision) < revision;
+    probe_after(std::max(rest_, std::min(period, stalled_at_ - now)));
   }
 
   void on_reply(size_t member, Result<KvReply> reply) {
     if (reply) {
       client_.preferred_ = member;
       client_.term_ = std::max(client_.term_, reply->term);
-      client_.note_leader_time(clock().now() - sent_at_, ticket_.first);
+      // A call that was sent again while nothing was committed has timed an outage, not a queue.
+      if (copies_ == 1 || progress_seen_) note_time(clock().now() - sent_at_);
       reply->was_resent = copies_ > 1;
       return end(std::move(reply));
     }
@@ -196,13 +214,18 @@ class KvClient::LeaderCall : public Operation {
                        "etcd is full and refuses writes: `shardkeep status` says what to do"});
     }
     last_error_ = reply.error().message;
-    if (member == member_) move_on_after(1ms * (1 << std::min(errors_++, 7)));
+    if (is_too_far_behind(reply.error())) {
+      note_time(kEtcdDeadline);
+      return end(std::move(reply));
+    }
+    if (member != member_) return;
+    retry_ = clock().after(1ms * (1 << std::min(errors_++, 7)), [this] { move_on(); });
   }
 
   void end(Result<KvReply> reply) {
     calls_.clear();
     probe_ = nullptr;
-    resend_ = nullptr;
+    retry_ = nullptr;
     deadline_ = nullptr;
     release_admission();
     finish(done_, std::move(reply));
@@ -217,7 +240,8 @@ class KvClient::LeaderCall : public Operation {
   size_t member_ = 0;  // The member that got the latest copy.
   uint64_t sent_in_term_ = 0;
   Time sent_at_;
-  std::optional<Revision> revision_;  // That member's revision at the last probe.
+  Time stalled_at_;                       // Unless a probe shows progress by then.
+  std::map<size_t, Revision> revisions_;  // By member, at its last probe.
   bool progress_seen_ = false;
   Duration rest_ = kEtcdProbePeriod;
   int moves_ = 0;
@@ -225,7 +249,7 @@ class KvClient::LeaderCall : public Operation {
   std::string last_error_;
   std::vector<Pending> calls_;  // By member.
   Pending probe_;
-  Pending resend_;
+  Pending retry_;
   Pending deadline_;
 };
 
@@ -252,33 +276,42 @@ Pending KvClient::compact(Revision before, Callback<Ok> done) {
   return members_[preferred_]->compact(before, std::move(done));
 }
 
-Duration KvClient::read_time() const {
-  return std::max({usual_read_time_, slowest_read_.at(runtime_.clock.now()),
-                   read_time_under_load(fleet_size_)});
+// A call has timed out with no sign of progress, and the node rests in case etcd is swamped. It may
+// instead be down, and then the rest must not outlast the outage. So one read stays out until etcd
+// answers, and the time of the next one decides.
+void KvClient::measure(int reads_left) {
+  const auto on_end = [this, reads_left, sent = runtime_.clock.now()](const Result<KvReply>&) {
+    const Duration taken = runtime_.clock.now() - sent;
+    if (taken >= kEtcdDeadline) return measure(2);
+    if (reads_left > 1) return measure(reads_left - 1);
+    measuring_ = nullptr;
+    pacer_.set_delay(taken);
+  };
+  measuring_ = std::make_unique<LocalRead>(*this, cheap_read(), preferred_, on_end);
 }
 
-Duration KvClient::hedge_delay() const { return std::min<Duration>(2ms + 3 * read_time(), 1s); }
+// It halves every second, so that even a node that makes no more calls forgets a slow period. The
+// nodes of a large fleet each make few calls, and remember for as long as they rest.
+Duration KvClient::slowest_read() const {
+  const Duration half_life = 1s * std::max<int64_t>(1, fleet_size_ / kFleetChangesInFlight);
+  const int64_t halvings = (runtime_.clock.now() - slowest_read_at_) / half_life;
+  return slowest_read_ / (int64_t{1} << std::min<int64_t>(halvings, 40));
+}
 
-void KvClient::note_leader_time(Duration taken, Urgency urgency) {
-  slowest_leader_call_.note(runtime_.clock.now(), taken);
-  const auto rests = static_cast<int64_t>(fleet_size_ / kNodesInBackground);
-  if (urgency == Urgency::kForeground || rests == 0) return;
-  const Duration rest = runtime_.random.around(std::min(rests * taken, kMaxBackgroundPause));
-  background_rest_ = runtime_.clock.after(rest, [this] {
-    background_rest_ = nullptr;
-    admit_waiting();
-  });
+Duration KvClient::read_time() const {
+  return std::max({usual_read_time_, slowest_read(), read_time_under_load(fleet_size_)});
+}
+
+void KvClient::note_read(Duration taken) {
+  if (taken <= slowest_read() || taken > kEtcdDeadline) return;
+  slowest_read_ = taken;
+  slowest_read_at_ = runtime_.clock.now();
 }
 
 void KvClient::admit_waiting() {
-  const bool busy = slowest_leader_call_.at(runtime_.clock.now()) >= kEtcdBusyAfter;
-  const size_t share =
-      std::clamp<size_t>(kBusyClusterEtcdCalls / (fleet_size_ + 1), 1, kMaxEtcdCalls);
-  while (!waiting_.empty() && in_flight_ < (busy ? share : kMaxEtcdCalls)) {
+  while (!waiting_.empty() && in_flight_ < kMaxEtcdCalls) {
     LeaderCall* next = waiting_.begin()->second;
-    if (next->in_background() &&
-        (background_rest_ || background_in_flight_ >= kMaxBackgroundEtcdCalls))
-      return;
+    if (next->in_background() && background_in_flight_ >= kMaxBackgroundEtcdCalls) return;
     waiting_.erase(waiting_.begin());
     next->take_turn();
   }

@@ -71,6 +71,11 @@ class Manifests {
   [[nodiscard]] Pending list(std::string_view prefix, std::string_view after,
                              Callback<wire::Names> done);
 
+  // For a caller that is about to change a manifest in the foreground (WritePacer).
+  [[nodiscard]] Pending in_turn(std::function<Pending()> begin) {
+    return catalog_.in_turn(Urgency::kForeground, std::move(begin));
+  }
+
  private:
   struct Attempt;
   [[nodiscard]] Pending swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,

@@ -17,14 +17,10 @@ inline constexpr size_t kMaxEtcdCalls = 8;
 inline constexpr size_t kMaxBackgroundEtcdCalls = 2;
 // The calls that may queue behind those. Further ones fail at once, which bounds memory.
 inline constexpr size_t kMaxQueuedEtcdCalls = 4096;
-// A leader that takes this long to answer is busy. The whole cluster then shares a fixed number of
-// calls in flight, but each node keeps at least one.
+// A write that takes longer than this has waited in a queue. Its node then rests in proportion, so
+// that the whole fleet has about this many changes under way (write_pacer.h).
 inline constexpr Duration kEtcdBusyAfter = 250ms;
-inline constexpr size_t kBusyClusterEtcdCalls = 4000;
-// Nodes pause between background calls, so that about this many of them have one in flight. The
-// pause is capped, so that one slow call does not stall a node's repair.
-inline constexpr int kNodesInBackground = 128;
-inline constexpr Duration kMaxBackgroundPause = 2s;
+inline constexpr int kFleetChangesInFlight = 500;
 // The further members that a hedged read asks: enough to reach a live one when three are dead.
 inline constexpr size_t kEtcdHedgeMembers = 3;
 // While a call waits for the leader, cheap local reads (probes) find out whether its member has
@@ -34,8 +30,8 @@ inline constexpr Duration kFirstEtcdProbe = 20ms;
 inline constexpr Duration kEtcdProbePeriod = 50ms;
 // Probes are at least this many read times apart, or they would keep a busy etcd busy.
 inline constexpr int kReadTimesPerEtcdProbe = 24;
-// A call is sent to another member after at least this long without progress, because a member that
-// is cut off from the leader still answers probes.
+// A call is sent to another member once probes show that its own has committed nothing for at least
+// this long, because a member that is cut off from the leader still answers them.
 inline constexpr Duration kEtcdResendPeriod = 1s;
 // How often probes may move a call within that period. Each move may make etcd do the work again.
 inline constexpr int kMaxMovesPerResend = 2;

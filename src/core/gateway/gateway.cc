@@ -144,7 +144,12 @@ void Gateway::handle(const Request& request, Responder respond) {
     return respond(reply_of(Reply::UNAVAILABLE, "this node is busy; ask another"), {});
   }
   const uint64_t number = ++jobs_started_;
-  start(jobs_[number] = {number, request, std::move(respond)});
+  Job& job = jobs_[number] = {number, request, std::move(respond)};
+  if (!changes_a_manifest(request)) return start(job);
+  job.turn = manifests_.in_turn([this, &job] {
+    start(job);
+    return Pending();
+  });
 }
 
 void Gateway::start(Job& job) {
@@ -181,9 +186,13 @@ void Gateway::lookup(Job& job, Consistency consistency) {
 }
 
 void Gateway::prepare(Job& job) {
-  const auto on_read = [this, &job](Result<ManifestRead> read) {
+  // An extent that cannot be reserved keeps its slots until the session rolls. So after one such
+  // failure, etcd must show that it takes writes before more slots are allocated.
+  const bool in_doubt = reservation_failed_ && job.request.prepare().position() > 0;
+  const auto on_read = [this, &job, in_doubt](Result<ManifestRead> read) {
     const wire::Prepare& prepare = job.request.prepare();
     if (!read) return answer(job, refusal_for(read.error()));
+    if (in_doubt) reservation_failed_ = false;
     wire::Manifest manifest = read->manifest ? *read->manifest : wire::Manifest();
     if (prepare.position() == 0) {
       if (read->manifest) return answer(job, with_view(Reply::CONFLICT, *read));
@@ -199,9 +208,6 @@ void Gateway::prepare(Job& job) {
     }
     place(job, std::move(manifest), read->as_of);
   };
-  // An extent that cannot be reserved keeps its slots until the session rolls. So after one such
-  // failure, etcd must show that it takes writes before more slots are allocated.
-  const bool in_doubt = reservation_failed_ && job.request.prepare().position() > 0;
   const Consistency consistency = in_doubt ? Consistency::kProven : Consistency::kLinearizable;
   job.step = manifests_.get(job.request.prepare().session(), consistency, on_read);
 }

@@ -36,6 +36,7 @@ class Gateway {
     wire::Request request;
     Responder respond;
     std::unique_ptr<Slots> slots;  // Those that the step is asking.
+    Pending turn;
     Pending step;
   };
 

@@ -22,6 +22,9 @@ inline constexpr int kGatewayGraceRoundTrips = 2;
 // How long to wait, for each attempt in flight, for a gateway that answers pings but not the
 // request. It is probably waiting for a busy etcd, and any other gateway would wait too.
 inline constexpr Duration kGatewaySlowAfter = 1s;
+// The same for a request that writes to etcd. A gateway that cannot reach etcd says so much sooner,
+// so this one is waiting for its turn, and a second gateway would do the work again.
+inline constexpr Duration kGatewaySlowToChangeAfter = 15s;
 // A request fails as denied only after this many denials, because a single gateway may have old
 // keys or a clock that is ahead.
 inline constexpr int kDenialsBeforeFailure = 3;

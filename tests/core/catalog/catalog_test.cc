@@ -142,45 +142,6 @@ TEST_F(CatalogTest, ACallThatWaitsInABusyEtcdIsNotSentAgain) {
   EXPECT_EQ(queue->held().size(), 1);
 }
 
-TEST_F(CatalogTest, ASlowEtcdGetsOneCallFromEachNodeOfALargeFleetUntilItHasBeenQuickAgain) {
-  const auto writes_sent_of_twenty = [&] {
-    catalog().set_fleet_size(kBusyClusterEtcdCalls);
-    const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
-    std::vector<Pending> proofs;
-    for (int i = 0; i < 20; ++i) {
-      proofs.push_back(catalog().get({}, Consistency::kProven, [](auto) {}));
-    }
-    world.run_for(10ms);
-    return gate->held().size();
-  };
-  const Duration usual = std::exchange(etcd.behaviour().commit_time, 900ms);
-  ASSERT_TRUE(append());
-  etcd.behaviour().commit_time = usual;
-  EXPECT_EQ(writes_sent_of_twenty(), 1);
-  world.run_for(5s);
-  EXPECT_EQ(writes_sent_of_twenty(), kMaxBackgroundEtcdCalls);
-}
-
-TEST_F(CatalogTest, TheNodesOfAFleetShareTheTurnsOfASlowEtcd) {
-  const auto writes_sent_of_twenty = [&](size_t fleet_size) {
-    const Duration usual = std::exchange(etcd.behaviour().commit_time, 900ms);
-    EXPECT_TRUE(append());
-    etcd.behaviour().commit_time = usual;
-    catalog().set_fleet_size(fleet_size);
-    const sim::GatePtr gate = world.network().hold(sim::etcd_writes());
-    std::vector<Pending> updates;
-    for (int i = 0; i < 20; ++i) {
-      updates.push_back(
-          catalog().update(std::to_string(i), add_x, Urgency::kForeground, [](auto) {}));
-    }
-    world.run_for(100ms);
-    return gate->held().size();
-  };
-  EXPECT_EQ(writes_sent_of_twenty(3), kMaxEtcdCalls);
-  EXPECT_EQ(writes_sent_of_twenty(1200), 3);
-  EXPECT_EQ(writes_sent_of_twenty(4000), 1);
-}
-
 TEST_F(CatalogTest, ANodeOfALargeFleetWaitsOutACrowdBeforeItHedgesARead) {
   const auto hedges_while_etcd_takes_100_ms = [&](size_t fleet_size) {
     world.run_for(1min);  // It has only known a quick etcd.
@@ -194,17 +155,6 @@ TEST_F(CatalogTest, ANodeOfALargeFleetWaitsOutACrowdBeforeItHedgesARead) {
   };
   EXPECT_GT(hedges_while_etcd_takes_100_ms(3), 0);
   EXPECT_EQ(hedges_while_etcd_takes_100_ms(4000), 0);
-}
-
-TEST_F(CatalogTest, ANodeOfALargeFleetRestsBetweenBackgroundCallsOnly) {
-  const auto time_for_ten = [&](Consistency consistency) {
-    const Duration began = world.now();
-    catalog().set_fleet_size(20 * kNodesInBackground);
-    for (int i = 0; i < 10; ++i) EXPECT_TRUE(get(consistency));
-    return world.now() - began;
-  };
-  const Duration resting = time_for_ten(Consistency::kProven);
-  EXPECT_GT(resting, 5 * time_for_ten(Consistency::kLinearizable));
 }
 
 TEST_F(CatalogTest, AnotherEtcdIsAnAlarmAndNeverSaysThatAKeyIsGone) {

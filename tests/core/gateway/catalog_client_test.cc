@@ -68,6 +68,19 @@ TEST_F(ManyRequests, GatewaysThatAllCountAsSilentAreAskedInTurn) {
   EXPECT_EQ(asked.size(), nodes.size());
 }
 
+TEST_F(ManyRequests, AChangeStaysWithAGatewayThatIsBusyAndLeavesItOnceItIsSilent) {
+  const sim::GatePtr held = world.network().hold(sim::requests(wire::Request::kPrepare));
+  wire::Manifest manifest;
+  manifest.set_name("s");
+  manifest.set_id(1);
+  questions.push_back(catalog_client->prepare(manifest, {}, [](const auto&) {}));
+  world.run_for(5s);
+  ASSERT_EQ(held->held().size(), 1);
+  const sim::GatePtr silent = world.network().isolate({held->held().front()->to});
+  world.run_for(1100ms);
+  EXPECT_EQ(held->held().size(), 2);
+}
+
 // All answer pings. They are given their behaviours in the order in which they are first asked.
 struct OddGateways : testing::Test {
   struct Behaviour {

@@ -486,11 +486,19 @@ TEST_F(Readiness, ACreateThatReachesEtcdAfterItsNodesHaveRebootedTakesNoEffect) 
     reboot(node);
     ASSERT_TRUE(gets_ready(node));
   }
+  // The client starts over once it is refused.
+  GatePtr retry = cluster().network().hold(requests(wire::Request::kPrepare));
   late.reset();
-  EXPECT_EQ(created.outcome(), "in_doubt");
+  ASSERT_TRUE(cluster().world().run_until([&] { return !retry->held().empty(); }, 1s));
+  run_for(1s);
   ASSERT_FALSE(cluster().manifest("s"));
-  leave("s", 1, 1);
-  expect_intact("s");
+  retry.reset();
+  ASSERT_TRUE(created.ok());
+  const wire::Manifest published = manifest("s");
+  for (const wire::Slot& slot : open_extent(published).slots()) {
+    const std::string name = cluster().find_node(NodeId{slot.holder().node()})->host().name;
+    EXPECT_EQ(slot.holder().incarnation(), cluster().member(name)->incarnation());
+  }
 }
 
 TEST_F(Readiness, NorDoesALateReservation) {

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "core/session/tuning.h"
 #include "wire/extent.h"
+#include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
@@ -58,6 +59,10 @@ class CatalogClient::HedgedRequest : public Operation {
   };
 
   bool is_cheap() const { return request_.has_lookup() && !request_.lookup().linearizable(); }
+  Duration slow_after() const {
+    const bool writes = changes_a_manifest(request_) || request_.lookup().writable();
+    return writes ? kGatewaySlowToChangeAfter : kGatewaySlowAfter;
+  }
   Peer& peer(size_t gateway) {
     return catalog_client_.peers_.at(catalog_client_.gateways_[gateway]);
   }
@@ -139,7 +144,9 @@ class CatalogClient::HedgedRequest : public Operation {
       Peer& gateway = *attempt.peer;
       if (gateway.health(now) == PeerHealth::kSilent) continue;
       if (is_cheap() && gateway.last_heard() == Time::min()) continue;
-      if (now - attempt.sent < kGatewaySlowAfter * std::ssize(attempts_)) return false;
+      // A gateway may die while the request waits there.
+      if (gateway.last_heard() < now - kGatewaySlowAfter) gateway.ping();
+      if (now - attempt.sent < slow_after() * std::ssize(attempts_)) return false;
       any_alive = true;
     }
     return !any_alive || is_cheap() || may_try_a_quicker_one(now);
