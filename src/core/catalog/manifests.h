@@ -75,6 +75,9 @@ class Manifests {
   [[nodiscard]] Pending in_turn(std::function<Pending()> begin) {
     return catalog_.in_turn(Urgency::kForeground, std::move(begin));
   }
+  [[nodiscard]] Pending try_a_write(Callback<Ok> done) {
+    return catalog_.try_a_write(std::move(done));
+  }
 
  private:
   struct Attempt;

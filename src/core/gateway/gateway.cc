@@ -186,13 +186,9 @@ void Gateway::lookup(Job& job, Consistency consistency) {
 }
 
 void Gateway::prepare(Job& job) {
-  // An extent that cannot be reserved keeps its slots until the session rolls. So after one such
-  // failure, etcd must show that it takes writes before more slots are allocated.
-  const bool in_doubt = reservation_failed_ && job.request.prepare().position() > 0;
-  const auto on_read = [this, &job, in_doubt](Result<ManifestRead> read) {
+  const auto on_read = [this, &job](Result<ManifestRead> read) {
     const wire::Prepare& prepare = job.request.prepare();
     if (!read) return answer(job, refusal_for(read.error()));
-    if (in_doubt) reservation_failed_ = false;
     wire::Manifest manifest = read->manifest ? *read->manifest : wire::Manifest();
     if (prepare.position() == 0) {
       if (read->manifest) return answer(job, with_view(Reply::CONFLICT, *read));
@@ -205,11 +201,21 @@ void Gateway::prepare(Job& job) {
         return answer(job, reply_of(Reply::INVALID, "that is not the session's next position"));
       }
       if (!lacks_successor(manifest, prepare)) return answer(job, with_view(Reply::OK, *read));
+      if (reservation_failed_) return prepare_once_writable(job);
     }
     place(job, std::move(manifest), read->as_of);
   };
-  const Consistency consistency = in_doubt ? Consistency::kProven : Consistency::kLinearizable;
-  job.step = manifests_.get(job.request.prepare().session(), consistency, on_read);
+  job.step = manifests_.get(job.request.prepare().session(), Consistency::kLinearizable, on_read);
+}
+
+// An extent that cannot be reserved keeps its slots until the session rolls. So after one such
+// failure, etcd must show that it takes writes before more slots are allocated.
+void Gateway::prepare_once_writable(Job& job) {
+  job.step = manifests_.try_a_write([this, &job](const Status& status) {
+    if (!status) return answer(job, refusal_for(status.error()));
+    reservation_failed_ = false;
+    prepare(job);
+  });
 }
 
 void Gateway::place(Job& job, wire::Manifest manifest, Revision as_of) {

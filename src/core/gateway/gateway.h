@@ -43,6 +43,7 @@ class Gateway {
   void start(Job& job);
   void lookup(Job& job, Consistency consistency);
   void prepare(Job& job);
+  void prepare_once_writable(Job& job);
   void place(Job& job, wire::Manifest manifest, Revision as_of);
   bool makes_room_for(const wire::Request& request, const wire::Reply& refusal);
   void end_placing(const Job& job);
