@@ -47,7 +47,7 @@ const SimulatedSession& session_of(const load::Owner& owner) {
 Client::Client(Cluster& cluster, size_t host, const std::string& name)
     : cluster(cluster),
       process(cluster.network, cluster.network.host(host), mix(cluster.seed, hash_of(name)),
-              {net::kMaxConnectionsOfClient, costs.client_threads}),
+              {net::kMaxConnectionsOfClient, costs.threads}),
       history(name, cluster.nodes[host].identity().name),
       context_(std::in_place, process.runtime(), process,
                draw_seeds(cluster, process.runtime().random)) {}

@@ -50,7 +50,7 @@ Costs parse_costs(const boost::json::object& given) {
       {"latency", &parsed.latency},
       {"cores_per_machine", &parsed.cores_per_machine},
       {"racks_per_machine", &parsed.racks_per_machine},
-      {"client_threads", &parsed.client_threads},
+      {"threads", &parsed.threads},
       {"per_wake_up", &parsed.per_wake_up},
       {"longest_stall", &parsed.longest_stall},
       {"per_message", &parsed.per_message},
@@ -79,7 +79,7 @@ Costs parse_costs(const boost::json::object& given) {
     };
     std::visit(set, field->second);
   }
-  if (parsed.latency <= 0s || parsed.latency > kLatencyInPreload || parsed.client_threads == 0 ||
+  if (parsed.latency <= 0s || parsed.latency > kLatencyInPreload || parsed.threads == 0 ||
       parsed.racks_per_machine == 0) {
     throw std::runtime_error(
         "the costs need a latency of up to 3 ms, a client thread, and a rack on each machine");

@@ -14,18 +14,18 @@ struct Costs {
   // If not 0, all processes of so many racks run on one machine, and share its cores.
   uint32_t cores_per_machine = 0;
   uint32_t racks_per_machine = 1;
-  // The threads over which a client may spread its work on bytes.
-  uint32_t client_threads = 4;
+  // The threads over which a process may spread its work on bytes.
+  uint32_t threads = 4;
 
-  // CPU time, including the kernel's. Each end of a message or of a new connection pays its own.
-  Duration per_wake_up = 0us;  // For a thread that was idle: the switch, and its cold caches.
+  // CPU time with TLS, including the kernel's. Each end of a message or a connection pays its own.
+  Duration per_wake_up = 15us;  // For a thread that was idle: the switch, and its cold caches.
   // One wake-up in fifty also waits for up to this long, as on a virtual machine with neighbours.
   Duration longest_stall = 0us;
-  Duration per_message = 2500ns;
-  Duration per_connection = 40us;
-  uint32_t handshake_round_trips = 1;
-  double ns_per_sent_byte = 0.31;
-  double ns_per_received_byte = 0.31;
+  Duration per_message = 18us;
+  Duration per_connection = 300us;
+  uint32_t handshake_round_trips = 2;
+  double ns_per_sent_byte = 1.0;
+  double ns_per_received_byte = 0.75;
   double ns_per_header_byte = 5;
   double ns_per_checksum_byte = 0.03;
   double ns_per_coded_byte = 0.025;  // For each byte read, and each one made of it.

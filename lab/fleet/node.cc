@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "io/net/limits.h"
+#include "lab/fleet/costs.h"
 
 namespace shardkeep::fleet {
 
@@ -18,7 +19,7 @@ void Node::start() {
   if (server_) return;
   Process& process =
       processes_.emplace_back(network_, host_, mix(raw(identity_.node), processes_.size()),
-                              Process::Limits{.connections = net::kMaxConnectionsOfNode});
+                              Process::Limits{net::kMaxConnectionsOfNode, costs.threads});
   connections_ = etcd_.connect(process);
   const bool kept = witness_.begin(0, process.runtime().random.id<Incarnation>());
   process.runtime().counters.add(kept ? "server.kept_incarnations" : "server.new_incarnations");
