@@ -104,8 +104,9 @@ class _Agent:
         self._run_dir.note("run", **self._scenario.facts(), **facts)
         if self._now_s() < -self._machine.lead_s:
             self._try_bare_tcp()
-        self._start_servers()
-        self._start_recorders()
+        self._start_etcd()
+        self._start_nodes()
+        self._start_ledger()
         self._clients += [self._launch(part) for part in plan.parts if self._is_to_play(part)]
         injecting = self._injector.submit(self._faults.play) if machine.injects else None
         if self._reach(-machine.lead_s * _LOOK_SHARE_OF_LEAD):
@@ -169,10 +170,18 @@ class _Agent:
             print(f"lab: bare TCP from {[s.name for s in sources]}: {error}", file=sys.stderr)
             return None
 
-    def _start_servers(self):
-        began_s = self._now_s()
-        for member in self._scenario.layout.members_on(self._hosts):
+    def _start_etcd(self):
+        """Its recorder starts with it, because nodes soon compact the history that it needs."""
+        members = self._scenario.layout.members_on(self._hosts)
+        for member in members:
             self._cluster.start_member(member)
+        self._note_clock("catalog")
+        if members:
+            addresses = self._cluster.member_addresses()
+            self._recorders.watch_catalog([addresses[member] for member in members])
+
+    def _start_nodes(self):
+        began_s = self._now_s()
         for host in self._hosts:
             self._cluster.start_node(host)
             pid = self._cluster.nodes[host].popen.pid
@@ -186,14 +195,13 @@ class _Agent:
                 raise LabError(f"the cluster was not whole at the start time:\n{log}")
         self._run_dir.note("run", settled_s=self._now_s() - began_s)
 
-    def _start_recorders(self):
-        """The recorders use this machine's clock, which a reboot sets anew."""
-        for kind in ("arenas", "catalog"):
-            self._run_dir.note(kind, offset_ns=self._run_dir.offset_ns)
+    def _start_ledger(self):
+        self._note_clock("arenas")
         self._recorders.watch_arenas(list(map(self._cluster.arena, self._hosts)))
-        addresses = self._cluster.member_addresses()
-        if members := self._scenario.layout.members_on(self._hosts):
-            self._recorders.watch_catalog([addresses[member] for member in members])
+
+    def _note_clock(self, record):
+        """The recorders use this machine's clock, which a reboot sets anew."""
+        self._run_dir.note(record, offset_ns=self._run_dir.offset_ns)
 
     def _play(self, duration_s):
         self._reach(0)

@@ -4,6 +4,7 @@ import collections
 import heapq
 import shutil
 import statistics
+import sys
 
 from lab.errors import LabError
 from lab.rundir import RunDir, read_lines
@@ -77,6 +78,8 @@ def _merge_recordings(parts, merged):
     changes = {}  # Each member's machine has them all. The first to hear of one dates it.
     for line in in_common_time("catalog"):
         changes.setdefault((line["revision"], line["key"]), line)
+    if not changes:
+        print("lab: no change in etcd was recorded, so no loss can be excused", file=sys.stderr)
     for key in sorted(changes):
         merged.note("catalog", **changes[key])
 
