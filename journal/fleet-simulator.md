@@ -1,7 +1,7 @@
 # The fleet simulator
 
-**`lab/fleet` runs the production core with sizes in place of bytes, on the real runs' own generator.** Its resumes agree with real ones within 20% on
-one machine and on 20. On 200 machines, and for other sessions' tails after a failure, it is off by a factor of two.
+**`lab/fleet` runs the production core with sizes in place of bytes, on the real runs' own generator, and charges what TLS was measured to cost.** Its median resume agrees
+with real ones within 20%, on up to 200 machines. It is too kind to tails and to the length of repair, by up to a factor of two.
 
 ## Making it fit
 

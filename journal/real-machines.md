@@ -79,3 +79,15 @@ The table has the slowest client of each event.
 
 The fault costs nothing. Plain TCP alone uses 0.7 to 1.1 s of the processors. The old client added 0.6 to 0.9 s and the new one adds 0.45 to
 0.7, mostly for the kernel's clearing of fresh pages, so with `restore` it adds only 0.25 to 0.4.
+
+Another 28 machines, where plain TCP was quicker, ran `110d9de` in turn with the old code:
+
+| code | reads with | resume, s | plain TCP, s | ratio | a client's own CPU, s |
+|---|---|---|---|---|---|
+| `c66b8df` | `blocks` | 1.88, 1.40, 1.51, 1.35 | 0.81, 0.64, 0.57, 0.66 | 2.3, 2.2, 2.6, 2.0 | 1.1 to 1.9 |
+| `110d9de` | `blocks` | 1.34, 1.45, 1.29, 1.23 | 0.51, 0.52, 0.50, 0.52 | 2.6, 2.8, 2.6, 2.4 | 0.7 to 1.1 |
+| `110d9de` | `restore`, into touched memory | 0.82, 0.80, 0.81 | 0.62, 0.54, 0.63 | 1.3, 1.5, 1.3 | 0.17 to 0.28 |
+
+The second run of `blocks` was under a profiler on one client, and the figures for plain TCP leave that client out in the last three rounds of each row.
+**What is left is fresh memory.** A bare loop that touches 256 MiB took 0.54 and 0.66 s there with huge pages, and 0.15 and 0.18 s with small ones, probably because the
+hypervisor takes free huge pages back. So [huge pages](cheap-bytes.md), which pay on other hosts, do not pay on these.

@@ -138,3 +138,16 @@ Each cell has seeds 1 and 2.
 
 Two short runs say little, above all of the appends. The aims of 2 for reads and 3 for appends are not met here, and the whole
 workload has not been run on an idle machine.
+
+That share limits only a node's own idle tasks. A small session's repair mostly costs messages and handshakes on fifteen other machines, and
+when the turns of 6,000 sessions came at once, [20 real machines](real-fleet.md) were full for 30 s, with others' reads at 180 ms at the median.
+
+| option | |
+|---|---|
+| Longer turns for everybody | They would slow repair on machines that have cores to spare |
+| A rest after each session, in proportion to how long it took | Not built. The work is spread over many machines, so by our estimate even a rest of seven times as long leaves them full |
+| Waiting until the machine is idle | Not built. The backlog would start together at each idle moment, and an inference server may never have one |
+| **A turn that comes on a busy machine is put off once, to three times as long after the failure** | Chosen. It needs no new time, and does nothing in a small cluster, whose turns are short |
+
+On 200 machines, 38% of the turns were put off. Repair took 48 s, and others' read p99 stayed under twice the usual. We did not run that
+size without the rule, and the simulator, whose machines were busy for only 2% of the turns, cannot say how much of that is its doing.
