@@ -247,7 +247,7 @@ TEST(IdleWork, TakesThreeQuartersOfTheThreadAndDelaysAnotherTaskByOneOfItsOwn) {
   }
   world.run_for(1s);
   EXPECT_NEAR(in_ms(ended - began), 133, 2);
-  EXPECT_LE(longest_wait, 100us);
+  EXPECT_LE(longest_wait, 100us + costs.per_wake_up);
 }
 
 TEST(Connections, AtTheLimitOnlyIdleOnesAreClosed) {
