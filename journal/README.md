@@ -38,7 +38,7 @@ finished experiments that have been removed since.
 - [witness](witness.md): how a node proves after a crash that its memory is unbroken.
 - [safe-to-stop](safe-to-stop.md): whether a node may stop is a fact about the sessions, and not about the last node.
 - [membership](membership.md): etcd keeps the list, and nodes tell each other the news.
-- [etcd-client](etcd-client.md): telling a frozen member from a busy one.
+- [etcd-client](etcd-client.md): telling a frozen member from a busy one, and keeping to the pace of a slow etcd.
 - [fleet](fleet.md): turns by the size of the damage, so that 4,000 nodes do not bury etcd.
 - [full-etcd](full-etcd.md): noticing an etcd that refuses writes, and keeping tenants from filling it.
 - [collection](collection.md): freeing whole holdings, and only on proof.

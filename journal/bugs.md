@@ -160,3 +160,4 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - A write that fell short of a fragment stayed so until the routine pass if its owner could not reach the steward, which meanwhile overstated the margin. The slots that accept such a mark now tell the steward. Test: `Receipts.AShortAppendIsCompletedWithinSecondsAlthoughItsWriterCannotReachTheSteward`.
 - A release that was decided before a recovery could free a block that had been read after it, on nodes that had missed the hint about the manifest. Listings now carry the count of recoveries, and slots store it. Test: `Recover.NorIsABlockThatWasReadAfterItFreedOnNodesThatHaveNotHeardOfIt`.
 - Seed 51077200: a salvage never ended. The header that links two runs was lost, so the earlier run's headers stayed unseen, and their holders were awaited anew after each outline. Test: `AfterALoss.AReaderStopsWaitingForHoldersWhoseHeadersNoLinkPlacesInTheLog`.
+- A fleet that lost three racks overloaded a slow etcd for good, because late calls, changes and reads were all sent again ([etcd-client](etcd-client.md#a-slow-etcd)). Test: `SlowEtcd.GetsEachWriteAboutOnceAndIsKeptBusyUntilAllAreDone`.
