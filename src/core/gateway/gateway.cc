@@ -258,11 +258,14 @@ void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_a
   const auto edit = [&prepare, successor](wire::Manifest& manifest) {
     return add_to(manifest, prepare, successor);
   };
-  const auto on_outcome = [this, &job, &prepare](const Result<ManifestOutcome>& outcome) {
+  const auto on_outcome = [this, &job, &prepare,
+                           id = successor.id()](const Result<ManifestOutcome>& outcome) {
     reservation_failed_ = !outcome;
     if (outcome && outcome->applied && outcome->now.manifest && on_reserved_)
       on_reserved_(outcome->now);
     Reply reply = view_after(outcome, prepare.session_id());
+    const auto& reserved = reply.view().manifest().successors();
+    reply.set_just_placed(!reserved.empty() && reserved.rbegin()->id() == id);
     if (reply.has_view() && open_extent(reply.view().manifest()).position() >= prepare.position()) {
       reply.set_status(Reply::CONFLICT);
     }

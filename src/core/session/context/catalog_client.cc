@@ -310,7 +310,8 @@ Pending CatalogClient::prepare(const wire::Manifest& manifest, const BannedNodes
     if (reply.status() == wire::Reply::OK && reply.has_prepared()) {
       return done(Preparation{.prepared = reply.prepared()});
     }
-    if (reply.has_view()) return done(Preparation{.view = reply.view()});
+    if (reply.has_view())
+      return done(Preparation{.view = reply.view(), .just_placed = reply.just_placed()});
     if (reply.making_room()) return done(Preparation{.awaits_room = true});
     done(error_of(reply));
   });

@@ -28,6 +28,7 @@ struct Preparation {
   std::optional<wire::Prepared> prepared;
   wire::SessionView view;
   bool awaits_room = false;  // It has neither, but sessions are being evicted, so ask again.
+  bool just_placed = false;  // The view's last successor was placed for this request.
 };
 
 // Nodes to keep out of a new extent. Those in `avoid` are used only if no others will do, and those

@@ -50,8 +50,8 @@ class FindSuccessor : public Operation {
 
   void reserve() {
     if (on_asking_) on_asking_();
-    step_ =
-        context_.catalog_client.prepare(view_.manifest(), banned_, [this](Result<Preparation> got) {
+    step_ = context_.catalog_client.prepare(
+        view_.manifest(), banned_, [this, asked = now()](Result<Preparation> got) {
           if (!got) return end(got.error());
           if (got->awaits_room) return end(no_room_yet());
           const wire::Manifest& manifest = got->view.manifest();
@@ -65,9 +65,16 @@ class FindSuccessor : public Operation {
             return end(Error{ErrorCode::kUnavailable, "the nodes reserved for it do not answer"});
           }
           view_ = std::move(got->view);
+          // All its slots have agreed a moment ago. Only a client has connections left to open.
+          if (got->just_placed && !context_.trusts_marks && now() - asked < flow::kPingPeriod) {
+            return end(
+                SuccessorSearch{successor_in(view_, view_.manifest().successors_size() - 1)});
+          }
           try_next();
         });
   }
+
+  Time now() const { return context_.runtime.clock.now(); }
 
   void end(Result<SuccessorSearch> result) {
     step_ = nullptr;
