@@ -184,7 +184,7 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
     if (outcome->applied && attempt->is_announced) {
       std::set<NodeId>& nodes = attempt->old_holders;
       if (now->manifest) nodes.merge(nodes_of(*now->manifest));
-      announcer_.announce(hint_of(name, *now), nodes);
+      announce(name, *now, nodes);
     }
     done(ManifestOutcome{outcome->applied, *std::move(now), outcome->was_resent});
   };

@@ -68,6 +68,11 @@ class Manifests {
                                Callback<ManifestOutcome> done,
                                std::vector<KvCondition> only_if = {});
 
+  // Tells some nodes of a change that was made quietly.
+  void announce(const std::string& name, const ManifestRead& read, const std::set<NodeId>& nodes) {
+    announcer_.announce(hint_of(name, read), nodes);
+  }
+
   [[nodiscard]] Pending list(std::string_view prefix, std::string_view after,
                              Callback<wire::Names> done);
 

@@ -24,6 +24,10 @@ wire::Extent* extent_in(wire::Manifest& manifest, uint64_t id) {
   return found == extents.end() ? nullptr : &*found;
 }
 
+bool is_same(const wire::Slot& a, const wire::Slot& b) {
+  return a.SerializeAsString() == b.SerializeAsString();
+}
+
 void end_move(wire::Slot& slot, const SlotChange& change) {
   if (change.kind == Kind::kVacate) return slot.Clear();
   slot = unreversed(slot);
@@ -210,7 +214,19 @@ Pending change_slots(RepairContext& ctx, wire::Manifest manifest, std::vector<Sl
 
 Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire::Manifest& after,
                    const std::optional<wire::Roll>& unsealed, Callback<Ok> done) {
-  const auto edit = [before, after, unsealed](wire::Manifest& latest) {
+  // A copy of the manifest in which a move has not ended yet still leads to all the data. So if
+  // moves only end, only the nodes of those slots are told.
+  std::set<NodeId> concerned;
+  bool tells_all = unsealed.has_value();
+  for (int i = 0; i < before.extents_size(); ++i) {
+    for (int slot = 0; slot < before.extents(i).slots_size(); ++slot) {
+      const wire::Slot& old = before.extents(i).slots(slot);
+      if (is_same(old, after.extents(i).slots(slot))) continue;
+      tells_all |= !old.has_incoming() || after.extents(i).slots(slot).has_incoming();
+      concerned.insert({NodeId{old.holder().node()}, NodeId{old.incoming().node()}});
+    }
+  }
+  const auto edit = [before, after, unsealed, tells_all](wire::Manifest& latest) {
     // A copy leaves out superseded fragments, which a recovery may have made live again (R8).
     if (latest.recoveries() != before.recoveries()) return EditAction::kLeave;
     bool has_changed = unsealed && seal_reserved(latest, *unsealed);
@@ -222,12 +238,13 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
         has_changed = true;
       }
     }
-    return has_changed ? EditAction::kSwap : EditAction::kLeave;
+    if (!has_changed) return EditAction::kLeave;
+    return tells_all ? EditAction::kSwap : EditAction::kSwapQuietly;
   };
-  const bool moves = !std::ranges::equal(before.extents(), after.extents(), have_same_slots);
-  const auto on_outcome = [&ctx, name = before.name(), moves, done](const auto& outcome) {
+  const auto on_outcome = [=, &ctx, name = before.name()](const auto& outcome) {
     if (!outcome) return done(outcome.error());
-    if (outcome->applied && moves) ctx.runtime.counters.add("repair.swaps");
+    if (outcome->applied && !concerned.empty()) ctx.runtime.counters.add("repair.swaps");
+    if (outcome->applied && !tells_all) ctx.manifests.announce(name, outcome->now, concerned);
     ctx.cache.learn(name, outcome->now);
     done(Ok{});
   };
@@ -237,8 +254,7 @@ Pending swap_slots(RepairContext& ctx, const wire::Manifest& before, const wire:
 }
 
 bool have_same_slots(const wire::Extent& a, const wire::Extent& b) {
-  const auto fields = [](const wire::Slot& slot) { return slot.SerializeAsString(); };
-  return std::ranges::equal(a.slots(), b.slots(), {}, fields, fields);
+  return std::ranges::equal(a.slots(), b.slots(), is_same);
 }
 
 void name_incoming(wire::Slot& slot, const wire::Member& member, Random& random) {
