@@ -233,7 +233,7 @@ plant(AStewardRepairsOnlyUpToThePromise campaign core/repair/scan/extent_state.c
 plant(AStewardLeavesARestartedSlotAlone campaign core/repair/plan/slot_assignment.cc
   [[const bool must = !votes || ]] [[const bool must = holder.is_silent() || ]])
 plant(AnEmptyExtentLeavesAFlappingNode StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver
-  core/repair/plan/slot_assignment.cc [[length_of(state_.mark) > 0 && ]] [[]])
+  core/repair/plan/slot_assignment.cc [[length_of(state.mark) > 0 && ]] [[]])
 plant(ATrimDoesNotVerify ATrimDoesNotCountOnACorruptFragment core/repair/rebuild/trim.cc [[{.verify = true}]] [[{}]])
 plant(AnExpiryGoesByTheOwner ASessionThatIsWonBackIsInUseEvenIfTheStewardMissedTheResumeInBetween
   core/repair/steward/session_repair_state.cc [[other.ballot() == mark.ballot()]] [[other.owner() == mark.owner()]])
@@ -249,14 +249,14 @@ plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuilt
   core/holder/garbage_collector.cc [[cache_.learn(session, proof);]]
   [[for (const HoldingSnapshot& c : snapshots) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
 plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/plan/slot_assignment.cc
-  [[!holder.is_silent() || !state_.needs_silent_nodes()]] [[true]])
+  [[!holder.is_silent() || !state.needs_silent_nodes()]] [[true]])
 plant(AHolderIsRetiredThoughATaskFailed ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails
   core/repair/steward/repair_pass.cc [[!results_.is_complete()]] [[false]])
 plant(APassRunsAllItsTasks AWriteIsLookedAtWithinSecondsWhileALongRepairRuns
   core/repair/rebuild/repair_tasks.cc [[ctx_.now() > last_start_]] [[false]])
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
   core/repair/plan/repair_plan.cc [[logged_.emplace_back(index, record);]]
-  [[if (state_.if_live(record)) logged_.emplace_back(index, record);]])
+  [[if (state.if_live(record)) logged_.emplace_back(index, record);]])
 plant(AnExpiryDoesNotLookAgain AWriteJustBeforeTheStewardClosesCallsTheExpiryOff core/session/log/log_end.cc
   [[length_of(mark) != length_of(unused->mark)]] [[false]])
 plant(RebuildersIgnorePriorities NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards

@@ -40,8 +40,8 @@ void note_surplus(const ExtentState& state, const LiveRecord& record, TaskList& 
 
 }  // namespace
 
-void plan_gc(RepairContext& ctx, const ScanResult& scan, const ExtentState& state, const Step& step,
-             RepairPlan& plan, TaskList& task_list) {
+void plan_gc(const Planning& planning, const Step& step) {
+  const auto& [ctx, scan, state, plan, task_list] = planning;
   Garbage garbage;
   for (size_t index = step.begin; index < step.end; ++index) {
     const ListedRecord record = state.contents.at(index);

@@ -9,7 +9,6 @@ namespace shardkeep::repair {
 
 // For the records of one step, this sends the releases, adds surpluses to the task list, and notes
 // orphans in the plan.
-void plan_gc(RepairContext& ctx, const ScanResult& scan, const ExtentState& state, const Step& step,
-             RepairPlan& plan, TaskList& task_list);
+void plan_gc(const Planning& planning, const Step& step);
 
 }  // namespace shardkeep::repair

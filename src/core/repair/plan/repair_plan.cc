@@ -15,55 +15,47 @@ constexpr const char* kNoSlots =
     "bring nodes back";
 
 // Finds what the targets of one extent lack, for the records of one step.
-class RestorePlanner {
+class RestorePlanner : Planning {
  public:
-  RestorePlanner(RepairContext& ctx, const ScanResult& scan, const SlotAssignment& assignment,
-                 RepairPlan& plan, TaskList& task_list)
-      : ctx_(ctx),
-        scan_(scan),
-        state_(assignment.state),
-        assignment_(assignment),
-        plan_(plan),
-        task_list_(task_list) {}
+  explicit RestorePlanner(const Planning& planning) : Planning(planning) {}
 
   void run(const Step& step) {
     for (size_t index = step.begin; index < step.end; ++index) {
-      const ListedRecord record = state_.contents.at(index);
+      const ListedRecord record = state.contents.at(index);
       weigh(record);
-      if (!state_.includes(record.id)) continue;
+      if (!state.includes(record.id)) continue;
       logged_.emplace_back(index, record);
-      if (const auto live = state_.if_live(record)) plan_block(*live, index);
+      if (const auto live = state.if_live(record)) plan_block(*live, index);
     }
     for (const NodeInventory* target : assignment_.targets) {
       if (target) plan_headers(*target, step.begin == 0);
     }
-    for (int slot = 0; slot < state_.width(); ++slot) {
+    for (int slot = 0; slot < state.width(); ++slot) {
       if (loads_[slot].records == 0) continue;
-      plan_.loads[state_.contents.slots[slot].holder.node] += loads_[slot];
+      plan.loads[state.contents.slots[slot].holder.node] += loads_[slot];
     }
   }
 
  private:
   void weigh(const ListedRecord& record) {
-    for (int slot = 0; slot < state_.width(); ++slot) {
+    for (int slot = 0; slot < state.width(); ++slot) {
       if (!record.holders.fragment[slot]) continue;
-      loads_[slot] += {.records = 1, .bytes = size_of(record), .in_open_extent = state_.is_open};
+      loads_[slot] += {.records = 1, .bytes = size_of(record), .in_open_extent = state.is_open};
     }
   }
 
   void plan_block(const LiveRecord& record, size_t index) {
     const int missing = record.missing();
     // Surplus fragments do not count, because this pass may free them.
-    const int margin = std::min(record.margin, record.wanted - state_.k());
-    scan_.blocks.count(record.header->block().index(), margin, margin >= 0 && missing > 0);
-    task_list_.live_bytes += record.header->block().size();
+    const int margin = std::min(record.margin, record.wanted - state.k());
+    scan.blocks.count(record.header->block().index(), margin, margin >= 0 && missing > 0);
+    task_list.live_bytes += record.header->block().size();
     plan_copies(record, index);
     const SlotMask given_up = assignment_.given_up;
-    const int to_add =
-        std::min(record.wanted, state_.width() - static_cast<int>(given_up.count())) -
-        static_cast<int>((record.held & ~given_up).count());
+    const int to_add = std::min(record.wanted, state.width() - static_cast<int>(given_up.count())) -
+                       static_cast<int>((record.held & ~given_up).count());
     if (record.margin < 0 || to_add <= 0) return;
-    plan_.bytes_left += to_add * size_of(record);
+    plan.bytes_left += to_add * size_of(record);
     // A spare slot seldom has a fragment, so only the others are worth waiting for.
     const SlotMask usual_slots = ~(SlotMask().set() << record.wanted);
     const SlotMask awaited = assignment_.awaited & usual_slots & ~record.held;
@@ -71,7 +63,7 @@ class RestorePlanner {
   }
 
   bool is_new(const NodeInventory& target) const {
-    return state_.contents.slots[target.slot].incoming || !target.is_listed();
+    return state.contents.slots[target.slot].incoming || !target.is_listed();
   }
 
   // A slot that changes holder gets every header, superseded or not (R9). The others get the
@@ -85,22 +77,22 @@ class RestorePlanner {
     for (const auto& [index, record] : logged_) {
       if (target.has_header(record)) continue;
       const SlotMask copies = (record.headers() | coming) & ~assignment_.given_up;
-      if (is_new(target) || copies.count() < state_.headers_wanted()) {
+      if (is_new(target) || copies.count() < state.headers_wanted()) {
         task.records.push_back(index);
       }
     }
     if (!task.records.empty() || (is_first_step && !target.is_listed())) {
-      task_list_.adoptions.push_back(std::move(task));
+      task_list.adoptions.push_back(std::move(task));
     }
   }
 
   // A fragment that a live holder has is copied without decoding, even if its block is lost.
   void plan_copies(const LiveRecord& record, size_t index) {
-    for (int slot = 0; slot < state_.width(); ++slot) {
+    for (int slot = 0; slot < state.width(); ++slot) {
       const NodeInventory* target = assignment_.targets[slot];
       if (!target || !record.held[slot] || target->has_fragment(record)) continue;
-      if (surplus_of(record.held, record.wanted, state_.staying)[slot]) continue;
-      plan_.bytes_left += size_of(record);
+      if (surplus_of(record.held, record.wanted, state.staying)[slot]) continue;
+      plan.bytes_left += size_of(record);
       add_restore(index, slot, wire::MAINTENANCE);
     }
   }
@@ -114,14 +106,14 @@ class RestorePlanner {
       loads_[slot] += {.records = 1,
                        .missing_bytes = size_of(record),
                        .largest_missing = size_of(record),
-                       .in_open_extent = state_.is_open};
+                       .in_open_extent = state.is_open};
       if (task) {
         task->others.set(slot);
       } else {
         task = &add_restore(index, slot, priority_of(record));
       }
     }
-    if (count > 0 && plan_.blocked_reason.empty()) plan_.blocked_reason = kNoSlots;
+    if (count > 0 && plan.blocked_reason.empty()) plan.blocked_reason = kNoSlots;
   }
 
   // Low slots come first, because reads from them need no decoding, and trimming keeps them.
@@ -129,10 +121,10 @@ class RestorePlanner {
     if (slots_to_fill_) return *slots_to_fill_;
     std::vector<int>& slots = slots_to_fill_.emplace();
     for (const NodeInventory* target : assignment_.targets) {
-      if (target && !ctx_.health.is_banned(target->node)) slots.push_back(target->slot);
+      if (target && !ctx.health.is_banned(target->node)) slots.push_back(target->slot);
     }
     std::ranges::stable_sort(
-        slots, {}, [&](int slot) { return ctx_.health.fitness(assignment_.targets[slot]->node); });
+        slots, {}, [&](int slot) { return ctx.health.fitness(assignment_.targets[slot]->node); });
     return slots;
   }
 
@@ -140,26 +132,21 @@ class RestorePlanner {
     if (record.missing() <= 0) return wire::MAINTENANCE;
     if (record.margin == 0) return wire::REPAIR_NO_MARGIN;
     if (!record.critical) return wire::REPAIR_BULK;
-    const wire::Extent& open = open_extent(scan_.manifest);
-    const bool resumed = open.after_resume() || open.mark().owner() != scan_.mark.owner();
+    const wire::Extent& open = open_extent(scan.manifest);
+    const bool resumed = open.after_resume() || open.mark().owner() != scan.mark.owner();
     return resumed ? wire::REPAIR_RESUMED : wire::REPAIR_CRITICAL;
   }
 
   RestoreTask& add_restore(size_t index, int slot, wire::Priority priority) {
-    return task_list_.restores[ctx_.settings().unpaced() ? wire::REPAIR_BULK : priority]
-        .emplace_back(RestoreTask{&assignment_, slot, static_cast<uint32_t>(index)});
+    return task_list.restores[ctx.settings().unpaced() ? wire::REPAIR_BULK : priority].emplace_back(
+        RestoreTask{&assignment_, slot, static_cast<uint32_t>(index)});
   }
 
   uint64_t size_of(const ListedRecord& record) const {
-    return fragment_size(record.header->block().size(), state_.k());
+    return fragment_size(record.header->block().size(), state.k());
   }
 
-  RepairContext& ctx_;
-  const ScanResult& scan_;
-  const ExtentState& state_;
-  const SlotAssignment& assignment_;
-  RepairPlan& plan_;
-  TaskList& task_list_;
+  const SlotAssignment& assignment_ = task_list.assignments.back();
   std::vector<std::pair<uint32_t, ListedRecord>> logged_;  // With their indexes.
   std::optional<std::vector<int>> slots_to_fill_;
   std::array<Load, kMaxSlots> loads_;  // By slot.
@@ -181,10 +168,10 @@ Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,
   std::vector<size_t> sizes;
   for (const ExtentState& state : scan.extents) sizes.push_back(state.contents.size());
   const auto work = [&, scan](const Step& step) {
-    const ExtentState& state = scan.extents[step.list];
-    if (step.begin == 0) task_list.assignments.push_back(assign_slots(ctx, scan, state, plan));
-    plan_gc(ctx, scan, state, step, plan, task_list);
-    RestorePlanner(ctx, scan, task_list.assignments.back(), plan, task_list).run(step);
+    const Planning planning{ctx, scan, scan.extents[step.list], plan, task_list};
+    if (step.begin == 0) task_list.assignments.push_back(assign_slots(planning));
+    plan_gc(planning, step);
+    RestorePlanner(planning).run(step);
     plan.has_work |= plan.roll || !plan.changes.empty() || task_list.has_tasks();
   };
   return in_steps(ctx.runtime.clock, std::move(sizes), work, std::move(done));

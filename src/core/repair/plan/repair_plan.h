@@ -69,6 +69,15 @@ struct ScanResult {
   bool may_free = true;
 };
 
+// What planning one extent of a batch reads, and what it adds to.
+struct Planning {
+  RepairContext& ctx;
+  const ScanResult& scan;
+  const ExtentState& state;
+  RepairPlan& plan;
+  TaskList& task_list;
+};
+
 // Adds the batch to the repair plan and to the table's counts, and fills in its task list. The only
 // messages that it sends are releases.
 [[nodiscard]] Pending plan_batch(RepairContext& ctx, const ScanResult& scan, RepairPlan& plan,

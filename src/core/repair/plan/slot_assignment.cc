@@ -16,25 +16,16 @@ constexpr const char* kNoRacksToRoll =
     "too few racks are up for a new extent, so the open one cannot be moved: add racks or bring "
     "nodes back";
 
-class SlotAssigner {
+class SlotAssigner : Planning {
  public:
-  SlotAssigner(RepairContext& ctx, const ScanResult& scan, const ExtentState& state,
-               RepairPlan& plan)
-      : ctx_(ctx),
-        health_(ctx.health),
-        scan_(scan),
-        state_(state),
-        plan_(plan),
-        assignment_{state} {
-    assignment_.targets.resize(state.width());
-  }
+  explicit SlotAssigner(const Planning& planning) : Planning(planning) {}
 
   SlotAssignment assignment() && {
-    for (int slot = 0; slot < state_.width(); ++slot) {
-      const auto& [holder, incoming] = state_.contents.slots[slot];
+    for (int slot = 0; slot < state.width(); ++slot) {
+      const auto& [holder, incoming] = state.contents.slots[slot];
       if (incoming) {
         assign_moving(slot, holder, *incoming);
-      } else if (!state_.vacant[slot]) {
+      } else if (!state.vacant[slot]) {
         assign_settled(slot, holder);
       } else if (has_replacement(slot, Fitness::kPoor)) {
         change({.kind = Kind::kBegin, .slot = slot});
@@ -49,13 +40,13 @@ class SlotAssigner {
       assignment_.awaited.set(slot);
       return;
     }
-    const bool replaced = state_.is_open ? rolls_for(slot, holder) : moves(slot, holder);
+    const bool replaced = state.is_open ? rolls_for(slot, holder) : moves(slot, holder);
     if (replaced) {
       assignment_.awaited.set(slot);
     } else if (gives_up(slot, holder)) {
       assignment_.given_up.set(slot);
-      if (!state_.indispensable[slot]) change({.kind = Kind::kVacate, .slot = slot});
-    } else if (holder.is_listed() || (!holder.is_silent() && !state_.is_open)) {
+      if (!state.indispensable[slot]) change({.kind = Kind::kVacate, .slot = slot});
+    } else if (holder.is_listed() || (!holder.is_silent() && !state.is_open)) {
       assignment_.targets[slot] = &holder;
     }
   }
@@ -63,80 +54,80 @@ class SlotAssigner {
   // In a small cluster, an extent that was placed beside both a rack and its successor has a slot
   // in every rack. It can leave the old one only by doing with one slot fewer.
   bool gives_up(int slot, const NodeInventory& holder) {
-    return !state_.is_open && state_.is_whole_inventory() && !holder.is_silent() &&
-           health_.has_waited_for_a_successor(holder.node) &&
-           (state_.vacant | assignment_.given_up).none() && !has_replacement(slot, Fitness::kPoor);
+    return !state.is_open && state.is_whole_inventory() && !holder.is_silent() &&
+           ctx.health.has_waited_for_a_successor(holder.node) &&
+           (state.vacant | assignment_.given_up).none() && !has_replacement(slot, Fitness::kPoor);
   }
 
   bool is_worth_waiting_for(const NodeInventory& silent) {
-    const std::optional<Time> ends = health_.grace_ends(silent.node, state_.margin);
+    const std::optional<Time> ends = ctx.health.grace_ends(silent.node, state.margin);
     if (!ends) {
-      plan_.unsure = true;
+      plan.unsure = true;
       return true;
     }
-    if (*ends <= ctx_.now() || health_.is_drained(silent.node)) return false;
-    plan_.grace_ends = std::min(*ends, plan_.grace_ends.value_or(*ends));
+    if (*ends <= ctx.now() || ctx.health.is_drained(silent.node)) return false;
+    plan.grace_ends = std::min(*ends, plan.grace_ends.value_or(*ends));
     return true;
   }
 
   bool has_replacement(int slot, Fitness worst) {
-    return !replacements_for(ctx_, scan_.manifest, state_.extent, slot, worst, 0).empty();
+    return !replacements_for(ctx, scan.manifest, state.extent, slot, worst, 0).empty();
   }
 
   bool rolls_for(int slot, const NodeInventory& holder) {
     const bool votes = holder.is_listed() &&
-                       raw(holder.incarnation) == state_.extent.slots(slot).holder().incarnation();
-    const bool must = !votes || health_.is_drained(holder.node);
+                       raw(holder.incarnation) == state.extent.slots(slot).holder().incarnation();
+    const bool must = !votes || ctx.health.is_drained(holder.node);
     // Nodes may disagree about who is flapping, and a roll can change the steward. If an empty
     // extent were left for that reason, two stewards could undo each other's rolls without end.
-    const bool should = length_of(state_.mark) > 0 && health_.is_flapping(holder.node);
+    const bool should = length_of(state.mark) > 0 && ctx.health.is_flapping(holder.node);
     if (!must && !(should && has_replacement(slot, Fitness::kGood))) return false;
-    if (!health_.has_racks_for_an_extent()) {
-      plan_.blocked_reason = kNoRacksToRoll;
+    if (!ctx.health.has_racks_for_an_extent()) {
+      plan.blocked_reason = kNoRacksToRoll;
       return false;
     }
-    plan_.roll = scan_.may_swap;
-    if (plan_.roll && length_of(state_.mark) > 0) moves(slot, holder);
-    return plan_.roll;
+    plan.roll = scan.may_swap;
+    if (plan.roll && length_of(state.mark) > 0) moves(slot, holder);
+    return plan.roll;
   }
 
   // A node that came back empty takes its slot again, unless it is likely to fail again.
   bool moves(int slot, const NodeInventory& holder) {
-    const bool must = holder.is_silent() || health_.is_drained(holder.node);
+    const bool must = holder.is_silent() || ctx.health.is_drained(holder.node);
     const bool should =
-        health_.is_flapping(holder.node) ||
-        (!holder.is_listed() && health_.fitness_for_repair(holder.node) != Fitness::kGood);
+        ctx.health.is_flapping(holder.node) ||
+        (!holder.is_listed() && ctx.health.fitness_for_repair(holder.node) != Fitness::kGood);
     if (!must && !should) return false;
     const Fitness worst = must ? Fitness::kPoor : Fitness::kGood;
     if (!has_replacement(slot, worst)) {
-      if (must) plan_.blocked_reason = kNoRack;
+      if (must) plan.blocked_reason = kNoRack;
       return false;
     }
     return change({.kind = Kind::kBegin, .slot = slot, .worst = worst});
   }
 
   void assign_moving(int slot, const NodeInventory& holder, const NodeInventory& incoming) {
-    const bool goes_on = is_leaving(health_, holder.node) || state_.extent.slots(slot).balances();
+    const bool goes_on = is_leaving(ctx.health, holder.node) || state.extent.slots(slot).balances();
     const bool holder_will_do = holder.is_listed() && !goes_on;
     if (incoming.is_silent() && !holder_will_do && is_worth_waiting_for(incoming)) {
       assignment_.awaited.set(slot);
     } else if (!incoming.is_listed()) {
       if (holder.is_listed()) assignment_.targets[slot] = &holder;
-      const bool may_go = !incoming.is_silent() || !state_.needs_silent_nodes() ||
+      const bool may_go = !incoming.is_silent() || !state.needs_silent_nodes() ||
                           (holder.is_silent() && is_short_of_slots());
       if (may_go && end_move(slot, Kind::kCancel)) assignment_.awaited.set(slot);
-    } else if (holder.is_listed() && (!goes_on || health_.is_banned(incoming.node)) &&
-               !state_.holders_lack.fragment[slot]) {
+    } else if (holder.is_listed() && (!goes_on || ctx.health.is_banned(incoming.node)) &&
+               !state.holders_lack.fragment[slot]) {
       assignment_.targets[slot] = &holder;
-      if (!state_.holders_lack.header[slot]) end_move(slot, Kind::kCancel);
+      if (!state.holders_lack.header[slot]) end_move(slot, Kind::kCancel);
     } else {
       assignment_.targets[slot] = &incoming;
       const bool has_all = has_caught_up(slot, holder);
-      if (!holder.is_silent() || !state_.needs_silent_nodes()) {
+      if (!holder.is_silent() || !state.needs_silent_nodes()) {
         if (has_all) return void(end_move(slot, Kind::kRetire));
-        plan_.changes_after_tasks.push_back(
-            {Kind::kRetire, state_.id, slot, {}, incoming.incarnation});
-      } else if (has_all && !state_.extent.slots(slot).reversed()) {
+        plan.changes_after_tasks.push_back(
+            {Kind::kRetire, state.id, slot, {}, incoming.incarnation});
+      } else if (has_all && !state.extent.slots(slot).reversed()) {
         end_move(slot, Kind::kReverse);
       }
     }
@@ -146,42 +137,36 @@ class SlotAssigner {
   // though it might bring back a lost block.
   bool is_short_of_slots() const {
     const auto answering =
-        std::ranges::count_if(state_.contents.slots, [](const SlotInventory& slot) {
+        std::ranges::count_if(state.contents.slots, [](const SlotInventory& slot) {
           return !slot.holder.is_silent() || (slot.incoming && !slot.incoming->is_silent());
         });
-    return state_.most_wanted + static_cast<int>(state_.vacant.count()) > answering;
+    return state.most_wanted + static_cast<int>(state.vacant.count()) > answering;
   }
 
   bool has_caught_up(int slot, const NodeInventory& holder) const {
-    if (state_.incoming_lack.header[slot]) return false;
-    return !(holder.is_silent() ? state_.incoming_could_add : state_.incoming_lack.fragment)[slot];
+    if (state.incoming_lack.header[slot]) return false;
+    return !(holder.is_silent() ? state.incoming_could_add : state.incoming_lack.fragment)[slot];
   }
 
   bool end_move(int slot, Kind kind) {
-    const Incarnation incarnation = state_.contents.slots[slot].incoming->incarnation;
-    return state_.is_whole_inventory() &&
+    const Incarnation incarnation = state.contents.slots[slot].incoming->incarnation;
+    return state.is_whole_inventory() &&
            change({.kind = kind, .slot = slot, .incarnation = incarnation});
   }
 
   bool change(SlotChange change) {
-    change.extent = state_.id;
-    if (scan_.may_swap) plan_.changes.push_back(change);
-    return scan_.may_swap;
+    change.extent = state.id;
+    if (scan.may_swap) plan.changes.push_back(change);
+    return scan.may_swap;
   }
 
-  RepairContext& ctx_;
-  Health& health_;
-  const ScanResult& scan_;
-  const ExtentState& state_;
-  RepairPlan& plan_;
-  SlotAssignment assignment_;
+  SlotAssignment assignment_{state, std::vector<const NodeInventory*>(state.width())};
 };
 
 }  // namespace
 
-SlotAssignment assign_slots(RepairContext& ctx, const ScanResult& scan, const ExtentState& state,
-                            RepairPlan& plan) {
-  return SlotAssigner(ctx, scan, state, plan).assignment();
+SlotAssignment assign_slots(const Planning& planning) {
+  return SlotAssigner(planning).assignment();
 }
 
 std::vector<NodeId> replacements_for(RepairContext& ctx, const wire::Manifest& manifest,

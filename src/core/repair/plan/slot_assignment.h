@@ -7,8 +7,7 @@
 namespace shardkeep::repair {
 
 // Adds the roll and the changes of slots to the repair plan.
-SlotAssignment assign_slots(RepairContext& ctx, const ScanResult& scan, const ExtentState& state,
-                            RepairPlan& plan);
+SlotAssignment assign_slots(const Planning& planning);
 
 // Candidates to take over a slot that are no worse than `worst`, best first.
 std::vector<NodeId> replacements_for(RepairContext& ctx, const wire::Manifest& manifest,
