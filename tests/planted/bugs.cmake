@@ -254,6 +254,10 @@ plant(AHolderIsRetiredThoughATaskFailed ADrainedHolderIsNotRetiredWhileOneOfItsC
   core/repair/steward/repair_pass.cc [[!results_.is_complete()]] [[false]])
 plant(APassRunsAllItsTasks AWriteIsLookedAtWithinSecondsWhileALongRepairRuns
   core/repair/rebuild/repair_tasks.cc [[ctx_.now() > last_start_]] [[false]])
+plant(ASlowReservationIsNotChecked AStewardChecksASuccessorWhoseReservationTookLong
+  core/session/log/successor.cc [[ && now() - asked < flow::kPingPeriod]] [[]])
+plant(RepairNeverHedges WaitsASecondForABusyHolderBeforeItAsksAnother
+  core/flow/flow.cc [[is_background(oldest.priority_) ? kMostSilence]] [[is_background(oldest.priority_) ? 2h]])
 plant(OnlyLiveHeadersAreCopied HeadersOfSupersededRecordsOutliveTheReplacementOfEveryHolder
   core/repair/plan/repair_plan.cc [[logged_.emplace_back(index, record);]]
   [[if (state.if_live(record)) logged_.emplace_back(index, record);]])

@@ -256,6 +256,24 @@ TEST_F(Rebuild, WaitsASecondForABusyHolderBeforeItAsksAnother) {
   EXPECT_TRUE(within(2s, [&] { return is_whole("s"); }));
 }
 
+TEST_F(Rebuild, AStewardChecksASuccessorWhoseReservationTookLong) {
+  start();
+  leave("s", 1, 0);
+  GatePtr reserving = cluster().network().hold(replies(Request::kPrepare));
+  power_off(holders("s"), 0, 2);
+  ASSERT_TRUE(within(10s, [&] { return !reserving->held().empty(); }));
+  const uint64_t successor = manifest("s").successors(0).id();
+  GatePtr checks = cluster().network().hold([=](const Packet& packet) {
+    return packet.request && packet.request->peek().slot().extent() == successor;
+  });
+  run_for(600ms);
+  reserving = nullptr;
+  run_for(200ms);
+  EXPECT_EQ(count("repair.rolls"), 0);
+  checks = nullptr;
+  EXPECT_TRUE(within(5s, [&] { return is_whole("s"); }));
+}
+
 TEST_F(Rebuild, ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails) {
   start();
   leave("s", 3, 0);
