@@ -56,12 +56,12 @@ the open extents that it is in itself. An owner cannot know that, and still goes
 A damaged session costs four writes, which keep etcd's leader busy for 85% of the turn. Naming the incoming holders in the swap that
 seals would save one, but most seals go through a gateway that knows nothing of repair's plan.
 
-## Stewards go first, and retire last
+## Stewards go first
 
 | problem | answer |
 |---|---|
 | A steward left each roll to the session's owner, whose turn is up to 18 s among 4,000 nodes even if one node has failed | It rolls at its own turn |
-| A quarter of the turn went to the write that retires the old holders. That adds no redundancy, since readers already use the new ones | Turns allow for three writes, and the fourth comes after all of them |
+| A quarter of the turn went to the write that retires the old holders. That adds no redundancy, since readers already use the new ones | Turns allow for three writes, and the fourth came after all of them. [A repair now needs only three](repair.md#what-a-small-repair-costs) |
 | News of a return was collected for up to 2.5 s, like that of a failure, although it causes no question to etcd | It is collected for 0.1 s |
 
 Owners and stewards then raced, because their turns were in the same order. This is the full load on etcd, from 1,000 nodes:

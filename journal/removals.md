@@ -47,9 +47,26 @@ Four were tried later, and stay. One client's stream fell from 78 to 69 Gbit/s w
 read-ahead after a large payload (medians of 25 real runs). Without writing replies in the turn that read the requests, a read cost 0 to 7% more.
 Without the pings after a drain, appends in the simulated storm went from 1.44 times their usual time to 1.62.
 
-Bursts of hints were not tried, because small simulated clusters cannot show what they are for. Two more were measured at a larger size, and stay. Without the
+Two more were measured at a larger size, and stay. Without the
 catalog's recent values, etcd took [25.3 s for a power event instead of 22.0](etcd-client.md), in one run each, and
 the gateway's queue of placements [cured a collapse](real-fleet.md).
+
+## Repair's mechanisms
+
+Each was switched off in power, power-fast, storm and storm-kv (simulated, three seeds), and in repair's tests.
+
+| Without | What gets worse | |
+|---|---|---|
+| Delaying a roll by a second for a resume; the pause between the listings of extents; a handicap of 1 MiB for helpers | Nothing | Removed |
+| Helpers | Repair takes 29 to 49% longer | Kept |
+| Any choice of the node that reads a block | 54 to 75% longer | Kept |
+| Pieces below 64 KiB | 15 to 36% longer on slow links, though with 26 to 36% fewer messages | Kept |
+| The end of a pass's tasks after 5 s | No workload. But a long repair would put off the check of new writes, which now has a test | Kept |
+| The early pass after a demotion | A test of how soon memory is freed | Kept |
+| Serving listings when idle; two candidates for a new holder | Nothing here. The first is for busy machines, and the second keeps a slot off a node that has just died | Kept |
+| Bursts of hints | Nothing here, where sessions have few holders. Four tests failed, probably because the order of their events changed | Kept |
+
+That removed about 60 lines. The rest of `core/repair` is behaviour that the documents promise and that tests hold it to.
 
 ## Code that said the same thing twice
 

@@ -13,7 +13,7 @@ what it does. Pacing and grace have entries of their own: [pacing](repair-pacing
 |---|---|
 | A job with stages, kept in etcd | Each stage is a write, and each needs its own recovery |
 | A job with stages, kept in the steward | A successor needs the same recovery, and has nothing to start from |
-| **Look, take one step, look again** | Recovery is the normal path. A repair costs about five listings; for a 4.5 GB session each is about 1.3 MB |
+| **Look, take one step, look again** | Recovery is the normal path. A repair costs three listings; for a 4.5 GB session each is about 1.3 MB |
 
 Only two things about a move are in the manifest: who is incoming, and a random number by which the second
 swap knows its own move. Without the number, the model retires a holder for a node that was named,
@@ -58,19 +58,36 @@ of 313. That includes the saving of the pings before a write.
 Simulated: a session of 16 blocks of 512 KiB loses two holders, one of them a spare, among nodes that have not met
 (`tests/scenarios/costs_test.cc`).
 
-| | messages | Get | List | Peek | pairs of nodes |
-|---|--:|--:|--:|--:|--:|
-| before | 785 | 332 | 161 | 146 | 113 |
-| after | 443 | 128 | 116 | 58 | 30 |
+| | messages | Get | List | Peek | hints | pairs of nodes |
+|---|--:|--:|--:|--:|--:|--:|
+| at first | 785 | 332 | 161 | 146 | | 113 |
+| Small fragments are fetched whole, a small session gets no helpers, and later passes leave the empty open extent alone | 443 | 128 | 116 | 58 | | 30 |
+| The seal names the new holders, the old ones are retired as soon as every task has succeeded, and a steward does not look at the extent that it has just opened | 317 | 128 | 43 | 28 | 31 | 30 |
+| **No check of a successor that has just agreed, and only a slot's nodes hear that its move has ended** | 289 | 128 | 43 | 13 | 18 | 30 |
 
-Small fragments are now fetched whole, and a small session gets no helpers. The mark is found a second time only if some
-holder has a header without its fragment, which is what a release leaves. Later passes leave the empty open extent alone.
-On real processes with TLS, such a repair took 863 packets in place of 1,283, where the aim was 750.
+**Measured** with TLS on 24 racks and an idle machine, in turn, for each of 300 such sessions when two racks die:
 
-Help first depended on what was left to rebuild. The end of a large repair then fell to one node, so it now depends on the
-session's size. We did not leave out the hints after the first swap (15 messages): a new holder with an old manifest takes its
-slot for garbage, and asks etcd. Nor does a pass ask a bare majority for the mark, which would put off the discovery of dead
-slots in order to save 14.
+| | packets | dials | CPU, ms |
+|---|--:|--:|--:|
+| `c66b8df` | 1,196, 1,454, 1,269 | 10 to 14 | 60, 67, 64 |
+| now | 588, 657, 647 | 4 | 31, 36, 38 |
+
+On eight cores of a busy machine the CPU time fell only to 0.63 to 0.70 of the old, and the last row of the first table made no
+difference that could be seen there.
+
+A count by kind in a simulated fleet of 300 nodes found three more causes. The mark that closes an extent, and the first append to the next
+one, each brought passes of their own. The spare slots were sent the headers that the new holder was about to get, each over a new
+connection. And a roll probed three spare racks. With the third row, a damaged session's requests there fell from 509 to 384,
+and its dials from 19 to 13.
+
+A repair now takes three writes to etcd in place of four, so retirements no longer need [a later turn](fleet.md#stewards-go-first).
+
+These were weighed and not built:
+
+- Using the listing from before the roll for the move. A holder may have gained a fragment since, which another steward's trim counts on.
+- Leaving out the last pass in place of the one before the retirement. `spec/freeing.pml` relies on a look after every change of holders.
+- Leaving out the roll's probes of the surviving holders (12 messages). They set the timeout for the others on a busy machine.
+- Rolling without a first look, if a holder is already known to be silent. In a large fleet, a steward rarely meets the same dead node twice.
 
 ## Who reads the block
 
