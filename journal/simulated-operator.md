@@ -72,6 +72,8 @@ client can survive that, so the documents now say to keep a seed, and the operat
 | three builds up to `a1cd73b` | 24,000 | 42,000,000 | 42012231: `ok-to-stop` missed a session between two stewards, and a block was lost. Cured |
 | `1285570` | 26,000 | 43,000,000 | the two below |
 | `1285570` | 6,000 | 44,000,000 | |
+| four builds from `16ac4a5` on | 80,000 | 51,000,001 | 51077200: a salvage never ended. Cured |
+| three builds from `c8eb695` to `dca1112` | 58,000 | 51,080,001 | |
 
 | seed | failure | cause |
 |---|---|---|
