@@ -66,7 +66,8 @@ Each was switched off in power, power-fast, storm and storm-kv (simulated, three
 | Serving listings when idle; two candidates for a new holder | Nothing here. The first is for busy machines, and the second keeps a slot off a node that has just died | Kept |
 | Bursts of hints | Nothing here, where sessions have few holders. Four tests failed, probably because the order of their events changed | Kept |
 
-That removed about 60 lines. The rest of `core/repair` is behaviour that the documents promise and that tests hold it to.
+With two small refactorings that removed about 70 lines, and [the savings in messages](repair.md#what-a-small-repair-costs) added as many.
+The rest of `core/repair` is behaviour that the documents promise and that tests hold it to.
 
 ## Code that said the same thing twice
 
