@@ -120,7 +120,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 10090948 was the mistake of the check after healing. It overwrote a block whose header the handle had not seen, gave no name, and expected the old one. The workload has always named such a block, and now the check does too.
 - Seeds 10026129 and 10042774: a session was rolled 25 times a second for minutes. Its stewards disagreed about which nodes were flapping, and each roll handed it to another. Only an extent that has records is now left for that reason. Test: `Fleet.StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForEver`.
 - Seeds 10041180 and 11151662: on full nodes the closed marks of earlier rolls, each with its successor, had used up the reserve for votes. The next one fitted on a minority only, so no reader could write it back. A full node now drops the successor from its vote once the extent is sealed, and the smallest arenas keep 4 KiB for votes, where they kept less than one such mark. Test: `Regression.TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes`.
-- Seed 11055103: a write was answered *fenced*, which is definite, although the next owner had read it. That owner had dropped the write's extent, so the old one did not find its record in the manifest and queued it again. Such a write now fails only as *in doubt*. Test: `Roll.AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt`.
+- Seed 11055103: a write was answered *fenced*, which is definite, although the next owner had read it. That owner had dropped the write's extent, so the old one did not find its record in the manifest and queued it again. The first cure made every such write *in doubt*, even if the extent had merely ended empty, so 3 of 200 attempts to overfill a cluster with a drained node were not told *full*. The owner now takes a new ballot, which tells the two apart. Tests: `Roll.AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt`, `Roll.AWriteWhoseExtentEndedEmptyStillFailsForSure`.
 - Seeds 11098200 and 11126586: on a slow link a write never ended. Its own bytes made a roll due, the roll gave up waiting for it after 200 ms, and it began again in the next extent. An extent is now rolled for its size only once it has a record. Test: `Roll.ASlowWriteThatFillsAnExtentIsNotSentAgainToOneAfterAnother`.
 - Seed 11037876: `recover` failed at once because its gateway had not yet heard of a node that was back. It now tries for 3 s, as a create does. Test: `Recover.WaitsAMomentForARackThatIsStillComingBack`.
 - Seed 11180832: a trim freed a demoted block's good spare fragments and kept one that was corrupt, which the scrubber had not reached yet. One reboot then lost the block. The slots now verify the fragments that a trim counts on. Test: `Freeing.ATrimDoesNotCountOnACorruptFragment`.

@@ -22,7 +22,7 @@ plant(AnOverwriteOfACriticalBlockIsSpreadLikeBulk AnAdoptedOverwriteOfACriticalB
 plant(HalfIsAMajority campaign core/paxos/rounds.cc
   [[++granted_ == needed_]] [[++granted_ == needed_ - 1]])
 plant(AWriteWhoseMarkWasSentFailsForSure campaign core/session/write/writer.cc
-  [[record.proposed || record.write.may_be_in_log ? in_doubt(error) : error]] [[error]])
+  [[record.proposed ? in_doubt(error) : error]] [[error]])
 
 # Pipelines
 plant(OnlyAFailedAppendFailsItsPipeline campaign core/session/write/writer.cc
@@ -80,7 +80,7 @@ plant(TheOwnerFollowsAMarkThatIsNotChosen campaign core/session/write/owner.cc
 plant(AFullNodeKeepsEverySuccessor TheClosedMarksOfManyRollsDoNotUseUpAFullNodesRoomForVotes
   core/holder/garbage_collector.cc [[vote.mutable_mark()->clear_successor();]] [[]])
 plant(ADroppedExtentProvesThatAWriteFailed AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt
-  core/session/write/writer.cc [[record.write.may_be_in_log |= ]] [[]])
+  core/session/write/owner.cc [[? follow(*view) : retake();]] [[? follow(*view) : follow(*view);]])
 plant(ASealTakesAnySuccessor ASuccessorWhoseNodesHaveFailedSinceItWasReservedIsPassedOver
   core/paxos/roll.cc
   [[std::ranges::find(successors, roll.successor(), &wire::Extent::id)]] [[successors.begin()]])

@@ -179,6 +179,21 @@ TEST(Roll, AnExtentThatCannotBeRolledStopsGrowingAndCanStillBeReadResumedAndTrun
   EXPECT_EQ(waiting.outcome(), "ok");
 }
 
+TEST(Roll, AWriteWhoseExtentEndedEmptyStillFailsForSure) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  GatePtr late = s.hold(requests(Request::kAccept) & from(a.host()));
+  const Future<uint32_t> appended = a.append("a0");
+  s.wait(100ms);
+  restart_empty(*s.holders()[13]);
+  ASSERT_TRUE(s.until_rolled_to(1));
+
+  const GatePtr stuck = s.hold(requests(Request::kPut) & from(a.host()));
+  late.reset();
+  EXPECT_EQ(appended.outcome(), "unavailable");
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre());
+}
+
 TEST(Roll, AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt) {
   Scenario s;
   ScriptedSession a = s.create("a");

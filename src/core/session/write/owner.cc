@@ -73,8 +73,11 @@ void Owner::find_final_mark() {
   watch_rival(context_.runtime.clock.now());
   reload_ =
       context_.catalog_client.reload(log_.manifest(), Freshness::kMaybeStale, [this](auto view) {
-        if (view && open_extent(view->manifest()).position() > slots_->extent().position())
-          follow(*view);
+        const wire::Extent& ours = slots_->extent();
+        if (!view || open_extent(view->manifest()).position() <= ours.position()) return;
+        // An extent that has left the manifest either ended empty, or a later owner has dropped it.
+        // Then the records in flight may have been in the log, and only a new ballot tells which.
+        find_extent(view->manifest(), ExtentId{ours.id()}) ? follow(*view) : retake();
       });
 }
 

@@ -213,8 +213,7 @@ void Writer::start_next() {
   if (!plan && !write.timeout) return outbox_.post(std::move(write.done), plan.error());
   if (!plan) {
     note_failure(plan.error());
-    outbox_.post(std::move(write.done),
-                 write.may_be_in_log ? in_doubt(plan.error()) : plan.error());
+    outbox_.post(std::move(write.done), plan.error());
     return fail_queued(0, last_failure_);
   }
   if (!*plan) return outbox_.post(std::move(write.done), write.change.index);
@@ -312,9 +311,6 @@ void Writer::on_open() {
   while (!records_.empty()) {
     context_.runtime.counters.add("write.sent_again");
     Record& record = records_.back();
-    // If its extent has left the manifest, either that ended empty, or a later owner has dropped it
-    // and we are about to be fenced. In the second case the record may have been in the log.
-    record.write.may_be_in_log |= record.proposed && !find_extent(log_.manifest(), record.extent);
     if (!record.given_up) queue_.push_front(std::move(record.write));
     drop_last_record();
   }
@@ -339,7 +335,7 @@ void Writer::on_fenced() {
 void Writer::fail_queued(size_t first, const Error& error) {
   for (size_t i = first; i < queue_.size(); ++i) {
     if (queue_[i].to_promote) promotion_ = nullptr;
-    outbox_.post(std::move(queue_[i].done), queue_[i].may_be_in_log ? in_doubt(error) : error);
+    outbox_.post(std::move(queue_[i].done), error);
   }
   queue_.resize(first);
 }
@@ -386,7 +382,7 @@ void Writer::fail(size_t first_record, size_t first_queued, const Error& error) 
   for (size_t i = first_record; i < records_.size(); ++i) {
     Record& record = records_[i];
     outbox_.post(std::exchange(record.write.done, nullptr),
-                 record.proposed || record.write.may_be_in_log ? in_doubt(error) : error);
+                 record.proposed ? in_doubt(error) : error);
     record.write.deadline = nullptr;
     record.given_up = true;
   }

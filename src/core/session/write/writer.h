@@ -41,7 +41,6 @@ class Writer : Owner::Listener {
     std::optional<Duration> timeout;
     Callback<uint32_t> done;
     Pending deadline;
-    bool may_be_in_log = false;  // An earlier record of it may be, so no failure is definite.
     std::optional<std::vector<uint32_t>> to_promote;  // Of a truncation, once it is next in line.
   };
 
