@@ -369,6 +369,24 @@ TEST_F(Readiness, AndForAsLongAsTheNextStewardHasNotHeardOfIt) {
   EXPECT_FALSE(may_stop(""));
 }
 
+TEST_F(Readiness, ButNotForASessionThatIsLostAndWhoseNextStewardHoldsNothing) {
+  start({.racks = 14});
+  leave("s", 1, 1);
+  run_for(10s);
+  Node& first = steward("s");
+  for (Node& node : cluster().nodes()) node.crash();
+  first.power_off();
+  for (Node& node : cluster().nodes()) {
+    node.lose_witness();
+    if (&node != &first) node.start();
+  }
+  run_for(30s);
+  ASSERT_NE(&steward("s"), &first);
+  first.power_on();
+  EXPECT_TRUE(gets_ready(first)) << first.server().waiting_for();
+  EXPECT_TRUE(within(1min, [&] { return status().lost_blocks() > 0; }));
+}
+
 TEST_F(Readiness, AStewardThatHasRestartedVouchesForNothingBeforeItHasLooked) {
   start();
   leave("s", 0, 1);

@@ -272,9 +272,11 @@ void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) cons
   for (const auto& [session, timer] : handed_over_) {
     const ManifestRead* read = ctx_.cache.find(session);
     if (managed_.contains(session)) continue;
-    if (!read || (read->manifest && names_any(*read->manifest, is_stopping))) {
-      add_unchecked(session, safety);
-    }
+    if (read && !(read->manifest && names_any(*read->manifest, is_stopping))) continue;
+    // No steward objects to a session that has lost its majority for good. It may also have no next
+    // steward, because a holder without a vote may hold nothing.
+    if (read && !may_regain_a_majority(open_extent(*read->manifest), ctx_.membership)) continue;
+    add_unchecked(session, safety);
   }
 }
 
