@@ -85,11 +85,11 @@ TEST_P(DscpOnTheWire, LongTrafficHasTheMarksOfItsClassAndTheSharedConnectionKeep
   std::vector<std::byte> long_read(kLongRunBytes + 1);
   for (size_t traffic = 0; traffic < kTrafficClasses; ++traffic) {
     const wire::Request request = numbered(1, kOneOfEachClass[traffic]);
-    do {
+    for (int calls = 0; calls < 100 && count("net.dials") == traffic; ++calls) {
       run_for(kLongRunTime / 8);
       await(start(to, request, {{}, long_read}));
-    } while (count("net.dials") == traffic);
-    EXPECT_EQ(count("net.dials"), traffic + 1);
+    }
+    ASSERT_EQ(count("net.dials"), traffic + 1);
     Capture::Marks sent = requests.take(server->port());
     Capture::Marks answered = replies.take(server->port());
     const size_t outbound = std::array{0, 1, 0, 0, 4}[traffic];  // Streams ask as interactive.

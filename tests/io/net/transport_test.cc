@@ -54,8 +54,10 @@ TEST_F(Calls, LongTrafficMovesToAConnectionOfItsOwnWhereItHoldsUpNoVote) {
   const PlainSocket server;
   const Address to = at_port(server.listen_anywhere(8));
   const auto piece = pattern(kLongRunBytes / 2);
+  const Time began = now();
   for (int i = 0; i < 3; ++i) start(to, numbered(1, wire::WRITE), {piece, {}});
-  EXPECT_EQ(count("net.dials"), 1) << "many bytes in a short time are not long traffic";
+  // Many bytes in a short time are not long traffic. On a busy machine the time may not be short.
+  EXPECT_TRUE(count("net.dials") == 1 || now() - began > kLongRunTime);
   run_for(2 * kLongRunTime);
   start(to, numbered(1, wire::WRITE));
   EXPECT_EQ(count("net.dials"), 2);
