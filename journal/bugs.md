@@ -156,6 +156,7 @@ Found by [the simulator](simulator.md), unless it says *by reading*. The tests a
 - Seed 42012231: `ok-to-stop` said yes during a repair, and the reboot lost a block. Two rolls gave the session to another steward and back. Each time the survey asked again only the steward that had objected, which by then had handed it over. A steward now objects until it is relieved ([safe to stop](safe-to-stop.md)). Test: `Readiness.AStewardStillObjectsJustAfterItHasHandedOverASessionThatMayBeShort`.
 - By reading: a steward that had restarted vouched for a session of one extent before it had looked, and an old steward stopped objecting before the new one had heard of the session. Tests: `Readiness.AStewardThatHasRestartedVouchesForNothingBeforeItHasLooked`, `Readiness.AndForAsLongAsTheNextStewardHasNotHeardOfIt`.
 - Seed 2235: a node never got ready. All holders of a session had lost their votes. The first to return became its steward, and handed it to one that returned empty and so could not take it on. The former steward objected for ever, although no steward objects to a session that is lost. Now it does not either. Test: `Readiness.ButNotForASessionThatIsLostAndWhoseNextStewardHoldsNothing`.
+- Seed 52004318: an append timed out in a healthy cluster. Its client had been idle while 8 of its 12 seeds were replaced. Their silence made it blame itself, so it waited 6 s for each further gateway. A request now waits that long only once. Test: `GatewayTest.ARequestWaitsOutItsPatienceOnceAndNotForEachGatewayThatIsGone`.
 - Seed 43012659: an `open` that was refused twice went on with ballots, each of which was out of date after its backoff, so frequent resumes starved it. So they could a deletion or a steward's roll. A reader now looks again for as long as its rivals move, and the others follow a refusal with a fresh ballot at once. Tests: `Open.ThatHasBackedOffIsNotStarvedByResumes`, and the same of `Delete`.
 - A critical write with 11 fragments stored timed out if all other slots answered pings and no writes, because one of them was always being tried again. Test: `Write.ThatHasKeptItsPromiseStopsTryingNodesThatAnswerOnlyPings`.
 - A write that fell short of a fragment stayed so until the routine pass if its owner could not reach the steward, which meanwhile overstated the margin. The slots that accept such a mark now tell the steward. Test: `Receipts.AShortAppendIsCompletedWithinSecondsAlthoughItsWriterCannotReachTheSteward`.

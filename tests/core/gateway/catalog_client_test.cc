@@ -68,6 +68,28 @@ TEST_F(ManyRequests, GatewaysThatAllCountAsSilentAreAskedInTurn) {
   EXPECT_EQ(asked.size(), nodes.size());
 }
 
+// So many silent nodes make the client blame itself, as when it was idle while they were replaced.
+TEST_F(GatewayTest, ARequestWaitsOutItsPatienceOnceAndNotForEachGatewayThatIsGone) {
+  start(12);
+  std::vector<Address> seeds;
+  for (const auto& node : nodes) seeds.push_back(node->self.address());
+  Peers peers{client.runtime(), client};
+  CatalogClient catalog_client(peers, seeds);
+  std::set<const sim::Host*> gone;
+  const sim::GatePtr held = world.network().hold([&](const sim::Packet& packet) {
+    if (packet.from == &client.host() && gone.size() < 10) gone.insert(packet.to);
+    return packet.from == &client.host() && gone.contains(packet.to);
+  });
+  wire::Manifest manifest;
+  manifest.set_name("s");
+  manifest.set_id(1);
+  bool answered = false;
+  const Pending question =
+      catalog_client.prepare(manifest, {}, [&](const auto&) { answered = true; });
+  world.run_for(3 * flow::kPatience);
+  EXPECT_TRUE(answered);
+}
+
 TEST_F(ManyRequests, AChangeStaysWithAGatewayThatIsBusyAndLeavesItOnceItIsSilent) {
   const sim::GatePtr held = world.network().hold(sim::requests(wire::Request::kPrepare));
   wire::Manifest manifest;

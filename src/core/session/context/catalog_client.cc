@@ -38,6 +38,7 @@ class CatalogClient::HedgedRequest : public Operation {
       : catalog_client_(catalog_client),
         clock_(catalog_client.peers_.runtime().clock),
         request_(std::move(request)),
+        began_(clock_.now()),
         done_(std::move(done)),
         followed_(catalog_client.preferred_),
         next_(followed_) {
@@ -138,11 +139,21 @@ class CatalogClient::HedgedRequest : public Operation {
     finish(done_, reply);
   }
 
+  // A process that blames itself calls a late gateway only overdue. A request allows for that once,
+  // and not for each gateway, because most of them may have been replaced while the client was
+  // idle.
+  bool seems_gone(const Attempt& attempt, Time now) const {
+    const PeerHealth health = attempt.peer->health(now);
+    const bool is_mute =
+        health == PeerHealth::kOverdue && attempt.peer->last_heard() < attempt.sent;
+    return health == PeerHealth::kSilent || (is_mute && now - began_ >= flow::kPatience);
+  }
+
   bool needs_another(Time now) {
     bool any_alive = false;
     for (const Attempt& attempt : attempts_) {
       Peer& gateway = *attempt.peer;
-      if (gateway.health(now) == PeerHealth::kSilent) continue;
+      if (seems_gone(attempt, now)) continue;
       if (is_cheap() && gateway.last_heard() == Time::min()) continue;
       // A gateway may die while the request waits there.
       if (gateway.last_heard() < now - kGatewaySlowAfter) gateway.ping();
@@ -188,6 +199,7 @@ class CatalogClient::HedgedRequest : public Operation {
   CatalogClient& catalog_client_;
   Clock& clock_;
   const wire::Request request_;
+  const Time began_;
   ReplyHandler done_;
   size_t followed_;
   size_t next_;
