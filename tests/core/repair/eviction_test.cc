@@ -96,6 +96,23 @@ TEST_F(Eviction, AClusterThatIsOfferedThreeTimesItsMemoryKeepsTheNewestAndAllTha
   }
 }
 
+// Its attempts to roll once used up the budget for lateness, and then paused for seconds.
+TEST_F(Eviction, AWriteKeepsAskingForRoomThoughOneOfItsNodesIsSilent) {
+  start();
+  store("old").close();
+  ScriptedSession kept = create("kept", {});
+  ASSERT_EQ(fill_up(kept), "full");
+  const GatePtr deletion = cluster().network().hold(requests(Request::kPromise) &
+                                                    ~from(cluster().client("writer").host()));
+  run_for(kMinIdle + 1s);
+  holders("kept")[0]->process().pause();
+  const auto waiting = kept.append(text_of("more", kLargeBlockBytes));
+  run_for(4s);
+  const uint64_t attempts = count("owner.stuck");
+  run_for(2s);
+  EXPECT_GT(count("owner.stuck") - attempts, 10);
+}
+
 TEST_F(Eviction, NothingGoesWhileThereIsRoom) {
   start();
   offer(sessions_that_fit() / 2, 0s);

@@ -67,12 +67,13 @@ bool Roller::is_due() const {
          records >= limits.extent_records || owner_.slots().unfit(bad_after_).any();
 }
 
-// A roll away from silent nodes is a reaction to lateness, and the dearest one.
+// A roll away from silent nodes is a reaction to lateness, and the dearest one. A roll away from
+// full nodes is needed whether or not another is late.
 bool Roller::is_affordable(bool is_due) {
   const Time now = context_.runtime.clock.now();
   const std::optional<Time> since = std::exchange(due_since_, std::nullopt);
   Slots& slots = owner_.slots();
-  if (!is_due || !slots.is_any_late()) return is_due;
+  if (!is_due || !slots.is_any_late() || slots.is_short_of_room()) return is_due;
   if (context_.peers.may_react(2 * slots.size(), now - since.value_or(now))) return true;
   due_since_ = since.value_or(now);
   return false;
