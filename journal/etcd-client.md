@@ -83,6 +83,7 @@ were patched to pace themselves as 4,000, and a tenth of the etcd. Every run wit
 | All else, but changes go to another gateway after 1 s | Four times slower: 6,466 writes for 4,297 |
 | A timeout without progress does not count, so that an outage causes no rest | With reads 23 times slower, no change was ever made. Now it counts, and one read stays out to end the rest when etcd is back |
 | Only writes lower the estimate | Changes that needed no write kept an old one, and a few sessions ended 15 s after the others |
+| A gateway that is cut off from etcd keeps the changes that wait for a turn | Among 4,000 members, a creation that met one took 15 s. Now it refuses them, and that takes 3 s |
 | 250 or 300 changes under way in place of 500, or a threshold of 100 ms | No better |
 
 What remains: a steward gives up a change after 15 s and scans again, which is part of the waste at ten times. Creations and deletions wait

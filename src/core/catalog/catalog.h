@@ -101,6 +101,7 @@ class Catalog {
 
   // See WritePacer. Background updates, proofs and `try_a_write` wait for a turn by themselves.
   [[nodiscard]] Pending in_turn(Urgency urgency, std::function<Pending()> begin);
+  bool is_cut_off() const { return client_.is_cut_off(); }
 
   // Finds out whether etcd takes writes, and changes nothing. The error is kFull if etcd is full.
   // Its history is then compacted, so that an operator can release that space.

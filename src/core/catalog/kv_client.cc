@@ -282,7 +282,8 @@ Pending KvClient::compact(Revision before, Callback<Ok> done) {
 void KvClient::measure(int reads_left) {
   const auto on_end = [this, reads_left, sent = runtime_.clock.now()](const Result<KvReply>&) {
     const Duration taken = runtime_.clock.now() - sent;
-    if (taken >= kEtcdDeadline) return measure(2);
+    is_cut_off_ = taken >= kEtcdDeadline;
+    if (is_cut_off_) return measure(2);
     if (reads_left > 1) return measure(reads_left - 1);
     measuring_ = nullptr;
     pacer_.set_delay(taken);

@@ -27,6 +27,8 @@ class KvClient {
 
   // Whatever may write should begin in its turn.
   WritePacer& pacer() { return pacer_; }
+  // Whether a call has timed out, and since then no member has answered even a cheap read in time.
+  bool is_cut_off() const { return is_cut_off_; }
 
   void set_fleet_size(uint64_t nodes) { fleet_size_ = nodes; }
   uint64_t fleet_size() const { return fleet_size_; }
@@ -59,6 +61,7 @@ class KvClient {
   size_t in_flight_ = 0;
   size_t background_in_flight_ = 0;
   uint64_t fleet_size_ = 0;
+  bool is_cut_off_ = false;
   Pending measuring_;
   WritePacer pacer_{runtime_, fleet_size_};
 };

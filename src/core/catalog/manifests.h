@@ -80,6 +80,7 @@ class Manifests {
   [[nodiscard]] Pending in_turn(std::function<Pending()> begin) {
     return catalog_.in_turn(Urgency::kForeground, std::move(begin));
   }
+  bool is_cut_off_from_etcd() const { return catalog_.is_cut_off(); }
   [[nodiscard]] Pending try_a_write(Callback<Ok> done) {
     return catalog_.try_a_write(std::move(done));
   }

@@ -146,9 +146,19 @@ void Gateway::handle(const Request& request, Responder respond) {
   const uint64_t number = ++jobs_started_;
   Job& job = jobs_[number] = {number, request, std::move(respond)};
   if (!changes_a_manifest(request)) return start(job);
+  refuse_once_cut_off(job);
   job.turn = manifests_.in_turn([this, &job] {
     start(job);
     return Pending();
+  });
+}
+
+// A node that cannot reach etcd rests as if etcd were swamped, and its turns would only fail. The
+// caller would wait for them, although another gateway may do the work at once.
+void Gateway::refuse_once_cut_off(Job& job) {
+  job.step = runtime_.clock.after(kEtcdDeadline, [this, &job] {
+    if (!manifests_.is_cut_off_from_etcd()) return refuse_once_cut_off(job);
+    answer(job, reply_of(Reply::UNAVAILABLE, "etcd does not answer this node"));
   });
 }
 

@@ -40,6 +40,7 @@ class Gateway {
     Pending step;
   };
 
+  void refuse_once_cut_off(Job& job);
   void start(Job& job);
   void lookup(Job& job, Consistency consistency);
   void prepare(Job& job);

@@ -6,6 +6,7 @@
 
 #include "core/catalog/fleet_pace.h"
 #include "core/catalog/registrar.h"
+#include "core/session/tuning.h"
 #include "core/store/storage.h"
 #include "tests/core/repair/rig.h"
 
@@ -194,6 +195,22 @@ TEST_F(Crowd, BusyMachinesPutOffTheirTurnsAndStillFinish) {
   EXPECT_FALSE(all_are_whole());
   run_for(35s);
   EXPECT_TRUE(all_are_whole());
+}
+
+// Such a node takes etcd for very slow, and rests for 22 s between changes.
+TEST_F(Crowd, ChangesDoNotWaitForTheirTurnAtGatewaysThatAreCutOffFromEtcd) {
+  std::vector<Host*> etcd;
+  for (int member = 0; member < cluster().etcd().size(); ++member)
+    etcd.push_back(&cluster().etcd().host(member));
+  std::vector<Host*> cut_off;
+  for (int node = 0; node < 4; ++node) cut_off.push_back(&cluster().nodes()[node].host());
+  const GatePtr cut = cluster().network().cut(cut_off, etcd);
+  for (int session = 0; session < 60; ++session) {
+    const std::string name = std::to_string(session);
+    const Duration began = cluster().world().now();
+    ASSERT_TRUE(ScriptedSession::create(cluster().client(name), name, {}).ok());
+    EXPECT_LT(cluster().world().now() - began, kGatewaySlowToChangeAfter) << name;
+  }
 }
 
 using LongBacklog = RepairTest;
