@@ -151,6 +151,19 @@ when the turns of 6,000 sessions came at once, [20 real machines](real-fleet.md)
 On 200 machines, about 40% of the turns were put off. Repair took 48 s, and others' read p99 stayed under twice the usual. We did not run that
 size without the rule, and the simulator, whose machines were busy for only 2% of the turns, cannot say how much of that is its doing.
 
+**The rule is also the tail of the fleet's repair.** A turn that was put off stays put off when the machine calms down, so one late turn on a busy
+machine makes repair end after three times the backlog. The paused node's return adds only 0.2 s to the backlog. Simulated, with one seed, on 60 racks of 20
+nodes with 18,000 sessions, of which 4,265 had a turn put off:
+
+| A turn on a busy machine | repair ended, s | others' reads during it, p50 and p99, ms |
+|---|--:|--:|
+| is taken | 21 | 15, 95 |
+| goes to twice as long, and to three times if the machine is still busy then | 30 | 11, 67 |
+| **goes to three times as long** | 43 | 9, 57 |
+
+The worst five seconds were the same in all three, and a longer repair dilutes them, so the last column overstates the difference. The second look
+is one more rule, and has not run on real machines, while 43 s is within the aim. So it was left out.
+
 ## What the slow calls of power-fast wait for
 
 **They wait for the resumes of the first half second, and not for repair.** The failure displaces twelve sessions of 100 MiB, which resume
