@@ -197,6 +197,26 @@ TEST_F(Crowd, BusyMachinesPutOffTheirTurnsAndStillFinish) {
   EXPECT_TRUE(all_are_whole());
 }
 
+// Bulk blocks have no margin left then, although only one holder is down.
+TEST_F(Crowd, SessionsDoNotWaitIfOneHolderIsDownAndAnotherHasComeBackEmpty) {
+  for (int session = 0; session < 10 * kSessions; ++session) leave(std::to_string(session), 0, 1);
+  run_for(5s);
+  Node& emptied = cluster().nodes()[1];
+  Node& dead = cluster().nodes()[2];
+  for (Node& node : cluster().nodes()) node.host().extra_delay = 1us;
+  report_failures(100);
+  run_for(4s);  // Until everybody knows of those, so that the turns are long.
+  emptied.power_off();
+  emptied.power_on();
+  run_for(3s);
+  dead.power_off();
+  const auto all_have_margin = [&] {
+    return std::ranges::all_of(written_, [&](auto& entry) { return copies(entry.first)[0] > 8; });
+  };
+  ASSERT_FALSE(all_have_margin());
+  EXPECT_TRUE(within(8s, all_have_margin));
+}
+
 // Such a node takes etcd for very slow, and rests for 22 s between changes.
 TEST_F(Crowd, ChangesDoNotWaitForTheirTurnAtGatewaysThatAreCutOffFromEtcd) {
   std::vector<Host*> etcd;
