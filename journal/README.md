@@ -76,7 +76,7 @@ finished experiments that have been removed since.
 - [checker](checker.md): checking histories without a search.
 - [lab](lab.md): shaped links that do not flatter, delay without netem, and priorities.
 - [real-machines](real-machines.md): runs without a coordinator, a capped link, a longer round trip, and cold resumes beside plain TCP.
-- [real-fleet](real-fleet.md): from 25 machines to 4,000 nodes on 200, two of which collapsed.
+- [real-fleet](real-fleet.md): from 25 machines to 4,000 nodes on 200, where two machines collapsed, and later none.
 - [upkeep](upkeep.md): standard terms, documents that are tested, and a `make test` of one build.
 
 ## Logs of runs

@@ -97,3 +97,28 @@ One idle machine with fast links, under `--costs lab/fleet/costs/one-machine.tom
 
 The real machines' reads took twice as long as among 20, even before the fault, and the model has nothing that would cause that. We did not trace the
 misses. Likely causes are that it drops no packets, and charges a steward's planning nothing.
+
+## With the costs of TLS
+
+The usual costs had been those of a hot loop in the clear: 2.5 µs for a message, 40 µs for a connection, and 0.31 ns for a byte. They are now what real processes pay with TLS, and a node has workers as a client has.
+
+| at each end | usual | from | virtual machines |
+|---|--:|---|--:|
+| a message, and a wake-up | 18 and 15 µs | the fit to one machine above. It predicts 2.6 ms for an occasional read, which took 2.7 | 62 and 10 µs |
+| a connection | 300 µs | the same, of which [the handshake](handshakes.md) is 180 | 400 µs |
+| a byte sent, and received | 1.0 and 0.75 ns | [a node at 25 Gbit/s](tls-records.md), and the fit | 3.4 ns |
+
+The last column is a least-squares fit of the machines' busy time to their counters, in two runs with three racks lost. It left 0.75 of a core unexplained, so the model's machines have three cores.
+Nothing was fitted to a latency. Each cell is measured / simulated with the code of `7fdf039`, in ms, and bold is more than 25% off.
+
+| | 20 racks, one lost | 20 racks, three lost | 200 racks, seed 2701 |
+|---|--:|--:|--:|
+| Resume p50 | 741 / 810 | 2,207 / 2,488 | 1,057 / 893 |
+| Resume p99 | 1,139 / 928 | 2,564 / 2,785 | **2,297 / 1,505** |
+| Read p50 before | 7.2 / 6.4 | 8.5 / 6.4 | **12 / 6.4** |
+| Read p99 before | 25 / 22 | **37 / 21** | **70 / 20** |
+| Read p99 in the storm's 5 s | **293 / 503** | **1,682 / 2,181** | **336 / 441** |
+| Repair ended, s | | **75 / 38** | 48 / 43 |
+
+The model's machines are all alike, and lose no time to a hypervisor, which is [what made the real tails](real-fleet.md#200-machines-again).
+With these costs the target misses bounds that it had met, as [the page on scaling](../docs/operating/scaling.md#what-was-simulated) shows.

@@ -1,7 +1,7 @@
 # The whole fleet on real processes
 
-**4,000 nodes on 200 machines settled in 16 s, and repaired three racks within a minute. The run was not clean, because two overloaded machines
-collapsed.** No read returned wrong bytes in any run on the way there.
+**4,000 nodes on 200 machines [ran clean](#200-machines-again) through three lost racks, a storm, a flapping rack and two throttled machines.** The storm's p99 was 2.1 s, and
+repair took 45 s. In the first run at that size it was 4.7 s, and two overloaded machines collapsed. No read returned wrong bytes in any run.
 
 All figures are measured, with TLS and `tools/lab follow --inject`, on virtual machines of four cores. Traffic goes through a tunnel in user space,
 so a round trip takes about 2 ms, bare TCP gives about 230 MB/s, and a message costs roughly 0.4 ms of processor time. Speeds vary between machines
@@ -122,8 +122,7 @@ took 3,500 writes a second at its peak, on two cores of a member.
 
 Machine 73 fell behind at 2 s, before any fault, and machine 33 at 109 s, after its host had taken half of its cores for several seconds. What began it on 73 is not known.
 On both, retransmissions rose first, to thousands a second. Then connections timed out, and the processes opened up to 13,000 sockets a second, which
-filled the tunnel. Neither machine recovered in the minutes that remained. No other machine followed them. [Dials are now paced](connections.md#dialling-when-everything-is-silent),
-which has not been tried at this size.
+filled the tunnel. Neither machine recovered in the minutes that remained. No other machine followed them. Pacing the dials did not cure that, but [the rules on lateness](lateness.md) did.
 
 So four racks were out at 20 s, and later five. The checker knew of three. It reported 183 blocks of 20 sessions as lost within the tolerance, and 190 as in too few racks.
 Each of those blocks had a slot on machine 73. With the two machines added to the fault log as cut off, the same check of those sessions finds no violation. Repair had kept
@@ -140,7 +139,7 @@ Stopping the clock in the queue would let a call outlast its timeout. [The limit
 
 ## 20 machines again
 
-**With one rack lost, resumes take less than half as long as with `c66b8df`. With three lost, 16 calls still timed out.** These runs alternated on the same 20
+**With one rack lost, resumes take at most half as long as with `c66b8df`. With three lost, 16 calls timed out in the first series, and none in the second.** The first series' runs alternated on the same 20
 machines of four cores, after [the rules on lateness](lateness.md) had come in. They are fleet-flap.toml cut short: the fault comes at 10 s, and no rack flaps. In the
 runs marked "capped", one machine's link had 5 Mbit/s for 10 s, from about 50 s on.
 
@@ -156,6 +155,57 @@ runs marked "capped", one machine's link had 5 Mbit/s for 10 s, from about 50 s 
 
 \* With the changes of `f75e5e3` and `fa6dabe`. The runs of `c66b8df` and the one of 25 s had no last inspection or read-back, so the checker has not judged them.
 
-With three racks lost, a read of a lost block waited 2.9 s for its verdict at the median, and 24 s at the p99. The 16 were reads that ran out
-of their 30 s. Half were of blocks that other calls reported as lost, and the unfinished read-back leaves the rest unexplained.
-The old code was not run with three racks on these machines. On others it had [149 timeouts](#20-machines) and a resume p99 of 13.2 s.
+Half of the 16 were reads of blocks that other calls reported as lost, and the unfinished read-back leaves the rest unexplained. Repair after one rack
+is slow only because it waits out [its grace](repair-grace.md), which we first mistook for yielding.
+
+The second series had the fault at 15 s, and arenas of 384 MiB. No run had a violation. Those marked † ended without the last inspection and read-back. `6b136e1` and `21ea03b` stand for
+those changes on a slightly earlier base, with counters of requests added.
+
+| code | racks lost, seed | resume p50, p99, s | others' read p99, worst 5 s, ms | failed calls | outcome |
+|---|---|---|--:|--:|---|
+| `16ac4a5` | 1, 22, capped | 0.78, 1.5 | 322 in the storm | 0 | **Clean** |
+| `c66b8df`† | 1, 22 | 2.0, 3.0 | 1,022 | 0 | |
+| `21ea03b`† | 1, 24 | 0.74, 1.1 | 293 | 0 | |
+| `c66b8df`† | 1, 24 | 2.0, 2.8 | 1,016 | 0 | |
+| `21ea03b`† | 1, 25 | 0.81, 1.4 | 378 | 0 | The old code's run with this seed was void, because it began before this one had ended |
+| `32025e5` | 1, 25, and then another flaps | 0.70, 1.0 | 505 | 0 | **Clean** |
+| `16ac4a5` | 3, 21 | 2.2, 2.6 | 1,682 | 0 | **Clean**, with repair over after 75 s. A verdict of *lost* took up to 25 s, which led to [a bound](lost-verdicts.md#how-long-a-verdict-was-withheld) |
+| `6b136e1`†, `21ea03b`† | 3, 23 | 1.9, 2.3 and 1.9, 2.4 | 1,204 and 1,305 | 0 | Verdicts took up to 16 and 19 s |
+| `c66b8df`† | 3, 23 | 6.5, 10.6 | failed | **37** | |
+| `b45c792` | 3, 26, other machines | 2.2, 5.9 | 2,506 | 0 | A verdict took 28 s. 16,991 blocks were degraded after 85 s, and the read-back ran out of time with 134 calls open |
+
+In the last run one machine's host took up to half of its cores. It had fallen behind in the preload, so it was the emptiest, and **was given twice its share of the repair**, which it was
+still working off. Placement knows how full a node is, but not how slow.
+
+## 200 machines again
+
+There were two runs of scale/fleet-flap.toml, with arenas of 384 MiB. Late in each, two machines' links had 5 Mbit/s for 10 s.
+
+| | aim | `32025e5`, seed 2701 | `3ce378c`, seed 2702 |
+|---|---|---|---|
+| violations | 0 | 152, explained below | **0** |
+| failed calls, of 1.36 million, and blocks degraded at the end | 0 | 0 | **0** |
+| sessions that lost bulk blocks, with everything read back | at most 60 | 13 | 6 |
+| the capped machines were timely again after | 15 s | 4 s | 5 s |
+| repair of the three racks | 60 s | 48 s | 45 s |
+| resume p50, p99 | p99 at most 1.5 times that on 20 racks | 1.06 s, 2.30 s | 1.07 s, 2.14 s |
+| the same bytes over bare TCP, p50, p99 | | 0.43 s, 1.11 s | 0.44 s, 1.63 s |
+| others' read p99 in the 15 s before the fault | | 70 ms | 55 ms |
+| in the storm's 4 s | | 355 ms | 356 ms |
+| from then until repair ended, and in its first 5 s | twice the usual | 88 ms, 124 ms | 59 ms, 81 ms |
+| connections of a node, mean | | 1,079 | 1,025 |
+
+The report's own figure for before the fault is about twice as high, because it includes the load's first seconds. Its end of repair is at 240 s, because it counts the flapping rack and the balancing after it.
+
+**The resume p99 misses its aim,** at 1.4 to 2.2 times the 1.0 to 1.5 s of the second series. Two things explain that, and neither is the cluster's size:
+
+- On 20 racks most resumes are of the lost rack's sessions, which read only their critical blocks, whereas on 200 most read everything. With the same mix and as many bytes on each machine, but
+  a third of the sessions, 20 other machines gave p99s of 2.0, 2.2 and 1.7 s, and medians of 0.6 to 0.8 s (`110d9de`, seeds 31 to 33).
+- The tail is the machines whose hosts were overloaded by the run itself. The four slowest lost 1.0 to 1.9 of their four cores during the storm, and a machine's median correlates with that loss at 0.64.
+
+**The 152 violations were the lab's.** Its recorder of etcd began after the nodes, which had compacted the history by then, so it recorded nothing, and the checker could excuse no loss. The ledgers show that each of
+those blocks had three of its ten fragments in the three racks. That 13 sessions were hit where 5.5 are expected was chance: among the 20,000 triples of racks that we drew from the same placement, 0.4% do as badly.
+The recorder now starts with etcd.
+
+**One node works harder than the rest.** The first by name surveys the cluster for every node that is not yet ready. It kept about 4,500 connections, and made up to 1,200 handshakes a second while the flapping rack was
+being filled again. That stopped by itself, about 45 s after the rack's last return. etcd peaked at 3,700 writes a second, on 2.3 cores of a member.

@@ -148,7 +148,7 @@ when the turns of 6,000 sessions came at once, [20 real machines](real-fleet.md)
 | Waiting until the machine is idle | Not built. The backlog would start together at each idle moment, and an inference server may never have one |
 | **A turn that comes on a busy machine is put off once, to three times as long after the failure** | Chosen. It needs no new time, and does nothing in a small cluster, whose turns are short |
 
-On 200 machines, about 40% of the turns were put off. Repair took 48 s, and others' read p99 stayed under twice the usual. We did not run that
+On 200 machines, a third or more of the turns were put off. Repair took 45 and 48 s, and others' read p99 stayed under twice the usual. We did not run that
 size without the rule, and the simulator, whose machines were busy for only 2% of the turns, cannot say how much of that is its doing.
 
 **The rule is also the tail of the fleet's repair.** A turn that was put off stays put off when the machine calms down, so one late turn on a busy
