@@ -81,6 +81,6 @@ finished experiments that have been removed since.
 
 ## Logs of runs
 
-- [performance-runs](performance-runs.md): the workloads on one machine, from the baseline to 0.1.0.
+- [performance-runs](performance-runs.md): the workloads on one machine, from the baseline on.
 - [comparison-runs](comparison-runs.md): beside Redis Cluster and Mooncake Store.
 - [scaling-runs](scaling-runs.md): up to 200 real machines, and 4,000 simulated nodes.

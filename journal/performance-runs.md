@@ -1,4 +1,4 @@
-# Runs of the workloads, up to 0.1.0
+# Runs of the workloads
 
 **With three racks silently dead and a node frozen, 0.1.0's slowest resume was ready in 1.07 to 1.31 times the wire time.** No run broke a
 promise, failed a call, lost a critical block or ended with one degraded. But other sessions felt faults more than their bounds allow, and a
@@ -67,3 +67,30 @@ Measured: the programs of `fdd2ae1`, seed 1, one run each, on an otherwise idle 
 Bold misses the workload's bound. Also missed were storm's median resume (1.62), storm-shallow's appends before any fault (p99 249 ms), and
 storm-fast's read amplification (1.09). Bare TCP's columns are from a **busy** machine and from Python's threads, so they decide nothing, and
 are no floor where they are above 2. In a full run of storm-far, repair took 50 times the wire time, which was not traced.
+
+## With TLS, after 0.1.0
+
+**Resumes with TLS are faster than at `c66b8df`, but storm-fast and storm-busy still miss their aims, and other sessions gain nothing.** These are
+`tools/lab run workloads/W.toml --tls --quick` with seeds 7301 to 7303, in turn on an otherwise idle virtual machine with 32 Zen 3 cores. No call failed and no
+promise was broken. Misses are in bold, and [what limits the storms](tls-records.md#what-is-left-of-a-storm-at-25-gbits) is described elsewhere.
+
+| | `c66b8df` | `dca1112` | Aim |
+|---|---|---|--:|
+| storm-fast: resume p99 | 2.28, 2.15, 2.50 | 1.86, 2.01, 1.98 | |
+| the same in the clear | 1.43, 1.57, 1.71 | 1.58, 1.63, 1.41 | |
+| the first over the second | 1.59, 1.37, 1.46 | **1.18, 1.23, 1.40** | 1.15 |
+| the median resume | 7.8, 6.9, 8.3 | **5.7, 6.2, 5.4** | 3.5 |
+| the same in the clear | 3.7, 3.7, 3.8 | 4.2, 3.0, 3.9 | |
+| others' reads in the worst 5 s | 2.1, 2.8, 1.9 | 3.5, 2.7, 3.3 | |
+| storm-busy: resume p99 | 1.59, 1.63, 1.64 | **1.38, 1.41, 1.42** | 1.3 |
+| others' reads in the worst 5 s | 11.0, 6.3, 4.5 | 5.6, 8.8, 9.0 | |
+| storm-shallow: resume p99 | 1.26, 1.25, 1.25 | 1.21, 1.21, 1.27 | |
+| the full state | 1.20, 1.18, 1.17 | 1.18, 1.15, 1.22 | |
+| the slowest append before the fault, ms | 80, 92, 109 | 79, 98, 87 | |
+| others' reads in the worst 5 s | 2.1, 2.1, 2.3 | 2.9, 2.4, **3.4** | 3 |
+| power-fast: others' reads during repair | 3.0, 4.0, 3.8 | **3.7, 4.4, 4.6** | 2 |
+| their appends | 3.8, 4.2, 2.4 | **4.5, 6.6, 4.4** | 3 |
+| repair over its wire time | 11.6, 11.0, 13.5 | 6.9, 7.5, 8.2 | |
+| A cold resume of 2 MiB with an append: CPU at both ends, ms | 131, 133, 127 | 51, 55, 52 | half |
+| Gbit/s that a node serves | 8.1, 8.4, 8.4 | 25.5, 29.8, 29.6 | 25 |
+| for each core that it uses | 8.1, 8.4, 8.4 | **7.7, 7.6, 7.5** | no less |
