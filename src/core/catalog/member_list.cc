@@ -105,6 +105,8 @@ void MemberList::take_over(KnownMember& peer, const wire::Rumour& rumour) {
     stays ? unindex(peer) : retire(peer);
   }
   ++members_version_;
+  const uint64_t before = peer.member().incarnation();
+  if (before != 0 && before != rumour.member().incarnation()) peer.emptied_at = clock_.now();
   peer.rumour = rumour;
   peer.replaced = rumour.member().forgotten();
   peer.up = false;

@@ -16,10 +16,11 @@ namespace shardkeep {
 
 struct KnownMember {
   wire::Rumour rumour;
-  bool up = true;              // A hint. Confirm it with a probe before acting on it.
-  bool presumed_dead = false;  // It is down, and no refutation can be expected any more.
-  bool replaced = false;       // It is forgotten, or a later member has its address, id or name.
-  uint64_t sequence = 0;       // When this copy last changed it.
+  bool up = true;                 // A hint. Confirm it with a probe before acting on it.
+  bool presumed_dead = false;     // It is down, and no refutation can be expected any more.
+  bool replaced = false;          // It is forgotten, or a later member has its address, id or name.
+  uint64_t sequence = 0;          // When this copy last changed it.
+  Time emptied_at = Time::min();  // When this copy saw its incarnation change.
 
   const wire::Member& member() const { return rumour.member(); }
   NodeId id() const { return NodeId{member().node()}; }

@@ -48,6 +48,8 @@ inline constexpr Duration kBannedFor = 20s;
 
 // The passes that may scan at once, to bound memory. Those that wait for tasks do not count.
 inline constexpr size_t kPassesAtOnce = 16;
+// A node that has come back without its memory is taken to lack its fragments for this long.
+inline constexpr Duration kTimeToRefill = 1min;
 // A busy machine spreads the turns of damaged sessions over this many times as long. That still
 // repairs the design's failure within a minute.
 inline constexpr int kSlowdownWhenBusy = 3;

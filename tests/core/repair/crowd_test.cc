@@ -233,6 +233,30 @@ TEST_F(Crowd, ChangesDoNotWaitForTheirTurnAtGatewaysThatAreCutOffFromEtcd) {
   }
 }
 
+// Sealed extents keep the old incarnations of holders that were filled again long ago.
+TEST_F(Crowd, SessionsStillTakeTurnsLongAfterARollingReboot) {
+  steer([](wire::Steer& s) { s.set_eager(true); });
+  for (int session = 0; session < 10 * kSessions; ++session) leave(std::to_string(session), 1, 0);
+  for (int node = 0; node < 19; ++node) {
+    cluster().nodes()[node].power_off();
+    cluster().nodes()[node].power_on();
+    run_for(40s);
+  }
+  run_for(2min);
+  ASSERT_TRUE(all_are_whole());
+  report_failures(100);
+  run_for(4s);
+  const uint64_t before = count("repair.rolls");
+  cluster().nodes().back().power_off();
+  run_for(5s);
+  cluster().nodes()[10].crash();  // It keeps its memory.
+  cluster().nodes()[10].start();
+  run_for(1s);
+  const uint64_t early = count("repair.rolls") - before;
+  run_for(20s);
+  EXPECT_LT(early, (count("repair.rolls") - before) / 2);
+}
+
 using LongBacklog = RepairTest;
 
 TEST_F(LongBacklog, SessionsTakeTurnsAndEachNeedsOnlyTheWritesThatItsTurnAllowsFor) {

@@ -20,9 +20,6 @@ bool has_a_holder_down(const wire::Manifest& manifest, const Membership& members
 // How many of the extent's holders are up, and still have their vote.
 int votes_of(const wire::Extent& extent, const Membership& membership);
 
-// Null unless the slot's holder is a member, in the incarnation that has the vote.
-const KnownMember* voter_of(const wire::Slot& slot, const Membership& membership);
-
 // Whether most of its holders still have their vote, up or not. Nodes that were forgotten or
 // replaced never answer, so a scan cannot tell that they are gone.
 bool may_regain_a_majority(const wire::Extent& open, const Membership& membership);

@@ -41,9 +41,8 @@ void Steward::on_health(const std::set<NodeId>& nodes) {
     const auto ours = managed_.find(session);
     if (ours == managed_.end()) continue;
     SessionRepairState& repair_state = ours->second.repair_state;
-    const bool was_whole = repair_state.changes_repaired == repair_state.changes++;
-    const auto may_be_empty = [&](NodeId node) { return !was_whole || nodes.contains(node); };
-    repair_state.schedule.take_turn_by(turn_of(*read.manifest, may_be_empty), ctx_.now());
+    ++repair_state.changes;
+    repair_state.schedule.take_turn_by(turn_of(*read.manifest), ctx_.now());
     schedule_pass_now(ours->second);
   }
   const size_t members = ctx_.membership.member_list().by_name().size();
@@ -143,13 +142,13 @@ void Steward::tell_of_loss(const std::string& session, ManagedSession& managed) 
 }
 
 // Damaged sessions are spread over the time that etcd needs for all of them. Those that have lost
-// more than one slot of an extent go first. A holder that has lost its memory counts too, unless it
-// is known to have been filled again, which the manifest does not show.
-Time Steward::turn_of(const wire::Manifest& manifest,
-                      const std::function<bool(NodeId)>& may_be_empty) const {
+// more than one slot of an extent go first. A holder that has lately come back empty counts too.
+Time Steward::turn_of(const wire::Manifest& manifest) const {
   const auto is_lost = [&](const wire::Slot& slot) {
-    const NodeId node{slot.holder().node()};
-    return !ctx_.membership.is_up(node) || (!voter_of(slot, ctx_.membership) && may_be_empty(node));
+    const KnownMember* holder = ctx_.membership.find(NodeId{slot.holder().node()});
+    return !holder || !holder->up ||
+           (holder->emptied_at > ctx_.now() - kTimeToRefill &&
+            holder->member().incarnation() != slot.holder().incarnation());
   };
   for (const wire::Extent& extent : manifest.extents()) {
     if (std::ranges::count_if(extent.slots(), is_lost) > 1) return ctx_.now();
@@ -194,8 +193,7 @@ void Steward::reconsider(const std::string& session) {
     // The last steward may have failed along with many others, so the start is staggered. A session
     // that has been rolled since has waited already.
     if (holders_down(open_extent(*read->manifest), ctx_.membership) > 0) {
-      managed.repair_state.schedule.take_turn_by(
-          turn_of(*read->manifest, [](NodeId) { return true; }), ctx_.now());
+      managed.repair_state.schedule.take_turn_by(turn_of(*read->manifest), ctx_.now());
     }
     managed.repair_state.schedule.set_routine_pass(
         ctx_.now() +

@@ -44,8 +44,7 @@ class Steward {
   bool names_a_flapping_node(const std::string& session) const;
   void reconsider(const std::string& session);
   void object_until_taken_on(const std::string& session);
-  Time turn_of(const wire::Manifest& manifest,
-               const std::function<bool(NodeId)>& may_be_empty) const;
+  Time turn_of(const wire::Manifest& manifest) const;
   void schedule_pass_now(ManagedSession& managed);
   void wake_by(Time time);
   void tell_of_loss(const std::string& session, ManagedSession& managed);
