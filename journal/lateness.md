@@ -98,6 +98,9 @@ over the shared connection, and so did not wake it. Smaller pieces and cheaper h
 | A ping follows a piece that a live holder owes, on the same connection | 46 | 72 | 148 |
 | **and a pause ends the allowance** | 31 | 48 | 68 |
 
+Three shortened runs on a quiet machine agree: the slowest append fell from 260, 273 and 258 ms at `f56a34f` to 68, 79 and 74 at `4f95b1e`, which also has two
+other changes. storm-busy's resume p99 went from 1.33, 1.35 and 1.42 to 1.35, 1.39 and 1.49. That is within the spread, but higher with each seed.
+
 ## Twice the capacity
 
 A client refuses a read whose turn has not come near its deadline, and hedges of writes come out of the budget. Before, each read started just
