@@ -77,6 +77,7 @@ hours had no violation, no error and no degraded block: bb537fe, b37a619 and 92c
 | b37a619 | 1433513365 | 141,787 | All 22 held |
 | **92c0a66** | 376607204 | 164,533 | All 22 held, run by someone who wrote none of the last changes |
 | 6a00fd2 | one for each scene | 195,820 | 28 of 29 held, and the machine was too busy to judge latency. Under a flood of reads, two more racks whose links had 0.1 Mbit/s counted as lost, in a scene that was not kept |
+| dd7c99b | one for each scene | 252,369 | 28 of 29 held. Latency failed, on a machine with more than twice as many runnable threads as cores |
 
 The scene `overtaken` found a bug, which f530562 fixed. After the scene `quota` a promise was narrowed: without etcd's majority, a
 tenant at its quota is told *unavailable* and not *full*, since nobody can then know that no other node has room.
