@@ -130,8 +130,12 @@ void set_python_error(const std::exception_ptr& thrown, void*) {
   try {
     std::rethrow_exception(thrown);
   } catch (const Error& error) {
-    const nb::object exception = to_exception(error);
-    PyErr_SetObject(exception.type().ptr(), exception.ptr());
+    try {
+      const nb::object exception = to_exception(error);
+      PyErr_SetObject(exception.type().ptr(), exception.ptr());
+    } catch (nb::python_error& interruption) {
+      interruption.restore();  // Ctrl-C can arrive in any Python code.
+    }
   }
 }
 

@@ -79,7 +79,7 @@ class ClientBase:
         native, self._open = self._open, None
         if native is not None:
             native.close()
-        for session in list(self._sessions):
+        for session in _take_all(self._sessions):
             session.close()
 
     @property
@@ -155,7 +155,7 @@ class SessionBase(Generic[B]):
         if native is not None:
             native.close()
         # A stream keeps the client's thread and connections alive, and the caller may keep it.
-        for iterator in list(self._iterators):
+        for iterator in _take_all(self._iterators):
             iterator._stream = None
 
     @property
@@ -212,3 +212,13 @@ class BlocksBase:
         if item is None or item[1] is None or not self._copy:
             return item
         return item[0], item[1].tobytes()
+
+
+def _take_all(handles: weakref.WeakSet[Any]) -> list[Any]:
+    """Iterating over the set would fail if another thread added to it meanwhile."""
+    taken = []
+    try:
+        while True:
+            taken.append(handles.pop())
+    except KeyError:
+        return taken

@@ -74,6 +74,36 @@ def test_an_iterator_skips_no_block_wherever_it_is_interrupted(session):
     assert [index for index, _ in [*seen, *blocks]] == list(range(100))
 
 
+def test_ctrl_c_stays_what_it_is_while_an_error_is_being_converted(session):
+    def interrupt_the_conversion(frame, event, _):
+        if event == "call" and frame.f_code.co_name == "from_native":
+            raise KeyboardInterrupt
+
+    sys.setprofile(interrupt_the_conversion)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            session.read(5)
+    finally:
+        sys.setprofile(None)
+
+
+def test_a_handle_closes_while_another_thread_finishes_making_an_iterator(session):
+    iterators = [session.blocks() for _ in range(12)]
+    latecomers = iterators[6:]
+    session._iterators -= set(latecomers)
+
+    def add_one_at_each_step(frame, event, _):
+        if event == "call" and frame.f_globals["__name__"] == "_weakrefset" and latecomers:
+            session._iterators.add(latecomers.pop())
+
+    sys.setprofile(add_one_at_each_step)
+    try:
+        session.close()
+    finally:
+        sys.setprofile(None)
+    assert not latecomers
+
+
 def test_a_write_that_lacks_a_descriptor_to_wait_on_is_not_made(script, cluster, name):
     source = """
         import asyncio, resource, sys, shardkeep
