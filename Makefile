@@ -13,6 +13,7 @@
 #
 # The parts of `make test-slow`. CI runs `make test test-slow test-vllm`.
 #   make test-pip     the Python package, which `make wheel` installs in build/venv
+#   make test-bugs    the reproductions of bugs on real processes, open and fixed; needs root
 #   make test-upgrade the last release's nodes and clients beside these; needs the git history
 #   make test-lab     the lab, with short runs of real clusters under faults
 #   make test-planted each planted bug must be caught
@@ -39,6 +40,8 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell tools/jobs)
 # A test may start a cluster of its own.
 TEST_JOBS ?= $(shell tools/jobs 2000)
+# Those of tests/bugs mostly wait, but each has up to 40 nodes, and some have time limits.
+BUG_JOBS ?= $(shell echo $$((($(TEST_JOBS) * 3 + 3) / 4)))
 RUNS ?= 1000000
 PYTHON ?= /usr/bin/python3
 # `make check` lints the C++ that differs from this commit.
@@ -61,7 +64,7 @@ VLLM_JOBS ?= $(shell echo $$(($$(tools/jobs 2000) / 4)))
 .PHONY: audit check docs wheel demo-vllm test-vllm bench-vllm vllm-wheel vllm-packages
 .PHONY: dist test-dist test-racks test-image test-slow test-planted test-models test-lab help
 .PHONY: all demo test test-unit test-python test-pip test-asan test-tsan lint format install clean
-.PHONY: test-upgrade test-fuzz fuzz deb configured everything packages test-packages
+.PHONY: test-bugs test-upgrade test-fuzz fuzz deb configured everything packages test-packages
 
 all: configured
 	cmake --build --preset release -j $(JOBS) --target shardkeep-program shardkeep-library
@@ -76,7 +79,7 @@ demo: configured
 # With CI set, a check that lacks its tool fails where it would otherwise be skipped.
 test test-slow: export CI = true
 test: test-unit test-python
-test-slow: docs lint test-pip test-upgrade test-lab test-racks test-planted test-models
+test-slow: docs lint test-pip test-bugs test-upgrade test-lab test-racks test-planted test-models
 test-slow: test-asan test-tsan test-fuzz
 
 test-unit: everything
@@ -90,7 +93,7 @@ test-models: everything
 
 test-python: everything
 	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests \
-	  --ignore tests/lab --ignore tests/cli/upgrade
+	  --ignore tests/bugs --ignore tests/lab --ignore tests/cli/upgrade
 
 test-lab: everything
 	SHARDKEEP_BUILD=$(CURDIR)/build $(PYTHON) -m pytest -n $(TEST_JOBS) tests/lab
@@ -102,6 +105,9 @@ wheel: test-packages build/venv/requirements.txt
 
 test-pip: wheel
 	build/venv/bin/pytest -n $(TEST_JOBS) --maxprocesses 4 python/tests
+
+test-bugs: wheel
+	build/venv/bin/pytest -n $(BUG_JOBS) --maxschedchunk 1 -m 'not torch' tests/bugs/processes
 
 test-upgrade: $(RELEASE)/package wheel
 	SHARDKEEP_RELEASE=$(RELEASE) $(PYTHON) -m pytest tests/cli/upgrade
@@ -127,6 +133,8 @@ demo-vllm: vllm-wheel
 test-vllm: vllm-wheel build/vllm-0.36/requirements.txt
 	$(VLLM)/bin/pytest -n $(VLLM_JOBS) --maxprocesses 2 --dist loadgroup python/vllm_tests
 	PYTHONPATH=build/vllm-0.36 $(VLLM)/bin/pytest python/vllm_tests/test_manager.py
+	$(VLLM)/bin/pytest -n $(VLLM_JOBS) --maxprocesses 4 -m torch \
+	  tests/bugs/processes/test_vllm_configurations.py tests/bugs/processes/test_tensors_without_memory.py
 
 bench-vllm: vllm-wheel test-packages
 	cmake --preset release --log-level=WARNING

@@ -28,6 +28,10 @@ shardkeep_test(cluster rig)
 target_compile_definitions(cluster_test PRIVATE CLUSTER_WRITER="$<TARGET_FILE:cluster_writer>")
 add_dependencies(cluster_test cluster_writer)
 shardkeep_test(scenarios sim_campaign)
+shardkeep_test(bugs sim_campaign rig_arena sk_access sk_monitor)
+target_sources(bugs_test PRIVATE core/repair/rig.cc)
+shardkeep_test(bugs/api rig)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/bugs/properties.cmake)
 
 # Sanitizers make a seed some ten times slower, so they get fewer, and other ones.
 if(SHARDKEEP_SANITIZE)

@@ -1,0 +1,158 @@
+// The public C++ API on a real cluster.
+#include <malloc.h>
+#include <sys/wait.h>
+
+#include <future>
+#include <thread>
+
+#include "core/session/context/context.h"
+#include "tests/bugs/known_bug.h"
+#include "tests/cluster/fixture.h"
+
+namespace shardkeep::rig {
+namespace {
+
+using Api = ClusterTest;
+
+// Returns the wait status of a child that runs `work`, and is killed after 10 s.
+int in_a_child(const std::function<bool()>& work) {
+  const pid_t child = fork();
+  if (child == 0) {
+    alarm(10);
+    _exit(work() ? 0 : 1);
+  }
+  int status = 0;
+  waitpid(child, &status, 0);
+  return status;
+}
+
+// Four bulk blocks, and a stream that delivers them into the caller's memory as in cpp.md.
+class PlacedStream : public ClusterTest {
+ protected:
+  void SetUp() override {
+    session = start();
+    for (int i = 0; i < 4; ++i) append(*session, kMiB);
+    racks = cluster->first_racks("s", 3);
+  }
+  BlockStream stream(Timeout timeout = {}) {
+    const auto place = [this](const BlockInfo& block) {
+      return std::span(memory).subspan(block.index * kMiB, block.size);
+    };
+    return session->blocks({.place = place, .timeout = timeout});
+  }
+  size_t bytes_in_memory() const {
+    return memory.size() - std::ranges::count(memory, std::byte{0});
+  }
+
+  Content memory = Content(4 * kMiB);
+  std::optional<Session> session;
+  Names racks;
+};
+
+// "After a failed read, it holds no data." Here it holds most of each block, unverified.
+TEST_F(PlacedStream, ThatTimesOutLeavesNoBytesInTheCallersMemory) {
+  KNOWN_BUG_MAY_PASS("W8", "bytes_in_memory");
+  cluster->inflict(Fault::kFreeze, racks);
+  EXPECT_THAT(stream(1s).next(), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_EQ(bytes_in_memory(), 0);
+}
+
+// "The block is reported lost, and nothing of it is served." Only the first is wiped.
+TEST_F(PlacedStream, ThatEndsWithLostLeavesNoBytesInTheCallersMemory) {
+  KNOWN_BUG_MAY_PASS("W8", "bytes_in_memory");
+  cluster->inflict(Fault::kPowerOff, racks);
+  EXPECT_THAT(stream().next(), FailsWith(ErrorCode::kLost));
+  EXPECT_EQ(bytes_in_memory(), 0);
+}
+
+// "From then on the call starts nothing new and touches no buffer", and "an error ends the stream".
+TEST_F(PlacedStream, WritesNothingAfterItsCallWasCancelled) {
+  KNOWN_BUG_MAY_PASS("W8", "bytes_in_memory");
+  cluster->inflict(Fault::kFreeze, racks);
+  BlockStream blocks = stream();
+  std::promise<bool> is_ok;
+  blocks.next_async([&](const auto& block) { is_ok.set_value(block.ok()); }).cancel();
+  ASSERT_FALSE(is_ok.get_future().get());
+  std::ranges::fill(memory, std::byte{0});
+  cluster->revive(racks);
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(bytes_in_memory(), 0);
+}
+
+TEST_F(PlacedStream, ControlWithRestore) {
+  cluster->inflict(Fault::kFreeze, racks);
+  EXPECT_THAT(session->restore(memory, {.timeout = 1s}), FailsWith(ErrorCode::kUnavailable));
+  cluster->revive(racks);
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(bytes_in_memory(), 0);
+}
+
+// `place` cannot return an error, so an application may give up by dropping the stream. Every other
+// callback may do that. This one runs in the middle of the Stream, which is freed under it.
+TEST_F(PlacedStream, MayBeDroppedByItsPlaceFunction) {
+  KNOWN_BUG_MAY_PASS("H12", "status Which is");
+  const std::string seeds = cluster->seeds();
+  const int status = in_a_child([&] {
+    mallopt(M_PERTURB, 0x55);  // Fills freed memory.
+    Session own = must(must(Client::connect({.seeds = seeds})).open("s"));
+    std::optional<BlockStream> blocks;
+    blocks = own.blocks({.place = [&](const BlockInfo&) {
+      blocks.reset();
+      return std::span<std::byte>();
+    }});
+    std::promise<void> has_ended;
+    own.refresh_async({}, [&](auto) { blocks->next_async([&](auto) { has_ended.set_value(); }); });
+    has_ended.get_future().wait();
+    return own.refresh().ok();
+  });
+  EXPECT_EQ(status, 0) << strsignal(WTERMSIG(status));
+}
+
+// cpp.md's save_turn, for a turn that added nothing: "the result of the last write tells you
+// whether all succeeded".
+TEST_F(Api, AnEmptyBatchFailsWithItsPipeline) {
+  KNOWN_BUG_MAY_PASS("W15", "append_batch.*Actual: true");
+  Session session = start();
+  append(session, 100);
+  Names all;
+  for (const auto& node : cluster->nodes()) all.push_back(node.rack);
+  cluster->inflict(Fault::kFreeze, all);
+  session.truncate_async(0, {.timeout = 1s}, [](const Status&) {});
+  EXPECT_FALSE(session.append_batch({}, {.pipelined = true}).status().ok());
+  EXPECT_EQ(session.size(), 1);
+}
+
+TEST_F(Api, AHandleThatAChildHasInheritedFailsAndDoesNotHang) {
+  KNOWN_BUG_MAY_PASS("H12", "Alarm clock");
+  Session session = start();
+  append(session, 100);
+  const int status = in_a_child([&] { return session.read(0, 1s).is(ErrorCode::kInvalid); });
+  EXPECT_EQ(status, 0) << strsignal(WTERMSIG(status));
+  expect_whole(session);
+}
+
+TEST_F(Api, AnEmptyCallbackDoesNotAbortTheProcess) {
+  KNOWN_BUG_MAY_PASS("H12", "Aborted");
+  start();
+  const std::string seeds = cluster->seeds();
+  const int status = in_a_child([&] {
+    Session own = must(must(Client::connect({.seeds = seeds})).resume("s"));
+    own.truncate_async(0, {}, {});
+    return own.truncate(0).ok();
+  });
+  EXPECT_EQ(status, 0) << strsignal(WTERMSIG(status));
+}
+
+// A quick estimate of what test_a_session_takes_as_many_blocks_as_limits_md_says shows.
+TEST_F(Api, TheManifestHasRoomForTheMostBlocksThatASessionMayHave) {
+  KNOWN_BUG_MAY_PASS("H20", "manifest_bytes");
+  constexpr size_t kShare = 64;
+  Session session = start();
+  must(session.extend(content(1, kMaxBlocks / kShare), {}, 1));
+  wire::Manifest manifest = cluster->manifest("s");
+  manifest.mutable_extents()->RemoveLast();
+  EXPECT_LT(manifest.ByteSizeLong() * kShare, Limits{}.manifest_bytes);
+}
+
+}  // namespace
+}  // namespace shardkeep::rig

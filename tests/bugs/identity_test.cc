@@ -1,0 +1,190 @@
+// Answers that come from another node or cluster than the one that was meant, or from the past.
+#include "core/catalog/registrar.h"
+#include "sim/etcd/exchange.h"
+#include "tests/bugs/known_bug.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// A new machine with a mistyped `--cluster` founds a cluster of one node. Nothing that a client
+// sends or hears names a cluster, so it takes that node's "no such session" for the truth.
+class MistypedCluster : public testing::Test {
+ protected:
+  void SetUp() override {
+    stray.crash();  // Before it has reached etcd.
+    ASSERT_TRUE(s.create("a").append("a0").ok());
+    stray.replace_identity();
+    stray.flags().cluster = "shardkep";
+    (void)stray.try_start();  // It may refuse.
+    s.wait(1min);
+  }
+
+  Scenario s;
+  Node& stray = s.add_node("rack-0");  // It is among the seeds of all later clients.
+};
+
+TEST_F(MistypedCluster, NoClientIsToldThatItsSessionDoesNotExist) {
+  KNOWN_BUG("L6", "not_found.*of 200 resumes");
+  int not_found = 0;
+  for (int i = 0; i < 200; ++i) {
+    not_found += s.resume("worker-" + std::to_string(i)).outcome() == "not_found";
+  }
+  EXPECT_EQ(not_found, 0) << "of 200 resumes";
+}
+
+// maintenance.md lets a tool switch off the next machine when the last one answers `/readyz`.
+TEST_F(MistypedCluster, TheNodeDoesNotSayThatTheNextMayBeStopped) {
+  KNOWN_BUG("L6", "is_caught_up.*Actual: true");
+  EXPECT_FALSE(stray.is_caught_up());
+}
+
+// "Its address may change at any restart", and "restarts lose nothing". The session's nodes restart
+// with their memory and their votes, each at the address that another had before, as containers do.
+// Clients' look-ups go to the other nodes, which hear of the new addresses a second late.
+class ExchangedAddresses : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const char* text : {"a", "b", "c"}) ASSERT_TRUE(owner.append(text, kCritical).ok());
+    s.wait(5s);
+  }
+
+  void restart_holders() {
+    const std::vector<Node*> nodes = s.holders();
+    std::vector<std::string> hosts;
+    for (Node* node : nodes) {
+      hosts.push_back(node->host().name);
+      node->crash();
+    }
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      nodes[i]->change_host(hosts[(i + 1) % nodes.size()], nodes[i]->rack());
+      nodes[i]->start();
+    }
+    const std::vector<Host*> moved = hosts_of(nodes);
+    late = s.hold(requests(Request::kGossip) | (requests(Request::kLookup) & to(moved)));
+    s.wait(100ms);
+  }
+
+  void let_everybody_hear() {
+    s.wait(1s);
+    late.reset();
+    s.wait(30s);
+  }
+
+  Scenario s{{.racks = 14, .nodes_per_rack = 2}};
+  ScriptedSession owner = s.create("owner");
+  GatePtr late;
+};
+
+// Slots::note takes NO_SLOT for the end of the slot's incarnation, whichever node says it.
+TEST_F(ExchangedAddresses, DoNotMakeAResumeSayThatTheSessionIsLostForGood) {
+  KNOWN_BUG("L5", "may_return Actual: false");
+  restart_holders();
+  const auto resumed = s.resume("next");
+  let_everybody_hear();
+  const Result<ScriptedSession> result = resumed.wait();
+  EXPECT_TRUE(result || !result.is(ErrorCode::kLost) || result.error().may_return)
+      << result.error().message;
+  EXPECT_THAT((*s.resume("later")).blocks(), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(ExchangedAddresses, DoNotEndTheOwnersHandle) {
+  KNOWN_BUG("L5", "owner.blocks.*Actual: .*<lost>");
+  restart_holders();
+  const auto read = owner.read(0);
+  let_everybody_hear();
+  EXPECT_THAT(owner.blocks(), ElementsAre("a", "b", "c"));
+}
+
+// The error above advises it, and without `force` it is meant to act only if no majority can form.
+TEST_F(ExchangedAddresses, DoNotLetARecoveryWithoutForceDropAcknowledgedWrites) {
+  KNOWN_BUG("L5", R"("later".*Actual: \{\})");
+  restart_holders();
+  const Future<Recovery> recovery(s.world());
+  s.client("operator").recover(kName, {}, kScriptTimeout, recovery.callback());
+  let_everybody_hear();
+  EXPECT_THAT((*s.resume("later")).blocks(), ElementsAre("a", "b", "c"));
+}
+
+// catalog.h: "etcd 3.4 can serve a stale 'linearizable' read after a pause". The fake never
+// does, so this answers in its place, and only to reads.
+TEST(StaleEtcd, DoesNotMakeAResumeSayNotFound) {
+  KNOWN_BUG("W16", "not_found.*of 20 resumes");
+  Scenario s({.racks = 14, .nodes_per_rack = 4});
+  const Future<KvReply> sample(s.world());
+  const auto etcd = s.etcd().connect(s.client("sampler").process(), 0);
+  const Pending sampling = etcd->txn({}, sample.callback());
+  const KvReply before = *sample;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+
+  const GatePtr reads = s.hold(to(s.etcd().host(0)) & ~etcd_writes());
+  int not_found = 0;
+  for (int i = 0; i < 20; ++i) {
+    const Future<ScriptedSession> resumed = s.resume("worker-" + std::to_string(i));
+    s.world().run_until([&] {
+      const std::vector<PacketPtr> held = reads->held();
+      reads->drop();
+      for (const PacketPtr& packet : held) {
+        auto& exchange = static_cast<EtcdExchange&>(*packet);
+        KvReply stale = s.etcd().keys().read_at(exchange.txn(), before.revision);
+        stale.cluster_id = before.cluster_id;
+        stale.term = before.term;
+        exchange.answer(stale);
+      }
+      return resumed.is_ready();
+    });
+    not_found += resumed.outcome() == "not_found";
+  }
+  EXPECT_EQ(not_found, 0) << "of 20 resumes";
+}
+
+// Leaves in etcd and in gossip what so many nodes do that have joined, each under a name of its
+// own, and have been forgotten.
+void add_former_members(Scenario& s, int count) {
+  Node& node = s.nodes()[0];
+  const KeySpace& keys = s.etcd().keys();
+  const std::string id = keys.range({"shardkeep/shardkeep/id"}, keys.revision()).entries[0].value;
+  Request request;
+  wire::Gossip& gossip = *request.mutable_gossip();
+  gossip.set_cluster(std::stoull(id, nullptr, 16));
+  gossip.set_to(raw(node.id()));
+  *gossip.mutable_cursor() = ask(s.client("by-hand"), node, request).news().cursor();
+  gossip.mutable_cursor()->set_sequence(UINT64_MAX);  // It wants no news in return.
+  wire::Member& member = *gossip.mutable_sender()->mutable_member();
+  member.set_rack("rack-0");
+  member.set_forgotten(true);
+  for (int i = 1; i <= count; ++i) {
+    member.set_node(i);
+    member.set_name("former-" + std::to_string(i));
+    member.set_address(member.name() + ":1");
+    wire::Stored stored;
+    stored.set_value(member.SerializeAsString());
+    const std::string key = "shardkeep/shardkeep/" + id + "/" + member_key(member.name());
+    s.etcd().commit({.writes = {{key, stored.SerializeAsString()}}});
+    gossip.mutable_sender()->set_registered_at(keys.revision());
+    node.server().handle(request, {}, [](auto&&...) {});
+    if (i % 1000 == 0) s.wait(2s);
+  }
+}
+
+bool is_ready_after_a_restart(int former_members) {
+  Shape shape{.racks = 3};
+  shape.server.founding.set_tolerance(1);
+  Scenario s(shape);
+  add_former_members(s, former_members);
+  s.wait(1min);
+  s.nodes()[1].crash();
+  s.nodes()[1].start();
+  s.wait(1h);
+  return s.nodes()[1].is_caught_up();
+}
+
+// MemberList::merge takes 65,536 names, and Registrar::caught_up waits for as many as etcd has.
+TEST(FormerMembers, DoNotKeepANodeFromBecomingReady) {
+  KNOWN_BUG("H27", "is_ready_after_a_restart.*Actual: false");
+  EXPECT_TRUE(is_ready_after_a_restart(65'540));
+}
+TEST(FormerMembers, ControlWithTenFewer) { EXPECT_TRUE(is_ready_after_a_restart(65'530)); }
+
+}  // namespace
+}  // namespace shardkeep::sim

@@ -1,0 +1,112 @@
+"""Restores of etcd from a snapshot, as docs/operating/incidents.md describes them."""
+
+import shutil
+import subprocess
+import time
+
+import pytest
+from rig import Site, fill, outcomes, until
+
+# Until the operator trusts a restored etcd, nodes "change no manifest and free nothing"
+# (incidents.md). But a node keeps etcd's own id only in its process, and the revision only in its
+# arena. So a rebooted node notices no restore, and the stewards of the other nodes use it as their
+# gateway in spite of their own alarms.
+
+
+def save_snapshot(site, name):
+    subprocess.run(
+        ["etcdctl", f"--endpoints={site.etcd_address}", "snapshot", "save", site.dir / name],
+        check=True,
+        capture_output=True,
+    )
+
+
+def restore_snapshot(site, name):
+    shutil.rmtree(site.dir / "etcd")
+    same = [
+        word
+        for word in site.processes["etcd"].args
+        if word.startswith(("--data-dir", "--initial-"))
+    ]
+    subprocess.run(
+        [
+            "etcdctl",
+            "snapshot",
+            "restore",
+            site.dir / name,
+            f"--initial-cluster-token={name}",
+            *same,
+        ],
+        check=True,
+        capture_output=True,
+    )
+    site.start_etcd()
+
+
+def fill_and_repair_once(site, count):
+    """After any earlier repair, stewards know other gateways than themselves."""
+    names = fill(site, count)
+    site.cut_power(5)
+    site.start(5)
+    return names
+
+
+def trust_the_catalog(site, nodes):
+    site.stop(*nodes)
+    for i in nodes:
+        site.launch(i, "--trust-catalog")
+    time.sleep(15)
+
+
+@pytest.mark.parametrize("case", ["one_rack_comes_back", "control_where_both_stay_off"])
+@pytest.mark.takes(190)
+@pytest.mark.known_bug("L4", "outcomes.*AssertionError: .*'Lost'")
+def test_sessions_that_have_not_moved_since_the_snapshot_open_after_the_restore(case):
+    """A steward reserves through the rebooted node, closes the extent, and cannot seal it because
+    of its own alarm. The slots then note the mark as closed before the restore, which makes the
+    session lost for good."""
+    with Site(16) as site:
+        names = fill_and_repair_once(site, 200)
+        save_snapshot(site, "snapshot")
+        site.kill("etcd")
+        site.cut_power(0, 1)
+        back = [] if "control" in case else [0]
+        for i in back:
+            site.launch(i)
+        time.sleep(110)  # Step 1. By now repair has stopped waiting for the racks.
+        restore_snapshot(site, "snapshot")
+        until(lambda: "--trust-catalog" in site.status())
+        time.sleep(30)  # Step 3.
+        trust_the_catalog(site, [*back, *range(2, 16)])
+        assert outcomes(site, names) == {"ok": 200}
+
+
+@pytest.mark.parametrize(
+    "case", ["two_racks_rebooted", "all_processes_restarted", "control_with_two_racks_left_off"]
+)
+@pytest.mark.takes(220)
+@pytest.mark.known_bug("L4", "outcomes.*AssertionError: .*'Lost'")
+def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
+    """Stewards roll every session in the first restored etcd. Restarted nodes notice a restore only
+    while the revision is behind, and each one that does so raises it by one. The others free what
+    the older snapshot does not name."""
+    with Site() as site:
+        names = fill_and_repair_once(site, 20)
+        save_snapshot(site, "older")
+        site.connect().create("later").append(b"later", critical=True)
+        save_snapshot(site, "newer")
+        time.sleep(7)  # Every node has time to see the latest revision.
+
+        site.kill("etcd")
+        hit = site.racks if case == "all_processes_restarted" else (0, 1)
+        site.stop(*hit) if case == "all_processes_restarted" else site.cut_power(*hit)
+        for i in () if "control" in case else hit:
+            site.launch(i)
+        time.sleep(60)  # Step 1.
+        restore_snapshot(site, "older")
+        time.sleep(40)  # Step 3, in which the operator finds the newer snapshot.
+        site.kill("etcd")
+        time.sleep(60)
+        restore_snapshot(site, "newer")
+        trust_the_catalog(site, site.racks)
+        assert outcomes(site, [*names, "later"]) == {"ok": 21}

@@ -1,0 +1,89 @@
+"""A machine that loses power in the middle of a TLS handshake."""
+
+import collections
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+import shardkeep
+from rig import PROGRAM, Rig, until
+
+
+def sh(*command):
+    return subprocess.run(command, check=True, text=True, stdout=subprocess.PIPE).stdout
+
+
+class Machines(Rig):
+    def __init__(self, tls):
+        super().__init__(7000)
+        self.tls = tls
+
+    def _spawn(self, name, *command):
+        if self.tls and name != "etcd":
+            if not (certs := self.dir / "tls").exists():
+                sh(PROGRAM, "certs", certs)
+                os.environ["SHARDKEEP_TLS"] = str(certs)
+                os.environ["SHARDKEEP_TOKEN"] = sh(PROGRAM, "token", certs, "--admin").strip()
+            command += (f"--tls={certs}", "--allow-insecure")
+        super()._spawn(name, *command)
+
+    def hang(self, *nodes):
+        for i in nodes:
+            self.processes[i].send_signal(signal.SIGSTOP)
+
+    def power_cycle(self, *nodes):
+        sh("ip", "link", "set", "lo", "down")  # A machine without power closes no connection.
+        self.kill(*nodes)
+        sh("ip", "link", "set", "lo", "up")
+        for i in nodes:
+            self.arena(i).unlink()
+        self.start(*nodes)
+
+    def is_whole(self):
+        report = json.loads(sh(PROGRAM, "status", "--json", "--seeds", self.seeds))
+        return report["nodes_up"] == 14 and report["repair"]["idle"] and report["ok_to_stop_any"]
+
+
+def outcomes(sessions):
+    def read(session):
+        try:
+            return "ok" if session.read(0) == b"bulk" * 1000 else "WRONG"
+        except shardkeep.Error as error:
+            return type(error).__name__
+
+    return dict(collections.Counter(map(read, sessions)))
+
+
+def three_machines_hang_and_are_rebooted(tls):
+    with Machines(tls) as site:
+        site.connect().create("critical").append(b"x", critical=True)
+        site.hang(11, 12, 13)
+        client = site.connect(15)
+        assert client.resume("critical").read(0) == b"x"
+        time.sleep(1)
+        site.power_cycle(11, 12, 13)
+        until(site.is_whole, 120)
+
+        with site.connect() as other:
+            for i in range(12):
+                other.create(f"s{i}", critical_first=0, critical_last=0).append(b"bulk" * 1000)
+        sessions = [client.resume(f"s{i}") for i in range(12)]
+        with contextlib.suppress(TimeoutError):  # The documents allow 20 s.
+            until(lambda: outcomes(sessions) == {"ok": 12}, 45)
+        assert site.is_whole()
+        assert (seen := outcomes(sessions)) == {"ok": 12}, (
+            f"{seen}, although all is well:\n{site.status()}"
+        )
+
+
+@pytest.mark.parametrize("case", ["tls", "control_without_tls"])
+@pytest.mark.takes(90)
+@pytest.mark.known_bug("L1", "although all is well")
+def test_a_node_that_lost_power_during_a_handshake_is_reached_again(case):
+    """A caller whose ClientHello was acknowledged waits for the answer for ever. It has no timeout
+    and no keepalive, and sends nothing that would draw a reset. All later calls queue behind it."""
+    three_machines_hang_and_are_rebooted(tls=case == "tls")

@@ -1,0 +1,212 @@
+// Calls that starve in a queue, or find no room.
+#include "tests/bugs/known_bug.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using Outcomes = std::map<std::string, int>;
+using testing::Key;
+
+// A fixed pool of workers, each of which asks for its next block as soon as it has the last one.
+// The link carries one block for every worker in half a second, and the timeout is 30 s.
+Outcomes outcomes_of_a_pool(int workers) {
+  Scenario s({.racks = 14, .arena_bytes = kMiB});
+  ScriptedSession session = s.create("reader");
+  EXPECT_TRUE(session.append(std::string(128 * kKiB, 'x')).ok());
+  session.host().in.set_rate(8 * kMiB);
+  Outcomes outcomes;
+  const Duration end = s.world().now() + 40s;
+  std::function<void()> work = [&] {
+    session.handle().read(0, std::nullopt, kScriptTimeout, [&](const Result<Block>& block) {
+      ++outcomes[block ? "ok" : block.error().message];
+      if (s.world().now() < end) work();
+    });
+  };
+  for (int i = 0; i < workers; ++i) work();
+  s.wait(80s);
+  return outcomes;
+}
+
+// Backlog::start_next serves the newest, and the worker that has just been served is the newest.
+TEST(PoolOfReaders, HasNoneThatStarves) {
+  KNOWN_BUG("H1", "this process is overloaded");
+  EXPECT_THAT(outcomes_of_a_pool(32), ElementsAre(Key("ok")));
+}
+TEST(PoolOfReaders, ControlWithFew) { EXPECT_THAT(outcomes_of_a_pool(4), ElementsAre(Key("ok"))); }
+
+// One process reads a session whose nodes have stopped answering, and another that is healthy.
+int64_t slowest_healthy_read_ms(int reads_of_the_lost_session) {
+  Scenario s({.racks = 60});
+  ScriptedSession lost = s.create("worker");
+  EXPECT_TRUE(lost.append("lost").ok());
+  std::vector<Node*> frozen = s.holders();
+  frozen.resize(9);
+  const auto is_frozen = [&](Node* node) { return std::ranges::count(frozen, node) > 0; };
+  std::optional<ScriptedSession> healthy;
+  for (std::string name = "a"; !healthy; name += "a") {
+    healthy = *ScriptedSession::create(lost.client(), name);
+    if (std::ranges::any_of(holders_of(s, name), is_frozen)) healthy.reset();
+  }
+  EXPECT_TRUE(healthy->append("healthy", kCritical).ok());
+  s.wait(20s);
+
+  for (Node* node : frozen) node->process().pause();
+  for (int i = 0; i < reads_of_the_lost_session; ++i) std::ignore = lost.read(0);
+  Duration slowest{};
+  for (int i = 0; i < 20; ++i) {
+    s.wait(500ms);
+    const Duration began = s.world().now();
+    EXPECT_EQ(healthy->read(0).outcome(), "ok");
+    slowest = std::max(slowest, s.world().now() - began);
+  }
+  return slowest / 1ms;
+}
+
+// Most peers that were asked lately are silent, so the process blames itself. Flow::takes_a_call
+// then starts no read while 16 are in progress. With that rule removed, the slowest still takes 2
+// s.
+TEST(ReadsOfALostSession, DoNotHoldUpThoseOfAHealthyOne) {
+  KNOWN_BUG("H6", "slowest_healthy_read_ms");
+  EXPECT_LT(slowest_healthy_read_ms(16), 1000);
+}
+TEST(ReadsOfALostSession, ControlWithoutThem) { EXPECT_LT(slowest_healthy_read_ms(0), 1000); }
+
+// One process writes 16 MiB to a session that has just lost most of its nodes, and goes on writing
+// to another, none of whose nodes has failed.
+int64_t slowest_healthy_append_ms(int appends_to_the_lost_session) {
+  const std::string block(2 * kMiB, 'x');
+  Scenario s({.racks = 60, .arena_bytes = 16 * kMiB}, /*seed=*/2);
+  ScriptedSession lost = s.create("worker");
+  EXPECT_TRUE(lost.append(block).ok());
+  std::vector<Node*> dead = s.holders();
+  dead.resize(9);
+  const auto is_dead = [&](Node* node) { return std::ranges::count(dead, node) > 0; };
+  std::optional<ScriptedSession> healthy;
+  for (int i = 0; !healthy; ++i) {
+    healthy = *ScriptedSession::create(lost.client(), "h" + std::to_string(i));
+    if (std::ranges::any_of(holders_of(s, "h" + std::to_string(i)), is_dead)) healthy.reset();
+  }
+  EXPECT_TRUE(healthy->append("healthy", kCritical).ok());
+  s.wait(20s);
+
+  for (Node* node : dead) node->power_off();
+  for (int i = 0; i < appends_to_the_lost_session; ++i) std::ignore = lost.append(block);
+  Duration slowest{};
+  for (int i = 0; i < 20; ++i) {
+    s.wait(300ms);
+    const Duration began = s.world().now();
+    EXPECT_EQ(healthy->append(block).outcome(), "ok");
+    slowest = std::max(slowest, s.world().now() - began);
+  }
+  return slowest / 1ms;
+}
+
+// Pieces for the dead nodes fill the window that all writes share. Each leaves it only once its
+// hedge is paid for (Flow::deserves_hedge), and with a full window no answer refills the budget.
+TEST(WritesToALostSession, DoNotHoldUpThoseToAHealthyOne) {
+  KNOWN_BUG("H6", "slowest_healthy_append_ms");
+  EXPECT_LT(slowest_healthy_append_ms(8), 1000);
+}
+TEST(WritesToALostSession, ControlWithoutThem) { EXPECT_LT(slowest_healthy_append_ms(0), 1000); }
+
+// Each of 32 machines writes 16 MiB at the same moment, to three healthy nodes whose links carry
+// all of it in 9 s. Returns how many blocks were not acknowledged within the default timeout of 30
+// s.
+int failures_of_a_crowd(size_t block_bytes) {
+  Shape shape{.racks = 3, .arena_bytes = 640 * kMiB};
+  shape.server.founding.set_tolerance(1);
+  Scenario s(shape);
+  for (Node& node : s.nodes()) node.host().in.set_rate(62'500'000);
+  std::vector<ScriptedSession> sessions;
+  for (int i = 0; i < 32; ++i) {
+    const std::string name = "writer-" + std::to_string(i);
+    sessions.push_back(*ScriptedSession::create(s.client(name), name));
+  }
+  std::vector<Future<uint32_t>> appends;
+  for (ScriptedSession& session : sessions) {
+    for (size_t bytes = 0; bytes < 16 * kMiB; bytes += block_bytes) {
+      appends.push_back(session.append(std::string(block_bytes, 'x')));
+    }
+  }
+  return std::ranges::count_if(appends, [](const auto& append) { return !append.ok(); });
+}
+
+// A control, which passes.
+TEST(CrowdOfWriters, IsServedWithSmallBlocks) { EXPECT_EQ(failures_of_a_crowd(kMiB), 0); }
+
+// PartialFragments::add makes room for each piece by dropping another writer's unfinished fragment.
+TEST(CrowdOfWriters, IsServedWithLargeBlocks) {
+  KNOWN_BUG("H5", "failures_of_a_crowd");
+  EXPECT_EQ(failures_of_a_crowd(16 * kMiB), 0);
+}
+
+// A cluster that is full of idle evictable sessions, as a cache always is.
+class FullCache : public testing::Test {
+ protected:
+  void start(int racks) {
+    Shape shape{.racks = racks, .arena_bytes = kMiB};
+    shape.server.founding.mutable_repair()->set_min_idle_ms(5000);
+    s.emplace(shape);
+    open = s->create("writer");
+    capacity = store_sessions("old", INT_MAX);
+    s->wait(30s);
+  }
+
+  // Returns how many could be stored.
+  int store_sessions(const std::string& prefix, int most) {
+    for (int i = 0; i < most; ++i) {
+      const std::string name = prefix + std::to_string(i);
+      const auto created = ScriptedSession::create(open->client(), name, {.evictable = true});
+      if (!created.ok() || !(*created).append(block).ok()) return i;
+      (*created).close();
+    }
+    return most;
+  }
+
+  std::string append_with_three_racks_down(int racks) {
+    start(racks);
+    for (int i = 0; i < 3; ++i) s->nodes()[i].crash();
+    s->wait(2min);
+    for (int i = 0; i < capacity / 3; ++i) {
+      if (const auto appended = open->append(block).wait(); !appended) {
+        return appended.error().message;
+      }
+    }
+    return "ok";
+  }
+
+  void expect_room_after_a_power_cut_in(int racks_of_14) {
+    start(14);
+    std::vector<Node*> nodes = s->holders();
+    nodes.resize(racks_of_14);
+    power_cycle(nodes);
+    s->wait(5min);
+    EXPECT_EQ(store_sessions("new", capacity / 2), capacity / 2);
+  }
+
+  const std::string block = std::string(32 * kKiB, 'x');
+  std::optional<Scenario> s;
+  std::optional<ScriptedSession> open;
+  int capacity = 0;  // In sessions of one block.
+};
+
+// With fewer than 9 racks up, free_share_of reports no shortage, and a gateway that refuses as
+// TOO_FEW_RACKS makes no room. The session's own nodes could take the block if they evicted.
+TEST_F(FullCache, EvictsWhileThreeOfElevenRacksAreDown) {
+  KNOWN_BUG("H16", "the session's own are full");
+  EXPECT_EQ(append_with_three_racks_down(11), "ok");
+}
+TEST_F(FullCache, ControlWithTwelve) { EXPECT_EQ(append_with_three_racks_down(12), "ok"); }
+
+// All nodes are up again. Evictor::evict passes over sessions without a majority, and the sweeper
+// deletes only those with a time to live, so their unreadable remains fill the other nodes for
+// good.
+TEST_F(FullCache, EvictsWhatAPowerCutHasDestroyed) {
+  KNOWN_BUG("H16", R"(store_sessions\("new")");
+  expect_room_after_a_power_cut_in(7);
+}
+TEST_F(FullCache, ControlWithTwoRacks) { expect_room_after_a_power_cut_in(2); }
+
+}  // namespace
+}  // namespace shardkeep::sim

@@ -1,0 +1,99 @@
+// Forced recoveries, and restores of etcd.
+#include "tests/bugs/known_bug.h"
+#include "tests/bugs/procedures.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using Texts = std::vector<std::string>;
+
+// One event takes etcd and half of a session's nodes. The session has rolled twice since the
+// snapshot, and the salvage follows both rolls. `recover` expects at most one that etcd lacks, and
+// starts again without end (recover.cc, `choose_successor`).
+class RecoveryAfterARestore : public testing::Test {
+ protected:
+  std::string recover_after(uint64_t rolls) {
+    ScriptedSession a = s.create("a");
+    EXPECT_TRUE(a.append("a0").ok());
+    const Revision backup = s.etcd().keys().revision();
+    while (s.position() < rolls) EXPECT_TRUE(a.append("more").ok()), s.wait(1s);
+    EXPECT_TRUE(a.append("last").ok());
+    const std::vector<Node*> holders = s.holders();
+    for (int slot = 7; slot < 14; ++slot) holders[slot]->crash(), holders[slot]->lose_witness();
+    restore_etcd(s, backup);
+    EXPECT_EQ(s.resume("b").outcome(), "lost");
+    return recover(s).outcome();
+  }
+
+  Scenario s{with_extents_of(2)};
+};
+
+TEST_F(RecoveryAfterARestore, Ends) {
+  KNOWN_BUG("H14", R"(recover_after.*Which is: "unavailable")");
+  EXPECT_EQ(recover_after(2), "ok");
+}
+TEST_F(RecoveryAfterARestore, ControlWithOneRoll) { EXPECT_EQ(recover_after(1), "ok"); }
+
+// Only processes crash, in the middle of a roll. A forced recovery first closes the reserved
+// successor (recover.cc, `close_successors`), and then fails for lack of racks. When the nodes are
+// back, the roll is finished into that closed extent, which leads nowhere. The session is *lost*
+// for good, and blames a restore of etcd that never took place (log_end.cc, `on_chosen`).
+class FailedRecovery : public testing::Test {
+ protected:
+  Texts after_an_outage(bool tries_to_recover) {
+    EXPECT_TRUE(s.create("a").append("a0", kCritical).ok());
+    const std::vector<Node*> first = s.holders();
+    GatePtr closing = s.hold(closed_marks());
+    first[0]->crash();  // The steward begins a roll.
+    EXPECT_TRUE(s.world().run_until([&] { return !closing->held().empty(); }, 5min));
+    std::vector<Node*> staying = holders_of(s, s.manifest(kName)->successors(0));
+    std::ranges::stable_sort(staying, {},
+                             [&](Node* node) { return std::ranges::count(first, node); });
+    staying.resize(8);
+    for (Node& node : s.nodes()) {
+      if (std::ranges::count(staying, &node) == 0) node.crash();
+    }
+    closing->drop();
+    closing.reset();
+    s.wait(1min);
+    if (tries_to_recover) {
+      EXPECT_EQ(recover(s, {.force = true}).outcome(), "unavailable");
+    }
+    for (Node& node : s.nodes()) {
+      if (!node.is_up()) node.start();
+    }
+    s.wait(10min);
+    const Result<ScriptedSession> resumed = s.resume("b").wait();
+    return resumed ? ScriptedSession(*resumed).blocks() : std::vector{resumed.error().message};
+  }
+
+  Scenario s;
+};
+
+TEST_F(FailedRecovery, LeavesTheSessionAsItWas) {
+  KNOWN_BUG("L19", "Actual: .*moved on after the snapshot");
+  EXPECT_THAT(after_an_outage(true), ElementsAre("a0"));
+}
+TEST_F(FailedRecovery, ControlWithoutIt) { EXPECT_THAT(after_an_outage(false), ElementsAre("a0")); }
+
+// guarantees.md: after a restore, a session "is never silently shorter".
+TEST(Restore, DoesNotSilentlyUndoAForcedRecoveryAndTheWritesAfterIt) {
+  KNOWN_BUG("L20", R"(Actual: \{ "a0" \})");
+  Scenario s({.racks = 24});
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  s.client("a").crash();
+  const Revision backup = s.etcd().keys().revision();
+  const std::vector<Node*> first = s.holders();
+  for (int slot = 6; slot < 14; ++slot) first[slot]->crash();
+  s.wait(1min);
+  ASSERT_TRUE(recover(s, {.force = true}).ok());
+  ASSERT_TRUE((*s.resume("b")).append("acknowledged", kCritical).ok());
+  restore_etcd(s, backup);
+  const Future<ScriptedSession> resumed = s.resume("c");
+  if (resumed.outcome() == "lost") return;
+  EXPECT_THAT((*resumed).blocks(), ElementsAre("a0", "acknowledged"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim

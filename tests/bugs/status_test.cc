@@ -1,0 +1,101 @@
+// What `shardkeep status` says about lost sessions and blocks.
+#include "tests/bugs/known_bug.h"
+#include "tests/bugs/procedures.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+using Texts = std::vector<std::string>;
+
+// After a restore, a manifest may name only nodes that have long since freed the session. They
+// are up and in the same incarnation, so the orphan sweeper takes it for granted that one is its
+// steward (orphan_sweeper.cc, `examine_next`). Nobody reports the session.
+TEST(Status, NamesTheSessionsThatARestoreOfEtcdHasLost) {
+  KNOWN_BUG("T5", "troubles.size");
+  Scenario s({.racks = 14, .nodes_per_rack = 8, .limits = {.extent_records = 4}});
+  std::map<std::string, ScriptedSession> sessions;
+  for (int i = 0; i < 20; ++i) {
+    const std::string name = "s" + std::to_string(i);
+    ASSERT_TRUE(sessions.emplace(name, *ScriptedSession::create(s.client("a"), name))
+                    .first->second.append("0")
+                    .ok());
+  }
+  const Revision backup = s.etcd().keys().revision();
+  for (int version = 1; version < 12; ++version) {
+    for (auto& [name, session] : sessions)
+      ASSERT_TRUE(session.write(0, std::to_string(version)).ok());
+  }
+  s.wait(30s);
+  restore_etcd(s, backup);
+  s.wait(3min);
+  size_t lost = 0;
+  for (const auto& [name, old] : sessions)
+    lost += ScriptedSession::resume(s.client("b"), name).outcome() == "lost";
+  EXPECT_EQ(RepairTotals(status(s)).troubles.size(), lost);
+}
+
+// The session's last writes had emptied an extent, which was dropped, and a recovery forgets
+// those writes. Its blocks then have no record at all. The steward counts a block as lost only if
+// it has a record or lies behind a gap (block_table.h, `untraced_blocks`).
+TEST(Status, CountsTheBlocksThatARecoveryHasLeftWithoutARecord) {
+  KNOWN_BUG("T6", R"(Actual: "Everything is readable)");
+  Scenario s(with_extents_of(3));
+  ScriptedSession a = s.create("a");
+  for (const char* text : {"a0", "a1", "a2"}) ASSERT_TRUE(a.append(text).ok());
+  ASSERT_TRUE(s.until_rolled_to(1));
+  ASSERT_TRUE(a.truncate(0).ok());
+  s.wait(10s);
+  power_cycle(s.holders());
+  s.wait(10s);
+  ASSERT_TRUE(recover(s).ok());
+  s.wait(20min);
+  const Texts blocks = (*s.resume("b")).blocks();
+  if (std::ranges::count(blocks, "<lost>") == 0) return;
+  EXPECT_THAT(headline_of(status(s)), Not(HasSubstr("Everything is readable")));
+}
+
+// A gap in the log hides only the blocks from its extent's `unchanged_below` on, and clients
+// read the others. The steward calls all earlier blocks lost, and leaves them out of the margin
+// (block_table.h, `note_gap`).
+TEST(Status, DoesNotCallReadableBlocksLostBehindAGap) {
+  KNOWN_BUG("T7", R"(Which is: "4 blocks are lost)");
+  Shape shape{.racks = 8, .nodes_per_rack = 6, .limits = {.extent_records = 2}};
+  shape.server.founding.set_tolerance(2);
+  shape.server.founding.set_max_k(2);
+  Scenario s(shape);
+  ScriptedSession a = s.create("a");
+  for (int i = 0; i < 4; ++i) {
+    ASSERT_TRUE(a.append("bulk").ok());
+    s.wait(1s);
+  }
+  const auto second = holders_of(s, s.manifest(kName)->extents(1));
+  for (int slot = 0; slot < 3; ++slot) second[slot]->power_off();
+  s.wait(5min);
+  ScriptedSession b = *s.resume("b");
+  ASSERT_TRUE(b.append("critical", kCritical).ok());
+  s.wait(1min);
+  ASSERT_THAT(b.blocks(), ElementsAre("bulk", "bulk", "<lost>", "<lost>", "critical"));
+  EXPECT_EQ(headline_of(status(s)),
+            "2 blocks are lost; the rest is readable, and any 1 more rack may fail.");
+}
+
+// Nobody sweeps unless more racks are up than the tolerance (orphan_sweeper.cc, `is_our_job`),
+// and `status` takes the silence for "no session is stored".
+TEST(Status, DoesNotSayThatAllIsWellWhenNearlyAllRacksAreDown) {
+  KNOWN_BUG("T1", R"(Actual: "Everything is readable)");
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  const std::vector<Node*> holders = s.holders();
+  int left_up = 0;
+  for (Node& node : s.nodes()) {
+    if (std::ranges::count(holders, &node) > 0 || ++left_up > 3) node.power_off();
+  }
+  s.wait(10min);
+  EXPECT_THAT(headline_of(status(s)), Not(HasSubstr("Everything is readable")));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim

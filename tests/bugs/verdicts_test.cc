@@ -1,0 +1,209 @@
+// Wrong or missing answers of a session: fencing, verdicts of *lost*, and the critical window.
+#include "sim/etcd/exchange.h"
+#include "tests/bugs/known_bug.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+using testing::AnyOf;
+
+// guarantees.md: "A partition or a slow link causes delays or errors, but no wrong answer."
+// Two racks are lost, which bulk blocks tolerate. A third holder sends at its link's full rate all
+// the time, but its replies queue, so each reader and the gossip see seconds of silence.
+TEST(SlowLink, AHolderThatIsBusySendingIsNotGivenUpForDead) {
+  KNOWN_BUG("W4", "is_lost");
+  Scenario s({.racks = 14, .arena_bytes = 8 * kMiB});
+  ScriptedSession a = s.create("a");
+  for (int i = 0; i < 8; ++i) ASSERT_TRUE(a.append(std::string(512 * kKiB, 'x')).ok());
+  s.wait(5s);
+  std::vector<ScriptedSession> readers;
+  for (int i = 0; i < 64; ++i) readers.push_back(*s.open("reader-" + std::to_string(i)));
+  const auto holders = s.holders();
+  holders[0]->power_off();
+  holders[1]->power_off();
+  holders[2]->host().out.set_rate(10'000'000 / 8);  // As in workloads/storm-late.toml.
+
+  std::vector<Future<std::string>> reads;
+  for (ScriptedSession& reader : readers) {
+    for (int i = 0; i < 8; ++i) reads.push_back(reader.read(i));
+  }
+  const auto is_lost = [](const auto& read) { return read.outcome() == "lost"; };
+  EXPECT_EQ(std::ranges::count_if(reads, is_lost), 0) << "of " << reads.size() << " reads";
+}
+
+// guarantees.md: "Once a resume or a deletion has returned, the old owner can neither write nor
+// read." Here all nodes answer, so nothing keeps the forced deletion from fencing.
+TEST(ForcedDeletion, FencesTheOwnerIfItsNodesAnswer) {
+  KNOWN_BUG("L11", R"(actual: "ok")");
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("old").ok());
+  ASSERT_TRUE(ScriptedSession::remove(s.client("b"), kName, {.force = true}).ok());
+  ASSERT_TRUE(s.create("b").append("new").ok());
+  s.stop_etcd();  // Only to keep the window open. It is about 20 s among 4,000 nodes.
+  s.wait(1min);
+  EXPECT_NE(a.read(0).outcome(), "ok");
+  EXPECT_NE(a.append("acknowledged, and in no session").outcome(), "ok");
+}
+
+// A forced deletion closes nothing on the slots, and a resume takes any etcd member's manifest.
+TEST(ForcedDeletion, DoesNotLetALaterResumeWriteToTheDeletedSession) {
+  KNOWN_BUG("L11", R"(Actual: \{ "old" \}|by the old owner)");
+  Scenario s;
+  ASSERT_TRUE(s.create("first").append("old").ok());
+  std::vector<Pending> lagging_etcd_members = s.freeze_copies_of_the_manifest();
+  ASSERT_TRUE(ScriptedSession::remove(s.client("second"), kName, {.force = true}).ok());
+  ScriptedSession second = s.create("second");
+  ASSERT_TRUE(second.append("new").ok());
+
+  ScriptedSession third = *s.resume("third");
+  EXPECT_THAT(third.blocks(), ElementsAre("new"));
+  ASSERT_TRUE(third.append("acknowledged").ok());
+  EXPECT_EQ(second.append("by the old owner").outcome(), "fenced");
+
+  lagging_etcd_members.clear();
+  s.wait(30s);
+  EXPECT_THAT((*s.resume("fourth")).blocks(), ElementsAre("new", "acknowledged"));
+}
+
+// The last `critical_last` blocks are to survive any three racks. A truncation that meets a passing
+// outage leaves them bulk for good, and says nothing (writer.cc, `promotes_first`).
+TEST(CriticalWindow, IsCriticalAgainAfterATruncationDuringAnOutage) {
+  KNOWN_BUG("L12", "resume.*Actual: .*<lost>");
+  Scenario s;
+  ScriptedSession a = s.create("a", {.critical_last = 2});
+  for (int i = 0; i < 6; ++i) ASSERT_TRUE(a.append("a" + std::to_string(i)).ok());
+  s.wait(1min);
+  GatePtr outage = s.network().isolate(s.slots(0, 3));
+  const bool truncated = a.truncate(3).ok();  // It may be refused.
+  outage.reset();
+  s.wait(10min);
+  ASSERT_TRUE(truncated || a.truncate(3).ok());
+  s.wait(1min);
+
+  const auto holders = holders_of(s, s.manifest(kName)->extents(0));
+  for (int slot = 3; slot < 6; ++slot) holders[slot]->power_off();
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre(testing::_, "a1", "a2"));
+}
+
+// guarantees.md: "Beyond the tolerance, a block is reported as lost". Three machines die, and
+// the operator forgets them, so later views have no contact for them. A handle that was idle
+// meanwhile keeps its old contacts, which say "not presumed dead" for ever (log.cc,
+// `update_holders`). It therefore doubts every verdict and asks etcd again (reader.cc,
+// `has_doubts`).
+class ForgottenHolders : public testing::Test {
+ protected:
+  void lose_the_bulk_blocks(bool forget) {
+    for (int i = 0; i < 4; ++i) ASSERT_TRUE(a.append("a" + std::to_string(i)).ok());
+    s.wait(1min);
+    const std::vector<Node*> first = s.holders();
+    for (int slot = 0; slot < 3; ++slot) first[slot]->power_off();
+    s.wait(1min);
+    for (int slot = 0; forget && slot < 3; ++slot) {
+      Request request;
+      request.mutable_steer()->set_forget(first[slot]->name());
+      ASSERT_EQ(ask(s.client("operator"), *first[3], request).status(), wire::Reply::OK);
+    }
+    s.wait(10min);
+    ASSERT_THAT((*s.open("fresh")).blocks(), ElementsAre("<lost>", "<lost>", "a2", "a3"));
+  }
+
+  Scenario s;
+  ScriptedSession a = s.create("a", {.critical_last = 2});
+};
+
+TEST_F(ForgottenHolders, DoNotKeepAnOpenHandleFromItsVerdict) {
+  KNOWN_BUG("H13", R"(a.read.*Which is: "unavailable")");
+  lose_the_bulk_blocks(/*forget=*/true);
+  for (int attempt = 0; attempt < 3; ++attempt) EXPECT_EQ(a.read(0).outcome(), "lost");
+}
+
+// A truncation first reads the blocks that return to the critical window.
+TEST_F(ForgottenHolders, NorFromTruncating) {
+  KNOWN_BUG("H13", R"(a.truncate.*actual: "unavailable")");
+  lose_the_bulk_blocks(/*forget=*/true);
+  for (int attempt = 0; attempt < 3; ++attempt) EXPECT_NE(a.truncate(3).outcome(), "unavailable");
+}
+
+TEST_F(ForgottenHolders, ControlWhileTheyAreStillMembers) {
+  lose_the_bulk_blocks(/*forget=*/false);
+  EXPECT_EQ(a.read(0).outcome(), "lost");
+  EXPECT_NE(a.truncate(3).outcome(), "unavailable");
+}
+
+// A roll has been decided, and the write that records it in etcd is late. Half of the old
+// extent's nodes restart without their votes, and no fragment is lost. Without `may_return`, *lost*
+// means that no waiting helps, and callers delete or recover the session (log_end.cc, `lost_end`).
+class LateSeal : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(owner.append("a0", kCritical).ok());
+    const std::vector<Node*> first = s.holders();
+    GatePtr closing = s.hold(closed_marks());
+    restart_without_witness(*first[0]);  // The steward rolls.
+    ASSERT_TRUE(s.until_held(closing));
+    const auto next = holders_of(s, s.manifest(kName)->successors(0));
+    seal = s.hold(etcd_writes() & [](const Packet& packet) {
+      return static_cast<const EtcdExchange&>(packet).txn().writes[0].key.ends_with(kName);
+    });
+    closing.reset();
+    ASSERT_TRUE(s.until_held(seal));
+    int restarted = 1;
+    for (Node* node : first) {
+      if (node != first[0] && std::ranges::count(next, node) == 0 && restarted++ < 7)
+        restart_without_witness(*node);
+    }
+    ASSERT_GE(restarted, 7);
+  }
+
+  Scenario s{{.racks = 14, .nodes_per_rack = 4}};
+  ScriptedSession owner = s.create("owner");
+  GatePtr seal;
+};
+
+TEST_F(LateSeal, AnEndThatIsLostForGoodDoesNotComeBack) {
+  KNOWN_BUG("W13", "may_return Actual: false");
+  s.wait(1s);
+  const Result<ScriptedSession> opened = s.open("early").wait();
+  seal.reset();
+  s.wait(1min);
+  ASSERT_THAT((*s.open("late")).blocks(), ElementsAre("a0"));
+  EXPECT_TRUE(opened || !opened.is(ErrorCode::kLost) || opened.error().may_return)
+      << opened.error().message;
+}
+
+TEST_F(LateSeal, TheOwnerDoesNotRepeatLostOnceTheSessionIsBack) {
+  KNOWN_BUG("W13", "owner.blocks.*Actual: .*<lost>");
+  s.wait(1s);
+  (void)owner.read(0).wait();
+  seal.reset();
+  s.wait(1min);
+  ASSERT_THAT((*s.open("late")).blocks(), ElementsAre("a0"));
+  EXPECT_THAT(owner.blocks(), ElementsAre("a0"));
+}
+
+// The request that publishes a new session is late, because the creator's machine was suspended or
+// etcd was away. No node fails. Returns how a resume ends afterwards.
+std::string resume_after_a_create_that_took(Duration delay) {
+  Scenario s;
+  GatePtr creates = s.hold(requests(Request::kCreate));
+  const auto created = ScriptedSession::create(s.client("creator"), kName);
+  s.wait(delay);
+  creates->release();
+  creates.reset();
+  s.wait(1min);
+  return s.resume("next").outcome();
+}
+
+// The nodes have given up the unused slots (kCreationGrace), and the gateway publishes them anyway.
+TEST(LateCreate, LeavesNoSessionThatIsLostFromBirth) {
+  KNOWN_BUG("W14", R"(Actual: "lost")");
+  EXPECT_THAT(resume_after_a_create_that_took(11min), AnyOf("ok", "not_found"));
+}
+TEST(LateCreate, ControlWithinTenMinutes) {
+  EXPECT_THAT(resume_after_a_create_that_took(9min), AnyOf("ok", "not_found"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
