@@ -15,6 +15,7 @@ from isolation import run_contained
 DEADLINE_S = 1800
 
 
+@pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
     """A worker of xdist takes two tests at a time, so each long one is paired with a short one."""
 
@@ -68,7 +69,7 @@ def pytest_runtest_makereport(item, call):
     bug, pattern = marker.args
     if report.passed:
         report.wasxfail = f"{bug} did not show this time"
-    elif re.search(pattern, failure := describe(item, call.excinfo)):
+    elif re.search(pattern, failure := describe(item, call.excinfo)) and "'WRONG'" not in failure:
         report.outcome, report.wasxfail = "skipped", f"known bug {bug}: {failure[:500]}"
     else:
         report.sections.append((f"This is not the known bug {bug}", f"{pattern}\n{failure}"))
