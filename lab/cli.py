@@ -149,6 +149,8 @@ def _follow_options(add):
     add("--closing", metavar="TIME", default="20s", help=help)
     help = "inject the faults that hit this machine; a power failure needs root and nft"
     add("--inject", action="store_true", help=help)
+    help = "prepare by cues on the standard input, not by --lead: see docs/testing/lab.md"
+    add("--cued", action="store_true", help=help)
     add("--skew", default="5ms", help="the most by which this clock may be off (default: 5ms)")
     _program_options(add)
 
@@ -271,6 +273,7 @@ def _follow(arguments):
         *times_s,
         _node_flags(arguments),
         arguments.inject,
+        arguments.cued,
     )
     follow(plan, machine, find_programs(arguments.build), arguments.out)
 

@@ -29,21 +29,35 @@ def lab(*words):
     return subprocess.run([*LAB, *words], capture_output=True, text=True)
 
 
+def cue_until_the_start(machines):
+    """Lets all take each step once the slowest is ready for it, and gives the start time."""
+    for step in ("pull", "rehearse", "launch", "look", "start"):
+        assert [machine.stdout.readline() for machine in machines] == [f"{step}\n"] * MACHINES
+        start = time.time() + 2
+        for machine in machines:
+            print(start, file=machine.stdin, flush=True)
+    return start
+
+
 @pytest.fixture(scope="module")
 def folders(tmp_path_factory):
     """Of a run in which this test, from outside, pauses the node that the timetable names."""
     root, network = tmp_path_factory.mktemp("machines"), Loopback()
     ips = [network.ip(Host(i, i, "", None)) for i in range(MACHINES)]
     plan = [WORKLOAD, "--machines", ",".join(ips)]
-    start = time.time() + LEAD_S + 8
-    common = [*plan, f"--start={start}", f"--lead={LEAD_S}s", "--settle=2s", "--build", BUILD]
+    common = [*plan, f"--start={time.time() + 600}", "--cued", "--settle=2s", "--build", BUILD]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     outs = [root / f"out{i}" for i in range(MACHINES)]
     machines = [
-        subprocess.Popen([*LAB, "follow", *common, f"--index={i}", "--out", out, "--disk", out])
+        subprocess.Popen(
+            [*LAB, "follow", *common, f"--index={i}", "--out", out, "--disk", out], **pipes
+        )
         for i, out in enumerate(outs)
     ]
     try:
-        for fault in map(json.loads, lab("timetable", *plan).stdout.splitlines()):
+        faults = list(map(json.loads, lab("timetable", *plan).stdout.splitlines()))
+        start = cue_until_the_start(machines)
+        for fault in faults:
             time.sleep(max(0, start + fault["at_s"] - time.time()))
             (node,) = fault["nodes"]
             pid = int((outs[ips.index(fault["machines"][0])] / f"{node}.pid").read_text())

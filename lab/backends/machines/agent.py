@@ -1,6 +1,7 @@
 """Plays one real machine's part in a run: the nodes of a rack, its etcd members, and its clients.
 
-It acts by the clock alone, sends no command to any other machine, and ends by itself.
+It acts by the clock alone, sends no command to any other machine, and ends by itself. Only the steps
+before the start can be given cues instead, where nobody can tell how long they will take.
 """
 
 import contextlib
@@ -15,6 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from lab.backends import commands
+from lab.backends.clients import Generator
 from lab.backends.cluster import Cluster, check_room
 from lab.backends.local.faults import note_damage
 from lab.backends.monitor import Monitor
@@ -48,6 +50,7 @@ class Machine:
     closing_s: float  # For the last calls, the last inspection and the read-back.
     node_flags: tuple[str, ...]
     injects: bool  # Whether it injects the faults that hit it.
+    is_cued: bool  # Whether each step before the start waits for a line on the standard input.
 
 
 def follow(plan, machine, programs, out):
@@ -102,14 +105,19 @@ class _Agent:
         machine = self._machine
         facts = {"start_ns": plan.start_ns, "machine": machine.index, "injects": machine.injects}
         self._run_dir.note("run", **self._scenario.facts(), **facts)
-        if self._now_s() < -self._machine.lead_s:
+        if machine.is_cued or self._now_s() < -machine.lead_s:
             self._try_bare_tcp()
         self._start_etcd()
         self._start_nodes()
         self._start_ledger()
-        self._clients += [self._launch(part) for part in plan.parts if self._is_to_play(part)]
+        launched = [(part, self._launch(part)) for part in plan.parts if self._is_to_play(part)]
+        self._clients += [generator.process for _, generator in launched]
+        if machine.is_cued:
+            self._look_and_learn_the_start(launched)
+        for part, generator in launched:
+            self._send_timetable(part, generator)
         injecting = self._injector.submit(self._faults.play) if machine.injects else None
-        if self._reach(-machine.lead_s * _LOOK_SHARE_OF_LEAD):
+        if not machine.is_cued and self._reach(-machine.lead_s * _LOOK_SHARE_OF_LEAD):
             self._inspect("before", surviving_sessions(self._run_dir), skip=())
         self._reach(-1)
         self._monitor.start()
@@ -135,20 +143,34 @@ class _Agent:
         if crashes:
             raise LabError(f"{', '.join(crashes)} failed: see {self._run_dir.logs}")
 
+    def _look_and_learn_the_start(self, launched):
+        for part, generator in launched:
+            generator.await_line("preloaded" if part.begins_s is None else "ready")
+        _await_cue("look")
+        self._inspect("before", surviving_sessions(self._run_dir), skip=())
+        self._plan.start_ns = round(float(_await_cue("start")) * NS_PER_S)
+        self._run_dir.note("run", start_ns=self._plan.start_ns)
+
+    def _begin_step(self, step, time_s):
+        if self._machine.is_cued:
+            _await_cue(step)
+        else:
+            self._reach(time_s)
+
     def _try_bare_tcp(self):
         """First all machines pull at once; then the first wave of resumes is rehearsed."""
         seed, began_s = self._scenario.seed, -self._machine.lead_s
         waves = [step for step in self._plan.steps if step.moves][:1]
         with bare_tcp.serving(self._network.ip(self._host)), ThreadPoolExecutor(256) as pool:
-            self._reach(began_s)
+            self._begin_step("pull", began_s)
             sources = bare_tcp.ring_sources(self._first_hosts(), self._host, seed)
             if ends_s := self._pull(sources, [_FLAT_OUT_BYTES]):
                 self._run_dir.note("bare", rate=_FLAT_OUT_BYTES / ends_s[0])
-            self._reach(began_s + _BARE_TRIAL_S)
+            self._begin_step("rehearse", began_s + _BARE_TRIAL_S)
             for step in waves:
                 moves = [move for move in step.moves if move.host in self._hosts]
                 list(pool.map(lambda move: self._time_bare_resume(move, step.at_s), moves))
-            self._reach(began_s + 2 * _BARE_TRIAL_S)
+            self._begin_step("launch", began_s + 2 * _BARE_TRIAL_S)
 
     def _time_bare_resume(self, move, at_s):
         sources = bare_tcp.drawn_sources(
@@ -235,7 +257,10 @@ class _Agent:
     def _start_reader(self, host, names):
         writer = len(self._plan.parts) + host.index
         command = commands.read_back(names, host, self._seeds(f"final-{writer}"))
-        return self._start_client(f"final-{writer}", writer, 0, [command])
+        reader = self._start_client(f"final-{writer}", writer, 0)
+        reader.send(command)
+        reader.close_input()
+        return reader.process
 
     def _inspect(self, when, names, skip):
         with self._programs.start_probe() as probe:
@@ -256,23 +281,28 @@ class _Agent:
         return part.host in self._hosts and self._now_s() < (part.begins_s or 0)
 
     def _launch(self, part):
-        start_ns = self._plan.start_ns - self._run_dir.offset_ns
-        start = commands.start(start_ns, self._scenario.workload.duration_s)
-        first = part.first_command(self._seeds(part.name))
-        opening = [first, start] if part.begins_s is None else [start, first]
-        script = opening + part.later_commands
-        return self._start_client(part.name, part.writer, part.buffer_bytes, script)
+        generator = self._start_client(part.name, part.writer, part.buffer_bytes)
+        if part.begins_s is None:
+            generator.send(part.first_command(self._seeds(part.name)))
+        return generator
 
-    def _start_client(self, name, writer, buffer_bytes, script):
+    def _send_timetable(self, part, generator):
+        start_ns = self._plan.start_ns - self._run_dir.offset_ns
+        generator.send(commands.start(start_ns, self._scenario.workload.duration_s))
+        if part.begins_s is not None:
+            generator.send(part.first_command(self._seeds(part.name)))
+        for command in part.later_commands:
+            generator.send(command)
+        generator.close_input()
+
+    def _start_client(self, name, writer, buffer_bytes):
         history = self._run_dir.history / f"{name}.jsonl"
         clock = {"clock": self._host.name, "offset_ns": self._run_dir.offset_ns}
         clock["skew_ns"] = round(self._machine.skew_s * NS_PER_S)
         history.write_text(json.dumps(clock) + "\n")
         flags = ["--history", history, "--writer", writer, "--buffer-bytes", buffer_bytes]
         process = self._processes.start(name, [self._programs.load, *flags], piped=True)
-        with process.popen.stdin as stdin:
-            stdin.write("".join(json.dumps(command) + "\n" for command in script).encode())
-        return process
+        return Generator(process, buffer_bytes)
 
     def _seeds(self, process_name):
         return commands.seeds_for(self._cluster.addresses(), self._scenario.seed, process_name)
@@ -288,6 +318,14 @@ class _Agent:
         left_s = time_s - self._now_s()
         time.sleep(max(0, left_s))
         return left_s > 0
+
+
+def _await_cue(step) -> str:
+    """Says that this machine is ready for the step, and gives the line that answers."""
+    print(step, flush=True)
+    if not (line := sys.stdin.readline()):
+        raise LabError(f"the input ended before the cue to {step}")
+    return line
 
 
 def _have_ended(processes):
