@@ -114,6 +114,15 @@ class RpcClient::ClientConnection final : public Connection {
       }
       client_.refusing_since_.erase(route_.first);
       attach(secured(std::move(*stream)));
+      if (!is_established()) limit_handshake();
+    });
+  }
+
+  // Calls send nothing while they wait for the handshake. So if the peer has rebooted, nothing
+  // would draw the reset that ends this connection, and all later calls would queue behind it.
+  void limit_handshake() {
+    dial_ = runtime().clock.after(kConnectionTimeout, [this] {
+      if (!is_established()) fail("it did not finish the handshake of TLS");
     });
   }
 

@@ -54,14 +54,14 @@ void tune(int socket, SocketOptions options) {
   // Retransmissions back off no further than this, so that a healed path is soon used again.
   set(IPPROTO_TCP, kTcpRtoMaxMs, 1000);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, kConnectionTimeout / 1ms);
+  // Keepalives detect a peer that lost power after it had acknowledged everything. A server would
+  // otherwise keep a half-sent fragment and its replies for ever, and a caller would wait for ever.
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, 20);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
 
   if (role == SocketRole::kServing) {
     set(SOL_SOCKET, SO_REUSEADDR, 1);
-    // Keepalives detect a client that has lost power, which would otherwise pin a half-sent
-    // fragment and its replies for ever.
-    set(SOL_SOCKET, SO_KEEPALIVE, 1);
-    set(IPPROTO_TCP, TCP_KEEPIDLE, 20);
-    set(IPPROTO_TCP, TCP_KEEPINTVL, 5);
   } else {
     // The caller speaks first, so its last packet of TCP's handshake can carry its first bytes.
     set(IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);

@@ -432,5 +432,32 @@ TEST_F(TlsTest, DismissesACallerThatNeverSaysWhoItIs) {
   EXPECT_EQ(count("net.strangers_dismissed"), 1);
 }
 
+// The peer's kernel acknowledges the first message, as that of a machine which hangs does.
+TEST_F(TlsTest, AHandshakeThatIsNeverAnsweredIsGivenUpAndTheNextCallDialsAfresh) {
+  PlainSocket server;
+  const Address hung = at_port(server.listen_anywhere(8));
+  EventLoop caller(client_of(ours_));
+  std::optional<Reply> reply;
+  const auto call = [&] {
+    return caller.transport().call(hung, numbered(1), {}, [&](Reply& got) { reply = got; });
+  };
+  const auto run_caller_until = [&](const std::function<bool()>& done) {
+    run_until([&] {
+      caller.io().restart();
+      caller.io().poll();
+      return done();
+    });
+  };
+  const Pending first = call();
+  run_caller_until([&] { return server.readable(); });
+  const PlainSocket peer(server.take_caller());
+  run_caller_until([&] { return reply.has_value(); });
+  EXPECT_EQ(reply.value().status(), Reply::UNREACHABLE);
+  EXPECT_THAT(reply.value().detail(), HasSubstr("handshake"));
+
+  const Pending second = call();
+  run_caller_until([&] { return server.readable(); });
+}
+
 }  // namespace
 }  // namespace shardkeep::net
