@@ -27,6 +27,7 @@ set_source_files_properties(${generated} TARGET_DIRECTORY sk_wire
   PROPERTIES COMPILE_OPTIONS -fno-sanitize=fuzzer-no-link)
 
 fuzzer(frames 100000 sk_net)
+fuzzer(nesting 50000)
 fuzzer(tokens 100000 sk_crypto)
 fuzzer(http 100000)
 target_sources(fuzz-http PRIVATE ${PROJECT_SOURCE_DIR}/src/io/monitor/web_request.cc)

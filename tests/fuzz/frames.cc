@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "io/net/frame_reader.h"
+#include "wire/inspection.h"
 #include "wire/message.pb.h"
 
 namespace shardkeep::net {
@@ -17,6 +18,7 @@ void read_frames(FuzzedDataProvider& input) {
       const ByteView header = reader.header();
       check(header.size() == reader.prefix().header_bytes, "a header has the announced size");
       const int size = static_cast<int>(header.size());
+      std::ignore = inspect_request(header);
       std::ignore = kind == FrameKind::kRequest
                         ? wire::Request().ParseFromArray(header.data(), size)
                         : wire::Reply().ParseFromArray(header.data(), size);

@@ -63,9 +63,12 @@ inline constexpr Duration kLongestIdleCharge = 10ms;
 
 // Calls beyond this many on one connection fail with UNREACHABLE.
 inline constexpr size_t kMaxOpenCalls = 65'536;
-// A server stops reading from a connection that is beyond either of these.
+// A server stops reading from a connection that is beyond any of these.
 inline constexpr size_t kMaxOwedReplies = 8192;
 inline constexpr size_t kMaxQueuedReplyBytes = 64 * kMiB;
+inline constexpr size_t kMaxUnansweredRequestBytes = 64 * kMiB;  // Of heap, once they are parsed.
+// A connection keeps its last request's memory for the next one, unless it is more than this.
+inline constexpr size_t kMaxKeptRequestBytes = 1 * kMiB;
 
 // A class of traffic gets its own connection to a peer once it has moved more than this there,
 // for longer than this, without such a pause. Opening a connection costs about as much as moving
@@ -82,8 +85,8 @@ inline constexpr size_t kMaxAcceptedConnections = 16'384;
 inline constexpr size_t kMaxConnectionsOfClient = 4096;
 inline constexpr size_t kMaxConnectionsOfNode = 512;
 
-// A dial, or a connection whose bytes are not acknowledged, fails after this long. Until then the
-// kernel keeps trying, which costs far less than a new connection and its handshake.
+// A dial, a handshake of TLS, or a connection whose bytes are not acknowledged, fails after this
+// long. Until then the kernel keeps trying, which costs far less than a new connection.
 inline constexpr Duration kConnectionTimeout = 20s;
 // The next of a name's addresses is tried after this long, as in RFC 8305.
 inline constexpr Duration kNextAddressDelay = 250ms;

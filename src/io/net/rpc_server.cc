@@ -12,6 +12,7 @@
 #include "io/net/limits.h"
 #include "io/net/tcp.h"
 #include "io/net/tls_stream.h"
+#include "wire/inspection.h"
 #include "wire/reply.h"
 
 namespace shardkeep::net {
@@ -60,8 +61,10 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
         : connection_(std::static_pointer_cast<ServerConnection>(connection.shared_from_this())),
           call_id_(call_id),
           priority_(priority),
-          arrived_(arrived) {
+          arrived_(arrived),
+          heap_bytes_(connection.inspection_.heap_bytes) {
       ++connection.pending_replies_;
+      connection.pending_heap_bytes_ += heap_bytes_;
     }
     PendingReply(const PendingReply&) = delete;
     PendingReply& operator=(const PendingReply&) = delete;
@@ -78,6 +81,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     void settle() {
       if (const auto connection = std::exchange(connection_, {}).lock()) {
         --connection->pending_replies_;
+        connection->pending_heap_bytes_ -= heap_bytes_;
         connection->resume_reading();
       }
     }
@@ -86,6 +90,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
     uint64_t call_id_;
     wire::Priority priority_;
     Time arrived_;
+    size_t heap_bytes_;
   };
 
   void check_idle_later() {
@@ -105,6 +110,8 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   }
 
   bool on_header(const FramePrefix& prefix, ByteView header) override {
+    inspection_ = inspect_request(header);
+    if (!inspection_.may_be_parsed) return inspection_.broken_rule != nullptr;
     if (!request_.ParseFromArray(header.data(), static_cast<int>(header.size()))) return false;
     if (prefix.payload_bytes == 0) return true;
     payload_ = service_.receive_buffer_for(request_, prefix.payload_bytes);
@@ -116,6 +123,10 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   }
 
   void on_frame_end(const FramePrefix& prefix) override {
+    if (inspection_.broken_rule != nullptr) {
+      return send_reply(prefix.call_id, wire::CONTROL, arrival(),
+                        reply_of(wire::Reply::INVALID, inspection_.broken_rule), {});
+    }
     auto pending_reply =
         std::make_shared<PendingReply>(*this, prefix.call_id, request_.priority(), arrival());
     if (!request_.has_hello()) note_class(class_of(request_.priority()));
@@ -124,6 +135,7 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
         [pending_reply = std::move(pending_reply)](const wire::Reply& reply, Bytes payload) {
           pending_reply->pay(reply, std::move(payload));
         });
+    if (inspection_.heap_bytes > kMaxKeptRequestBytes) request_ = wire::Request();
     idle_checks_ = 0;
     welcome_if_known();
     if (welcome_ && !going_away_ && !closed()) on_used_(*this);
@@ -143,7 +155,8 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
 
   bool wants_frames() const override {
     const size_t most = welcome_ ? kMaxOwedReplies : kMaxAnonymousOwedReplies;
-    return pending_replies_ + queue().frames() < most && queue().bytes() < kMaxQueuedReplyBytes;
+    return pending_replies_ + queue().frames() < most && queue().bytes() < kMaxQueuedReplyBytes &&
+           pending_heap_bytes_ < kMaxUnansweredRequestBytes;
   }
 
   void send_reply(uint64_t call_id, wire::Priority priority, Time arrived, const wire::Reply& reply,
@@ -172,9 +185,11 @@ class ServerConnection final : public Connection, public boost::intrusive::list_
   bool going_away_ = false;
   int idle_checks_ = 0;
   Pending idle_check_;
+  Inspection inspection_;
   wire::Request request_;
   Bytes payload_;
   size_t pending_replies_ = 0;
+  size_t pending_heap_bytes_ = 0;  // Of the requests that those replies are owed to.
 };
 
 class RpcServer final : public Listening {

@@ -65,6 +65,48 @@ TEST_F(BadPeer, UnansweredRequestsAreBoundedAndReadingGoesOnWhenTheyAreDropped) 
   EXPECT_EQ(await(calls.back()).status(), wire::Reply::OK);
 }
 
+// Such a part could be stored, but not be parsed again at a greater depth in another message.
+TEST_F(BadPeer, ARequestThatCanBeNestedWithoutLimitIsInvalidAndItsConnectionGoesOn) {
+  wire::Request with_group;
+  with_group.mutable_accept()->mutable_mark()->MergeFromString("\x7b\x7c");
+  wire::Request with_mark_in_mark;
+  wire::Mark& mark = *with_mark_in_mark.mutable_seal()->mutable_roll()->mutable_final_mark();
+  mark.mutable_successor()->mutable_extent()->mutable_mark();
+  const auto payload = pattern(100);
+  for (const wire::Request& request : {with_group, with_mark_in_mark}) {
+    EXPECT_EQ(ask(request, {.payload = payload}).status(), wire::Reply::INVALID);
+  }
+  EXPECT_TRUE(echo.seen.empty());
+  EXPECT_EQ(ask(numbered(2)).free_bytes(), 2);
+  EXPECT_EQ(count("net.dials"), 1);
+}
+
+// A manifest with this many empty fields that no release knows, of two bytes each.
+wire::Request with_fields(size_t count) {
+  std::string fields;
+  for (size_t i = 0; i < count; ++i) fields += std::string("\x7a\0", 2);
+  wire::Request request;
+  request.mutable_manifest_changed()->mutable_manifest()->MergeFromString(fields);
+  return request;
+}
+
+TEST_F(BadPeer, TheLargestManifestIsTakenButNotMillionsOfFields) {
+  EXPECT_EQ(ask(with_fields(kMiB / 2)).status(), wire::Reply::OK);
+  EXPECT_EQ(ask(with_fields(2'000'000)).status(), wire::Reply::INVALID);
+}
+
+TEST_F(BadPeer, TheHeapOfUnansweredRequestsIsBoundedAndReadingGoesOnWhenTheyAreDropped) {
+  echo.holds = true;
+  const wire::Request large = with_fields(100'000);
+  for (int i = 0; i < 20; ++i) start(address, large);
+  run_until([&] { return echo.seen.size() >= 5; });
+  run_for(200ms);
+  EXPECT_EQ(echo.seen.size(), 5);
+  echo.holds = false;
+  echo.held.clear();
+  EXPECT_EQ(await(calls.back()).status(), wire::Reply::OK);
+}
+
 TEST_F(BadPeer, AHostThatAcknowledgesNothingIsGivenUpAndDialledAfresh) {
   PlainSocket server;
   const Address silent = at_port(server.listen_anywhere(8));

@@ -1,0 +1,84 @@
+#include "wire/inspection.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
+#include "wire/message.pb.h"
+
+namespace shardkeep {
+namespace {
+
+using google::protobuf::Descriptor;
+using google::protobuf::FieldDescriptor;
+using google::protobuf::io::CodedInputStream;
+using Format = google::protobuf::internal::WireFormatLite;
+
+// A field has at least two bytes, so there is room for any manifest of 1 MiB and its envelope.
+constexpr size_t kMaxRequestFields = 540'000;
+// An empty field becomes an object of up to this size, and a packed number of one byte takes eight.
+constexpr size_t kHeapPerFieldBytes = 128;
+constexpr size_t kHeapPerByte = 8;
+
+// A message's type, and those of the messages around it.
+struct Nesting {
+  const Descriptor* type;
+  const Nesting* outer;
+
+  bool has(const Descriptor* other) const { return type == other || (outer && outer->has(other)); }
+};
+
+class Inspector {
+ public:
+  explicit Inspector(ByteView bytes)
+      : input_(reinterpret_cast<const uint8_t*>(bytes.data()), static_cast<int>(bytes.size())) {}
+
+  // Returns false at a broken rule, and at bytes that cannot be parsed.
+  bool walk(const Nesting& nesting) {
+    while (const uint32_t tag = input_.ReadTag()) {
+      if (++fields > kMaxRequestFields) return refuse("the request has too many fields");
+      const auto form = Format::GetTagWireType(tag);
+      if (form == Format::WIRETYPE_START_GROUP) return refuse("the request has a group");
+      const FieldDescriptor* field =
+          form == Format::WIRETYPE_LENGTH_DELIMITED
+              ? nesting.type->FindFieldByNumber(Format::GetTagFieldNumber(tag))
+              : nullptr;
+      const Descriptor* inner = field ? field->message_type() : nullptr;
+      if (!(inner ? enter({inner, &nesting}) : Format::SkipField(&input_, tag))) return false;
+    }
+    return input_.ConsumedEntireMessage();
+  }
+
+  size_t fields = 0;
+  const char* broken_rule = nullptr;
+
+ private:
+  bool enter(const Nesting& nesting) {
+    if (nesting.outer->has(nesting.type)) {
+      return refuse("the request has a message within one of the same type");
+    }
+    int size = 0;
+    if (!input_.ReadVarintSizeAsInt(&size)) return false;
+    const auto outer_limit = input_.PushLimit(size);
+    const bool is_sound = walk(nesting);
+    input_.PopLimit(outer_limit);
+    return is_sound;
+  }
+
+  bool refuse(const char* rule) {
+    broken_rule = rule;
+    return false;
+  }
+
+  CodedInputStream input_;
+};
+
+}  // namespace
+
+Inspection inspect_request(ByteView header) {
+  Inspector inspector(header);
+  if (!inspector.walk({wire::Request::descriptor(), nullptr})) return {inspector.broken_rule};
+  return {.may_be_parsed = true,
+          .heap_bytes = inspector.fields * kHeapPerFieldBytes + header.size() * kHeapPerByte};
+}
+
+}  // namespace shardkeep
