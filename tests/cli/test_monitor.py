@@ -83,7 +83,8 @@ def test_every_query_of_the_dashboard_finds_series_with_the_labels_of_its_legend
     shell.run("get", "s")
     shell.run("drain", max(shell.status()["nodes"], key=lambda n: n["memory"]["fragments"])["name"])
     shell.until(lambda: query("shardkeep_repair_bytes_rebuilt_total"))
-    shell.run("put", "too-much", "-", "--block-size", "256KiB", stdin=b"x" * 100_000_000, code=9)
+    flags = ["--block-size", "256KiB"]
+    assert "(full)" in shell.run("put", "too-much", "-", *flags, stdin=b"x" * 100_000_000, code=7)
 
     def labels_of(expression):
         expression = expression.replace("$job", "shardkeep").replace("$__rate_interval", "5m")

@@ -234,7 +234,7 @@ def test_a_session_that_rolled_after_a_snapshot_is_lost_not_silently_shorter(she
 
 def test_a_full_cluster_is_still_read_and_takes_data_again_after_a_deletion(shell):
     up(shell, 3)
-    shell.run("put", "big", "-", "--critical", stdin=DATA * 10, code=9)
+    assert "(full)" in shell.run("put", "big", "-", "--critical", stdin=DATA * 10, code=7)
     assert shell.run("get", "s") == DATA
     shell.run("rm", "big")
     shell.until(lambda: shell.status()["memory"]["fragments"] <= 6)

@@ -49,9 +49,14 @@ def test_each_kind_of_failure_has_its_exit_code_and_changes_nothing(shell):
 
     data = os.urandom(40 * MIB)
     (shell.home / "data").write_bytes(data)
-    assert "were stored" in shell.run("put", "job", "data", code=9)
+    # A part is stored, so the code must not be one which says that nothing happened.
+    complaint = shell.run("put", "job", "data", code=7)
+    assert "were stored" in complaint and "(full)" in complaint
     kept = shell.run("get", "job")
     assert kept and data.startswith(kept)
+    complaint = shell.run("put", "job", "data", "--block-size", "16MiB", code=9)
+    assert "nothing of the file was stored" in complaint
+    assert shell.run("get", "job") == kept
     assert "No space" in shell.run("get", "job", "/dev/full", code=2)
 
 
@@ -107,3 +112,32 @@ def test_the_demo_keeps_its_promises_and_leaves_nothing_behind(shell):
     story = subprocess.check_output([shell.build / "shardkeep-demo"], env=env, text=True)
     assert "MiB of fragments were rebuilt" in story and "Every promise held" in story
     assert list(shell.home.iterdir()) == []
+
+
+def test_a_get_writes_through_links_and_keeps_the_permissions(shell):
+    shell.up_small()
+    shell.run("put", "s", "-", stdin=b"new")
+    (shell.home / "folder").mkdir()
+    old = shell.home / "folder/old"
+    old.write_bytes(b"the old copy")
+    old.chmod(0o640)
+    (shell.home / "folder/link").symlink_to("old")
+    (shell.home / "chain").symlink_to("folder/link")
+    (shell.home / "dangling").symlink_to("folder/created")
+    for link in ("chain", "dangling"):
+        shell.run("get", "s", link)
+        assert (shell.home / link).is_symlink() and (shell.home / link).read_bytes() == b"new"
+    assert old.stat().st_mode & 0o777 == 0o640
+    assert sorted(path.name for path in old.parent.iterdir()) == ["created", "link", "old"]
+    with open(shell.home / "output", "w+b") as output:
+        assert shell.start("get", "s", "/dev/stdout", stdout=output).wait() == 0
+        assert output.read() == b"new"
+
+
+def test_a_put_that_has_stored_its_file_succeeds_although_its_output_is_lost(shell):
+    """A failure would have the file stored a second time."""
+    shell.up_small()
+    (shell.home / "data").write_bytes(b"once")
+    with open("/dev/full", "wb") as full_disk:
+        assert shell.start("put", "s", "data", stdout=full_disk).wait() == 0
+    assert shell.run("get", "s") == b"once"

@@ -377,12 +377,19 @@ int run(int argc, char** argv) {
   return 0;
 }
 
+// Most output waits in a buffer until now, so this is where a full disk shows.
+int after_flushing(int status) {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
+  std::fputs("shardkeep: cannot write to the standard output, so some of it is lost\n", stderr);
+  return status == 0 ? 1 : status;
+}
+
 }  // namespace
 }  // namespace shardkeep::cli
 
 int main(int argc, char** argv) {
   try {
-    return shardkeep::cli::run(argc, argv);
+    return shardkeep::cli::after_flushing(shardkeep::cli::run(argc, argv));
   } catch (const std::exception& error) {
     std::fprintf(stderr, "shardkeep: %s\n", error.what());
     return 1;

@@ -11,6 +11,7 @@
 
 #include "app/cli/commands.h"
 #include "app/cli/progress.h"
+#include "app/cli/replace_file.h"
 #include "app/daemon/fatal_error.h"
 #include "app/daemon/file.h"
 
@@ -59,6 +60,18 @@ Result<uint64_t> upload(FILE* input, uint64_t total_bytes, Session& session,
   return progress.done_bytes();
 }
 
+// Any code but kInDoubt tells the user that nothing was stored, and that the put may be repeated.
+Error failed_put(const Error& cause, const std::string& name, uint32_t first, uint32_t added) {
+  if (added == 0 && cause.code != ErrorCode::kInDoubt) {
+    return {cause.code, cause.message + "; nothing of the file was stored"};
+  }
+  return {ErrorCode::kInDoubt,
+          fmt::format("{} ({}); {} of the file's blocks were stored before that, from index {}. "
+                      "Another put would append the whole file after them, so look at "
+                      "`shardkeep ls {}` first",
+                      cause.message, name_of(cause.code), added, first, name)};
+}
+
 void download(Session& session, FILE* output, const GetOptions& options) {
   const auto listed = or_throw(session.list());
   uint64_t total_bytes = 0;
@@ -83,18 +96,6 @@ void download_to(const std::string& path, Session& session, const GetOptions& op
   const Stream output = path == "-" ? borrow(stdout) : Stream(fopen(path.c_str(), "we"), fclose);
   if (output == nullptr) throw FatalError(file_error("write", options.file));
   download(session, output.get(), options);
-}
-
-// Downloads to a temporary file, so that a partial download is neither mistaken for a whole one nor
-// replaces a good file.
-void download_and_replace(Session& session, const GetOptions& options) {
-  const std::string draft = fmt::format("{}.{}.part", options.file, getpid());
-  const Pending clean_up = on_destruction([&] { unlink(draft.c_str()); });
-  download_to(draft, session, options);
-  struct stat old {};
-  if (stat(options.file.c_str(), &old) == 0) chmod(draft.c_str(), old.st_mode);
-  if (rename(draft.c_str(), options.file.c_str()) != 0)
-    throw FatalError(file_error("write", options.file));
 }
 
 std::string format_age(std::optional<std::chrono::sys_seconds> created_at) {
@@ -178,23 +179,20 @@ void run_put(const ClientOptions& cluster, const std::string& name, const PutOpt
   const uint32_t first = session.size();
   const auto bytes = upload(input.get(), about.st_size, session, options);
   const uint32_t added = session.size() - first;
-  if (!bytes) {
-    throw FatalError(bytes.error().code,
-                     fmt::format("{}; {} of the file's blocks were stored before that",
-                                 bytes.error().message, added));
-  }
+  if (!bytes) throw FatalError(failed_put(bytes.error(), name, first, added));
   fmt::print("{}: appended {} in {} {} block{}, from index {}\n", name, format_bytes(*bytes), added,
              options.critical ? "critical" : "bulk", added == 1 ? "" : "s", first);
+  // The file is stored even if that line is lost, and a failure would have it stored again.
+  if (fflush(stdout) != 0) clearerr(stdout);
 }
 
 void run_get(const ClientOptions& cluster, const std::string& name, const GetOptions& options) {
   auto client = or_throw(Client::connect(cluster));
   auto session = or_throw(client.open(name, {.salvage = options.salvage}));
 
-  struct stat about {};
-  const bool is_special =
-      options.file == "-" || (lstat(options.file.c_str(), &about) == 0 && !S_ISREG(about.st_mode));
-  is_special ? download_to(options.file, session, options) : download_and_replace(session, options);
+  const auto target = options.file == "-" ? std::nullopt : replaceable_file(options.file);
+  if (!target) return download_to(options.file, session, options);
+  replace_file(*target, [&](FILE* draft) { download(session, draft, options); });
 }
 
 void run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options) {
