@@ -42,13 +42,26 @@ def content(key):
     return random.Random(key).randbytes(ROW_BYTES)
 
 
+def engine_config(model, media_cache_gb=None, prefix_caching=True, workers=1, machines=1, by="mp"):
+    media = SimpleNamespace(mm_processor_cache_gb=media_cache_gb)
+    return SimpleNamespace(
+        model_config=SimpleNamespace(
+            **model, multimodal_config=None if media_cache_gb is None else media
+        ),
+        cache_config=SimpleNamespace(enable_prefix_caching=prefix_caching),
+        parallel_config=SimpleNamespace(
+            world_size=workers, nnodes_within_dp=machines, distributed_executor_backend=by
+        ),
+    )
+
+
 class Scheduler:
     """Makes the calls that vLLM's scheduler makes, with one chunk for each letter of a text.
 
     The manager is configured as the guide says.
     """
 
-    def __init__(self, cluster, rows, max_model_len, settings):
+    def __init__(self, cluster, rows, max_model_len, engine, settings):
         guide = (Path(__file__).parents[2] / "docs/guides/vllm.md").read_text()
         connector = json.loads(re.search(r"```json\n(.*?)```", guide, re.DOTALL)[1])
         extra = connector["kv_connector_extra_config"] | {"cpu_bytes_to_use": rows * ROW_BYTES}
@@ -57,8 +70,8 @@ class Scheduler:
         parallel = dict.fromkeys(sizes.split(), 1) | {"rank": 0, "data_parallel_index": 0}
         parallel |= {"data_parallel_rank_local": None, "is_parallelism_agnostic": False}
         model = {"name": "a/model", "dtype": "float32", "max_model_len": max_model_len}
-        # vLLM's connector has a variable of this name, in which the adapter for 0.32 looks.
-        vllm_config = SimpleNamespace(model_config=SimpleNamespace(**model))  # noqa: F841
+        # vLLM's connector has a variable of this name, in which the adapter looks.
+        vllm_config = engine_config(model, **engine)  # noqa: F841
         self.manager = OffloadingSpecFactory.create_spec(
             config.OffloadingConfig(
                 groups=(config.OffloadingGroupConfig(16, ("layer",), 0),),
@@ -136,8 +149,8 @@ def cluster():
 def scheduler(cluster):
     made = []
 
-    def start(rows=16, max_model_len=4096, **settings):
-        made.append(Scheduler(cluster, rows, max_model_len, settings))
+    def start(rows=16, max_model_len=4096, engine=None, **settings):
+        made.append(Scheduler(cluster, rows, max_model_len, engine or {}, settings))
         return made[-1]
 
     yield start
@@ -205,3 +218,27 @@ def test_a_dead_cluster_is_a_miss(scheduler, cluster):
 def test_a_misspelt_setting_stops_the_start(scheduler):
     with pytest.raises(TypeError, match="evictible"):
         scheduler(evictible=False)
+
+
+@pytest.mark.parametrize(
+    ("engine", "setting"),
+    [
+        ({"media_cache_gb": 0, "prefix_caching": False}, "--mm-processor-cache-gb"),
+        ({"workers": 2, "machines": 2}, "--nnodes"),
+        ({"workers": 2, "by": "ray"}, "--distributed-executor-backend"),
+    ],
+)
+def test_an_engine_that_would_load_another_prompts_cache_does_not_start(scheduler, engine, setting):
+    with pytest.raises(shardkeep.Invalid, match=setting):
+        scheduler(engine=engine)
+
+
+def test_the_engines_that_differ_from_those_in_one_setting_are_served(scheduler):
+    engines = [
+        {"media_cache_gb": 0},
+        {"media_cache_gb": 4, "prefix_caching": False},
+        {"prefix_caching": False},
+        {"workers": 2},
+        {"by": "ray"},
+    ]
+    assert [scheduler(engine=engine).turn("abc") for engine in engines] == [0, 3, 3, 3, 3]

@@ -3,6 +3,8 @@
 
 from __future__ import annotations
 
+import inspect
+import traceback
 from abc import abstractmethod
 from collections.abc import Sequence
 from dataclasses import asdict
@@ -15,6 +17,7 @@ from vllm.v1.kv_offload.base import Locality, LookupResult, OffloadingCounterMet
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager
 
 from .. import aio
+from .._errors import Invalid
 from ..kvcache import Chunk, Key, KvStore, Lookup, fingerprint
 
 _METRIC = "vllm:shardkeep_outcomes"
@@ -45,7 +48,9 @@ class TierBase(SecondaryTierManager):
         self.locality = Locality.REMOTE
         self._arrived: set[str] = set()  # Requests that have not begun, as their keys come later.
         config = self._offloading_spec.config
-        layout = _layout(config, self.block_size_bytes, self._max_model_len())
+        engine = _engine_config()
+        _refuse_what_gives_wrong_answers(engine)
+        layout = _layout(config, self.block_size_bytes, int(engine.model_config.max_model_len))
         # There is no setting for the token, because vLLM logs its settings. SHARDKEEP_TOKEN has it.
         self._store = KvStore(
             aio.connect(seeds, tls=tls, dscp=dscp),
@@ -57,10 +62,6 @@ class TierBase(SecondaryTierManager):
             evictable=evictable,
             ttl=ttl,
         )
-
-    @abstractmethod
-    def _max_model_len(self) -> int:
-        """The server's `--max-model-len`."""
 
     @abstractmethod
     def _ends_of(self, req_context: Any) -> Any:
@@ -120,6 +121,35 @@ class TierBase(SecondaryTierManager):
         for labels, count in self._store.outcomes().items():
             stats.increase_counter(_METRIC, count, labels)
         return stats
+
+
+def _engine_config() -> Any:
+    """vLLM passes on only a part of it, but its connector has it while it constructs the tiers."""
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
+        if config := frame.f_locals.get("vllm_config"):
+            return config
+    raise Invalid("the tier must be constructed by vLLM's offloading connector")
+
+
+def _refuse_what_gives_wrong_answers(engine: Any) -> None:
+    media = engine.model_config.multimodal_config
+    if media and media.mm_processor_cache_gb == 0 and not engine.cache_config.enable_prefix_caching:
+        raise Invalid(
+            "with --no-enable-prefix-caching and --mm-processor-cache-gb=0, vLLM identifies images "
+            "and other media by a counter, so a request would load the KV cache of another one's "
+            "image: leave out one of the two settings"
+        )
+    parallel = engine.parallel_config
+    # Only with this backend is it known which machines the workers are on.
+    is_on_one_machine = parallel.world_size == 1 or (
+        parallel.distributed_executor_backend == "mp" and parallel.nnodes_within_dp == 1
+    )
+    if not is_on_one_machine:
+        raise Invalid(
+            "the tier moves the host buffer of one machine, so an engine's workers on other "
+            "machines would use another prompt's KV cache: use --distributed-executor-backend=mp, "
+            "and no --nnodes that spreads one replica over several machines"
+        )
 
 
 def _key(key: bytes) -> Key:

@@ -24,9 +24,6 @@ class ShardkeepTier(TierBase):
         else:
             self._store.skip(job_metadata.job_id, ok=True)
 
-    def _max_model_len(self) -> int:
-        return int(self._offloading_spec.config.model.max_model_len)
-
     def _ends_of(self, req_context: Any) -> Any:
         keys = req_context.get_prefix_keys(None)
         return {key: req_context.get_offload_key_position(key) for key in keys}
