@@ -76,8 +76,9 @@ struct WriteOptions {
   // keeps its name, unless the block reads *lost* because its header is missing.
   std::string name;
   Timeout timeout;
-  // Makes this write part of the pipeline that began with the last write without this flag. It
-  // fails if any earlier write of the pipeline fails, even one whose callback has already run.
+  // Makes this write part of the pipeline that began with this thread's last write without this
+  // flag, or with the handle's last if the thread has made none. It fails if any earlier write of
+  // the pipeline fails, even one whose callback has already run.
   bool pipelined = false;
 };
 

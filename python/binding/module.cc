@@ -84,6 +84,10 @@ nb::object view_of(const Tensor& tensor) {
     throw Error{ErrorCode::kInvalid, "the tensor is on a device: copy it to the host first"};
   }
   if (tensor.size() == 0) return to_view(Block{});
+  if (tensor.data() == nullptr) {
+    throw Error{ErrorCode::kInvalid,
+                "the tensor has no memory of its own: for a DTensor, give its to_local()"};
+  }
   int64_t stride = 1;
   for (size_t axis = tensor.ndim(); axis-- > 0; stride *= tensor.shape_ptr()[axis]) {
     if (tensor.shape(axis) > 1 && tensor.stride(axis) != stride) {
@@ -109,10 +113,19 @@ nb::object to_item(const std::optional<Block>& block) {
   return nb::make_tuple(block->info.index, to_view(*block));
 }
 
+// This runs no Python code, not even a constructor's. At its exit the interpreter ends a daemon
+// thread wherever that runs Python code, and inside a C++ handler that aborts the process.
 nb::object to_exception(const Error& error) {
-  return nb::module_::import_("shardkeep._errors")
-      .attr("from_native")(error.overloaded ? "overloaded" : name_of(error.code),
-                           to_text(error.message), error.lost_blocks, error.may_return);
+  const nb::handle errors = PyImport_AddModule("shardkeep._errors");
+  if (!errors) throw nb::python_error();
+  const std::string code(error.overloaded ? "overloaded" : name_of(error.code));
+  const nb::object type = errors.attr("BY_CODE")[code.c_str()];
+  nb::object exception = type.attr("__new__")(type, to_text(error.message));
+  if (error.code == ErrorCode::kLost) {
+    exception.attr("blocks") = error.lost_blocks;
+    exception.attr("may_return") = error.may_return;
+  }
+  return exception;
 }
 
 // The callback that ends a batch, whose errors are returned among its values and not raised.
@@ -133,8 +146,8 @@ void set_python_error(const std::exception_ptr& thrown, void*) {
     try {
       const nb::object exception = to_exception(error);
       PyErr_SetObject(exception.type().ptr(), exception.ptr());
-    } catch (nb::python_error& interruption) {
-      interruption.restore();  // Ctrl-C can arrive in any Python code.
+    } catch (nb::python_error& failure) {
+      failure.restore();
     }
   }
 }

@@ -62,7 +62,9 @@ class Denied(Error):
     """The cluster does not allow this client to do that."""
 
 
-_BY_CODE: dict[str, type[Error]] = {
+# The binding makes its errors from this, without calling their constructors.
+BY_CODE: dict[str, type[Error]] = {
+    "lost": Lost,
     "fenced": Fenced,
     "unavailable": Unavailable,
     "overloaded": Overloaded,
@@ -73,7 +75,3 @@ _BY_CODE: dict[str, type[Error]] = {
     "invalid": Invalid,
     "denied": Denied,
 }
-
-
-def from_native(code: str, message: str, blocks: list[int], may_return: bool) -> Error:
-    return Lost(message, blocks, may_return) if code == "lost" else _BY_CODE[code](message)

@@ -12,6 +12,7 @@ one of them fails, for any reason, so do those behind it.
 from __future__ import annotations
 
 import asyncio
+import threading
 from collections.abc import Callable, Coroutine, Generator, Iterable, Sequence
 from contextlib import suppress
 from os import PathLike
@@ -179,6 +180,14 @@ class Blocks(BlocksBase):
         return item
 
 
+class _Pipeline(threading.local):
+    """Each thread has its own, so that one thread's failure cannot end another's `gather`."""
+
+    def __init__(self) -> None:
+        self.writes: set[object] = set()  # Those that are being waited for.
+        self.bad_argument: Exception | None = None  # Of a write that has not raised it yet.
+
+
 class Session(SessionBase[Blocks]):
     """A handle on an ordered list of blocks. Leaving `with` releases it and keeps the data.
 
@@ -189,8 +198,7 @@ class Session(SessionBase[Blocks]):
 
     def __init__(self, native: _native.Session, wait: Wait):
         super().__init__(native, wait)
-        self._pipeline: set[object] = set()  # The writes that are being waited for.
-        self._bad_argument: Exception | None = None  # Of a write that has not raised it yet.
+        self._pipeline = _Pipeline()
 
     async def __aenter__(self) -> Self:
         return self
@@ -385,14 +393,14 @@ class Session(SessionBase[Blocks]):
 
     async def _write(self, start: Callable[[bool], _native.Call[T]]) -> T:
         """Until a write's failure has been raised, those that start after it fail too."""
-        if cause := self._bad_argument:
+        if cause := self._pipeline.bad_argument:
             raise Invalid(f"an earlier write of the pipeline failed: {cause}") from cause
-        write, has_started = object(), False
+        writes, write, has_started = self._pipeline.writes, object(), False
 
         def join() -> _native.Call[T]:
             nonlocal has_started
-            call, has_started = start(bool(self._pipeline)), True
-            self._pipeline.add(write)
+            call, has_started = start(bool(writes)), True
+            writes.add(write)
             return call
 
         failed = False  # A cancelled write may have succeeded, so its pipeline goes on.
@@ -406,9 +414,9 @@ class Session(SessionBase[Blocks]):
                 await self._refuse_the_rest(error)
             raise
         finally:
-            if failed and write in self._pipeline:
-                self._pipeline.clear()
-            self._pipeline.discard(write)
+            if failed and write in writes:
+                writes.clear()
+            writes.discard(write)
 
     async def _refuse_the_rest(self, error: Exception) -> None:
         """Holds back the error of a write that never reached the library.
@@ -416,8 +424,8 @@ class Session(SessionBase[Blocks]):
         Raised at once, it would be over before the next write of its `gather` had started. A timer,
         like the library's answer, comes only after the tasks that are ready have run.
         """
-        self._bad_argument = error
+        self._pipeline.bad_argument = error
         try:
             await asyncio.sleep(1e-9)
         finally:
-            self._bad_argument = None
+            self._pipeline.bad_argument = None

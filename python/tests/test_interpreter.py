@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+import shardkeep
 
 
 def interrupt(call):
@@ -74,17 +75,17 @@ def test_an_iterator_skips_no_block_wherever_it_is_interrupted(session):
     assert [index for index, _ in [*seen, *blocks]] == list(range(100))
 
 
-def test_ctrl_c_stays_what_it_is_while_an_error_is_being_converted(session):
-    def interrupt_the_conversion(frame, event, _):
-        if event == "call" and frame.f_code.co_name == "from_native":
-            raise KeyboardInterrupt
-
-    sys.setprofile(interrupt_the_conversion)
+def test_no_python_code_runs_while_an_error_is_being_converted(session):
+    """So neither Ctrl-C nor the interpreter's exit can interrupt the conversion."""
+    find, called = session._native.find, []
+    sys.setprofile(lambda frame, event, _: event == "call" and called.append(frame.f_code.co_name))
     try:
-        with pytest.raises(KeyboardInterrupt):
-            session.read(5)
+        find("missing")
+    except shardkeep.NotFound:
+        called.append("the handler")
     finally:
         sys.setprofile(None)
+    assert called == ["the handler"]
 
 
 def test_a_handle_closes_while_another_thread_finishes_making_an_iterator(session):

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "app/client/call_times.h"
+#include "app/client/pipelines.h"
 #include "core/session/handle.h"
 #include "io/net/event_loop.h"
 #include "shardkeep/client.h"
@@ -129,7 +130,7 @@ struct Session::Impl {
   const std::shared_ptr<Client::Impl> client;
   const std::string name;
   std::atomic<uint64_t> failures_reported = 0;  // The handle's, for callers on other threads.
-  std::atomic<uint64_t> failures_before_pipeline = 0;
+  Pipelines pipelines;
   std::atomic<bool> closed = false;
   std::atomic<bool> is_known_listed;
   std::shared_ptr<Handle> handle;  // Used, and destroyed, only on the client's thread.

@@ -56,8 +56,7 @@ Call launch(const Shared& session, const char* kind, Timeout timeout,
 // The count of failures that the caller knew of. A write goes ahead only if there has been no
 // other.
 uint64_t failures_known_to(Session::Impl& session, bool pipelined) {
-  if (!pipelined) session.failures_before_pipeline = session.failures_reported.load();
-  return session.failures_before_pipeline;
+  return session.pipelines.failures_before(pipelined, session.failures_reported);
 }
 
 template <typename Options>

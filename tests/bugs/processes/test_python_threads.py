@@ -19,7 +19,6 @@ def cluster():
 
 
 @pytest.mark.parametrize("shared", [True, False], ids=["shared", "control"])
-@pytest.mark.known_bug("W22", r"assert len\(session\) == 1")
 def test_a_gather_leaves_no_hole_while_another_thread_writes(cluster, shared):
     """A handle has one `_pipeline`. The other thread's write fails with it, and then clears it."""
     client, ended = shardkeep.aio.connect(cluster.seeds), threading.Event()
@@ -48,7 +47,6 @@ def test_a_gather_leaves_no_hole_while_another_thread_writes(cluster, shared):
 
 
 @pytest.mark.parametrize("name", ["missing", "present"], ids=["failing", "control"])
-@pytest.mark.known_bug("H23", r"AssertionError: assert \[.*-6")
 def test_the_interpreter_exits_cleanly_while_a_daemon_threads_calls_fail(cluster, name):
     """Errors are made by Python code, inside a C++ handler. A thread that is ended there aborts."""
     script = f"""

@@ -39,7 +39,6 @@ tensor = distributed.distribute_tensor(torch.ones(1000), mesh, [distributed.Shar
 
 
 @pytest.mark.parametrize("kind", ["by hand", pytest.param("DTensor", marks=pytest.mark.torch)])
-@pytest.mark.known_bug("H11", "assert -11 == 0")
 def test_a_tensor_without_memory_of_its_own_does_not_crash_the_process(cluster, kind):
     if kind == "DTensor":
         pytest.importorskip("torch")  # `make test-vllm` has it.
