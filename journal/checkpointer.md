@@ -35,6 +35,8 @@ The guard was the *worker's* handle, and what goes stale is a *run*.
   a checkpoint that is not the head, its config names the head, and LangGraph hands that config back with the next write.
   Owning the session now only makes the test and the append atomic, so a fenced worker may always resume and test again.
 
+Runs and updates are now held to [a stricter rule](bug-W19-overtaken-runs.md), which closes the gaps that the next paragraph admits.
+
 The head is the checkpoint stored last, since ids come from the workers' clocks. A task's writes and a subgraph's turns are stored in any
 order, so they are refused only if their checkpoint has been superseded and another saver wrote the head. That cannot tell two runs on
 one saver apart. Knowing a replay by LangGraph's flag wrongly fenced some resumes, so subgraphs are exempt in any run that began at a

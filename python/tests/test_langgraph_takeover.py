@@ -3,6 +3,7 @@
 import asyncio
 import operator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Annotated, TypedDict
 
 import pytest
@@ -11,7 +12,7 @@ from langgraph.channels.delta import DeltaChannel
 from langgraph.checkpoint.base import id as checkpoint_ids
 from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
 from langgraph.graph import END, START, StateGraph
-from langgraph.types import Command, interrupt
+from langgraph.types import Command, Send, interrupt
 from shardkeep.langgraph import ShardkeepSaver
 
 THREAD = {"configurable": {"thread_id": "t"}}
@@ -340,3 +341,37 @@ def test_a_worker_sees_that_a_lost_thread_was_begun_again(own_cluster, wipe):
     second.delete_thread("t")
     graph(second, "B").invoke({"log": []}, THREAD)
     assert graph(first, "A").invoke({"log": []}, THREAD)["log"][:4] == ["B0", "B1", "B2", "A3"]
+
+
+@pytest.mark.parametrize("durability", DURABILITIES)
+@pytest.mark.parametrize("thread_id", ["t", 7])
+@pytest.mark.parametrize("same_saver", [False, True])
+def test_a_stalled_run_adds_nothing_to_a_subgraph(worker, same_saver, thread_id, durability):
+    config, saver = {"configurable": {"thread_id": thread_id}}, worker()
+    other = graph(saver if same_saver else worker(), "B", subgraph=subgraph(True))
+    other.invoke({"log": []}, config)
+
+    def overtake():
+        while True:  # The stalled run's first checkpoints may be on their way, and win.
+            with suppress(shardkeep.Fenced):
+                return other.invoke({"log": []}, config)
+
+    stalled = graph(saver, "A", at_step(3, overtake), subgraph=subgraph(True))
+    with pytest.raises(shardkeep.Fenced):
+        stalled.invoke({"log": []}, config, durability=durability)
+    assert other.invoke({"log": []}, config)["log"][-1] == "B8" + "b" * 9
+
+
+@pytest.mark.parametrize("thread_id", ["t", 7])
+def test_a_lone_run_is_not_fenced_by_its_own_calls_of_a_subgraph(worker, thread_id):
+    inner = subgraph(True)
+
+    def call(_):
+        return {"log": inner.invoke({"callers": ["A"]})["callers"][:1]}
+
+    builder = StateGraph(State).add_node(call)
+    builder.add_conditional_edges(START, lambda _: [Send("call", {})] * 4)
+    compiled = builder.compile(checkpointer=worker())
+    for _ in range(5):
+        done = compiled.invoke({"log": []}, {"configurable": {"thread_id": thread_id}})
+    assert done["log"] == ["A"] * 20

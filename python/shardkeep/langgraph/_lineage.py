@@ -3,6 +3,7 @@
 A namespace's head is the checkpoint that was stored last. A run stores each checkpoint on top of
 the one that it read or stored before, so if that is no longer the head, another run has moved past
 it. This depends only on the write and the thread, and not on what a worker remembers or owns.
+A write that is part of a run must also pass the stricter rule of _runs.py.
 
 The exception is a deleted thread, of which nothing is left to compare with. See `Writer`.
 """
@@ -16,13 +17,12 @@ from typing import Any
 from langchain_core.runnables import RunnableConfig
 
 from ._records import digest
+from ._runs import IN_A_RUN, Run
 from ._thread import Thread
 
 # In the config of a checkpoint that was read though it was not the head: the head at that time.
 # LangGraph hands it back with the writes that follow, and keeps names with "__" out of metadata.
 HEAD_WHEN_READ = "__shardkeep_head_when_read"
-# LangGraph sets this in the config of a run, and not in that of a direct call.
-_IN_A_RUN = "__pregel_runtime"
 
 
 class Writer:
@@ -55,16 +55,17 @@ class Writer:
 class Lineage:
     """What one write builds on."""
 
-    def __init__(self, config: RunnableConfig, writer: Writer):
+    def __init__(self, config: RunnableConfig, writer: Writer, run: Run | None):
         self._keys = config["configurable"]
         self._space = digest(str(self._keys.get("checkpoint_ns") or ""))
         self._base = self._keys.get("checkpoint_id") or None
         self._writer = writer
-        self._is_subgraph = bool(self._keys.get("checkpoint_ns")) and _IN_A_RUN in self._keys
+        self._run = run
+        self._is_subgraph = bool(self._keys.get("checkpoint_ns")) and IN_A_RUN in self._keys
         # A subgraph reads its own namespace afresh, so only its caller's checkpoint can be stale.
         self._root = (self._keys.get("checkpoint_map") or {}).get("") if self._is_subgraph else None
         # A run that was started at a named checkpoint may take its subgraphs back too, and they
-        # get no HEAD_WHEN_READ. It is then held to the head only by its own checkpoints.
+        # get no HEAD_WHEN_READ. Only the rule for runs then holds them.
         named = (config.get("metadata") or {}).get("checkpoint_id")
         self._is_replayed_subgraph = self._is_subgraph and bool(named)
 
@@ -73,26 +74,38 @@ class Lineage:
     ) -> bool:
         if thread and thread.has(self._space, checkpoint_id):
             return True  # Storing it again leaves the head where it is.
-        if self._builds_on_what_is_gone(thread):
+        if self._is_too_late(thread):
             return False
         if thread is None:
             return self._base is None
-        if metadata.get("source") == "fork" or self._is_replayed_subgraph:
+        if self._run and self._run.is_an_update:
+            return True  # Nobody has written since it read the checkpoint that it builds on.
+        if self._is_replayed_subgraph:
+            return True
+        if self._run and self._is_subgraph:
+            return self._root_is_current(thread)  # The run's own calls of it may be side by side.
+        if self._run and thread.was_pruned(self._space, self._base):
+            return False  # The values that have not changed since are stored no more.
+        if metadata.get("source") == "fork" and not self._run:
             return True  # The user has asked to go back.
-        # A direct call that names no parent sets no condition. `update_state` found no head.
-        is_direct_without_parent = self._base is None and _IN_A_RUN not in self._keys
+        # A direct call that names no parent sets no condition, unless it is an update.
+        is_direct_without_parent = self._base is None and IN_A_RUN not in self._keys
         if is_direct_without_parent and metadata.get("source") != "update":
             return True
         return self._builds_on_head(thread) and self._root_is_current(thread)
 
     def allows_task_writes(self, thread: Thread | None) -> bool:
         """Late ones must be kept out too, because a DeltaChannel is rebuilt from old writes."""
-        if self._builds_on_what_is_gone(thread):
+        if self._is_too_late(thread):
             return False
         if thread is None or self._is_replayed_subgraph:
             return True
         in_time = self._builds_on_head(thread) or self._is_current(thread, self._space, self._base)
         return in_time and self._root_is_current(thread)
+
+    def _is_too_late(self, thread: Thread | None) -> bool:
+        is_overtaken = self._run is not None and self._run.is_overtaken(thread)
+        return is_overtaken or self._builds_on_what_is_gone(thread)
 
     def _builds_on_what_is_gone(self, thread: Thread | None) -> bool:
         return any(

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import TypeVar
 
-from .. import Client, Exists, Fenced, InDoubt, Lost, NotFound, Session, Unavailable
+from .. import Client, Error, Exists, Fenced, InDoubt, Lost, NotFound, Session, Unavailable
 from .._arguments import Seconds
 from ._records import Records
 from ._thread import Thread
@@ -65,6 +65,7 @@ class Hold:
         The test and the change are atomic, because both are made as the owner: if another worker
         gets in between, the change is fenced, and the test is made again.
         """
+        doubt = None
         with self._lock:
             began = time.monotonic()
             for tries in itertools.count(1):
@@ -72,14 +73,20 @@ class Hold:
                     if self._write_once(change, is_allowed):
                         return
                     break
-                except (Fenced, InDoubt):
+                except Error as error:
+                    if isinstance(error, InDoubt):
+                        doubt = error
                     spent = time.monotonic() - began
-                    if tries >= _TRIES and spent > _CONTEST_S:
+                    is_contest = isinstance(error, Fenced | InDoubt)
+                    if not is_contest or (tries >= _TRIES and spent > _CONTEST_S):
+                        # An earlier try may have taken effect, whatever became of this one.
+                        if doubt and doubt is not error:
+                            raise doubt from error
                         raise
                     if tries > 1:
                         time.sleep(_RANDOM.uniform(0, min(spent, _LONGEST_PAUSE_S)))
         raise Fenced(
-            f"'{self._name}' has moved on, or was deleted, since this run read it: "
+            f"'{self._name}' has moved on, or was pruned or deleted, since this run read it: "
             "invoke the graph again to go on from its latest checkpoint"
         )
 
@@ -96,7 +103,10 @@ class Hold:
             self._drop()
             try:
                 self._client.delete(self._name)
-            except Lost:
+            except Lost as lost:
+                # Nodes that are only silent could return, and serve the thread's owner again.
+                if lost.may_return:
+                    raise
                 self._client.delete(self._name, force=True)
 
     def _write_once(

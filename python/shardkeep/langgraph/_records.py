@@ -49,6 +49,9 @@ class Records:
         self.by_key.setdefault(key, []).append(record)
         self.key_of[record] = key
 
+    def blocks(self) -> int:
+        return len(self._sizes)
+
     def was_erased(self, key: str) -> bool:
         return digest(key) in self._erased
 
@@ -127,9 +130,15 @@ class Records:
             self._sizes[index] = 0
             self.critical.discard(index)
 
-    def copy_from(self, source: "Records") -> None:
-        """Fills an empty session. Records refer to each other by place, so places are kept."""
-        for index, data in source.session.blocks(copy=False):
-            info = source.session.info(index)
+    def copy_from(self, source: "Records") -> bool:
+        """Fills an empty session with the source as it is at the call.
+
+        Records refer to each other by place, so places are kept. Returns False if the source has
+        been pruned meanwhile, which is all that changes the bytes of a block.
+        """
+        for info, (_, data) in zip(source.session.list(), source.session.blocks(copy=False)):
+            if len(data) != info.size:
+                return False
             self.session.append(data, critical=info.critical, name=info.name)
         self._load()
+        return True

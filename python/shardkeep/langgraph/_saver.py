@@ -22,15 +22,18 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .. import Client, Exists, Fenced, Invalid, Lost, NotFound
+from .. import Client, Error, Exists, Fenced, InDoubt, Invalid, Lost, NotFound, Unavailable
 from .._arguments import Seconds
 from ._lineage import HEAD_WHEN_READ, Lineage, Writer
 from ._ownership import Hold, Holds
 from ._records import digest
-from ._thread import Thread
+from ._runs import CALLING_UPDATE, IN_A_RUN, Run, Runs, calling_update
+from ._thread import Author, Thread, from_ancestors
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+_COPY_TRIES = 3
 
 
 def _config(thread_id: Any, namespace: str, checkpoint_id: str) -> RunnableConfig:
@@ -42,6 +45,12 @@ def _namespace(config: RunnableConfig) -> str:
     return str(config["configurable"].get("checkpoint_ns") or "")
 
 
+def _doubt_a_partial_update(run: Run | None, error: Error) -> None:
+    """`update_state` stores its values as a node's writes, and only then its checkpoint."""
+    if run and run.is_an_update and run.has_written:
+        raise InDoubt(f"only a part of the update has been stored: {error}") from error
+
+
 def _in_a_thread(
     method: Callable[Concatenate[Any, P], T],
 ) -> Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]:
@@ -50,7 +59,13 @@ def _in_a_thread(
     @functools.wraps(method)
     async def run(self: Any, /, *arguments: P.args, **options: P.kwargs) -> T:
         overridden: Callable[P, T] = getattr(self, method.__name__)
-        return await asyncio.to_thread(overridden, *arguments, **options)
+        update = calling_update()
+
+        def call() -> T:
+            CALLING_UPDATE.set(update)  # The thread has a copy of the context.
+            return overridden(*arguments, **options)
+
+        return await asyncio.to_thread(call)
 
     return run
 
@@ -83,6 +98,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._skip_lost_history = skip_lost_history
         self._holds = Holds(client, ttl, open_threads)
         self._writer = Writer()
+        self._runs = Runs()
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         thread_id, space = config["configurable"]["thread_id"], digest(_namespace(config))
@@ -91,8 +107,10 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
             head = thread.head(space) if thread else None
             wanted = get_checkpoint_id(config) or head
             if not (thread and wanted and thread.has(space, wanted)):
+                self._runs.note_read(config, thread)
                 return None
             found = self._load(thread_id, thread, space, wanted)
+            self._runs.note_read(config, thread)
             self._writer.meet(thread_id, space, wanted)
             if wanted != head:
                 found.config["configurable"][HEAD_WHEN_READ] = head
@@ -151,21 +169,42 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
         thread_id, namespace = config["configurable"]["thread_id"], _namespace(config)
-        parent = get_checkpoint_id(config)
-        lineage = Lineage(config, self._writer)
+        space, parent, run = digest(namespace), get_checkpoint_id(config), self._runs.of(config)
+        lineage = Lineage(config, self._writer, run)
+        author = self._author(config, run)
         stored = get_checkpoint_metadata(config, metadata)
+        may_be_stored = False
+
+        def is_allowed(thread: Thread | None) -> bool:
+            if not lineage.allows_checkpoint(thread, checkpoint["id"], metadata):
+                return False
+            # Pruning keeps what the head needs, but not what a run that has gone back does.
+            if not thread or parent == thread.head(space) or thread.has(space, checkpoint["id"]):
+                return True
+            deltas = set(from_ancestors(checkpoint, metadata))
+            return not thread.lacks_ancestors(self.serde, space, parent, deltas)
 
         def store(thread: Thread) -> None:
-            writer = self._writer.id
-            thread.put(self.serde, namespace, parent, checkpoint, stored, new_versions, writer)
-            self._writer.meet(thread_id, digest(namespace), checkpoint["id"])
+            nonlocal may_be_stored
+            # A second copy would make it look as if this run had written after its successor.
+            if not (may_be_stored and thread.has(space, checkpoint["id"])):
+                may_be_stored = not thread.has(space, checkpoint["id"])
+                thread.put(self.serde, namespace, parent, checkpoint, stored, new_versions, author)
+                if run:
+                    run.note_write(thread)
+            self._writer.meet(thread_id, space, checkpoint["id"])
+            try:
+                thread.set_classes(space)
+            except Error as error:
+                raise InDoubt(f"the checkpoint is stored, but not its classes: {error}") from error
 
         try:
-            self._hold(thread_id).write(
-                store, lambda thread: lineage.allows_checkpoint(thread, checkpoint["id"], metadata)
-            )
+            self._hold(thread_id).write(store, is_allowed)
         except Fenced:
-            self._writer.meet(thread_id, digest(namespace), checkpoint["id"])
+            self._writer.meet(thread_id, space, checkpoint["id"])
+            raise
+        except Error as error:
+            _doubt_a_partial_update(run, error)
             raise
         return _config(thread_id, namespace, checkpoint["id"])
 
@@ -177,10 +216,23 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         task_path: str = "",
     ) -> None:
         space, base = digest(_namespace(config)), config["configurable"]["checkpoint_id"]
-        self._hold(config["configurable"]["thread_id"]).write(
-            lambda thread: thread.put_writes(self.serde, space, base, (task_path, task_id), writes),
-            Lineage(config, self._writer).allows_task_writes,
-        )
+        run = self._runs.of(config)
+        author = self._author(config, run)
+
+        def store(thread: Thread) -> None:
+            thread.put_writes(self.serde, space, base, (task_path, task_id), writes, author)
+            if run:
+                run.note_write(thread)
+
+        try:
+            self._hold(config["configurable"]["thread_id"]).write(
+                store, Lineage(config, self._writer, run).allows_task_writes
+            )
+        except Fenced:
+            raise
+        except Error as error:
+            _doubt_a_partial_update(run, error)
+            raise
 
     def delete_thread(self, thread_id: str) -> None:
         self._hold(thread_id).delete()
@@ -201,17 +253,42 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 self._hold(thread_id).edit(lambda thread: thread.remove(of_runs(thread)))
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        """The target must be new. If the copy fails, delete it."""
-        original = Hold(self._client, f"{self._prefix}{source_thread_id}", None).read(lambda it: it)
-        if original is None:
-            return
+        """Copies the thread as it is at the call. The target must be new."""
+        for _ in range(_COPY_TRIES):
+            source = Hold(self._client, f"{self._prefix}{source_thread_id}", None)
+            original = source.read(lambda it: it)
+            if original is None or self._copy(original, target_thread_id):
+                return
+        raise Unavailable(f"thread '{source_thread_id}' kept being pruned while it was copied")
+
+    def _copy(self, original: Thread, target_thread_id: str) -> bool:
+        """A part of a thread would look like an older state of it, so none is left behind."""
+        has_begun = is_whole = False
 
         def fill(target: Thread) -> None:
+            nonlocal has_begun, is_whole
             if len(target.records.session) > 0:
                 raise Exists(f"thread '{target_thread_id}' exists: delete it first")
-            target.copy_from(original)
+            has_begun = True
+            is_whole = target.copy_from(original)
 
-        self._hold(target_thread_id).edit(fill, create=True)
+        try:
+            self._hold(target_thread_id).edit(fill, create=True)
+        except Fenced as error:  # Whatever the other worker has stored there must stay.
+            raise InDoubt(f"another worker used '{target_thread_id}' during the copy") from error
+        except Error:
+            if has_begun:
+                self._discard_copy(target_thread_id)
+            raise
+        if not is_whole:
+            self._discard_copy(target_thread_id)
+        return is_whole
+
+    def _discard_copy(self, thread_id: str) -> None:
+        try:
+            self.delete_thread(thread_id)
+        except Error as error:
+            raise InDoubt(f"the copy failed, so delete '{thread_id}': {error}") from error
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
         """`keep_latest` also keeps the ancestors that a DeltaChannel is rebuilt from."""
@@ -248,6 +325,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         found = self.list(config, filter=filter, before=before, limit=limit)
         while item := await asyncio.to_thread(next, found, None):
             yield item
+
+    def _author(self, config: RunnableConfig, run: Run | None) -> Author:
+        return Author(self._writer.id, IN_A_RUN in config["configurable"], run.id if run else "")
 
     def _hold(self, thread_id: Any) -> Hold:
         return self._holds[f"{self._prefix}{thread_id}"]
@@ -288,7 +368,8 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 if item := self._load_if(filter, thread_id, space, id_):
                     yield item
             except Lost:
-                if not self._skip_lost_history:
+                # A run that goes back lists to find its subgraphs' state, and must not get older.
+                if not self._skip_lost_history or IN_A_RUN in keys:
                     raise
 
     def _load_if(

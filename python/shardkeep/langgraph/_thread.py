@@ -25,6 +25,14 @@ from ._records import Records, digest
 # A value this small is cheaper to repeat in every checkpoint than to write, demote and read apart.
 _INLINE_BYTES = 16 * 1024
 
+_Typed = tuple[str, bytes]
+
+
+class Author(NamedTuple):
+    saver: str
+    is_in_a_run: bool
+    run: str  # Empty for a direct call, and for a graph that runs inside one with another saver.
+
 
 class Loaded(NamedTuple):
     namespace: str
@@ -32,6 +40,12 @@ class Loaded(NamedTuple):
     checkpoint: Checkpoint
     metadata: CheckpointMetadata
     writes: list[tuple[str, str, Any]]
+
+
+def from_ancestors(checkpoint: Checkpoint, metadata: CheckpointMetadata) -> list[str]:
+    """The DeltaChannels that have no value in the checkpoint itself."""
+    deltas = metadata.get("counters_since_delta_snapshot") or ()
+    return [channel for channel in deltas if channel not in checkpoint["channel_values"]]
 
 
 class Thread:
@@ -64,9 +78,14 @@ class Thread:
         if self.records.refresh():
             self._load()
 
-    def copy_from(self, source: "Thread") -> None:
-        self.records.copy_from(source.records)
+    def copy_from(self, source: "Thread") -> bool:
+        """Returns False if the source was pruned during the copy, which is then of no use."""
+        if not self.records.copy_from(source.records):
+            return False
         self._load()
+        for space in self._ids:  # The source's writer may have been halfway through this.
+            self.set_classes(space)
+        return True
 
     def head(self, space: str) -> str | None:
         """The checkpoint stored last. Its id need not be the highest: ids come from clocks."""
@@ -77,13 +96,27 @@ class Thread:
         writer: str | None = self._header(space, head).get("writer") if head else None
         return writer
 
+    def last_run_since(self, blocks: int) -> str | None:
+        """The run that last changed the state, if any has since the session was that long."""
+        for record, key in reversed(self.records.key_of.items()):
+            if record.start < blocks:
+                break
+            if not key.startswith("v "):
+                header = self.records.read(record)[0]
+                if not header.get("late"):
+                    return str(header.get("run", ""))
+        return None
+
     def has(self, space: str, checkpoint_id: str | None) -> bool:
         return checkpoint_id in self._ids.get(space, ())
 
     def has_had(self, space: str, checkpoint_id: str | None) -> bool:
         """Whether it was ever stored, even if it has been pruned since."""
+        return self.has(space, checkpoint_id) or self.was_pruned(space, checkpoint_id)
+
+    def was_pruned(self, space: str, checkpoint_id: str | None) -> bool:
         key = f"c {space} {checkpoint_id}"
-        return self.has(space, checkpoint_id) or self.records.was_erased(key)
+        return not self.has(space, checkpoint_id) and self.records.was_erased(key)
 
     def checkpoints(self) -> list[tuple[str, str]]:
         """(id, space) of each, the newest first."""
@@ -99,19 +132,30 @@ class Thread:
         checkpoint: Checkpoint,
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
-        writer: str,
+        author: Author,
     ) -> None:
+        """Stores it, and leaves `set_classes` to the caller."""
         space = digest(namespace)
         values = checkpoint["channel_values"]
+        # Only a run changes values while they are stored, so others can do without lost history.
+        inherited = self._values_by_version(serde, space, parent) if author.is_in_a_run else {}
         inline, apart = {}, {}
         for channel, value in values.items():
             version = checkpoint["channel_versions"].get(channel)
             key = f"v {space} {digest(channel, version)}"
-            known = self.records.by_key.get(key) if channel not in new_versions else None
-            if known and self.records.critical.issuperset(known[-1]):
-                apart[channel] = known[-1]
-                continue
-            kind, blob = serde.dumps_typed(value)
+            # LangGraph is at the next step by now, and may have changed the object in place. So a
+            # value that is stored under this version is never serialised again.
+            known = None
+            if channel not in new_versions and version is not None:
+                known = (
+                    inherited.get((channel, version)) or self.records.by_key.get(key, [None])[-1]
+                )
+            if isinstance(known, range):
+                if self.records.critical.issuperset(known):
+                    apart[channel] = known
+                    continue
+                known = self._value_at(known) if author.is_in_a_run else None
+            kind, blob = known or serde.dumps_typed(value)
             if len(blob) <= _INLINE_BYTES or version is None:
                 inline[channel] = (kind, blob)
             else:
@@ -119,19 +163,37 @@ class Thread:
 
         bare = {**checkpoint, "channel_values": {}}
         typed = [serde.dumps_typed(metadata), serde.dumps_typed(bare), *inline.values()]
-        deltas = metadata.get("counters_since_delta_snapshot") or ()
         header = {
             "namespace": namespace,
             "parent": parent,
-            "writer": writer,
+            "writer": author.saver,
+            "run": author.run,
             "types": [kind for kind, _ in typed],
             "inline": list(inline),
             "apart": {channel: [at.start, at.stop] for channel, at in apart.items()},
-            "from_ancestors": [channel for channel in deltas if channel not in values],
+            "from_ancestors": from_ancestors(checkpoint, metadata),
         }
+        if parent != self.head(space):  # It must be safe from the moment that it is the latest.
+            self._promote(space, self._ancestors_needed(space, header))
         record = self._add(f"c {space} {checkpoint['id']}", header, [blob for _, blob in typed])
         self._headers[record] = header
-        self._set_classes(space)
+
+    def _values_by_version(
+        self, serde: SerializerProtocol, space: str, checkpoint_id: str | None
+    ) -> dict[tuple[str, Any], _Typed | range]:
+        """The bytes or the place of each of the checkpoint's values, by channel and version."""
+        if not (checkpoint_id and self.has(space, checkpoint_id)):
+            return {}
+        header, blobs = self.records.read(self._checkpoint(space, checkpoint_id))
+        _, bare, *small = zip(header["types"], blobs)
+        versions = serde.loads_typed(bare)["channel_versions"]
+        stored: dict[str, _Typed | range] = dict(zip(header["inline"], small))
+        stored |= {channel: range(*place) for channel, place in header["apart"].items()}
+        return {(channel, versions.get(channel)): value for channel, value in stored.items()}
+
+    def _value_at(self, record: range) -> _Typed:
+        kind, (blob,) = self.records.read(record)
+        return kind, blob
 
     def put_writes(
         self,
@@ -140,11 +202,42 @@ class Thread:
         checkpoint_id: str,
         task: tuple[str, str],
         writes: Sequence[tuple[str, Any]],
+        author: Author,
     ) -> None:
         """One record, so that a task is either complete or absent. `task` is its path and id."""
         typed = [(channel, *serde.dumps_typed(value)) for channel, value in writes]
-        header = {"task": task, "writes": [(channel, kind) for channel, kind, _ in typed]}
+        header = {
+            "task": task,
+            "writes": [(channel, kind) for channel, kind, _ in typed],
+            "run": author.run,
+            "late": self._has_gone_past(author.run, space, checkpoint_id),
+        }
         self._add(f"w {space} {checkpoint_id}", header, [blob for _, _, blob in typed])
+
+    def _has_gone_past(self, run: str, space: str, checkpoint_id: str) -> bool:
+        """If so, the run's next checkpoint has these writes in it, and they change nothing."""
+        head = self.head(space)
+        if not (run and head and head != checkpoint_id and self.has_had(space, checkpoint_id)):
+            return False
+        return bool(self._header(space, head).get("run") == run)
+
+    def lacks_ancestors(
+        self, serde: SerializerProtocol, space: str, parent: str | None, channels: set[str]
+    ) -> bool:
+        """Whether a child of `parent` would rebuild these DeltaChannels from what was pruned."""
+        child = None
+        while channels and parent and self.has(space, parent):
+            header, child = self._header(space, parent), parent
+            channels = channels - {*header["inline"], *header["apart"]}
+            parent = header["parent"]
+        if not (channels and self.was_pruned(space, parent)):
+            return False
+        # A channel without a version had never been written, so nothing of it can be missing.
+        return not child or not channels.isdisjoint(self._versions(serde, space, child))
+
+    def _versions(self, serde: SerializerProtocol, space: str, checkpoint_id: str) -> Any:
+        header, blobs = self.records.read(self._checkpoint(space, checkpoint_id))
+        return serde.loads_typed((header["types"][1], blobs[1]))["channel_versions"]
 
     def metadata(self, serde: SerializerProtocol, space: str, checkpoint_id: str) -> Any:
         header, blobs = self.records.read(self._checkpoint(space, checkpoint_id))
@@ -155,8 +248,7 @@ class Thread:
         metadata, checkpoint, *small = map(serde.loads_typed, zip(header["types"], blobs))
         checkpoint["channel_values"] = dict(zip(header["inline"], small))
         for channel, place in header["apart"].items():
-            kind, (blob,) = self.records.read(range(*place))
-            checkpoint["channel_values"][channel] = serde.loads_typed((kind, blob))
+            checkpoint["channel_values"][channel] = serde.loads_typed(self._value_at(range(*place)))
         writes = self._load_writes(serde, space, checkpoint_id)
         return Loaded(header["namespace"], header["parent"], checkpoint, metadata, writes)
 
@@ -186,11 +278,15 @@ class Thread:
         """Erases checkpoints, given as (id, space), with their writes and their own values."""
         kept = set(self.checkpoints()) - set(doomed)
         shared = {record for id_, space in kept for record in self._parts(space, id_)}
+        for space, ids in self._ids.items():
+            if next_head := next((id_ for id_ in reversed(ids) if (id_, space) in kept), None):
+                with suppress(Lost):  # A read will report it.
+                    self._promote(space, self._needed_by(space, next_head))
         self._erase(
             {record for id_, space in doomed for record in self._parts(space, id_)} - shared
         )
         for space in self._ids:
-            self._set_classes(space)
+            self.set_classes(space)
 
     def _erase(self, records: set[range]) -> None:
         if records:
@@ -216,17 +312,24 @@ class Thread:
         for place in self._header(space, checkpoint_id)["apart"].values():
             yield range(*place)
 
-    def _needed(self, space: str) -> set[range]:
-        """What the namespace's next step reads."""
-        head = self.head(space) or ""
-        header = self._header(space, head)
-        needed = set(self._parts(space, head))
-        # A DeltaChannel is rebuilt from the ancestors, back to one that has its whole value.
+    def _ancestors_needed(self, space: str, header: Any) -> set[range]:
+        """A DeltaChannel is rebuilt from the ancestors, back to one that has its whole value."""
+        needed: set[range] = set()
         missing = set(header["from_ancestors"])
         while missing and self.has(space, parent := header["parent"]):
             header = self._header(space, parent)
             needed.update(self._parts(space, parent))
             missing -= {*header["inline"], *header["apart"]}
+        return needed
+
+    def _needed_by(self, space: str, checkpoint_id: str) -> set[range]:
+        ancestors = self._ancestors_needed(space, self._header(space, checkpoint_id))
+        return ancestors.union(self._parts(space, checkpoint_id))
+
+    def _needed(self, space: str) -> set[range]:
+        """What the namespace's next step reads."""
+        head = self.head(space) or ""
+        needed = self._needed_by(space, head)
         # A task's writes can get here before the checkpoint that they build on.
         for record in self._critical.get(space, ()):
             kind, _, checkpoint_id = self.records.key_of[record].split(" ", 2)
@@ -234,13 +337,16 @@ class Thread:
                 needed.add(record)
         return needed
 
-    def _set_classes(self, space: str) -> None:
+    def _promote(self, space: str, records: set[range]) -> None:
+        self._critical.setdefault(space, set()).update(records)
+        for record in records:
+            self.records.promote(record)
+
+    def set_classes(self, space: str) -> None:
         with suppress(Lost):  # The checkpoint is stored, and a read will report what is lost.
             needed = self._needed(space)
-            critical = self._critical.setdefault(space, set())
-            for record in needed:
-                self.records.promote(record)
-            critical |= needed
+            self._promote(space, needed)
+            critical = self._critical[space]
             for record in critical - needed:
                 self.records.demote(record)
                 critical.remove(record)

@@ -75,12 +75,10 @@ def ask_beside_a_branch(saver, state_type):
     return graph.invoke(Command(resume="yes"), thread("t"))["log"]
 
 
-@pytest.mark.known_bug("W1", r'"join"\] -> AssertionError')
 def test_a_join_runs_after_an_interrupt(saver):
     assert ask_beside_a_branch(saver, State) == ["early", "late", "join"]
 
 
-@pytest.mark.known_bug("W1", "assert 2 == 1")
 def test_a_reducer_that_works_in_place_gets_each_write_once(saver):
     class InPlace(TypedDict):
         log: Annotated[list, operator.iadd]
@@ -93,7 +91,6 @@ def test_a_reducer_that_works_in_place_gets_each_write_once(saver):
 
 @pytest.mark.parametrize("skip_lost_history", [True, False], ids=["skipping", "control"])
 @pytest.mark.takes(25)
-@pytest.mark.known_bug("W9", r"pool.map\(retry.* -> AssertionError")
 def test_a_subgraph_whose_checkpoint_is_lost_does_not_forget_silently(cluster, skip_lost_history):
     """A run that names a checkpoint loads its subgraphs with `list(before=..., limit=1)`."""
 
@@ -152,7 +149,6 @@ def turn(saver):
     counter(saver).invoke({"log": []}, thread("t"), durability="sync")
 
 
-@pytest.mark.known_bug("W10", r"in \(200, 201\) -> AssertionError")
 def test_the_copy_of_a_thread_that_runs_and_is_pruned_has_its_state(cluster):
     try:
         copy_while(cluster, lambda owner: (turn(owner), owner.prune(["t"])))
@@ -162,7 +158,6 @@ def test_the_copy_of_a_thread_that_runs_and_is_pruned_has_its_state(cluster):
     assert len(state.values.get("log", [])) in (200, 201)
 
 
-@pytest.mark.known_bug("W10", "b.critical.* -> AssertionError")
 def test_the_latest_checkpoint_of_a_copy_is_critical(cluster):
     copy_while(cluster, turn)
     client = cluster.connect()
@@ -174,7 +169,6 @@ def test_the_latest_checkpoint_of_a_copy_is_critical(cluster):
 # ---- A checkpoint is accepted on top of ancestors that have been pruned --------------------------
 
 
-@pytest.mark.known_bug("W12", r"in \(2, 8\).* -> NotFound")
 def test_a_thread_stays_readable_if_it_is_pruned_while_a_run_goes_back(cluster):
     class Deltas(TypedDict):
         log: Annotated[
@@ -209,7 +203,6 @@ def test_a_thread_stays_readable_if_it_is_pruned_while_a_run_goes_back(cluster):
 
 
 @pytest.mark.takes(45)
-@pytest.mark.known_bug("W11", r"assert applied == \[\]")
 def test_an_update_that_fails_as_unavailable_did_not_happen(cluster):
     """Hold.write swallows InDoubt to try again, and then raises the error of that second try."""
 
@@ -237,7 +230,6 @@ def test_an_update_that_fails_as_unavailable_did_not_happen(cluster):
 
 
 @pytest.mark.takes(50)
-@pytest.mark.known_bug("L11", "DID NOT RAISE")
 def test_a_thread_that_langgraph_has_deleted_is_gone_for_every_worker():
     """`delete_thread` answers any *lost* with a forced deletion, which fences nobody, even if the
     nodes may return."""

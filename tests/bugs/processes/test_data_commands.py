@@ -45,7 +45,6 @@ def local_cluster(*flags):
             run("down", "--dir", folder)
 
 
-@pytest.mark.known_bug("W7", r"== len\(file\) -> AssertionError")
 def test_a_put_that_exits_as_unavailable_can_be_tried_again(rig):
     """errors.md: "A write that fails with any code but in_doubt did not happen", and for exit code
     6, "Try again"."""
@@ -68,7 +67,6 @@ def test_a_put_that_exits_as_unavailable_can_be_tried_again(rig):
     ["ls", "ls listed", "status", "token", "get listed"],
     ids=lambda c: c.replace("get listed", "control"),
 )
-@pytest.mark.known_bug("W17", "full_disk.*assert 0 != 0")
 def test_a_command_whose_output_is_lost_does_not_exit_with_0(rig, command, tmp_path):
     run("put", "listed", "-", "--seeds", rig.seeds, input=b"data", check=True)
     run("certs", tmp_path, check=True)
@@ -77,7 +75,6 @@ def test_a_command_whose_output_is_lost_does_not_exit_with_0(rig, command, tmp_p
         assert run(*command.split(), *flags, stdout=full_disk).returncode != 0
 
 
-@pytest.mark.known_bug("S8", "0o077.* -> AssertionError")
 def test_a_get_into_a_private_file_leaves_no_copy_that_others_can_read(rig, tmp_path):
     """The draft has the umask's mode until it is complete, and stays for good after Ctrl-C or
     SIGTERM."""
@@ -135,7 +132,6 @@ def test_a_session_takes_as_many_blocks_as_limits_md_says():
 
 @pytest.mark.parametrize("case", ["through_a_link", "control_to_the_file"])
 @pytest.mark.takes(20)
-@pytest.mark.known_bug("W18", "the last good copy.* -> AssertionError")
 def test_a_get_that_fails_leaves_the_file_as_it_was(case, tmp_path):
     (tmp_path / "file").write_bytes(b"the last good copy")
     (tmp_path / "link").symlink_to("file")

@@ -81,8 +81,7 @@ def three_machines_hang_and_are_rebooted(tls):
 
 
 @pytest.mark.parametrize("case", ["tls", "control_without_tls"])
-@pytest.mark.takes(215)
-@pytest.mark.known_bug("L1", "although all is well")
+@pytest.mark.takes(90)
 def test_a_node_that_lost_power_during_a_handshake_is_reached_again(case):
     """A caller whose ClientHello was acknowledged waits for the answer for ever. It has no timeout
     and no keepalive, and sends nothing that would draw a reset. All later calls queue behind it."""

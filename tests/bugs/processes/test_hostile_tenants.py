@@ -135,7 +135,6 @@ def nested(levels):
 
 @pytest.mark.parametrize("levels", [pytest.param(97, id="control"), 98])
 @pytest.mark.takes(20)
-@pytest.mark.known_bug("S1", "resume.* -> Lost")
 def test_a_tenants_mark_does_not_make_a_restart_lose_other_tenants_sessions(levels):
     """Protobuf parses 100 levels. A mark is at level 2 of an Accept, but at level 3 of the arena's
     entry. So a node stores one that it cannot read at its next start, takes its arena for damaged,
@@ -162,7 +161,6 @@ def test_a_tenants_mark_does_not_make_a_restart_lose_other_tenants_sessions(leve
         assert bytes(rig.connect(acme, timeout=20).resume("s").read(0)) == b"hours of work"
 
 
-@pytest.mark.known_bug("S1", r"delete\(.* -> (Unavailable|InDoubt)")
 def test_an_administrator_can_delete_a_session_whatever_its_tenant_has_sealed():
     """The same cause: the mark is at level 3 of a Seal, and at level 4 of a reply or a hint.
     Whoever gets one of those calls it malformed, and closes the connection with all else that is on
@@ -231,7 +229,6 @@ def test_replies_that_are_never_read_do_not_let_a_tenant_fill_the_nodes():
 
 
 @pytest.mark.takes(20)
-@pytest.mark.known_bug("S4", r"MiB, after \d+ large requests")
 def test_one_connection_cannot_make_a_node_take_gigabytes_of_heap():
     """A request of 4 MiB takes over 100 MiB once it is parsed, and a gateway keeps up to 4,096 of
     them."""

@@ -346,7 +346,6 @@ def test_update_racks_rolls_out_a_change_of_the_values(new_port, tmp_path, monke
 
 
 @pytest.mark.parametrize("case", ["after_a_hangup", "control_without_one"])
-@pytest.mark.known_bug("L22", "client.resume.* -> Unavailable")
 def test_a_cluster_that_was_started_with_nohup_keeps_its_sessions(case, tmp_path):
     command = [
         "nohup",

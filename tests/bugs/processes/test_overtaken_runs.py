@@ -64,7 +64,6 @@ names_the_latest = pytest.mark.parametrize("named", [True, False], ids=["named",
 
 @names_the_latest
 @pytest.mark.parametrize("ending", ["error", "interrupt"])
-@pytest.mark.known_bug("W19", r'\["turn"\] \* 3 -> AssertionError')
 def test_an_overtaken_retry_does_not_undo_the_turns_of_another_worker(
     worker, thread, ending, named
 ):
@@ -89,7 +88,6 @@ def test_an_overtaken_retry_does_not_undo_the_turns_of_another_worker(
 
 
 @names_the_latest
-@pytest.mark.known_bug("W19", "assert done ==")
 def test_an_overtaken_run_does_not_repeat_the_steps_of_an_ordinary_subgraph(worker, thread, named):
     """The guide admits late writes only for a subgraph with checkpointer=True. This one has
     none."""
@@ -117,7 +115,6 @@ def test_an_overtaken_run_does_not_repeat_the_steps_of_an_ordinary_subgraph(work
 
 
 @names_the_latest
-@pytest.mark.known_bug("W19", r'count\("B"\) == 5 -> AssertionError')
 def test_an_overtaken_run_does_not_erase_what_a_subgraph_remembers(worker, thread, named):
     """The guide admits that the loser's writes can be stored, but not that the winner's are
     gone."""
@@ -144,7 +141,6 @@ def test_an_overtaken_run_does_not_erase_what_a_subgraph_remembers(worker, threa
 
 
 @pytest.mark.parametrize("one_step", [True, False], ids=["one step", "control"])
-@pytest.mark.known_bug("W20", "assert questions.* -> AssertionError")
 def test_an_overtaken_run_does_not_take_back_later_answers(worker, thread, one_step):
     def form(stall=lambda: None):
         steps = [lambda _: interrupt("name?") and stall() and None]
@@ -175,7 +171,6 @@ def test_an_overtaken_run_does_not_take_back_later_answers(worker, thread, one_s
 
 
 @pytest.mark.parametrize("state", [Deltas, State], ids=["deltas", "control"])
-@pytest.mark.known_bug("W21", r'assert returned\["log"\] ==.* -> AssertionError')
 def test_the_writes_of_the_run_that_wins_are_kept(worker, thread, state):
     """Both tasks have one id, and the first writes count. So the loser's replace the winner's."""
     winner_began, winner_ended = threading.Event(), threading.Event()
@@ -207,7 +202,6 @@ def test_the_writes_of_the_run_that_wins_are_kept(worker, thread, state):
 
 
 @pytest.mark.parametrize("same", [True, False], ids=["the loser's worker", "control"])
-@pytest.mark.known_bug("W21", "AssertionError: .*'loser'")
 def test_an_overtaken_run_adds_nothing_whichever_worker_takes_a_later_turn(worker, thread, same):
     """A late write is accepted whenever its saver has stored the latest checkpoint, of any run."""
     saver = worker()

@@ -327,7 +327,6 @@ def savers(request):
 
 
 @pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT))
-@pytest.mark.known_bug("W1", "assert found == expected")
 def test_a_random_graph_behaves_as_with_langgraphs_own_saver(savers, seed):
     done = []
     for (what, expected), (_, found) in zip(

@@ -107,7 +107,6 @@ def make_llava(folder):
 
 @pytest.mark.parametrize("caching", [False, True], ids=["no prefix caching", "control"])
 @pytest.mark.takes(100)
-@pytest.mark.known_bug("W5", "AssertionError: red gave")
 def test_vllm_describes_the_image_that_it_was_given(tiny, cluster, tmp_path, caching):
     model, answers = make_llava(tmp_path / "model"), {}
     env = (
@@ -231,7 +230,6 @@ def two_ranks(tiny, folder, seeds, machines):
 
 @pytest.mark.parametrize("machines", [2, 1], ids=["two machines", "control"])
 @pytest.mark.takes(100)
-@pytest.mark.known_bug("W6", r"assert answers\[2\].tokens == answers\[0\].tokens")
 def test_vllm_on_several_machines_loads_the_prompts_own_cache(tiny, cluster, tmp_path, machines):
     with two_ranks(tiny, tmp_path, cluster.seeds, machines) as server:
         if server is None and machines > 1:

@@ -1,0 +1,17 @@
+# W1: a checkpoint got values of the step after it
+
+**How it showed.** With no fault at all, a join never ran after an interrupt, or a write was applied twice. Ten random graphs in
+30 differed from LangGraph's own saver. Found by the outside review of `0f9f5e8`.
+
+**The cause.** The saver serialised every small channel anew, even one that had not changed. It does that in the background, while
+LangGraph is at the next step and changes some objects in place.
+
+**The fix.** A run's checkpoint takes the bytes of each unchanged value from its parent. A large value that has become bulk is
+copied from its record, and not serialised again either. A value that did change is serialised as in every other saver, so
+LangGraph's own race for those remains.
+
+**Tests.** `test_a_join_runs_after_an_interrupt`, `test_a_reducer_that_works_in_place_gets_each_write_once`, and the differential
+test `test_a_random_graph_behaves_as_with_langgraphs_own_saver`.
+
+**The cost.** Each checkpoint of a run reads its parent's record, which is one more round trip for a step. That was not measured.
+No other attempt was made.
