@@ -31,6 +31,10 @@ struct ClientOptions {
   // The DSCP marks on the client's packets: "off", or changes to the defaults such as
   // "critical=26,bulk=10". If this is empty, the client uses the variable SHARDKEEP_DSCP.
   std::string dscp = {};
+  // The cluster's name, as its nodes have it. Seeds in any other cluster are then ignored. If this
+  // is empty, the client uses the variable SHARDKEEP_CLUSTER, or else follows most of its seeds.
+  // Either way it stays with the cluster that it has found.
+  std::string cluster = {};
 };
 
 // Copies of a Client refer to the same client. It stays alive until the last copy and the last of

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -47,6 +48,15 @@ def until(holds):
 
 def test_helm_finds_no_fault():
     assert helm("lint", "--strict").returncode == 0
+
+
+def test_each_release_is_a_cluster_of_its_own_unless_it_names_one():
+    def cluster_of(release, **values):
+        (name,) = re.findall(r"--cluster=(\S+)", helm("template", release, **values).stdout)
+        return name
+
+    assert (cluster_of("keep"), cluster_of("second")) == ("ns.keep", "ns.second")
+    assert cluster_of("keep", cluster="shardkeep") == "shardkeep"
 
 
 def test_every_object_fits_the_schema_of_kubernetes():

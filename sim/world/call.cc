@@ -24,9 +24,9 @@ class Call::Ticket final : public Operation {
   std::shared_ptr<Call> call_;
 };
 
-Pending Call::start(Process& caller, const Address& to, const wire::Request& request,
-                    CallBuffers buffers, ReplyHandler on_reply) {
-  auto call = std::make_shared<Call>(caller, request, buffers, std::move(on_reply));
+Pending Call::start(Process& caller, const Address& to, wire::Request request, CallBuffers buffers,
+                    ReplyHandler on_reply) {
+  auto call = std::make_shared<Call>(caller, std::move(request), buffers, std::move(on_reply));
   World& world = caller.world();
   call->from = &caller.host();
   call->to = world.network().find(to);

@@ -13,7 +13,7 @@ namespace shardkeep::sim {
 // The same packet travels to the server as the request, and returns as the reply.
 class Call final : public Packet, public std::enable_shared_from_this<Call> {
  public:
-  static Pending start(Process& caller, const Address& to, const wire::Request& request,
+  static Pending start(Process& caller, const Address& to, wire::Request request,
                        CallBuffers buffers, ReplyHandler on_reply);
 
   Call(Process& caller, wire::Request request, CallBuffers buffers, ReplyHandler on_reply);

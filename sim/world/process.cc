@@ -82,4 +82,11 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   return Call::start(*this, to, request, buffers, std::move(on_reply));
 }
 
+Pending Process::call_node(const Address& to, NodeId node, ClusterId cluster,
+                           const wire::Request& request, CallBuffers buffers,
+                           ReplyHandler on_reply) {
+  ++host_.requests_sent;
+  return Call::start(*this, to, addressed(request, node, cluster), buffers, std::move(on_reply));
+}
+
 }  // namespace shardkeep::sim

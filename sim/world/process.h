@@ -52,6 +52,8 @@ class Process final : public Clock, public Transport, public Executor {
   Pending run(size_t bytes, std::function<void()> work, std::function<void()> done) override;
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;
+  Pending call_node(const Address& to, NodeId node, ClusterId cluster, const wire::Request& request,
+                    CallBuffers buffers, ReplyHandler on_reply) override;
 
  private:
   friend Call;

@@ -16,6 +16,13 @@ inline wire::Reply reply_of(wire::Reply::Status status, std::string detail = "")
   return reply;
 }
 
+// The answer to a request that names another node or cluster (R15).
+inline wire::Reply not_the_addressee() {
+  return reply_of(wire::Reply::UNREACHABLE,
+                  "another node or cluster has that address now; if the cluster was founded anew, "
+                  "connect again");
+}
+
 // Whether a request to a gateway may write to etcd, for which it has to wait its turn.
 inline bool changes_a_manifest(const wire::Request& request) {
   return request.has_prepare() || request.has_create() || request.has_seal() ||

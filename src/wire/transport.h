@@ -19,6 +19,13 @@ inline uint64_t stamp_of(Time time) {
 }
 inline Time time_of(uint64_t stamp) { return Time(Duration(stamp & (UINT64_MAX >> 3))); }
 
+// A copy of the request that only this node will carry out (R15).
+inline wire::Request addressed(wire::Request request, NodeId node, ClusterId cluster) {
+  request.set_to_node(raw(node));
+  request.set_to_cluster(raw(cluster));
+  return request;
+}
+
 // Buffers of the caller, which the transport uses in place. It stops touching them before the
 // reply's handler runs, or as soon as the call's Pending is destroyed.
 struct CallBuffers {
@@ -41,6 +48,13 @@ class Transport {
   // needs its own timeout. Cancelling drops the request if none of it has been sent yet.
   [[nodiscard]] virtual Pending call(const Address& to, const wire::Request& request,
                                      CallBuffers buffers, ReplyHandler on_reply) = 0;
+
+  // Calls with the request `addressed`. A transport overrides this to save that copy.
+  [[nodiscard]] virtual Pending call_node(const Address& to, NodeId node, ClusterId cluster,
+                                          const wire::Request& request, CallBuffers buffers,
+                                          ReplyHandler on_reply) {
+    return call(to, addressed(request, node, cluster), std::move(buffers), std::move(on_reply));
+  }
 };
 
 // Sends the reply. Call it once, now or later; it does nothing if the caller has gone.
@@ -50,6 +64,9 @@ using Responder = std::function<void(const wire::Reply&, Bytes payload)>;
 class Service {
  public:
   virtual ~Service() = default;
+
+  // Whether the request names another node or cluster. `handle` then only refuses it (R15).
+  virtual bool is_for_another(const wire::Request& /*request*/) const { return false; }
 
   // Returns the memory into which the transport should read a request's payload of `size` bytes, so
   // that it reaches the arena without a copy. If this returns no memory, the transport skips the

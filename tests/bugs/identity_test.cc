@@ -25,7 +25,6 @@ class MistypedCluster : public testing::Test {
 };
 
 TEST_F(MistypedCluster, NoClientIsToldThatItsSessionDoesNotExist) {
-  KNOWN_BUG("L6", "not_found.*of 200 resumes");
   int not_found = 0;
   for (int i = 0; i < 200; ++i) {
     not_found += s.resume("worker-" + std::to_string(i)).outcome() == "not_found";
@@ -35,7 +34,6 @@ TEST_F(MistypedCluster, NoClientIsToldThatItsSessionDoesNotExist) {
 
 // maintenance.md lets a tool switch off the next machine when the last one answers `/readyz`.
 TEST_F(MistypedCluster, TheNodeDoesNotSayThatTheNextMayBeStopped) {
-  KNOWN_BUG("L6", "is_caught_up.*Actual: true");
   EXPECT_FALSE(stray.is_caught_up());
 }
 
@@ -78,7 +76,6 @@ class ExchangedAddresses : public testing::Test {
 
 // Slots::note takes NO_SLOT for the end of the slot's incarnation, whichever node says it.
 TEST_F(ExchangedAddresses, DoNotMakeAResumeSayThatTheSessionIsLostForGood) {
-  KNOWN_BUG("L5", "may_return Actual: false");
   restart_holders();
   const auto resumed = s.resume("next");
   let_everybody_hear();
@@ -89,7 +86,6 @@ TEST_F(ExchangedAddresses, DoNotMakeAResumeSayThatTheSessionIsLostForGood) {
 }
 
 TEST_F(ExchangedAddresses, DoNotEndTheOwnersHandle) {
-  KNOWN_BUG("L5", "owner.blocks.*Actual: .*<lost>");
   restart_holders();
   const auto read = owner.read(0);
   let_everybody_hear();
@@ -98,7 +94,6 @@ TEST_F(ExchangedAddresses, DoNotEndTheOwnersHandle) {
 
 // The error above advises it, and without `force` it is meant to act only if no majority can form.
 TEST_F(ExchangedAddresses, DoNotLetARecoveryWithoutForceDropAcknowledgedWrites) {
-  KNOWN_BUG("L5", R"("later".*Actual: \{\})");
   restart_holders();
   const Future<Recovery> recovery(s.world());
   s.client("operator").recover(kName, {}, kScriptTimeout, recovery.callback());

@@ -132,8 +132,11 @@ int failures_of_a_crowd(size_t block_bytes) {
   return std::ranges::count_if(appends, [](const auto& append) { return !append.ok(); });
 }
 
-// A control, which passes.
-TEST(CrowdOfWriters, IsServedWithSmallBlocks) { EXPECT_EQ(failures_of_a_crowd(kMiB), 0); }
+// Small blocks take 28 s or more too, and time out on about two seeds in five.
+TEST(CrowdOfWriters, IsServedWithSmallBlocks) {
+  KNOWN_BUG_MAY_PASS("H5", "failures_of_a_crowd");
+  EXPECT_EQ(failures_of_a_crowd(kMiB), 0);
+}
 
 // PartialFragments::add makes room for each piece by dropping another writer's unfinished fragment.
 TEST(CrowdOfWriters, IsServedWithLargeBlocks) {

@@ -243,7 +243,7 @@ class Zones : public Operated {
 };
 
 TEST_F(Zones, TheLossOfOneOfEightLosesNothingAnHourAfterRacksHaveReturned) {
-  KNOWN_BUG("L16", "resume_and_read");
+  KNOWN_BUG_MAY_PASS("L16", "resume_and_read");
   lose_a_zone(true);
 }
 TEST_F(Zones, ControlWithoutAnEarlierFailure) { lose_a_zone(false); }

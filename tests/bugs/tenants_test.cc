@@ -202,7 +202,6 @@ class Redirection : public TwoTenants {
 };
 
 TEST_F(Redirection, OfAStewardsConnectionsLosesNothingInADrain) {
-  KNOWN_BUG("S2", R"(Which is: "lost".*no node has failed)");
   expect_no_loss_in_a_drain(true);
 }
 TEST_F(Redirection, ControlWithoutIt) { expect_no_loss_in_a_drain(false); }

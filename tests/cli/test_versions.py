@@ -6,6 +6,10 @@ import socketserver
 import threading
 from pathlib import Path
 
+import pytest
+
+OTHER_VERSIONS = pytest.mark.parametrize("version", [2, 9])
+
 
 def test_status_and_the_metrics_say_which_release_runs(shell):
     node = shell.up_small()["nodes"][0]
@@ -15,12 +19,13 @@ def test_status_and_the_metrics_say_which_release_runs(shell):
     assert f'version="{version}"' in shell.fetch(node["http"], "/metrics")[1]
 
 
-def test_a_node_shows_its_version_to_a_caller_of_another_and_logs_it_once(shell):
+@OTHER_VERSIONS
+def test_a_node_shows_its_version_to_a_caller_of_another_and_logs_it_once(shell, version):
     node = shell.up_small()["nodes"][0]
     for _ in range(20):
         with socket.create_connection(node["address"].split(":"), timeout=60) as caller:
-            caller.sendall(b"SK\x09\x01" + bytes(16))
-            assert caller.recv(20) == b"SK\x02\x02" + bytes(16)
+            caller.sendall(b"SK%c\x01" % version + bytes(16))
+            assert caller.recv(20) == b"SK\x03\x02" + bytes(16)
     assert "shardkeep_net_version_mismatches_total 20" in shell.fetch(node["http"], "/metrics")[1]
 
     def events():
@@ -30,19 +35,20 @@ def test_a_node_shows_its_version_to_a_caller_of_another_and_logs_it_once(shell)
     assert events().count("version_mismatch") == 1
 
 
-def test_a_client_names_both_versions(shell):
-    class LaterNode(socketserver.BaseRequestHandler):
+@OTHER_VERSIONS
+def test_a_client_names_both_versions(shell, version):
+    class OtherNode(socketserver.BaseRequestHandler):
         def handle(self):
             self.request.recv(20)
-            self.request.sendall(b"SK\x09\x02" + bytes(16))
+            self.request.sendall(b"SK%c\x02" % version + bytes(16))
 
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), LaterNode) as server:
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), OtherNode) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         flags = ("--seeds", f"127.0.0.1:{server.server_address[1]}", "--timeout", 2)
         errors = [shell.run(*words, *flags, code=6) for words in (["status"], ["get", "s"])]
         server.shutdown()
     for error in errors:
-        assert "version 9 of shardkeep's protocol, and this program version 2" in error
+        assert f"version {version} of shardkeep's protocol, and this program version 3" in error
 
 
 def test_an_arena_of_another_version_is_named_and_left_untouched(shell):

@@ -27,7 +27,7 @@ LEVEL = {folder: level for level, line in enumerate(LAYERS) for folder in line}
 # the bottom up. A part includes only earlier ones, and the folder's own files may include any.
 PARTS = {
     "core/session/records": {"table", "log", "log_cache"},
-    "core/session/context": {"context", "catalog_client", "coalescer"},
+    "core/session/context": {"context", "catalog_client", "coalescer", "seed_poll"},
     "core/session/log": {"log_end", "successor", "catch_up", "listing_steps"},
     "core/session/read": {"reader", "stream", "batch_read"},
     "core/session/write": {"writer", "change", "compactor", "outbox"},

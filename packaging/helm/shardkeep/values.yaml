@@ -9,6 +9,10 @@ image:
 # Required. All of etcd's members, as "https://host:port". Do not use Kubernetes's own etcd.
 etcd: []
 
+# Tells apart clusters that share an etcd, and cannot be changed later. The default is made of the
+# namespace and the release, so that each release is a cluster of its own.
+cluster: ""
+
 # The label of each machine that names its rack. Machines without it get no pod.
 rackLabel: topology.kubernetes.io/zone
 # A label that names a group of racks that may fail together, such as a row on one power feed.

@@ -27,6 +27,7 @@ void send(EventLoop& loop, const ClientOptions& cluster, const wire::Members& me
   int tries = 3;
   for (const auto& entry : members.entries()) {
     if (!entry.up() || tries-- <= 0) continue;
+    request = addressed(request, NodeId{entry.member().node()}, ClusterId{members.cluster()});
     const auto reply = ask_all(loop, {entry.member().address()}, request, cluster.timeout / 3)[0];
     if (reply.status() == wire::Reply::INVALID) throw FatalError(error_of(reply));
     if (reply.status() == wire::Reply::OK) {

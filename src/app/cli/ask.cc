@@ -4,9 +4,12 @@
 
 #include "app/client/settings.h"
 #include "app/daemon/fatal_error.h"
+#include "core/session/context/seed_poll.h"
 
 namespace shardkeep::cli {
 namespace {
+
+constexpr Duration kLongestSeedPoll = 3s;
 
 bool is_ok(const wire::Reply& reply) { return reply.status() == wire::Reply::OK; }
 
@@ -57,7 +60,24 @@ wire::Members list_members(EventLoop& loop, const ClientOptions& cluster) {
   wire::Request request;
   request.mutable_list_members();
   const std::vector<Address> seeds = or_throw(find_seeds(cluster.seeds));
-  return ask_any(loop, seeds, request, cluster.timeout).members();
+  Peers peers(loop.runtime(), loop.transport());
+  SeedPoll poll(peers, seeds);
+  poll.insist_on(cluster_name(cluster));
+  poll.begin();
+  const wire::Reply first = ask_any(loop, seeds, request, cluster.timeout);
+  if (seeds.size() == 1) {
+    poll.hear(seeds[0], first);
+  } else if (!poll.is_decided()) {
+    const Pending decided = poll.await([&] { loop.stop(); });
+    const Pending deadline = loop.runtime().clock.after(kLongestSeedPoll, [&] { loop.stop(); });
+    loop.run();
+  }
+  if (!poll.is_decided()) {
+    if (!first.has_cluster()) return first.members();  // The cluster is still being set up.
+    throw FatalError(ErrorCode::kUnavailable, poll.objection_to(first.cluster()));
+  }
+  if (poll.accepts(first.cluster())) return first.members();
+  return ask_any(loop, seeds, addressed(request, {}, peers.cluster()), cluster.timeout).members();
 }
 
 ClusterReport ask_for_report(EventLoop& loop, const ClientOptions& cluster) {

@@ -57,7 +57,11 @@ Result<Client> Client::connect(const ClientOptions& options) {
   const Result<DscpMarks> marks = parse_dscp(given_or_inherited(options.dscp, "SHARDKEEP_DSCP"));
   if (!marks) return marks.error();
   const LoopOptions loop{.threads = {.most_threads = net::usable_cores()}, .dscp = *marks};
-  return Client(std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials, loop));
+  auto impl = std::make_shared<Impl>(*std::move(seeds), options.timeout, *credentials, loop);
+  impl->post([&context = impl->context(), name = cluster_name(options)] {
+    context.catalog_client.insist_on_cluster(name);
+  });
+  return Client(std::move(impl));
 }
 
 Call Client::create_async(const std::string& name, CreateOptions options, Callback<Session> done) {

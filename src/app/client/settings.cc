@@ -52,6 +52,10 @@ Result<std::vector<Address>> find_seeds(const std::string& given) {
   return seeds_of_local_cluster();
 }
 
+std::string cluster_name(const ClientOptions& options) {
+  return given_or_inherited(options.cluster, "SHARDKEEP_CLUSTER");
+}
+
 std::filesystem::path default_cluster_dir() {
   std::filesystem::path state = variable("XDG_STATE_HOME");
   if (state.empty()) state = std::filesystem::path(variable("HOME")) / ".local/state";

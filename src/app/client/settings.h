@@ -24,4 +24,7 @@ Result<Credentials> find_credentials(const ClientOptions& options = {});
 // `given`, or if that is empty the environment variable.
 std::string given_or_inherited(const std::string& given, const char* name);
 
+// Empty if any name will do.
+std::string cluster_name(const ClientOptions& options);
+
 }  // namespace shardkeep

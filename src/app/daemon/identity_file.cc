@@ -42,6 +42,23 @@ IdentityRecord read_record(const std::filesystem::path& path) {
                                path.string()));
 }
 
+std::string text_of_id(uint64_t id) { return fmt::format("{:016x}\n", id); }
+
+// The file is missing until the node has reached etcd.
+uint64_t read_etcd_id(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return 0;
+  std::ifstream file(path);
+  if (!file) throw FatalError(file_error("read", path));
+  std::stringstream text;
+  text << file.rdbuf();
+  uint64_t id = 0;
+  text >> std::hex >> id;
+  if (text_of_id(id) == text.str()) return id;
+  throw FatalError(
+      ErrorCode::kInvalid,
+      fmt::format("{} is damaged: delete it, and the node takes etcd's present id", path.string()));
+}
+
 File locked(const std::filesystem::path& folder) {
   make_directories(folder);
   File lock = or_throw(File::open(folder, O_RDONLY | O_DIRECTORY));
@@ -63,9 +80,15 @@ IdentityFile::IdentityFile(const std::filesystem::path& folder, Random& random)
   if (access(path_.c_str(), F_OK) != 0 && errno == ENOENT)
     or_throw(save({.node = random.id<NodeId>()}));
   record_ = read_record(path_);
+  // One that has outlived its node-id belongs to an earlier node.
+  if (record_.cluster_id != ClusterId{}) record_.etcd_id = read_etcd_id(folder / "etcd-id");
 }
 
 Status IdentityFile::write(const IdentityRecord& record) {
+  if (record.etcd_id != record_.etcd_id) {
+    const auto path = path_.parent_path() / "etcd-id";
+    if (Status written = write_durably(path, text_of_id(record.etcd_id)); !written) return written;
+  }
   return write_durably(path_, text_of(record));
 }
 

@@ -32,14 +32,15 @@ void Announcer::announce(wire::Request request, const std::set<NodeId>& nodes) {
     const uint64_t number = sent_++;
     calls_[number].timer = runtime_.clock.after(
         told++ / kHintsPerBurst * kPauseBetweenHintBursts,
-        [=, this, address = peer->member().address()] { send(number, address, *shared); });
+        [=, this, address = peer->member().address()] { send(number, address, node, *shared); });
   }
 }
 
-void Announcer::send(uint64_t number, const Address& address, const wire::Request& request) {
+void Announcer::send(uint64_t number, const Address& address, NodeId node,
+                     const wire::Request& request) {
   const auto forget = [this, number](auto&&...) { calls_.erase(uint64_t{number}); };
   Call& call = calls_.at(number);
-  call.call = transport_.call(address, request, {}, forget);
+  call.call = transport_.call_node(address, node, membership_.cluster(), request, {}, forget);
   call.timer = runtime_.clock.after(kHintTimeout, forget);
 }
 

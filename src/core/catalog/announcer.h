@@ -25,7 +25,7 @@ class Announcer {
     Pending timer;  // First delays the sending, and then times the call out.
   };
 
-  void send(uint64_t number, const Address& address, const wire::Request& request);
+  void send(uint64_t number, const Address& address, NodeId node, const wire::Request& request);
 
   Runtime runtime_;
   Transport& transport_;

@@ -75,21 +75,27 @@ Result<Catalog::Item> item_in(const KvPage& page, Revision as_of, wire::Stored& 
 
 class Catalog::Opening : public Operation {
  public:
-  Opening(Catalog& catalog, const wire::ClusterSettings& founding, wire::Member self,
+  Opening(Catalog& catalog, wire::ClusterSettings founding, wire::Member self,
           std::function<void()> done)
-      : catalog_(catalog), self_(std::move(self)), done_(std::move(done)) {
+      : catalog_(catalog),
+        settings_(std::move(founding)),
+        self_(std::move(self)),
+        done_(std::move(done)) {
     const auto cluster = catalog_.runtime_.random.id<ClusterId>();
-    wire::Stored settings;
-    settings.set_value(founding.SerializeAsString());
     founding_ = {.conditions = {{.key = catalog_.id_key()}},
                  .writes = {{catalog_.id_key(), text_of(cluster)},
-                            {catalog_.key_prefix(cluster).append(kSettingsKey),
-                             settings.SerializeAsString()}},
+                            {catalog_.key_prefix(cluster).append(kSettingsKey), stored_settings()}},
                  .reads = {{.key = catalog_.id_key()}}};
     read_id();
   }
 
  private:
+  std::string stored_settings() const {
+    wire::Stored stored;
+    stored.set_value(settings_.SerializeAsString());
+    return stored.SerializeAsString();
+  }
+
   // It also asks whether etcd has the keys of any other cluster.
   void read_id() {
     ask({.reads = {founding_.reads[0], first_key(std::string(kRoot), catalog_.root_),
@@ -108,7 +114,9 @@ class Catalog::Opening : public Operation {
 
   void on_reply(const Result<KvReply>& reply) {
     if (reply && cluster_in(reply->pages[0]) != ClusterId{}) {
-      catalog_.stamp_ = {cluster_in(reply->pages[0]), reply->revision};
+      catalog_.stamp_ = {.cluster = cluster_in(reply->pages[0]),
+                         .revision = reply->revision,
+                         .etcd = reply->cluster_id};
       catalog_.alarm_.clear();
       return finish(done_);
     }
@@ -131,7 +139,12 @@ class Catalog::Opening : public Operation {
                               first_key(prefix == kRoot ? prefix : end_of(prefix))}};
     step_ = catalog_.client_.txn(txn, Urgency::kForeground, [=, this](const auto& reply) {
       if (!reply) return on_reply(reply);
-      if (!prefix.starts_with(catalog_.root_) && is_self(reply->pages[0])) return refuse(prefix);
+      const auto own = own_record(reply->pages[0]);
+      if (own && !prefix.starts_with(catalog_.root_)) {
+        if (!own->forgotten()) return refuse(prefix);
+        settings_.set_founded_on_purpose(true);  // The operator has done what the refusal says.
+        founding_.writes.back().value = stored_settings();
+      }
       if (reply->pages[1].entries.empty()) return ask(founding_);
       // A key is shardkeep/NAME/id, or else begins with shardkeep/NAME/ID/.
       const std::string key = reply->pages[1].entries.front().key + '/';
@@ -139,12 +152,13 @@ class Catalog::Opening : public Operation {
     });
   }
 
-  bool is_self(const KvPage& page) const {
+  std::optional<wire::Member> own_record(const KvPage& page) const {
     wire::Stored stored;
     wire::Member member;
-    return !page.entries.empty() && stored.ParseFromString(page.entries.front().value) &&
-           member.ParseFromString(stored.value()) && !member.forgotten() &&
-           member.address() == self_.address();
+    const bool is_own =
+        !page.entries.empty() && stored.ParseFromString(page.entries.front().value) &&
+        member.ParseFromString(stored.value()) && member.address() == self_.address();
+    return is_own ? std::optional(member) : std::nullopt;
   }
 
   void refuse(const std::string& prefix) {
@@ -162,6 +176,7 @@ class Catalog::Opening : public Operation {
   }
 
   Catalog& catalog_;
+  wire::ClusterSettings settings_;
   const wire::Member self_;
   std::function<void()> done_;
   KvTxn founding_;
@@ -432,8 +447,10 @@ void Catalog::compact(std::string_view counter) {
 Status Catalog::check_reply(const KvReply& reply, bool wrote, Revision floor) {
   const bool ours = cluster_in(reply.pages.back()) == stamp_.cluster;
   // This shows a restore even to a node that has seen no revision beyond the snapshot.
-  const uint64_t last_id = ours ? std::exchange(etcd_id_, reply.cluster_id) : 0;
-  if (last_id != 0 && last_id != etcd_id_) return went_back("etcd went back: it has a new id");
+  if (ours && stamp_.etcd == 0) stamp_.etcd = reply.cluster_id;
+  if (ours && stamp_.etcd != reply.cluster_id && !stamp_.went_back) {
+    return went_back("etcd went back: it has a new id");
+  }
   const Revision before = reply.revision - (wrote && reply.succeeded ? 1 : 0);
   if (ours && before >= floor) {
     stamp_.revision = std::max(stamp_.revision, reply.revision);

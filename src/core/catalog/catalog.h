@@ -7,13 +7,12 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "core/catalog/kv_client.h"
 #include "core/catalog/recent_values.h"
 #include "wire/cluster.pb.h"
 
 namespace shardkeep {
-
-enum class ClusterId : uint64_t {};  // Drawn by the first node that finds etcd empty.
 
 // What a node has seen of the catalog. Store it with the data, and pass it to the node's next run.
 struct CatalogStamp {
@@ -22,6 +21,7 @@ struct CatalogStamp {
   // etcd was rolled back. This outlives a restart, because a restored etcd's revision catches up
   // while its contents do not.
   bool went_back = false;
+  uint64_t etcd = 0;  // etcd's own cluster id, which a restore under a new token changes.
   bool operator==(const CatalogStamp&) const = default;
 };
 
@@ -125,7 +125,6 @@ class Catalog {
   KvClient client_;
   std::string root_;
   CatalogStamp stamp_;
-  uint64_t etcd_id_ = 0;  // etcd's own cluster id, which a restore under a new token changes.
   RecentValues recent_;
   std::string alarm_;
   Pending rollback_check_;

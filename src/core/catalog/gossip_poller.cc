@@ -105,10 +105,9 @@ void GossipPoller::ask(Source& source) {
   gossip.set_to(raw(source.node));
   *gossip.mutable_cursor() = source.cursor;
   if (peer->rumour.accused()) *gossip.mutable_about_you() = peer->rumour;
-  source.call =
-      peers_.at(peer->member().address()).call(request, [this, &source](wire::Reply& reply) {
-        on_reply(source, reply);
-      });
+  source.call = peers_.at(peer->member()).call(request, [this, &source](wire::Reply& reply) {
+    on_reply(source, reply);
+  });
 }
 
 void GossipPoller::on_reply(Source& source, const wire::Reply& reply) {

@@ -18,9 +18,10 @@ Membership::Membership(Peers& peers, Catalog& catalog)
 void Membership::join(const wire::Member& self) {
   check(!poller_, "a node joins once");
   *own_.mutable_member() = self;
+  peers_.set_cluster(cluster());
   LocalMember& node = *this;
   poller_.emplace(peers_, member_list_, node);
-  if (is_well_formed(self)) registrar_.emplace(runtime_, catalog_, member_list_, node);
+  if (is_well_formed(self)) registrar_.emplace(peers_, catalog_, member_list_, node);
 }
 
 wire::Gossip Membership::greeting() const {
@@ -64,9 +65,8 @@ void Membership::hear(const wire::ClusterSettings& settings, Revision revision) 
 void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   const bool is_our_cluster = poller_ && gossip.cluster() == raw(catalog_.stamp().cluster);
   if (is_our_cluster && gossip.to() != self().node()) reclaim_address_from(NodeId{gossip.to()});
-  if (!is_our_cluster || gossip.to() != self().node() || waiting_.size() >= kMaxWaitingPolls) {
-    return respond(reply_of(wire::Reply::UNAVAILABLE), {});
-  }
+  if (!is_our_cluster || gossip.to() != self().node()) return respond(not_the_addressee(), {});
+  if (waiting_.size() >= kMaxWaitingPolls) return respond(reply_of(wire::Reply::UNAVAILABLE), {});
   poller_->heard_from(gossip.sender().member());
   hear(gossip.sender());
   if (gossip.has_about_you()) hear(gossip.about_you());
@@ -104,7 +104,7 @@ void Membership::reclaim_address_from(NodeId rival) {
 void Membership::on_change(const KnownMember& peer) {
   if (!peer.up && !peer.replaced) runtime_.counters.add("membership.down");
   // Our own verdict on a member that has returned is out of date.
-  Peer* met = peer.up ? peers_.find(peer.member().address()) : nullptr;
+  Peer* met = peer.up ? peers_.find(peer.member()) : nullptr;
   if (met && met->health(runtime_.clock.now()) == PeerHealth::kSilent) met->ping();
   poller_->on_member_list_change();
   member_subscribers_.notify(peer);
@@ -162,6 +162,13 @@ wire::Members Membership::list() const {
 std::string Membership::alarm() const {
   if (poller_ && !registrar_) {
     return "this node cannot join: give it a name, an address and a rack of 1 to 255 bytes each";
+  }
+  if (registrar_ && !registrar_->namesake().empty()) {
+    return fmt::format(
+        "this node does not join, because the member {} is running at {}. Delete this node's "
+        "folder and its arena, and give it a name or a cluster of its own. To replace that member, "
+        "stop it, and then restart this node",
+        self().name(), registrar_->namesake());
   }
   if (!twin_.empty()) {
     return fmt::format(

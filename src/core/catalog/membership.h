@@ -31,6 +31,7 @@ class Membership : LocalMember {
   bool ready() const;
   const wire::Member& self() const override { return own_.member(); }
   ClusterId cluster() const { return catalog_.stamp().cluster; }
+  bool has_etcd_gone_back() const { return catalog_.stamp().went_back; }
   std::string alarm() const;  // Empty, or what an operator should look at.
 
   const MemberList& member_list() const { return member_list_; }

@@ -36,13 +36,14 @@ Pending read_member_records(Catalog& catalog, Callback<MemberRecords> done) {
   });
 }
 
-Registrar::Registrar(Runtime runtime, Catalog& catalog, const MemberList& member_list,
+Registrar::Registrar(Peers& peers, Catalog& catalog, const MemberList& member_list,
                      LocalMember& node)
-    : runtime_(runtime),
+    : runtime_(peers.runtime()),
+      peers_(peers),
       catalog_(catalog),
       member_list_(member_list),
       node_(node),
-      next_page_(runtime.random.next()) {
+      next_page_(runtime_.random.next()) {
   register_self();
 }
 
@@ -53,14 +54,21 @@ bool Registrar::register_again() {
 }
 
 void Registrar::register_self() {
-  const auto edit = [this](const Catalog::Item& item) {
+  const auto edit = [this](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     if (item.value) {
       predecessor_.emplace().set_registered_at(item.changed_at);
       std::ignore = predecessor_->mutable_member()->ParseFromString(*item.value);
+      const wire::Member& other = predecessor_->member();
+      const bool may_be_running = other.node() != node_.self().node() && !other.forgotten() &&
+                                  other.address() != node_.self().address();
+      const bool is_silent =
+          other.node() == silent_namesake_.node() && other.address() == silent_namesake_.address();
+      if (may_be_running && !is_silent) return std::nullopt;
     }
     return Catalog::Change{node_.self().SerializeAsString()};
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
+    if (outcome && !outcome->applied && predecessor_) return ask_namesake(predecessor_->member());
     if (outcome) {
       is_registered_ = true;
       // The member list then has that node as replaced, so that this node's stewards do not wait
@@ -80,6 +88,24 @@ void Registrar::register_self() {
   };
   registering_ =
       catalog_.update(member_key(node_.self().name()), edit, Urgency::kForeground, on_outcome);
+}
+
+// A member that is replaced counts as gone for good, with all its data. So a node takes over a name
+// only if its holder has not answered for a while (R15). A refused connection is asked again, since
+// that member may be restarting.
+void Registrar::ask_namesake(const wire::Member& member) {
+  Peer& peer = peers_.at(member);
+  const Time began = runtime_.clock.now();
+  peer.ping();
+  registering_ = runtime_.clock.after(kNamesakePatience, [this, &peer, member, began] {
+    if (peer.last_heard() >= began) {
+      runtime_.counters.add("membership.name_refused");
+      namesake_ = member.address();
+      return;
+    }
+    silent_namesake_ = member;
+    register_self();
+  });
 }
 
 // This is the only read whose cost to etcd grows with the cluster.

@@ -27,7 +27,7 @@ struct MemberRecords {
 
 class Registrar {
  public:
-  Registrar(Runtime runtime, Catalog& catalog, const MemberList& member_list, LocalMember& node);
+  Registrar(Peers& peers, Catalog& catalog, const MemberList& member_list, LocalMember& node);
 
   // Whether the member list has as many members as etcd had just after this node registered.
   bool caught_up() const { return expected_ && member_list_.by_name().size() >= *expected_; }
@@ -35,8 +35,13 @@ class Registrar {
   // Gives the node's record a later revision. Returns false if a registration is under way already.
   bool register_again();
 
+  // Empty, or the address of a running member that has this node's name. This run of the node then
+  // never registers, or it would take that member's place at the member's next restart.
+  const Address& namesake() const { return namesake_; }
+
  private:
   void register_self();
+  void ask_namesake(const wire::Member& member);
   void count(Consistency consistency);
   void read_settings(Consistency consistency);
   void read_page(Consistency consistency);
@@ -45,11 +50,14 @@ class Registrar {
   Duration back_off();
 
   Runtime runtime_;
+  Peers& peers_;
   Catalog& catalog_;
   const MemberList& member_list_;
   LocalMember& node_;
   std::optional<uint64_t> expected_;
   std::optional<wire::Rumour> predecessor_;  // The record that etcd had under this node's name.
+  Address namesake_;
+  wire::Member silent_namesake_;  // The one that has been asked, and has not answered.
   uint64_t next_page_;
   int retries_ = 0;
   bool is_registered_ = false;

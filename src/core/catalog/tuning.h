@@ -76,6 +76,8 @@ inline constexpr size_t kMaxHintsInFlight = 8192;
 
 // Membership (gossip_poller.cc, membership.cc, member_list.cc, registrar.cc).
 
+// How long a new node pings the member whose name it has, before it replaces that member.
+inline constexpr Duration kNamesakePatience = 3s;
 // A node polls its neighbour on each of this many hash rings, so that a few failures cannot isolate
 // any node.
 inline constexpr size_t kGossipRings = 4;

@@ -72,7 +72,7 @@ class Peer::Call : public Operation, public OrderedCall {
       if (!attended) return peer.on_unattended_reply();
       if (caller->on_reply) finish(caller->on_reply, reply);
     };
-    call_ = peer.peers_.transport_.call(peer.address_, request, buffers, std::move(handler));
+    call_ = peer.send(request, buffers, std::move(handler));
   }
 
   ~Call() override {
@@ -131,12 +131,16 @@ Pending Peer::call(const wire::Request& request, ReplyHandler on_reply, CallBuff
   return std::make_unique<Call>(*this, request, std::move(on_reply), buffers);
 }
 
+Pending Peer::send(const wire::Request& request, CallBuffers buffers, ReplyHandler on_reply) {
+  return peers_.transport_.call_node(address_, node_, peers_.cluster_, request, std::move(buffers),
+                                     std::move(on_reply));
+}
+
 void Peer::tell(const wire::Request& request) {
-  keep(peers_.transport_.call(address_, request, {},
-                              [this, sent = peers_.runtime_.clock.now()](wire::Reply& reply) {
-                                on_reply(reply, sent);
-                                on_unattended_reply();
-                              }));
+  keep(send(request, {}, [this, sent = peers_.runtime_.clock.now()](wire::Reply& reply) {
+    on_reply(reply, sent);
+    on_unattended_reply();
+  }));
 }
 
 void Peer::ping() {
@@ -166,7 +170,7 @@ void Peer::send_ping(wire::Priority priority) {
   begin_waiting(now);
   probed_at_ = probed_at_.value_or(now);
   next_ping_ = now + kSilenceBeforeLost;
-  keep(peers_.transport_.call(address_, ping_request(priority), {}, [=, this](wire::Reply& reply) {
+  keep(send(ping_request(priority), {}, [=, this](wire::Reply& reply) {
     next_ping_ = now + kPingPeriod;
     on_reply(reply, now);
     if (!unreachable_ && !is_background(priority)) peers_.rtt_.add(last_heard_ - now);
@@ -276,13 +280,12 @@ void Peer::suspect_slow(wire::Priority priority, Time since) {
   if ((slow_probe_ && now < slow_until_) || !peers_.may_react(kPingCost, {})) return;
   peers_.runtime_.counters.add("peer.found_slow");
   slow_until_ = now + kWatchedAfterLastUse;
-  slow_probe_ =
-      peers_.transport_.call(address_, ping_request(priority), {}, [=, this](wire::Reply& reply) {
-        on_reply(reply, now);
-        const Time answered = peers_.runtime_.clock.now();
-        slow_until_ = answered + std::min(kSlowFactor * (answered - since), kWatchedAfterLastUse);
-        slow_probe_ = nullptr;
-      });
+  slow_probe_ = send(ping_request(priority), {}, [=, this](wire::Reply& reply) {
+    on_reply(reply, now);
+    const Time answered = peers_.runtime_.clock.now();
+    slow_until_ = answered + std::min(kSlowFactor * (answered - since), kWatchedAfterLastUse);
+    slow_probe_ = nullptr;
+  });
   ping_if_affordable({});
 }
 
@@ -316,13 +319,15 @@ bool Peer::watch(Time now) {
   return true;
 }
 
-Peer& Peers::at(const Address& address) {
-  return peers_.try_emplace(address, *this, address).first->second;
+Peer& Peers::at(const Address& address, NodeId node) {
+  return peers_[address].try_emplace(node, *this, address, node).first->second;
 }
 
-Peer* Peers::find(const Address& address) {
-  const auto found = peers_.find(address);
-  return found == peers_.end() ? nullptr : &found->second;
+Peer* Peers::find(const wire::Member& member) {
+  const auto nodes = peers_.find(member.address());
+  if (nodes == peers_.end()) return nullptr;
+  const auto found = nodes->second.find(NodeId{member.node()});
+  return found == nodes->second.end() ? nullptr : &found->second;
 }
 
 // A peer that is late already says nothing new about this process.
@@ -369,7 +374,9 @@ bool Peers::spend(int messages, double keep) {
 }
 
 void Peers::forget_paths() {
-  for (auto& [address, peer] : peers_) peer.inbound_ = {};
+  for (auto& [address, nodes] : peers_) {
+    for (auto& [node, peer] : nodes) peer.inbound_ = {};
+  }
 }
 
 void Peers::ping_peers_in_use(Time unless_heard_since) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <map>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -33,7 +34,8 @@ class Peers;
 
 class Peer {
  public:
-  Peer(Peers& peers, Address address) : peers_(peers), address_(std::move(address)) {}
+  Peer(Peers& peers, Address address, NodeId node)
+      : peers_(peers), address_(std::move(address)), node_(node) {}
 
   // As Transport::call. A request for a fragment, a vote or a listing needs no timeout and is never
   // worth repeating: if it has been lost while the peer answers others, it ends as UNAVAILABLE.
@@ -84,6 +86,7 @@ class Peer {
     bool may_be_slow = false;  // It or its answer may be large, or may have to wait at the node.
   };
 
+  Pending send(const wire::Request& request, CallBuffers buffers, ReplyHandler on_reply);
   bool is_overdue(Time now) const;
   void begin_waiting(Time now);
   void on_call_withdrawn();
@@ -98,6 +101,7 @@ class Peer {
 
   Peers& peers_;
   const Address address_;
+  const NodeId node_;
   boost::intrusive::list<OrderedCall> ordered_calls_;  // The oldest comes first.
   int prompt_calls_ = 0;
   std::optional<Time> waiting_since_;
@@ -126,10 +130,18 @@ class Peers {
  public:
   Peers(Runtime runtime, Transport& transport) : runtime_(runtime), transport_(transport) {}
 
-  // The reference stays valid for as long as this object.
-  Peer& at(const Address& address);
+  // That node at that address. While another node listens there, it is unreachable (R15). The
+  // reference stays valid for as long as this object.
+  Peer& at(const Address& address, NodeId node);
+  Peer& at(const wire::Member& member) { return at(member.address(), NodeId{member.node()}); }
+  // Any node of the cluster that listens there. Use it only for seeds.
+  Peer& at(const Address& seed) { return at(seed, {}); }
   // Null if this process has never called it.
-  Peer* find(const Address& address);
+  Peer* find(const wire::Member& member);
+
+  // The cluster that all requests name. Zero until it is known.
+  ClusterId cluster() const { return cluster_; }
+  void set_cluster(ClusterId cluster) { cluster_ = cluster; }
 
   Runtime& runtime() { return runtime_; }
   Batcher& batcher() { return batcher_; }
@@ -186,7 +198,8 @@ class Peers {
   Time blamed_until_ = Time::min();
   Peer* last_heard_peer_ = nullptr;
   Time newest_answered_{};  // When the newest request that has been answered was sent.
-  std::unordered_map<Address, Peer> peers_;
+  ClusterId cluster_{};
+  std::unordered_map<Address, std::map<NodeId, Peer>> peers_;
   std::vector<Peer*> watched_;  // A node of a large fleet knows thousands, and waits for few.
   std::vector<Peer*> in_use_;   // Called in the foreground since they were last pinged together.
   Pending watch_;

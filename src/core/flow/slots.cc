@@ -9,7 +9,8 @@ using namespace flow;
 Slots::Slots(Peers& peers, const wire::SessionView& view)
     : peers_(peers), extent_(open_extent(view.manifest())), full_until_(size(), Time::min()) {
   for (const auto& slot : extent_.slots()) {
-    slot_peers_.push_back(&peers.at(address_of(view, NodeId{slot.holder().node()})));
+    const NodeId node{slot.holder().node()};
+    slot_peers_.push_back(&peers.at(address_of(view, node), node));
   }
 }
 

@@ -57,9 +57,8 @@ class NewExtent : public Operation {
       holder.set_node(raw(node));
       holder.set_rack(member.rack());
       request_.mutable_agree()->set_slot(slot);
-      calls_[slot] = ctx_.peers.at(member.address()).call(request_, [this, slot](wire::Reply& r) {
-        on_reply(slot, r);
-      });
+      calls_[slot] =
+          ctx_.peers.at(member).call(request_, [this, slot](wire::Reply& r) { on_reply(slot, r); });
     }
     all_agreed_ = true;
     asked_ = ctx_.runtime.clock.now();
@@ -96,7 +95,7 @@ class NewExtent : public Operation {
     }
     for (const auto& [slot, call] : calls_) {
       const KnownMember* peer = ctx_.membership.find(NodeId{extent_.slots(slot).holder().node()});
-      if (peer) ctx_.peers.at(peer->member().address()).ping();
+      if (peer) ctx_.peers.at(peer->member()).ping();
     }
     start_round();
   }

@@ -147,7 +147,7 @@ Fitness NodeSearch::fitness_of(const Rack& rack, NodeId node) const {
   Fitness fitness = ctx_.fitness_of ? ctx_.fitness_of(rack, node) : Fitness::kGood;
   if (!peer->up || constraints_.avoid.contains(node)) fitness = Fitness::kOut;
   // This covers the seconds before the member list shows a failure.
-  Peer* met = fitness == Fitness::kOut ? nullptr : ctx_.peers.find(peer->member().address());
+  Peer* met = fitness == Fitness::kOut ? nullptr : ctx_.peers.find(peer->member());
   if (met && met->is_silent_for(probe_timeout(), now()))
     fitness = std::max(fitness, Fitness::kPoor);
   return last_resort_ ? std::min(fitness, Fitness::kPoor) : fitness;
@@ -213,7 +213,7 @@ void NodeSearch::probe(size_t rack, NodeId node) {
   const wire::Member& member = ctx_.membership.find(node)->member();
   Probe& probe = probes_[rack].nodes[node];
   probe.asked = now();
-  Peer& peer = ctx_.peers.at(member.address());
+  Peer& peer = ctx_.peers.at(member);
   probe.silent_since = now() - peer.ignored_for();
   ++probed_;
   ctx_.runtime.counters.add("gateway.probes");

@@ -33,6 +33,8 @@ struct IdentityRecord {
   // Zero until the node has reached etcd. Another etcd may hold a cluster of the same name, or
   // none.
   ClusterId cluster_id{};
+  // etcd's own id, so that even a node that has rebooted notices a restore. Zero until it is known.
+  uint64_t etcd_id = 0;
 
   bool is_blank() const { return name.empty(); }
   bool operator==(const IdentityRecord&) const = default;

@@ -1,6 +1,9 @@
 #include "core/server/server.h"
 
+#include <fmt/format.h>
+
 #include <list>
+#include <set>
 
 #include "core/catalog/manifests.h"
 #include "core/catalog/membership.h"
@@ -48,7 +51,10 @@ CatalogStamp stamp_of(const wire::CatalogAnchor& anchor) {
 
 // After a reboot the arena is empty, and only the record tells the node's cluster from any other.
 CatalogStamp known_stamp(const Storage& store, const IdentityRecord& record) {
-  return store.anchor().cluster() != 0 ? stamp_of(store.anchor()) : CatalogStamp{record.cluster_id};
+  CatalogStamp stamp =
+      store.anchor().cluster() != 0 ? stamp_of(store.anchor()) : CatalogStamp{record.cluster_id};
+  stamp.etcd = record.etcd_id;
+  return stamp;
 }
 
 Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
@@ -137,9 +143,9 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
                                              const NodeIdentity& identity, IdentityStore& disk,
                                              std::unique_ptr<Storage> store, Witness& witness) {
   if (Status valid = check_input(settings, identity, disk); !valid) return valid.error();
-  const ClusterId cluster_id = settings.trust_catalog ? ClusterId{} : disk.record().cluster_id;
-  const IdentityRecord record{identity.node, identity.name, identity.rack, identity.cluster,
-                              cluster_id};
+  const IdentityRecord known = settings.trust_catalog ? IdentityRecord() : disk.record();
+  const IdentityRecord record{identity.node,    identity.name,    identity.rack,
+                              identity.cluster, known.cluster_id, known.etcd_id};
   if (Status saved = disk.save(record); !saved) return saved.error();
   if (settings.trust_catalog) {
     // A vote that lacks the note could make a session silently shorter, so it must not count.
@@ -182,15 +188,16 @@ void Server::keep_saving_anchor() {
 }
 
 void Server::record_cluster() {
-  if (disk_.record().cluster_id != ClusterId{}) return;
   IdentityRecord record = disk_.record();
-  record.cluster_id = catalog_.stamp().cluster;
+  if (record.cluster_id == ClusterId{}) record.cluster_id = catalog_.stamp().cluster;
+  record.etcd_id = catalog_.stamp().etcd;
   const Status saved = disk_.save(record);
   disk_alarm_ = saved ? "" : "this node cannot record its cluster: " + saved.error().message;
 }
 
 void Server::save_anchor() {
-  const CatalogStamp stamp = catalog_.stamp();
+  CatalogStamp stamp = catalog_.stamp();
+  stamp.etcd = 0;  // That is kept on the disk.
   if (stamp == stamp_of(store_->anchor())) return;
   wire::CatalogAnchor anchor;
   anchor.set_cluster(raw(stamp.cluster));
@@ -232,8 +239,33 @@ const wire::Manifest* Server::cached_manifest(const std::string& session) const 
 }
 
 std::string Server::waiting_for() const {
-  const wire::Safety* refusal = serving() ? roles_->readiness.held_up_by() : nullptr;
+  const std::optional<wire::Safety> refusal = held_up_by();
   return refusal ? repair::why_not_safe(*refusal, /*with_names=*/true) : "";
+}
+
+// A new machine with a wrong `cluster` or `etcd` founds a cluster in which nothing is at stake. If
+// it were ready, the operator would go on to switch off the next machine of the real one (R15).
+std::optional<wire::Safety> Server::held_up_by() const {
+  if (!serving()) return std::nullopt;
+  if (racks_to_come() > 0 && !roles_->membership.settings().founded_on_purpose()) {
+    wire::Safety safety;
+    safety.set_racks_to_come(racks_to_come());
+    return safety;
+  }
+  const wire::Safety* refusal = roles_->readiness.held_up_by();
+  return refusal ? std::optional(*refusal) : std::nullopt;
+}
+
+// Former members count too, so this stays 0 once the cluster has had enough racks for a session.
+int Server::racks_to_come() const {
+  if (!ready()) return 0;
+  const int needed = fewest_racks(roles_->membership.settings());
+  std::set<std::string_view> racks;
+  for (const auto& [name, known] : roles_->membership.member_list().by_name()) {
+    racks.insert(known.member().rack());
+    if (std::ssize(racks) >= needed) return 0;
+  }
+  return needed - static_cast<int>(racks.size());
 }
 
 wire::NodeReport Server::report() const {
@@ -254,7 +286,7 @@ wire::NodeReport Server::report() const {
                                              roles_->cache.index_bytes());
     *report.mutable_repair() = roles_->repair.report();
     report.set_ready(ready());
-    if (const auto* safety = roles_->readiness.held_up_by()) *report.mutable_held_up_by() = *safety;
+    if (const auto safety = held_up_by()) *report.mutable_held_up_by() = *safety;
     if (std::string alarm = roles_->membership.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
     report.set_etcd_refuses_writes(!roles_->write_probe.alarm().empty());
@@ -264,12 +296,24 @@ wire::NodeReport Server::report() const {
   return report;
 }
 
+bool Server::is_for_another(const wire::Request& request) const {
+  const auto differ = [](uint64_t a, uint64_t b) { return a != 0 && b != 0 && a != b; };
+  return differ(request.to_node(), self_.node()) ||
+         differ(request.to_cluster(), raw(catalog_.stamp().cluster));
+}
+
 Bytes Server::receive_buffer_for(const wire::Request& request, size_t size) {
+  if (is_for_another(request)) return {};
   if (request.has_batch()) return receive_buffer_for_batch(runtime_.buffers, size);
   return serving() ? roles_->holder.receive_buffer_for(request, size) : Bytes{};
 }
 
 void Server::handle(const wire::Request& request, Bytes payload, Responder respond) {
+  // Membership refuses such a poll itself, and learns from it that its address is contested.
+  if (is_for_another(request) && !(request.has_gossip() && serving())) {
+    runtime_.counters.add("server.requests_for_another");
+    return respond(not_the_addressee(), {});
+  }
   if (request.has_batch()) return serve_batch(*this, runtime_.buffers, request, payload, respond);
   if (request.has_node_status() && !request.node_status().has_stopping()) {
     wire::Reply reply;
@@ -279,7 +323,28 @@ void Server::handle(const wire::Request& request, Bytes payload, Responder respo
   if (!serving())
     return respond(reply_of(wire::Reply::UNAVAILABLE, "the node is starting or stopping"), {});
   note_a_new_alarm();
+  if (request.to_cluster() == 0 && (request.has_ping() || Gateway::serves(request))) {
+    return serve_newcomer(request, std::move(respond));
+  }
   route(request, payload, std::move(respond));
+}
+
+// The caller has yet to learn which cluster its seeds belong to. A cluster that has never had
+// enough racks may have been founded by mistake, so it neither offers itself nor denies sessions.
+void Server::serve_newcomer(const wire::Request& request, Responder respond) {
+  if (racks_to_come() > 0 && (request.has_lookup() || request.has_list_sessions())) {
+    const std::string why =
+        fmt::format("too few racks: the cluster '{}' is new, and needs {} more to hold a session",
+                    disk_.record().cluster, racks_to_come());
+    return respond(reply_of(wire::Reply::UNAVAILABLE, why), {});
+  }
+  route(request, {}, [this, respond = std::move(respond)](wire::Reply reply, Bytes payload) {
+    if (racks_to_come() == 0) {
+      reply.mutable_cluster()->set_id(raw(catalog_.stamp().cluster));
+      reply.mutable_cluster()->set_name(disk_.record().cluster);
+    }
+    respond(reply, std::move(payload));
+  });
 }
 
 // After a failure, many stewards list a node at once. Their requests travel with the votes, since a

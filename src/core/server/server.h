@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -73,6 +74,7 @@ class Server : public Service {
   wire::NodeReport report() const;
   const Storage& store() const { return *store_; }
 
+  bool is_for_another(const wire::Request& request) const override;
   Bytes receive_buffer_for(const wire::Request& request, size_t size) override;
   void handle(const wire::Request& request, Bytes payload, Responder respond) override;
 
@@ -88,6 +90,9 @@ class Server : public Service {
   void record_cluster();
   void save_anchor();
   void note_a_new_alarm();
+  std::optional<wire::Safety> held_up_by() const;
+  int racks_to_come() const;
+  void serve_newcomer(const wire::Request& request, Responder respond);
   void route(const wire::Request& request, const Bytes& payload, Responder respond);
   void list_when_idle(const wire::Request& request, Responder respond);
 

@@ -13,6 +13,15 @@ namespace shardkeep {
 inline constexpr size_t kMaxLearnedGateways = 32;
 // The attempts of one request that may be in flight. A further one cancels the oldest.
 inline constexpr size_t kMaxGatewayAttempts = 8;
+// A new client believes the cluster that is ahead by this many of its seeds, so two stray seeds
+// never mislead it. It pings enough of them to get that lead while three racks are silent.
+inline constexpr size_t kClearLeadOfSeeds = 3;
+inline constexpr size_t kSeedsPolledFirst = 6;
+// Without such a lead it asks up to this many, waits this long for them, and takes any lead. After
+// a tie it pauses and asks again.
+inline constexpr size_t kMostSeedsPolled = 32;
+inline constexpr Duration kSeedPollPatience = 500ms;
+inline constexpr Duration kSeedPollPause = 1s;
 // How many more gateways a new client pings beside the one that it asks. It asks only one at a
 // time, because thousands of clients resume at the same moment.
 inline constexpr int kGatewayScouts = 3;

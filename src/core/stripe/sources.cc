@@ -6,20 +6,17 @@ std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent
   std::vector<Source> sources;
   for (int slot = 0; slot < extent.slots_size(); ++slot) {
     const wire::Slot& holders = extent.slots(slot);
-    if (!is_vacant(holders)) {
-      sources.push_back({slot, address_of(view, NodeId{holders.holder().node()})});
-    }
-    if (holders.has_incoming()) {
-      sources.push_back({slot, address_of(view, NodeId{holders.incoming().node()})});
-    }
+    const auto add = [&](NodeId node) { sources.push_back({slot, address_of(view, node), node}); };
+    if (!is_vacant(holders)) add(NodeId{holders.holder().node()});
+    if (holders.has_incoming()) add(NodeId{holders.incoming().node()});
   }
   return sources;
 }
 
-bool may_still_answer(Peers& peers, const wire::SessionView& view, const Address& address,
+bool may_still_answer(Peers& peers, const wire::SessionView& view, const Source& source,
                       Time since) {
-  return !peers.at(address).has_failed(since, peers.runtime().clock.now()) ||
-         may_be_alive(view, address);
+  return !peers.at(source.address, source.node).has_failed(since, peers.runtime().clock.now()) ||
+         may_be_alive(view, source.address);
 }
 
 Sources::Sources(Peers& peers, const std::vector<Source>& sources, SlotMask likely,
@@ -31,7 +28,8 @@ Sources::Sources(Peers& peers, const std::vector<Source>& sources, SlotMask like
       on_news_(std::move(on_news)) {
   for (const Source& source : sources) {
     const Has has = likely[source.slot] ? Has::kProbably : Has::kProbablyNot;
-    holders_.push_back({.slot = source.slot, .peer = &peers.at(source.address), .has = has});
+    holders_.push_back(
+        {.slot = source.slot, .peer = &peers.at(source.address, source.node), .has = has});
     likely.reset(source.slot);  // An incoming holder may not have got that far.
   }
 }

@@ -12,6 +12,7 @@ namespace shardkeep {
 struct Source {
   int slot = 0;
   Address address;
+  NodeId node{};
   auto operator<=>(const Source&) const = default;
 };
 
@@ -20,7 +21,7 @@ std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent
 
 // Whether a node is worth waiting for (R11). It is not if it has failed for a caller that has
 // needed it since `since`, and the view shows that the other nodes presume it dead as well.
-bool may_still_answer(Peers& peers, const wire::SessionView& view, const Address& address,
+bool may_still_answer(Peers& peers, const wire::SessionView& view, const Source& source,
                       Time since);
 
 class Sources {

@@ -34,6 +34,7 @@ class Guard::GuardedService final : public ConnectionService {
   bool is_anonymous() override { return role() == Role::kAnonymous; }
 
   Bytes receive_buffer_for(const Request& request, size_t size) override {
+    if (guard_.node_.is_for_another(request)) return {};
     if (!(request.has_put() || request.has_batch()) || refusal_of(request)) return {};
     if (request.has_batch()) return receive_buffer_for_batch(guard_.runtime_.buffers, size);
     if (has_quota()) {
@@ -50,6 +51,11 @@ class Guard::GuardedService final : public ConnectionService {
     reservation_.reset();
     if (std::exchange(over_quota_, false)) respond = blaming_the_quota(std::move(respond));
     if (request.has_hello()) return respond(greet(request.hello()), {});
+    // This comes first, because a refusal would be taken for the word of the node that was meant.
+    if (guard_.node_.is_for_another(request)) {
+      if (role() == Role::kNode) return guard_.node_.handle(request, {}, std::move(respond));
+      return respond(not_the_addressee(), {});
+    }
     if (const auto refusal = refusal_of(request)) return refuse(*refusal, respond);
     if (request.has_batch()) {
       return serve_batch(*this, guard_.runtime_.buffers, request, payload, respond);

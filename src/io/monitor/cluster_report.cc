@@ -118,6 +118,7 @@ class ReportCollector : public Operation {
     const size_t end = std::min(cluster_.nodes.size(), calls_.size() + kReportBatch);
     while (calls_.size() < end) {
       ClusterReport::Node& node = cluster_.nodes[calls_.size()];
+      request.set_to_node(node.member.node());
       calls_.push_back(transport_.call(node.member.address(), request, {},
                                        [this, &node](auto& reply) { on_report(node, reply); }));
     }
@@ -146,6 +147,7 @@ class ReportCollector : public Operation {
     wire::Request request;
     // A linearizable read that is almost always empty.
     request.mutable_list_sessions()->set_prefix("\xff");
+    request.set_to_cluster(cluster_.cluster_id);
     for (const Address& address : asked) {
       calls_.push_back(transport_.call(address, request, {}, [this](const wire::Reply& reply) {
         cluster_.catalog_answers = reply.status() == wire::Reply::OK;

@@ -57,14 +57,15 @@ class RpcClient::ClientConnection final : public Connection {
     std::exchange(list_, nullptr)->erase(place_);
   }
 
-  Pending start(const wire::Request& request, CallBuffers buffers, ReplyHandler on_reply) {
+  Pending start(const wire::Request& request, std::string_view more, CallBuffers buffers,
+                ReplyHandler on_reply) {
     used_ = true;
     if (calls_.size() >= kMaxOpenCalls) {
       return refuse(reply_of(wire::Reply::UNREACHABLE, route_.first + ": too many open calls"),
                     std::move(on_reply));
     }
     const uint64_t id = ++last_id_;
-    auto frame = make_frame(FrameKind::kRequest, id, request, buffers.payload);
+    auto frame = make_frame(FrameKind::kRequest, id, request, buffers.payload, more);
     if (!frame) {
       return refuse(reply_of(wire::Reply::INVALID, "the request is too large to send"),
                     std::move(on_reply));
@@ -240,16 +241,24 @@ RpcClient::~RpcClient() { --clients_in_process; }
 
 Pending RpcClient::call(const Address& to, const wire::Request& request, CallBuffers buffers,
                         ReplyHandler on_reply) {
+  return call_node(to, {}, {}, request, std::move(buffers), std::move(on_reply));
+}
+
+Pending RpcClient::call_node(const Address& to, NodeId node, ClusterId cluster,
+                             const wire::Request& request, CallBuffers buffers,
+                             ReplyHandler on_reply) {
+  // Protobuf parses two concatenated messages as one.
+  const std::string more = addressed({}, node, cluster).SerializeAsString();
   const Route own{to, class_of(request.priority())};
   if (!begins_on_shared_connection(own.second)) {
-    return connection_for(own).start(request, std::move(buffers), std::move(on_reply));
+    return connection_for(own).start(request, more, std::move(buffers), std::move(on_reply));
   }
   if (const auto found = routes_.find(own);
       found != routes_.end() && found->second->is_established()) {
-    return found->second->start(request, std::move(buffers), std::move(on_reply));
+    return found->second->start(request, more, std::move(buffers), std::move(on_reply));
   }
   ClientConnection& shared = connection_for({to, TrafficClass::kInteractive});
-  Pending call = shared.start(request, std::move(buffers), std::move(on_reply));
+  Pending call = shared.start(request, more, std::move(buffers), std::move(on_reply));
   if (shared.run_of(own.second).has_become_long() && !routes_.contains(own) && make_room()) {
     open(own);
   }

@@ -25,6 +25,8 @@ class RpcClient final : public Transport {
 
   Pending call(const Address& to, const wire::Request& request, CallBuffers buffers,
                ReplyHandler on_reply) override;
+  Pending call_node(const Address& to, NodeId node, ClusterId cluster, const wire::Request& request,
+                    CallBuffers buffers, ReplyHandler on_reply) override;
 
  private:
   class ClientConnection;

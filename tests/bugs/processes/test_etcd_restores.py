@@ -60,7 +60,6 @@ def trust_the_catalog(site, nodes):
 
 @pytest.mark.parametrize("case", ["one_rack_comes_back", "control_where_both_stay_off"])
 @pytest.mark.takes(190)
-@pytest.mark.known_bug("L4", "outcomes.*AssertionError: .*'Lost'")
 def test_sessions_that_have_not_moved_since_the_snapshot_open_after_the_restore(case):
     """A steward reserves through the rebooted node, closes the extent, and cannot seal it because
     of its own alarm. The slots then note the mark as closed before the restore, which makes the
@@ -85,7 +84,6 @@ def test_sessions_that_have_not_moved_since_the_snapshot_open_after_the_restore(
     "case", ["two_racks_rebooted", "all_processes_restarted", "control_with_two_racks_left_off"]
 )
 @pytest.mark.takes(220)
-@pytest.mark.known_bug("L4", "outcomes.*AssertionError: .*'Lost'")
 def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
     """Stewards roll every session in the first restored etcd. Restarted nodes notice a restore only
     while the revision is behind, and each one that does so raises it by one. The others free what

@@ -24,7 +24,6 @@ def run(*words):
 
 
 @pytest.mark.takes(70)
-@pytest.mark.known_bug("L6", "outcomes.*AssertionError: .*'Lost'")
 def test_replacing_machines_with_a_mistyped_cluster_loses_nothing_if_each_is_awaited():
     """Each new machine has a new name, so it founds or joins the mistyped cluster, and is ready at
     once."""
@@ -40,7 +39,6 @@ def test_replacing_machines_with_a_mistyped_cluster_loses_nothing_if_each_is_awa
 
 
 @pytest.mark.takes(20)
-@pytest.mark.known_bug("L6", "assert answers ==.*'NotFound'")
 def test_a_seed_with_a_mistyped_cluster_makes_no_session_vanish():
     with Site() as site:
         names = fill(site, 1)
@@ -59,7 +57,6 @@ def test_a_seed_with_a_mistyped_cluster_makes_no_session_vanish():
     "case", ["moved_to_another_cluster", "founded_its_own", "control_that_is_switched_off"]
 )
 @pytest.mark.takes(30)
-@pytest.mark.known_bug("L6", "AssertionError: .*'not found")
 def test_a_seed_that_has_left_the_cluster_does_not_answer_for_it(case):
     """maintenance.md says how a machine changes its cluster, and that a mistake in a new one's
     settings founds one."""
@@ -96,7 +93,6 @@ def test_a_seed_that_has_left_the_cluster_does_not_answer_for_it(case):
     "step", [1, 0], ids=["addresses_change_hands", "control_with_the_same_addresses"]
 )
 @pytest.mark.takes(90)
-@pytest.mark.known_bug("L5", r"sorted\(set\(wrong\)\) == \[\] -> AssertionError")
 def test_a_clean_restart_with_other_addresses_calls_no_session_lost_for_good(step):
     """maintenance.md says that an address may change at any restart. About one restart in three
     shows the bug."""
@@ -208,7 +204,6 @@ def test_a_member_that_was_replaced_does_not_come_back(name):
 
 @pytest.mark.parametrize("case", ["at_once", "control_ten_seconds_later"])
 @pytest.mark.takes(25)
-@pytest.mark.known_bug("H21", r'\["alarms"\] == \[\] -> AssertionError')
 def test_a_node_at_an_address_that_another_cluster_has_used_does_not_say_that_etcd_went_back(case):
     with Site(4) as site:
         client = shardkeep.connect(site.address(0))

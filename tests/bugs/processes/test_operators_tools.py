@@ -33,7 +33,6 @@ def run(site, *words):
 
 @pytest.mark.parametrize("case", ["with_other_ports", "control_with_a_cluster_of_its_own"])
 @pytest.mark.takes(65)
-@pytest.mark.known_bug("L21", "AssertionError: .*'(deleted|Lost)'")
 def test_a_second_release_on_the_same_machines_deletes_no_session_of_the_first(case):
     with Site() as site:
         client, seeds = site.connect(), site.seeds

@@ -153,6 +153,7 @@ TEST_F(MembershipTest, ANewIdAtTheSameNameOrAddressReplacesTheOldEntry) {
     if (peer.replaced && !peer.up) gone.push_back(peer.id());
   });
   const auto ousted = std::exchange(nodes[1], make_node("elsewhere", same_name));
+  ousted->process.pause();
   nodes[2] = nullptr;
   nodes[2] = make_node("node-2", same_address);
 
@@ -162,8 +163,32 @@ TEST_F(MembershipTest, ANewIdAtTheSameNameOrAddressReplacesTheOldEntry) {
            !list.find(old_ids[1]) && list.alarm().empty();
   }));
   EXPECT_TRUE(std::ranges::is_permutation(gone, old_ids));
+  ousted->process.resume();
   world.run_for(1s);
   EXPECT_NE(ousted->membership.alarm(), "");
+}
+
+TEST_F(MembershipTest, ANewIdTakesTheNameOfARunningMemberOnlyIfItIsRestartedAfterThatHasStopped) {
+  start(10);
+  const NodeId old = nodes[1]->id();
+  wire::Member namesake = nodes[1]->self;
+  namesake.set_node(101);
+  auto newcomer = make_node("elsewhere", namesake);
+  world.run_for(1min);
+  EXPECT_TRUE(all_see_up(10, 1s));
+  EXPECT_TRUE(nodes[0]->membership.is_up(old));
+  EXPECT_FALSE(newcomer->membership.ready());
+  EXPECT_NE(newcomer->membership.alarm().find(nodes[1]->self.address()), std::string::npos);
+
+  nodes[1]->process.kill();  // It may only be restarting.
+  world.run_for(1min);
+  EXPECT_NE(nodes[0]->membership.find(old), nullptr);
+
+  newcomer = nullptr;
+  nodes[1] = make_node("elsewhere", namesake);
+  EXPECT_TRUE(eventually([&](TestNode& node) {
+    return node.membership.ready() && node.membership.is_up(NodeId{101});
+  }));
 }
 
 TEST_F(MembershipTest, ALateRegistrationOfADeadNodeDoesNotOustTheOneThatNowHasItsAddress) {

@@ -38,8 +38,9 @@ TEST_F(Freeing, AHedgedWriteIsTrimmedToItsN) {
   GatePtr gate = cluster().network().hold(requests(Request::kPut) & to(holders("s")[3]->host()));
   ASSERT_TRUE(owner.append(text_of("x")).ok());
   gate = nullptr;
-  run_for(10ms);
-  ASSERT_THAT(copies("s"), ElementsAre(kBulkCopies + 1));
+  // A pass that is due anyway may trim it at once.
+  const auto has_one_more = [&] { return copies("s") == Counts{kBulkCopies + 1}; };
+  ASSERT_TRUE(cluster().world().run_until(has_one_more, 10ms));
   run_for(3s);
   EXPECT_THAT(copies("s"), ElementsAre(kBulkCopies));
   const wire::RepairReport report = status();

@@ -12,6 +12,15 @@ labels:
   app.kubernetes.io/managed-by: {{ .Release.Service }}
 {{- end }}
 
+{{- /* A namespace has no dot, so no two releases get the same name. It has at most 64 characters. */ -}}
+{{- define "shardkeep.cluster" -}}
+{{- $name := printf "%s.%s" .Release.Namespace .Release.Name -}}
+{{- if gt (len $name) 64 -}}
+{{- $name = printf "%s-%s" (trunc 55 $name) (sha256sum $name | trunc 8) -}}
+{{- end -}}
+{{ .Values.cluster | default $name }}
+{{- end }}
+
 {{- define "shardkeep.image" -}}
 {{- $repository := required "Set image.repository to where you pushed the image." .Values.image.repository -}}
 image: "{{ $repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"

@@ -90,6 +90,7 @@ spec:
             - node
             - --config=/config/node.toml
             - --dir=/var/lib/shardkeep
+            - --cluster={{ include "shardkeep.cluster" . }}
             - --memory={{ int64 .Values.memoryMiB }}MiB
             - --tolerance={{ .Values.tolerance }}
             - {{ printf "--etcd=%s" (join "," .Values.etcd) | quote }}

@@ -29,7 +29,7 @@ struct RepairContext {
     const KnownMember* known = membership.find(node);
     return known ? known->member().address() : Address();
   }
-  Peer& peer(NodeId node) const { return client.peers.at(address_of(node)); }
+  Peer& peer(NodeId node) const { return client.peers.at(address_of(node), node); }
 };
 
 // These convert the cache's form of a manifest to a client's, and back.

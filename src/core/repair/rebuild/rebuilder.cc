@@ -143,7 +143,7 @@ void Rebuilder::copy(Job& job) {
     if (reply.status() != Reply::OK) return end(job, Reply::NO_FRAGMENT);
     GatherPlan plan{.k = 1,
                     .header = job.restore.header(),
-                    .sources = {{0, ctx_.address_of(source)}},
+                    .sources = {{0, ctx_.address_of(source), source}},
                     .into = job.fragment.span,
                     .first_slot = static_cast<int>(job.restore.slot())};
     plan.header.mutable_block()->set_checksum(reply.checksum());
@@ -158,8 +158,9 @@ void Rebuilder::rebuild(Job& job) {
                   .header = job.restore.header(),
                   .into = job.block.span};
   for (const auto& site : job.restore.sources()) {
-    plan.sources.push_back({static_cast<int>(site.slot()), ctx_.address_of(NodeId{site.node()})});
-    if (NodeId{site.node()} == ctx_.self()) plan.own_slot = static_cast<int>(site.slot());
+    const NodeId node{site.node()};
+    plan.sources.push_back({static_cast<int>(site.slot()), ctx_.address_of(node), node});
+    if (node == ctx_.self()) plan.own_slot = static_cast<int>(site.slot());
   }
   fetch(job, std::move(plan), [this, &job] {
     ctx_.runtime.counters.add("repair.bytes_decoded", job.block.size());

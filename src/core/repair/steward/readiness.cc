@@ -31,7 +31,8 @@ void Readiness::ask() {
   if (!membership_.ready() || first == members.end()) return give_up();
   wire::Request request;
   request.mutable_ok_to_stop();
-  call_ = transport_.call(first->second.member().address(), request, {},
+  call_ = transport_.call(first->second.member().address(),
+                          addressed(request, first->second.id(), membership_.cluster()), {},
                           [this](const wire::Reply& reply) { on_answer(reply); });
   timer_ = runtime_.clock.after(kReadinessTimeout, give_up);
 }

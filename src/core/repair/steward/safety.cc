@@ -73,6 +73,7 @@ class Survey : public Operation {
          const std::string& name, std::function<void(wire::Safety)> done)
       : runtime_(runtime), transport_(transport), done_(std::move(done)) {
     request_.mutable_node_status()->set_stopping(name);
+    request_.set_to_cluster(members.cluster());
     for (const auto& entry : members.entries()) {
       if (!entry.up()) continue;
       members_.push_back(entry.member());
@@ -94,6 +95,7 @@ class Survey : public Operation {
       const size_t i = to_ask_.back();
       to_ask_.pop_back();
       answers_[i].reset();
+      request_.set_to_node(members_[i].node());
       calls_[i] = transport_.call(members_[i].address(), request_, {},
                                   [this, i](const wire::Reply& reply) { on_reply(i, reply); });
     }
@@ -192,6 +194,13 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
   add_nodes(safety.silent_nodes(),
             "no answer, but not yet counted as down: ask again in a few seconds, and if this "
             "lasts, start those nodes or mend the network");
+  if (safety.racks_to_come() > 0) {
+    lines.push_back(fmt::format(
+        "this node's cluster is new, and needs {} more racks before it can hold a session: start "
+        "them. If the node was meant to join a cluster that exists, delete its folder and its "
+        "arena, and mend its `cluster` and `etcd`",
+        safety.racks_to_come()));
+  }
   add_nodes(safety.lagging_nodes(),
             "not yet agreed on which nodes are up: ask again in a few seconds");
   // Several members may have yet to check the same session, so only its name can count it.

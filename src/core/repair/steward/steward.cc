@@ -231,6 +231,9 @@ void Steward::wake() {
 }
 
 void Steward::start_passes() {
+  // The manifests are those of a snapshot that the operator may yet exchange. Until then, whatever
+  // a pass closed or freed could cost a session (R13). Only a restart ends this.
+  if (ctx_.membership.has_etcd_gone_back()) return;
   size_t scanning = 0;
   std::vector<std::pair<Time, const std::string*>> due;
   for (auto& [session, managed] : managed_) {

@@ -29,6 +29,12 @@ wire::Request lookup_request(const std::string& name, Freshness freshness) {
   return request;
 }
 
+// Seeds are often listed rack by rack, and racks fail together.
+const std::vector<Address>& shuffled(std::vector<Address>& seeds, Random& random) {
+  std::ranges::shuffle(seeds, random.engine());
+  return seeds;
+}
+
 }  // namespace
 
 // Asks one gateway, and another whenever all that were asked are silent, slow or have failed.
@@ -45,6 +51,7 @@ class CatalogClient::HedgedRequest : public Operation {
     const Time now = clock_.now();
     const size_t first = next_gateway(now);
     ask(first, now);
+    catalog_client.poll_.begin();
     if (is_cheap() && peer(first).last_heard() < now - catalog_client.peers_.silence_timeout()) {
       send_scouts(now);
     }
@@ -65,7 +72,8 @@ class CatalogClient::HedgedRequest : public Operation {
     return writes ? kGatewaySlowToChangeAfter : kGatewaySlowAfter;
   }
   Peer& peer(size_t gateway) {
-    return catalog_client_.peers_.at(catalog_client_.gateways_[gateway]);
+    const auto& [address, node] = catalog_client_.gateways_[gateway];
+    return catalog_client_.peers_.at(address, node);
   }
 
   // Skips the silent ones. If all are silent, it takes them in turn.
@@ -113,7 +121,25 @@ class CatalogClient::HedgedRequest : public Operation {
         request_, [this, attempt](wire::Reply& reply) { on_reply(attempt, reply); });
   }
 
+  // If that is not known yet, the attempt stays out, and gets its reply again when it is.
+  bool is_from_our_cluster(std::list<Attempt>::iterator attempt, const wire::Reply& reply) {
+    SeedPoll& poll = catalog_client_.poll_;
+    const Address& seed = catalog_client_.gateways_[attempt->gateway].address;
+    poll.hear(seed, reply);
+    if (poll.is_decided() && poll.accepts(reply.cluster())) return true;
+    catalog_client_.last_failure_ = {poll.objection_to(reply.cluster()), request_.body_case(),
+                                     clock_.now()};
+    if (poll.accepts(reply.cluster())) {
+      attempt->call =
+          poll.await([this, attempt, held = reply]() mutable { on_reply(attempt, held); });
+    } else {
+      attempts_.erase(attempt);
+    }
+    return false;
+  }
+
   void on_reply(std::list<Attempt>::iterator attempt, wire::Reply& reply) {
+    if (reply.has_cluster() && !is_from_our_cluster(attempt, reply)) return;
     // A gateway that got as far as waiting for etcd has accepted the token.
     if (reply.status() == wire::Reply::UNAVAILABLE) denials_ = 0;
     const bool doubted =
@@ -253,21 +279,26 @@ class CatalogClient::Refresh : public Operation {
 };
 
 CatalogClient::CatalogClient(Peers& peers, std::vector<Address> seeds)
-    : peers_(peers), gateways_(std::move(seeds)), seeds_(gateways_.size()) {
-  check(!gateways_.empty(), "a directory has a seed");
-  // Seeds are often listed rack by rack, and racks fail together.
-  std::ranges::shuffle(gateways_, peers.runtime().random.engine());
+    : peers_(peers), seeds_(seeds.size()), poll_(peers, shuffled(seeds, peers.runtime().random)) {
+  check(!seeds.empty(), "a directory has a seed");
+  for (Address& seed : seeds) gateways_.push_back({std::move(seed)});
 }
 
 // A new node takes the place of the one that was learned longest ago, unless that one is in use, so
 // the list follows the cluster as its machines are replaced.
 void CatalogClient::learn_gateways(const wire::SessionView& view) {
   for (const auto& contact : view.contacts()) {
-    if (contact.address().empty() || std::ranges::count(gateways_, contact.address()) > 0) continue;
+    if (contact.address().empty()) continue;
+    const NodeId node{contact.node()};
+    const auto known = std::ranges::find(gateways_, contact.address(), &Gateway::address);
+    if (known != gateways_.end()) {
+      if (known->node != NodeId{}) known->node = node;
+      continue;
+    }
     size_t place = seeds_ + learned_++ % kMaxLearnedGateways;
     if (place == preferred_) place = seeds_ + learned_++ % kMaxLearnedGateways;
     if (place == gateways_.size()) gateways_.emplace_back();
-    gateways_[place] = contact.address();
+    gateways_[place] = {contact.address(), node};
   }
 }
 

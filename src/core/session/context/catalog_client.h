@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/flow/peers.h"
+#include "core/session/context/seed_poll.h"
 #include "shardkeep/result.h"
 
 namespace shardkeep {
@@ -45,6 +46,9 @@ class CatalogClient {
  public:
   CatalogClient(Peers& peers, std::vector<Address> seeds);
 
+  // See SeedPoll. Call it before the first request.
+  void insist_on_cluster(std::string name) { poll_.insist_on(std::move(name)); }
+
   [[nodiscard]] Pending lookup(const std::string& name, Freshness freshness,
                                Callback<wire::SessionView> done);
   // As lookup, but a later session of the same name is kNotFound.
@@ -79,6 +83,10 @@ class CatalogClient {
  private:
   class HedgedRequest;
   class Refresh;
+  struct Gateway {
+    Address address;
+    NodeId node{};  // Zero for a seed.
+  };
   struct Failure {
     std::string why;
     wire::Request::BodyCase kind = wire::Request::BODY_NOT_SET;
@@ -90,8 +98,9 @@ class CatalogClient {
   void learn_gateways(const wire::SessionView& view);
 
   Peers& peers_;
-  std::vector<Address> gateways_;  // The seeds, then the latest nodes met, in case all seeds die.
+  std::vector<Gateway> gateways_;  // The seeds, then the latest nodes met, in case all seeds die.
   size_t seeds_;
+  SeedPoll poll_;
   size_t learned_ = 0;
   size_t preferred_ = 0;  // The last one that answered.
   // When a request may next leave a preferred gateway that is alive but slow.

@@ -96,8 +96,8 @@ class FillGaps : public Operation {
   }
 
   bool awaits_live_holder(const wire::SessionView& view) const {
-    return std::ranges::any_of(lister_.awaited(began_), [&](const Address& address) {
-      return may_still_answer(context_.peers, view, address, began_);
+    return std::ranges::any_of(lister_.awaited(began_), [&](const Source& source) {
+      return may_still_answer(context_.peers, view, source, began_);
     });
   }
 

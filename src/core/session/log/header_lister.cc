@@ -63,18 +63,18 @@ void HeaderLister::ask_for_gaps(const ListingScope& scope) {
   }
 }
 
-std::vector<Address> HeaderLister::awaited(Time since) {
-  std::vector<Address> addresses;
+std::vector<Source> HeaderLister::awaited(Time since) {
+  std::vector<Source> sources;
   for (const wire::Extent& extent : log_.manifest().extents()) {
     const RangeSet unseen = log_.unseen(ExtentId{extent.id()});
     if (unseen.empty()) continue;
     for (const Source& source : sources_of(log_.view(), extent)) {
       Holder& holder = extents_[ExtentId{extent.id()}].holders[source];
       holder.note_if_exhausted(unseen);
-      if (holder.exhausted_as_of < since) addresses.push_back(source.address);
+      if (holder.exhausted_as_of < since) sources.push_back(source);
     }
   }
-  return addresses;
+  return sources;
 }
 
 bool HeaderLister::has_heard_all(Time since) {
@@ -136,7 +136,8 @@ void HeaderLister::ask_for_outline(ExtentId extent, const Source& source, uint32
     learn(extent, source.slot, listing);
     ask_for_headers(extent, source, priority);
   };
-  holder.outline = context_.peers.at(source.address).call(request, std::move(on_reply));
+  holder.outline =
+      context_.peers.at(source.address, source.node).call(request, std::move(on_reply));
 }
 
 // A holder that still owes a page is passed over, as it may be the reason for this attempt.
@@ -193,7 +194,7 @@ void HeaderLister::ask_for_page(ExtentId extent, const Source& source, const Ran
     // The holder may have failed, or had a record of that number which is not the one in the log.
     if (state.pages_awaited == 0 && !held_back_) begin_attempt(extent, priority);
   };
-  *page = context_.peers.at(source.address).call(request, std::move(on_reply));
+  *page = context_.peers.at(source.address, source.node).call(request, std::move(on_reply));
 }
 
 void HeaderLister::learn(ExtentId extent, int slot, wire::Listing& listing) {

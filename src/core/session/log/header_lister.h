@@ -38,7 +38,7 @@ class HeaderLister {
   void ask_for_gaps(const ListingScope& scope);
   // The holders that may yet close a gap: they have not outlined their records since `since`, or
   // have yet to send a missing one that they offered.
-  std::vector<Address> awaited(Time since);
+  std::vector<Source> awaited(Time since);
   // Whether none is awaited, and none has answered with an error.
   bool has_heard_all(Time since);
   bool has_asked_about(ExtentId extent) const { return extents_.contains(extent); }

@@ -195,7 +195,7 @@ class FindLogEnd : public Operation {
     int present = 0;
     for (const Source& source : sources_of(view_, slots_->extent())) {
       present += !slots_->is_gone(source.slot) &&
-                 may_still_answer(context_.peers, view_, source.address, last_answered_);
+                 may_still_answer(context_.peers, view_, source, last_answered_);
     }
     return present < majority_of(slots_->extent());
   }

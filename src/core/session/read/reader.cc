@@ -184,8 +184,8 @@ class Reader::Read : public Fetch, Backlog::Call {
   // Whether a holder that timed out has answered since, or answers other nodes. Then it was only
   // slow, or this process was cut off.
   bool has_doubts() const {
-    return std::ranges::any_of(failed_holders_, [&](const Address& address) {
-      return may_still_answer(reader_.context_.peers, log_.view(), address, fetching_since_);
+    return std::ranges::any_of(failed_holders_, [&](const Source& source) {
+      return may_still_answer(reader_.context_.peers, log_.view(), source, fetching_since_);
     });
   }
 
@@ -193,9 +193,9 @@ class Reader::Read : public Fetch, Backlog::Call {
     Context& context = reader_.context_;
     failed_holders_.clear();
     for (const Source& source : sources_) {
-      Peer& peer = context.peers.at(source.address);
+      Peer& peer = context.peers.at(source.address, source.node);
       if (peer.has_failed(fetching_since_, context.runtime.clock.now())) {
-        failed_holders_.push_back(source.address);
+        failed_holders_.push_back(source);
       }
     }
   }
@@ -259,7 +259,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   std::vector<Source> sources_;
   Block block_;
   std::optional<Status> fetched_;
-  std::vector<Address> failed_holders_;  // As of the gather's end.
+  std::vector<Source> failed_holders_;  // As of the gather's end.
   Time fetching_since_;
   std::unique_ptr<Fetch> gather_;
   Pending reload_;

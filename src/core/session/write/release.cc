@@ -17,7 +17,7 @@ void tell_all(Peers& peers, const Log& log, ExtentId id, wire::Request& request)
   slot.set_extent(raw(id));
   for (const Source& source : sources_of(log.view(), *extent)) {
     slot.set_slot(source.slot);
-    peers.at(source.address).tell(request);
+    peers.at(source.address, source.node).tell(request);
   }
 }
 

@@ -98,7 +98,7 @@ std::vector<NodeId> Roller::nodes_to_avoid() {
     return entry.second->health(now) != PeerHealth::kSilent;
   });
   for (const NodeId node : owner_.slots().to_avoid()) {
-    left_behind_[node] = &context_.peers.at(address_of(log_.view(), node));
+    left_behind_[node] = &context_.peers.at(address_of(log_.view(), node), node);
   }
   std::vector<NodeId> nodes;
   for (const auto& [node, peer] : left_behind_) nodes.push_back(node);

@@ -1,0 +1,26 @@
+# L6: a machine with a mistyped cluster was ready at once, and answered for the real one
+
+Found by the outside review of `0f9f5e8`.
+
+**How it showed.** Replacing machines in turn, each awaited by `/readyz`, lost all sessions. As a seed, such a machine said
+*not found*, and a seed that had moved to another cluster took writes.
+
+**Cause.** A node that finds no cluster founds one, in which nothing is at stake, so it was ready. A client believed
+whichever seed it asked.
+
+**Fix** ([R15](../docs/internals/protocol.md#r15)). A cluster that has never had enough racks for a session is not ready,
+and tells no client that a session is missing. That also covers a wrong `etcd`. A new client polls its seeds, pins their
+cluster's id, and names it in every request. `SHARDKEEP_CLUSTER` restricts the poll to one name.
+
+**Options that lost.** A flag for founding would stay in the configuration from which new machines are made, and then protects
+nothing. A default name for clients fails when the stray node is the one that lacks its `cluster`.
+
+**What is left.** A client without a name that hears only from seeds of another working cluster follows that one, since it
+has nothing else to go by. A node is ready if it names another cluster that exists. So is a founder whose name and address
+an operator has had the old cluster forget, since that is the documented way to move a machine.
+
+**Tests.** `MistypedCluster.*`, `TwoClusters.*`, `Identity.ANewCluster*`, `*mistyped*`, `*seed_that_has_left*`. The campaign
+missed it because its misconfigured machines kept their folders.
+
+**Cost** (reasoned). A new client sends up to six more pings, beside its first request, so it needs no further round trip.
+It waits half a second once if half or more of up to five seeds are silent. The first nodes of a new cluster cannot be awaited one by one.

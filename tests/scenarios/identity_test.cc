@@ -1,0 +1,159 @@
+// Addresses that pass to other nodes and clusters, and nodes that meet another etcd (R13, R15).
+#include <deque>
+
+#include "core/store/storage.h"
+#include "tests/scenarios/scenario.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// Makes a new machine whose `cluster` is not the scenario's.
+Node& add_stranger(Scenario& s, const std::string& rack) {
+  Node& node = s.add_node(rack);
+  node.crash();
+  node.replace_identity();
+  node.flags().cluster = "other";
+  node.settings().founding.set_tolerance(1);
+  node.start();
+  return node;
+}
+
+TEST(Identity, ANodeDoesNothingForARequestThatNamesAnotherNodeOrCluster) {
+  Scenario s;
+  Node& node = s.nodes().front();
+  Request request;
+  request.mutable_list_members();
+  const ClusterId cluster{ask(s.client("a"), node, request).members().cluster()};
+  wire::Agree& agree = *request.mutable_agree();
+  agree.set_extent(1);
+  agree.set_session("s");
+  agree.set_session_id(1);
+  const auto status = [&](NodeId to, ClusterId in) {
+    return ask(s.client("a"), node, addressed(request, to, in)).status();
+  };
+  EXPECT_EQ(status(s.nodes().back().id(), cluster), wire::Reply::UNREACHABLE);
+  EXPECT_EQ(status(node.id(), ClusterId{raw(cluster) + 1}), wire::Reply::UNREACHABLE);
+  EXPECT_TRUE(node.server().store().sessions().empty());
+  EXPECT_EQ(status(node.id(), cluster), wire::Reply::OK);
+}
+
+TEST(Identity, ANewClusterGetsReadyOnceItHasEnoughRacksForASession) {
+  Scenario s;
+  Node& first = add_stranger(s, "a");
+  add_stranger(s, "b");
+  s.wait(1min);
+  EXPECT_THAT(first.server().waiting_for(), testing::HasSubstr("needs 1 more racks"));
+  add_stranger(s, "c");
+  s.wait(10s);
+  EXPECT_TRUE(first.is_caught_up());
+}
+
+// Both clusters work, and only the first has the session.
+class TwoClusters : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(s.create("a").append("a0").ok());
+    for (const char* rack : {"a", "b", "c"}) strangers.push_back(&add_stranger(s, rack));
+    s.wait(10s);
+  }
+
+  Client& client_with(size_t own_seeds, size_t other_seeds) {
+    std::vector<Address> seeds;
+    for (size_t i = 0; i < own_seeds; ++i) seeds.push_back(s.nodes()[i].host().address);
+    for (size_t i = 0; i < other_seeds; ++i) seeds.push_back(strangers[i]->host().address);
+    return clients.emplace_back(s.world(), fmt::format("client-{}", clients.size()), seeds,
+                                Limits());
+  }
+
+  static std::string resume(Client& client) {
+    return ScriptedSession::resume(client, kName).outcome();
+  }
+
+  Scenario s;
+  std::vector<Node*> strangers;
+  std::deque<Client> clients;
+};
+
+TEST_F(TwoClusters, AClientFollowsMostOfItsSeeds) {
+  for (int i = 0; i < 50; ++i) {
+    EXPECT_EQ(resume(client_with(2, 1)), "ok");
+    EXPECT_EQ(resume(client_with(14, 2)), "ok");
+    EXPECT_EQ(resume(client_with(1, 2)), "not_found");
+  }
+}
+
+TEST_F(TwoClusters, AClientWhoseSeedsAreTiedBelievesNeitherUnlessItKnowsTheName) {
+  const auto tied = ScriptedSession::resume(client_with(1, 1), kName);
+  ASSERT_EQ(tied.outcome(), "unavailable");
+  EXPECT_THAT(tied.wait().error().message, testing::HasSubstr("SHARDKEEP_CLUSTER"));
+  for (int i = 0; i < 20; ++i) {
+    Client& client = client_with(1, 3);
+    client.context().catalog_client.insist_on_cluster("shardkeep");
+    EXPECT_EQ(resume(client), "ok");
+  }
+}
+
+TEST_F(TwoClusters, ATieEndsWhenTheOtherClustersSeedStops) {
+  const auto resumed = ScriptedSession::resume(client_with(1, 1), kName);
+  s.wait(5s);
+  strangers[0]->crash();
+  EXPECT_EQ(resumed.outcome(), "ok");
+}
+
+TEST_F(TwoClusters, OneSeedIsEnoughWhileTheOthersAreSilent) {
+  s.nodes()[0].power_off();
+  s.nodes()[1].power_off();
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(resume(client_with(3, 0)), "ok");
+}
+
+TEST_F(TwoClusters, AClientStaysWithItsClusterWhenItsSeedsAddressPassesToAnother) {
+  Client& client = client_with(1, 0);
+  ASSERT_EQ(resume(client), "ok");
+  s.nodes()[0].crash();
+  strangers[0]->crash();
+  strangers[0]->change_host(s.nodes()[0].host().name, strangers[0]->rack());
+  strangers[0]->start();
+  s.wait(10s);
+  EXPECT_EQ(resume(client), "ok");
+}
+
+TEST(RestoredEtcd, IsNoticedByANodeThatHasRebootedUntilItIsToldToTrustIt) {
+  Scenario s;
+  Node& node = s.nodes().front();
+  node.power_off();
+  s.etcd().renew_id();
+  node.power_on();
+  s.wait(10s);
+  EXPECT_THAT(node.server().report().alarms(), testing::Contains(testing::HasSubstr("new id")));
+  for (const bool trusts : {true, false}) {
+    node.crash();
+    node.settings().trust_catalog = trusts;
+    node.start();
+    s.wait(10s);
+    EXPECT_THAT(node.server().report().alarms(), testing::IsEmpty());
+  }
+}
+
+TEST(RestoredEtcd, IsNotRepairedFromUntilItIsTrusted) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0").ok());
+  s.client("a").crash();
+  s.etcd().renew_id();
+  s.wait(1min);
+  const auto passes = [&] { return s.world().count("repair.full_visits"); };
+  const auto before = passes();
+  restart_empty(*s.holders()[0]);
+  s.wait(5min);
+  EXPECT_EQ(passes(), before);
+
+  for (Node& node : s.nodes()) node.crash();
+  for (Node& node : s.nodes()) {
+    node.settings().trust_catalog = true;
+    node.start();
+  }
+  EXPECT_TRUE(s.until_rolled_to(1));
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
