@@ -42,12 +42,9 @@ def content(key):
     return random.Random(key).randbytes(ROW_BYTES)
 
 
-def engine_config(model, media_cache_gb=None, prefix_caching=True, workers=1, machines=1, by="mp"):
-    media = SimpleNamespace(mm_processor_cache_gb=media_cache_gb)
+def engine_config(model, prefix_caching=True, workers=1, machines=1, by="mp"):
     return SimpleNamespace(
-        model_config=SimpleNamespace(
-            **model, multimodal_config=None if media_cache_gb is None else media
-        ),
+        model_config=SimpleNamespace(**model),
         cache_config=SimpleNamespace(enable_prefix_caching=prefix_caching),
         parallel_config=SimpleNamespace(
             world_size=workers, nnodes_within_dp=machines, distributed_executor_backend=by
@@ -223,7 +220,7 @@ def test_a_misspelt_setting_stops_the_start(scheduler):
 @pytest.mark.parametrize(
     ("engine", "setting"),
     [
-        ({"media_cache_gb": 0, "prefix_caching": False}, "--mm-processor-cache-gb"),
+        ({"prefix_caching": False}, "--enable-prefix-caching"),
         ({"workers": 2, "machines": 2}, "--nnodes"),
         ({"workers": 2, "by": "ray"}, "--distributed-executor-backend"),
     ],
@@ -234,11 +231,5 @@ def test_an_engine_that_would_load_another_prompts_cache_does_not_start(schedule
 
 
 def test_the_engines_that_differ_from_those_in_one_setting_are_served(scheduler):
-    engines = [
-        {"media_cache_gb": 0},
-        {"media_cache_gb": 4, "prefix_caching": False},
-        {"prefix_caching": False},
-        {"workers": 2},
-        {"by": "ray"},
-    ]
-    assert [scheduler(engine=engine).turn("abc") for engine in engines] == [0, 3, 3, 3, 3]
+    engines = [{}, {"workers": 2}, {"by": "ray"}]
+    assert [scheduler(engine=engine).turn("abc") for engine in engines] == [0, 3, 3]

@@ -132,12 +132,11 @@ def _engine_config() -> Any:
 
 
 def _refuse_what_gives_wrong_answers(engine: Any) -> None:
-    media = engine.model_config.multimodal_config
-    if media and media.mm_processor_cache_gb == 0 and not engine.cache_config.enable_prefix_caching:
+    if not engine.cache_config.enable_prefix_caching:
         raise Invalid(
-            "with --no-enable-prefix-caching and --mm-processor-cache-gb=0, vLLM identifies images "
-            "and other media by a counter, so a request would load the KV cache of another one's "
-            "image: leave out one of the two settings"
+            "the tier needs --enable-prefix-caching, without which equal hashes may stand for "
+            "different images or KV caches. If vLLM has turned it off for this model, the model's "
+            "cache cannot be shared"
         )
     parallel = engine.parallel_config
     # Only with this backend is it known which machines the workers are on.
