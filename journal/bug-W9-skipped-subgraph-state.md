@@ -5,7 +5,7 @@ the outside review of `0f9f5e8`.
 
 **The cause.** A run that names a checkpoint finds its subgraphs' state by a listing, and the listing skipped what was lost.
 
-**The fix.** A listing that a run makes never skips, and raises *lost*.
+**The fix.** That question of a run is no longer answered by a listing, and raises *lost*.
 
 **Tests.** `test_a_subgraph_whose_checkpoint_is_lost_does_not_forget_silently`.
 

@@ -1,5 +1,6 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
+#include <thread>
 
 #include "io/net/address.h"
 #include "io/net/frame.h"
@@ -80,6 +81,16 @@ TEST_F(BadInput, AWrongWriteOfAnyKindFailsEveryKindOfWriteInItsPipeline) {
 
   append(session, 10);
   expect_whole(resume());
+}
+
+TEST_F(BadInput, APipelineLeavesNoHoleWhileAnotherThreadWrites) {
+  Session session = start();
+  const Content small(10);
+  must(session.append(small, {.name = "taken"}));
+  EXPECT_THAT(session.append(small, {.name = "taken"}), FailsWith(kExists));
+  std::thread([&] { must(session.write(0, small)); }).join();
+  EXPECT_FALSE(session.append(small, {.pipelined = true}).ok());
+  EXPECT_EQ(session.size(), 1);
 }
 
 TEST_F(BadInput, MalformedOversizedAndEmptyRequestsHarmNoNode) {

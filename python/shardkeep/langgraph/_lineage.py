@@ -78,14 +78,17 @@ class Lineage:
             return False
         if thread is None:
             return self._base is None
+        # LangGraph starts from nothing if the checkpoint that it is given is not found. Only a
+        # copy, which is stored beside its original, can do without its parent.
+        is_a_copy = self._run and self._run.is_an_update and metadata.get("source") == "fork"
+        if self._run and self._base and not is_a_copy and not thread.has(self._space, self._base):
+            return False
         if self._run and self._run.is_an_update:
             return True  # Nobody has written since it read the checkpoint that it builds on.
         if self._is_replayed_subgraph:
             return True
         if self._run and self._is_subgraph:
             return self._root_is_current(thread)  # The run's own calls of it may be side by side.
-        if self._run and thread.was_pruned(self._space, self._base):
-            return False  # The values that have not changed since are stored no more.
         if metadata.get("source") == "fork" and not self._run:
             return True  # The user has asked to go back.
         # A direct call that names no parent sets no condition, unless it is an update.

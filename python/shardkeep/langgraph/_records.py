@@ -5,7 +5,7 @@ that was cut short does not exist. Names come with the handle, so the index cost
 are a line of JSON, `[header, sizes of the blobs]`, and then the blobs.
 
 An erased record leaves the name "<index>:<digest of its key> erased", so that it can be told from
-one that has yet to be stored.
+one that has yet to be stored. The first block of a copy has the name "copying" until all are there.
 """
 
 import hashlib
@@ -14,9 +14,10 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from typing import Any
 
-from .. import USUAL_BLOCK_BYTES, NotFound, Session
+from .. import USUAL_BLOCK_BYTES, NotFound, Session, Unavailable
 
 _ERASED = "erased"
+_COPYING = "copying"
 
 
 def digest(*parts: object) -> str:
@@ -33,6 +34,11 @@ class Records:
         with suppress(NotFound):
             self.session.find("no such name")
         blocks = self.session.list()
+        if blocks and blocks[0].name == _COPYING:
+            raise Unavailable(
+                f"'{self.session.name}' is a copy that is not complete: wait for copy_thread, or "
+                "delete the thread if the worker that was copying it has died"
+            )
         self._sizes = [block.size for block in blocks]
         self.critical = {block.index for block in blocks if block.critical and block.size}
         self.by_key: dict[str, list[range]] = {}
@@ -136,9 +142,15 @@ class Records:
         Records refer to each other by place, so places are kept. Returns False if the source has
         been pruned meanwhile, which is all that changes the bytes of a block.
         """
-        for info, (_, data) in zip(source.session.list(), source.session.blocks(copy=False)):
+        infos = source.session.list()
+        for info, (_, data) in zip(infos, source.session.blocks(copy=False)):
             if len(data) != info.size:
                 return False
-            self.session.append(data, critical=info.critical, name=info.name)
+            name = info.name if info.index else _COPYING
+            self.session.append(data, critical=info.critical, name=name)
+        if infos:
+            # A write without a name would keep the old one, and "-" is part of no record.
+            name = infos[0].name or "-"
+            self.session.write(0, self.session.view(0), critical=infos[0].critical, name=name)
         self._load()
         return True

@@ -6,6 +6,7 @@ import asyncio
 import functools
 import secrets
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping, Sequence
+from contextlib import suppress
 from itertools import islice
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
@@ -96,7 +97,10 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         self._client = client
         self._prefix = prefix
         self._skip_lost_history = skip_lost_history
+        self._ttl = ttl
         self._holds = Holds(client, ttl, open_threads)
+        # A read of lost history waits for seconds, so it must not have the handle that runs use.
+        self._holds_for_history = Holds(client, None, open_threads)
         self._writer = Writer()
         self._runs = Runs()
 
@@ -116,7 +120,13 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 found.config["configurable"][HEAD_WHEN_READ] = head
             return found
 
-        return self._hold(thread_id).read(look)
+        is_in_a_run = IN_A_RUN in config["configurable"]
+        if is_in_a_run and self._ttl and not _namespace(config) and not self._runs.of(config):
+            # The run may store nothing until its end, so its start counts as a use.
+            with suppress(NotFound):
+                self._client.open(f"{self._prefix}{thread_id}", touch=True).close()
+        is_history = get_checkpoint_id(config) and not is_in_a_run
+        return (self._hold_for_history if is_history else self._hold)(thread_id).read(look)
 
     def get_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
@@ -154,6 +164,17 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         keys = config.get("configurable", {}) if config else {}
         thread_ids = [keys["thread_id"]] if "thread_id" in keys else self._thread_ids()
         below = get_checkpoint_id(before) if before else None
+        # This is how a run that names a checkpoint asks for the state of a subgraph.
+        if (
+            config
+            and IN_A_RUN in keys
+            and below
+            and limit == 1
+            and not filter
+            and _namespace(config)
+        ):
+            yield from self._state_before(config, below)
+            return
         found = (
             item
             for thread_id in thread_ids
@@ -332,6 +353,9 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
     def _hold(self, thread_id: Any) -> Hold:
         return self._holds[f"{self._prefix}{thread_id}"]
 
+    def _hold_for_history(self, thread_id: Any) -> Hold:
+        return self._holds_for_history[f"{self._prefix}{thread_id}"]
+
     def _thread_ids(self) -> Sequence[str]:
         return [name.removeprefix(self._prefix) for name in self._client.sessions(self._prefix)]
 
@@ -354,10 +378,25 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
         config = _config(thread_id, namespace, wanted)
         return CheckpointTuple(config, checkpoint, metadata, parent_config, writes)
 
+    def _state_before(self, config: RunnableConfig, bound: str) -> Sequence[CheckpointTuple]:
+        """Unlike a listing, this raises if the checkpoint is lost or pruned."""
+        thread_id, namespace = config["configurable"]["thread_id"], _namespace(config)
+
+        def look(thread: Thread | None) -> Sequence[CheckpointTuple]:
+            found = thread.state_before(namespace, bound) if thread else None
+            return (
+                [self._load(thread_id, thread, digest(namespace), found)]
+                if thread and found
+                else []
+            )
+
+        return self._hold(thread_id).read(look)
+
     def _history(
         self, thread_id: Any, keys: dict[str, Any], filter: dict[str, Any], below: str | None
     ) -> Iterator[CheckpointTuple]:
-        checkpoints = self._hold(thread_id).read(lambda found: found.checkpoints() if found else [])
+        hold = self._hold_for_history(thread_id)
+        checkpoints = hold.read(lambda found: found.checkpoints() if found else [])
         namespace, only = keys.get("checkpoint_ns"), keys.get("checkpoint_id")
         for id_, space in checkpoints:
             if namespace is not None and space != digest(namespace):
@@ -368,8 +407,7 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 if item := self._load_if(filter, thread_id, space, id_):
                     yield item
             except Lost:
-                # A run that goes back lists to find its subgraphs' state, and must not get older.
-                if not self._skip_lost_history or IN_A_RUN in keys:
+                if not self._skip_lost_history:
                     raise
 
     def _load_if(
@@ -383,4 +421,4 @@ class ShardkeepSaver(BaseCheckpointSaver[str]):
                 return None
             return self._load(thread_id, thread, space, wanted)
 
-        return self._hold(thread_id).read(look)
+        return self._hold_for_history(thread_id).read(look)

@@ -19,7 +19,7 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .. import Lost
+from .. import Lost, NotFound
 from ._records import Records, digest
 
 # A value this small is cheaper to repeat in every checkpoint than to write, demote and read apart.
@@ -123,6 +123,37 @@ class Thread:
         return sorted(
             ((id_, space) for space, ids in self._ids.items() for id_ in ids), reverse=True
         )
+
+    def state_before(self, namespace: str, bound: str) -> str | None:
+        """The checkpoint that a subgraph had when the top graph made its checkpoint `bound`."""
+        space, found, next_one = digest(namespace), None, None
+        for id_ in reversed(self._ids.get(space, {})):
+            if self._precedes(space, id_, bound):
+                found = id_
+                break
+            next_one = id_
+        # A namespace with a task's id lasts for one call, so it has nothing from before the bound.
+        parent = self._header(space, next_one)["parent"] if next_one else None
+        if ":" not in namespace and self.was_pruned(space, parent):
+            raise NotFound(
+                f"the state that '{namespace}' had at checkpoint {bound} has been pruned: invoke "
+                "the graph without a checkpoint_id to go on from its latest state"
+            )
+        return found
+
+    def _precedes(self, space: str, checkpoint_id: str, bound: str) -> bool:
+        """Runs take turns, but their clocks differ. One run has one clock, but stores in any order."""
+        top = digest("")
+        by_id = checkpoint_id < bound
+        if not self.has(top, bound):
+            return by_id
+        by_place = self._checkpoint(space, checkpoint_id).start < self._checkpoint(top, bound).start
+        if by_id == by_place:
+            return by_id
+        is_one_run = self._header(space, checkpoint_id).get("run") == self._header(top, bound).get(
+            "run"
+        )
+        return by_id if is_one_run else by_place
 
     def put(
         self,

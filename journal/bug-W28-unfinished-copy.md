@@ -1,0 +1,13 @@
+# W28: a copy that was cut short passed for a thread
+
+**How it showed.** A worker was killed in `copy_thread`, and the target then gave turn 10 of 100 as its latest state. Found by an
+independent tester of the clients, on `0f9f5e8`.
+
+**The cause.** The history is copied from its oldest block on, and nothing marked the copy as complete.
+
+**The fix.** The copy's first block has the name "copying" until the last is stored. A thread with that name raises *unavailable*,
+and can be deleted.
+
+**Tests.** `test_a_copy_that_was_cut_short_does_not_pass_for_a_thread`.
+
+**The cost.** A copy writes one block twice. No other attempt was made.
