@@ -66,7 +66,12 @@ void NodeSearch::step() {
   if (!code) {
     if (!std::exchange(last_resort_, true)) return step();
     if (constraints_.even_if_full && needs_room_) return fall_back_to_full_nodes();
-    return end({.refusal = refusal(usable)});
+    wire::Reply reply = refusal(usable);
+    // A drained node is being emptied, so it is often the only one with room. If it took what the
+    // full ones cannot, the steward would roll away from it again, and the drain would never end.
+    if (reply.status() == wire::Reply::TOO_FEW_RACKS && !std::exchange(takes_drained_nodes_, true))
+      return step();
+    return end({.refusal = std::move(reply)});
   }
 
   // Spare racks only save time, and cost connections. No write waits for a steward's roll.
@@ -142,6 +147,8 @@ void NodeSearch::fall_back_to_full_nodes() {
 Fitness NodeSearch::fitness_of(const Rack& rack, NodeId node) const {
   const KnownMember* peer = ctx_.membership.find(node);
   if (!peer || constraints_.full.contains(node) || constraints_.failed.contains(node))
+    return Fitness::kOut;
+  if (last_resort_ && !takes_drained_nodes_ && ctx_.membership.is_drained(node))
     return Fitness::kOut;
 
   Fitness fitness = ctx_.fitness_of ? ctx_.fitness_of(rack, node) : Fitness::kGood;

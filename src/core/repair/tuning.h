@@ -81,6 +81,9 @@ inline constexpr int kPassesAfterSetback = 7;
 inline constexpr Duration kPassCatalogTimeout = 15s;
 // How long whoever reserved a successor has to finish the roll, before the steward finishes it.
 inline constexpr Duration kReservedSuccessorTimeout = 1s;
+// After this many passes that have tried to roll, one does the other work instead. A failure of
+// several racks that is noticed bit by bit takes two or three.
+inline constexpr int kMaxRollsInARow = 4;
 // How long records may lie outside the log of an idle session before their writer is presumed dead.
 // If the writer is alive after all, it has to send them again.
 inline constexpr Duration kOrphanGrace = 30s;

@@ -43,6 +43,7 @@ using Loads = std::map<NodeId, Load>;
 // for each record.
 struct RepairPlan {
   bool roll = false;
+  bool puts_off_a_roll = false;  // It is left to the next pass, so that the other work gets done.
   std::vector<SlotChange> changes;
   bool has_work = false;  // Either of those, or tasks in some batch.
   // The moves that will be complete once every task has succeeded.
@@ -67,6 +68,7 @@ struct ScanResult {
   // Without the catalog, redundancy can still be restored on the extents' spare slots.
   bool may_swap = true;
   bool may_free = true;
+  bool may_roll = true;
 };
 
 // What planning one extent of a batch reads, and what it adds to.

@@ -86,6 +86,10 @@ class SlotAssigner : Planning {
       plan.blocked_reason = kNoRacksToRoll;
       return false;
     }
+    if (!scan.may_roll) {
+      plan.puts_off_a_roll = true;
+      return false;
+    }
     plan.roll = scan.may_swap;
     if (plan.roll && length_of(state.mark) > 0) moves(slot, holder);
     return plan.roll;

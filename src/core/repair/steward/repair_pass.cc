@@ -19,6 +19,8 @@ constexpr const char* kEndLost =
 constexpr const char* kEndUnreachable =
     "most nodes of its open extent do not answer: bring them back";
 constexpr const char* kNodesFull = "nodes are too full to take its fragments: free or add memory";
+constexpr const char* kRollsInVain =
+    "each new extent has to be left again at once: check the network between the nodes";
 constexpr const char* kNoProgress =
     "nodes keep failing to rebuild its fragments: check the network between them";
 
@@ -63,8 +65,13 @@ void RepairPass::on_batch(const Status& status) {
   ScanResult scan = scan_->scan();
   scan.may_swap = !without_catalog_;
   scan.may_free = scan_->end() == SessionScan::End::kKnown;  // R8.
+  scan.may_roll = may_roll();
   step_ = plan_batch(ctx_, scan, plan_, task_list_, [this] { on_planned(); });
 }
+
+// A pass that rolls runs no task, and if its roll fails it makes no swap either. So rolls that fail,
+// or that lead to no better extent, must not take every pass.
+bool RepairPass::may_roll() const { return repair_state_.rolls_in_a_row < kMaxRollsInARow; }
 
 // A batch's tasks point into the batch, so they run now or are left to the next pass. They are left
 // if the manifest has to change first, because one swap serves all batches.
@@ -156,13 +163,18 @@ void RepairPass::note_mark() {
   if (repair_state_.reserved_since &&
       now - *repair_state_.reserved_since >= kReservedSuccessorTimeout &&
       scan_->end() == SessionScan::End::kKnown) {
-    plan_.roll = plan_.has_work = true;
+    (may_roll() ? plan_.roll : plan_.puts_off_a_roll) = true;
+    plan_.has_work |= plan_.roll;
   }
 }
 
 void RepairPass::note_plan() {
   const BlockTable& table = scan_->summary().blocks;
   repair_state_.end = scan_->end();
+  if (plan_.puts_off_a_roll && plan_.blocked_reason.empty()) {
+    const std::string& known = repair_state_.blocked_reason;
+    plan_.blocked_reason = known.empty() ? kRollsInVain : known;
+  }
   const bool is_empty_and_sound = scan_->is_full() && scan_->end() == SessionScan::End::kKnown &&
                                   length_of(scan_->mark()) == 0 && !plan_.roll && !plan_.unsure &&
                                   !plan_.has_orphans && !plan_.grace_ends &&
@@ -215,6 +227,7 @@ void RepairPass::act() {
     if (plan_.has_work && !schedule_.is_retrying()) schedule_.full_pass_by(ctx_.now());
     return end();
   }
+  repair_state_.rolls_in_a_row = plan_.roll ? repair_state_.rolls_in_a_row + 1 : 0;
   const auto on_changed = [this](const Status& status) { this->on_changed(status); };
   if (plan_.roll) {
     return change_manifest(

@@ -19,6 +19,7 @@ class RepairPass : public Operation {
 
  private:
   void on_batch(const Status& status);
+  bool may_roll() const;
   void on_planned();
   void trim_batch(std::function<void()> then);
   void run_batch(std::function<void()> then);

@@ -41,6 +41,7 @@ struct SessionRepairState {
   uint64_t news_when_empty = 0;
 
   PassSchedule schedule;
+  int rolls_in_a_row = 0;  // How many of the latest full passes have tried to roll.
 
   // Kept only while the session is being written.
   std::optional<ScanCursor> cursor;
