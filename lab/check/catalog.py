@@ -36,7 +36,7 @@ class Catalog:
     of_session: dict[str, list[Extent]] = field(default_factory=lambda: defaultdict(list))
     # By session: each time by which etcd had listed an extent as open, with that extent's place.
     listings: dict[str, list[tuple]] = field(default_factory=lambda: defaultdict(list))
-    # By (extent, slot, node): each [from, until] in which it was the holder or the incoming one.
+    # By (extent, slot, node): each [from, until] in which it was the holder, incoming or parked.
     terms: dict[tuple, list[list]] = field(default_factory=lambda: defaultdict(list))
     # By extent: each (slot, node) that was ever its holder.
     holders: dict[str, set[tuple[int, str]]] = field(default_factory=lambda: defaultdict(set))
@@ -104,12 +104,13 @@ def _value_of(line: dict) -> dict[int, list]:
 
 
 def _read_extent(message: bytes) -> tuple[str, int, dict, list[list[int]]]:
-    """The id, the position, the code, and each slot's holder followed by any incoming one."""
+    """The id, the position, the code, and each slot's holder followed by its other nodes."""
     extent = _fields(message)
     parities = _fields(extent[3][0])
     code = {name: sum(parities[number]) for name, number in _CODE_FIELDS.items()}
     slots = [
-        [_fields(holder)[1][0] for holder in slot[1] + slot[2]] for slot in map(_fields, extent[4])
+        [_fields(holder)[1][0] for holder in slot[1] + slot[2] + slot[6]]
+        for slot in map(_fields, extent[4])
     ]
     return str(extent[1][0]), sum(extent[2]), code, slots
 

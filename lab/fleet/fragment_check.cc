@@ -17,12 +17,11 @@ int fragments_wanted(const wire::Code& code, bool bulk) {
 
 using SlotRecords = std::vector<std::pair<uint32_t, const Records*>>;
 
-// An incoming holder counts, as readers ask it too.
+// Incoming and parked holders count, as readers ask them too.
 SlotRecords records_of(const Cluster& cluster, const wire::Extent& extent) {
   SlotRecords found;
   for (uint32_t slot = 0; const wire::Slot& named : extent.slots()) {
-    for (const wire::Holder* holder : {&named.holder(), &named.incoming()}) {
-      if (holder->node() == 0) continue;
+    for (const wire::Holder* holder : named_in(named)) {
       const Node& node = cluster.node_of(*holder);
       const auto holding = node.memory().holdings.find({ExtentId{extent.id()}, slot});
       if (node.is_failed || holding == node.memory().holdings.end()) continue;

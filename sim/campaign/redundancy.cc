@@ -33,7 +33,10 @@ std::string find_missing_voter(Cluster& cluster, const wire::Extent& open) {
 
 std::string find_unfinished_move(const wire::Manifest& manifest) {
   for (const wire::Extent& extent : manifest.extents()) {
-    if (std::ranges::none_of(extent.slots(), &wire::Slot::has_incoming)) continue;
+    const auto is_settled = [](const wire::Slot& slot) {
+      return !slot.has_incoming() && slot.parked().empty();
+    };
+    if (std::ranges::all_of(extent.slots(), is_settled)) continue;
     return fmt::format("a slot of extent {} is still being moved", extent.id());
   }
   return "";
@@ -144,7 +147,7 @@ bool shares_a_rack(Cluster& cluster, const wire::Manifest& manifest) {
   for (const wire::Extent& extent : manifest.extents()) {
     std::map<std::string, const wire::Slot*> taken;
     for (const wire::Slot& slot : extent.slots()) {
-      for (const wire::Holder* holder : {&slot.holder(), &slot.incoming()}) {
+      for (const wire::Holder* holder : named_in(slot)) {
         const Node* node = cluster.find_node(NodeId{holder->node()});
         if (node != nullptr && taken.try_emplace(node->rack(), &slot).first->second != &slot)
           return true;

@@ -35,8 +35,7 @@ int ArenaSnapshot::racks_with(const wire::Extent& extent, RecordId record) const
     if (!fragment.intact || raw(fragment.extent) != extent.id() || fragment.record != record)
       continue;
     const wire::Slot& slot = extent.slots(static_cast<int>(fragment.slot));
-    const uint64_t node = raw(fragment.node->id());
-    if (slot.holder().node() != node && slot.incoming().node() != node) continue;
+    if (!names(slot, fragment.node->id())) continue;
     racks.insert(fragment.node->rack());
     slots.insert(fragment.slot);
   }

@@ -1,7 +1,7 @@
 #include "wire/extent.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -20,14 +20,22 @@ bool is_well_formed(const wire::Code& code) {
          code.critical_parity() <= 2 * code.tolerance();
 }
 
-// An incoming holder may share a rack only with the holder that it replaces.
+// Only the nodes of one slot may share a rack.
 bool has_distinct_racks(const wire::Extent& extent) {
-  std::set<std::string_view> racks;
+  std::map<std::string_view, const wire::Slot*> taken;
   return std::ranges::all_of(extent.slots(), [&](const wire::Slot& slot) {
-    const bool moves_rack = slot.has_incoming() && slot.incoming().rack() != slot.holder().rack();
-    return racks.insert(slot.holder().rack()).second &&
-           (!moves_rack || racks.insert(slot.incoming().rack()).second);
+    const auto takes_rack = [&](const wire::Holder& named) {
+      return taken.try_emplace(named.rack(), &slot).first->second == &slot;
+    };
+    return takes_rack(slot.holder()) && (!slot.has_incoming() || takes_rack(slot.incoming())) &&
+           std::ranges::all_of(slot.parked(), takes_rack);
   });
+}
+
+bool parks_few_enough(const wire::Extent& extent) {
+  const int most = extent.mark().closed() ? kMaxParked : 0;
+  return std::ranges::all_of(extent.slots(),
+                             [&](const wire::Slot& slot) { return slot.parked_size() <= most; });
 }
 
 bool is_unused(const wire::Extent& extent) {
@@ -35,6 +43,18 @@ bool is_unused(const wire::Extent& extent) {
 }
 
 }  // namespace
+
+NamedNodes named_in(const wire::Slot& slot) {
+  NamedNodes nodes;
+  if (!is_vacant(slot)) nodes.push_back(&slot.holder());
+  if (slot.has_incoming()) nodes.push_back(&slot.incoming());
+  for (const wire::Holder& parked : slot.parked()) nodes.push_back(&parked);
+  return nodes;
+}
+
+bool names(const wire::Slot& slot, NodeId node) {
+  return std::ranges::count(named_in(slot), raw(node), &wire::Holder::node) > 0;
+}
 
 const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id) {
   const auto found = std::ranges::find(manifest.extents(), raw(id), &wire::Extent::id);
@@ -108,7 +128,7 @@ bool is_well_formed(const wire::RecordHeader& header) {
 
 bool is_well_formed(const wire::Extent& extent) {
   return extent.id() != 0 && is_well_formed(extent.code()) &&
-         extent.slots_size() == width_of(extent.code()) && has_distinct_racks(extent) &&
+         extent.slots_size() == width_of(extent.code()) && has_distinct_racks(extent) && parks_few_enough(extent) &&
          extent.mark().sequel_case() == wire::Mark::SEQUEL_NOT_SET && is_well_formed(extent.mark());
 }
 

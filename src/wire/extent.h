@@ -1,6 +1,7 @@
 // Helpers that read and validate the messages for extents, marks and records.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -13,6 +14,8 @@ inline constexpr int kMaxSlots = 32;
 // The most successors that a manifest may reserve. A further one is reserved only if the nodes of
 // the one before it have failed.
 inline constexpr int kMaxSuccessors = 4;
+// The most silent nodes that one slot keeps beside its holder and the incoming one.
+inline constexpr int kMaxParked = 4;
 // The most records in one extent, which bounds what a steward must list at once. Owners roll far
 // sooner, so only an extent that cannot be rolled gets near it.
 inline constexpr uint32_t kMaxExtentRecords = 1 << 16;
@@ -30,6 +33,12 @@ inline int majority_of(const wire::Extent& extent) { return extent.slots_size() 
 
 // A drain may leave one slot of a sealed extent without a holder (docs/internals/repair.md).
 inline bool is_vacant(const wire::Slot& slot) { return !slot.has_holder(); }
+
+// Every node that may have fragments of the slot: its holder, the incoming one, and the parked ones.
+// Readers ask them in this order, and no other node keeps anything for the slot (R13).
+using NamedNodes = boost::container::small_vector<const wire::Holder*, 2>;
+NamedNodes named_in(const wire::Slot& slot);
+bool names(const wire::Slot& slot, NodeId node);
 
 inline RecordId id_of(const wire::RecordHeader& header) {
   return {header.number(), Ballot{header.ballot()}};

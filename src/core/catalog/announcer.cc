@@ -12,6 +12,7 @@ std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
     for (const auto& slot : extent.slots()) {
       nodes.insert(NodeId{slot.holder().node()});
       if (slot.has_incoming()) nodes.insert(NodeId{slot.incoming().node()});
+      for (const wire::Holder& parked : slot.parked()) nodes.insert(NodeId{parked.node()});
     }
   };
   std::ranges::for_each(manifest.extents(), add_nodes);

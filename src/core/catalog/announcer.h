@@ -9,7 +9,7 @@
 
 namespace shardkeep {
 
-// The holders and the incoming holders of all extents.
+// The holders of all extents, with the incoming and the parked ones.
 std::set<NodeId> nodes_of(const wire::Manifest& manifest);
 
 class Announcer {

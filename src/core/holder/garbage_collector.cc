@@ -21,9 +21,8 @@ const wire::Extent* find_extent(const wire::Manifest& manifest, ExtentId id, uin
 }
 
 bool names(const wire::Extent& extent, uint32_t slot, NodeId node) {
-  if (slot >= static_cast<uint32_t>(extent.slots_size())) return false;
-  const wire::Slot& named = extent.slots(static_cast<int>(slot));
-  return named.holder().node() == raw(node) || named.incoming().node() == raw(node);
+  return slot < static_cast<uint32_t>(extent.slots_size()) &&
+         shardkeep::names(extent.slots(static_cast<int>(slot)), node);
 }
 
 }  // namespace

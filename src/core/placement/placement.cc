@@ -209,7 +209,7 @@ std::vector<NodeId> choose_replacement(const Topology& topology, const FitnessOf
                                        int slot, uint64_t salt) {
   const wire::Holder& holder = extent.slots(slot).holder();
   const FitnessOf but_the_holder = [&](const Rack& rack, NodeId node) {
-    return raw(node) == holder.node() ? Fitness::kOut : fitness_of(rack, node);
+    return names(extent.slots(slot), node) ? Fitness::kOut : fitness_of(rack, node);
   };
   std::vector<Fitness> rack_fitness;
   for (const Rack& rack : topology.racks())
@@ -220,7 +220,9 @@ std::vector<NodeId> choose_replacement(const Topology& topology, const FitnessOf
     if (other == slot) continue;
     const wire::Slot& taken = extent.slots(other);
     if (const auto rack = topology.index_of(rack_of(taken))) picker.take(*rack, other);
-    if (const auto rack = topology.index_of(taken.holder().rack())) picker.rule_out(*rack);
+    for (const wire::Holder* named : named_in(taken)) {
+      if (const auto rack = topology.index_of(named->rack())) picker.rule_out(*rack);
+    }
   }
   auto rack = topology.index_of(holder.rack());
   if (!rack || !picker.is_flawless(*rack)) rack = picker.best_for(slot);

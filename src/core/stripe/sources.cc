@@ -5,10 +5,10 @@ namespace shardkeep {
 std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent& extent) {
   std::vector<Source> sources;
   for (int slot = 0; slot < extent.slots_size(); ++slot) {
-    const wire::Slot& holders = extent.slots(slot);
-    const auto add = [&](NodeId node) { sources.push_back({slot, address_of(view, node), node}); };
-    if (!is_vacant(holders)) add(NodeId{holders.holder().node()});
-    if (holders.has_incoming()) add(NodeId{holders.incoming().node()});
+    for (const wire::Holder* named : named_in(extent.slots(slot))) {
+      const NodeId node{named->node()};
+      sources.push_back({slot, address_of(view, node), node});
+    }
   }
   return sources;
 }

@@ -16,7 +16,7 @@ struct Source {
   auto operator<=>(const Source&) const = default;
 };
 
-// Every holder of the extent, incoming ones included.
+// Every holder of the extent, incoming and parked ones included.
 std::vector<Source> sources_of(const wire::SessionView& view, const wire::Extent& extent);
 
 // Whether a node is worth waiting for (R11). It is not if it has failed for a caller that has

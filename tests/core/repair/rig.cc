@@ -61,6 +61,7 @@ bool RepairTest::is_whole(const std::string& session) {
   const wire::Manifest now = manifest(session);
   for (const wire::Extent& extent : now.extents()) {
     if (std::ranges::any_of(extent.slots(), &wire::Slot::has_incoming)) return false;
+    if (std::ranges::any_of(extent.slots(), &wire::Slot::parked_size)) return false;
   }
   return copies(session) == wanted_[session];
 }

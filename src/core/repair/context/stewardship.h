@@ -27,12 +27,14 @@ bool may_regain_a_majority(const wire::Extent& open, const Membership& membershi
 // Whether most of the open extent's holders are up, and still have their vote.
 bool has_a_majority(const wire::Manifest& manifest, const Membership& membership);
 
-// Whether some holder in the manifest, old or incoming, matches.
+// Whether some holder in the manifest, old, incoming or parked, matches.
 template <typename Predicate>
 bool names_any(const wire::Manifest& manifest, Predicate matches) {
   return std::ranges::any_of(manifest.extents(), [&](const wire::Extent& extent) {
     return std::ranges::any_of(extent.slots(), [&](const wire::Slot& slot) {
+      const auto node_of = [](const wire::Holder& holder) { return NodeId{holder.node()}; };
       return matches(NodeId{slot.holder().node()}) ||
+             std::ranges::any_of(slot.parked(), matches, node_of) ||
              (slot.has_incoming() && matches(NodeId{slot.incoming().node()}));
     });
   });

@@ -30,6 +30,7 @@ class TotalLoss : public Operation {
       const wire::Slot& named = extent().slots(slot);
       add_question(slot, NodeId{named.holder().node()});
       if (named.has_incoming()) add_question(slot, NodeId{named.incoming().node()});
+      for (const wire::Holder& parked : named.parked()) add_question(slot, NodeId{parked.node()});
     }
     step_ = ask_all(ctx_, questions_, kTotalLossReplyTimeout, [this](auto& all) { judge(all); });
   }

@@ -18,6 +18,8 @@ struct SlotChange {
     kCancel,   // The incoming holder is removed.
     kReverse,  // As kRetire, but the old holder is still named.
     kVacate,   // The holder is removed, and none takes its place.
+    kRecall,   // A parked node becomes the incoming holder.
+    kUnpark,   // A parked node is removed, or all of them.
   };
 
   Kind kind = Kind::kBegin;
@@ -25,6 +27,8 @@ struct SlotChange {
   int slot = 0;
   Fitness worst = Fitness::kPoor;  // With kBegin: the least fitness to accept.
   Incarnation incarnation{};       // With kRetire: the incarnation that has the copy.
+  bool parks = false;              // With kRetire and kCancel: the node that leaves is parked.
+  std::optional<int> parked;       // With kRecall and kUnpark: which of them.
 };
 
 // The fragments of one session that a holder has, and those that it is to rebuild.

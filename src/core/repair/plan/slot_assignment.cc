@@ -15,6 +15,9 @@ constexpr const char* kNoRack =
 constexpr const char* kNoRacksToRoll =
     "too few racks are up for a new extent, so the open one cannot be moved: add racks or bring "
     "nodes back";
+constexpr const char* kTooManyParked =
+    "a slot cannot keep more silent nodes that might bring back a lost block: start them, "
+    "`shardkeep forget` those that are gone, or overwrite or truncate the lost blocks";
 
 class SlotAssigner : Planning {
  public:
@@ -25,6 +28,8 @@ class SlotAssigner : Planning {
       const auto& [holder, incoming] = state.contents.slots[slot];
       if (incoming) {
         assign_moving(slot, holder, *incoming);
+      } else if (recalls_or_unparks(slot)) {
+        assignment_.awaited.set(slot);
       } else if (!state.vacant[slot]) {
         assign_settled(slot, holder);
       } else if (has_replacement(slot, Fitness::kPoor)) {
@@ -35,6 +40,34 @@ class SlotAssigner : Planning {
   }
 
  private:
+  // Whether a silent node of this slot might have something that the others cannot do without, or
+  // that a block still lacks. Such a node is never removed from the manifest (R13).
+  bool may_need_silent_node(int slot) const {
+    return state.needs_silent_nodes() || state.could_add[slot];
+  }
+
+  template <typename Predicate>
+  std::optional<int> find_parked(int slot, Predicate matches) const {
+    const wire::Slot& named = state.extent.slots(slot);
+    for (int i = 0; i < named.parked_size(); ++i) {
+      if (matches(NodeId{named.parked(i).node()})) return i;
+    }
+    return std::nullopt;
+  }
+
+  std::optional<int> returned_to(int slot) const {
+    return find_parked(slot, [this](NodeId node) {
+      return ctx.membership.is_up(node) && !ctx.health.is_banned(node);
+    });
+  }
+
+  bool recalls_or_unparks(int slot) {
+    if (state.extent.slots(slot).parked().empty() || !state.is_whole_inventory()) return false;
+    if (!may_need_silent_node(slot)) return change({.kind = Kind::kUnpark, .slot = slot});
+    const std::optional<int> returned = returned_to(slot);
+    return returned && change({.kind = Kind::kRecall, .slot = slot, .parked = returned});
+  }
+
   void assign_settled(int slot, const NodeInventory& holder) {
     if (holder.is_silent() && is_worth_waiting_for(holder)) {
       assignment_.awaited.set(slot);
@@ -117,9 +150,7 @@ class SlotAssigner : Planning {
       assignment_.awaited.set(slot);
     } else if (!incoming.is_listed()) {
       if (holder.is_listed()) assignment_.targets[slot] = &holder;
-      const bool may_go = !incoming.is_silent() || !state.needs_silent_nodes() ||
-                          (holder.is_silent() && is_short_of_slots());
-      if (may_go && end_move(slot, Kind::kCancel)) assignment_.awaited.set(slot);
+      if (cancels(slot, holder, incoming)) assignment_.awaited.set(slot);
     } else if (holder.is_listed() && (!goes_on || ctx.health.is_banned(incoming.node)) &&
                !state.holders_lack.fragment[slot]) {
       assignment_.targets[slot] = &holder;
@@ -131,14 +162,51 @@ class SlotAssigner : Planning {
         if (has_all) return void(end_move(slot, Kind::kRetire));
         plan.changes_after_tasks.push_back(
             {Kind::kRetire, state.id, slot, {}, incoming.incarnation});
+      } else if (needs_place(slot, incoming)) {
+        park(slot, holder);
       } else if (has_all && !state.extent.slots(slot).reversed()) {
         end_move(slot, Kind::kReverse);
       }
     }
   }
 
-  // Whether readable blocks need more slots than answer. A silent holder is then given up, even
-  // though it might bring back a lost block.
+  // For an incoming holder that is silent, or has no room for the slot.
+  bool cancels(int slot, const NodeInventory& holder, const NodeInventory& incoming) {
+    if (!incoming.is_silent() || !may_need_silent_node(slot)) return end_move(slot, Kind::kCancel);
+    if (state.needs_silent_nodes()) return needs_place(slot, holder) && park(slot, incoming);
+    // Every block can be rebuilt without it, so a full list must not hold up their repair.
+    return may_park(slot) ? park(slot, incoming) : end_move(slot, Kind::kCancel);
+  }
+
+  // Whether the slot needs the place of its silent node, beside this other one, for a third.
+  bool needs_place(int slot, const NodeInventory& other) const {
+    if (returned_to(slot)) return true;
+    if (other.is_silent()) return is_short_of_slots();
+    return !other.is_listed() || ctx.health.is_drained(other.node);
+  }
+
+  bool may_park(int slot) const { return state.extent.slots(slot).parked_size() < kMaxParked; }
+
+  // If the slot's list is full, only a node that has been forgotten or replaced makes room in it.
+  // A parked node that has returned makes room by itself.
+  bool park(int slot, const NodeInventory& silent) {
+    if (!state.is_whole_inventory()) return false;
+    std::optional<int> recalled;
+    if (!may_park(slot) && !(recalled = returned_to(slot))) {
+      const auto gone = find_parked(slot, [this](NodeId node) { return !is_member(node); });
+      if (gone) return change({.kind = Kind::kUnpark, .slot = slot, .parked = gone});
+      plan.blocked_reason = kTooManyParked;
+      return false;
+    }
+    // The member list may have it as up, and it must not be recalled at once.
+    ctx.health.ban(silent.node);
+    if (!end_move(slot, silent.is_incoming ? Kind::kCancel : Kind::kRetire, true)) return false;
+    return !recalled || change({.kind = Kind::kRecall, .slot = slot, .parked = recalled});
+  }
+
+  bool is_member(NodeId node) const { return ctx.membership.find(node) != nullptr; }
+
+  // Whether readable blocks need more slots than answer.
   bool is_short_of_slots() const {
     const auto answering =
         std::ranges::count_if(state.contents.slots, [](const SlotInventory& slot) {
@@ -152,10 +220,10 @@ class SlotAssigner : Planning {
     return !(holder.is_silent() ? state.incoming_could_add : state.incoming_lack.fragment)[slot];
   }
 
-  bool end_move(int slot, Kind kind) {
+  bool end_move(int slot, Kind kind, bool parks = false) {
     const Incarnation incarnation = state.contents.slots[slot].incoming->incarnation;
     return state.is_whole_inventory() &&
-           change({.kind = kind, .slot = slot, .incarnation = incarnation});
+           change({.kind = kind, .slot = slot, .incarnation = incarnation, .parks = parks});
   }
 
   bool change(SlotChange change) {

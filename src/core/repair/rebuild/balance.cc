@@ -108,7 +108,7 @@ class Balance : public Operation {
       uint32_t in_zone = 0;
       for (const wire::Slot& slot : extent.slots()) {
         const std::string& rack = slot.holder().rack();
-        if (rack == target.rack()) return false;
+        if (std::ranges::count(named_in(slot), target.rack(), &wire::Holder::rack) > 0) return false;
         if (rack != source.rack() && zone_of(rack) == zone_of(target.rack())) ++in_zone;
       }
       return in_zone < std::max(extent.code().bulk_parity(), 1U);
@@ -121,7 +121,7 @@ class Balance : public Operation {
     wire::Manifest after = view_.manifest();
     for (wire::Extent& extent : *after.mutable_extents()) {
       for (wire::Slot& slot : *extent.mutable_slots()) {
-        if (!extent.mark().closed() || slot.has_incoming()) continue;
+        if (!extent.mark().closed() || slot.has_incoming() || !slot.parked().empty()) continue;
         const bool on_source = slot.holder().node() == source_.node();
         if (!on_source && !(changes_rack && slot.holder().rack() == source_.rack())) continue;
         name_incoming(slot, on_source ? target_ : neighbour_of_target(), ctx_.runtime.random);
@@ -191,7 +191,7 @@ Pending leave_full_nodes(RepairContext& ctx, wire::SessionView view, const Loads
   bool is_settled = true;
   for (const wire::Extent& extent : view.manifest().extents()) {
     for (const wire::Slot& slot : extent.slots()) {
-      is_settled &= !slot.has_incoming();
+      is_settled &= !slot.has_incoming() && slot.parked().empty();
       const NodeId node{slot.holder().node()};
       const bool lacks = loads.contains(node) && loads.at(node).missing_bytes > 0;
       if (lacks && ctx.health.is_banned(node)) full.insert(node);

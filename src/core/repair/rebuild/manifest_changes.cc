@@ -28,8 +28,17 @@ bool is_same(const wire::Slot& a, const wire::Slot& b) {
   return a.SerializeAsString() == b.SerializeAsString();
 }
 
+// The slot gets another `move`, so that a swap that was planned before the node's return cannot
+// take effect once it has been parked again.
+void unpark(wire::Slot& slot, const SlotChange& change) {
+  if (change.kind == Kind::kRecall) *slot.mutable_incoming() = slot.parked(change.parked.value_or(0));
+  change.parked ? slot.mutable_parked()->DeleteSubrange(*change.parked, 1) : slot.clear_parked();
+  slot.set_move(slot.has_incoming() || !slot.parked().empty() ? slot.move() + 1 : 0);
+}
+
 void end_move(wire::Slot& slot, const SlotChange& change) {
-  if (change.kind == Kind::kVacate) return slot.Clear();
+  if (change.kind == Kind::kVacate) return slot.clear_holder();
+  if (change.kind == Kind::kRecall || change.kind == Kind::kUnpark) return unpark(slot, change);
   slot = unreversed(slot);
   if (change.kind != Kind::kCancel) {
     slot.mutable_holder()->Swap(slot.mutable_incoming());
@@ -37,8 +46,9 @@ void end_move(wire::Slot& slot, const SlotChange& change) {
   }
   slot.set_reversed(change.kind == Kind::kReverse);
   if (slot.reversed()) return;
+  if (change.parks) *slot.add_parked() = slot.incoming();
   slot.clear_incoming();
-  slot.clear_move();
+  if (slot.parked().empty()) slot.clear_move();
   slot.clear_balances();
 }
 

@@ -17,7 +17,8 @@ ExtentState::ExtentState(const Health& health, const ExtentInventory& contents,
       mark(mark) {
   for (int slot = 0; slot < width(); ++slot) {
     const auto& [holder, incoming] = contents.slots[slot];
-    silent[slot] = holder.is_silent() || (incoming && incoming->is_silent());
+    silent[slot] = holder.is_silent() || (incoming && incoming->is_silent()) ||
+                   !extent.slots(slot).parked().empty();
     vacant[slot] = is_vacant(extent.slots(slot));
     has_empty_holder |= !vacant[slot] && !holder.is_silent() && !holder.is_listed();
     staying[slot] = !incoming && holder.is_listed() && !is_leaving(health, holder.node);
@@ -51,7 +52,9 @@ void ExtentState::add(const ListedRecord& record) {
     return;
   }
   most_wanted = std::max(most_wanted, live->wanted);
-  if (live->missing() > 0) incoming_could_add |= ~record.incoming.fragment;
+  if (live->missing() <= 0) return;
+  incoming_could_add |= ~record.incoming.fragment;
+  could_add |= ~live->held;
 }
 
 size_t ExtentState::headers_wanted() const {

@@ -30,7 +30,7 @@ struct ExtentState {
   const bool is_open;
   const wire::Mark& mark;
 
-  SlotMask silent;   // A node of the slot did not answer.
+  SlotMask silent;   // A node of the slot did not answer, or is parked and was not asked.
   SlotMask staying;  // The holder has answered, and is neither drained nor flapping.
   SlotMask vacant;
   bool has_empty_holder = false;  // It has answered that it does not have its slot.
@@ -48,6 +48,7 @@ struct ExtentState {
   ListedRecord::Slots incoming_lack;
   // The incoming holder lacks its fragment of a readable block that has fewer than n.
   SlotMask incoming_could_add;
+  SlotMask could_add;  // The same, for all the slot's nodes that have answered.
   // Without any one of these slots, some record would lack a fragment or a copy of its header.
   SlotMask indispensable;
 

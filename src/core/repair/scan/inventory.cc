@@ -91,7 +91,9 @@ class TakeInventory : public Operation {
     list.mutable_slot()->set_slot(asked->contents.slot);
     list.set_from(from);
     list.set_stamp(listing_.stamp);
-    list.set_verify(listing_.verify);
+    // One of a slot's nodes is given up on the strength of another's listing (R13).
+    const wire::Slot& named = asked->extent.extent.slots(asked->contents.slot);
+    list.set_verify(listing_.verify || named_in(named).size() > 1);
     list.set_recoveries(recoveries_);
     call(asked, request, [=, this](wire::Reply& reply) {
       if (reply.status() == wire::Reply::NO_SLOT)
