@@ -56,7 +56,7 @@ struct RepairPlan {
   Loads loads;
   uint64_t bytes_left = 0;
   bool has_orphans = false;  // Some records are outside the log, but may still enter it.
-  bool unsure = false;       // A holder is silent, but not known to be down.
+  bool unsure = false;       // The member list and a holder's answer, or its silence, disagree.
   std::optional<Time> grace_ends;
   std::string blocked_reason;  // In words, for an operator.
 };

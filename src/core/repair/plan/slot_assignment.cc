@@ -26,6 +26,7 @@ class SlotAssigner : Planning {
   SlotAssignment assignment() && {
     for (int slot = 0; slot < state.width(); ++slot) {
       const auto& [holder, incoming] = state.contents.slots[slot];
+      plan.unsure |= may_die_unnoticed(holder) || (incoming && may_die_unnoticed(*incoming));
       if (incoming) {
         assign_moving(slot, holder, *incoming);
       } else if (recalls_or_unparks(slot)) {
@@ -40,6 +41,12 @@ class SlotAssigner : Planning {
   }
 
  private:
+  // It has answered, although the member list has it as down. If it fails now, the list does not
+  // change, and so nothing would start another pass.
+  bool may_die_unnoticed(const NodeInventory& answer) const {
+    return answer.is_listed() && !ctx.membership.is_up(answer.node);
+  }
+
   // Whether a silent node of this slot might have something that the others cannot do without, or
   // that a block still lacks. Such a node is never removed from the manifest (R13).
   bool may_need_silent_node(int slot) const {
