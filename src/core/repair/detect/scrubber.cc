@@ -5,7 +5,21 @@
 namespace shardkeep::repair {
 
 Scrubber::Scrubber(Runtime& runtime, Storage& store) : runtime_(runtime), store_(store) {
-  step_after(kScrubRoundPause);
+  is_partial_round_ = begin_anywhere();
+  step_after(is_partial_round_ ? kScrubPause : kScrubRoundPause);
+}
+
+// A process does not know how far the last one got. If each began at the first fragment, a node
+// that restarts often would never reach the later ones. Returns false if the store is empty.
+bool Scrubber::begin_anywhere() {
+  std::vector<HoldingKey> keys;
+  for (const auto& [session, held] : store_.sessions())
+    keys.insert(keys.end(), held.begin(), held.end());
+  if (keys.empty()) return false;
+  key_ = keys[runtime_.random.below(keys.size())];
+  if (const auto last = store_.find(key_)->last_record())
+    record_ = {static_cast<uint32_t>(runtime_.random.below(uint64_t{last->number} + 1))};
+  return true;
 }
 
 void Scrubber::step_after(Duration pause) {
@@ -29,9 +43,10 @@ void Scrubber::step() {
       bytes_since_pause_ += scrub(key_, record_, at->fragment_bytes);
     }
   }
-  runtime_.counters.add("scrub.rounds");
   key_ = {};
   record_ = {};
+  if (std::exchange(is_partial_round_, false)) return step_after(kScrubPause);
+  runtime_.counters.add("scrub.rounds");
   step_after(kScrubRoundPause);
 }
 

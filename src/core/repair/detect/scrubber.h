@@ -11,6 +11,7 @@ class Scrubber {
   Scrubber(Runtime& runtime, Storage& store);
 
  private:
+  bool begin_anywhere();
   void step_after(Duration pause);
   void step_when_idle();
   void step();
@@ -20,6 +21,7 @@ class Scrubber {
   Storage& store_;
   HoldingKey key_;  // Where the next step begins.
   RecordId record_;
+  bool is_partial_round_ = false;  // It did not begin at the first fragment.
   size_t bytes_since_pause_ = 0;
   Pending timer_;
 };
