@@ -7,6 +7,20 @@
 #include "core/stripe/scatter.h"
 
 namespace shardkeep {
+namespace {
+
+std::set<uint64_t> named_without_contact(const wire::SessionView& view) {
+  std::set<uint64_t> nodes;
+  for (const wire::Extent& extent : view.manifest().extents()) {
+    for (const wire::Slot& slot : extent.slots()) {
+      for (const wire::Holder* named : named_in(slot)) nodes.insert(named->node());
+    }
+  }
+  for (const wire::Contact& contact : view.contacts()) nodes.erase(contact.node());
+  return nodes;
+}
+
+}  // namespace
 
 std::vector<Version> Log::advance(const LogEnd& end) {
   // A view that was read before this handle dropped an extent must not bring it back, because it
@@ -44,6 +58,11 @@ void Log::update_holders(const wire::SessionView& newer) {
     const wire::Extent* same = find_extent(newer.manifest(), ExtentId{extent.id()});
     // The slots of the extent that this log takes as open are its voters, so they must not change.
     if (same && extent.mark().closed()) *extent.mutable_slots() = same->slots();
+  }
+  // A view has no contact for a holder that is no longer a member. Nobody vouches for such a node.
+  const std::set<uint64_t> gone = named_without_contact(newer);
+  for (wire::Contact& contact : *view_.mutable_contacts()) {
+    if (gone.contains(contact.node())) contact.set_presumed_dead(true);
   }
   for (const wire::Contact& contact : newer.contacts()) {
     auto& contacts = *view_.mutable_contacts();
