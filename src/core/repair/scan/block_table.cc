@@ -1,5 +1,6 @@
 #include "core/repair/scan/block_table.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -23,8 +24,12 @@ void BlockTable::learn_older(ExtentId extent, const wire::RecordHeader& header) 
   if (!header.has_block() || header.block().index() >= size_) return;
   Entry& entry = entries_[header.block().index()];
   if (entry.has_record) return;
-  set_record(entry, extent, header.number(), !has_gap_);
+  set_record(entry, extent, header.number(), header.block().index() < hidden_from_.value_or(UINT32_MAX));
   if (header.block().tier() == wire::RecordHeader::BULK) entry.bulk = true;
+}
+
+void BlockTable::note_gap(uint32_t lowest_block) {
+  hidden_from_ = std::min(lowest_block, hidden_from_.value_or(lowest_block));
 }
 
 void BlockTable::learn_newer(ExtentId extent, const wire::RecordHeader& header) {

@@ -32,12 +32,12 @@ class BlockTable {
   // These take records that are in the log.
   void learn_older(ExtentId extent, const wire::RecordHeader& header);
   void learn_newer(ExtentId extent, const wire::RecordHeader& header);
-  // Notes that the next older record is missing. It may have overwritten any block that is learned
-  // after this.
-  void note_gap() { has_gap_ = true; }
-  bool has_gap() const { return has_gap_; }
-  // The blocks whose current record is unknown, because of a gap.
-  uint32_t untraced_blocks() const { return has_gap_ ? size_ - certain_blocks_ : 0; }
+  // Notes that the next older record is missing. It may have overwritten any block from
+  // `lowest_block` on that is learned after this.
+  void note_gap(uint32_t lowest_block);
+  bool has_gap() const { return hidden_from_.has_value(); }
+  // The blocks that have no record, or whose current one may be in a gap.
+  uint32_t untraced_blocks() const { return size_ - certain_blocks_; }
 
   // The latest record known for the block.
   std::optional<Place> place_of(uint32_t index) const;
@@ -68,7 +68,7 @@ class BlockTable {
   uint32_t size_ = 0;
   SparseArray<Entry, 512> entries_;
   std::vector<ExtentId> extents_;
-  bool has_gap_ = false;
+  std::optional<uint32_t> hidden_from_;  // The lowest block that a gap may have written.
   uint32_t certain_blocks_ = 0;
   BlockCounts counts_;
 };

@@ -101,11 +101,11 @@ Pending learn_older(RepairContext& ctx, LogSummary& summary, const Inventory& in
     for (size_t i = step.begin; i < step.end; ++i) {
       const ListedRecord record = contents.at(contents.size() - 1 - i);
       if (!contents.runs.includes(mark, record.id)) continue;
-      if (record.id.number + 1 != learned_from) summary.blocks.note_gap();
+      if (record.id.number + 1 != learned_from) summary.blocks.note_gap(mark.unchanged_below());
       learned_from = record.id.number;
       summary.blocks.learn_older(ExtentId{contents.extent.id()}, *record.header);
     }
-    if (step.ends_list && learned_from > 0) summary.blocks.note_gap();
+    if (step.ends_list && learned_from > 0) summary.blocks.note_gap(mark.unchanged_below());
   };
   return in_steps(ctx.runtime.clock, std::move(sizes), work, std::move(done));
 }

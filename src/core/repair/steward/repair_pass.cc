@@ -208,8 +208,11 @@ void RepairPass::note_plan() {
     return;
   }
   repair_state_.blocks = table.counts();
-  repair_state_.untraced_blocks = table.untraced_blocks();
-  repair_state_.lost_blocks = table.untraced_blocks() + table.counts().lost;
+  // Only a recovery leaves a block without any record (R8). In any other session, such a block was
+  // written again after the scan's mark, and its old extent has been dropped.
+  const bool may_lack_records = table.has_gap() || scan_->view().manifest().recoveries() > 0;
+  repair_state_.untraced_blocks = may_lack_records ? table.untraced_blocks() : 0;
+  repair_state_.lost_blocks = repair_state_.untraced_blocks + table.counts().lost;
 }
 
 std::optional<Time> RepairPass::expiry() const {
