@@ -50,6 +50,7 @@ void Sources::note(Holder& holder, const wire::Reply& reply) {
     case wire::Reply::NO_FRAGMENT:
     case wire::Reply::NO_SLOT:
     case wire::Reply::CORRUPT:
+    case wire::Reply::INVALID:  // Its fragment is shorter than the header says.
       holder.has = Has::kNo;
       break;
     default:
