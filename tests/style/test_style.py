@@ -37,7 +37,9 @@ PARTS = {
     "core/repair/detect": {"damage_reporter", "loss_notes", "orphan_sweeper", "scrubber"},
     "core/repair/scan": {"log_summary", "extent_state"},
     "core/repair/plan": {"repair_plan", "slot_assignment", "task_list"},
-    "core/repair/rebuild": {"rebuilder", "repair_tasks", "manifest_changes", "trim", "balance"},
+    "core/repair/rebuild": {
+        *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones")
+    },
     "core/repair/steward": {"steward", "safety", "readiness"},
     "core/repair/eviction": {"evictor"},
 }

@@ -8,6 +8,7 @@
 #include "core/repair/rebuild/balance.h"
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/rebuild/trim.h"
+#include "core/repair/rebuild/zones.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
@@ -315,9 +316,29 @@ void RepairPass::end_at_rest() {
     return retry_after_backoff();
   }
   schedule_.on_progress();
-  if (repair_state_.is_well() && schedule_.is_routine_due(began_) && !ctx_.settings().paused())
-    return rebalance();
-  end();
+  if (!repair_state_.is_well() || ctx_.settings().paused()) return end();
+  if (!could_spread(ctx_, scan_->view().manifest())) {
+    repair_state_.spreadings = 0;
+  } else if (repair_state_.spreadings == 0 || repair_state_.spread_again_at <= ctx_.now()) {
+    return spread();
+  } else {
+    schedule_.full_pass_by(repair_state_.spread_again_at);
+  }
+  schedule_.is_routine_due(began_) ? rebalance() : end();
+}
+
+// The other zones may be full, and a roll may crowd a zone again, so further tries come ever later.
+void RepairPass::spread() {
+  repair_state_.spread_again_at = ctx_.now() + kSpreadBackoff.delay(repair_state_.spreadings++);
+  schedule_.full_pass_by(repair_state_.spread_again_at);
+  set_deadline([this] { end(); });
+  step_ = spread_over_zones(ctx_, scan_->view(), plan_.loads,
+                            [this] { schedule_.is_routine_due(began_) && !has_changed() ? rebalance() : end(); });
+}
+
+bool RepairPass::has_changed() const {
+  const ManifestRead* read = ctx_.cache.find(scan_->view().manifest().name());
+  return !read || read->changed_at != scan_->view().revision();
 }
 
 void RepairPass::rebalance() {

@@ -36,6 +36,8 @@ class RepairPass : public Operation {
   void send_tasks();
   void end_after_tasks();
   void end_at_rest();
+  void spread();
+  bool has_changed() const;
   void rebalance();
   void find_free_memory();
   void retry_after_backoff();

@@ -42,6 +42,9 @@ struct SessionRepairState {
 
   PassSchedule schedule;
   int rolls_in_a_row = 0;  // How many of the latest full passes have tried to roll.
+  // The tries to spread it over the zones since that was last found needless, and when the next is.
+  int spreadings = 0;
+  Time spread_again_at{};
 
   // Kept only while the session is being written.
   std::optional<ScanCursor> cursor;

@@ -1,0 +1,172 @@
+#include "core/repair/rebuild/zones.h"
+
+#include <algorithm>
+
+#include "core/placement/room.h"
+#include "core/repair/context/questions.h"
+#include "core/repair/rebuild/manifest_changes.h"
+#include "core/repair/tuning.h"
+
+namespace shardkeep::repair {
+namespace {
+
+// How one extent lies in the zones. Each move that it allows takes a slot out of a zone that is
+// beyond the limit, and into one that stays within it, so such moves cannot go on for ever.
+class ZoneUse {
+ public:
+  ZoneUse(const Topology& topology, const wire::Extent& extent)
+      : topology_(topology), extent_(extent), limit_(std::max(extent.code().bulk_parity(), 1U)) {
+    for (int slot = 0; slot < extent.slots_size(); ++slot) {
+      if (const auto zone = zone_of(slot)) ++slots_in_[*zone];
+    }
+  }
+
+  // High slots go first, because they have the fewest fragments. The extra ones go last: if a zone
+  // must stay crowded, then by a slot that rarely has any.
+  std::optional<int> slot_to_move() const {
+    const int width = extent_.slots_size();
+    const int usual = width - static_cast<int>(extent_.code().extra_slots());
+    for (int i = 1; i <= width; ++i) {
+      const int slot = (usual - i + width) % width;
+      const auto zone = zone_of(slot);
+      if (zone && slots_in_.at(*zone) > limit_ && named_in(extent_.slots(slot)).size() == 1)
+        return slot;
+    }
+    return std::nullopt;
+  }
+
+  bool could_use(const Rack& rack) const {
+    const auto zone = slots_in_.find(rack.zone);
+    return (zone == slots_in_.end() || zone->second < limit_) &&
+           std::ranges::none_of(extent_.slots(), [&](const wire::Slot& slot) {
+             return std::ranges::count(named_in(slot), rack.name, &wire::Holder::rack) > 0;
+           });
+  }
+
+ private:
+  // Where the slot is, or is about to be.
+  std::optional<size_t> zone_of(int slot) const {
+    const wire::Slot& named = extent_.slots(slot);
+    const bool moves = named.has_incoming() && !named.reversed();
+    const auto rack = topology_.index_of((moves ? named.incoming() : named.holder()).rack());
+    return rack ? std::optional(topology_.racks()[*rack].zone) : std::nullopt;
+  }
+
+  const Topology& topology_;
+  const wire::Extent& extent_;
+  const uint32_t limit_;
+  std::map<size_t, uint32_t> slots_in_;
+};
+
+struct Target {
+  const Rack* rack = nullptr;
+  NodeId node{};
+};
+
+// One good node in each of some racks that a crowded extent could use.
+std::vector<Target> draw_targets(RepairContext& ctx, const Topology& topology,
+                                 const wire::Manifest& manifest, uint64_t salt) {
+  std::vector<ZoneUse> crowded;
+  for (const wire::Extent& extent : manifest.extents()) {
+    if (ZoneUse use(topology, extent); use.slot_to_move()) crowded.push_back(std::move(use));
+  }
+  if (crowded.empty()) return {};
+  const FitnessOf if_good = [&](const Rack&, NodeId node) {
+    return ctx.health.fitness_for_repair(node) == Fitness::kGood ? Fitness::kGood : Fitness::kOut;
+  };
+  std::vector<Target> targets;
+  const std::vector<Rack>& racks = topology.racks();
+  for (size_t i = 0; i < racks.size() && std::ssize(targets) < kBalanceCandidates; ++i) {
+    const Rack& rack = racks[(salt % racks.size() + i) % racks.size()];
+    if (std::ranges::none_of(crowded, [&](auto& use) { return use.could_use(rack); })) continue;
+    const std::vector<NodeId> nodes = candidates_in(rack, if_good, salt);
+    if (!nodes.empty()) targets.push_back({&rack, nodes.front()});
+  }
+  return targets;
+}
+
+class SpreadOverZones : public Operation {
+ public:
+  SpreadOverZones(RepairContext& ctx, wire::SessionView view, const Loads& loads,
+                  std::function<void()> done)
+      : ctx_(ctx),
+        topology_(ctx.health.topology()),
+        view_(std::move(view)),
+        targets_(draw_targets(ctx, *topology_, view_.manifest(), ctx.runtime.random.next())),
+        done_(std::move(done)) {
+    uint64_t most_bytes = 0;
+    for (const auto& [node, load] : loads) most_bytes = std::max(most_bytes, load.bytes);
+    std::set<NodeId> nodes;
+    for (const Target& target : targets_) nodes.insert(target.node);
+    step_ = ask_free_memory(ctx, nodes, [this, most_bytes](const FreeMemoryByNode& free_memory) {
+      on_free_memory(free_memory, most_bytes);
+    });
+  }
+
+ private:
+  // A target must have room for new data afterwards, so that its reserve is left for repair.
+  void on_free_memory(const FreeMemoryByNode& free_memory, uint64_t most_bytes) {
+    std::erase_if(targets_, [&](const Target& target) {
+      const KnownMember* known = ctx_.membership.find(target.node);
+      const auto free = free_memory.find(target.node);
+      return !known || free == free_memory.end() || free->second.bytes < most_bytes ||
+             !has_room(free->second.bytes - most_bytes, known->member().capacity_bytes());
+    });
+    const ZoneUse open(*topology_, open_extent(view_.manifest()));
+    if (!open.slot_to_move() || !target_for(open)) return begin_moves();
+    step_ = roll(ctx_, view_, {}, {}, [this](const Status& status) {
+      const ManifestRead* read = ctx_.cache.find(view_.manifest().name());
+      if (status && read && read->manifest && read->manifest->id() == view_.manifest().id())
+        view_ = view_of(ctx_, *read);
+      begin_moves();
+    });
+  }
+
+  // The first that will do, so that all extents move to the same few racks.
+  const KnownMember* target_for(const ZoneUse& use) const {
+    const auto found = std::ranges::find_if(
+        targets_, [&](const Target& target) { return use.could_use(*target.rack); });
+    return found == targets_.end() ? nullptr : ctx_.membership.find(found->node);
+  }
+
+  void begin_moves() {
+    wire::Manifest after = view_.manifest();
+    bool has_moves = false;
+    for (wire::Extent& extent : *after.mutable_extents()) {
+      while (extent.mark().closed() && begin_a_move(extent)) has_moves = true;
+    }
+    if (!has_moves) return finish(done_);
+    ctx_.runtime.counters.add("repair.spreadings");
+    step_ = swap_slots(ctx_, view_.manifest(), after, {}, [this](const Status&) { finish(done_); });
+  }
+
+  bool begin_a_move(wire::Extent& extent) {
+    const ZoneUse use(*topology_, extent);
+    const std::optional<int> slot = use.slot_to_move();
+    const KnownMember* target = slot ? target_for(use) : nullptr;
+    if (!target) return false;
+    name_incoming(*extent.mutable_slots(*slot), target->member(), ctx_.runtime.random);
+    extent.mutable_slots(*slot)->set_balances(true);
+    return true;
+  }
+
+  RepairContext& ctx_;
+  const std::shared_ptr<const Topology> topology_;
+  wire::SessionView view_;
+  std::vector<Target> targets_;
+  std::function<void()> done_;
+  Pending step_;
+};
+
+}  // namespace
+
+bool could_spread(RepairContext& ctx, const wire::Manifest& manifest) {
+  return !draw_targets(ctx, *ctx.health.topology(), manifest, 0).empty();
+}
+
+Pending spread_over_zones(RepairContext& ctx, wire::SessionView view, const Loads& loads,
+                          std::function<void()> done) {
+  return std::make_unique<SpreadOverZones>(ctx, std::move(view), loads, std::move(done));
+}
+
+}  // namespace shardkeep::repair

@@ -1,0 +1,18 @@
+// Spreads a session over the zones again. Placement crowds a zone when it has no other racks, and
+// a node's zone may change at a restart. The loss of a crowded zone could then lose blocks.
+#pragma once
+
+#include "core/repair/plan/repair_plan.h"
+
+namespace shardkeep::repair {
+
+// Whether some extent has more slots in one zone than its bulk blocks can lose, and a good rack in
+// another zone could take one of them.
+bool could_spread(RepairContext& ctx, const wire::Manifest& manifest);
+
+// Rolls the open extent if it is such an extent, and begins moves in the sealed ones, as far as
+// those racks have room. The session must need no repair, and `loads` must come from a full scan.
+[[nodiscard]] Pending spread_over_zones(RepairContext& ctx, wire::SessionView view,
+                                        const Loads& loads, std::function<void()> done);
+
+}  // namespace shardkeep::repair
