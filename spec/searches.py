@@ -110,6 +110,7 @@ AS_BUILT = [
     freeing("as built: a trim and a move", "Trim", "Replace", "Inspect", "Fail", AS_BUILT=1),
     freeing("as built: two moves", "Replace", "Replace", "Abandon", "Collect", AS_BUILT=1),
 ]
+PARKING = Search("silent nodes make way in a slot", "parking.pml", {})
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {})
@@ -149,6 +150,7 @@ QUICK = [
     TRIM_MOVE,
     MOVES,
     COLLECT,
+    PARKING,
     WITNESS,
 ]
 
@@ -208,6 +210,8 @@ PLANTED = [
     COLLECT.planted("BUG_COPY_BEFORE_NAMING", "a fragment is rebuilt before it is named"),
     COLLECT.planted("BUG_PROOF_OUTLIVES_ADOPTION", "an old proof frees a slot that has come since"),
     MOVES.planted("BUG_RETIRE_COMPARES_NODE_ONLY", "the second swap checks only who is incoming"),
+    PARKING.planted("BUG_SILENT_NODE_IS_DROPPED", "a silent node that makes way is dropped"),
+    PARKING.planted("BUG_LISTING_DOES_NOT_VERIFY", "a move ends on the word of a corrupt copy"),
     WITNESS.planted("BUG_ANY_ARENA_WILL_DO", "a witness matches any arena"),
     WITNESS.planted("BUG_ONLY_THE_FINISHED_DIGEST_MATCHES", "a half-made change voids the witness"),
     WITNESS.planted("BUG_DIGEST_BEFORE_INCARNATION", "the witness takes the old arena's digest"),

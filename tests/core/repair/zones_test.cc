@@ -1,0 +1,79 @@
+// Sessions are spread over the zones again once there are racks for it, and not otherwise.
+#include "tests/core/repair/rig.h"
+#include "wire/extent.h"
+
+namespace shardkeep::sim {
+namespace {
+
+// Sixteen racks in four zones, so that each zone has more slots than a bulk block can lose.
+class CrowdedZones : public RepairTest {
+ protected:
+  void SetUp() override {
+    start({.racks = 16, .zones = 4, .limits = {.extent_records = 3}});
+    leave("s", 2, 3);
+    run_for(10s);
+    before = manifest("s").SerializeAsString();
+  }
+
+  std::vector<Node*> add_four_zones() {
+    std::vector<Node*> added;
+    for (int rack = 0; rack < 8; ++rack) {
+      added.push_back(&cluster().add_node("new-" + std::to_string(rack),
+                                          "new-zone-" + std::to_string(rack / 2)));
+    }
+    return added;
+  }
+
+  int most_slots_in_a_zone(const std::string& session = "s") {
+    int most = 0;
+    const wire::Manifest now = manifest(session);
+    for (const wire::Extent& extent : now.extents()) {
+      std::map<std::string, int> slots;
+      for (const Node* node : holders_of(cluster(), extent))
+        most = std::max(most, ++slots[node->zone()]);
+    }
+    return most;
+  }
+
+  std::string before;
+};
+
+TEST_F(CrowdedZones, NothingMovesWhileNoZoneCouldTakeASlot) {
+  run_for(1h);
+  EXPECT_EQ(manifest("s").SerializeAsString(), before);
+}
+
+TEST_F(CrowdedZones, EveryExtentIsSpreadOnceZonesHaveBeenAdded) {
+  ASSERT_EQ(most_slots_in_a_zone(), 4);
+  add_four_zones();
+  run_for(5min);
+  EXPECT_EQ(most_slots_in_a_zone(), 2);
+  EXPECT_TRUE(is_whole("s"));
+  for (Node& node : cluster().nodes()) {
+    if (node.zone() == "zone-0") node.power_off();
+  }
+  expect_intact("s");
+}
+
+TEST_F(CrowdedZones, NothingMovesToZonesThatHaveNoRoomUntilTheyHaveSome) {
+  ScriptedSession large = fill("large", 0, 0);
+  ASSERT_TRUE(large.append(text_of("x", 512 * kKiB)).ok());  // In fragments of 64 KiB.
+  const std::string placed = manifest("large").SerializeAsString();
+  const std::vector<Node*> added = add_four_zones();
+  const auto resize = [&](size_t bytes) {
+    for (Node* node : added) {
+      node->crash();
+      node->set_memory(Memory(bytes));
+      node->start();
+    }
+  };
+  resize(64 * kKiB);
+  run_for(1h);
+  EXPECT_EQ(manifest("large").SerializeAsString(), placed);
+  resize(cluster().shape().arena_bytes);
+  run_for(30min);
+  EXPECT_EQ(most_slots_in_a_zone("large"), 2);
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
