@@ -10,6 +10,7 @@
 
 #include "sim/campaign/campaign.h"
 #include "sim/campaign/rare_branches.h"
+#include "sim/histories/run.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -29,8 +30,8 @@ void print(const Totals& counters) {
   for (const auto& [name, value] : counters) fmt::print("{:>14} {}\n", value, name);
 }
 
-int replay(uint64_t seed, bool trace, bool show_counters) {
-  const RunResult result = run_seed(seed, trace ? &std::cout : nullptr);
+int replay(const Campaign& campaign, uint64_t seed, bool show_counters) {
+  const RunResult result = campaign.run(seed);
   if (show_counters) print(result.counters);
   fmt::print("seed {} {}\n", seed,
              result.violation.empty() ? "passes" : "fails: " + result.violation);
@@ -46,7 +47,7 @@ int sweep(const Campaign& campaign, bool show_counters, bool require_rare_branch
              result.seeds_run, campaign.first_seed, result.failures,
              result.counters["sim.seconds"] / 3600, elapsed.count(), campaign.jobs);
   if (result.failures > 0) {
-    fmt::print("Replay one with: shardkeep-sim --seed N --trace\n");
+    fmt::print("Replay one with --seed N --trace\n");
     return 1;
   }
   int status = 0;
@@ -68,6 +69,8 @@ int main(int argc, char** argv) {
   bool trace = false;
   bool counters = false;
   bool rare_branches = false;
+  bool runs_histories = false;
+  histories::Options options;
 
   CLI::App app("Runs shardkeep through random faults in virtual time, and checks its promises.");
   auto* one = app.add_option("--seed", seed, "Replay this one seed");
@@ -79,9 +82,19 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_flag("--counters", counters, "Print how often each counted branch was taken");
   app.add_flag("--require-rare-branches", rare_branches, "Fail unless all of them were reached");
+  auto* long_ones =
+      app.add_flag("--histories", runs_histories, "Run histories that go on after losses");
+  app.add_option("--ignore", options.ignored, "Kinds of violation to pass over")
+      ->delimiter(',')
+      ->needs(long_ones);
   CLI11_PARSE(app, argc, argv);
 
+  options.tells_story = trace;
+  campaign.run = [&](uint64_t number) {
+    return runs_histories ? histories::run_history(number, options)
+                          : run_seed(number, trace ? &std::cout : nullptr);
+  };
   keep_freed_memory();
   spdlog::set_level(spdlog::level::off);
-  return *one ? replay(seed, trace, counters) : sweep(campaign, counters, rare_branches);
+  return *one ? replay(campaign, seed, counters) : sweep(campaign, counters, rare_branches);
 }

@@ -61,7 +61,7 @@ void work(const Campaign& campaign, SharedProgress& progress, SharedProgress::Wo
     if (number >= campaign.seeds) return;
     worker.seed = campaign.first_seed + number;
     alarm(kWatchdogSeconds);
-    const RunResult result = run_seed(worker.seed);
+    const RunResult result = campaign.run(worker.seed);
     if (!result.violation.empty()) report(progress, worker.seed, result.violation);
     for (const auto& [name, value] : result.counters) add(worker, name, value);
     const uint64_t ended = ++progress.ended;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "sim/campaign/run.h"
 
@@ -13,6 +14,7 @@ struct Campaign {
   uint64_t seeds = 1;
   unsigned jobs = 1;
   uint64_t max_failures = 10;  // Then no more seeds are begun.
+  std::function<RunResult(uint64_t seed)> run = [](uint64_t seed) { return run_seed(seed); };
 };
 
 struct CampaignResult {

@@ -14,7 +14,7 @@ target_sources(planted_scenarios INTERFACE
   $<TARGET_OBJECTS:scenarios_test> $<TARGET_OBJECTS:repair_test>)
 target_link_libraries(planted_scenarios INTERFACE sim_campaign GTest::gmock_main)
 add_library(planted_campaign OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/sim/main.cc)
-target_link_libraries(planted_campaign PUBLIC sim_campaign CLI11::CLI11)
+target_link_libraries(planted_campaign PUBLIC sim_histories CLI11::CLI11)
 
 # `catcher` is "campaign", for its first 2,000 seeds, or the name of a scenario.
 function(plant name catcher file old new)

@@ -1,0 +1,85 @@
+#include "sim/histories/holdings.h"
+
+#include "coding/checksum.h"
+#include "core/paxos/mark.h"
+#include "core/store/format.h"
+#include "wire/extent.h"
+
+namespace shardkeep::sim::histories {
+
+Holdings::Holdings(Cluster& cluster, const wire::Manifest& manifest,
+                   const std::function<bool(Node&)>& counts) {
+  std::map<uint64_t, const wire::Extent*> extents;
+  for (const auto* list : {&manifest.extents(), &manifest.successors()}) {
+    for (const wire::Extent& extent : *list) extents[extent.id()] = &extent;
+  }
+  std::map<uint64_t, wire::Mark> marks;
+  std::map<uint64_t, int> voters;
+  for (Node& node : cluster.nodes()) {
+    if (!counts(node) || !check_label(node.memory())) continue;
+    scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
+      if (!extents.contains(entry.extent())) return;
+      const wire::Extent& extent = *extents[entry.extent()];
+      const wire::Slot& slot = extent.slots(entry.slot());
+      if (!names(slot, node.id())) return;
+      const auto record = [&](RecordId id) -> Record& {
+        Record& found = records[{extent.position(), id, extent.id()}];
+        found.k = extent.code().k();
+        return found;
+      };
+      if (entry.has_holding()) {
+        voters[extent.id()] += slot.holder().incarnation() == raw(node.incarnation());
+        const wire::Mark& mark = entry.holding().vote().mark();
+        if (length_of(mark) > length_of(marks[extent.id()])) marks[extent.id()] = mark;
+      } else if (entry.has_header()) {
+        record(id_of(entry.header())).header = entry.header();
+        record(id_of(entry.header())).header_slots.insert(entry.slot());
+      } else if (entry.has_fragment()) {
+        const wire::StoredFragment& stored = entry.fragment();
+        const RecordId id = id_of(stored.record());
+        const ByteView bytes = node.memory().subspan(stored.offset(), stored.size());
+        if (stored.checksum() == fragment_checksum(ExtentId{extent.id()}, entry.slot(), id, bytes))
+          record(id).slots.insert(entry.slot());
+      }
+    });
+  }
+  const wire::Extent& open = open_extent(manifest);
+  spare_votes = least_spare_votes = voters[open.id()] - majority_of(open);
+  for (const auto& [id, extent] : extents) {
+    if (extent->position() > open.position())
+      least_spare_votes = std::min(least_spare_votes, voters[id] - majority_of(*extent));
+    const wire::Mark& mark = extent->mark().closed() ? extent->mark() : marks[id];
+    wire::Run run = mark.last_run();  // A header that is missing also cuts the chain of runs.
+    for (uint32_t number = length_of(mark); number-- > 0;) {
+      const auto found = records.find({extent->position(), {number, Ballot{run.ballot()}}, id});
+      if (found == records.end() || !found->second.header) {
+        gaps.push_back({{extent->position(), number}, mark.unchanged_below()});
+        break;
+      }
+      found->second.is_logged = true;
+      found->second.lowest_block = mark.unchanged_below();
+      if (number == run.start()) run = found->second.header->previous_run();
+    }
+  }
+}
+
+int Holdings::margin(uint32_t index, const std::string& text) const {
+  int least = kMaxSlots;
+  for (auto at = records.rbegin(); at != records.rend(); ++at) {
+    const auto& [key, record] = *at;
+    if (record.is_logged && index >= record.lowest_block)
+      least = std::min<int>(least, record.header_slots.size() - 1);
+    if (!record.is_logged || !record.header->has_block()) continue;
+    const auto& block = record.header->block();
+    if (block.index() != index || block.checksum() != checksum(std::as_bytes(std::span(text))))
+      continue;
+    const LogPlace place{std::get<0>(key), std::get<1>(key).number};
+    for (const Gap& gap : gaps) {
+      if (index >= gap.lowest_block && place <= gap.last) return -1;
+    }
+    return text.empty() ? least : std::min<int>(least, std::ssize(record.slots) - record.k);
+  }
+  return -1;
+}
+
+}  // namespace shardkeep::sim::histories

@@ -1,0 +1,29 @@
+// What some of the nodes hold of one session, read from their arenas.
+#pragma once
+
+#include "core/session/records/log.h"
+#include "sim/cluster/cluster.h"
+
+namespace shardkeep::sim::histories {
+
+struct Holdings {
+  Holdings(Cluster& cluster, const wire::Manifest& manifest,
+           const std::function<bool(Node&)>& counts);
+
+  // How many fragments the block has beyond k. Negative if it cannot be read from these nodes.
+  int margin(uint32_t index, const std::string& text) const;
+
+  struct Record {
+    std::optional<wire::RecordHeader> header;
+    std::set<uint32_t> slots, header_slots;
+    int k = 0;
+    bool is_logged = false;
+    uint32_t lowest_block = 0;  // Without its header, the blocks from here on may be hidden.
+  };
+  std::map<std::tuple<uint64_t, RecordId, uint64_t>, Record> records;
+  std::vector<Gap> gaps;
+  int spare_votes = 0;        // Of the open extent.
+  int least_spare_votes = 0;  // Of that and its reserved successors.
+};
+
+}  // namespace shardkeep::sim::histories

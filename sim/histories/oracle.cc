@@ -1,0 +1,190 @@
+// Judges answers. No fault excuses one by itself: what counts is what the arenas of that block's
+// own holders contain.
+#include "core/placement/code.h"
+#include "sim/campaign/redundancy.h"
+#include "sim/histories/history.h"
+
+namespace shardkeep::sim::histories {
+
+bool History::is_calm(Host& host, Duration since) {
+  return health_[&host].faults == 0 && health_[&host].since <= since;
+}
+
+Holdings History::on_all_nodes(Session& session) {
+  return {cluster_, *session.manifest, [](Node&) { return true; }};
+}
+
+Holdings History::on_calm_nodes(Session& session, Duration since) {
+  return {cluster_, *session.manifest, [&](Node& node) { return is_calm(node.host(), since); }};
+}
+
+int History::margin_of(const Holdings& held, const Session& session, uint32_t index) {
+  const auto& texts = session.blocks[index].texts;
+  return index < session.shortest && texts.size() == 1 ? held.margin(index, *texts.begin()) : -1;
+}
+
+void History::excuse(Session& session) {
+  if (!session.manifest) return;
+  const Holdings held = on_all_nodes(session);
+  session.end_excused = held.least_spare_votes < 0 || session.is_restored;
+  for (uint32_t i = 0; i < session.blocks.size(); ++i)
+    session.blocks[i].excused = margin_of(held, session, i) < 0;
+}
+
+void History::check_that_nothing_is_destroyed() {
+  for (Session& session : sessions_) {
+    if (!session.manifest || session.end_excused) continue;
+    const Holdings held = on_all_nodes(session);
+    for (uint32_t i = 0; i < session.shortest; ++i) {
+      if (session.blocks[i].excused || session.blocks[i].texts.size() > 1 ||
+          margin_of(held, session, i) >= 0)
+        continue;
+      fail("destroyed", "block {} of {} outlived the last destructive fault, and is gone", i,
+           session.name);
+    }
+  }
+}
+
+void History::judge_error(Session& session, const char* call, const Error& error, Duration began,
+                          std::optional<uint32_t> index) {
+  const bool is_lost = error.code == ErrorCode::kLost, is_end = error.lost_blocks.empty();
+  const std::string what = fmt::format("{} of {} says {}", call, session.name, error.message);
+  if (error.code == ErrorCode::kFenced || (is_lost && is_end && !error.may_return))
+    drop_handle(session);
+  session.end_called_lost = is_lost && is_end;
+  if (is_lost && !error.may_return) {
+    if (is_end) session.end_called_lost_for_good = true;
+    if (!is_end && index)
+      session.blocks[*index].called_lost_for_good = !std::ranges::count(faults_, kOldMemory);
+    if (is_end && !session.end_excused && what.find("snapshot") == std::string::npos)
+      fail("lost", "{}", what);
+    if (!is_end && index && !session.blocks[*index].excused &&
+        session.blocks[*index].texts.size() == 1)
+      fail("lost", "{}", what);
+  }
+  if (error.code == ErrorCode::kFenced || error.code == ErrorCode::kNotFound) {
+    if (session.options.ttl == 0s && !session.may_be_deleted && session.manifest->recoveries() == 0)
+      fail("wrong", "{}", what);
+    return;
+  }
+  const bool writes = !index && call != std::string("a resume");
+  // An owner's write waits for silent voters until its deadline.
+  if (is_a_hang(session, error, began, writes) &&
+      !(writes && on_calm_nodes(session, began).least_spare_votes < 0))
+    fail("verdict", "{}", what);
+  // The rest is an error only if nodes that nothing has touched could have served the call.
+  const Duration since = began - 5s;
+  if (session.is_restored && is_lost && is_end) return;
+  if (is_lost && !session.is_restored && what.find("snapshot") != std::string::npos)
+    fail("snapshot", "{}", what);
+  if (!is_calm(session.client->host(), since) || !is_calm(cluster_.etcd().host(0), since) ||
+      !session.manifest)
+    return;
+  const Holdings held = on_calm_nodes(session, since);
+  if (held.least_spare_votes < 0 || (!held.gaps.empty() && !index)) return;
+  if (index && margin_of(held, session, *index) < 0) return;
+  // The reserve for truncations is only a few hundred bytes in such small arenas.
+  if (writes && ((is_lost && !is_end) || (fills_up_ && (call == std::string("a write") ||
+                                                        what.find("full") != std::string::npos))))
+    return;
+  if (writes && std::ssize(calm_racks(since)) < fewest_racks(cluster_.settings())) return;
+  fail(is_lost ? "lost" : "hang", "{}, after {} ms", what, (now() - began) / 1ms);
+}
+
+bool History::is_a_hang(Session& session, const Error& error, Duration began, bool needs_room) {
+  const Duration since = began - 30s;
+  if (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kInDoubt) return false;
+  if (last_change_ > since || partial_cuts_ > 0 || !is_calm(session.client->host(), since))
+    return false;
+  for (int member = 0; member < cluster_.etcd().size(); ++member) {
+    if (!is_calm(cluster_.etcd().host(member), since)) return false;
+  }
+  const auto seeds =
+      cluster_.nodes().begin() + cluster_.shape().racks * cluster_.shape().nodes_per_rack;
+  if (std::none_of(cluster_.nodes().begin(), seeds,
+                   [&](Node& node) { return is_calm(node.host(), since); }))
+    return false;
+  const int racks = calm_racks(since).size();
+  return needs_room ? !fills_up_ && racks >= fewest_racks(cluster_.settings()) : racks > 1;
+}
+
+std::set<std::string> History::calm_racks(Duration since) {
+  std::set<std::string> racks;
+  for (Node& node : cluster_.nodes()) {
+    if (is_calm(node.host(), since) && is_calm(drains_[node.name()], since) &&
+        is_calm(drains_[node.rack()], since))
+      racks.insert(node.rack());
+  }
+  return racks;
+}
+
+bool History::is_calm(const Health& of, Duration since) {
+  return of.faults == 0 && of.since <= since;
+}
+
+void History::check_salvage(Session& session) {
+  const Future<ScriptedSession> opened =
+      ScriptedSession::open(cluster_.client("salvager"), session.name, {.salvage = true});
+  if (!opened.ok()) return;
+  ScriptedSession salvaged = *opened;
+  std::vector<Future<std::string>> reads;
+  for (uint32_t i = 0; i < salvaged.handle().log().table().size(); ++i)
+    reads.push_back(salvaged.read(i));
+  for (const auto& read : reads) read.ok();
+  const auto matches = [&](const std::vector<Block>& state) {
+    for (size_t i = 0; i < std::min(state.size(), reads.size()); ++i) {
+      if (reads[i].ok() && !state[i].texts.contains(*reads[i])) return false;
+    }
+    return state.size() == reads.size();
+  };
+  say("{} salvage: {} blocks", session.name, reads.size());
+  if (!reads.empty() && std::ranges::none_of(session.states, matches))
+    fail("salvage", "{} never was what a salvage finds", session.name);
+  salvaged.close();
+}
+
+void History::check_at_the_end(Session& session) {
+  const auto await = [&](auto start) {
+    bool done = false;
+    start([&] { done = true; });
+    if (!cluster_.world().run_until([&] { return done; }, 2min)) std::abort();
+  };
+  if (!session.manifest || !violation_.empty()) return;
+  // First through the old handles, which may have been idle through all the faults.
+  for (uint32_t i = 0; i < session.shortest; ++i) {
+    if (!session.handle.expired()) await([&](auto then) { read(session, i, then); });
+    if (!session.reader.expired() && session.life_of_reader == session.life)
+      await([&](auto then) { read(session, i, then, true); });
+  }
+  if (!session.manifest) return;
+  await([&](auto then) { resume(session, then); });
+  for (uint32_t i = 0; i < session.blocks.size() && !session.handle.expired(); ++i)
+    await([&](auto then) { read(session, i, then); });
+  if (session.handle.expired() || fills_up_) return;
+  const auto shortfall = [&]() -> std::string {
+    if (session.handle.expired()) return "";
+    for (const wire::Extent& extent : session.manifest->extents()) {
+      if (extent.slots_size() > std::ssize(calm_racks(now()))) return "";
+    }
+    const Future<ScriptedSession> fresh =
+        ScriptedSession::open(cluster_.client("checker"), session.name);
+    return fresh.ok() && session.manifest
+               ? find_shortfall(cluster_, *session.manifest, (*fresh).handle().log())
+               : "";
+  };
+  for (int i = 0; i < 10 && !shortfall().empty(); ++i) wait(3min);
+  if (const std::string text = shortfall(); !text.empty())
+    fail("unrepaired", "{}: {} ({})", session.name, text, troubles());
+}
+
+std::string History::troubles() {
+  std::string text = cluster_.settings().repair().ShortDebugString();
+  for (Node& node : cluster_.nodes()) {
+    const wire::NodeReport report = node.is_up() ? node.server().report() : wire::NodeReport();
+    for (const auto& trouble : report.repair().troubles())
+      text += "; " + trouble.ShortDebugString();
+  }
+  return text;
+}
+
+}  // namespace shardkeep::sim::histories
