@@ -3,6 +3,7 @@
 #include "core/paxos/roll.h"
 #include "core/stripe/scatter.h"
 #include "wire/cluster.pb.h"
+#include "wire/extent.h"
 
 namespace shardkeep::fleet {
 namespace {

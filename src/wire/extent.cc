@@ -128,8 +128,9 @@ bool is_well_formed(const wire::RecordHeader& header) {
 
 bool is_well_formed(const wire::Extent& extent) {
   return extent.id() != 0 && is_well_formed(extent.code()) &&
-         extent.slots_size() == width_of(extent.code()) && has_distinct_racks(extent) && parks_few_enough(extent) &&
-         extent.mark().sequel_case() == wire::Mark::SEQUEL_NOT_SET && is_well_formed(extent.mark());
+         extent.slots_size() == width_of(extent.code()) && has_distinct_racks(extent) &&
+         parks_few_enough(extent) && extent.mark().sequel_case() == wire::Mark::SEQUEL_NOT_SET &&
+         is_well_formed(extent.mark());
 }
 
 bool is_well_formed(const wire::Manifest& manifest) {

@@ -34,8 +34,8 @@ inline int majority_of(const wire::Extent& extent) { return extent.slots_size() 
 // A drain may leave one slot of a sealed extent without a holder (docs/internals/repair.md).
 inline bool is_vacant(const wire::Slot& slot) { return !slot.has_holder(); }
 
-// Every node that may have fragments of the slot: its holder, the incoming one, and the parked ones.
-// Readers ask them in this order, and no other node keeps anything for the slot (R13).
+// Every node that may have fragments of the slot: its holder, the incoming one, and the parked
+// ones. Readers ask them in this order, and no other node keeps anything for the slot (R13).
 using NamedNodes = boost::container::small_vector<const wire::Holder*, 2>;
 NamedNodes named_in(const wire::Slot& slot);
 bool names(const wire::Slot& slot, NodeId node);

@@ -49,7 +49,6 @@ class EarlierLoss : public testing::Test {
 };
 
 TEST_F(EarlierLoss, ProcessCrashesDoNotDestroyABulkBlockThatSurvivedIt) {
-  KNOWN_BUG("L3", R"("after".*Actual: .*"<lost>", "<lost>")");
   write(/*with_a_block_to_lose=*/true);
   lose_for_good({0, 1, 2});
   lose_for_good({3});
@@ -60,7 +59,6 @@ TEST_F(EarlierLoss, ProcessCrashesDoNotDestroyABulkBlockThatSurvivedIt) {
 
 // An empty block always counts as readable, so repair then drops any number of replacements.
 TEST_F(EarlierLoss, NorACriticalOne) {
-  KNOWN_BUG("L3", R"("after".*Actual: .*"<lost>", "<lost>")");
   write(/*with_a_block_to_lose=*/true);
   ASSERT_TRUE(a.append("", kCritical).ok());
   lose_for_good({0, 1, 2});
@@ -108,7 +106,6 @@ class LastGasp : public testing::Test {
 };
 
 TEST_F(LastGasp, DoesNotHideADeadRackFromRepairAndStatus) {
-  KNOWN_BUG("L13", "after_one_rack_and_two.*Actual: .*<lost>");
   EXPECT_THAT(after_one_rack_and_two(true), ElementsAre("bulk"));
 }
 
@@ -149,7 +146,6 @@ class TwoCopies : public testing::Test {
 };
 
 TEST_F(TwoCopies, TheOnlyGoodOneIsNotFreed) {
-  KNOWN_BUG("L17", "after_a_return.*Actual: .*<lost>");
   EXPECT_THAT(after_a_return(true), ElementsAre("survivor"));
 }
 TEST_F(TwoCopies, ControlWithoutCorruption) {
@@ -159,7 +155,6 @@ TEST_F(TwoCopies, ControlWithoutCorruption) {
 // The scrubber waits about 30 s after a start and then begins at the first fragment, so a node that
 // restarts often never finds its corrupt ones. This is the story of seed 20593956.
 TEST(Scrubber, MakesProgressOnANodeThatKeepsRestarting) {
-  KNOWN_BUG("L18", "resume.*Actual: .*<lost>");
   Shape shape{.racks = 14};
   shape.server.founding.set_tolerance(2);  // Bulk blocks survive one rack.
   Scenario s(shape);

@@ -41,7 +41,6 @@ TEST(Status, NamesTheSessionsThatARestoreOfEtcdHasLost) {
 // those writes. Its blocks then have no record at all. The steward counts a block as lost only if
 // it has a record or lies behind a gap (block_table.h, `untraced_blocks`).
 TEST(Status, CountsTheBlocksThatARecoveryHasLeftWithoutARecord) {
-  KNOWN_BUG("T6", R"(Actual: "Everything is readable)");
   Scenario s(with_extents_of(3));
   ScriptedSession a = s.create("a");
   for (const char* text : {"a0", "a1", "a2"}) ASSERT_TRUE(a.append(text).ok());
@@ -61,7 +60,6 @@ TEST(Status, CountsTheBlocksThatARecoveryHasLeftWithoutARecord) {
 // read the others. The steward calls all earlier blocks lost, and leaves them out of the margin
 // (block_table.h, `note_gap`).
 TEST(Status, DoesNotCallReadableBlocksLostBehindAGap) {
-  KNOWN_BUG("T7", R"(Which is: "4 blocks are lost)");
   Shape shape{.racks = 8, .nodes_per_rack = 6, .limits = {.extent_records = 2}};
   shape.server.founding.set_tolerance(2);
   shape.server.founding.set_max_k(2);

@@ -92,7 +92,6 @@ class FullCluster : public Operated {
 };
 
 TEST_F(FullCluster, ADrainOntoALargerMachineEnds) {
-  KNOWN_BUG("L2", "is_called_empty|repair.rolls");
   drain(*old[0]);
   run_for(5min);
   EXPECT_TRUE(is_called_empty(*old[0]));
@@ -100,7 +99,6 @@ TEST_F(FullCluster, ADrainOntoALargerMachineEnds) {
 }
 
 TEST_F(FullCluster, ADrainDoesNotStopRepair) {
-  KNOWN_BUG("L2", "after loss|resume_and_read");
   drain(*old[0]);
   expect_repair_between_three_losses();
 }
@@ -242,10 +240,7 @@ class Zones : public Operated {
   }
 };
 
-TEST_F(Zones, TheLossOfOneOfEightLosesNothingAnHourAfterRacksHaveReturned) {
-  KNOWN_BUG_MAY_PASS("L16", "resume_and_read");
-  lose_a_zone(true);
-}
+TEST_F(Zones, TheLossOfOneOfEightLosesNothingAnHourAfterRacksHaveReturned) { lose_a_zone(true); }
 TEST_F(Zones, ControlWithoutAnEarlierFailure) { lose_a_zone(false); }
 
 class Signals : public Operated {};
@@ -323,7 +318,6 @@ TEST_F(Signals, TheMarginCoversABlockWhoseWriterCouldNotReachTheSteward) {
 // While an extent has a lost block, its slots name a dead holder and its replacement.
 // slot_assignment.cc (`assign_moving`) never moves such a slot again, and gives no reason.
 TEST_F(Signals, ADrainEndsAlthoughASessionHasLostABlock) {
-  KNOWN_BUG("H15", "is_called_empty");
   start({.racks = 24});
   leave("s", 1, 1);
   const std::vector<Node*> old = holders("s");

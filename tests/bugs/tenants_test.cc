@@ -138,7 +138,6 @@ class ShortFragments : public TwoTenants {
 };
 
 TEST_F(ShortFragments, DoNotStopTheRepairOfAnotherTenantsSession) {
-  KNOWN_BUG("S3", R"(read\(0\).*Which is: "lost")");
   expect_repair_between_losses(50);
 }
 TEST_F(ShortFragments, ControlWithoutThem) { expect_repair_between_losses(0); }

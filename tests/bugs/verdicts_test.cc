@@ -114,14 +114,12 @@ class ForgottenHolders : public testing::Test {
 };
 
 TEST_F(ForgottenHolders, DoNotKeepAnOpenHandleFromItsVerdict) {
-  KNOWN_BUG("H13", R"(a.read.*Which is: "unavailable")");
   lose_the_bulk_blocks(/*forget=*/true);
   for (int attempt = 0; attempt < 3; ++attempt) EXPECT_EQ(a.read(0).outcome(), "lost");
 }
 
 // A truncation first reads the blocks that return to the critical window.
 TEST_F(ForgottenHolders, NorFromTruncating) {
-  KNOWN_BUG("H13", R"(a.truncate.*actual: "unavailable")");
   lose_the_bulk_blocks(/*forget=*/true);
   for (int attempt = 0; attempt < 3; ++attempt) EXPECT_NE(a.truncate(3).outcome(), "unavailable");
 }

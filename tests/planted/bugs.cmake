@@ -250,6 +250,8 @@ plant(AProofOutlivesAnAdoption AProofThatWasReadBeforeTheSwapDoesNotFreeARebuilt
   [[for (const HoldingSnapshot& c : snapshots) if (store_.find(c.key) && is_garbage(c, proof)) store_.erase(c.key);]])
 plant(TheLastHopeOfABlockIsRetired AHolderWhoseReturnWouldBringABlockBackIsNotRetired core/repair/plan/slot_assignment.cc
   [[!holder.is_silent() || !state.needs_silent_nodes()]] [[true]])
+plant(ASilentNodeThatMakesWayIsDropped AParkedNodeThatReturnsBringsTheLostBlockBack
+  core/repair/rebuild/manifest_changes.cc [[if (change.parks)]] [[if (false)]])
 plant(AHolderIsRetiredThoughATaskFailed ADrainedHolderIsNotRetiredWhileOneOfItsCopiesFails
   core/repair/steward/repair_pass.cc [[!results_.is_complete()]] [[false]])
 plant(APassRunsAllItsTasks AWriteIsLookedAtWithinSecondsWhileALongRepairRuns

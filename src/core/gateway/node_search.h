@@ -93,7 +93,7 @@ class NodeSearch : public Operation {
   bool last_resort_ = false;              // Hints and `avoid` no longer exclude a node.
   bool needs_room_ = true;
   bool takes_drained_nodes_ = false;  // The other racks are too few, even with the full ones.
-  std::string why_full_;  // The message from a node that is at its slot limit.
+  std::string why_full_;              // The message from a node that is at its slot limit.
   std::vector<RackProbes> probes_;
   Pending timer_;
 };

@@ -156,7 +156,8 @@ inline constexpr int kBalanceCandidates = 32;
 inline constexpr double kBalanceGapOfCapacity = 0.01;
 inline constexpr double kBalanceGapOfSource = 0.1;
 
-// The pause between tries to spread a session over the zones (zones.cc), while they have no success.
+// The pause between tries to spread a session over the zones (zones.cc), while they have no
+// success.
 inline constexpr Backoff kSpreadBackoff{.first = 10s, .longest = kRoutinePassPeriod};
 
 // Eviction (evictor.cc, shortage.cc).

@@ -276,7 +276,6 @@ def test_somebody_is_paged_when_no_node_can_reach_etcd(case):
 
 @pytest.mark.parametrize("case", ["labelled_later", "control_labelled_from_the_start"])
 @pytest.mark.takes(120)
-@pytest.mark.known_bug("L16", "outcomes.*AssertionError: .*'Lost'")
 def test_the_loss_of_one_of_eight_zones_loses_nothing_once_repair_is_idle(case):
     site = Site(24, memory="16MiB")
     for i in site.racks if "control" in case else ():

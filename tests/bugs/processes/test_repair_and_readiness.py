@@ -16,7 +16,6 @@ def rolls(site):
 
 @pytest.mark.parametrize("is_full", [True, False], ids=["full", "control"])
 @pytest.mark.takes(70)
-@pytest.mark.known_bug("L2", r"AssertionError: after \d+ rolls")
 def test_a_machine_can_be_drained_onto_a_larger_one(is_full):
     with Site(racks=3) as site:
         fill(site, 10)

@@ -108,7 +108,8 @@ class Balance : public Operation {
       uint32_t in_zone = 0;
       for (const wire::Slot& slot : extent.slots()) {
         const std::string& rack = slot.holder().rack();
-        if (std::ranges::count(named_in(slot), target.rack(), &wire::Holder::rack) > 0) return false;
+        if (std::ranges::count(named_in(slot), target.rack(), &wire::Holder::rack) > 0)
+          return false;
         if (rack != source.rack() && zone_of(rack) == zone_of(target.rack())) ++in_zone;
       }
       return in_zone < std::max(extent.code().bulk_parity(), 1U);

@@ -31,7 +31,8 @@ bool is_same(const wire::Slot& a, const wire::Slot& b) {
 // The slot gets another `move`, so that a swap that was planned before the node's return cannot
 // take effect once it has been parked again.
 void unpark(wire::Slot& slot, const SlotChange& change) {
-  if (change.kind == Kind::kRecall) *slot.mutable_incoming() = slot.parked(change.parked.value_or(0));
+  if (change.kind == Kind::kRecall)
+    *slot.mutable_incoming() = slot.parked(change.parked.value_or(0));
   change.parked ? slot.mutable_parked()->DeleteSubrange(*change.parked, 1) : slot.clear_parked();
   slot.set_move(slot.has_incoming() || !slot.parked().empty() ? slot.move() + 1 : 0);
 }

@@ -24,7 +24,8 @@ void BlockTable::learn_older(ExtentId extent, const wire::RecordHeader& header) 
   if (!header.has_block() || header.block().index() >= size_) return;
   Entry& entry = entries_[header.block().index()];
   if (entry.has_record) return;
-  set_record(entry, extent, header.number(), header.block().index() < hidden_from_.value_or(UINT32_MAX));
+  set_record(entry, extent, header.number(),
+             header.block().index() < hidden_from_.value_or(UINT32_MAX));
   if (header.block().tier() == wire::RecordHeader::BULK) entry.bulk = true;
 }
 

@@ -70,8 +70,8 @@ void RepairPass::on_batch(const Status& status) {
   step_ = plan_batch(ctx_, scan, plan_, task_list_, [this] { on_planned(); });
 }
 
-// A pass that rolls runs no task, and if its roll fails it makes no swap either. So rolls that fail,
-// or that lead to no better extent, must not take every pass.
+// A pass that rolls runs no task, and if its roll fails it makes no swap either. So rolls that
+// fail, or that lead to no better extent, must not take every pass.
 bool RepairPass::may_roll() const { return repair_state_.rolls_in_a_row < kMaxRollsInARow; }
 
 // A batch's tasks point into the batch, so they run now or are left to the next pass. They are left
@@ -332,8 +332,9 @@ void RepairPass::spread() {
   repair_state_.spread_again_at = ctx_.now() + kSpreadBackoff.delay(repair_state_.spreadings++);
   schedule_.full_pass_by(repair_state_.spread_again_at);
   set_deadline([this] { end(); });
-  step_ = spread_over_zones(ctx_, scan_->view(), plan_.loads,
-                            [this] { schedule_.is_routine_due(began_) && !has_changed() ? rebalance() : end(); });
+  step_ = spread_over_zones(ctx_, scan_->view(), plan_.loads, [this] {
+    schedule_.is_routine_due(began_) && !has_changed() ? rebalance() : end();
+  });
 }
 
 bool RepairPass::has_changed() const {

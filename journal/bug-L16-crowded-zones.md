@@ -1,0 +1,19 @@
+# L16: sessions that crowded a zone were never spread again
+
+Found by the outside review of `0f9f5e8`.
+
+**Cause.** Placement crowds a zone when it has no other racks, and zones may be labelled after sessions were placed.
+Nothing looked at zones afterwards.
+
+**Fix.** When a session needs no repair, its steward counts each extent's slots by zone (`repair/rebuild/zones.h`). If a
+zone has more than a bulk block can lose, and a good rack with room lies in a zone that has fewer, it rolls the open
+extent and moves slots of the sealed ones. Tries without success come ever later, up to ten minutes apart.
+
+**Why it is safe.** These are ordinary moves (R13), from holders that stay until their copy is complete. Each lowers the
+excess of one zone and causes none in another, so they end.
+
+**Tests.** `Zones.*`, `CrowdedZones.*`, and `test_the_loss_of_one_of_eight_zones_loses_nothing_once_repair_is_idle`.
+
+**Cost (reasoned).** Labelling the zones of a cluster that has data now moves slots, at the lowest priority of repair.
+A rack that returns from a failure is avoided for five minutes, and is then found by the routine pass, so a session can
+stay crowded for 20 minutes. `status` does not show crowded sessions.
