@@ -83,7 +83,6 @@ TEST(Status, DoesNotCallReadableBlocksLostBehindAGap) {
 // Nobody sweeps unless more racks are up than the tolerance (orphan_sweeper.cc, `is_our_job`),
 // and `status` takes the silence for "no session is stored".
 TEST(Status, DoesNotSayThatAllIsWellWhenNearlyAllRacksAreDown) {
-  KNOWN_BUG("T1", R"(Actual: "Everything is readable)");
   Scenario s;
   ASSERT_TRUE(s.create("a").append("a0").ok());
   const std::vector<Node*> holders = s.holders();

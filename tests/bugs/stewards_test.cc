@@ -128,13 +128,11 @@ class CutOffAfterAReboot : public Operated {
 };
 
 TEST_F(CutOffAfterAReboot, ANodeOfThreeDoesNotSayThatTheNextMayStop) {
-  KNOWN_BUG("L7", "resume_and_read");
   reboot_in_turn(three_racks());
   expect_intact("s");
 }
 
 TEST_F(CutOffAfterAReboot, NorDoesOneOfFourteen) {
-  KNOWN_BUG("L7", "resume_and_read");
   reboot_in_turn({.racks = 14});
   expect_intact("s");
 }

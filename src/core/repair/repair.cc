@@ -37,6 +37,7 @@ void Repair::on_health(const std::set<NodeId>& nodes) {
   members_changed_at_ = ctx_.now();
   backlog_.on_health(nodes);
   steward_.on_health(nodes);
+  orphans_.on_health();
   rebuilder_.forget_rate();
   for (const NodeId node : nodes) {
     if (ctx_.membership.is_up(node)) notify_its_rack(*ctx_.membership.find(node));
@@ -62,7 +63,10 @@ wire::Safety Repair::judge(const std::string& stopping) {
   wire::Safety safety;
   if (!ctx_.membership.ready() || health_.has_unreported_changes()) return safety;
   safety.set_view(view_of(ctx_.membership));
-  steward_.judge(nodes_called(stopping, ctx_.membership), safety);
+  const std::set<NodeId> nodes = nodes_called(stopping, ctx_.membership);
+  steward_.judge(nodes, safety);
+  for (const std::string& session : orphans_.awaiting_nodes(nodes)) add_orphan(session, safety);
+  safety.set_covers_orphans(orphans_.knows_all());
   add_sessions_in_doubt(safety);
   return safety;
 }

@@ -27,6 +27,12 @@ std::string counted(uint64_t number, const char* one, const char* many) {
   return fmt::format("{} {}", number, number == 1 ? one : many);
 }
 
+std::string why_not_known(const wire::Safety& safety) {
+  if (!safety.silent_nodes().empty()) return printable(safety.silent_nodes(0)) + " does not answer";
+  if (safety.unseen_racks() == 0) return "the nodes are still checking their sessions";
+  return fmt::format("nodes in {} are down", counted(safety.unseen_racks(), "rack", "racks"));
+}
+
 }  // namespace
 
 RepairTotals::RepairTotals(const ClusterReport& cluster) {
@@ -90,9 +96,7 @@ std::string headline_of(const ClusterReport& cluster) {
   const std::string harm = fmt::format("{}", fmt::join(harms, " and "));
 
   if (!repair::is_certain(safety)) {
-    const std::string cause = safety.silent_nodes().empty()
-                                  ? "the nodes are still checking their sessions"
-                                  : printable(safety.silent_nodes(0)) + " does not answer";
+    const std::string cause = why_not_known(safety);
     return harm.empty()
                ? fmt::format("It is not known whether everything is readable, because {}.", cause)
                : fmt::format("{}, and the rest is not known, because {}.", harm, cause);

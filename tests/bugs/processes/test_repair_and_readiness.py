@@ -32,7 +32,6 @@ def test_a_machine_can_be_drained_onto_a_larger_one(is_full):
 
 
 @pytest.mark.takes(200)
-@pytest.mark.known_bug("L7", "outcomes.*AssertionError: .*'Lost'")
 def test_reboots_that_are_awaited_lose_nothing_if_the_rebooted_nodes_cannot_talk_to_the_others():
     """The new image of the machines has TLS on. A firewall, or certificates of another authority,
     would do as well."""

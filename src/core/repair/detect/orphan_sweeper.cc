@@ -45,10 +45,51 @@ bool OrphanSweeper::is_our_job() const {
   return false;
 }
 
+// Surveys wait for a sweep after a large failure, so that one begins without the usual pause.
+void OrphanSweeper::on_health() {
+  const auto is_up = [this](NodeId node) { return ctx_.membership.is_up(node); };
+  if (covered_) std::erase_if(covered_->down, is_up);
+  if (covering_) return void(std::erase_if(covering_->down, is_up));
+  if (is_our_job() && may_have_missed_some()) then(&OrphanSweeper::begin_sweep, {});
+}
+
+bool OrphanSweeper::knows_all() const {
+  return covered_ && is_our_job() && !may_have_missed_some();
+}
+
+bool OrphanSweeper::may_have_missed_some() const {
+  std::set<std::string_view> racks;
+  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
+    if (known.up || known.replaced || (covered_ && covered_->down.contains(known.id()))) continue;
+    racks.insert(known.member().rack());
+  }
+  const int of_any_extent = static_cast<int>(tolerance_of(ctx_.membership.settings())) + 1;
+  const std::optional<int> seen = covered_ ? covered_->smallest_majority : std::nullopt;
+  return std::ssize(racks) >= seen.value_or(of_any_extent);
+}
+
+std::vector<std::string> OrphanSweeper::awaiting_nodes(const std::set<NodeId>& stopping) const {
+  const auto is_stopping = [&](NodeId node) { return stopping.empty() || stopping.contains(node); };
+  std::vector<std::string> sessions;
+  for (const auto& [session, known] : suspects_) {
+    const wire::Extent& open = open_extent(*known.manifest);
+    if (votes_of(open, ctx_.membership) == 0 && may_regain_a_majority(open, ctx_.membership) &&
+        names_any(*known.manifest, is_stopping)) {
+      sessions.push_back(session);
+    }
+  }
+  return sessions;
+}
+
 void OrphanSweeper::begin_sweep() {
   if (!is_our_job()) {
     suspects_.clear();
+    covered_.reset();
     return then(&OrphanSweeper::begin_sweep, kOrphanSweepPause);
+  }
+  covering_ = Coverage{};
+  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
+    if (!known.up && !known.replaced) covering_->down.insert(known.id());
   }
   listed_up_to_.clear();
   if (!std::exchange(met_a_ttl_, false)) return list_names();
@@ -80,6 +121,7 @@ void OrphanSweeper::read_manifests() {
   names_.erase(names_.begin(), last);
   step_ = ctx_.manifests.get_many(names, Consistency::kAnyCopy, [this](const auto& reads) {
     // Skip these until the next sweep, so that one damaged manifest does not hide all after it.
+    covering_->has_skipped_some |= !reads;
     if (!reads) return then(&OrphanSweeper::read_manifests, kOrphanSweepTimeout);
     reads_.assign(reads->begin(), reads->end());
     examine_next();
@@ -87,6 +129,8 @@ void OrphanSweeper::read_manifests() {
 }
 
 void OrphanSweeper::end_sweep() {
+  if (!has_more_names_ && !covering_->has_skipped_some) covered_ = std::move(covering_);
+  covering_.reset();
   registered_.reset();
   read_ = {};
   ctx_.runtime.counters.add("repair.orphan_sweeps");
@@ -100,11 +144,18 @@ void OrphanSweeper::examine_next() {
     reads_.pop_front();
     if (!read_.manifest) continue;
     const wire::Extent& open = open_extent(manifest());
-    if (may_regain_a_majority(open, ctx_.membership) && votes_of(open, ctx_.membership) > 0) {
+    std::optional<int>& smallest = covering_->smallest_majority;
+    smallest = std::min(smallest.value_or(kMaxSlots), majority_of(open));
+    if (has_a_majority(manifest(), ctx_.membership)) {
       suspects_.erase(manifest().name());
       continue;
     }
     Suspect& known = suspects_[manifest().name()];
+    if (may_regain_a_majority(open, ctx_.membership) && votes_of(open, ctx_.membership) > 0) {
+      known = {.manifest = read_.manifest};  // It has a steward, unless its last voters fail too.
+      continue;
+    }
+    known.manifest = read_.manifest;
     known.id = SessionId{manifest().id()};
     if (std::exchange(known.changed_at, read_.changed_at) != read_.changed_at) {
       known.idle_since.reset();

@@ -7,7 +7,9 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "core/repair/detect/total_loss.h"
 
@@ -17,20 +19,36 @@ class OrphanSweeper {
  public:
   OrphanSweeper(RepairContext& ctx, Catalog& catalog);
 
+  void on_health();
   void report(wire::RepairReport& report) const;
 
+  // The sessions whose voters are all down but may return, and which name any of these nodes. With
+  // no nodes, all such sessions.
+  std::vector<std::string> awaiting_nodes(const std::set<NodeId>& stopping) const;
+  // Whether that list is complete: this node has finished a sweep, and since that began too few
+  // racks have failed to take all voters from a session that had a majority.
+  bool knows_all() const;
+
  private:
-  // A session whose open extent seems to have lost its majority, or has no voter that is up.
+  // A session whose open extent seems to have no majority that is up.
   struct Suspect {
+    std::shared_ptr<const wire::Manifest> manifest;
     SessionId id{};
     Revision changed_at = 0;   // Of the manifest that the rest is about.
     uint32_t lost_blocks = 0;  // 0 if it has a steward, which reports it.
     bool may_return = false;
     std::optional<Time> idle_since;  // When its loss was proven. Nobody can have used it since.
   };
+  // What a sweep allows this node to say of the sessions that are not suspects.
+  struct Coverage {
+    std::set<NodeId> down;  // Since before the sweep began, so no session counted on them.
+    std::optional<int> smallest_majority;
+    bool has_skipped_some = false;
+  };
   using Step = void (OrphanSweeper::*)();
 
   bool is_our_job() const;
+  bool may_have_missed_some() const;
   void begin_sweep();
   void list_names();
   void read_manifests();
@@ -51,7 +69,10 @@ class OrphanSweeper {
   // Some suspect has a time to live, so the next sweep reads the member records.
   bool met_a_ttl_ = false;
 
+  std::optional<Coverage> covered_;  // By the last complete sweep.
+
   // The sweep that is under way.
+  std::optional<Coverage> covering_;  // Empty between sweeps.
   std::optional<RegisteredNodes> registered_;
   std::string listed_up_to_;
   bool has_more_names_ = false;

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/printable.h"
+#include "core/placement/code.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/tuning.h"
 
@@ -18,6 +19,8 @@ constexpr const char* kPaused = "repair is paused: run `shardkeep repair --resum
 constexpr const char* kInGrace =
     "repair waits up to 3 minutes for a node that is down: start that node, or `shardkeep drain` "
     "it to end the wait";
+constexpr const char* kOrphaned =
+    "no node that has its vote is up: bring them back, or `shardkeep forget` them";
 constexpr const char* kUnderRepair = "it is being repaired: wait";
 
 uint64_t digest_of(const wire::Member& member) { return mix(member.node(), member.incarnation()); }
@@ -74,11 +77,17 @@ class Survey : public Operation {
       : runtime_(runtime), transport_(transport), done_(std::move(done)) {
     request_.mutable_node_status()->set_stopping(name);
     request_.set_to_cluster(members.cluster());
+    std::set<std::string_view> racks_down;
     for (const auto& entry : members.entries()) {
-      if (!entry.up()) continue;
+      if (!entry.up()) {
+        racks_down.insert(entry.member().rack());
+        continue;
+      }
       members_.push_back(entry.member());
       view_ ^= digest_of(entry.member());
     }
+    // A majority has more racks than the tolerance, so with fewer down one of its nodes is asked.
+    if (racks_down.size() > tolerance_of(members.settings())) unseen_racks_ = racks_down.size();
     begin_pass();
   }
 
@@ -121,7 +130,7 @@ class Survey : public Operation {
       sum.set_unchecked_sessions(1);
       rounds_left_ = 1;
     }
-    const bool may_clear = !is_safe(sum) && sum.short_sessions() == 0 &&
+    const bool may_clear = !is_safe(sum) && sum.short_sessions() == 0 && sum.unseen_racks() == 0 &&
                            std::ranges::all_of(answers_, [](auto& a) { return a.has_value(); });
     if (!may_clear || --rounds_left_ == 0) {
       timer_ = nullptr;
@@ -136,6 +145,7 @@ class Survey : public Operation {
   wire::Safety sum_up() const {
     wire::Safety sum;
     sum.set_view(view_);
+    sum.set_unseen_racks(unseen_racks_);
     for (size_t i = 0; i < members_.size(); ++i) {
       if (!answers_[i] || answers_[i]->view() != view_) {
         auto& names = answers_[i] ? *sum.mutable_lagging_nodes() : *sum.mutable_silent_nodes();
@@ -143,6 +153,7 @@ class Survey : public Operation {
         continue;
       }
       const wire::Safety& part = *answers_[i];
+      if (part.covers_orphans()) sum.clear_unseen_racks();
       sum.set_short_sessions(sum.short_sessions() + part.short_sessions());
       sum.set_unchecked_sessions(sum.unchecked_sessions() + part.unchecked_sessions());
       sum.set_unreachable_sessions(sum.unreachable_sessions() + part.unreachable_sessions());
@@ -159,6 +170,7 @@ class Survey : public Operation {
   wire::Request request_;
   std::vector<wire::Member> members_;  // Those that are up. The others' sessions have new stewards.
   uint64_t view_ = 0;
+  uint32_t unseen_racks_ = 0;  // As in wire::Safety.
   int passes_left_ = kSurveyPasses;
   int rounds_left_ = 0;
   std::optional<uint64_t> last_epoch_;  // Of the previous pass.
@@ -178,7 +190,7 @@ Pending survey_safety(Runtime runtime, Transport& transport, const wire::Members
 
 bool is_certain(const wire::Safety& safety) {
   return safety.silent_nodes().empty() && safety.lagging_nodes().empty() &&
-         safety.unchecked_sessions() == 0;
+         safety.unchecked_sessions() == 0 && safety.unseen_racks() == 0;
 }
 
 bool is_safe(const wire::Safety& safety) {
@@ -203,6 +215,12 @@ std::string why_not_safe(const wire::Safety& safety, bool with_names) {
   }
   add_nodes(safety.lagging_nodes(),
             "not yet agreed on which nodes are up: ask again in a few seconds");
+  if (safety.unseen_racks() > 0) {
+    lines.push_back(fmt::format(
+        "nodes in {} racks are down or cut off from this one, and may hold sessions that nobody "
+        "has checked: if this lasts, mend the network, start them, or `shardkeep forget` them",
+        safety.unseen_racks()));
+  }
   // Several members may have yet to check the same session, so only its name can count it.
   if (safety.short_sessions() + safety.unchecked_sessions() > 0) {
     const uint64_t named = safety.sessions_size();
@@ -264,6 +282,12 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
   for (int margin = 0; margin < kMaxSlots; ++margin) {
     if (state->blocks.by_margin[margin] > 0) return lower_margin(margin, safety);
   }
+}
+
+void add_orphan(const std::string& session, wire::Safety& safety) {
+  safety.set_unreachable_sessions(safety.unreachable_sessions() + 1);
+  safety.set_short_sessions(safety.short_sessions() + 1);
+  name_session(session, kOrphaned, safety);
 }
 
 void add_unchecked(const std::string& session, wire::Safety& safety) {

@@ -6,8 +6,9 @@
 // has all its fragments. The stop then costs each session one rack of its full tolerance.
 //
 // What is unknown is not safe. So every member that is listed as up must answer, and all must
-// agree on who is up, and in which incarnation. Lost blocks do not count, because no wait mends
-// them.
+// agree on who is up, and in which incarnation. If so many racks have nodes down that a session
+// may have no steward, the orphan sweeper must answer for those sessions. Lost blocks do not count,
+// because no wait mends them.
 #pragma once
 
 #include <functional>
@@ -44,6 +45,8 @@ uint64_t view_of(const Membership& membership);
 // `state` is null if the steward has yet to take the session on.
 void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
                    const SessionRepairState* state, wire::Safety& safety);
+// For a session that has no steward now, but whose majority may return.
+void add_orphan(const std::string& session, wire::Safety& safety);
 void add_unchecked(const std::string& session, wire::Safety& safety);
 
 }  // namespace shardkeep::repair
