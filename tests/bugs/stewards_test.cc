@@ -247,7 +247,6 @@ class Signals : public Operated {};
 // fragments that are known to be missing unless repair is stuck or paused, even with no margin
 // left.
 TEST_F(Signals, NoNodeMayStopWhileStatusSaysThatNoMoreRacksMayFail) {
-  KNOWN_BUG("L14", "is_allowed|resume_and_read");
   start();
   leave("s", 0, 40);
   steer([](wire::Steer& s) { s.set_cap_bytes_per_s(kBlockBytes); });

@@ -116,7 +116,6 @@ def test_a_truncation_at_such_a_time_fails_or_makes_the_window_critical(rate):
 # `ok-to-stop` says yes only if each block has all its fragments. These are known to be missing.
 @pytest.mark.parametrize("cap", ["2kB", "control_0"])
 @pytest.mark.takes(65)
-@pytest.mark.known_bug("L14", "AssertionError: ok-to-stop said yes")
 def test_a_reboot_that_ok_to_stop_allows_loses_nothing_after_corruption_was_found(cap):
     with Site() as site:
         handles = store(site, 24, 100_000)

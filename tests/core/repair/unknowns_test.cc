@@ -74,5 +74,24 @@ TEST_F(Unknowns, AFewNodesThatAreLeftKnowAgainOnceTheOthersAreForgotten) {
   EXPECT_TRUE(within(10s, [&] { return any_may_stop(left); }));
 }
 
+TEST_F(Unknowns, NoNodeMayStopFromWhenCorruptionIsFoundUntilItIsRepaired) {
+  start();
+  leave("s", 1, 0);
+  run_for(1min);
+  Node& asked = steward("s");
+  Node& damaged = *holders("s")[holders("s")[0] == &asked ? 1 : 0];
+  ASSERT_TRUE(any_may_stop(asked));
+  GatePtr no_alerts = cluster().network().hold(requests(Request::kAlert));
+  GatePtr no_repair = cluster().network().hold(requests(Request::kRestore));
+  corrupt(damaged);
+  ASSERT_TRUE(within(1min, [&] { return fragment_bytes(damaged) == 0; }));
+  EXPECT_FALSE(within(5s, [&] { return any_may_stop(asked); })) << "only the holder knows";
+  no_alerts.reset();
+  EXPECT_FALSE(within(20s, [&] { return any_may_stop(asked); })) << "the steward knows";
+  no_repair.reset();
+  EXPECT_TRUE(within(10s, [&] { return any_may_stop(asked); }));
+  EXPECT_TRUE(is_whole("s"));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -14,16 +14,31 @@ DamageReporter::DamageReporter(RepairContext& ctx) : ctx_(ctx) {
 
 void DamageReporter::tick() {
   timer_ = ctx_.runtime.clock.after(kDamageReportPeriod, [this] { tick(); });
-  for (const std::string& session : ctx_.store.take_damaged()) raise(session);
+  take_damage();
   find_orphans();
   for (auto at = alerts_.begin(); at != alerts_.end();) {
     at = send(at->first, at->second) ? std::next(at) : alerts_.erase(at);
   }
 }
 
-void DamageReporter::raise(const std::string& session) {
+void DamageReporter::take_damage() {
+  for (const std::string& session : ctx_.store.take_damaged()) raise(session, /*damaged=*/true);
+}
+
+std::vector<std::string> DamageReporter::unreported_damage() {
+  take_damage();
+  std::vector<std::string> sessions;
+  for (const auto& [session, alert] : alerts_) {
+    if (alert.damaged) sessions.push_back(session);
+  }
+  return sessions;
+}
+
+// This cancels an alert that is on its way, whose confirmation would not cover the new cause.
+void DamageReporter::raise(const std::string& session, bool damaged) {
   ctx_.runtime.counters.add("repair.alerts");
-  alerts_[session] = {.look = true};
+  Alert& alert = alerts_[session];
+  alert = {.look = true, .damaged = damaged || alert.damaged};
 }
 
 void DamageReporter::find_orphans() {
@@ -32,7 +47,7 @@ void DamageReporter::find_orphans() {
     const HoldingView* holding = ctx_.store.find(entry.first);
     const auto last = holding ? holding->last_record() : std::nullopt;
     if (last && !includes(holding->state.vote().mark().last_run(), *last)) {
-      raise(holding->state.session());
+      raise(holding->state.session(), /*damaged=*/false);
     }
     return true;
   });
@@ -52,6 +67,7 @@ bool DamageReporter::send(const std::string& session, Alert& alert) {
   wire::Request request;
   request.mutable_alert()->set_session(session);
   request.mutable_alert()->set_look(alert.look);
+  request.mutable_alert()->set_damaged(alert.damaged);
   request.mutable_alert()->set_fell_short(alert.fell_short);
   alert.call = peer.call(request, [this, session](const wire::Reply& reply) {
     if (reply.status() == wire::Reply::OK) alerts_.erase(std::string(session));

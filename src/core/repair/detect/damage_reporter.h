@@ -5,6 +5,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "core/repair/context/repair_context.h"
 
@@ -20,9 +21,14 @@ class DamageReporter {
   void hand_over(const std::string& session) { alerts_[session]; }
   bool awaits_steward(const std::string& session) const { return alerts_.contains(session); }
 
+  // The sessions of which this node has dropped something as corrupt, and whose stewards have not
+  // confirmed that they know it.
+  std::vector<std::string> unreported_damage();
+
  private:
   struct Alert {
     bool look = false;
+    bool damaged = false;
     bool fell_short = false;
     int tries = 0;
     Time next_try{};
@@ -30,7 +36,8 @@ class DamageReporter {
   };
 
   void tick();
-  void raise(const std::string& session);
+  void take_damage();
+  void raise(const std::string& session, bool damaged);
   void find_orphans();
   bool send(const std::string& session, Alert& alert);
 

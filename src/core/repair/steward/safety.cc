@@ -45,7 +45,7 @@ const char* why_short(const RepairContext& ctx, const SessionRepairState& state,
   const bool is_stuck = !state.blocked_reason.empty();
   const bool is_paused = ctx.settings().paused();
   // A busy session always has a few fragments on their way, so those count only if they cannot
-  // arrive. What a failure has taken counts until a scan finds nothing more to do.
+  // arrive. What a failure or corruption has taken counts until a scan finds nothing more to do.
   const bool lacks_fragments = state.blocks.degraded > 0 && (is_stuck || is_paused);
   if (has_votes && state.end == LogEndState::kKnown && state.changes_repaired == state.changes &&
       !state.waiting && !lacks_fragments) {

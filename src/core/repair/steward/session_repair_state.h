@@ -28,8 +28,9 @@ enum class LogEndState : uint8_t {
 struct SessionRepairState {
   SessionId session{};
 
-  // How often its holders have changed. The other two are that count at the start of the last full
-  // scan, and of the last one that found nothing to do or to wait for.
+  // How often its holders have changed, or have dropped something as corrupt. The other two are
+  // that count at the start of the last full scan, and of the last one that found nothing to do or
+  // to wait for.
   uint64_t changes = 1;
   uint64_t changes_scanned = 0;
   uint64_t changes_repaired = 0;

@@ -119,6 +119,7 @@ bool Steward::names_a_flapping_node(const std::string& session) const {
 wire::Reply Steward::alert(const wire::Alert& alert) {
   const auto ours = managed_.find(alert.session());
   if (ours == managed_.end() || ours->second.released) return reply_of(wire::Reply::NOT_FOUND);
+  if (alert.damaged()) ++ours->second.repair_state.changes;
   if (alert.look() || alert.fell_short()) {
     ++ours->second.repair_state.news;
     PassSchedule& schedule = ours->second.repair_state.schedule;
@@ -278,9 +279,13 @@ void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) cons
     if (!managed_.contains(session)) judge_one(session, nullptr);
   }
   for (const auto& [session, managed] : managed_) judge_one(session, &managed.repair_state);
+  // This node knows more of these sessions than their stewards may.
+  std::vector<std::string> untold = reporter_.unreported_damage();
   for (const auto& [session, timer] : handed_over_) {
+    if (!managed_.contains(session)) untold.push_back(session);
+  }
+  for (const std::string& session : untold) {
     const ManifestRead* read = ctx_.cache.find(session);
-    if (managed_.contains(session)) continue;
     if (read && !(read->manifest && names_any(*read->manifest, is_stopping))) continue;
     // No steward objects to a session that has lost its majority for good. It may also have no next
     // steward, because a holder without a vote may hold nothing.
