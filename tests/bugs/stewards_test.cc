@@ -264,7 +264,6 @@ TEST_F(Signals, NoNodeMayStopWhileStatusSaysThatNoMoreRacksMayFail) {
 // A steward that misses a roll goes on vouching for the old extent. The next one misses it too,
 // and does not doubt its copy of the manifest, because no node has started since (repair.cc).
 TEST_F(Signals, NoNodeMayStopOnTheWordOfAFormerSteward) {
-  KNOWN_BUG("L15", "is_allowed|resume_and_read");
   start({.racks = 14, .nodes_per_rack = 2, .limits = {.extent_records = 2}});
   ScriptedSession owner = fill("s", 0, 1);
   run_for(1min);

@@ -47,6 +47,19 @@ void ManifestCache::learn(const std::string& session, const ManifestRead& read) 
   subscribers_.notify(session);
 }
 
+void ManifestCache::learn_current(const std::string& session, const ManifestRead& read,
+                                  Time asked) {
+  learn(session, read);
+  if (!known_.contains(session)) return;
+  Time& at = current_at_.try_emplace(session, asked).first->second;
+  at = std::max(at, asked);
+}
+
+bool ManifestCache::is_current_as_of(const std::string& session, Time time) const {
+  const auto found = current_at_.find(session);
+  return found != current_at_.end() && found->second >= time;
+}
+
 bool ManifestCache::hear(const wire::ManifestChanged& hint) {
   const auto held = store_.sessions().find(hint.session());
   if (held == store_.sessions().end() || !is_well_formed(hint.manifest()) ||
@@ -65,15 +78,18 @@ bool ManifestCache::hear(const wire::ManifestChanged& hint) {
 void ManifestCache::refresh(std::vector<std::string> sessions) {
   if (refresh_ || sessions.empty()) return;
   sessions.resize(std::min(sessions.size(), kManifestsPerRefresh));
+  const Time began = runtime_.clock.now();
   refresh_ = manifests_.get_many(sessions, Consistency::kLinearizable, [=, this](auto reads) {
     const Pending finished = std::move(refresh_);
-    for (size_t i = 0; reads && i < sessions.size(); ++i) learn(sessions[i], (*reads)[i]);
+    for (size_t i = 0; reads && i < sessions.size(); ++i)
+      learn_current(sessions[i], (*reads)[i], began);
   });
 }
 
 void ManifestCache::forget_unless_held(const std::string& session) {
   if (store_.sessions().contains(session)) return;
   latest_changes_.erase(session);
+  current_at_.erase(session);
   if (known_.erase(session) > 0) subscribers_.notify(session);
 }
 
@@ -109,7 +125,10 @@ void ManifestCache::read(std::vector<std::string> sessions, Consistency consiste
   const Time began = runtime_.clock.now();
   step_ = manifests_.get_many(sessions, consistency, [=, this](auto reads) {
     if (!reads) return sweep_after(std::max(usual_pause(), kRefreshSweepPause));
-    for (size_t i = 0; i < sessions.size(); ++i) learn(sessions[i], (*reads)[i]);
+    for (size_t i = 0; i < sessions.size(); ++i) {
+      consistency == Consistency::kAnyCopy ? learn(sessions[i], (*reads)[i])
+                                           : learn_current(sessions[i], (*reads)[i], began);
+    }
     // Even while catching up, a node waits ten times as long as etcd took, so that a cluster that
     // starts all at once slows down when etcd does.
     sweep_after(catching_up ? 10 * (runtime_.clock.now() - began) + 10ms : usual_pause());

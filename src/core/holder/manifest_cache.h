@@ -26,6 +26,9 @@ class ManifestCache {
   // The latest revision at which the session's manifest is known to have changed, or 0.
   Revision latest_change(const std::string& session) const;
 
+  // Whether the copy shows every change that etcd had committed by then.
+  bool is_current_as_of(const std::string& session, Time time) const;
+
   // Runs, until the Pending is destroyed, whenever find() has a new answer for a session, null
   // included. It runs in the middle of other work, so it should only take a note and act from a
   // timer.
@@ -43,6 +46,7 @@ class ManifestCache {
   size_t index_bytes() const;
 
  private:
+  void learn_current(const std::string& session, const ManifestRead& read, Time asked);
   void sweep();
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
   void sweep_after(Duration pause);
@@ -57,6 +61,7 @@ class ManifestCache {
   const Membership& membership_;
   std::map<std::string, ManifestRead> known_;
   std::map<std::string, Revision> latest_changes_;
+  std::map<std::string, Time> current_at_;  // When the latest linearizable read of it began.
   Subscribers<const std::string&> subscribers_;
   std::string swept_up_to_;  // Empty between sweeps.
   Pending step_;

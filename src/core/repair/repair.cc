@@ -74,7 +74,8 @@ wire::Safety Repair::judge(const std::string& stopping) {
 // Hints can be lost, so this node may be the steward of an open extent without knowing it. It then
 // holds a slot that is ahead of its copy of the manifest. An extent in which a node has lost its
 // vote was published before that node registered again, if at all (R3), so any later copy will show
-// it.
+// it. A node that has only failed registers nothing, so the copy must also have been read since the
+// members last changed.
 void Repair::add_sessions_in_doubt(wire::Safety& safety) {
   Revision last_start = 0;
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
@@ -91,7 +92,8 @@ void Repair::add_sessions_in_doubt(wire::Safety& safety) {
               holding.state.position() > open_extent(*manifest).position());
     };
     if (std::ranges::none_of(holdings, is_ahead)) continue;
-    if (!read || read->as_of < last_start) {
+    if (!read || read->as_of < last_start ||
+        !ctx_.cache.is_current_as_of(session, members_changed_at_)) {
       in_doubt.push_back(session);
     } else if (manifest && !manifest->successors().empty() &&
                has_a_majority(*manifest, ctx_.membership)) {

@@ -93,5 +93,21 @@ TEST_F(Unknowns, NoNodeMayStopFromWhenCorruptionIsFoundUntilItIsRepaired) {
   EXPECT_TRUE(is_whole("s"));
 }
 
+TEST_F(Unknowns, AfterAFailureANodeWithAnUnpublishedSlotVouchesOnlyOnceItHasAskedEtcd) {
+  start();
+  Request request;
+  request.mutable_prepare()->set_session("never created");
+  request.mutable_prepare()->set_session_id(1);
+  Node& asked = cluster().nodes()[0];
+  ASSERT_EQ(ask(asked, request).status(), wire::Reply::OK);
+  run_for(20s);
+  for (const int member : {0, 1}) cluster().etcd().stop(member);
+  cluster().nodes().back().power_off();
+  run_for(30s);
+  EXPECT_FALSE(any_may_stop(asked));
+  for (const int member : {0, 1}) cluster().etcd().start(member);
+  EXPECT_TRUE(within(20s, [&] { return any_may_stop(asked); }));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim
