@@ -90,7 +90,6 @@ class CrawlingRepair : public testing::Test {
 
 // Repair's flow has weight 1/8 against 4 for each reading process, however urgent its blocks are.
 TEST_F(CrawlingRepair, BlocksWithNoMarginAreRebuiltWhileReadersFillTheLinks) {
-  KNOWN_BUG("L9", "unreadable_after_two_racks_and_one");
   EXPECT_EQ(unreadable_after_two_racks_and_one(64), 0);
 }
 

@@ -154,7 +154,8 @@ void Flow::adjust_window(const Flight& flight, Duration unread, Time now) {
       .was_window_used = window_used_at_ >= flight.asked_,
       .is_stream =
           flight.priority_ == wire::RESUME_CRITICAL || flight.priority_ == wire::RESUME_BULK,
-      .yields = yields(flight, now)};
+      .yields = yields(flight, now),
+      .is_urgent = flight.priority_ == wire::REPAIR_NO_MARGIN};
   window_.adjust(sample);
   path_ = sample.path_round_trip;
   remeasure_if_held_back(sample.queueing, now);

@@ -40,6 +40,9 @@ inline constexpr double kInteractiveWeight = 4;
 inline constexpr double kWriteWeight = 2;
 inline constexpr double kRepairWeight = 1.0 / 8;
 inline constexpr double kYieldingWeight = 1.0 / 16;
+// Blocks with no margin cannot wait for the readers to go away. Each node fetches at least this
+// much for them, whatever queues it meets.
+inline constexpr double kLeastUrgentBytesPerS = 1e6;
 // A flow yields for this many of its round trips after such a holder's reply. That is long enough
 // to come round to the same holder with one piece in flight.
 inline constexpr int kRoundTripsOfYielding = 16;

@@ -92,6 +92,9 @@ void Window::adjust(const Sample& sample) {
   // earlier samples have corrected already, it would overshoot.
   const double share_of_round_trip = std::min(1.0, static_cast<double>(sample.bytes) / bytes_);
   bytes_ += share_of_round_trip * (window + missing - bytes_);
+  if (sample.is_urgent) {
+    bytes_ = std::max(bytes_, kLeastUrgentBytesPerS * seconds(sample.round_trip));
+  }
   bytes_ = std::clamp<double>(bytes_, kSmallestWindowBytes, kLargestWindowBytes);
 }
 

@@ -25,6 +25,7 @@ class Window {
     bool was_window_used = false;        // At least half, while the piece was on its way.
     bool is_stream = false;
     bool yields = false;
+    bool is_urgent = false;  // Of a block with no margin left.
   };
 
   // Flows that meet on a link divide it in proportion to their weights.
