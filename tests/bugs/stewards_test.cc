@@ -163,7 +163,6 @@ class StewardWithoutEtcd : public Operated {
 };
 
 TEST_F(StewardWithoutEtcd, DoesNotKeepItsSessionsFromRepair) {
-  KNOWN_BUG("L8", "resume_and_read");
   restart_the_steward(false);
   expect_intact("s");
 }
@@ -196,14 +195,12 @@ class OneBrokenLink : public Operated {
 };
 
 TEST_F(OneBrokenLink, MakesStatusCallNoReadableBlockLost) {
-  KNOWN_BUG("L8", "lost_blocks");
   const GatePtr cut = lose_two_racks(true);
   const ClusterReport seen = report();
   EXPECT_EQ(RepairTotals(seen).lost_blocks, 0) << headline_of(seen);
 }
 
 TEST_F(OneBrokenLink, DoesNotStopRepair) {
-  KNOWN_BUG("L8", "resume_and_read");
   const GatePtr cut = lose_two_racks(true);
   others[3]->power_off();
   expect_intact("s");

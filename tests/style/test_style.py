@@ -34,7 +34,9 @@ PARTS = {
     "core/repair/context": {
         *("repair_context", "stewardship", "steps", "time_to_live", "questions")
     },
-    "core/repair/detect": {"damage_reporter", "loss_notes", "orphan_sweeper", "scrubber"},
+    "core/repair/detect": {
+        *("damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber")
+    },
     "core/repair/scan": {"log_summary", "extent_state"},
     "core/repair/plan": {"repair_plan", "slot_assignment", "task_list"},
     "core/repair/rebuild": {

@@ -15,13 +15,13 @@ bool fits(const std::string& label) { return !label.empty() && label.size() <= k
 // tie.
 auto rank_of(const wire::Rumour& r) {
   return std::tuple(r.registered_at(), r.epoch(), r.accused(), r.member().incarnation(),
-                    std::string_view(r.member().address()));
+                    std::string_view(r.member().address()), r.handicap());
 }
 
 uint64_t digest_of(const wire::Rumour& r) {
   if (r.registered_at() == 0) return 0;
   const uint64_t run = mix(mix(r.member().node(), r.member().incarnation()), r.registered_at());
-  return mix(run, 2 * r.epoch() + (r.accused() ? 1 : 0));
+  return mix(run + r.handicap(), 2 * r.epoch() + (r.accused() ? 1 : 0));
 }
 
 bool is_same_run(const wire::Rumour& a, const wire::Rumour& b) {
@@ -63,10 +63,14 @@ bool MemberList::merge(const wire::Rumour& rumour) {
   if (changed) {
     take_over(peer, rumour);
   } else {
-    const bool is_refutation = rumour.epoch() > peer.rumour.epoch();
+    // A member also raises its epoch to change its handicap, which is no sign of a false alarm.
+    changed = rumour.handicap() != peer.rumour.handicap();
+    const bool is_refutation =
+        rumour.epoch() > peer.rumour.epoch() && (!changed || peer.rumour.accused());
     if (is_refutation && !peer.presumed_dead) last_false_alarm_ = clock_.now();
     peer.rumour.set_epoch(rumour.epoch());
     peer.rumour.set_accused(rumour.accused());
+    peer.rumour.set_handicap(rumour.handicap());
   }
   if (peer.replaced) return true;
   if (rumour.accused()) {

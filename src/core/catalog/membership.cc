@@ -89,6 +89,13 @@ void Membership::announce_self(Revision registered_at, uint64_t epoch) {
   if (member_list_.merge(own_)) send_updates();
 }
 
+void Membership::set_handicap(uint32_t handicap) {
+  if (handicap == own_.handicap()) return;
+  runtime_.counters.add("membership.handicap_changed");
+  own_.set_handicap(handicap);
+  if (own_.registered_at() > 0) announce_self(own_.registered_at(), own_.epoch() + 1);
+}
+
 // An address belongs to the latest registration. But that of a dead node can commit after that of
 // its successor, and a live node can be given another's address by mistake. A poll that was meant
 // for the rival and has arrived here proves whose address it is, so only one node registers

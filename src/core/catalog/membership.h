@@ -58,6 +58,9 @@ class Membership : LocalMember {
   // gossip cannot bring it back. If it is alive after all, it refutes that and is a member again.
   [[nodiscard]] Pending forget(const wire::Member& member, Callback<Ok> done);
 
+  // Tells the others how badly this node is kept from a steward's work.
+  void set_handicap(uint32_t handicap);
+
   void handle(const wire::Gossip& gossip, Responder respond);
 
  private:

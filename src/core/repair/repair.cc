@@ -29,6 +29,7 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
       evictor_(ctx_),
       rebuilder_(ctx_),
       scrubber_(runtime_, store),
+      handicap_(ctx_, catalog),
       admin_(membership) {
   client.trusts_marks = false;
 }

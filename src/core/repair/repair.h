@@ -3,6 +3,7 @@
 
 #include "core/repair/admin_service.h"
 #include "core/repair/detect/damage_reporter.h"
+#include "core/repair/detect/handicap.h"
 #include "core/repair/detect/loss_notes.h"
 #include "core/repair/detect/orphan_sweeper.h"
 #include "core/repair/detect/scrubber.h"
@@ -53,6 +54,7 @@ class Repair {
   Evictor evictor_;
   Rebuilder rebuilder_;
   Scrubber scrubber_;
+  Handicap handicap_;
   AdminService admin_;
   Time members_changed_at_ = Time::max();
 };

@@ -218,6 +218,21 @@ inline constexpr Duration kOrphanSweepPausePerMember = 10ms;
 // How long the sweep waits for a steward, and after a failed read, before it moves on.
 inline constexpr Duration kOrphanSweepTimeout = 1s;
 
+// A node's own handicap (handicap.cc).
+
+// How often a node looks for obstacles to its work as a steward.
+inline constexpr Duration kHandicapTick = 2500ms;
+// A node that is still not ready after so many ticks leaves its sessions to others.
+inline constexpr int kTicksNotReady = 3;
+// A member counts as unreached once it has been up and silent on so many ticks in a row. One that
+// has died is down by then, even in an overloaded cluster.
+inline constexpr int kTicksUnreached = 8;
+// A node is without etcd once so many of its reads in a row have failed while another node's did
+// not. One is not enough, because etcd may have returned in between.
+inline constexpr int kFailuresWithoutEtcd = 2;
+inline constexpr size_t kNodesAskedAboutEtcd = 3;
+inline constexpr Duration kEtcdQuestionTimeout = 2s;
+
 // Finding out whether it is safe to stop a node (safety.cc, readiness.cc).
 
 // Members are asked in batches, because each may need a new connection. A pass over 4,000 members

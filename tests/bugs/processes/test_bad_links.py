@@ -144,7 +144,6 @@ def test_a_reboot_that_ok_to_stop_allows_loses_nothing_after_corruption_was_foun
 # node.
 @pytest.mark.parametrize("links", [(3, 4, 5), ()], ids=["three_broken_links", "control"])
 @pytest.mark.takes(140)
-@pytest.mark.known_bug("L8", 'AssertionError: two minutes after|assert "lost" not in headline')
 def test_repair_makes_up_for_two_racks_although_a_node_cannot_reach_a_few_others(links):
     with Wired(racks=17) as site:
         handles = store(site, 150, 1000)

@@ -54,7 +54,6 @@ def test_reboots_that_are_awaited_lose_nothing_if_the_rebooted_nodes_cannot_talk
 
 @pytest.mark.parametrize("etcd", ["127.0.0.1:1", None], ids=["without_etcd", "control"])
 @pytest.mark.takes(110)
-@pytest.mark.known_bug("L8", "outcomes.*AssertionError: .*'Lost'")
 def test_one_node_that_restarts_does_not_keep_sessions_from_repair(etcd):
     with Site() as site:
         client, names = site.connect(), [f"s{i}" for i in range(100)]

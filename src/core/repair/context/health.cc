@@ -192,8 +192,14 @@ bool Health::has_waited_for_a_successor(NodeId node) const {
   return is_drained(node) && now() - settings_changed_at_ >= kWaitForSuccessor;
 }
 
+bool Health::is_handicapped(NodeId node) const {
+  const KnownMember* known = membership_.find(node);
+  return known && known->rumour.handicap() > 0;
+}
+
 Fitness Health::fitness(NodeId node) const {
   if (is_drained(node)) return Fitness::kOut;
+  if (is_handicapped(node)) return Fitness::kPoor;
   return penalty_of(node) >= kPoorPenalty ? Fitness::kPoor : Fitness::kGood;
 }
 

@@ -32,6 +32,8 @@ class Health {
   bool has_waited_for_a_successor(NodeId node) const;
   bool is_flapping(NodeId node) const;           // Such a node is treated as drained.
   std::set<std::string> flapping_racks() const;  // The first few racks that have such a node.
+  // Whether it says that it cannot reach etcd, or some members that are up.
+  bool is_handicapped(NodeId node) const;
   // How suitable the node is for new extents.
   Fitness fitness(NodeId node) const;
 

@@ -19,6 +19,8 @@ struct RepairContext {
   Health& health;
   const CatalogBacklog& backlog;
   uint32_t batch_records;  // See ServerSettings.
+  // Something has failed that needs etcd. detect/handicap.h finds out whose fault that is.
+  bool doubts_etcd = false;
 
   Time now() const { return runtime.clock.now(); }
   NodeId self() const { return NodeId{membership.self().node()}; }

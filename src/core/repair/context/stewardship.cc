@@ -15,13 +15,22 @@ const KnownMember* voter_of(const wire::Slot& slot, const Membership& membership
 
 std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership) {
   std::optional<NodeId> best;
-  std::pair<bool, uint64_t> best_rank;
+  std::tuple<bool, int64_t, uint64_t> best_rank;
   for (const wire::Slot& slot : open_extent(manifest).slots()) {
     const KnownMember* known = membership.find(NodeId{slot.holder().node()});
     if (!known || !known->up) continue;
-    const std::pair rank(known->member().incarnation() == slot.holder().incarnation(),
-                         mix(manifest.id(), raw(known->id())));
+    const std::tuple rank(known->member().incarnation() == slot.holder().incarnation(),
+                          -int64_t{known->rumour.handicap()}, mix(manifest.id(), raw(known->id())));
     if (!best || rank > best_rank) std::tie(best, best_rank) = std::pair(known->id(), rank);
+  }
+  return best;
+}
+
+const KnownMember* first_able_member(const Membership& membership) {
+  const KnownMember* best = nullptr;
+  for (const auto& [name, known] : membership.member_list().by_name()) {
+    if (known.up && (!best || known.rumour.handicap() < best->rumour.handicap())) best = &known;
+    if (best && best->rumour.handicap() == 0) break;
   }
   return best;
 }

@@ -11,8 +11,13 @@
 namespace shardkeep::repair {
 
 // Chooses by rendezvous hash among the open extent's holders that are up and still have their vote,
-// because those know the manifest and see every mark. If nodes disagree, they only waste work.
+// because those know the manifest and see every mark. Those with the least handicap go first. If
+// nodes disagree, they only waste work.
 std::optional<NodeId> steward_of(const wire::Manifest& manifest, const Membership& membership);
+
+// For the jobs that one node does for the whole cluster: the first by name of the members that are
+// up and have the least handicap. Null if none is up.
+const KnownMember* first_able_member(const Membership& membership);
 
 // Whether the manifest names a member that is down. Forgotten and replaced nodes do not count.
 bool has_a_holder_down(const wire::Manifest& manifest, const Membership& membership);

@@ -61,7 +61,10 @@ bool DamageReporter::send(const std::string& session, Alert& alert) {
   const std::optional<NodeId> steward = steward_of(*read->manifest, ctx_.membership);
   if (!steward) return alert.look;
   Peer& peer = ctx_.peer(*steward);
-  if (alert.tries > 0) peer.tell(hint_of(read->manifest->name(), *read));
+  if (alert.tries > 0) {
+    peer.tell(hint_of(read->manifest->name(), *read));
+    peer.ping();  // If the link is broken, a handicap then gives the session another steward.
+  }
   alert.next_try =
       ctx_.now() + kDamageReportPeriod * (1 << std::min(alert.tries++, kMaxDamageReportDoublings));
   wire::Request request;

@@ -30,15 +30,15 @@ void OrphanSweeper::then(Step step, Duration pause) {
   step_ = ctx_.runtime.clock.after(pause, [this, step] { (this->*step)(); });
 }
 
-// The first member that is up does the sweep, but only if it sees more racks up than may fail. A
+// The first able member does the sweep, but only if it sees more racks up than may fail. A
 // node that is cut off sees itself as the first, and every session as lost. A majority of members
 // would not do, because dead machines stay members until they are forgotten.
 bool OrphanSweeper::is_our_job() const {
-  if (!ctx_.membership.ready()) return false;
+  const KnownMember* first = first_able_member(ctx_.membership);
+  if (!ctx_.membership.ready() || !first || first->id() != ctx_.self()) return false;
   std::set<std::string_view> racks;
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
     if (!known.up) continue;
-    if (racks.empty() && known.id() != ctx_.self()) return false;
     racks.insert(known.member().rack());
     if (racks.size() > tolerance_of(ctx_.membership.settings())) return true;
   }
@@ -101,7 +101,11 @@ void OrphanSweeper::begin_sweep() {
 
 void OrphanSweeper::list_names() {
   step_ = ctx_.manifests.list("", listed_up_to_, [this](const Result<wire::Names>& page) {
-    if (!page) return then(&OrphanSweeper::list_names, kOrphanSweepPause);
+    if (!page) {
+      ctx_.doubts_etcd = true;
+      return then(is_our_job() ? &OrphanSweeper::list_names : &OrphanSweeper::give_up_sweep,
+                  kOrphanSweepPause);
+    }
     names_.assign(page->names().begin(), page->names().end());
     has_more_names_ = page->more() && !names_.empty();
     // Suspects that this page skips have been deleted.
@@ -126,6 +130,11 @@ void OrphanSweeper::read_manifests() {
     reads_.assign(reads->begin(), reads->end());
     examine_next();
   });
+}
+
+void OrphanSweeper::give_up_sweep() {
+  covering_->has_skipped_some = true;
+  end_sweep();
 }
 
 void OrphanSweeper::end_sweep() {

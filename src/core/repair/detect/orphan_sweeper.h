@@ -52,6 +52,7 @@ class OrphanSweeper {
   void begin_sweep();
   void list_names();
   void read_manifests();
+  void give_up_sweep();
   void end_sweep();
   void examine_next();
   void find_steward();

@@ -73,14 +73,18 @@ class RunTasks : public Operation {
 
   // Chooses the node with the fewest bytes left to read. Reading the block is most of the work, and
   // any of its holders can do it. Choosing as late as possible lets all nodes finish together.
+  // A handicapped node comes last, because it may not reach the others.
   const Site* idler_reader(const RepairTask& task) {
     const Site* best = nullptr;
-    size_t least_bytes = unread_bytes_[task.node];
+    const auto cost_of = [&](NodeId node) {
+      return std::pair(ctx_.health.is_handicapped(node), unread_bytes_[node]);
+    };
+    auto least = cost_of(task.node);
     const auto consider = [&](const Site& site) {
-      const size_t bytes = unread_bytes_[NodeId{site.node()}];
-      if (bytes >= least_bytes || failing_.contains(NodeId{site.node()})) return;
+      const NodeId node{site.node()};
+      if (cost_of(node) >= least || failing_.contains(node)) return;
       best = &site;
-      least_bytes = bytes;
+      least = cost_of(node);
     };
     for (const Site& site : task.request.restore().others()) consider(site);
     for (const Site& site : task.request.restore().sources()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/repair/context/stewardship.h"
 #include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
 #include "wire/reply.h"
@@ -26,13 +27,12 @@ Readiness::Readiness(Runtime runtime, Transport& transport, const Membership& me
 
 void Readiness::ask() {
   const auto give_up = [this] { on_answer(reply_of(wire::Reply::UNAVAILABLE)); };
-  const auto& members = membership_.member_list().by_name();
-  const auto first = std::ranges::find_if(members, [](auto& entry) { return entry.second.up; });
-  if (!membership_.ready() || first == members.end()) return give_up();
+  const KnownMember* first = first_able_member(membership_);
+  if (!membership_.ready() || !first) return give_up();
   wire::Request request;
   request.mutable_ok_to_stop();
-  call_ = transport_.call(first->second.member().address(),
-                          addressed(request, first->second.id(), membership_.cluster()), {},
+  call_ = transport_.call(first->member().address(),
+                          addressed(request, first->id(), membership_.cluster()), {},
                           [this](const wire::Reply& reply) { on_answer(reply); });
   timer_ = runtime_.clock.after(kReadinessTimeout, give_up);
 }

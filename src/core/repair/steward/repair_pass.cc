@@ -19,6 +19,8 @@ constexpr const char* kEndLost =
     "unknown: open it with `salvage`, `shardkeep recover` it, or delete it with `force`";
 constexpr const char* kEndUnreachable =
     "most nodes of its open extent do not answer: bring them back";
+constexpr const char* kBlind =
+    "some of its nodes are up, but do not answer its steward: check the network between them";
 constexpr const char* kNodesFull = "nodes are too full to take its fragments: free or add memory";
 constexpr const char* kRollsInVain =
     "each new extent has to be left again at once: check the network between the nodes";
@@ -196,6 +198,16 @@ void RepairPass::note_plan() {
     if (!plan_.has_work || !plan_.blocked_reason.empty())
       repair_state_.blocked_reason = plan_.blocked_reason;
   }
+  // The fault may be this node's own. It then leaves the session to another (detect/handicap.h).
+  if (scan_->end() == SessionScan::End::kUnreachable) ctx_.doubts_etcd = true;
+  if (may_be_blind()) {
+    ctx_.runtime.counters.add("repair.verdicts_withheld");
+    repair_state_.changes_scanned = 0;
+    repair_state_.busy = plan_.unsure = true;
+    if (ctx_.health.is_handicapped(ctx_.self())) repair_state_.blocked_reason = kBlind;
+    if (!scan_->is_full()) schedule_.full_pass_by(ctx_.now());
+    return;
+  }
   if (scan_->end() != SessionScan::End::kKnown) {
     const bool lost = scan_->end() == SessionScan::End::kLost;
     repair_state_.blocked_reason = lost ? kEndLost : kEndUnreachable;
@@ -214,6 +226,16 @@ void RepairPass::note_plan() {
   const bool may_lack_records = table.has_gap() || scan_->view().manifest().recoveries() > 0;
   repair_state_.untraced_blocks = may_lack_records ? table.untraced_blocks() : 0;
   repair_state_.lost_blocks = repair_state_.untraced_blocks + table.counts().lost;
+}
+
+// Whether the scan has found a new harm that holders which are up, but silent towards this node,
+// may explain.
+bool RepairPass::may_be_blind() const {
+  if (scan_->end() == SessionScan::End::kLost || !scan_->has_missed_a_live_holder()) return false;
+  if (scan_->end() == SessionScan::End::kUnreachable)
+    return has_a_majority(scan_->view().manifest(), ctx_.membership);
+  const BlockTable& table = scan_->summary().blocks;
+  return table.untraced_blocks() + table.counts().lost > repair_state_.lost_blocks.value_or(0);
 }
 
 std::optional<Time> RepairPass::expiry() const {
@@ -269,6 +291,7 @@ void RepairPass::on_changed(const Status& status) {
   deadline_ = nullptr;
   if (status || status.is(ErrorCode::kNotFound) || !scan_->is_full()) return retry_after_backoff();
   ctx_.runtime.counters.add("repair.failed_changes");
+  ctx_.doubts_etcd = true;
   repair_state_.blocked_reason = "its manifest cannot be changed: " + status.error().message;
   schedule_.on_setback();
   without_catalog_ = true;

@@ -27,6 +27,7 @@ class RepairPass : public Operation {
   void expire();
   void note_mark();
   void note_plan();
+  bool may_be_blind() const;
   std::optional<Time> expiry() const;
   void act();
   void note_new_extent();

@@ -4,6 +4,7 @@
 
 #include "core/paxos/mark.h"
 #include "core/repair/context/steps.h"
+#include "core/repair/context/stewardship.h"
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/tuning.h"
 
@@ -211,6 +212,13 @@ void SessionScan::conclude(Status status) {
   if (status && later_ && !is_batch_as_in(later_->manifest())) status = outdated();
   failed_ = !status;
   finish(done_, std::move(status));
+}
+
+bool SessionScan::has_missed_a_live_holder() const {
+  return names_any(view_.manifest(), [this](NodeId node) {
+    if (!ctx_.membership.is_up(node)) return false;
+    return silent_.contains(node) || ctx_.peer(node).is_silent_for(flow::kPingPeriod, ctx_.now());
+  });
 }
 
 void SessionScan::save_cursor() {

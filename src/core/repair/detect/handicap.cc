@@ -1,0 +1,86 @@
+#include "core/repair/detect/handicap.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "core/repair/tuning.h"
+
+namespace shardkeep::repair {
+namespace {
+
+// Each is more than all milder grades together.
+constexpr uint32_t kWithoutEtcd = 64;
+constexpr uint32_t kNotReady = 128;
+
+}  // namespace
+
+Handicap::Handicap(RepairContext& ctx, Catalog& catalog) : ctx_(ctx), catalog_(catalog) {
+  timer_ = ctx_.runtime.clock.after(kHandicapTick, [this] { tick(); });
+}
+
+// A broken link handicaps both of its ends, so a node that has many must rank below its peers. The
+// grade is the logarithm of their number, so that it seldom changes.
+void Handicap::tick() {
+  timer_ = ctx_.runtime.clock.after(kHandicapTick, [this] { tick(); });
+  ticks_not_ready_ = ctx_.membership.ready() ? 0 : std::min(ticks_not_ready_ + 1, kTicksNotReady);
+  if (!probe_ && (ctx_.doubts_etcd || failures_alone_ > 0)) ask_etcd();
+  uint32_t handicap = std::bit_width(count_unreached_members());
+  if (failures_alone_ == kFailuresWithoutEtcd) handicap += kWithoutEtcd;
+  if (ticks_not_ready_ == kTicksNotReady || !catalog_.alarm().empty()) handicap += kNotReady;
+  ctx_.membership.set_handicap(handicap);
+}
+
+// Asking for the verdict on a silent peer keeps it probed, so the handicap ends with its cause.
+// Silence is counted in ticks, so that a pause of this process is not taken for it.
+uint32_t Handicap::count_unreached_members() {
+  std::map<NodeId, int> silent;
+  uint32_t unreached = 0;
+  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
+    Peer* peer = known.up ? ctx_.client.peers.find(known.member()) : nullptr;
+    if (!peer || peer->health(ctx_.now()) != PeerHealth::kSilent) continue;
+    const bool is_same_silence = peer->silence(ctx_.now()) > kHandicapTick;
+    const int before = is_same_silence ? silent_ticks_[known.id()] : 0;
+    silent[known.id()] = std::min(before + 1, kTicksUnreached);
+    if (before + 1 >= kTicksUnreached) ++unreached;
+  }
+  silent_ticks_ = std::move(silent);
+  return unreached;
+}
+
+void Handicap::ask_etcd() {
+  ctx_.doubts_etcd = false;
+  probe_ = catalog_.get({}, Consistency::kLinearizable, [this](const auto& read) {
+    const Pending finished = std::move(probe_);
+    if (read) {
+      failures_alone_ = 0;
+    } else if (failures_alone_ < kFailuresWithoutEtcd) {
+      ask_others();
+    }
+  });
+}
+
+// If etcd is down for everybody, no other steward would do better, and each change costs a scan.
+void Handicap::ask_others() {
+  std::vector<NodeId> able;
+  for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
+    if (known.up && known.id() != ctx_.self() && known.rumour.handicap() < kWithoutEtcd)
+      able.push_back(known.id());
+  }
+  wire::Request request;
+  // A linearizable read that is almost always empty.
+  request.mutable_list_sessions()->set_prefix("\xff");
+  Questions questions;
+  while (!able.empty() && questions.size() < kNodesAskedAboutEtcd) {
+    const auto drawn =
+        able.begin() + static_cast<ptrdiff_t>(ctx_.runtime.random.below(able.size()));
+    questions.emplace_back(*drawn, request);
+    able.erase(drawn);
+  }
+  probe_ = ask_all(ctx_, questions, kEtcdQuestionTimeout, [this](const Replies& replies) {
+    const Pending finished = std::move(probe_);
+    const bool others_can = std::ranges::count(replies, wire::Reply::OK, &wire::Reply::status) > 0;
+    failures_alone_ = others_can ? failures_alone_ + 1 : 0;
+  });
+}
+
+}  // namespace shardkeep::repair

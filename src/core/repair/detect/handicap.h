@@ -1,0 +1,35 @@
+// A node that is up may still be unable to do a steward's work. It then says so in gossip, and is
+// the last choice as a steward (stewardship.h), as a new holder and for decoding. Like "up", this
+// is only a hint (R14). From the worst to the mildest, the grades are:
+//
+// 1. It has not learned the members and the settings, or does not trust its etcd.
+// 2. It cannot reach etcd, although another node can.
+// 3. It cannot reach some members that are up. The more there are, the worse.
+#pragma once
+
+#include <map>
+
+#include "core/repair/context/questions.h"
+
+namespace shardkeep::repair {
+
+class Handicap {
+ public:
+  Handicap(RepairContext& ctx, Catalog& catalog);
+
+ private:
+  void tick();
+  uint32_t count_unreached_members();
+  void ask_etcd();
+  void ask_others();
+
+  RepairContext& ctx_;
+  Catalog& catalog_;
+  std::map<NodeId, int> silent_ticks_;  // Of members that are up.
+  int ticks_not_ready_ = 0;
+  int failures_alone_ = 0;  // The reads in a row that failed here, while another node's succeeded.
+  Pending probe_;
+  Pending timer_;
+};
+
+}  // namespace shardkeep::repair

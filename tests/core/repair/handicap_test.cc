@@ -1,0 +1,86 @@
+// A steward that cannot do its work leaves it to another holder, and takes it back once it can.
+#include "tests/core/repair/rig.h"
+
+namespace shardkeep::sim {
+namespace {
+
+class Handicap : public RepairTest {
+ protected:
+  void SetUp() override {
+    start();
+    leave("s", 1, 3);
+    run_for(10s);
+    first = &steward("s");
+    others = holders("s");
+    std::erase(others, first);
+  }
+  GatePtr sever(Node& node, const std::vector<Host*>& hosts) {
+    return cluster().network().hold((from(node.host()) & to(hosts)) |
+                                    (from(hosts) & to(node.host())));
+  }
+  GatePtr cut_from_etcd(Node& node) {
+    Etcd& etcd = cluster().etcd();
+    return sever(node, {&etcd.host(0), &etcd.host(1), &etcd.host(2)});
+  }
+  uint64_t changes() { return count("membership.handicap_changed"); }
+
+  Node* first = nullptr;
+  std::vector<Node*> others;
+};
+
+TEST_F(Handicap, AStewardThatLosesEtcdWhileItRunsLeavesTheRepairToAnother) {
+  GatePtr cut = cut_from_etcd(*first);
+  power_cycle({others[0]});
+  EXPECT_TRUE(within(1min, [&] { return open_extent(manifest("s")).position() > 0; }));
+  EXPECT_TRUE(within(1min, [&] { return is_whole("s"); }));
+  EXPECT_EQ(changes(), 1);
+  cut.reset();
+  EXPECT_TRUE(within(30s, [&] { return changes() == 2; }));
+}
+
+TEST_F(Handicap, AnOutageOfEtcdChangesNoSteward) {
+  for (const int member : {0, 1}) cluster().etcd().stop(member);
+  others[0]->power_off();
+  run_for(5min);
+  EXPECT_GT(count("repair.failed_changes"), 0);
+  EXPECT_EQ(changes(), 0);
+}
+
+TEST_F(Handicap, NorDoesTheDeathOfAHolder) {
+  others[0]->power_off();
+  others[1]->crash();
+  run_for(5min);
+  EXPECT_EQ(changes(), 0);
+}
+
+TEST_F(Handicap, AStewardThatIsNotReadyHasItsSessionsBackOnceItIs) {
+  GatePtr cut = cut_from_etcd(*first);
+  first->crash();
+  first->start();
+  run_for(15s);
+  EXPECT_NE(&steward("s"), first);
+  cut.reset();
+  EXPECT_TRUE(within(1min, [&] { return first->server().report().repair().sessions() == 1; }));
+  run_for(2s);
+  EXPECT_EQ(status().sessions(), 1);
+}
+
+TEST_F(Handicap, AStewardWithBrokenLinksNeverCallsABlockLostAndReturnsOnceTheyAreMended) {
+  GatePtr cut = sever(*first, hosts_of({others[0], others[1], others[2]}));
+  others[3]->crash();
+  others[3]->start();
+  EXPECT_FALSE(within(1min, [&] { return status().lost_blocks() > 0; }));
+  EXPECT_NE(&steward("s"), first);
+  cut.reset();
+  run_for(15s);
+  EXPECT_EQ(&steward("s"), first);
+}
+
+TEST_F(Handicap, CorruptionIsRepairedAlthoughItsHolderCannotReachTheSteward) {
+  const GatePtr cut = sever(*first, {&others[0]->host()});
+  corrupt(*others[0]);
+  EXPECT_TRUE(within(2min, [&] { return is_whole("s"); }));
+}
+
+}  // namespace
+}  // namespace shardkeep::sim
