@@ -100,7 +100,6 @@ TEST_F(CrawlingRepair, ControlWithoutReaders) {
 // A task ends only when every new holder of the block has its fragment, and a pass runs 12 at a
 // time. So the healthy new holders get theirs at the pace of the slow one, which is never replaced.
 TEST_F(CrawlingRepair, OneSlowNewHolderDoesNotHoldBackTheOthers) {
-  KNOWN_BUG("L10", "unreadable_after_three_racks_and_three");
   EXPECT_EQ(unreadable_after_three_racks_and_three([](Node& node) { set_link(node, 125'000); }), 0);
 }
 

@@ -118,6 +118,14 @@ inline constexpr Duration kStartTasksFor = 5s;
 // In a session of up to this size, only nodes that lack a fragment read blocks. Each helper would
 // connect to k nodes for a block or two, which costs more than reading them.
 inline constexpr size_t kMostBytesWithoutHelp = 16 * kMiB;
+// A node is slow if a task has been with it for this long, and for this many times as long as the
+// longest one that another node has finished. The factor leaves room for the wait in rebuilder.cc.
+inline constexpr Duration kLeastWaitForTask = 5s;
+inline constexpr int kSlowTaskFactor = 8;
+// Repair does without a slow node for this long, where it can. Then it tries that node again.
+inline constexpr Duration kSlowFor = 1min;
+// The tasks for slow nodes that one pass keeps until the others are sent. The next plans the rest.
+inline constexpr size_t kMaxTasksPutOff = 256;
 // Adopting a slot moves no data, so it needs only a short timeout.
 inline constexpr Duration kAdoptTimeout = 3s;
 
@@ -133,6 +141,10 @@ inline constexpr size_t kFetchesAtOnceUnpaced = 64;
 inline constexpr size_t kMaxJobsForwarding = 32;
 // How long a job may wait in the queue, and how long for other nodes to fetch its result.
 inline constexpr Duration kRebuildWaitTimeout = 60s;
+// A node that fetches its fragment of a rebuilt block is slow if it takes this long, and this many
+// times as long as it took to read the whole block.
+inline constexpr Duration kLeastWaitForFetch = 2s;
+inline constexpr int kSlowFetchFactor = 4;
 // A steward waits a little longer than that, so that it normally hears how the job ended.
 inline constexpr Duration kRestoreTimeout = kRebuildWaitTimeout + 5s;
 // Long enough to fetch the largest block at the smallest flow-control window. The steward gives up

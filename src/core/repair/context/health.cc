@@ -32,6 +32,7 @@ void Health::on_member(const KnownMember& member) {
                          Outage{.since = now(), .registered_at = member.rumour.registered_at()});
   }
   banned_until_.erase(member.id());
+  if (member.replaced) slow_until_.erase(member.id());
   changed_.insert(member.id());
   settle_soon();
 }
@@ -210,6 +211,16 @@ void Health::ban(NodeId node) {
 bool Health::is_banned(NodeId node) const {
   const auto found = banned_until_.find(node);
   return found != banned_until_.end() && now() < found->second;
+}
+
+void Health::note_slow(NodeId node) {
+  if (!is_slow(node)) runtime_.counters.add("repair.slow_nodes");
+  if (membership_.find(node)) slow_until_[node] = now() + kSlowFor;
+}
+
+bool Health::is_slow(NodeId node) const {
+  const auto found = slow_until_.find(node);
+  return found != slow_until_.end() && now() < found->second;
 }
 
 Fitness Health::fitness_for_repair(NodeId node) const {

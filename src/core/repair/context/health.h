@@ -44,6 +44,9 @@ class Health {
   // Avoids a node for a while, because it was full or silent when repair wanted to use it.
   void ban(NodeId node);
   bool is_banned(NodeId node) const;
+  // For a while, the node gets only the tasks that no other can do, and gets those last.
+  void note_slow(NodeId node);
+  bool is_slow(NodeId node) const;
   // How suitable the node is as an incoming holder.
   Fitness fitness_for_repair(NodeId node) const;
 
@@ -88,6 +91,7 @@ class Health {
   std::map<NodeId, Outage> outages_;
   std::map<NodeId, Penalty> penalties_;
   std::map<NodeId, Time> banned_until_;
+  std::map<NodeId, Time> slow_until_;
   std::set<NodeId> changed_;
   bool most_seem_down_ = false;
   bool many_flap_ = false;

@@ -123,8 +123,10 @@ class RestorePlanner : Planning {
     for (const NodeInventory* target : assignment_.targets) {
       if (target && !ctx.health.is_banned(target->node)) slots.push_back(target->slot);
     }
-    std::ranges::stable_sort(
-        slots, {}, [&](int slot) { return ctx.health.fitness(assignment_.targets[slot]->node); });
+    std::ranges::stable_sort(slots, {}, [&](int slot) {
+      const NodeId node = assignment_.targets[slot]->node;
+      return std::pair(ctx.health.is_slow(node), ctx.health.fitness(node));
+    });
     return slots;
   }
 

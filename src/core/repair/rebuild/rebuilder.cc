@@ -124,6 +124,7 @@ void Rebuilder::start(Job& job) {
     const Seconds takes(bytes / static_cast<double>(cap));
     next_start_ = ctx_.now() + std::chrono::duration_cast<Duration>(takes);
   }
+  job.began = ctx_.now();
   enter(job, Stage::kFetching);
   job.decodes() ? rebuild(job) : copy(job);
 }
@@ -170,6 +171,7 @@ void Rebuilder::rebuild(Job& job) {
     enter(job, Stage::kForwarding);
     job.steps.clear();
     for (const auto& site : job.restore.others()) forward_fragment(job, site);
+    if (job.restore.skips_slow()) limit_wait_for_others(job);
     pump_after({});
   });
 }
@@ -232,6 +234,17 @@ void Rebuilder::forward_fragment(Job& job, const wire::Restore::Site& site) {
         job.offers.erase(site.slot());
         if (job.offers.empty()) end(job, job.has_served_all ? Reply::OK : Reply::NO_FRAGMENT);
       });
+}
+
+// Each of them has to fetch one fragment, where this node has fetched k.
+void Rebuilder::limit_wait_for_others(Job& job) {
+  const Duration wait = std::max(kLeastWaitForFetch, kSlowFetchFactor * (ctx_.now() - job.began));
+  job.deadline = ctx_.runtime.clock.after(std::min(wait, kRebuildWaitTimeout), [this, &job] {
+    for (const auto& site : job.restore.others()) {
+      if (job.offers.contains(site.slot())) job.result.add_slow(site.node());
+    }
+    end(job, Reply::NO_FRAGMENT);
+  });
 }
 
 std::optional<Answer> Rebuilder::answer(const wire::Get& get) const {

@@ -38,6 +38,7 @@ class Rebuilder {
     wire::Restore restore;
     Responder respond;
     Stage stage = Stage::kQueued;
+    Time began{};  // When it left the queue.
     bool lacks_own = false;
     bool has_served_all = true;  // No other node has failed to get its fragment.
     Bytes fragment;
@@ -64,6 +65,7 @@ class Rebuilder {
   void encode(Job& job);
   wire::Reply::Status keep(Job& job);
   void forward_fragment(Job& job, const wire::Restore::Site& site);
+  void limit_wait_for_others(Job& job);
   void end(Job& job, wire::Reply::Status status);
 
   RepairContext& ctx_;

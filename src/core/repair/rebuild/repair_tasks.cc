@@ -1,5 +1,7 @@
 #include "core/repair/rebuild/repair_tasks.h"
 
+#include <deque>
+
 #include "coding/reed_solomon.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
@@ -46,9 +48,16 @@ class RunTasks : public Operation {
   }
 
  private:
+  struct Call {
+    NodeId node{};
+    Time sent;
+    bool is_timed = false;
+    Pending pending;
+  };
+
   void start_more() {
     while (calls_.size() < kTasksAtOnce) {
-      std::optional<RepairTask> next = tasks_(failing_);
+      std::optional<RepairTask> next = next_task();
       if (!next) break;
       if (ctx_.now() > last_start_) {
         results_.has_left_some = true;
@@ -56,28 +65,87 @@ class RunTasks : public Operation {
       }
       const size_t number = next_++;
       RepairTask& task = *next;
+      if (task.request.has_restore()) spare_slow_holders(task);
       const uint64_t bytes = bytes_to_write(task);  // A helper that takes it over writes nothing.
       if (const Site* reader = idler_reader(task)) pass_on(task, *reader);
       unread_bytes_[task.node] += bytes_to_read(task);
-      calls_[number] = ask(ctx_, task.node, task.request,
-                           task.request.has_restore() ? kRestoreTimeout : kAdoptTimeout,
-                           [=, this, node = task.node, read = bytes_to_read(task)](auto& reply) {
-                             calls_.erase(number);
-                             unread_bytes_[node] -= read;
-                             on_reply(node, bytes, reply);
-                           });
+      const auto on_answer = [=, this, read = bytes_to_read(task)](const wire::Reply& reply) {
+        const Call call = std::move(calls_.extract(number).mapped());
+        unread_bytes_[call.node] -= read;
+        on_reply(call, bytes, reply);
+      };
+      const Duration timeout = task.request.has_restore() ? kRestoreTimeout : kAdoptTimeout;
+      calls_[number] = {task.node, ctx_.now(), task.request.restore().skips_slow(),
+                        ask(ctx_, task.node, task.request, timeout, on_answer)};
     }
-    if (!calls_.empty()) return;
-    ending_ = ctx_.runtime.clock.after({}, [this] { finish(done_); });
+    calls_.empty() ? end() : watch_oldest_task();
+  }
+
+  // Tasks for slow nodes wait for all others, because they would fill the places in flight.
+  std::optional<RepairTask> next_task() {
+    while (std::optional<RepairTask> task = tasks_(failing_)) {
+      if (!task->request.has_restore() || !ctx_.health.is_slow(task->node)) return task;
+      if (put_off_.size() < kMaxTasksPutOff) {
+        put_off_.push_back(*std::move(task));
+      } else {
+        results_.has_left_some = true;
+      }
+    }
+    if (put_off_.empty()) return std::nullopt;
+    RepairTask task = std::move(put_off_.front());
+    put_off_.pop_front();
+    return task;
+  }
+
+  // A task that serves a node of the usual speed leaves the slow ones to a later pass. One that
+  // serves only slow nodes takes as long as they need, so that it ends however slow they are, and
+  // they stay slow meanwhile. An operator's cap makes every node wait, so then none is judged.
+  void spare_slow_holders(RepairTask& task) {
+    if (ctx_.health.is_slow(task.node)) return ctx_.health.note_slow(task.node);
+    wire::Restore& restore = *task.request.mutable_restore();
+    restore.set_skips_slow(ctx_.settings().cap_bytes_per_s() == 0);
+    const auto slow = std::ranges::remove_if(*restore.mutable_others(), [&](const Site& site) {
+      return ctx_.health.is_slow(NodeId{site.node()});
+    });
+    results_.has_left_some |= !slow.empty();
+    restore.mutable_others()->erase(slow.begin(), slow.end());
+  }
+
+  // The pass ends with its last task, so a node that reads slowly would hold back all the others.
+  void watch_oldest_task() {
+    timer_ = nullptr;
+    const auto oldest = std::ranges::find_if(calls_, [&](const auto& entry) {
+      return entry.second.is_timed && longest_task_ && !ctx_.health.is_slow(entry.second.node);
+    });
+    if (oldest == calls_.end()) return;
+    const Time late =
+        oldest->second.sent + std::max(kLeastWaitForTask, kSlowTaskFactor * *longest_task_);
+    timer_ = ctx_.runtime.clock.after(std::max(late - ctx_.now(), Duration{}),
+                                      [this, node = oldest->second.node] {
+                                        ctx_.health.note_slow(node);
+                                        plan_again();
+                                      });
+  }
+
+  // Most other tasks wait for the same node. The next pass uses spare slots instead of its slot.
+  void plan_again() {
+    results_.has_left_some = true;
+    calls_.clear();
+    end();
+  }
+
+  void end() {
+    timer_ = ctx_.runtime.clock.after({}, [this] { finish(done_); });
   }
 
   // Chooses the node with the fewest bytes left to read. Reading the block is most of the work, and
   // any of its holders can do it. Choosing as late as possible lets all nodes finish together.
-  // A handicapped node comes last, because it may not reach the others.
+  // A handicapped node comes last, because it may not reach the others, and a slow one before it.
   const Site* idler_reader(const RepairTask& task) {
     const Site* best = nullptr;
     const auto cost_of = [&](NodeId node) {
-      return std::pair(ctx_.health.is_handicapped(node), unread_bytes_[node]);
+      return std::tuple(ctx_.health.is_handicapped(node), ctx_.health.is_slow(node),
+                        unread_bytes_[node]);
     };
     auto least = cost_of(task.node);
     const auto consider = [&](const Site& site) {
@@ -93,7 +161,10 @@ class RunTasks : public Operation {
     return best;
   }
 
-  void on_reply(NodeId node, uint64_t written_bytes, const wire::Reply& reply) {
+  void on_reply(const Call& call, uint64_t written_bytes, const wire::Reply& reply) {
+    const NodeId node = call.node;
+    if (reply.status() == wire::Reply::OK)
+      longest_task_ = std::max(longest_task_.value_or(0s), ctx_.now() - call.sent);
     ++(reply.status() == wire::Reply::OK ? results_.done : results_.failed);
     if (reply.status() == wire::Reply::OK) on_written_(written_bytes);
     // Any failure but a lack of sources is likely to hit the node's other tasks too.
@@ -102,7 +173,8 @@ class RunTasks : public Operation {
     }
     if (reply.status() == wire::Reply::FULL) on_full(node);
     for (const uint64_t other : reply.restored().full()) on_full(NodeId{other});
-    start_more();
+    for (const uint64_t other : reply.restored().slow()) ctx_.health.note_slow(NodeId{other});
+    reply.restored().slow().empty() ? start_more() : plan_again();
   }
 
   void on_full(NodeId node) {
@@ -118,10 +190,12 @@ class RunTasks : public Operation {
   std::function<void()> done_;
   const Time last_start_;
   size_t next_ = 0;
-  std::map<size_t, Pending> calls_;
+  std::map<size_t, Call> calls_;  // The oldest comes first.
+  std::deque<RepairTask> put_off_;
+  std::optional<Duration> longest_task_;   // Of those that have succeeded.
   std::map<NodeId, size_t> unread_bytes_;  // Of the calls in flight.
   std::set<NodeId> failing_;
-  Pending ending_;
+  Pending timer_;
 };
 
 }  // namespace

@@ -15,6 +15,7 @@ struct RepairTaskResults {
 };
 
 // Sends the requests in their order, a few at a time, and bans nodes that turn out to be full.
+// It ends early when a node turns out to be slow, so that the next plan can do without that node.
 // After some seconds it starts no more, since the inventory behind them is getting old. The nodes
 // queue the work of all stewards by priority, and fetch at their own pace. `on_written` gets the
 // bytes of the fragments of each task that succeeds. The outcomes are added to `results`.
