@@ -328,7 +328,6 @@ TEST_F(Signals, ADrainEndsAlthoughASessionHasLostABlock) {
 // incidents.md: `status` counts a session that cannot be resumed "as at least one lost block",
 // which is also what pages the operator. That never happens if its nodes stay dead.
 TEST_F(Signals, ASessionWhoseNodesAreGoneForGoodCountsAsLost) {
-  KNOWN_BUG("T2", "lost_blocks.*actual: 0");
   start(three_racks(4));
   leave("s", 1, 1);
   const std::vector<Node*> old = holders("s");

@@ -109,5 +109,26 @@ TEST_F(Unknowns, AfterAFailureANodeWithAnUnpublishedSlotVouchesOnlyOnceItHasAske
   EXPECT_TRUE(within(20s, [&] { return any_may_stop(asked); }));
 }
 
+TEST_F(Unknowns, ASessionWhoseMajorityStaysDownCountsAsLostUntilItReturns) {
+  start({.racks = 24});
+  leave("s", 1, 1);
+  run_for(5s);
+  std::vector<Node*> down = holders("s");
+  down.resize(8);
+  for (Node* node : down) node->crash();
+  EXPECT_FALSE(within(2min, [&] { return status().lost_blocks() > 0; })) << "they may restart";
+  EXPECT_TRUE(within(3min, [&] { return status().lost_blocks() > 0; }));
+  for (Node* node : down) node->start();
+  EXPECT_TRUE(within(30s, [&] { return status().lost_blocks() == 0; }));
+}
+
+TEST_F(Unknowns, ButNotOnTheWordOfANodeThatIsCutOff) {
+  start();
+  leave("s", 1, 1);
+  Node& node = *holders("s")[0];
+  const GatePtr firewall = sever({&node.host()}, hosts_of(all_but({&node})));
+  EXPECT_FALSE(within(15min, [&] { return status().lost_blocks() > 0; }));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -40,6 +40,25 @@ bool is_untouched_and_sound(const RepairContext& ctx, const wire::Extent& open) 
   return is_untouched && votes_of(open, ctx.membership) == open.slots_size();
 }
 
+// Whether no majority can form without nodes that are gone for good, or have been down for longer
+// than any grace. A node that has most members as down may be the one that is cut off, so it goes
+// only by the former.
+bool has_lost_most_voters(const RepairContext& ctx, const wire::Extent& open) {
+  if (!may_regain_a_majority(open, ctx.membership)) return true;
+  const auto may_vote_soon = [&](const wire::Slot& slot) {
+    const KnownMember* known = ctx.membership.find(NodeId{slot.holder().node()});
+    return known && known->member().incarnation() == slot.holder().incarnation() &&
+           ctx.now() - ctx.health.down_since(known->id()).value_or(ctx.now()) <
+               kGraceAfterCleanStop;
+  };
+  if (std::ranges::count_if(open.slots(), may_vote_soon) >= majority_of(open)) return false;
+  int more_up_than_down = 0;
+  for (const auto& [name, known] : ctx.membership.member_list().by_name()) {
+    if (!known.replaced) more_up_than_down += known.up ? 1 : -1;
+  }
+  return more_up_than_down > 0;
+}
+
 }  // namespace
 
 RepairPass::RepairPass(RepairContext& ctx, SessionRepairState& repair_state,
@@ -214,7 +233,7 @@ void RepairPass::note_plan() {
     // The length may never have been known here. Report at least one block, so that the alarm
     // fires.
     const uint32_t blocks = std::max({table.size(), repair_state_.mark.blocks(), 1U});
-    if (lost) {
+    if (lost || has_lost_most_voters(ctx_, open_extent(scan_->view().manifest()))) {
       repair_state_.untraced_blocks = blocks;
       repair_state_.lost_blocks = std::max(blocks, repair_state_.lost_blocks.value_or(0));
     }
