@@ -295,7 +295,6 @@ TEST_F(Signals, NoNodeMayStopOnTheWordOfAFormerSteward) {
 
 // Only the steward counts blocks, and it misses those whose mark does not reach it.
 TEST_F(Signals, TheMarginCoversABlockWhoseWriterCouldNotReachTheSteward) {
-  KNOWN_BUG("T3", "Which is: .*any 4 more racks");
   start();
   ScriptedSession owner = fill("s", 1, 0);
   run_for(1min);

@@ -35,7 +35,7 @@ PARTS = {
         *("repair_context", "stewardship", "steps", "time_to_live", "questions")
     },
     "core/repair/detect": {
-        *("damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber")
+        *("bulk_notes", "damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber")
     },
     "core/repair/scan": {"log_summary", "extent_state"},
     "core/repair/plan": {"repair_plan", "slot_assignment", "task_list"},

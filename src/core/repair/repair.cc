@@ -24,6 +24,7 @@ Repair::Repair(Context& client, Catalog& catalog, Membership& membership, Manife
       ctx_{runtime_, client, membership, manifests, cache, store, health_, backlog_, batch_records},
       damage_reporter_(ctx_),
       loss_notes_(ctx_),
+      bulk_notes_(ctx_),
       steward_(ctx_, loss_notes_, damage_reporter_),
       orphans_(ctx_, catalog),
       evictor_(ctx_),
@@ -68,6 +69,7 @@ wire::Safety Repair::judge(const std::string& stopping) {
   steward_.judge(nodes, safety);
   for (const std::string& session : orphans_.awaiting_nodes(nodes)) add_orphan(session, safety);
   safety.set_covers_orphans(orphans_.knows_all());
+  if (const auto parity = bulk_notes_.least_parity()) lower_margin(*parity, safety);
   add_sessions_in_doubt(safety);
   return safety;
 }
@@ -151,6 +153,7 @@ void Repair::observe(const wire::Request& request, const Answer& answer) {
   const HoldingKey key{ExtentId{slot->extent()}, slot->slot()};
   if (request.has_put()) damage_reporter_.on_put(key);
   const std::string& session = ctx_.store.find(key)->state.session();
+  if (request.has_put()) bulk_notes_.on_put(session, key, request.put().header());
   if (request.accept().fell_short()) damage_reporter_.on_short_write(session);
   if (request.has_accept()) evictor_.on_accept(session);
   if (request.has_peek()) evictor_.on_touch(session);

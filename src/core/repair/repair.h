@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/repair/admin_service.h"
+#include "core/repair/detect/bulk_notes.h"
 #include "core/repair/detect/damage_reporter.h"
 #include "core/repair/detect/handicap.h"
 #include "core/repair/detect/loss_notes.h"
@@ -49,6 +50,7 @@ class Repair {
   RepairContext ctx_;
   DamageReporter damage_reporter_;
   LossNotes loss_notes_;
+  BulkNotes bulk_notes_;
   Steward steward_;
   OrphanSweeper orphans_;
   Evictor evictor_;

@@ -130,5 +130,15 @@ TEST_F(Unknowns, ButNotOnTheWordOfANodeThatIsCutOff) {
   EXPECT_FALSE(within(15min, [&] { return status().lost_blocks() > 0; }));
 }
 
+TEST_F(Unknowns, TheMarginRisesAgainOnceTheLastBulkBlockIsGone) {
+  start();
+  ScriptedSession owner = fill("s", 1, 1);
+  run_for(1min);
+  EXPECT_EQ(ask_to_stop(steward("s")).margin(), 2);
+  ASSERT_TRUE(owner.truncate(1).ok());
+  run_for(10s);
+  EXPECT_EQ(ask_to_stop(steward("s")).margin(), 4);
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

@@ -35,11 +35,6 @@ void name_session(const std::string& name, const std::string& why, wire::Safety&
   session.set_why(why);
 }
 
-void lower_margin(int margin, wire::Safety& safety) {
-  const auto racks = static_cast<uint32_t>(std::max(margin, 0));
-  if (!safety.has_margin() || racks < safety.margin()) safety.set_margin(racks);
-}
-
 // Null if the session is whole.
 const char* why_short(const RepairContext& ctx, const SessionRepairState& state, bool has_votes) {
   const bool is_stuck = !state.blocked_reason.empty();
@@ -282,6 +277,11 @@ void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
   for (int margin = 0; margin < kMaxSlots; ++margin) {
     if (state->blocks.by_margin[margin] > 0) return lower_margin(margin, safety);
   }
+}
+
+void lower_margin(int margin, wire::Safety& safety) {
+  const auto racks = static_cast<uint32_t>(std::max(margin, 0));
+  if (!safety.has_margin() || racks < safety.margin()) safety.set_margin(racks);
 }
 
 void add_orphan(const std::string& session, wire::Safety& safety) {

@@ -45,6 +45,7 @@ uint64_t view_of(const Membership& membership);
 // `state` is null if the steward has yet to take the session on.
 void judge_session(const RepairContext& ctx, const wire::Manifest& manifest,
                    const SessionRepairState* state, wire::Safety& safety);
+void lower_margin(int margin, wire::Safety& safety);
 // For a session that has no steward now, but whose majority may return.
 void add_orphan(const std::string& session, wire::Safety& safety);
 void add_unchecked(const std::string& session, wire::Safety& safety);

@@ -1,0 +1,35 @@
+// Only a steward counts a session's blocks, and it misses those whose marks do not reach it. That
+// matters for the margin if they are the session's only bulk blocks. So each holder remembers one
+// bulk record of each session's open extent, and allows no higher margin than that record has.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "core/repair/context/repair_context.h"
+
+namespace shardkeep::repair {
+
+class BulkNotes {
+ public:
+  explicit BulkNotes(RepairContext& ctx) : ctx_(ctx) {}
+
+  // For a Put that this node has taken.
+  void on_put(const std::string& session, HoldingKey key, const wire::RecordHeader& header);
+  // The least parity of the bulk records that are noted and still held.
+  std::optional<int> least_parity() const;
+
+ private:
+  struct Note {
+    HoldingKey key;
+    RecordId record;
+  };
+
+  bool is_held(const Note& note) const;
+
+  RepairContext& ctx_;
+  std::map<std::string, Note> notes_;  // At most about twice the sessions that are held here.
+};
+
+}  // namespace shardkeep::repair
