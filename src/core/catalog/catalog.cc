@@ -314,18 +314,28 @@ Pending Catalog::open(const wire::ClusterSettings& founding, std::function<void(
 
 Pending Catalog::get(std::vector<std::string> keys, Consistency consistency,
                      Callback<std::vector<Item>> done) {
+  return get_each(std::move(keys), consistency, [done](Result<std::vector<Result<Item>>> each) {
+    if (!each) return done(each.error());
+    std::vector<Item> items;
+    for (Result<Item>& item : *each) {
+      if (!item) return done(item.error());
+      items.push_back(*std::move(item));
+    }
+    done(std::move(items));
+  });
+}
+
+Pending Catalog::get_each(std::vector<std::string> keys, Consistency consistency,
+                          Callback<std::vector<Result<Item>>> done) {
   check(keys.size() <= kMaxKeysPerGet, "the keys fit in one transaction");
   KvTxn txn = reading(consistency);
   for (std::string& key : keys) txn.reads.push_back({.key = std::move(key)});
   return read(std::move(txn), [done](const Result<KvReply>& reply) {
     if (!reply) return done(reply.error());
-    std::vector<Item> items;
+    std::vector<Result<Item>> items;
+    items.reserve(reply->pages.size());
     wire::Stored stored;
-    for (const KvPage& page : reply->pages) {
-      auto item = item_in(page, reply->revision, stored);
-      if (!item) return done(item.error());
-      items.push_back(*std::move(item));
-    }
+    for (const KvPage& page : reply->pages) items.push_back(item_in(page, reply->revision, stored));
     done(std::move(items));
   });
 }

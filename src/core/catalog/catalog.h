@@ -92,6 +92,9 @@ class Catalog {
 
   [[nodiscard]] Pending get(std::vector<std::string> keys, Consistency consistency,
                             Callback<std::vector<Item>> done);
+  // As `get`, but a damaged value fails only its own item.
+  [[nodiscard]] Pending get_each(std::vector<std::string> keys, Consistency consistency,
+                                 Callback<std::vector<Result<Item>>> done);
   [[nodiscard]] Pending scan(const Scan& scan, Consistency consistency, Callback<Page> done);
 
   // Reads, edits and swaps, and repeats that while other writers get in between. The change is not

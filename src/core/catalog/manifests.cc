@@ -33,19 +33,24 @@ std::string tombstone_value() {
   return stored.SerializeAsString();
 }
 
-Result<ManifestRead> parse(const Catalog::Item& item) {
+Result<ManifestRead> parse(const Catalog::Item& item,
+                           ErrorCode if_damaged = ErrorCode::kUnavailable) {
   ManifestRead read{.changed_at = item.changed_at, .as_of = item.as_of};
   if (!item.value) return read;
   google::protobuf::Arena arena;
   auto& manifest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena);
   if (!manifest.ParseFromString(*item.value) || !is_well_formed(manifest)) {
-    const char* why = is_of_a_later_format(manifest)
-                          ? "is in the format of a later release: upgrade the nodes"
-                          : "is damaged in etcd";
-    return Error{ErrorCode::kUnavailable, fmt::format("{} {}", item.key, why)};
+    if (!is_of_a_later_format(manifest)) return Error{if_damaged, item.key + " is damaged in etcd"};
+    return Error{ErrorCode::kUnavailable,
+                 item.key + " is in the format of a later release: upgrade the nodes"};
   }
   read.manifest = share(manifest, item.changed_at);
   return read;
+}
+
+Result<ManifestRead> parse_one_of_many(const Result<Catalog::Item>& item) {
+  if (!item) return Error{ErrorCode::kLost, item.error().message};
+  return parse(*item, ErrorCode::kLost);
 }
 
 }  // namespace
@@ -91,40 +96,36 @@ Pending Manifests::get(std::string_view name, Consistency consistency,
 }
 
 Pending Manifests::get_many(const std::vector<std::string>& names, Consistency consistency,
-                            Callback<std::vector<ManifestRead>> done) {
+                            Callback<ManifestReads> done) {
   std::vector<std::string> keys;
   keys.reserve(names.size());
   for (const std::string& name : names) keys.push_back(key_of(name));
-  return catalog_.get(std::move(keys), consistency, [done](const auto& items) {
+  return catalog_.get_each(std::move(keys), consistency, [done](const auto& items) {
     if (!items) return done(items.error());
-    std::vector<ManifestRead> reads;
-    for (const Catalog::Item& item : *items) {
-      auto read = parse(item);
-      if (!read) return done(read.error());
-      reads.push_back(*std::move(read));
-    }
+    ManifestReads reads;
+    for (const auto& item : *items) reads.push_back(parse_one_of_many(item));
     done(std::move(reads));
   });
 }
 
 Pending Manifests::prove(const std::vector<std::string>& names, std::vector<Revision> seen,
-                         Callback<std::vector<ManifestRead>> done) {
+                         Callback<ManifestReads> done) {
   std::vector<std::string> keys;
   for (const std::string& name : names) keys.insert(keys.end(), {key_of(name), tombstone_of(name)});
-  return catalog_.get(std::move(keys), Consistency::kProven, [this, seen, done](const auto& items) {
-    if (!items) return done(items.error());
-    std::vector<ManifestRead> reads;
-    for (size_t i = 0; i < seen.size(); ++i) {
-      const Catalog::Item& manifest = (*items)[2 * i];
-      const Catalog::Item& tombstone = (*items)[2 * i + 1];
-      const Revision changed_at = (manifest.value ? manifest : tombstone).changed_at;
-      if (changed_at < seen[i]) return done(lost_change(seen[i]));
-      auto read = parse(manifest);
-      if (!read) return done(read.error());
-      reads.push_back(*std::move(read));
-    }
-    done(std::move(reads));
-  });
+  return catalog_.get_each(std::move(keys), Consistency::kProven,
+                           [this, seen, done](const auto& items) {
+                             if (!items) return done(items.error());
+                             ManifestReads reads;
+                             for (size_t i = 0; i < seen.size(); ++i) {
+                               const Result<Catalog::Item>& manifest = (*items)[2 * i];
+                               const Result<Catalog::Item>& latest =
+                                   !manifest || manifest->value ? manifest : (*items)[2 * i + 1];
+                               if (latest && latest->changed_at < seen[i])
+                                 return done(lost_change(seen[i]));
+                               reads.push_back(parse_one_of_many(latest ? manifest : latest));
+                             }
+                             done(std::move(reads));
+                           });
 }
 
 Error Manifests::lost_change(Revision changed_at) {

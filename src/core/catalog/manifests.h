@@ -14,6 +14,8 @@ struct ManifestRead {
   Revision as_of = 0;  // Of the whole catalog.
 };
 
+using ManifestReads = std::vector<Result<ManifestRead>>;
+
 // Tells a node what was read of the session `name`.
 wire::Request hint_of(const std::string& name, const ManifestRead& read);
 
@@ -41,15 +43,17 @@ class Manifests {
 
   [[nodiscard]] Pending get(std::string_view name, Consistency consistency,
                             Callback<ManifestRead> done);
-  // At most Catalog::kMaxKeysPerGet, in one transaction. The answers are in the same order.
+  // At most Catalog::kMaxKeysPerGet, in one transaction. The answers are in the same order. A
+  // manifest that cannot be read fails only its own answer: as kLost if it is damaged, and as
+  // kUnavailable if it is in a later release's format.
   [[nodiscard]] Pending get_many(const std::vector<std::string>& names, Consistency consistency,
-                                 Callback<std::vector<ManifestRead>> done);
+                                 Callback<ManifestReads> done);
 
   // Like a proven get_many, for half as many names. `seen` has for each name the latest change that
   // the caller knows of. If etcd has none as late, it was rolled back, whatever its revision is by
   // now.
   [[nodiscard]] Pending prove(const std::vector<std::string>& names, std::vector<Revision> seen,
-                              Callback<std::vector<ManifestRead>> done);
+                              Callback<ManifestReads> done);
 
   // Raises the catalog's alarm, for a caller that has read a state without that change.
   Error lost_change(Revision changed_at);

@@ -142,7 +142,9 @@ void GarbageCollector::prove(const std::vector<std::string>& sessions) {
       suspects_.insert(sessions.begin(), sessions.end());
       return run_after(kGcIdlePause);
     }
-    for (size_t i = 0; i < sessions.size(); ++i) collect(sessions[i], snapshots[i], (*proofs)[i]);
+    for (size_t i = 0; i < sessions.size(); ++i) {
+      if (const auto& proof = (*proofs)[i]) collect(sessions[i], snapshots[i], *proof);
+    }
     free_some();
   });
 }

@@ -47,12 +47,27 @@ void ManifestCache::learn(const std::string& session, const ManifestRead& read) 
   subscribers_.notify(session);
 }
 
-void ManifestCache::learn_current(const std::string& session, const ManifestRead& read,
-                                  Time asked) {
-  learn(session, read);
-  if (!known_.contains(session)) return;
-  Time& at = current_at_.try_emplace(session, asked).first->second;
-  at = std::max(at, asked);
+void ManifestCache::take(const std::vector<std::string>& sessions, const ManifestReads& reads,
+                         std::optional<Time> current_at) {
+  for (size_t i = 0; i < sessions.size(); ++i) {
+    const std::string& session = sessions[i];
+    if (!store_.sessions().contains(session)) continue;
+    if (!reads[i]) {
+      unreadable_[session] = {reads[i].is(ErrorCode::kLost),
+                              runtime_.clock.now() + kRetryUnreadableAfter};
+      continue;
+    }
+    unreadable_.erase(session);
+    learn(session, *reads[i]);
+    if (!current_at || !known_.contains(session)) continue;
+    Time& at = current_at_.try_emplace(session, *current_at).first->second;
+    at = std::max(at, *current_at);
+  }
+}
+
+bool ManifestCache::is_damaged(const std::string& session) const {
+  const auto found = unreadable_.find(session);
+  return found != unreadable_.end() && found->second.is_damaged;
 }
 
 bool ManifestCache::is_current_as_of(const std::string& session, Time time) const {
@@ -81,8 +96,7 @@ void ManifestCache::refresh(std::vector<std::string> sessions) {
   const Time began = runtime_.clock.now();
   refresh_ = manifests_.get_many(sessions, Consistency::kLinearizable, [=, this](auto reads) {
     const Pending finished = std::move(refresh_);
-    for (size_t i = 0; reads && i < sessions.size(); ++i)
-      learn_current(sessions[i], (*reads)[i], began);
+    if (reads) take(sessions, *reads, began);
   });
 }
 
@@ -90,6 +104,7 @@ void ManifestCache::forget_unless_held(const std::string& session) {
   if (store_.sessions().contains(session)) return;
   latest_changes_.erase(session);
   current_at_.erase(session);
+  unreadable_.erase(session);
   if (known_.erase(session) > 0) subscribers_.notify(session);
 }
 
@@ -125,10 +140,8 @@ void ManifestCache::read(std::vector<std::string> sessions, Consistency consiste
   const Time began = runtime_.clock.now();
   step_ = manifests_.get_many(sessions, consistency, [=, this](auto reads) {
     if (!reads) return sweep_after(std::max(usual_pause(), kRefreshSweepPause));
-    for (size_t i = 0; i < sessions.size(); ++i) {
-      consistency == Consistency::kAnyCopy ? learn(sessions[i], (*reads)[i])
-                                           : learn_current(sessions[i], (*reads)[i], began);
-    }
+    take(sessions, *reads,
+         consistency == Consistency::kAnyCopy ? std::nullopt : std::optional(began));
     // Even while catching up, a node waits ten times as long as etcd took, so that a cluster that
     // starts all at once slows down when etcd does.
     sweep_after(catching_up ? 10 * (runtime_.clock.now() - began) + 10ms : usual_pause());
@@ -155,7 +168,10 @@ std::vector<std::string> ManifestCache::unknown_sessions() const {
   const size_t batch = catch_up_batch();
   std::vector<std::string> unknown;
   for (const auto& [session, holdings] : store_.sessions()) {
-    if (!known_.contains(session)) unknown.push_back(session);
+    if (known_.contains(session)) continue;
+    const auto tried = unreadable_.find(session);
+    if (tried == unreadable_.end() || tried->second.retry_at <= runtime_.clock.now())
+      unknown.push_back(session);
     if (unknown.size() == batch) break;
   }
   return unknown;

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,9 @@ class ManifestCache {
   // Whether the copy shows every change that etcd had committed by then.
   bool is_current_as_of(const std::string& session, Time time) const;
 
+  // Whether etcd's copy of the manifest was damaged when it was last read.
+  bool is_damaged(const std::string& session) const;
+
   // Runs, until the Pending is destroyed, whenever find() has a new answer for a session, null
   // included. It runs in the middle of other work, so it should only take a note and act from a
   // timer.
@@ -46,7 +50,14 @@ class ManifestCache {
   size_t index_bytes() const;
 
  private:
-  void learn_current(const std::string& session, const ManifestRead& read, Time asked);
+  struct Unreadable {
+    bool is_damaged = false;
+    Time retry_at;
+  };
+
+  // `current_at` is when the read began, if it was linearizable.
+  void take(const std::vector<std::string>& sessions, const ManifestReads& reads,
+            std::optional<Time> current_at);
   void sweep();
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
   void sweep_after(Duration pause);
@@ -61,7 +72,8 @@ class ManifestCache {
   const Membership& membership_;
   std::map<std::string, ManifestRead> known_;
   std::map<std::string, Revision> latest_changes_;
-  std::map<std::string, Time> current_at_;  // When the latest linearizable read of it began.
+  std::map<std::string, Time> current_at_;        // When the latest linearizable read of it began.
+  std::map<std::string, Unreadable> unreadable_;  // Only of sessions that are held here.
   Subscribers<const std::string&> subscribers_;
   std::string swept_up_to_;  // Empty between sweeps.
   Pending step_;

@@ -29,6 +29,8 @@ inline constexpr Duration kRefreshPausePerMember = 10ms;
 inline constexpr size_t kManifestsPerCatchUpOfAll = 1000;
 // The least pause after a complete sweep or a failed read. Hints bring most changes sooner.
 inline constexpr Duration kRefreshSweepPause = 3s;
+// A manifest that cannot be parsed is read again after this long, so that the sweep can go on.
+inline constexpr Duration kRetryUnreadableAfter = 30s;
 // The first read comes soon after the start, because a steward can do nothing without manifests.
 inline constexpr Duration kFirstRefreshDelay = 500ms;
 

@@ -68,6 +68,7 @@ wire::Safety Repair::judge(const std::string& stopping) {
   const std::set<NodeId> nodes = nodes_called(stopping, ctx_.membership);
   steward_.judge(nodes, safety);
   for (const std::string& session : orphans_.awaiting_nodes(nodes)) add_orphan(session, safety);
+  safety.set_unreachable_sessions(safety.unreachable_sessions() + orphans_.damaged_manifests());
   safety.set_covers_orphans(orphans_.knows_all());
   if (const auto parity = bulk_notes_.least_parity()) lower_margin(*parity, safety);
   add_sessions_in_doubt(safety);
@@ -94,7 +95,8 @@ void Repair::add_sessions_in_doubt(wire::Safety& safety) {
              (!manifest || manifest->id() != holding.state.session_id() ||
               holding.state.position() > open_extent(*manifest).position());
     };
-    if (std::ranges::none_of(holdings, is_ahead)) continue;
+    // A session whose manifest is damaged cannot be opened, and no wait mends it.
+    if (std::ranges::none_of(holdings, is_ahead) || ctx_.cache.is_damaged(session)) continue;
     if (!read || read->as_of < last_start ||
         !ctx_.cache.is_current_as_of(session, members_changed_at_)) {
       in_doubt.push_back(session);
@@ -158,6 +160,12 @@ void Repair::observe(const wire::Request& request, const Answer& answer) {
   if (request.has_accept()) evictor_.on_accept(session);
   if (request.has_peek()) evictor_.on_touch(session);
   steward_.observe(session, request);
+}
+
+std::string Repair::alarm() const {
+  if (orphans_.damaged_manifests() == 0) return "";
+  return "a session's manifest is damaged in etcd: `shardkeep status` names it, and says what to "
+         "do";
 }
 
 wire::RepairReport Repair::report() const {

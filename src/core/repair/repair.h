@@ -37,6 +37,7 @@ class Repair {
   }
 
   wire::RepairReport report() const;
+  std::string alarm() const;  // Empty, or what an operator should look at.
 
  private:
   void on_health(const std::set<NodeId>& nodes);

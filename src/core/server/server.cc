@@ -289,6 +289,8 @@ wire::NodeReport Server::report() const {
     if (const auto safety = held_up_by()) *report.mutable_held_up_by() = *safety;
     if (std::string alarm = roles_->membership.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
+    if (std::string alarm = roles_->repair.alarm(); !alarm.empty())
+      report.add_alarms(std::move(alarm));
     report.set_etcd_refuses_writes(!roles_->write_probe.alarm().empty());
     if (report.etcd_refuses_writes()) report.add_alarms(roles_->write_probe.alarm());
   }

@@ -78,7 +78,6 @@ def test_one_node_that_restarts_does_not_keep_sessions_from_repair(etcd):
 
 @pytest.mark.parametrize("case", ["damaged", "control_deleted"])
 @pytest.mark.takes(50)
-@pytest.mark.known_bug("H9", "29 at 4|repair.rolls")
 def test_one_damaged_manifest_does_not_stop_the_repair_of_other_sessions(case):
     """`status` says "repair idle" meanwhile, with no alarm and no name, and `rm --force` cannot
     remove the session."""

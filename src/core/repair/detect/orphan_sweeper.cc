@@ -19,6 +19,9 @@ constexpr const char* kAllWiped =
 constexpr const char* kAllDown =
     "no node of its open extent is up with its memory, so nothing repairs it: bring back those "
     "that are down, or `shardkeep forget` them";
+constexpr const char* kDamaged =
+    "its manifest is damaged in etcd, so it can be neither opened nor repaired: put the key's last "
+    "good value back, from etcd's history or a snapshot";
 
 }  // namespace
 
@@ -72,6 +75,7 @@ std::vector<std::string> OrphanSweeper::awaiting_nodes(const std::set<NodeId>& s
   const auto is_stopping = [&](NodeId node) { return stopping.empty() || stopping.contains(node); };
   std::vector<std::string> sessions;
   for (const auto& [session, known] : suspects_) {
+    if (!known.manifest) continue;
     const wire::Extent& open = open_extent(*known.manifest);
     if (votes_of(open, ctx_.membership) == 0 && may_regain_a_majority(open, ctx_.membership) &&
         names_any(*known.manifest, is_stopping)) {
@@ -123,11 +127,15 @@ void OrphanSweeper::read_manifests() {
   const auto last = names_.begin() + std::min<ptrdiff_t>(std::ssize(names_), kOrphanSweepBatch);
   const std::vector<std::string> names(names_.begin(), last);
   names_.erase(names_.begin(), last);
-  step_ = ctx_.manifests.get_many(names, Consistency::kAnyCopy, [this](const auto& reads) {
-    // Skip these until the next sweep, so that one damaged manifest does not hide all after it.
+  step_ = ctx_.manifests.get_many(names, Consistency::kAnyCopy, [this, names](const auto& reads) {
+    // Skip these until the next sweep, so that a batch that keeps failing hides none after it.
     covering_->has_skipped_some |= !reads;
     if (!reads) return then(&OrphanSweeper::read_manifests, kOrphanSweepTimeout);
-    reads_.assign(reads->begin(), reads->end());
+    for (size_t i = 0; i < names.size(); ++i) {
+      const Result<ManifestRead>& read = (*reads)[i];
+      if (read) reads_.push_back(*read);
+      if (read.is(ErrorCode::kLost)) suspects_[names[i]] = {};
+    }
     examine_next();
   });
 }
@@ -225,9 +233,13 @@ void OrphanSweeper::expire() {
                                 });
 }
 
+size_t OrphanSweeper::damaged_manifests() const {
+  return std::ranges::count_if(suspects_, [](const auto& entry) { return !entry.second.manifest; });
+}
+
 void OrphanSweeper::report(wire::RepairReport& report) const {
   for (const auto& [session, known] : suspects_) {
-    if (known.lost_blocks == 0) continue;
+    if (known.lost_blocks == 0 && known.manifest) continue;
     add_loss(report, known.id, known.lost_blocks);
     report.set_sessions(report.sessions() + 1);
     report.set_troubled_sessions(report.troubled_sessions() + 1);
@@ -237,6 +249,7 @@ void OrphanSweeper::report(wire::RepairReport& report) const {
     trouble.set_session(session);
     trouble.set_lost_blocks(known.lost_blocks);
     trouble.set_why(known.may_return ? kAllDown : kAllWiped);
+    if (!known.manifest) trouble.set_why(kDamaged);
     trouble.set_may_return(known.may_return);
   }
 }

@@ -21,6 +21,7 @@ class OrphanSweeper {
 
   void on_health();
   void report(wire::RepairReport& report) const;
+  size_t damaged_manifests() const;
 
   // The sessions whose voters are all down but may return, and which name any of these nodes. With
   // no nodes, all such sessions.
@@ -32,7 +33,7 @@ class OrphanSweeper {
  private:
   // A session whose open extent seems to have no majority that is up.
   struct Suspect {
-    std::shared_ptr<const wire::Manifest> manifest;
+    std::shared_ptr<const wire::Manifest> manifest;  // Null if it is damaged.
     SessionId id{};
     Revision changed_at = 0;   // Of the manifest that the rest is about.
     uint32_t lost_blocks = 0;  // 0 if it has a steward, which reports it.
