@@ -344,7 +344,6 @@ TEST_F(Signals, ASessionWhoseNodesAreGoneForGoodCountsAsLost) {
 // guarantees.md: "A flapping rack is not repaired again and again". One rack of three is more
 // than a quarter of the nodes (health.cc, `many_flap_`), so what is rebuilt is trimmed each time.
 TEST_F(Operated, OneFlappingRackOfThreeIsNotRepairedAgainAndAgain) {
-  KNOWN_BUG("H18", "repair.bytes_rebuilt");
   start(three_racks());
   leave("s", 0, 4);
   Node& flapping = *holders("s")[0];

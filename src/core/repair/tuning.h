@@ -36,7 +36,8 @@ inline constexpr double kPoorPenalty = 0.5;
 inline constexpr double kFlappingPenalty = 2.5;
 // The cap lets any node recover within five half-lives of its last outage.
 inline constexpr double kMaxPenalty = 16;
-// If more than one node in this many flaps, the network is at fault, and moving data will not help.
+// If more than one node in this many flaps, in more racks than the tolerance, the network is at
+// fault, and moving data will not help.
 inline constexpr size_t kFlappersOneIn = 4;
 // How many nodes of the cluster, on average, report a returning node's penalty to its rack. The
 // number is fixed, so that the cost of an outage does not grow with the cluster.

@@ -76,10 +76,7 @@ void Health::settle() {
     return !membership_.find(entry.first) && now() - entry.second.since > kForgetReplacedNodeAfter;
   });
   std::erase_if(penalties_, [&](const auto& entry) { return penalty_of(entry.first) < 0.1; });
-  const auto flaps = [&](const auto& entry) {
-    return entry.second.flapping && penalty_of(entry.first) >= kPoorPenalty;
-  };
-  many_flap_ = is_too_many(std::ranges::count_if(penalties_, flaps), kFlappersOneIn);
+  many_flap_ = do_many_flap();
   // A node that has been replaced is no sign that this one is cut off.
   const auto is_fresh = [&](const auto& entry) {
     return is_recent(entry.second) && membership_.find(entry.first);
@@ -87,6 +84,19 @@ void Health::settle() {
   most_seem_down_ = is_too_many(std::ranges::count_if(outages_, is_fresh), 2);
   if (!most_seem_down_) give_up_on_racks();
   on_change_(std::exchange(changed_, {}));
+}
+
+// In a small cluster one rack is a large share of the nodes. But a node that is itself cut off
+// again and again sees more racks flap than the tolerance.
+bool Health::do_many_flap() const {
+  size_t nodes = 0;
+  std::set<std::string_view> racks;
+  for (const auto& [node, penalty] : penalties_) {
+    if (!penalty.flapping || penalty_of(node) < kPoorPenalty) continue;
+    ++nodes;
+    if (const KnownMember* known = membership_.find(node)) racks.insert(known->member().rack());
+  }
+  return racks.size() > tolerance_of(membership_.settings()) && is_too_many(nodes, kFlappersOneIn);
 }
 
 // Ends the grace of nodes in racks that failed together. They have probably lost power, and with it

@@ -76,6 +76,7 @@ class Health {
   void settle_soon();
   void find_causes();
   void settle();
+  bool do_many_flap() const;
   void give_up_on_racks();
   bool is_recent(const Outage& outage) const;
   void penalise(NodeId node);
