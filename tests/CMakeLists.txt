@@ -40,8 +40,7 @@ if(SHARDKEEP_SANITIZE)
 else()
   add_test(NAME Campaign.TwoThousandSeedsKeepEveryPromiseAndReachEveryRareBranch
     COMMAND shardkeep-sim --seeds 2000 --require-rare-branches)
-  # While too few racks are up, `status` may still say that all is well: a known issue (T1).
   add_test(NAME Histories.AHundredLoseNothingThatTheirFaultsHaveLeft
-    COMMAND shardkeep-sim --histories --seeds 100 --ignore few-racks)
+    COMMAND shardkeep-sim --histories --seeds 100)
   add_subdirectory(planted)
 endif()

@@ -7,6 +7,8 @@
 namespace shardkeep::sim {
 
 inline constexpr std::array kRareBranches{
+    "membership.handicap_changed",
+    "repair.verdicts_withheld",
     "audit.recoveries",
     "audit.rests_while_stuck",
     "audit.salvages",

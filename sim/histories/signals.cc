@@ -80,8 +80,6 @@ std::string History::false_claim() {
   say("status: {}", headline);
   if (!repair::is_certain(report->safety)) return "";
   const bool has_etcd = is_calm(cluster_.etcd().host(0), now() - 20s);
-  if (report->racks_up <= int(cluster_.settings().tolerance()) && is_ignored("few-racks"))
-    return "";
   const bool all_is_well = headline.starts_with("Everything");
   const int claimed = report->safety.unreachable_sessions() > 0 ? 0 : report->safety.margin();
   bool is_anything_lost = false;

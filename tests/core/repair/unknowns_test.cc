@@ -74,6 +74,18 @@ TEST_F(Unknowns, AFewNodesThatAreLeftKnowAgainOnceTheOthersAreForgotten) {
   EXPECT_TRUE(within(10s, [&] { return any_may_stop(left); }));
 }
 
+TEST_F(Unknowns, AndTheyReportTheSessionsThatWereOnThoseOthers) {
+  start();
+  leave("s", 1, 1);
+  Node& left = *all_but(holders("s"))[0];
+  for (Node* node : all_but({&left})) node->power_off();
+  run_for(15min);
+  for (const Node* node : all_but({&left})) {
+    ASSERT_EQ(steer([&](wire::Steer& s) { s.set_forget(node->name()); }).status(), wire::Reply::OK);
+  }
+  EXPECT_TRUE(within(15s, [&] { return status().lost_blocks() > 0; }));
+}
+
 TEST_F(Unknowns, NoNodeMayStopFromWhenCorruptionIsFoundUntilItIsRepaired) {
   start();
   leave("s", 1, 0);

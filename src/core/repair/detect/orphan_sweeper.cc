@@ -35,17 +35,19 @@ void OrphanSweeper::then(Step step, Duration pause) {
 
 // The first able member does the sweep, but only if it sees more racks up than may fail. A
 // node that is cut off sees itself as the first, and every session as lost. A majority of members
-// would not do, because dead machines stay members until they are forgotten.
+// would not do, because dead machines stay members until they are forgotten. What is left of a
+// cluster after that sweeps too, since with so few racks down no majority is out of its sight.
 bool OrphanSweeper::is_our_job() const {
   const KnownMember* first = first_able_member(ctx_.membership);
   if (!ctx_.membership.ready() || !first || first->id() != ctx_.self()) return false;
-  std::set<std::string_view> racks;
+  const size_t tolerance = tolerance_of(ctx_.membership.settings());
+  std::set<std::string_view> up;
+  std::set<std::string_view> down;
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
-    if (!known.up) continue;
-    racks.insert(known.member().rack());
-    if (racks.size() > tolerance_of(ctx_.membership.settings())) return true;
+    if (!known.replaced) (known.up ? up : down).insert(known.member().rack());
+    if (up.size() > tolerance) return true;
   }
-  return false;
+  return down.size() <= tolerance;
 }
 
 // Surveys wait for a sweep after a large failure, so that one begins without the usual pause.
