@@ -46,6 +46,7 @@ class History {
     int life = 0;  // Rises when it expires or is recovered.
     int calls_left = 0;
     Duration used_at{};
+    Duration rescued_at = -1h;  // By a roll out of an extent that had no majority on calm nodes.
   };
   struct Health {
     int faults = 0, cuts = 0;

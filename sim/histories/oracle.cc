@@ -80,6 +80,8 @@ void History::judge_error(Session& session, const char* call, const Error& error
   if (!is_calm(session.client->host(), since) || !is_calm(cluster_.etcd().host(0), since) ||
       !session.manifest)
     return;
+  // The calm nodes of a new extent could not serve a call that had all but timed out by then.
+  if (session.rescued_at > std::max(began, now() - 5s)) return;
   const Holdings held = on_calm_nodes(session, since);
   if (held.least_spare_votes < 0 || (!held.gaps.empty() && !index)) return;
   if (index && margin_of(held, session, *index) < 0) return;

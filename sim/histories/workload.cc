@@ -212,6 +212,10 @@ void History::on_manifest(const wire::Manifest& manifest) {
     reset(session), session.recovered = true;
     session.manifest.reset();
   }
+  if (session.manifest && open_extent(*session.manifest).id() != open_extent(manifest).id() &&
+      on_calm_nodes(session, now() - 5s).spare_votes < 0) {
+    session.rescued_at = now();
+  }
   const bool is_new = !std::exchange(session.manifest, manifest);
   if (is_new) excuse(session);
   if (restores_ && chance(random_, 0.1)) backup_ = cluster_.etcd().keys().revision(), say("BACKUP");
