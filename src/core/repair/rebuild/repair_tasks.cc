@@ -104,11 +104,12 @@ class RunTasks : public Operation {
     if (ctx_.health.is_slow(task.node)) return ctx_.health.note_slow(task.node);
     wire::Restore& restore = *task.request.mutable_restore();
     restore.set_skips_slow(ctx_.settings().cap_bytes_per_s() == 0);
-    const auto slow = std::ranges::remove_if(*restore.mutable_others(), [&](const Site& site) {
-      return ctx_.health.is_slow(NodeId{site.node()});
-    });
-    results_.has_left_some |= !slow.empty();
-    restore.mutable_others()->erase(slow.begin(), slow.end());
+    auto& others = *restore.mutable_others();
+    for (int i = others.size() - 1; i >= 0; --i) {
+      if (!ctx_.health.is_slow(NodeId{others[i].node()})) continue;
+      others.DeleteSubrange(i, 1);
+      results_.has_left_some = true;
+    }
   }
 
   // The pass ends with its last task, so a node that reads slowly would hold back all the others.
