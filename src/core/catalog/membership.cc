@@ -37,7 +37,9 @@ void Membership::hear(const wire::Rumour& rumour) {
   const bool about_us =
       rumour.member().node() == self().node() && rumour.member().name() == self().name();
   if (!about_us) {
-    if (member_list_.merge(rumour)) send_updates();
+    if (!member_list_.merge(rumour)) return;
+    may_have_predecessor_ |= rumour.member().address() == self().address();
+    send_updates();
   } else if (supersedes(rumour, own_)) {
     // This is a suspicion, or a record from an earlier run of this node. Refute it.
     if (rumour.accused()) {
@@ -70,6 +72,7 @@ void Membership::handle(const wire::Gossip& gossip, Responder respond) {
   poller_->heard_from(gossip.sender().member());
   hear(gossip.sender());
   if (gossip.has_about_you()) hear(gossip.about_you());
+  forget_a_predecessor();
 
   const uint64_t number = ++requests_;
   Waiting& waiting = waiting_[number];
@@ -106,6 +109,33 @@ void Membership::reclaim_address_from(NodeId rival) {
   if (!known || known->member().address() != self().address()) return;
   if (!own || own->id() != NodeId{self().node()} || !registrar_) return;
   if (registrar_->register_again()) runtime_.counters.add("membership.address_reclaimed");
+}
+
+// That a member was replaced at its address follows only from its successor's record. Once that had
+// moved on, a node that restarts would take the old member for a present one. So the successor has
+// it forgotten, when a poll has just proved whose address it is.
+void Membership::forget_a_predecessor() {
+  if (!may_have_predecessor_ || forgetting_predecessor_ || !find(NodeId{self().node()})) return;
+  for (const auto& [name, known] : member_list_.by_name()) {
+    const wire::Member& member = known.member();
+    if (!known.replaced || member.forgotten() || member.address() != self().address() ||
+        member.node() == self().node() || !predecessors_tried_.insert(known.sequence).second) {
+      continue;
+    }
+    // It may only be restarting at another address.
+    const auto is_here = [this](const wire::Member& now) {
+      return now.address() == self().address();
+    };
+    forgetting_predecessor_ =
+        forget_if(member, is_here, [this, tried = known.sequence](const Status& status) {
+          if (!status) predecessors_tried_.erase(tried);
+          forgetting_predecessor_ = runtime_.clock.after(
+              status ? 0s : kEtcdDeadline, [this] { forgetting_predecessor_ = nullptr; });
+        });
+    return;
+  }
+  may_have_predecessor_ = false;
+  predecessors_tried_.clear();
 }
 
 void Membership::on_change(const KnownMember& peer) {
@@ -223,11 +253,20 @@ Pending Membership::change_settings(std::function<void(wire::ClusterSettings&)> 
 }
 
 Pending Membership::forget(const wire::Member& member, Callback<Ok> done) {
-  auto mark = [node = member.node()](const Catalog::Item& item) -> std::optional<Catalog::Change> {
+  return forget_if(
+      member, [](const wire::Member&) { return true; }, std::move(done));
+}
+
+Pending Membership::forget_if(const wire::Member& member,
+                              std::function<bool(const wire::Member&)> still_applies,
+                              Callback<Ok> done) {
+  auto mark = [node = member.node(), still_applies = std::move(still_applies)](
+                  const Catalog::Item& item) -> std::optional<Catalog::Change> {
     wire::Member registered;
     if (!item.value || !registered.ParseFromString(*item.value) || registered.node() != node) {
       return std::nullopt;  // A new node has taken the name, which has the same effect.
     }
+    if (!still_applies(registered)) return std::nullopt;
     registered.set_forgotten(true);
     return Catalog::Change{registered.SerializeAsString()};
   };

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "core/catalog/catalog.h"
 #include "core/catalog/gossip_poller.h"
@@ -76,7 +77,10 @@ class Membership : LocalMember {
   void hear(const wire::ClusterSettings& settings, Revision revision) override;
   void announce_self(Revision registered_at, uint64_t epoch) override;
   void reclaim_address_from(NodeId rival);
+  void forget_a_predecessor();
   void on_change(const KnownMember& peer);
+  Pending forget_if(const wire::Member& member,
+                    std::function<bool(const wire::Member&)> still_applies, Callback<Ok> done);
   bool has_updates_for(const Waiting& waiting) const;
   void send_updates();
   void answer(uint64_t number);
@@ -98,6 +102,9 @@ class Membership : LocalMember {
   Pending spreading_;
   Address twin_;  // Empty, or where another process lately claimed to be this node.
   Pending forgetting_twin_;
+  bool may_have_predecessor_ = true;       // A member whose record has this node's address.
+  std::set<uint64_t> predecessors_tried_;  // By their records' sequence.
+  Pending forgetting_predecessor_;
 };
 
 }  // namespace shardkeep

@@ -170,7 +170,6 @@ def test_a_tenant_can_use_its_quota_after_the_machines_have_been_replaced(
     "name", ["renamed", "node-3"], ids=["replaced_at_its_address", "control_replaced_by_its_name"]
 )
 @pytest.mark.takes(55)
-@pytest.mark.known_bug("H10", r"assert \(is_ready, may_stop, members\)")
 def test_a_member_that_was_replaced_does_not_come_back(name):
     """Once its successor has moved or is forgotten, a node that restarts has it as up. Unless that
     node happens to poll it, which 4 in 14 do, it never gets ready, `ok-to-stop` refuses everything,
