@@ -104,7 +104,6 @@ TEST_F(ExchangedAddresses, DoNotLetARecoveryWithoutForceDropAcknowledgedWrites) 
 // catalog.h: "etcd 3.4 can serve a stale 'linearizable' read after a pause". The fake never
 // does, so this answers in its place, and only to reads.
 TEST(StaleEtcd, DoesNotMakeAResumeSayNotFound) {
-  KNOWN_BUG("W16", "not_found.*of 20 resumes");
   Scenario s({.racks = 14, .nodes_per_rack = 4});
   const Future<KvReply> sample(s.world());
   const auto etcd = s.etcd().connect(s.client("sampler").process(), 0);

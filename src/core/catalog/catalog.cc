@@ -58,6 +58,10 @@ std::string head_of(const KvPage& page) {
   return value.substr(0, std::min(kHeadBytes, value.size() - 1));
 }
 
+bool is_logged_read(const KvTxn& txn) {
+  return txn.conditions.size() == 1 && txn.conditions[0].key == "proof";
+}
+
 Result<Catalog::Item> unwrap(const KvEntry& entry, Revision as_of, wire::Stored& stored) {
   if (!stored.ParseFromString(entry.value)) {
     return unavailable(fmt::format("the value of {} in etcd is damaged", entry.key));
@@ -387,14 +391,19 @@ KvTxn Catalog::reading(Consistency consistency) {
   KvTxn txn{.serializable = consistency == Consistency::kAnyCopy};
   // Nothing reads this key, so the write needs no compare and a late copy of it does no harm.
   if (consistency == Consistency::kProven) txn.writes.push_back({"proof", "1"});
+  if (consistency == Consistency::kLogged) {
+    txn.conditions.push_back({"proof", KvCondition::Is::kBelow, 0});  // No revision is below 0.
+    txn.writes.push_back({"proof", "1"});
+  }
   return txn;
 }
 
 // A caller is waiting for a linearizable read, whereas a proof is background work, and a write.
 Pending Catalog::read(KvTxn txn, Callback<KvReply> done) {
   if (txn.writes.empty()) return run(std::move(txn), Urgency::kForeground, std::move(done));
-  return in_turn(Urgency::kBackground, [this, txn = std::move(txn), done = std::move(done)] {
-    return run(txn, Urgency::kBackground, done);
+  const Urgency urgency = is_logged_read(txn) ? Urgency::kForeground : Urgency::kBackground;
+  return in_turn(urgency, [this, urgency, txn = std::move(txn), done = std::move(done)] {
+    return run(txn, urgency, done);
   });
 }
 
@@ -407,6 +416,7 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   }
   const bool of_one_key = !txn.serializable && txn.reads.size() == 1 && txn.reads[0].end.empty();
   const auto only_key = of_one_key ? std::optional(txn.reads[0].key) : std::nullopt;
+  const bool may_be_full = is_logged_read(txn);
   const std::string prefix = key_prefix(stamp_.cluster);
   for (KvCondition& condition : txn.conditions) condition.key.insert(0, prefix);
   for (KvWrite& write : txn.writes) write.key.insert(0, prefix);
@@ -418,10 +428,11 @@ Pending Catalog::run(KvTxn txn, Urgency urgency, Callback<KvReply> done) {
   compact_by_chance(txn);
 
   const Revision floor = txn.serializable ? 0 : stamp_.revision;
-  auto on_reply = [this, done, floor, only_key, wrote = !txn.writes.empty(),
+  auto on_reply = [this, done, floor, only_key, may_be_full, wrote = !txn.writes.empty(),
                    skip = prefix.size()](Result<KvReply> reply) {
-    // Never pass on kFull, which tells callers that the nodes are full and that the change was not
-    // made.
+    if (may_be_full && reply.is(ErrorCode::kFull)) return done(reply.error());
+    // Never pass on kFull for a change, which tells callers that the nodes are full and that the
+    // change was not made.
     if (!reply) return done(unavailable(reply.error().message));
     if (const Status trusted = check_reply(*reply, wrote, floor); !trusted)
       return done(trusted.error());

@@ -31,6 +31,9 @@ enum class Consistency : uint8_t {
   // Read inside a transaction that writes, because etcd 3.4 can serve a stale "linearizable" read
   // after a pause. The only kind on which memory may be freed.
   kProven,
+  // As sure as that, for a caller that is waiting: it passes through etcd's log as a write does,
+  // but changes nothing. A full etcd refuses it, and the error is then kFull.
+  kLogged,
 };
 
 // Every error is kUnavailable unless said otherwise, and comes within a few seconds of the call's

@@ -58,6 +58,13 @@ bool is_well_formed(const Request& request) {
   }
 }
 
+const std::string& session_in(const Request& request) {
+  if (request.has_prepare()) return request.prepare().session();
+  if (request.has_seal()) return request.seal().session();
+  if (request.has_drop()) return request.drop().session();
+  return request.has_remove() ? request.remove().session() : request.lookup().session();
+}
+
 bool is_session(const ManifestRead& read, uint64_t session_id) {
   return read.manifest && read.manifest->id() == session_id;
 }
@@ -189,10 +196,25 @@ void Gateway::lookup(Job& job, Consistency consistency) {
   const auto on_read = [this, &job, consistency](const Result<ManifestRead>& read) {
     if (read && read->manifest) return answer(job, with_view(Reply::OK, *read));
     // A member's own copy may be older than the session.
-    if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLinearizable);
+    if (consistency == Consistency::kAnyCopy) return lookup(job, Consistency::kLogged);
+    job.has_read_surely |= consistency != Consistency::kLinearizable;
+    if (read.is(ErrorCode::kFull)) return lookup(job, Consistency::kLinearizable);
     answer(job, read ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
   };
   job.step = manifests_.get(job.request.lookup().session(), consistency, on_read);
+}
+
+// etcd 3.4 can serve a stale "linearizable" read, and *not found* is final for its caller. So the
+// session is read once more through etcd's log. If it is there after all, the request starts again,
+// and the catalog now rejects any older state. A full etcd cannot give that proof, and is believed.
+void Gateway::prove_absence(Job& job) {
+  job.has_read_surely = true;
+  const auto on_read = [this, &job](const Result<ManifestRead>& read) {
+    if (read && read->manifest) return start(job);
+    const bool is_absent = read || read.is(ErrorCode::kFull);
+    answer(job, is_absent ? reply_of(Reply::NOT_FOUND) : refusal_for(read.error()));
+  };
+  job.step = manifests_.get(session_in(job.request), Consistency::kLogged, on_read);
 }
 
 void Gateway::prepare(Job& job) {
@@ -384,6 +406,7 @@ void Gateway::list_members(Job& job) {
 
 void Gateway::answer(Job& job, const Reply& reply) {
   end_placing(job);
+  if (reply.status() == Reply::NOT_FOUND && !job.has_read_surely) return prove_absence(job);
   const auto ended = jobs_.extract(job.number);
   ended.mapped().respond(reply, {});
 }

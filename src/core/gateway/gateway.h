@@ -36,6 +36,7 @@ class Gateway {
     wire::Request request;
     Responder respond;
     std::unique_ptr<Slots> slots;  // Those that the step is asking.
+    bool has_read_surely = false;  // See prove_absence().
     Pending turn;
     Pending step;
   };
@@ -43,6 +44,7 @@ class Gateway {
   void refuse_once_cut_off(Job& job);
   void start(Job& job);
   void lookup(Job& job, Consistency consistency);
+  void prove_absence(Job& job);
   void prepare(Job& job);
   void prepare_once_writable(Job& job);
   void place(Job& job, wire::Manifest manifest, Revision as_of);
