@@ -5,10 +5,16 @@
 #define W 3
 bool cached[W];  /* The node's copy of the manifest has the recovery. */
 bool ended[W];   /* Its arena says that the vote has ended. */
+bool counted[W]; /* This slot of the later extent has stored the count of recoveries. */
+bool checked[W]; /* After the restore, the node has had its survey. */
 bool recovered, restored;
 byte informed;   /* How many nodes have ever read the recovery. */
 
+#ifdef BUG_VOTES_BEFORE_THE_SURVEY
 #define votes(s) (!cached[s] && !ended[s])
+#else
+#define votes(s) (!cached[s] && !ended[s] && checked[s])
+#endif
 
 proctype Node(byte s) {
   bool has_read;
@@ -20,6 +26,18 @@ proctype Node(byte s) {
 #endif
        informed = informed + !has_read; has_read = true
      }
+  :: atomic {  /* A survey, which may miss a minority of the later extent. */
+       restored && !checked[s] ->
+       if
+       :: ended[s] = ended[s] || counted[0] || counted[1]
+       :: ended[s] = ended[s] || counted[0] || counted[2]
+       :: ended[s] = ended[s] || counted[1] || counted[2]
+#ifdef BUG_SURVEY_MISSES_A_MAJORITY
+       :: ended[s] = ended[s] || counted[2]
+#endif
+       fi;
+       checked[s] = true
+     }
   :: cached[s] = false  /* It restarts. */
   od
 }
@@ -27,7 +45,11 @@ proctype Node(byte s) {
 active proctype Operator() {
   atomic { run Node(0); run Node(1); run Node(2) };
   recovered = true;
+  if
+  :: counted[0] = true; counted[1] = true  /* A write is acknowledged. */
+  :: skip
+  fi;
   restored = true;
-  /* A resume opens extent 0, and so lacks the later writes, only if most nodes never knew. */
-  atomic { votes(0) + votes(1) + votes(2) > W / 2 -> assert(informed <= W / 2) }
+  /* A resume opens extent 0, only if most nodes never knew, and nothing was written since. */
+  atomic { votes(0) + votes(1) + votes(2) > W / 2 -> assert(informed <= W / 2 && !counted[1]) }
 }

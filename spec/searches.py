@@ -170,6 +170,8 @@ PLANTED = [
     DROPS.planted("BUG_A_GAP_HAS_WRITTEN_NOTHING", "a gap is dropped before the next roll"),
     DROPS.planted("BUG_DROP_IGNORES_RECOVERIES", "a drop from before a recovery applies after it"),
     RESTORE.planted("BUG_ONLY_THE_CACHE_ENDS_A_VOTE", "a restart forgets a forced recovery"),
+    RESTORE.planted("BUG_VOTES_BEFORE_THE_SURVEY", "a node votes at once after a restore"),
+    RESTORE.planted("BUG_SURVEY_MISSES_A_MAJORITY", "the survey after a restore hears too few"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
     PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
     PUBLISH.planted("BUG_LOOKS_BEFORE_REGISTERING", "publishing follows a node's last look"),

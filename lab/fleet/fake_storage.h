@@ -73,7 +73,10 @@ class FakeStorage final : public Storage {
   void erase_record(HoldingKey key, RecordId id) override;
 
   const wire::CatalogAnchor& anchor() const override { return memory_.anchor; }
-  void set_anchor(const wire::CatalogAnchor& anchor) override { memory_.anchor = anchor; }
+  bool set_anchor(const wire::CatalogAnchor& anchor) override {
+    memory_.anchor = anchor;
+    return true;
+  }
 
   uint64_t largest_free_bytes() const override { return free_bytes(); }
   uint64_t free_bytes() const override { return free_bytes(Purpose::kNewData); }

@@ -29,10 +29,7 @@ class RecoveryAfterARestore : public testing::Test {
   Scenario s{with_extents_of(2)};
 };
 
-TEST_F(RecoveryAfterARestore, Ends) {
-  KNOWN_BUG("H14", R"(recover_after.*Which is: "unavailable")");
-  EXPECT_EQ(recover_after(2), "ok");
-}
+TEST_F(RecoveryAfterARestore, Ends) { EXPECT_EQ(recover_after(2), "ok"); }
 TEST_F(RecoveryAfterARestore, ControlWithOneRoll) { EXPECT_EQ(recover_after(1), "ok"); }
 
 // Only processes crash, in the middle of a roll. A forced recovery first closes the reserved
@@ -79,7 +76,6 @@ TEST_F(FailedRecovery, ControlWithoutIt) { EXPECT_THAT(after_an_outage(false), E
 
 // guarantees.md: after a restore, a session "is never silently shorter".
 TEST(Restore, DoesNotSilentlyUndoAForcedRecoveryAndTheWritesAfterIt) {
-  KNOWN_BUG("L20", R"(Actual: \{ "a0" \})");
   Scenario s({.racks = 24});
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   s.client("a").crash();

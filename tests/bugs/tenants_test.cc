@@ -200,9 +200,7 @@ class Redirection : public TwoTenants {
   }
 };
 
-TEST_F(Redirection, OfAStewardsConnectionsLosesNothingInADrain) {
-  expect_no_loss_in_a_drain(true);
-}
+TEST_F(Redirection, OfAStewardsConnectionsLosesNothingInADrain) { expect_no_loss_in_a_drain(true); }
 TEST_F(Redirection, ControlWithoutIt) { expect_no_loss_in_a_drain(false); }
 
 }  // namespace

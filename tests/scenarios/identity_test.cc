@@ -155,5 +155,72 @@ TEST(RestoredEtcd, IsNotRepairedFromUntilItIsTrusted) {
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
 }
 
+void restore(Scenario& s, Revision backup, size_t nodes_left_off = 0) {
+  for (Client& client : s.clients()) client.restart();
+  for (Node& node : s.nodes()) node.crash();
+  s.wait(1min);
+  s.etcd().restore_backup(backup);
+  s.etcd().renew_id();
+  for (Node& node : s.nodes()) node.settings().trust_catalog = true;
+  for (size_t i = nodes_left_off; i < s.nodes().size(); ++i) s.nodes()[i].start();
+  s.wait(10s);
+}
+
+TEST(RestoredEtcd, WithholdsOldSessionsOnlyWhileTooManyRacksAreSilent) {
+  Scenario s;
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  restore(s, s.etcd().keys().revision(), 5);
+  const Result<ScriptedSession> early = s.resume("b").wait();
+  ASSERT_TRUE(early.is(ErrorCode::kLost));
+  EXPECT_TRUE(early.error().may_return);
+  EXPECT_THAT(s.nodes().back().server().report().alarms(),
+              testing::Contains(testing::HasSubstr("enough racks")));
+  s.nodes()[0].start();
+  s.nodes()[1].start();
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0"));
+  EXPECT_THAT(s.nodes().back().server().report().alarms(), testing::IsEmpty());
+}
+
+TEST(RestoredEtcd, KeepsASessionThatWasRecoveredBeforeTheSnapshot) {
+  Scenario s({.racks = 24});
+  ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
+  const std::vector<Node*> first = s.holders();
+  for (int slot = 6; slot < 14; ++slot) first[slot]->crash();
+  s.wait(1min);
+  const Future<Recovery> recovery(s.world());
+  s.client("operator").recover(kName, {.force = true}, kScriptTimeout, recovery.callback());
+  ASSERT_TRUE(recovery.ok());
+  for (int slot = 6; slot < 14; ++slot) first[slot]->start();
+  ASSERT_TRUE((*s.resume("b")).append("b0", kCritical).ok());
+  s.wait(5min);
+  restore(s, s.etcd().keys().revision());
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("a0", "b0"));
+}
+
+TEST(RestoredEtcd, DoesNotBringBackADroppedExtentAsAGap) {
+  Scenario s;
+  const auto roll = [&] {
+    for (Client& client : s.clients()) client.restart();
+    const uint64_t next = s.position() + 1;
+    restart_without_witness(*s.holders()[0]);
+    ASSERT_TRUE(s.until_rolled_to(next));
+    s.wait(30s);
+  };
+  ScriptedSession first = s.create("a");
+  for (const char* text : {"state 0", "history"}) ASSERT_TRUE(first.append(text).ok());
+  for (const char* state : {"state 1", "state 2"}) {
+    roll();
+    ASSERT_TRUE((*s.resume("a")).write(0, state).ok());
+  }
+  roll();
+  const Revision backup = s.etcd().keys().revision();
+  ASSERT_EQ(s.manifest(kName)->extents_size(), 4);
+  ASSERT_TRUE(s.resume("b").ok());
+  s.wait(1min);
+  ASSERT_EQ(s.manifest(kName)->extents_size(), 3);
+  restore(s, backup);
+  EXPECT_THAT((*s.resume("c")).blocks(), ElementsAre("state 2", "history"));
+}
+
 }  // namespace
 }  // namespace shardkeep::sim

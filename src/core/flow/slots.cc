@@ -7,7 +7,10 @@ namespace shardkeep {
 using namespace flow;
 
 Slots::Slots(Peers& peers, const wire::SessionView& view)
-    : peers_(peers), extent_(open_extent(view.manifest())), full_until_(size(), Time::min()) {
+    : peers_(peers),
+      extent_(open_extent(view.manifest())),
+      recoveries_(view.manifest().recoveries()),
+      full_until_(size(), Time::min()) {
   for (const auto& slot : extent_.slots()) {
     const NodeId node{slot.holder().node()};
     slot_peers_.push_back(&peers.at(address_of(view, node), node));

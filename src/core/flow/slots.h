@@ -18,6 +18,7 @@ class Slots {
   Slots(Peers& peers, const wire::SessionView& view);
 
   const wire::Extent& extent() const { return extent_; }
+  uint32_t recoveries() const { return recoveries_; }  // Of the manifest.
   int size() const { return extent_.slots_size(); }
   Peer& peer(int slot) { return *slot_peers_[slot]; }
   Peers& peers() { return peers_; }
@@ -55,6 +56,7 @@ class Slots {
  private:
   Peers& peers_;
   wire::Extent extent_;
+  uint32_t recoveries_;
   std::vector<Peer*> slot_peers_;
   SlotMask gone_;
   SlotMask denied_;

@@ -5,6 +5,7 @@
 #include "coding/checksum.h"
 #include "core/flow/tuning.h"
 #include "core/holder/listing.h"
+#include "core/holder/restores.h"
 #include "core/holder/tuning.h"
 #include "core/paxos/mark.h"
 #include "shardkeep/types.h"
@@ -98,6 +99,7 @@ Answer Holder::agree(const wire::Agree& request) {
 
   wire::StoredHolding state = state_of(request);
   state.set_incarnation(self_.incarnation());
+  state.set_restores(store_.anchor().restores());
   if (!store_.adopt(key, state)) return full();
 
   Answer answer;
@@ -134,7 +136,11 @@ Answer Holder::accept(const wire::Accept& request) {
   }
   if (auto away = reject_unless_voter(request.slot())) return std::move(*away);
   wire::Vote vote = vote_of(request.slot());
+  const bool was_closed = vote.mark().closed();
   if (!try_accept(vote, request.mark())) return with_vote(Reply::REFUSED, request.slot());
+  if (!was_closed && vote.mark().closed())
+    vote.set_restores_when_closed(store_.anchor().restores());
+  vote.set_recoveries(std::max(vote.recoveries(), request.recoveries()));
   return store_.set_vote(key_of(request.slot()), vote) ? plain(Reply::OK) : full();
 }
 
@@ -279,6 +285,7 @@ std::optional<Answer> Holder::reject_unless_voter(const wire::SlotRef& slot) {
     runtime_.counters.add("holder.wrong_incarnation");
     return with_vote(Reply::WRONG_INCARNATION, slot);
   }
+  if (is_withheld(store_, holding->state)) return with_vote(Reply::UNAVAILABLE, slot);
   return std::nullopt;
 }
 
@@ -289,6 +296,9 @@ const wire::Vote& Holder::vote_of(const wire::SlotRef& slot) const {
 Answer Holder::with_vote(Reply::Status status, const wire::SlotRef& slot) const {
   Answer answer = plain(status);
   wire::Vote& vote = *answer.reply.mutable_vote() = vote_of(slot);
+  vote.set_closed_before_restore(was_closed_before_restore(store_, vote));
+  vote.clear_restores_when_closed();
+  vote.clear_dropped();
   if (vote.has_touched_at()) {
     // An earlier process may have had another clock, so its touches count from this one's start.
     const Time now = runtime_.clock.now();

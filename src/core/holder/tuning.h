@@ -34,6 +34,10 @@ inline constexpr Duration kRetryUnreadableAfter = 30s;
 // The first read comes soon after the start, because a steward can do nothing without manifests.
 inline constexpr Duration kFirstRefreshDelay = 500ms;
 
+// The ranges of dropped extents that a slot notes, the latest first (drop_notes.cc). They are
+// rewritten with every vote, and most sessions have one or two.
+inline constexpr size_t kMaxDropNoteRanges = 32;
+
 // Garbage collection (garbage_collector.cc).
 
 // The sessions that one round examines for garbage, and that one request to etcd asks about.

@@ -33,6 +33,7 @@ class Round : public Operation {
         began_(slots.peers().runtime().clock.now()),
         done_(std::move(done)) {
     tally_.highest = tally_.remembered = slots.extent().mark();
+    if (request_.has_accept()) request_.mutable_accept()->set_recoveries(slots.recoveries());
     if (strategy == Strategy::kMajorityFirst && ask_a_good_majority(began_)) {
       look_after(slots.peers().probe_timeout());
     } else {
@@ -109,6 +110,7 @@ class Round : public Operation {
       if (++granted_ == needed_) return end(Outcome::kMajority);
     } else {
       if (slots_.is_gone(slot)) ++gone_;
+      tally_.withheld[slot] = reply.status() == wire::Reply::UNAVAILABLE && reply.has_vote();
       ask_the_rest();
     }
     const bool all_in = static_cast<int>(answered_.count()) == slots_.size();

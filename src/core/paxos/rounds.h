@@ -25,6 +25,7 @@ struct Tally {
   wire::Mark highest;                  // The highest mark of the slots that counted or refused.
   int holding_highest = 0;             // How many of those slots hold exactly that mark.
   wire::Mark remembered;               // The highest mark from any node, even one without a vote.
+  SlotMask withheld;                   // These do not vote yet, after a restore of etcd.
   bool closed_before_restore = false;  // Whether any slot that counted reported this.
   uint64_t untouched_ms = UINT64_MAX;  // Since the latest touch of any slot that counted.
 };

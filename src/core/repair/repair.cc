@@ -1,5 +1,6 @@
 #include "core/repair/repair.h"
 
+#include "core/holder/restores.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
@@ -65,6 +66,7 @@ wire::Safety Repair::judge(const std::string& stopping) {
   wire::Safety safety;
   if (!ctx_.membership.ready() || health_.has_unreported_changes()) return safety;
   safety.set_view(view_of(ctx_.membership));
+  add_recovered_sessions(ctx_.store, safety);
   const std::set<NodeId> nodes = nodes_called(stopping, ctx_.membership);
   steward_.judge(nodes, safety);
   for (const std::string& session : orphans_.awaiting_nodes(nodes)) add_orphan(session, safety);

@@ -11,6 +11,7 @@
 #include "core/catalog/tuning.h"
 #include "core/catalog/write_probe.h"
 #include "core/gateway/gateway.h"
+#include "core/holder/drop_notes.h"
 #include "core/holder/garbage_collector.h"
 #include "core/holder/holder.h"
 #include "core/holder/manifest_cache.h"
@@ -19,6 +20,7 @@
 #include "core/repair/repair.h"
 #include "core/repair/steward/readiness.h"
 #include "core/repair/steward/safety.h"
+#include "core/server/restore_check.h"
 #include "core/store/store.h"
 #include "wire/batch.h"
 #include "wire/reply.h"
@@ -72,19 +74,6 @@ Status check_input(const ServerSettings& settings, const NodeIdentity& identity,
   return validate(settings.founding);
 }
 
-// Flags every closed mark as older than a restore of etcd. Returns false if some holding had no
-// memory for that.
-bool note_restore(Storage& store) {
-  bool noted = true;
-  for (auto key = store.holding_from({}); key; key = store.holding_after(*key)) {
-    wire::Vote vote = store.find(*key)->state.vote();
-    if (!vote.mark().closed()) continue;
-    vote.set_closed_before_restore(true);
-    noted &= store.set_vote(*key, vote);
-  }
-  return noted;
-}
-
 }  // namespace
 
 // What runs in a node while it serves.
@@ -106,6 +95,8 @@ struct Server::Roles {
         holder(runtime, store, as_holder(self)),
         cache(runtime, store, manifests, membership),
         recovery_fence(runtime, store, cache),
+        drop_notes(runtime, store, cache),
+        restore_check(runtime, transport, store, manifests, membership),
         collector(runtime, NodeId{self.node()}, store, cache, manifests, membership),
         repair(client, catalog, membership, manifests, cache, store, repair_batch_records),
         readiness(runtime, transport, membership) {
@@ -120,6 +111,8 @@ struct Server::Roles {
   Holder holder;
   ManifestCache cache;
   RecoveryFence recovery_fence;
+  DropNotes drop_notes;
+  RestoreCheck restore_check;
   GarbageCollector collector;
   repair::Repair repair;
   repair::Readiness readiness;
@@ -148,9 +141,11 @@ Result<std::unique_ptr<Server>> Server::open(Runtime runtime, Transport& transpo
                               identity.cluster, known.cluster_id, known.etcd_id};
   if (Status saved = disk.save(record); !saved) return saved.error();
   if (settings.trust_catalog) {
-    // A vote that lacks the note could make a session silently shorter, so it must not count.
-    if (!note_restore(*store)) witness.renew(runtime.random.id<Incarnation>());
-    store->set_anchor({});
+    wire::CatalogAnchor anchor;
+    anchor.set_restores(store->anchor().restores() + 1);
+    anchor.set_unchecked(true);
+    // A vote that forgot the restore could make a session silently shorter, so it must not count.
+    if (!store->set_anchor(anchor)) witness.renew(runtime.random.id<Incarnation>());
   }
   return std::unique_ptr<Server>(new Server(runtime, transport, std::move(etcd), settings, identity,
                                             disk, std::move(store), witness));
@@ -182,8 +177,6 @@ void Server::serve() {
 void Server::keep_saving_anchor() {
   record_cluster();
   save_anchor();
-  // Other nodes may be told to trust the catalog before this one is.
-  if (catalog_.stamp().went_back) note_restore(*store_);
   step_ = runtime_.clock.after(kAnchorPeriod, [this] { keep_saving_anchor(); });
 }
 
@@ -199,7 +192,7 @@ void Server::save_anchor() {
   CatalogStamp stamp = catalog_.stamp();
   stamp.etcd = 0;  // That is kept on the disk.
   if (stamp == stamp_of(store_->anchor())) return;
-  wire::CatalogAnchor anchor;
+  wire::CatalogAnchor anchor = store_->anchor();
   anchor.set_cluster(raw(stamp.cluster));
   anchor.set_revision(stamp.revision);
   anchor.set_went_back(stamp.went_back);
@@ -209,9 +202,7 @@ void Server::save_anchor() {
 // This must precede any vote, because a steward that has not noticed the restore may ask at any
 // moment.
 void Server::note_a_new_alarm() {
-  if (!catalog_.stamp().went_back || std::exchange(alarm_noted_, true)) return;
-  save_anchor();
-  note_restore(*store_);
+  if (catalog_.stamp().went_back) save_anchor();
 }
 
 Pending Server::stop(std::function<void()> done) {
@@ -290,6 +281,8 @@ wire::NodeReport Server::report() const {
     if (std::string alarm = roles_->membership.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
     if (std::string alarm = roles_->repair.alarm(); !alarm.empty())
+      report.add_alarms(std::move(alarm));
+    if (std::string alarm = roles_->restore_check.alarm(); !alarm.empty())
       report.add_alarms(std::move(alarm));
     report.set_etcd_refuses_writes(!roles_->write_probe.alarm().empty());
     if (report.etcd_refuses_writes()) report.add_alarms(roles_->write_probe.alarm());

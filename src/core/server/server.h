@@ -107,7 +107,6 @@ class Server : public Service {
   Catalog catalog_;
   std::unique_ptr<Roles> roles_;  // Null unless it is serving.
   Pending step_;
-  bool alarm_noted_ = false;
 };
 
 }  // namespace shardkeep

@@ -93,8 +93,8 @@ class Storage {
   virtual void erase_record(HoldingKey key, RecordId id) = 0;
 
   virtual const wire::CatalogAnchor& anchor() const = 0;
-  // Kept in this process even if the arena has no room for it.
-  virtual void set_anchor(const wire::CatalogAnchor& anchor) = 0;
+  // Kept in this process even if the arena has no room for it, in which case it returns false.
+  virtual bool set_anchor(const wire::CatalogAnchor& anchor) = 0;
 
   virtual uint64_t free_bytes() const = 0;
   // The largest contiguous part of that. A fragment must be contiguous, and free memory may be

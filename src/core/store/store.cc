@@ -193,11 +193,11 @@ void Store::erase_record(HoldingKey key, RecordId id) {
   records.erase(found);
 }
 
-void Store::set_anchor(const wire::CatalogAnchor& anchor) {
+bool Store::set_anchor(const wire::CatalogAnchor& anchor) {
   anchor_ = anchor;
   wire::StoredEntry entry;
   *entry.mutable_anchor() = anchor;
-  replace_entry(std::move(entry), anchor_entry_, anchor_version_, Purpose::kVote);
+  return replace_entry(std::move(entry), anchor_entry_, anchor_version_, Purpose::kVote);
 }
 
 wire::MemoryUse Store::memory_use() const {

@@ -75,7 +75,7 @@ class Store final : public Storage {
   void erase_record(HoldingKey key, RecordId id) override;
 
   const wire::CatalogAnchor& anchor() const override { return anchor_; }
-  void set_anchor(const wire::CatalogAnchor& anchor) override;
+  bool set_anchor(const wire::CatalogAnchor& anchor) override;
 
   uint64_t free_bytes() const override { return arena_.free_bytes(Purpose::kNewData); }
   uint64_t largest_free_bytes() const override {

@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from rig import Site, fill, outcomes, until
@@ -108,3 +109,27 @@ def test_the_operator_can_switch_to_a_newer_snapshot_of_etcd(case):
         restore_snapshot(site, "newer")
         trust_the_catalog(site, site.racks)
         assert outcomes(site, [*names, "later"]) == {"ok": 21}
+
+
+@pytest.mark.takes(60)
+def test_sessions_that_have_not_moved_open_after_a_restore_in_a_well_filled_cluster():
+    """Nodes once rewrote every closed vote to note the restore. With names of this length the new
+    entry did not fit the old one's place, so a full node failed, and gave up all its votes."""
+    with Site(3, memory="2MiB") as site:
+        client, names = site.connect(30), [str(i).zfill(37) for i in range(3400)]
+
+        def create(name):
+            with client.create(name) as session:
+                session.append(name.encode(), critical=True)
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(create, names))
+        site.cut_power(0)  # Any roll leaves a closed vote.
+        site.start(0)
+        assert outcomes(site, names[:100]) == {"ok": 100}
+        save_snapshot(site, "snapshot")
+        site.kill("etcd")
+        restore_snapshot(site, "snapshot")
+        until(lambda: "--trust-catalog" in site.status())
+        trust_the_catalog(site, site.racks)
+        assert outcomes(site, names[:100]) == {"ok": 100}

@@ -72,17 +72,16 @@ class Survey : public Operation {
       : runtime_(runtime), transport_(transport), done_(std::move(done)) {
     request_.mutable_node_status()->set_stopping(name);
     request_.set_to_cluster(members.cluster());
-    std::set<std::string_view> racks_down;
     for (const auto& entry : members.entries()) {
       if (!entry.up()) {
-        racks_down.insert(entry.member().rack());
+        racks_down_.insert(entry.member().rack());
         continue;
       }
       members_.push_back(entry.member());
       view_ ^= digest_of(entry.member());
     }
     // A majority has more racks than the tolerance, so with fewer down one of its nodes is asked.
-    if (racks_down.size() > tolerance_of(members.settings())) unseen_racks_ = racks_down.size();
+    if (racks_down_.size() > tolerance_of(members.settings())) unseen_racks_ = racks_down_.size();
     begin_pass();
   }
 
@@ -137,8 +136,29 @@ class Survey : public Operation {
     timer_ = runtime_.clock.after(kSurveyRoundPause, [this] { ask_next_batch(); });
   }
 
+  // A member that states no view has not looked.
+  void sum_up_recoveries(wire::Safety& sum) const {
+    std::set<std::string> unheard = racks_down_;
+    std::map<uint64_t, uint32_t> highest;
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if (!answers_[i] || answers_[i]->view() == 0) {
+        unheard.insert(members_[i].rack());
+        continue;
+      }
+      for (const auto& entry : answers_[i]->recovered())
+        highest[entry.session()] = std::max(highest[entry.session()], entry.recoveries());
+    }
+    sum.set_unheard_racks(unheard.size());
+    for (const auto& [session, recoveries] : highest) {
+      wire::Safety::Recovered& entry = *sum.add_recovered();
+      entry.set_session(session);
+      entry.set_recoveries(recoveries);
+    }
+  }
+
   wire::Safety sum_up() const {
     wire::Safety sum;
+    sum_up_recoveries(sum);
     sum.set_view(view_);
     sum.set_unseen_racks(unseen_racks_);
     for (size_t i = 0; i < members_.size(); ++i) {
@@ -163,6 +183,7 @@ class Survey : public Operation {
   Transport& transport_;
   std::function<void(wire::Safety)> done_;
   wire::Request request_;
+  std::set<std::string> racks_down_;   // Those with a member that is down.
   std::vector<wire::Member> members_;  // Those that are up. The others' sessions have new stewards.
   uint64_t view_ = 0;
   uint32_t unseen_racks_ = 0;  // As in wire::Safety.

@@ -24,6 +24,14 @@ Error silent_end() {
           .may_return = true};
 }
 
+Error withheld_end() {
+  return {.code = ErrorCode::kLost,
+          .message =
+              "etcd was restored, and the session's nodes do not vote until enough racks have "
+              "answered; if this lasts, start the nodes that are down, or `shardkeep forget` them",
+          .may_return = true};
+}
+
 Error lost_end() {
   return {
       ErrorCode::kLost,
@@ -187,14 +195,16 @@ class FindLogEnd : public Operation {
     reload([this, tally, was_long = is_long_unanswered()] {
       if (is<Salvage>()) return settle_for(tally.remembered);
       if (tally.outcome == Outcome::kImpossible) return end(lost_end());
-      if (was_long && is_long_unanswered() && most_have_failed()) end(silent_end());
+      if (!was_long || !is_long_unanswered()) return;
+      if (most_have_failed()) return end(silent_end());
+      if (most_have_failed(tally.withheld)) end(withheld_end());
     });
   }
 
-  bool most_have_failed() {
+  bool most_have_failed(SlotMask withheld = {}) {
     int present = 0;
     for (const Source& source : sources_of(view_, slots_->extent())) {
-      present += !slots_->is_gone(source.slot) &&
+      present += !slots_->is_gone(source.slot) && !withheld[source.slot] &&
                  may_still_answer(context_.peers, view_, source, last_answered_);
     }
     return present < majority_of(slots_->extent());
@@ -206,7 +216,9 @@ class FindLogEnd : public Operation {
   // A remembered mark may be from an attempt to roll that failed. A later attempt may have closed
   // the extent after other records and named the same successor, so that is asked first (R8).
   void settle_for(const wire::Mark& mark) {
-    if (!can_follow(mark)) return end_salvage_at(mark);
+    // A roll waits for the last one's seal. If etcd lacks that too, it was restored, and a recovery
+    // can seal only the extent that it has as open.
+    if (!can_follow(mark) || view_.has_unsealed()) return end_salvage_at(mark);
     step_ = nullptr;
     successor_ = std::make_unique<Slots>(context_.peers, rolled(view_, mark));
     step_ = salvage_round(*successor_, [this, mark](const Tally& tally) {

@@ -1,0 +1,24 @@
+# L20: a restore of etcd silently undid a forced recovery
+
+Found by the outside review of `0f9f5e8`.
+
+**How it showed.** A session was recovered by force and written. After a restore from an earlier snapshot it opened as it
+had been before the recovery, without those acknowledged writes.
+
+**Cause.** Only etcd knew of the recovery, if most of the old extent's nodes had been down ever since.
+
+**Fix** ([R8](../docs/internals/protocol.md#r8)). Every Accept states the count of recoveries, and slots store it. A node that
+is told to trust a restored etcd withholds its older votes until a survey has left out fewer racks than the smallest majority
+has. An acknowledged write is on a majority, so the survey meets its count. If that is above the manifest's, the node ends
+its votes, and the session answers *lost*. Nothing is freed, so `salvage` and `recover` still work.
+
+**What is left.** Nothing can tell once every surveyed node that took a later write has lost its memory. Nodes that joined after
+the snapshot and are down are not known to be missing.
+
+**An attempt that failed.** Callers first waited 15 s for withheld votes. A forced recovery waits once for each reserved successor
+too, and ran out of time in a random history. They now wait as long as for silent nodes.
+
+**Tests.** `Restore.*`, `RestoredEtcd.Withholds*`, `RestoredEtcd.KeepsASession*`, and `spec/restoring.pml`.
+
+**Cost.** After a restore, older sessions open some seconds later (simulated: within 10 s on 18 racks). While five or more
+racks have a member that is down, they are *lost, may return*, until those nodes are started or forgotten.

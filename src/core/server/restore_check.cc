@@ -1,0 +1,138 @@
+#include "core/server/restore_check.h"
+
+#include <algorithm>
+
+#include "core/holder/drop_notes.h"
+#include "core/holder/restores.h"
+#include "core/placement/code.h"
+#include "core/repair/tuning.h"
+
+namespace shardkeep {
+
+RestoreCheck::RestoreCheck(Runtime runtime, Transport& transport, Storage& store,
+                           Manifests& manifests, Membership& membership)
+    : runtime_(runtime),
+      transport_(transport),
+      store_(store),
+      manifests_(manifests),
+      membership_(membership) {
+  if (store.anchor().unchecked()) ask_later();
+}
+
+std::string RestoreCheck::alarm() const {
+  return lacks_racks_ ? "after the restore of etcd, older sessions wait until enough racks have "
+                        "answered: start the nodes that are down, or `shardkeep forget` them"
+                      : "";
+}
+
+void RestoreCheck::ask_later() {
+  const auto members = std::ssize(membership_.member_list().by_name());
+  timer_ = runtime_.clock.after(
+      repair::kReadinessPause + repair::kReadinessPausePerMember * members, [this] { ask(); });
+}
+
+// All nodes ask the first member, so that one survey serves them all, and the next if it fails.
+void RestoreCheck::ask() {
+  std::vector<const KnownMember*> up;
+  for (const auto& [name, known] : membership_.member_list().by_name()) {
+    if (known.up) up.push_back(&known);
+  }
+  if (!membership_.ready() || up.empty()) return ask_later();
+  const KnownMember& surveyor = *up[failed_surveyors_ % up.size()];
+  wire::Request request;
+  request.mutable_ok_to_stop();
+  step_ = transport_.call_node(surveyor.member().address(), surveyor.id(), membership_.cluster(),
+                               request, {},
+                               [this](const wire::Reply& reply) { on_survey(reply.safety()); });
+  timer_ = runtime_.clock.after(repair::kReadinessTimeout, [this] { on_survey({}); });
+}
+
+void RestoreCheck::on_survey(const wire::Safety& sum) {
+  timer_ = nullptr;
+  step_ = nullptr;
+  const uint32_t least_majority = fewest_racks(membership_.settings()) / 2 + 1;
+  lacks_racks_ = sum.unheard_racks() >= least_majority;
+  if (!sum.has_unheard_racks() || lacks_racks_) {
+    ++failed_surveyors_;
+    return ask_later();
+  }
+  for (const auto& entry : sum.recovered()) recoveries_[entry.session()] = entry.recoveries();
+  to_check_.clear();
+  for (const auto& [session, holdings] : store_.sessions()) {
+    for (const HoldingKey key : holdings) {
+      const wire::StoredHolding& state = store_.find(key)->state;
+      if (!state.vote().has_dropped() && !recoveries_.contains(key_of_session(state))) continue;
+      if (to_check_.empty() || to_check_.back() != session) to_check_.push_back(session);
+    }
+  }
+  check_next();
+}
+
+void RestoreCheck::check_next() {
+  if (to_check_.empty()) {
+    wire::CatalogAnchor anchor = store_.anchor();
+    anchor.clear_unchecked();
+    store_.set_anchor(anchor);
+    recoveries_.clear();
+    return publish_restore();
+  }
+  const auto on_read = [this](const auto& reads) {
+    if (!reads) return go_on(false);
+    // A manifest that is damaged opens nothing, and must not hold up the other sessions.
+    const Result<ManifestRead>& read = reads->front();
+    read && read->manifest ? check(*read->manifest) : go_on(true);
+  };
+  step_ = manifests_.get_many({to_check_.back()}, Consistency::kLinearizable, on_read);
+}
+
+void RestoreCheck::check(wire::Manifest manifest) {
+  if (!end_votes(manifest)) return go_on(false);
+  if (!repeat_drops(store_, manifest)) return go_on(true);
+  const auto edit = [this](wire::Manifest& latest) {
+    return repeat_drops(store_, latest) ? Manifests::EditAction::kSwap
+                                        : Manifests::EditAction::kLeave;
+  };
+  step_ = manifests_.update(
+      manifest.name(), SessionId{manifest.id()}, edit, Urgency::kForeground,
+      [this](const auto& outcome) { go_on(!outcome.is(ErrorCode::kUnavailable)); });
+}
+
+void RestoreCheck::go_on(bool is_checked) {
+  if (is_checked) to_check_.pop_back();
+  timer_ =
+      runtime_.clock.after(is_checked ? 0s : repair::kReadinessPause, [this] { check_next(); });
+}
+
+// Returns false if there was no memory for that.
+bool RestoreCheck::end_votes(const wire::Manifest& manifest) {
+  const auto held = store_.sessions().find(manifest.name());
+  if (held == store_.sessions().end()) return true;
+  bool stored = true;
+  for (const HoldingKey key : held->second) {
+    const wire::StoredHolding& state = store_.find(key)->state;
+    const auto known = recoveries_.find(key_of_session(state));
+    if (!is_withheld(store_, state) || state.session_id() != manifest.id() ||
+        known == recoveries_.end() || known->second <= manifest.recoveries()) {
+      continue;
+    }
+    runtime_.counters.add("holder.votes_ended_after_restore");
+    wire::Vote vote = state.vote();
+    vote.set_ended(true);
+    stored &= store_.set_vote(key, vote);
+  }
+  return stored;
+}
+
+// The pause is random and grows with the cluster, so that the first to write spares the others.
+void RestoreCheck::publish_restore() {
+  if (membership_.settings().was_restored()) return;
+  const uint64_t members = membership_.member_list().by_name().size();
+  const auto turn = static_cast<int64_t>(1 + runtime_.random.below(members));
+  timer_ = runtime_.clock.after(repair::kReadinessPause * turn, [this] {
+    if (membership_.settings().was_restored()) return;
+    step_ = membership_.change_settings([](auto& settings) { settings.set_was_restored(true); },
+                                        [this](const Status&) { publish_restore(); });
+  });
+}
+
+}  // namespace shardkeep

@@ -1,0 +1,50 @@
+// Compares a node's slots with an etcd that it has been told to trust after a restore (R8).
+//
+// That etcd may have forgotten a forced recovery, of which most of the old extent's nodes have
+// never heard. But every write after the recovery has left the count of recoveries on a majority of
+// some later extent. So the node withholds its votes until a survey has heard so many racks that no
+// such majority is left out. It then ends its votes in each session that some slot knows to have
+// been recovered more often than the manifest says. It also repeats the drops that etcd has
+// forgotten.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "core/catalog/manifests.h"
+#include "core/store/storage.h"
+
+namespace shardkeep {
+
+class RestoreCheck {
+ public:
+  RestoreCheck(Runtime runtime, Transport& transport, Storage& store, Manifests& manifests,
+               Membership& membership);
+
+  std::string alarm() const;  // Empty, or what an operator should do.
+
+ private:
+  void ask_later();
+  void ask();
+  void on_survey(const wire::Safety& sum);
+  void check_next();
+  void check(wire::Manifest manifest);
+  void go_on(bool is_checked);
+  bool end_votes(const wire::Manifest& manifest);
+  void publish_restore();
+
+  Runtime runtime_;
+  Transport& transport_;
+  Storage& store_;
+  Manifests& manifests_;
+  Membership& membership_;
+  size_t failed_surveyors_ = 0;
+  bool lacks_racks_ = false;
+  std::map<uint64_t, uint32_t> recoveries_;
+  std::vector<std::string> to_check_;
+  Pending step_;
+  Pending timer_;
+};
+
+}  // namespace shardkeep
