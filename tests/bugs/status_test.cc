@@ -14,7 +14,6 @@ using Texts = std::vector<std::string>;
 // are up and in the same incarnation, so the orphan sweeper takes it for granted that one is its
 // steward (orphan_sweeper.cc, `examine_next`). Nobody reports the session.
 TEST(Status, NamesTheSessionsThatARestoreOfEtcdHasLost) {
-  KNOWN_BUG("T5", "troubles.size");
   Scenario s({.racks = 14, .nodes_per_rack = 8, .limits = {.extent_records = 4}});
   std::map<std::string, ScriptedSession> sessions;
   for (int i = 0; i < 20; ++i) {

@@ -56,6 +56,9 @@ class OrphanSweeper {
   void give_up_sweep();
   void end_sweep();
   void examine_next();
+  void ask_whether_freed();
+  void confirm_freed();
+  void take_as_suspect();
   void find_steward();
   void on_steward(bool found);
   void on_proof(bool proven);
